@@ -1,21 +1,22 @@
 # Prometheus alert rules for one cluster, scraped as job "vumara". docs/operations.md gives the
-# response to each. A faulty replica can report anything, so a claim about a peer needs 3 reporters.
+# response to each. A faulty replica can report any value under any labels except `instance`, so the
+# rules count instances, not values or series, and a claim about a peer needs 3 of them.
 groups:
   - name: vumara
     rules:
       - alert: VumaraQuorumLost
-        expr: (sum(vumara_ready) or vector(0)) < 5
+        expr: (count(count by (instance) (vumara_ready == 1)) or vector(0)) < 5
         labels: {severity: critical}
         annotations:
           summary: Only {{ $value }} replicas are ready. Trains may get no answers.
       - alert: VumaraNoFaultMargin
-        expr: sum(vumara_ready) == 5
+        expr: count(count by (instance) (vumara_ready == 1)) == 5
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: Exactly 5 replicas are ready. One more failure stops the service.
       - alert: VumaraReplicaDown
-        expr: up{job="vumara"} == 0 or vumara_ready == 0
+        expr: up{job="vumara"} == 0 or vumara_ready != 1
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -26,7 +27,7 @@ groups:
         annotations:
           summary: Replica {{ $labels.peer }} is reported to have signed conflicting votes. `vumara status` verifies the proof.
       - alert: VumaraReplicaOutvoted
-        expr: count by (peer) (increase(vumara_peer_outvoted_total[5m]) > 0) >= 3
+        expr: count by (peer) (count by (peer, instance) (increase(vumara_peer_outvoted_total[5m]) > 0)) >= 3
         labels: {severity: critical}
         annotations:
           summary: Replica {{ $labels.peer }} computed answers that differ from the majority's.
@@ -42,12 +43,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lost its log, and cannot rejoin until 5 others finalize a batch."
       - alert: VumaraInvalidMessages
-        expr: count by (peer) (increase(vumara_peer_violations_total[5m]) > 0) >= 3
+        expr: count by (peer) (count by (peer, instance) (increase(vumara_peer_violations_total[5m]) > 0)) >= 3
         labels: {severity: warning}
         annotations:
           summary: Replica {{ $labels.peer }} sends messages that no correct replica sends.
       - alert: VumaraLeaderSkipped
-        expr: count by (peer) (avg_over_time(vumara_peer_skipped[5m]) > 0.5) >= 3
+        expr: count by (peer) (count by (peer, instance) (avg_over_time(vumara_peer_skipped[5m]) > 0.5)) >= 3
         labels: {severity: warning}
         annotations:
           summary: Replica {{ $labels.peer }} is too slow or silent to lead.
