@@ -94,6 +94,23 @@ pub(crate) fn read_text(path: &Path, visibility: Visibility) -> Result<String, C
     Ok(text.into_owned())
 }
 
+/// Describes a parse error in a secret file. A parser quotes a value of the wrong type and the name
+/// of an unknown field, and either may be a key, so long hexadecimal strings are redacted.
+pub(crate) fn create_redacted_error(path: &Path, error: impl Display) -> ConfigError {
+    const MIN_REDACTED_DIGIT_COUNT: usize = 12;
+    let mut message = String::new();
+    let is_separator = |character: char| !character.is_ascii_hexdigit();
+    for part in error.to_string().split_inclusive(is_separator) {
+        let separator = part.trim_start_matches(|character| !is_separator(character));
+        if part.len() - separator.len() >= MIN_REDACTED_DIGIT_COUNT {
+            message.extend(["<redacted>", separator]);
+        } else {
+            message.push_str(part);
+        }
+    }
+    ConfigError::new(path, message)
+}
+
 /// Reads a TOML file.
 pub fn read_toml<T: DeserializeOwned>(
     path: &Path,
@@ -112,7 +129,7 @@ pub fn read_toml<T: DeserializeOwned>(
             .count();
         // Without its input, the error names the field instead of quoting the line.
         error.set_input(None);
-        ConfigError::new(
+        create_redacted_error(
             path,
             format!(
                 "line {line_number}: {}",

@@ -4,7 +4,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use vumara_protocol::{ClusterId, DeviceId, DeviceKeys, MasterSecret, REPLICA_COUNT, SigningKey};
 
-use crate::file::read_text;
+use crate::file::{create_redacted_error, read_text};
 use crate::{ConfigError, FormatVersion, Visibility, read_toml};
 
 /// One replica's secrets (`replica.key`).
@@ -123,12 +123,12 @@ pub fn read_device_keys(
     let text = read_text(path, Visibility::Secret)?;
     let mut deserializer = serde_json::Deserializer::from_str(&text);
     let header = DeviceKeyHeader::deserialize(&mut deserializer)
-        .map_err(|error| ConfigError::new(path, error))?;
+        .map_err(|error| create_redacted_error(path, error))?;
     check_cluster_id(path, header.cluster_id, cluster_id)?;
     let devices: Vec<DeviceKeys> = deserializer
         .into_iter()
         .collect::<Result<_, _>>()
-        .map_err(|error| ConfigError::new(path, error))?;
+        .map_err(|error| create_redacted_error(path, error))?;
     if devices.is_empty() {
         return Err(ConfigError::new(path, "device_count=0 must be at least 1"));
     }

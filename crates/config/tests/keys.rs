@@ -4,7 +4,10 @@ use std::fs;
 use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 
-use vumara_config::{ReplicaKeys, Visibility, create_file, read_device_keys, write_device_keys};
+use vumara_config::{
+    ConfigError, ProvisioningKeys, ReplicaKeys, Visibility, create_file, read_device_keys,
+    write_device_keys,
+};
 use vumara_protocol::{ClusterId, DeviceId, DeviceKeys, MacKey, MasterSecret};
 
 const CLUSTER_ID: ClusterId = ClusterId([1; 16]);
@@ -67,4 +70,27 @@ fn an_error_in_a_secret_file_names_the_field_but_not_the_value() {
             && message.contains("master_secret"),
         "{message}"
     );
+}
+
+#[test]
+fn an_error_does_not_quote_a_misplaced_key() {
+    let key = "0123456789abcdef".repeat(2);
+    let header = format!(r#"{{"format_version":1,"cluster_id":"{CLUSTER_ID}"}}"#);
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let read_devices = || read_device_keys(file.path(), CLUSTER_ID).unwrap_err();
+    let read_provisioning = || ProvisioningKeys::load(file.path(), CLUSTER_ID).unwrap_err();
+    let cases: [(String, &dyn Fn() -> ConfigError); 4] = [
+        (format!("master_secrets = '{key}'"), &read_provisioning),
+        (format!("{key} = 1"), &read_provisioning),
+        (format!(r#""{key}""#), &read_devices),
+        (format!(r#"{header}{{"keys":"{key}"}}"#), &read_devices),
+    ];
+    for (text, read_file) in cases {
+        fs::write(&file, text).unwrap();
+        let message = read_file().message;
+        assert!(
+            message.contains("<redacted>") && !message.contains("0123"),
+            "{message}"
+        );
+    }
 }
