@@ -1,6 +1,7 @@
 //! Waits by scheduled time, in a form that merges across threads and processes.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -116,6 +117,15 @@ impl WaitLog {
             if is_included(start_us, slot) {
                 total.merge(slot);
             }
+        }
+        total.summarize()
+    }
+
+    /// Summarizes the slots that start within `start_us`, without visiting the others.
+    pub fn summarize_range(&self, start_us: Range<u64>) -> WaitSummary {
+        let mut total = WaitSlot::default();
+        for (_, slot) in self.slots.range(start_us) {
+            total.merge(slot);
         }
         total.summarize()
     }

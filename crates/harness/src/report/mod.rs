@@ -3,6 +3,8 @@
 pub mod outage;
 mod output;
 mod summary;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -322,15 +324,18 @@ fn summarize_waits(log: &WaitLog, recoveries: &[Recovery]) -> WaitReport {
 
 fn build_timeline(load: &LoadResult) -> Vec<TimelineEntry> {
     let second_count = ((load.end_us - load.start_us + SECOND_US / 2) / SECOND_US).max(1);
+    // The first and the last entry also take the slots that start outside the measurement.
+    let get_boundary_us = |at_s: u64| match at_s {
+        0 => 0,
+        _ if at_s == second_count => u64::MAX,
+        _ => load.start_us + at_s * SECOND_US,
+    };
     let build_entry = |at_s: u64| {
-        let get_second = |start_us: u64| {
-            (start_us.saturating_sub(load.start_us) / SECOND_US).min(second_count - 1)
-        };
-        let summarize = |log: &WaitLog| log.summarize(|start_us, _| get_second(start_us) == at_s);
+        let start_us = get_boundary_us(at_s)..get_boundary_us(at_s + 1);
         TimelineEntry {
             at_s,
-            requests: summarize(&load.requests),
-            reports: summarize(&load.reports),
+            requests: load.requests.summarize_range(start_us.clone()),
+            reports: load.reports.summarize_range(start_us),
             replicas: Vec::new(),
         }
     };
