@@ -1,6 +1,5 @@
 //! What to offer, and to which cluster.
 
-use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
@@ -71,8 +70,6 @@ pub struct LoadConfig {
     pub cluster_file: PathBuf,
     /// The master secrets, from which every device's keys are derived.
     pub provisioning_file: PathBuf,
-    /// Replaces the device addresses of the cluster file.
-    pub device_addresses: Option<[SocketAddr; REPLICA_COUNT]>,
     /// Determines trains, phases and dispatcher commands. Keep it when resuming on a cluster.
     pub seed: u64,
     /// The default is every train of the roster. Keep it when resuming on a cluster.
@@ -119,7 +116,6 @@ impl LoadConfig {
         Self {
             cluster_file: cluster_file.into(),
             provisioning_file: provisioning_file.into(),
-            device_addresses: None,
             seed: 1,
             train_count: None,
             motion_speedup: 1.0,
@@ -222,7 +218,7 @@ fn check_range<T: PartialOrd + std::fmt::Display>(
     })
 }
 
-/// Converts a validated number of seconds.
-pub(crate) fn convert_to_us(seconds: f64) -> u64 {
+/// Converts a validated, non-negative number of seconds.
+pub fn convert_to_us(seconds: f64) -> u64 {
     (seconds * 1e6) as u64
 }

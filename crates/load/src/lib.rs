@@ -17,7 +17,7 @@ mod wait_log;
 mod wait_recorder;
 mod worker;
 
-pub use config::{Isolation, LoadConfig, LoadStep, PartialReach, Phase, Share};
+pub use config::{Isolation, LoadConfig, LoadStep, PartialReach, Phase, Share, convert_to_us};
 pub use error::LoadError;
 pub use generator::{LoadGenerator, serve_stdio};
 pub use result::{CatchUp, LoadResult, Progress, ReplicaObservation, ScheduleLag};

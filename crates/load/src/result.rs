@@ -22,14 +22,6 @@ pub struct Progress {
     pub request_count: u64,
     /// The reports acknowledged so far.
     pub report_count: u64,
-    /// The requests and reports that wait for an answer now.
-    pub pending_count: u64,
-    /// The median of `recent_waits`.
-    pub wait_p50_ms: f64,
-    /// The 99th percentile of `recent_waits`.
-    pub wait_p99_ms: f64,
-    /// The longest of `recent_waits`.
-    pub wait_max_ms: f64,
     /// The waits of requests and reports that ended since the previous call.
     pub recent_waits: WaitSlot,
     /// How often a train entered a block that another train occupied.
@@ -38,30 +30,22 @@ pub struct Progress {
     pub blocks_entered: u64,
     /// The established connections, by replica.
     pub connected_counts: [u64; REPLICA_COUNT],
-    /// The sets of 7 connections.
-    pub connection_set_count: u64,
 }
 
 impl Progress {
-    /// Adds the counters of another part of the railway, and recomputes the derived fields.
+    /// Adds the counters of another part of the railway, and recomputes `is_ready`.
     pub fn merge(&mut self, other: &Self) {
         self.device_count += other.device_count;
         self.ready_device_count += other.ready_device_count;
         self.request_count += other.request_count;
         self.report_count += other.report_count;
-        self.pending_count += other.pending_count;
         self.recent_waits.merge(&other.recent_waits);
         self.collision_count += other.collision_count;
         self.blocks_entered += other.blocks_entered;
         for (total, count) in self.connected_counts.iter_mut().zip(other.connected_counts) {
             *total += count;
         }
-        self.connection_set_count += other.connection_set_count;
         self.is_ready = self.ready_device_count == self.device_count;
-        let summary = self.recent_waits.summarize();
-        self.wait_p50_ms = summary.p50_ms;
-        self.wait_p99_ms = summary.p99_ms;
-        self.wait_max_ms = summary.max_ms;
     }
 }
 

@@ -23,11 +23,8 @@ pub(crate) struct Worker {
 impl Worker {
     pub(crate) fn new(setup: Arc<Setup>, region: IndexedRegion) -> Result<Self, LoadError> {
         let config = &setup.config;
-        let addresses = config
-            .device_addresses
-            .unwrap_or(setup.cluster.get_device_addresses());
         Ok(Self {
-            transport: Transport::new(addresses)?,
+            transport: Transport::new(setup.cluster.get_device_addresses())?,
             network: EmulatedNetwork::new(
                 Fleet::new(setup.clone(), region)?,
                 config.device_round_trip_ms,

@@ -3,7 +3,7 @@
 use std::io::{self, IsTerminal, Stdout, Write};
 use std::time::Duration;
 
-use vumara_load::{LoadResult, Progress};
+use vumara_load::{LoadResult, Progress, WaitSummary};
 use vumara_protocol::REPLICA_COUNT;
 
 use super::setup::LocalCluster;
@@ -61,12 +61,9 @@ impl Display {
         let (previous_time, previous) =
             std::mem::replace(&mut self.previous, (elapsed, progress.clone()));
         let get_rate = |count: u64| count as f64 / (elapsed - previous_time).as_secs_f64();
-        let waits = match progress.recent_waits.answered {
-            0 => "no answers".to_owned(),
-            _ => format!(
-                "p50 {:.0} ms, max {:.0} ms",
-                progress.wait_p50_ms, progress.wait_max_ms
-            ),
+        let waits = match progress.recent_waits.summarize() {
+            WaitSummary { answered: 0, .. } => "no answers".to_owned(),
+            WaitSummary { p50_ms, max_ms, .. } => format!("p50 {p50_ms:.0} ms, max {max_ms:.0} ms"),
         };
         let line = format!(
             "{:>4} s  {:.0} requests/s, {:.0} reports/s | {waits} | {running_count}/{REPLICA_COUNT} up | {} collisions",

@@ -21,10 +21,6 @@ use crate::scenario::{Occurrence, Scenario};
 pub use share::{ShareResult, merge_shares};
 pub use standalone::{LoadArguments, run_load};
 
-pub fn convert_to_us(seconds: f64) -> u64 {
-    (seconds * 1e6) as u64
-}
-
 pub fn build_load_config(
     scenario: &Scenario,
     directory: &ClusterDirectory,

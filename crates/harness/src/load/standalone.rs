@@ -10,11 +10,9 @@ use anyhow::{Context, Result, ensure};
 use vumara_client::read_monotonic_us;
 use vumara_config::{ClusterConfig, ClusterDirectory, FormatVersion};
 use vumara_launcher::Interrupt;
-use vumara_load::{LoadResult, Share, WaitLog};
+use vumara_load::{LoadResult, Share, WaitLog, convert_to_us};
 
-use super::{
-    ShareResult, build_header, build_load_config, convert_to_us, spawn_generator, wait_until_ready,
-};
+use super::{ShareResult, build_header, build_load_config, spawn_generator, wait_until_ready};
 use crate::report::Report;
 use crate::scenario::{Scenario, expand_faults};
 

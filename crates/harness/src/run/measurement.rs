@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail};
 use vumara_client::read_monotonic_us;
 use vumara_consensus::Phase;
 use vumara_launcher::Interrupt;
-use vumara_load::{LoadGenerator, LoadResult};
+use vumara_load::{LoadGenerator, LoadResult, convert_to_us};
 use vumara_protocol::{MATCH_QUORUM, REPLICA_COUNT, ReplicaId, ReplicaMask};
 use vumara_server::ReplicaStatus;
 
@@ -18,7 +18,7 @@ use super::disk;
 use super::injector::Injector;
 use super::process::Usage;
 use super::status::StatusPoller;
-use crate::load::{convert_to_us, wait_until_ready};
+use crate::load::wait_until_ready;
 use crate::report::ReplicaSample;
 use crate::report::outage::{Availability, OutageTracker};
 use crate::scenario::{FaultKind, Scenario, find_affected_replicas};
@@ -323,7 +323,7 @@ impl<'a> Measurement<'a> {
         };
         let samples = ReplicaId::all().map(sample_replica).collect();
         self.observations.samples.push(samples);
-        let progress = generator.get_progress()?;
+        let waits = generator.get_progress()?.recent_waits.summarize();
         if std::io::stderr().is_terminal() {
             let running_count = self
                 .cluster
@@ -335,8 +335,8 @@ impl<'a> Measurement<'a> {
                 "\x1b[K{} s of {} s: {running_count} replicas running, wait p50 {:.1} ms, max {:.1} ms\r",
                 (time_us - start_us) / 1_000_000,
                 self.scenario.duration_s,
-                progress.wait_p50_ms,
-                progress.wait_max_ms
+                waits.p50_ms,
+                waits.max_ms
             );
         }
         Ok(())

@@ -161,22 +161,19 @@ impl ReplicaProcess {
         }
     }
 
-    /// Returns whether this changed the state of a process.
-    pub fn set_paused(&mut self, is_paused: bool) -> bool {
-        let Some(running) = self
-            .running
-            .as_mut()
-            .filter(|running| running.is_paused != is_paused)
-        else {
-            return false;
-        };
-        running.is_paused = is_paused;
-        self.resume_us = read_monotonic_us();
-        running.child.send_signal(if is_paused {
-            Signal::STOP
-        } else {
-            Signal::CONT
-        })
+    pub fn set_paused(&mut self, is_paused: bool) {
+        if let Some(running) = &mut self.running
+            && running.is_paused != is_paused
+        {
+            running.is_paused = is_paused;
+            self.resume_us = read_monotonic_us();
+            let signal = if is_paused {
+                Signal::STOP
+            } else {
+                Signal::CONT
+            };
+            running.child.send_signal(signal);
+        }
     }
 
     /// Starts a power loss. [`Self::is_losing_power`] tells when it is complete.

@@ -161,7 +161,6 @@ impl Fleet {
 
         Ok(Self {
             railway: Railway::new(setup.plan.clone(), &region, config.motion_speedup)?,
-            connection_set_count: client.group_count() as u64,
             client,
             region,
             sensors,

@@ -72,7 +72,6 @@ pub(crate) struct Fleet {
     block_sensors: Vec<SensorHandle>,
     trains: Vec<SimulatedTrain>,
     dispatcher: Option<SimulatedDispatcher>,
-    connection_set_count: u64,
 
     stage: Stage,
     /// The trains and then sensors whose open has been sent.
@@ -148,7 +147,7 @@ impl Fleet {
             .min(self.train_schedule.next_due_us())
     }
 
-    /// Returns the counters, and restarts the recent waits. [`Progress::merge`] derives the rest.
+    /// Returns the counters, and restarts the recent waits. [`Progress::merge`] derives `is_ready`.
     pub(crate) fn take_progress(&mut self) -> Progress {
         let statistics = self.railway.collect_statistics();
         let mut recent_waits = self.reports.take_live_waits();
@@ -159,24 +158,18 @@ impl Fleet {
             ready_device_count: (self.ready_sensor_count + self.ready_train_count) as u64,
             request_count: self.requests.answered_count,
             report_count: self.reports.answered_count,
-            pending_count: self.requests.pending_count + self.reports.pending_count,
             recent_waits,
             collision_count: statistics.collision_count,
             blocks_entered: statistics.blocks_entered,
             connected_counts: statuses.each_ref().map(|status| status.connected_count),
-            connection_set_count: self.connection_set_count,
-            ..Progress::default()
+            is_ready: false,
         }
     }
 
     pub(crate) fn finish(self) -> Result<LoadResult, LoadError> {
+        let has_unsent_inputs = self.get_next_due_time() < self.stop_at_us;
         let (now, mut result) = (read_monotonic_us(), self.result);
-        if self
-            .sensor_schedule
-            .next_due_us()
-            .min(self.train_schedule.next_due_us())
-            < self.stop_at_us
-        {
+        if has_unsent_inputs {
             // Inputs that were never sent are in no wait log, so they must invalidate the run.
             result.schedule_lag.record_delay(Micros::from(u32::MAX));
         }
