@@ -120,7 +120,7 @@ fn check_file(file: &Path, is_json: bool) -> Result<()> {
     if import.source_format != SourceFormat::Vumara {
         import
             .warnings
-            .push("other commands accept this file only after `vumara layout import`".into());
+            .push("`vumara init` accepts this file only after `vumara layout import`".into());
     }
     print_findings(&import.layout, import.warnings, is_json)
 }

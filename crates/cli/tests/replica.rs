@@ -116,7 +116,7 @@ fn invalid_frames_cost_only_the_connection_of_their_sender() {
     let cluster = LocalCluster::start();
     let forged_open = [[41, 0, 2].as_slice(), &[0; 40]].concat();
     for addresses in cluster.config.replicas.iter().map(|entry| entry.addresses) {
-        let mut bystander = connect_stream(addresses.device);
+        let mut valid_stream = connect_stream(addresses.device);
         let cases: [(SocketAddr, &[u8]); 7] = [
             (addresses.device, &[0xff; 8]),
             (addresses.device, &[1, 0, 99]),
@@ -131,9 +131,9 @@ fn invalid_frames_cost_only_the_connection_of_their_sender() {
             stream.write_all(bytes).unwrap();
             assert_closed(stream);
         }
-        bystander.write_all(&PING_FRAME).unwrap();
+        valid_stream.write_all(&PING_FRAME).unwrap();
         let mut hello_and_pong = [0; 34 + PONG_FRAME.len()];
-        bystander.read_exact(&mut hello_and_pong).unwrap();
+        valid_stream.read_exact(&mut hello_and_pong).unwrap();
         assert!(hello_and_pong.ends_with(&PONG_FRAME));
     }
     cluster.grant_path();

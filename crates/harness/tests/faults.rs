@@ -8,7 +8,7 @@ use support::{
 };
 
 const ALL: &str = "0, 1, 2, 3, 4, 5, 6";
-const BRIEFLY: &str = "at_s = 1; duration_s = 1";
+const ONE_SECOND_TIMING: &str = "at_s = 1; duration_s = 1";
 
 fn get_number(value: &Value) -> f64 {
     value.as_f64().unwrap()
@@ -41,7 +41,7 @@ fn assert_disk_recovery(kind: &str) {
 
 #[test]
 fn two_leaders_crash_and_return() {
-    let report = run_scenario(4.0, &[format_fault("crash", "0, 1", BRIEFLY)]);
+    let report = run_scenario(4.0, &[format_fault("crash", "0, 1", ONE_SECOND_TIMING)]);
     assert_service(&report);
     assert_no_outage(&report);
     assert_eq!(report["faults"][0]["effect_count"], 2);
@@ -67,7 +67,7 @@ fn overlapping_pause_and_crash_leave_no_quorum() {
         4.0,
         &[
             format_fault("pause", "3, 4", "at_s = 0.5; duration_s = 2"),
-            format_fault("crash", "4, 5", BRIEFLY),
+            format_fault("crash", "4, 5", ONE_SECOND_TIMING),
         ],
     );
     assert_service(&report);
@@ -200,7 +200,7 @@ fn operation_limit_delays_every_answer() {
 
 #[test]
 fn wait_over_one_second_is_reported_as_a_missed_deadline() {
-    let options = format!("{BRIEFLY}; delay_ms = 1500");
+    let options = format!("{ONE_SECOND_TIMING}; delay_ms = 1500");
     let report = run_scenario(3.0, &[format_fault("slow_execution", ALL, &options)]);
     assert_service(&report);
     assert_eq!(report["deadline_met"], false);

@@ -16,7 +16,7 @@ use vumara_layout::{
 use vumara_layout_import::{ImportOptions, import_layout};
 use vumara_railway::{Plan, Railway, RailwayError, Statistics, count_train_capacity};
 
-fn generate(train_count: u32, sensor_count: u32, seed: u64) -> Layout {
+fn create_layout(train_count: u32, sensor_count: u32, seed: u64) -> Layout {
     generate_layout(&GeneratorConfig {
         train_count,
         sensor_count,
@@ -28,7 +28,7 @@ fn generate(train_count: u32, sensor_count: u32, seed: u64) -> Layout {
 
 fn create_model(train_count: u32, motion_speedup: f64) -> Model {
     Model::new(
-        generate(train_count, 15 * train_count, 1),
+        create_layout(train_count, 15 * train_count, 1),
         train_count,
         motion_speedup,
     )
@@ -53,7 +53,7 @@ fn assert_safe_and_moving(statistics: Statistics) {
 #[test]
 fn national_network_hands_over_blocks() {
     for seed in 1..=3 {
-        let mut model = Model::new(generate(4000, 60_000, seed), 4000, 5.0);
+        let mut model = Model::new(create_layout(4000, 60_000, seed), 4000, 5.0);
         let early = model.run(10);
         let statistics = model.run(110);
         let typical_count: u64 = model.path_length_counts[8..=20].iter().sum();
@@ -85,7 +85,7 @@ fn no_train_stalls_in_a_long_run() {
 #[test]
 fn generated_layouts_hold_the_most_trains_that_they_accept() {
     for sensor_count in (32..400).chain([2000, 30_000]) {
-        let layout = generate(sensor_count / 3, sensor_count, sensor_count.into());
+        let layout = create_layout(sensor_count / 3, sensor_count, sensor_count.into());
         assert!(
             count_train_capacity(&layout).unwrap() >= sensor_count / 3,
             "sensor_count={sensor_count}"
@@ -95,7 +95,7 @@ fn generated_layouts_hold_the_most_trains_that_they_accept() {
 
 #[test]
 fn full_routes_do_not_deadlock() {
-    let layout = generate(10, 400, 1);
+    let layout = create_layout(10, 400, 1);
     let train_count = count_train_capacity(&layout).unwrap();
     assert_safe_and_moving(Model::new(layout, train_count, 50.0).run(3000));
 }
@@ -142,7 +142,7 @@ fn trains_brake_without_permission_and_obey_speed_limits() {
 
 #[test]
 fn regions_give_the_same_result_as_one_simulation() {
-    let plan = Arc::new(Plan::new(Arc::new(generate(1000, 15_000, 2)), 1000, 1).unwrap());
+    let plan = Arc::new(Plan::new(Arc::new(create_layout(1000, 15_000, 2)), 1000, 1).unwrap());
     let regions = plan.split_regions(5);
     let mut blocks: Vec<_> = regions
         .iter()
@@ -197,7 +197,7 @@ fn invalid_parameters_are_named() {
         }
     );
 
-    let plan = Arc::new(Plan::new(Arc::new(generate(10, 150, 1)), 10, 1).unwrap());
+    let plan = Arc::new(Plan::new(Arc::new(create_layout(10, 150, 1)), 10, 1).unwrap());
     let region = plan.split_regions(1).remove(0);
     let error = Railway::new(plan.clone(), &region, -1.0).err().unwrap();
     assert!(

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use serde_json::json;
 use vumara_authority::{
-    BlockId, Command, CommandRefusal, CommandReply, Detection, Device, Layout, Restriction,
-    RestrictionKind, RestrictionSummary, TrainRecord, TrainStatus,
+    BlockId, Command, CommandRefusal, CommandReply, Detection, Device, Layout, RestrictionKind,
+    RestrictionSummary, TrainRecord, TrainStatus,
 };
+use vumara_observer::audit::get_restricted_blocks;
 
 use super::Status;
 use super::action::Plan;
@@ -275,15 +276,6 @@ impl Report<'_> {
     fn get_layout(&self) -> &Layout {
         self.layout
             .expect("the layout is loaded for every action that names a block")
-    }
-}
-
-fn get_restricted_blocks(restriction: &Restriction) -> &[BlockId] {
-    match restriction {
-        Restriction::Closure { blocks }
-        | Restriction::StopBlocks { blocks }
-        | Restriction::SpeedLimit { blocks, .. } => blocks,
-        Restriction::StopTrain { .. } | Restriction::StopAll => &[],
     }
 }
 

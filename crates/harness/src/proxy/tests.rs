@@ -4,7 +4,7 @@ use super::*;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 /// Long enough for a loopback delivery. A slow machine can only make the test pass wrongly.
-const SILENCE: Duration = Duration::from_millis(150);
+const NO_DATA_TIMEOUT: Duration = Duration::from_millis(150);
 
 struct Fixture {
     proxy: Proxy,
@@ -61,8 +61,8 @@ fn expect_bytes(stream: &mut TcpStream, expected: &[u8]) {
     assert!(bytes == expected);
 }
 
-fn expect_silence(stream: &mut TcpStream) {
-    stream.set_read_timeout(Some(SILENCE)).unwrap();
+fn expect_no_data(stream: &mut TcpStream) {
+    stream.set_read_timeout(Some(NO_DATA_TIMEOUT)).unwrap();
     assert_eq!(
         stream.read(&mut [0]).unwrap_err().kind(),
         ErrorKind::WouldBlock
@@ -136,9 +136,9 @@ fn one_way_partition_drops_one_direction_until_it_heals() {
     acceptor.write_all(b"delivered").unwrap();
     expect_bytes(&mut dialer, b"delivered");
     while fixture.proxy.count_drops(isolate_dialer(true)) == 0 {
-        expect_silence(&mut acceptor);
+        expect_no_data(&mut acceptor);
     }
-    expect_silence(&mut acceptor);
+    expect_no_data(&mut acceptor);
     fixture.proxy.set_blocked_links(LinkSet::default());
     expect_bytes(&mut acceptor, b"dropped");
 }
@@ -151,6 +151,6 @@ fn partition_hides_a_closed_connection_and_a_refusal() {
     drop(acceptor);
     let mut attempt = fixture.dial();
     drop(fixture.listener);
-    expect_silence(&mut established);
-    expect_silence(&mut attempt);
+    expect_no_data(&mut established);
+    expect_no_data(&mut attempt);
 }

@@ -1,8 +1,8 @@
 //! `vumara-harness run`: one scenario on real processes.
 
-mod audit;
 mod cluster;
 mod cores;
+mod device_restart;
 mod disk;
 mod faulty_devices;
 mod injector;
@@ -110,7 +110,7 @@ fn measure_scenario(
         .into_iter()
         .any(|log| log.slots.values().any(|slot| slot.answered < slot.offered));
     if has_unanswered && !cluster.restarts.is_empty() && observations.is_serving_at_end {
-        audit::restart_devices(config, history_directory, interrupt)?;
+        device_restart::restart_devices(config, history_directory, interrupt)?;
     }
     cluster
         .processes

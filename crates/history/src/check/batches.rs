@@ -2,7 +2,7 @@
 
 use super::Promise;
 use super::position::Position;
-use super::report::{Findings, Reception, Subject};
+use super::report::{Reception, Subject, ViolationCollector};
 use crate::Micros;
 use std::collections::BTreeMap;
 use vumara_protocol::DeviceId;
@@ -46,7 +46,7 @@ pub(super) struct BatchTable {
 impl BatchTable {
     /// Checks that a height has one batch time, which does not decrease with the height.
     /// `observations` are sorted by height and then receive time.
-    pub fn build(observations: &[ObservedBatch], findings: &Findings) -> Self {
+    pub fn build(observations: &[ObservedBatch], collector: &ViolationCollector) -> Self {
         let mut batches: Vec<ObservedBatch> = Vec::new();
         for observation in observations {
             let current = observation.reception;
@@ -62,7 +62,7 @@ impl BatchTable {
                         previous.device
                     );
                     let subject = Subject::from_reception(observation.device, current);
-                    findings.report(Promise::Order, &subject, reason);
+                    collector.report_violation(Promise::Order, &subject, reason);
                 }
                 if is_same_batch {
                     continue;

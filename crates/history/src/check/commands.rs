@@ -2,12 +2,12 @@
 
 use super::directives::{self, Status};
 use super::position::Window;
-use super::proposals::Ledger;
+use super::proposals::ProposalTracker;
 use super::report::Subject;
-use super::sensors::{Claim, Viewpoint};
+use super::sensors::{Claim, ReadPoint};
 use super::sessions::{self, Chain};
 use super::trains::Train;
-use super::{Context, Knowledge, Promise, queries};
+use super::{Context, KnownState, Promise, queries};
 use vumara_authority::{
     BlockId, Command, CommandRefusal, CommandReply, Detection, DispatcherId, Encoding,
     MAX_PATH_LENGTH, MAX_RESTRICTION_BLOCK_COUNT, Restriction, TrainId,
@@ -39,7 +39,7 @@ impl CommandStep {
                 reply.transpose(),
             ) else {
                 if operation.response.is_some() {
-                    context.report(
+                    context.report_violation(
                         Promise::Rules,
                         &subject,
                         "the command or its reply is malformed",
@@ -50,7 +50,7 @@ impl CommandStep {
             if let Err(refusal) = validate_command(context, &command) {
                 if let Some(reply) = reply.filter(|reply| *reply != CommandReply::Refused(refusal))
                 {
-                    context.report(
+                    context.report_violation(
                         Promise::Rules,
                         &subject,
                         format!("expected refusal={refusal:?}, not reply={reply:?}"),
@@ -125,35 +125,35 @@ fn validate_command(context: &Context<'_>, command: &Command) -> Result<(), Comm
 
 /// One answered command, with everything that is known at its position.
 pub(super) struct CommandCheck<'a> {
-    pub knowledge: &'a Knowledge<'a>,
+    pub known_state: &'a KnownState<'a>,
     pub trains: &'a [Train],
-    pub viewpoint: Viewpoint,
+    pub read_point: ReadPoint,
     pub step: &'a CommandStep,
     pub reply: &'a CommandReply,
 }
 
 impl<'a> CommandCheck<'a> {
-    pub fn report(&self, promise: Promise, reason: &str) {
+    pub fn report_violation(&self, promise: Promise, reason: &str) {
         let mut reason = format!(
             "{reason}: command={:?} reply={:?}",
             self.step.command, self.reply
         );
         // Block lists can have thousands of entries. The text is ASCII.
         reason.truncate(600);
-        self.knowledge
+        self.known_state
             .context
-            .report(promise, &self.viewpoint.subject, reason);
+            .report_violation(promise, &self.read_point.subject, reason);
     }
 
     /// The least and greatest remaining wait of `train`, if it is being removed.
     pub fn bound_remaining_wait(&self, train: TrainId) -> (u64, u64) {
-        let Knowledge {
+        let KnownState {
             context,
             directives,
             ..
-        } = self.knowledge;
+        } = self.known_state;
         let (batches, parameters) = (&context.batches, &context.header.parameters);
-        let position = self.viewpoint.position;
+        let position = self.read_point.position;
         let candidates = directives.statuses.get_candidates(train.0, position);
         let bounds = candidates
             .writes
@@ -161,7 +161,7 @@ impl<'a> CommandCheck<'a> {
             .filter(|it| it.value == Status::Removing)
             .map(|write| {
                 let Window { from, to } = write.window;
-                let max_counted_ms = (self.viewpoint.batch_time_ms)
+                let max_counted_ms = (self.read_point.batch_time_ms)
                     .saturating_sub(batches.get_min_time_ms(from.height));
                 let min_counted_ms = batches.get_min_counted_ms(
                     to.height,
@@ -178,13 +178,13 @@ impl<'a> CommandCheck<'a> {
     }
 
     /// Lists the command's checks in order, each with whether it fails, or `None` if uncertain.
-    fn list_checks(&self, ledger: &Ledger<'_>) -> Vec<(CommandRefusal, Option<bool>)> {
-        let Knowledge {
+    fn list_checks(&self, tracker: &ProposalTracker<'_>) -> Vec<(CommandRefusal, Option<bool>)> {
+        let KnownState {
             directives,
             sensors,
             ..
-        } = self.knowledge;
-        let position = self.viewpoint.position;
+        } = self.known_state;
+        let position = self.read_point.position;
         let is_free = |id| {
             directives
                 .get_restriction(id, position)
@@ -196,7 +196,7 @@ impl<'a> CommandCheck<'a> {
                 (CommandRefusal::IdentifierInUse, negate(is_free(*id))),
                 (
                     CommandRefusal::TooManyRestrictions,
-                    ledger.is_quota_reached(self.step.dispatcher),
+                    tracker.is_quota_reached(self.step.dispatcher),
                 ),
             ],
             Command::Lift { id } | Command::ShowRestriction { id } => {
@@ -215,7 +215,7 @@ impl<'a> CommandCheck<'a> {
                 ];
                 checks.extend(blocks.iter().map(|&block| {
                     let may_be = |it: &[_]| {
-                        sensors.is_possible(block, &self.viewpoint, &Claim::from_detections(it))
+                        sensors.is_possible(block, &self.read_point, &Claim::from_detections(it))
                     };
                     let may_fail = may_be(&[Detection::Clear, Detection::Occupied]);
                     let is_certain = may_fail != may_be(&[Detection::Unknown]);
@@ -267,9 +267,9 @@ impl<'a> CommandCheck<'a> {
     fn needs_confirmation(&self) -> Option<bool> {
         match &self.step.command {
             Command::Lift { id } => (self
-                .knowledge
+                .known_state
                 .directives
-                .get_restriction(*id, self.viewpoint.position))
+                .get_restriction(*id, self.read_point.position))
             .evaluate(|write| {
                 write
                     .value
@@ -284,8 +284,8 @@ impl<'a> CommandCheck<'a> {
         }
     }
 
-    fn check_reply(&self, ledger: &mut Ledger<'a>) {
-        for (refusal, fails) in self.list_checks(ledger) {
+    fn check_reply(&self, tracker: &mut ProposalTracker<'a>) {
+        for (refusal, fails) in self.list_checks(tracker) {
             if *self.reply == CommandReply::Refused(refusal) {
                 if fails == Some(false) {
                     let is_lost = matches!(
@@ -297,11 +297,12 @@ impl<'a> CommandCheck<'a> {
                     } else {
                         Promise::Justification
                     };
-                    self.report(promise, "the refusal contradicts earlier answers");
+                    self.report_violation(promise, "the refusal contradicts earlier answers");
                 }
                 return;
             } else if fails == Some(true) {
-                return self.report(Promise::Rules, &format!("expected refusal={refusal:?}"));
+                return self
+                    .report_violation(Promise::Rules, &format!("expected refusal={refusal:?}"));
             }
         }
         let is_deferred = matches!(
@@ -310,39 +311,43 @@ impl<'a> CommandCheck<'a> {
                 | CommandReply::Refused(CommandRefusal::TooManyProposals)
         );
         if self.needs_confirmation().unwrap_or(is_deferred) {
-            ledger.check_confirmation(self.step, self.reply, &self.viewpoint);
+            tracker.check_confirmation(self.step, self.reply, &self.read_point);
             if is_deferred {
                 return;
             }
         }
-        if !queries::check_result(self, ledger) {
-            self.report(Promise::Justification, "the reply does not fit the command");
+        if !queries::check_result(self, tracker) {
+            self.report_violation(Promise::Justification, "the reply does not fit the command");
         }
     }
 }
 
 /// `steps` are sorted by the start of their windows.
-pub(super) fn check_commands(knowledge: &Knowledge<'_>, trains: &[Train], steps: &[CommandStep]) {
-    let mut ledger = Ledger::new(knowledge.context);
+pub(super) fn check_commands(
+    known_state: &KnownState<'_>,
+    trains: &[Train],
+    steps: &[CommandStep],
+) {
+    let mut tracker = ProposalTracker::new(known_state.context);
     for step in steps {
         let (Some(reply), Some(reception)) = (&step.reply, step.subject.reception) else {
-            ledger.add_unanswered(step);
+            tracker.add_unanswered(step);
             continue;
         };
-        let viewpoint = Viewpoint {
+        let read_point = ReadPoint {
             subject: step.subject,
             position: step.window.from,
             batch_time_ms: reception.batch_time_ms,
             judged_ms: reception.batch_time_ms,
         };
         CommandCheck {
-            knowledge,
+            known_state,
             trains,
-            viewpoint,
+            read_point,
             step,
             reply,
         }
-        .check_reply(&mut ledger);
-        ledger.apply_reply(step, reply);
+        .check_reply(&mut tracker);
+        tracker.apply_reply(step, reply);
     }
 }

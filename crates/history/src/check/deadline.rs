@@ -38,7 +38,7 @@ pub(super) fn check_waits(
             let reason = format!(
                 "wait_us={wait_us} from scheduled_us={scheduled_us} exceeds deadline_us={deadline_us}"
             );
-            context.report(Promise::Deadline, &operation.get_subject(), reason);
+            context.report_violation(Promise::Deadline, &operation.get_subject(), reason);
         }
     }
 }
@@ -66,6 +66,6 @@ pub(super) fn check_drift(context: &Context<'_>, statistics: &mut Statistics) {
             earlier.reception.height
         );
         let subject = Subject::from_reception(later.device, later.reception);
-        context.report(Promise::Order, &subject, reason);
+        context.report_violation(Promise::Order, &subject, reason);
     }
 }

@@ -245,12 +245,15 @@ impl<'a> Directives<'a> {
                     "the answer has {effect:?}={claimed:?}, which ignores restriction={id} in force at height={}",
                     candidates.writes[0].window.from.height
                 );
-                return self.context.report(Promise::Durability, subject, reason);
+                return self
+                    .context
+                    .report_violation(Promise::Durability, subject, reason);
             }
         }
         if !is_explained {
             let reason = format!("no restriction explains {effect:?}={claimed:?}");
-            self.context.report(Promise::Justification, subject, reason);
+            self.context
+                .report_violation(Promise::Justification, subject, reason);
         }
     }
 

@@ -4,7 +4,7 @@ use super::directives::{Directives, Status};
 use super::intervals::{Interval, IntervalIndex};
 use super::position::{Position, Window};
 use super::sensors::Sensors;
-use super::trains::{Train, Transition, Walker};
+use super::trains::{PathTracker, Train, Transition};
 use super::{Context, Promise};
 use rayon::prelude::*;
 use vumara_authority::{BlockId, TrainId};
@@ -30,13 +30,13 @@ impl Holdings {
         directives: &Directives<'_>,
         trains: &mut [Train],
     ) -> Self {
-        let walk_train = |train: &mut Train| {
-            let mut walker = Walker::new(context, sensors, directives, train.id);
-            walker.walk(&mut train.steps);
-            (walker.certain, walker.transitions)
+        let track_train = |train: &mut Train| {
+            let mut tracker = PathTracker::new(context, sensors, directives, train.id);
+            tracker.check_steps(&mut train.steps);
+            (tracker.certain, tracker.transitions)
         };
         let (certain, transitions): (Vec<_>, Vec<_>) =
-            trains.par_iter_mut().map(walk_train).unzip();
+            trains.par_iter_mut().map(track_train).unzip();
         let (certain, transitions) = rayon::join(
             || IntervalIndex::new(certain.into_iter().flatten().collect()),
             || IntervalIndex::new(transitions.into_iter().flatten().collect()),
@@ -99,7 +99,7 @@ impl Holdings {
                         "it holds block={}, which train={} has held since height={}",
                         interval.key, longest.value.0, longest.window.from.height
                     );
-                    context.report(Promise::Exclusion, &step.subject, reason);
+                    context.report_violation(Promise::Exclusion, &step.subject, reason);
                 }
                 if interval.window.to > longest.window.to {
                     longest = interval;

@@ -31,7 +31,7 @@ use directives::Directives;
 use holdings::Holdings;
 use partition::Partition;
 use rayon::prelude::*;
-use report::{Findings, Subject};
+use report::{Subject, ViolationCollector};
 use sensors::{SensorShard, Sensors};
 use sessions::Revocations;
 use std::ops::Range;
@@ -76,7 +76,7 @@ struct Context<'a> {
     header: &'a Header,
     options: &'a CheckOptions,
     batches: BatchTable,
-    findings: &'a Findings,
+    collector: &'a ViolationCollector,
 }
 
 impl Context<'_> {
@@ -85,13 +85,18 @@ impl Context<'_> {
         !self.header.starts_at_genesis || self.options.recovery_count > 0
     }
 
-    fn report(&self, promise: Promise, subject: &Subject, reason: impl std::fmt::Display) {
-        self.findings.report(promise, subject, reason);
+    fn report_violation(
+        &self,
+        promise: Promise,
+        subject: &Subject,
+        reason: impl std::fmt::Display,
+    ) {
+        self.collector.report_violation(promise, subject, reason);
     }
 }
 
 /// Everything that is known about the replicated state at each position.
-struct Knowledge<'a> {
+struct KnownState<'a> {
     context: &'a Context<'a>,
     sensors: Sensors<'a>,
     directives: Directives<'a>,
@@ -109,12 +114,12 @@ pub fn check_history(
         let reason = format!("sensor_count={sensors} must equal block_count={blocks}");
         return Err(HistoryError::from_reason("header", reason));
     }
-    let (partition, findings) = Partition::build(history, options)?;
+    let (partition, collector) = Partition::build(history, options)?;
     let context = &Context {
         header,
         options,
-        batches: BatchTable::build(&partition.observations, &findings),
-        findings: &findings,
+        batches: BatchTable::build(&partition.observations, &collector),
+        collector: &collector,
     };
 
     let mut statistics = partition.statistics.clone();
@@ -133,20 +138,20 @@ pub fn check_history(
     let sensors = Sensors::new(context, sensor_shards);
     let directives = Directives::build(context, &commands);
     let holdings = Holdings::build(context, &sensors, &directives, &mut trains);
-    let knowledge = Knowledge {
+    let known_state = KnownState {
         context,
         sensors,
         directives,
         holdings,
     };
-    commands::check_commands(&knowledge, &trains, &commands);
-    let check_train = |train: Train| replies::check_replies(&knowledge, &train);
+    commands::check_commands(&known_state, &trains, &commands);
+    let check_train = |train: Train| replies::check_replies(&known_state, &train);
     statistics = (trains.into_par_iter().map(check_train))
         .reduce(Statistics::default, Statistics::merge)
         .merge(statistics);
-    knowledge.sensors.check_deferred_observations();
+    known_state.sensors.check_deferred_observations();
     deadline::check_drift(context, &mut statistics);
-    Ok(findings.into_report(statistics))
+    Ok(collector.into_report(statistics))
 }
 
 /// Checks the sessions and waits of sensors and trains, and orders their inputs.

@@ -96,7 +96,7 @@ impl Operation {
                 let reason = format!(
                     "the input got a different answer at height={height} received_us={received_us}"
                 );
-                return context.report(Promise::Durability, &self.get_subject(), reason);
+                return context.report_violation(Promise::Durability, &self.get_subject(), reason);
             }
             if first.get_contents() == response.get_contents() {
                 let first_us = first.reception.received_us;
@@ -193,7 +193,7 @@ impl DeviceEvents {
                 _ => {
                     let subject = Subject::from_reception(device, response.reception);
                     let reason = "the answer names no input that the device sent";
-                    context.report(Promise::Certificate, &subject, reason);
+                    context.report_violation(Promise::Certificate, &subject, reason);
                 }
             }
         }

@@ -3,7 +3,7 @@
 use super::batches::{ObservedBatch, ObservedBatchLog};
 use super::certificates::{self, RootSignature};
 use super::operations::{DeviceEvents, Operation};
-use super::report::{Findings, Reception, Subject};
+use super::report::{Reception, Subject, ViolationCollector};
 use super::{CheckOptions, Context, Promise, Statistics};
 use crate::format::{Decoder, Encoder};
 use crate::history::LoadedStream;
@@ -37,7 +37,7 @@ struct Scanner<'a> {
     header: &'a Header,
     shard_count: usize,
     invalid_signatures: HashSet<RootSignature>,
-    findings: Findings,
+    collector: ViolationCollector,
 }
 
 impl Scanner<'_> {
@@ -63,7 +63,8 @@ impl Scanner<'_> {
             if self.header.roster.classify_device(device).is_none() {
                 let subject = Subject::from_reception(device, reception);
                 let reason = "the device is not in the roster";
-                self.findings.report(Promise::Certificate, &subject, reason);
+                self.collector
+                    .report_violation(Promise::Certificate, &subject, reason);
             }
             self.find_shard(device)
         };
@@ -98,7 +99,8 @@ impl Scanner<'_> {
                 );
                 if let Err(reason) = result {
                     let subject = Subject::from_reception(answer.device, reception);
-                    self.findings.report(Promise::Certificate, &subject, reason);
+                    self.collector
+                        .report_violation(Promise::Certificate, &subject, reason);
                 } else if let Some(index) = note_answer(answer.device, reception) {
                     shards[index].write_certificate(answer, &[], received_us);
                 }
@@ -128,7 +130,7 @@ impl<'a> Partition<'a> {
     pub fn build(
         history: &'a History,
         options: &CheckOptions,
-    ) -> Result<(Self, Findings), HistoryError> {
+    ) -> Result<(Self, ViolationCollector), HistoryError> {
         let header = &history.header;
         let chunk_count: usize = history.streams.iter().map(|it| it.chunks.len()).sum();
         let task_length = chunk_count / TASK_COUNT + 1;
@@ -145,7 +147,7 @@ impl<'a> Partition<'a> {
                 header,
                 shard_count: chunk_count.clamp(1, MAX_SHARD_COUNT),
                 invalid_signatures,
-                findings: Findings::new(header.roster, options.max_violation_count),
+                collector: ViolationCollector::new(header.roster, options.max_violation_count),
             };
             let scans =
                 (tasks.par_iter()).map(|(stream, chunks)| scanner.scan_chunks(stream, chunks));
@@ -184,7 +186,7 @@ impl<'a> Partition<'a> {
             partition.parts.push(scan.part);
         }
         (partition.observations).par_sort_by_key(|it| (it.reception.height, it.latest_received_us));
-        Ok((partition, scanner.findings))
+        Ok((partition, scanner.collector))
     }
 
     /// Returns the operations of every `stride`th of `devices`, which are the devices of shard

@@ -32,8 +32,8 @@ impl Position {
             (_, Some(DeviceClass::Train(index))) => {
                 let train_count = u64::from(roster.train_count);
                 let offset = height.wrapping_mul(2_654_435_761) % train_count;
-                let turn = (u64::from(index) + train_count - offset) % train_count;
-                FIRST_COMMAND_RANK + u64::from(roster.dispatcher_count) + turn
+                let rotated_index = (u64::from(index) + train_count - offset) % train_count;
+                FIRST_COMMAND_RANK + u64::from(roster.dispatcher_count) + rotated_index
             }
             _ => REPORT_RANK,
         };

@@ -1,7 +1,7 @@
 //! The two-dispatcher rule, and the quota of restrictions.
 
 use super::commands::CommandStep;
-use super::sensors::Viewpoint;
+use super::sensors::ReadPoint;
 use super::{Context, Promise};
 use std::collections::BTreeMap;
 use vumara_authority::{
@@ -9,7 +9,7 @@ use vumara_authority::{
 };
 
 /// Follows the commands in order.
-pub(super) struct Ledger<'a> {
+pub(super) struct ProposalTracker<'a> {
     context: &'a Context<'a>,
     /// The expiry of each proposal that an answer showed.
     proposals: BTreeMap<(&'a Command, DispatcherId), u64>,
@@ -32,7 +32,7 @@ fn get_removal_target(command: &Command) -> Option<u32> {
     }
 }
 
-impl<'a> Ledger<'a> {
+impl<'a> ProposalTracker<'a> {
     pub fn new(context: &'a Context<'a>) -> Self {
         let header = context.header;
         let first_time_ms = context.batches.get_max_time_ms(0);
@@ -89,9 +89,9 @@ impl<'a> Ledger<'a> {
         &mut self,
         step: &'a CommandStep,
         reply: &CommandReply,
-        viewpoint: &Viewpoint,
+        read_point: &ReadPoint,
     ) {
-        let (context, time_ms) = (self.context, viewpoint.batch_time_ms);
+        let (context, time_ms) = (self.context, read_point.batch_time_ms);
         let parameters = &context.header.parameters;
         self.proposals.retain(|_, expiry_ms| *expiry_ms >= time_ms);
         let key = (&step.command, step.dispatcher);
@@ -106,9 +106,9 @@ impl<'a> Ledger<'a> {
             && !self.proposals.contains_key(&key);
         let is_exact = self.uncertain_until_ms < Some(time_ms);
         let report = |promise, reason: &str| {
-            context.report(
+            context.report_violation(
                 promise,
-                &viewpoint.subject,
+                &read_point.subject,
                 format!("{reason}: reply={reply:?}"),
             )
         };

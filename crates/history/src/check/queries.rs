@@ -3,7 +3,7 @@
 use super::commands::CommandCheck;
 use super::directives::{self, Status};
 use super::position::Window;
-use super::proposals::Ledger;
+use super::proposals::ProposalTracker;
 use super::{Promise, trains};
 use vumara_authority::{
     Command, CommandReply, DispatcherId, RESTRICTION_PAGE_LENGTH, Restriction, RestrictionId,
@@ -13,15 +13,15 @@ use vumara_authority::{
 impl CommandCheck<'_> {
     /// The path of `train`, unless an unanswered request or a removal may have changed it.
     pub fn find_certain_path(&self, train: TrainId) -> Option<Vec<SegmentId>> {
-        let (position, header) = (self.viewpoint.position, self.knowledge.context.header);
+        let (position, header) = (self.read_point.position, self.known_state.context.header);
         let steps = &self.trains[train.0 as usize].steps;
         let Some(last) = steps[..steps.partition_point(|it| it.window.from < position)].last()
         else {
             let is_known = header.starts_at_genesis
-                && !self.knowledge.holdings.is_unknown_after(train, position);
+                && !self.known_state.holdings.is_unknown_after(train, position);
             return is_known.then(Vec::new);
         };
-        let (statuses, since) = (&self.knowledge.directives.statuses, last.window.from);
+        let (statuses, since) = (&self.known_state.directives.statuses, last.window.from);
         let may_be_removed = statuses
             .iter_writes(train.0, Window::new(since, position))
             .any(|write| write.value == Status::Removed);
@@ -45,9 +45,9 @@ impl CommandCheck<'_> {
         let blocks = directives::get_blocks(restriction).unwrap_or_default();
         let mut are_held =
             (blocks.iter().filter(|_| kind == RestrictionKind::Closure)).map(|block| {
-                self.knowledge
+                self.known_state
                     .holdings
-                    .is_held(*block, self.viewpoint.position)
+                    .is_held(*block, self.read_point.position)
             });
         (summary.owner, summary.kind, summary.block_count.into()) == (owner, kind, blocks.len())
             && match summary.is_in_force {
@@ -59,9 +59,9 @@ impl CommandCheck<'_> {
     /// Checks that the restriction of `summary` may exist, with the contents `shown` if given.
     fn check_stored_summary(&self, summary: &RestrictionSummary, shown: Option<&Restriction>) {
         let candidates = self
-            .knowledge
+            .known_state
             .directives
-            .get_restriction(summary.id, self.viewpoint.position);
+            .get_restriction(summary.id, self.read_point.position);
         let is_match = candidates.evaluate(|write| {
             write.value.is_some_and(|(owner, restriction)| {
                 shown.is_none_or(|it| it == restriction)
@@ -69,7 +69,7 @@ impl CommandCheck<'_> {
             })
         });
         if is_match == Some(false) {
-            self.report(
+            self.report_violation(
                 Promise::Durability,
                 &format!("restriction={} contradicts earlier answers", summary.id.0),
             );
@@ -78,7 +78,7 @@ impl CommandCheck<'_> {
 
     fn check_page(
         &self,
-        ledger: &Ledger<'_>,
+        tracker: &ProposalTracker<'_>,
         first_id: RestrictionId,
         entries: &[RestrictionSummary],
         next_id: Option<RestrictionId>,
@@ -88,16 +88,16 @@ impl CommandCheck<'_> {
             .for_each(|it| self.check_stored_summary(it, None));
         let is_absent = |id| {
             let candidates = self
-                .knowledge
+                .known_state
                 .directives
-                .get_restriction(id, self.viewpoint.position);
+                .get_restriction(id, self.read_point.position);
             candidates.evaluate(|write| write.value.is_none())
         };
-        let expected_ids = (ledger.owners.range(first_id..).map(|(id, _)| *id))
+        let expected_ids = (tracker.owners.range(first_id..).map(|(id, _)| *id))
             .take_while(|id| next_id.is_none_or(|next_id| *id < next_id));
         for id in expected_ids.filter(|id| is_absent(*id) == Some(false)) {
             if entries.iter().all(|entry| entry.id != id) {
-                self.report(
+                self.report_violation(
                     Promise::Durability,
                     &format!("restriction={} is not listed", id.0),
                 );
@@ -113,7 +113,7 @@ impl CommandCheck<'_> {
     }
 
     fn check_train_record(&self, train: TrainId, record: &TrainRecord, remaining_wait_ms: u64) {
-        let (directives, position) = (&self.knowledge.directives, self.viewpoint.position);
+        let (directives, position) = (&self.known_state.directives, self.read_point.position);
         let (status, (min_wait_ms, max_wait_ms)) = match record.status {
             TrainStatus::Active => (Status::Active, (0, 0)),
             TrainStatus::Removing { .. } => (Status::Removing, self.bound_remaining_wait(train)),
@@ -128,7 +128,7 @@ impl CommandCheck<'_> {
             && (record.permit.iter())
                 .all(|it| directives.may_be_permitted(train, *it, Window::at(position)));
         if !is_possible {
-            self.report(
+            self.report_violation(
                 Promise::Durability,
                 "the train's record contradicts earlier answers",
             );
@@ -137,10 +137,10 @@ impl CommandCheck<'_> {
 }
 
 /// Checks the reply to a command that took effect. Returns false if it has the wrong form.
-pub(super) fn check_result(check: &CommandCheck<'_>, ledger: &Ledger<'_>) -> bool {
+pub(super) fn check_result(check: &CommandCheck<'_>, tracker: &ProposalTracker<'_>) -> bool {
     let CommandCheck {
-        knowledge,
-        viewpoint,
+        known_state,
+        read_point,
         ..
     } = check;
     match (&check.step.command, check.reply) {
@@ -153,7 +153,7 @@ pub(super) fn check_result(check: &CommandCheck<'_>, ledger: &Ledger<'_>) -> boo
         (
             Command::ListRestrictions { first_id },
             CommandReply::Restrictions { entries, next_id },
-        ) => check.check_page(ledger, *first_id, entries, *next_id),
+        ) => check.check_page(tracker, *first_id, entries, *next_id),
         (
             Command::ShowRestriction { id },
             CommandReply::Restriction {
@@ -184,10 +184,10 @@ pub(super) fn check_result(check: &CommandCheck<'_>, ledger: &Ledger<'_>) -> boo
                 is_stopped,
             },
         ) => {
-            knowledge.check_holder(viewpoint, block, holder);
-            knowledge.check_detection(viewpoint, block, detection);
-            knowledge.check_closure(viewpoint, block, closure);
-            knowledge.check_limits(viewpoint, block, speed_limit_kmh, is_stopped);
+            known_state.check_holder(read_point, block, holder);
+            known_state.check_detection(read_point, block, detection);
+            known_state.check_closure(read_point, block, closure);
+            known_state.check_limits(read_point, block, speed_limit_kmh, is_stopped);
             true
         }
         (

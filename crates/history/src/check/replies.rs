@@ -3,19 +3,19 @@
 use super::directives::Effect;
 use super::position::{Position, Window};
 use super::register::Write;
-use super::sensors::{Claim, Observation, Viewpoint};
+use super::sensors::{Claim, Observation, ReadPoint};
 use super::trains::{Train, TrainStep};
-use super::{Knowledge, Promise, Statistics, paths};
+use super::{KnownState, Promise, Statistics, paths};
 use vumara_authority::{
     AuthorityEnd, BlockId, Detection, Obstacle, Outcome, Request, RequestRefusal, RestrictionId,
     TrainId, TrainReply,
 };
 
-impl Knowledge<'_> {
+impl KnownState<'_> {
     /// Checks that `block` may have `detection`.
     pub(super) fn check_detection(
         &self,
-        viewpoint: &Viewpoint,
+        read_point: &ReadPoint,
         block: BlockId,
         detection: Detection,
     ) {
@@ -29,19 +29,19 @@ impl Knowledge<'_> {
                 Detection::Unknown => "said to be unknown",
             },
         };
-        self.sensors.check_observation(viewpoint, observation);
+        self.sensors.check_observation(read_point, observation);
     }
 
-    /// Checks that the input at `viewpoint` may find `block` with `holder`.
+    /// Checks that the input at `read_point` may find `block` with `holder`.
     pub(super) fn check_holder(
         &self,
-        viewpoint: &Viewpoint,
+        read_point: &ReadPoint,
         block: BlockId,
         holder: Option<TrainId>,
     ) {
-        let Viewpoint {
+        let ReadPoint {
             subject, position, ..
-        } = viewpoint;
+        } = read_point;
         let mut holders = self.holdings.iter_certain_holders(block, *position);
         if let Some(actual) = holders.find(|actual| Some(actual.value) != holder) {
             let reason = format!(
@@ -51,41 +51,52 @@ impl Knowledge<'_> {
                 actual.value.0,
                 actual.window.from.height
             );
-            self.context.report(Promise::Durability, subject, reason);
+            self.context
+                .report_violation(Promise::Durability, subject, reason);
         } else if let Some(holder) =
             holder.filter(|it| !self.holdings.may_hold(*it, block, *position))
         {
             let reason = format!("train={} does not hold block={}", holder.0, block.0);
-            self.context.report(Promise::Justification, subject, reason);
+            self.context
+                .report_violation(Promise::Justification, subject, reason);
         }
     }
 
-    pub(super) fn check_effect(&self, viewpoint: &Viewpoint, effect: Effect, claimed: Option<u32>) {
-        (self.directives).check_effect(&viewpoint.subject, viewpoint.position, effect, claimed);
+    pub(super) fn check_effect(
+        &self,
+        read_point: &ReadPoint,
+        effect: Effect,
+        claimed: Option<u32>,
+    ) {
+        (self.directives).check_effect(&read_point.subject, read_point.position, effect, claimed);
     }
 
     pub(super) fn check_closure(
         &self,
-        viewpoint: &Viewpoint,
+        read_point: &ReadPoint,
         block: BlockId,
         id: Option<RestrictionId>,
     ) {
-        self.check_effect(viewpoint, Effect::Closure(block), id.map(|id| id.0));
+        self.check_effect(read_point, Effect::Closure(block), id.map(|id| id.0));
     }
 
     pub(super) fn check_limits(
         &self,
-        viewpoint: &Viewpoint,
+        read_point: &ReadPoint,
         block: BlockId,
         speed_kmh: Option<u16>,
         is_stopped: bool,
     ) {
         self.check_effect(
-            viewpoint,
+            read_point,
             Effect::SpeedLimit(block),
             speed_kmh.map(u32::from),
         );
-        self.check_effect(viewpoint, Effect::BlockStop(block), is_stopped.then_some(0));
+        self.check_effect(
+            read_point,
+            Effect::BlockStop(block),
+            is_stopped.then_some(0),
+        );
     }
 }
 
@@ -99,28 +110,28 @@ struct Past {
 }
 
 struct ReplyCheck<'a> {
-    knowledge: &'a Knowledge<'a>,
-    viewpoint: Viewpoint,
+    known_state: &'a KnownState<'a>,
+    read_point: ReadPoint,
     train: TrainId,
     past: &'a Past,
     reply: &'a TrainReply,
 }
 
 impl ReplyCheck<'_> {
-    fn report(&self, promise: Promise, reason: impl std::fmt::Display) {
-        self.knowledge
+    fn report_violation(&self, promise: Promise, reason: impl std::fmt::Display) {
+        self.known_state
             .context
-            .report(promise, &self.viewpoint.subject, reason);
+            .report_violation(promise, &self.read_point.subject, reason);
     }
 
     /// Whether `block` is in the train's permit, or `None` if that is uncertain.
     fn is_permitted(&self, block: BlockId) -> Option<bool> {
-        let Knowledge {
+        let KnownState {
             directives,
             holdings,
             ..
-        } = self.knowledge;
-        let position = self.viewpoint.position;
+        } = self.known_state;
+        let position = self.read_point.position;
         let evaluate_write = |write: &&Write<&[BlockId]>| {
             if !write.value.contains(&block)
                 || self.past.certain_deregistration > Some(write.window.to)
@@ -148,7 +159,10 @@ impl ReplyCheck<'_> {
     }
 
     fn check_status(&self, is_request: bool) {
-        let (statuses, position) = (&self.knowledge.directives.statuses, self.viewpoint.position);
+        let (statuses, position) = (
+            &self.known_state.directives.statuses,
+            self.read_point.position,
+        );
         let is_removed = self.reply.is_removed;
         // Without a command in between, the previous reply gives the status even if the initial
         // one is unknown.
@@ -156,28 +170,32 @@ impl ReplyCheck<'_> {
             let mut writes = statuses.iter_writes(self.train.0, Window::new(since, position));
             writes.next().is_none()
         };
-        let expected = (self.knowledge.directives.is_removed(self.train, position))
+        let expected = (self.known_state.directives.is_removed(self.train, position))
             .or_else(|| Some(self.past.last_status.filter(|it| is_unchanged(it.0))?.1));
         let is_refused = self.reply.outcome == Outcome::Refused(RequestRefusal::TrainRemoved);
         if expected == Some(false) && is_removed || is_refused && !is_removed {
-            self.report(Promise::Justification, "the train has not been removed");
+            self.report_violation(Promise::Justification, "the train has not been removed");
         } else if expected == Some(true) && !is_removed || is_request && is_removed && !is_refused {
-            self.report(Promise::Durability, "the removal of the train is ignored");
+            self.report_violation(Promise::Durability, "the removal of the train is ignored");
         }
     }
 
     fn check_held_blocks(&self) {
         let Self {
-            knowledge,
-            viewpoint,
+            known_state,
+            read_point,
             ..
         } = self;
         let stop_order = self.reply.stop_order.map(|id| id.0);
-        knowledge.check_effect(viewpoint, Effect::StopOrder(self.train), stop_order);
+        known_state.check_effect(read_point, Effect::StopOrder(self.train), stop_order);
         for held in &self.reply.authority {
-            let block = knowledge.context.header.layout.segment_block(held.segment);
-            knowledge.check_detection(viewpoint, block, held.detection);
-            knowledge.check_limits(viewpoint, block, held.speed_limit_kmh, held.is_stopped);
+            let block = known_state
+                .context
+                .header
+                .layout
+                .segment_block(held.segment);
+            known_state.check_detection(read_point, block, held.detection);
+            known_state.check_limits(read_point, block, held.speed_limit_kmh, held.is_stopped);
             let expected = match held.detection {
                 Detection::Unknown => self.is_permitted(block),
                 _ => Some(false),
@@ -192,31 +210,37 @@ impl ReplyCheck<'_> {
                     "is_on_sight={} for block={} contradicts the permit",
                     held.is_on_sight, block.0
                 );
-                self.report(promise, reason);
+                self.report_violation(promise, reason);
             }
         }
     }
 
-    fn observe(&self, block: BlockId, claim: Claim, promise: Promise, description: &'static str) {
+    fn check_claim(
+        &self,
+        block: BlockId,
+        claim: Claim,
+        promise: Promise,
+        description: &'static str,
+    ) {
         let observation = Observation {
             block,
             claim,
             promise,
             description,
         };
-        self.knowledge
+        self.known_state
             .sensors
-            .check_observation(&self.viewpoint, observation);
+            .check_observation(&self.read_point, observation);
     }
 
     /// Checks that an extension may take `block`, which is at `index` in the request.
     fn check_extensible(&self, index: usize, block: BlockId) {
-        let Knowledge {
+        let KnownState {
             context, holdings, ..
-        } = self.knowledge;
+        } = self.known_state;
         let held = self.reply.authority.get(index);
         let may_have = |detection| held.is_none_or(|held| held.detection == detection);
-        let release_height = holdings.find_certain_release(block, self.viewpoint.position);
+        let release_height = holdings.find_certain_release(block, self.read_point.position);
         let min_date_ms = release_height.map_or(0, |it| {
             context.batches.get_min_time_ms(it).saturating_add(1)
         });
@@ -230,24 +254,24 @@ impl ReplyCheck<'_> {
             clear_dates_ms: may_have(Detection::Clear).then_some(min_date_ms..=u64::MAX),
         };
         let description = "said to be grantable, which needs a permit or a clear report dated after its last release,";
-        self.observe(block, claim, Promise::Rules, description);
+        self.check_claim(block, claim, Promise::Rules, description);
     }
 
     fn check_awaiting_clear(&self, block: BlockId) {
-        let Knowledge {
+        let KnownState {
             context, holdings, ..
-        } = self.knowledge;
+        } = self.known_state;
         let max_age_ms = context.header.parameters.report_max_age_ms;
         let min_height = context
             .batches
-            .find_min_height(self.viewpoint.judged_ms.saturating_sub(max_age_ms));
+            .find_min_height(self.read_point.judged_ms.saturating_sub(max_age_ms));
         let release_height =
-            holdings.find_possible_release(block, min_height, self.viewpoint.position);
+            holdings.find_possible_release(block, min_height, self.read_point.position);
         let claim = Claim {
             clear_dates_ms: release_height.map(|it| 0..=context.batches.get_max_time_ms(it)),
             ..Claim::from_detections(&[])
         };
-        self.observe(
+        self.check_claim(
             block,
             claim,
             Promise::Justification,
@@ -258,32 +282,32 @@ impl ReplyCheck<'_> {
     /// Checks the named obstacle, and the absence of those that take precedence.
     fn check_obstacle(&self, block: BlockId, obstacle: Option<Obstacle>) {
         let Self {
-            knowledge,
-            viewpoint,
+            known_state,
+            read_point,
             ..
         } = self;
         if let Some(Obstacle::Held { holder }) = obstacle {
             if holder == self.train {
-                self.report(
+                self.report_violation(
                     Promise::Justification,
                     format!("the train itself is said to obstruct block={}", block.0),
                 );
             }
-            return knowledge.check_holder(viewpoint, block, Some(holder));
+            return known_state.check_holder(read_point, block, Some(holder));
         }
-        knowledge.check_holder(viewpoint, block, None);
+        known_state.check_holder(read_point, block, None);
         if let Some(Obstacle::Closed { id }) = obstacle {
-            return knowledge.check_closure(viewpoint, block, Some(id));
+            return known_state.check_closure(read_point, block, Some(id));
         }
-        knowledge.check_closure(viewpoint, block, None);
+        known_state.check_closure(read_point, block, None);
         match obstacle {
             Some(Obstacle::Occupied) => {
-                knowledge.check_detection(viewpoint, block, Detection::Occupied)
+                known_state.check_detection(read_point, block, Detection::Occupied)
             }
             Some(Obstacle::Unknown) => {
-                knowledge.check_detection(viewpoint, block, Detection::Unknown);
+                known_state.check_detection(read_point, block, Detection::Unknown);
                 if self.is_permitted(block) == Some(true) {
-                    self.report(
+                    self.report_violation(
                         Promise::Durability,
                         format!("the permit for block={} is ignored", block.0),
                     );
@@ -292,7 +316,7 @@ impl ReplyCheck<'_> {
             Some(_) => self.check_awaiting_clear(block),
             None => {
                 let claim = Claim::from_detections(&[Detection::Clear, Detection::Unknown]);
-                self.observe(block, claim, Promise::Freshness, "said not to be occupied");
+                self.check_claim(block, claim, Promise::Freshness, "said not to be occupied");
             }
         }
     }
@@ -305,12 +329,12 @@ impl ReplyCheck<'_> {
         statistics: &mut Statistics,
     ) {
         let Self {
-            knowledge,
-            viewpoint,
+            known_state,
+            read_point,
             reply,
             ..
         } = self;
-        let (layout, path) = (&knowledge.context.header.layout, paths::get_path(request));
+        let (layout, path) = (&known_state.context.header.layout, paths::get_path(request));
         let obstacle_index =
             paths::find_obstacle_index(layout, request, reply.outcome).unwrap_or(0);
         for (index, segment) in path
@@ -323,14 +347,14 @@ impl ReplyCheck<'_> {
             // The check of exclusion covers the holders of granted blocks.
             match index < reply.authority.len() {
                 true => statistics.granted_block_count += 1,
-                false => knowledge.check_holder(viewpoint, block, None),
+                false => known_state.check_holder(read_point, block, None),
             }
-            knowledge.check_closure(viewpoint, block, None);
+            known_state.check_closure(read_point, block, None);
             match request {
                 Request::Move { .. } => self.check_extensible(index, block),
                 Request::Register { .. } => {
                     let claim = Claim::from_detections(&[Detection::Occupied]);
-                    self.observe(
+                    self.check_claim(
                         block,
                         claim,
                         Promise::Rules,
@@ -360,7 +384,7 @@ fn is_deregistration(step: &TrainStep) -> bool {
     matches!(&step.request, Some(Request::Move { path, .. }) if path.is_empty())
 }
 
-pub(super) fn check_replies(knowledge: &Knowledge<'_>, train: &Train) -> Statistics {
+pub(super) fn check_replies(known_state: &KnownState<'_>, train: &Train) -> Statistics {
     let mut statistics = Statistics::default();
     let mut past = Past {
         possible_deregistration: None,
@@ -376,8 +400,8 @@ pub(super) fn check_replies(knowledge: &Knowledge<'_>, train: &Train) -> Statist
         };
         let position = step.window.from;
         let check = ReplyCheck {
-            knowledge,
-            viewpoint: Viewpoint {
+            known_state,
+            read_point: ReadPoint {
                 subject: step.subject,
                 position,
                 batch_time_ms: reception.batch_time_ms,

@@ -146,14 +146,14 @@ impl Subject {
 }
 
 /// Collects violations from many threads. The result does not depend on their timing.
-pub(super) struct Findings {
+pub(super) struct ViolationCollector {
     roster: DeviceRoster,
     max_violation_count: usize,
     /// The total count and the listed violations of each promise.
     promises: Mutex<BTreeMap<Promise, (u64, BTreeSet<Violation>)>>,
 }
 
-impl Findings {
+impl ViolationCollector {
     pub fn new(roster: DeviceRoster, max_violation_count: usize) -> Self {
         Self {
             roster,
@@ -163,7 +163,7 @@ impl Findings {
     }
 
     #[cold]
-    pub fn report(&self, promise: Promise, subject: &Subject, reason: impl Display) {
+    pub fn report_violation(&self, promise: Promise, subject: &Subject, reason: impl Display) {
         let violation = Violation {
             promise,
             height: subject.reception.map(|reception| reception.height),

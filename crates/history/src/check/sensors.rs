@@ -85,7 +85,7 @@ impl SensorShard {
 
 /// An answer's position, and the two times at which it evaluates detection.
 #[derive(Clone, Copy)]
-pub(super) struct Viewpoint {
+pub(super) struct ReadPoint {
     pub subject: Subject,
     pub position: Position,
     pub batch_time_ms: u64,
@@ -127,7 +127,7 @@ pub(super) struct Sensors<'a> {
     context: &'a Context<'a>,
     shards: Vec<SensorShard>,
     /// Observations that more than one report could explain. They constrain one another.
-    deferred: Mutex<Vec<(Viewpoint, Observation)>>,
+    deferred: Mutex<Vec<(ReadPoint, Observation)>>,
 }
 
 impl<'a> Sensors<'a> {
@@ -165,14 +165,14 @@ impl<'a> Sensors<'a> {
         )
     }
 
-    /// Whether `claim` holds at `viewpoint` if `record` is the stored report.
-    fn can_explain(&self, record: &Record, viewpoint: &Viewpoint, claim: &Claim) -> bool {
+    /// Whether `claim` holds at `read_point` if `record` is the stored report.
+    fn can_explain(&self, record: &Record, read_point: &ReadPoint, claim: &Claim) -> bool {
         let parameters = &self.context.header.parameters;
         let (mut min_date_ms, mut max_date_ms) = match record.state {
             State::Occupied => return claim.allows_occupied,
             State::Disturbed => return claim.allows_unknown,
             State::Unrecorded if claim.allows_occupied || claim.allows_unknown => return true,
-            State::Unrecorded => (0, viewpoint.batch_time_ms),
+            State::Unrecorded => (0, read_point.batch_time_ms),
             State::Clear => (record.time_ms, record.time_ms),
         };
         if record.base_distance > 0 {
@@ -181,23 +181,23 @@ impl<'a> Sensors<'a> {
             let min_valid_ms = record.time_ms.saturating_sub(parameters.report_max_lead_ms);
             if claim.allows_unknown && earliest_ms < min_valid_ms {
                 return true;
-            } else if viewpoint.batch_time_ms < min_valid_ms {
+            } else if read_point.batch_time_ms < min_valid_ms {
                 return false;
             }
             min_date_ms = min_date_ms.min(earliest_ms.max(min_valid_ms));
-            max_date_ms = max_date_ms.min(viewpoint.batch_time_ms);
+            max_date_ms = max_date_ms.min(read_point.batch_time_ms);
         }
-        let min_fresh_ms = (viewpoint.judged_ms).saturating_sub(parameters.report_max_age_ms);
+        let min_fresh_ms = (read_point.judged_ms).saturating_sub(parameters.report_max_age_ms);
         claim.allows_unknown && min_date_ms < min_fresh_ms
             || claim.clear_dates_ms.as_ref().is_some_and(|dates| {
                 min_date_ms.max(min_fresh_ms).max(*dates.start()) <= max_date_ms.min(*dates.end())
             })
     }
 
-    /// Whether `claim` may hold for `block` at `viewpoint`.
-    pub fn is_possible(&self, block: BlockId, viewpoint: &Viewpoint, claim: &Claim) -> bool {
-        let (records, candidates) = self.find_candidates(block, Window::at(viewpoint.position));
-        (records[candidates].iter()).any(|record| self.can_explain(record, viewpoint, claim))
+    /// Whether `claim` may hold for `block` at `read_point`.
+    pub fn is_possible(&self, block: BlockId, read_point: &ReadPoint, claim: &Claim) -> bool {
+        let (records, candidates) = self.find_candidates(block, Window::at(read_point.position));
+        (records[candidates].iter()).any(|record| self.can_explain(record, read_point, claim))
     }
 
     /// Whether `block` may have been reported occupied somewhere in `window`.
@@ -220,14 +220,14 @@ impl<'a> Sensors<'a> {
     }
 
     /// Checks `observation` now, or in [`Self::check_deferred_observations`].
-    pub fn check_observation(&self, viewpoint: &Viewpoint, observation: Observation) {
-        let window = Window::at(viewpoint.position);
+    pub fn check_observation(&self, read_point: &ReadPoint, observation: Observation) {
+        let window = Window::at(read_point.position);
         let (records, candidates) = self.find_candidates(observation.block, window);
         if candidates.start() == candidates.end() {
-            self.find_explanation(records, candidates, viewpoint, &observation);
+            self.find_explanation(records, candidates, read_point, &observation);
         } else {
             let mut deferred = self.deferred.lock().expect("no holder of the lock panics");
-            deferred.push((*viewpoint, observation));
+            deferred.push((*read_point, observation));
         }
     }
 
@@ -236,11 +236,11 @@ impl<'a> Sensors<'a> {
         &self,
         records: &[Record],
         candidates: RangeInclusive<usize>,
-        viewpoint: &Viewpoint,
+        read_point: &ReadPoint,
         observation: &Observation,
     ) -> Option<usize> {
         let explanation = (candidates.clone())
-            .find(|index| self.can_explain(&records[*index], viewpoint, &observation.claim));
+            .find(|index| self.can_explain(&records[*index], read_point, &observation.claim));
         if explanation.is_none() {
             let Record {
                 height,
@@ -253,11 +253,11 @@ impl<'a> Sensors<'a> {
                  with time_ms={time_ms}, and none of {} newer unacknowledged reports explains that",
                 observation.block.0,
                 observation.description,
-                viewpoint.judged_ms,
+                read_point.judged_ms,
                 candidates.count() - 1
             );
             self.context
-                .report(observation.promise, &viewpoint.subject, reason);
+                .report_violation(observation.promise, &read_point.subject, reason);
         }
         explanation
     }
@@ -269,12 +269,12 @@ impl<'a> Sensors<'a> {
         let blocks = deferred.par_chunk_by(|first, second| first.1.block == second.1.block);
         blocks.for_each(|observations| {
             let mut oldest = 0;
-            for (viewpoint, observation) in observations {
-                let window = Window::at(viewpoint.position);
+            for (read_point, observation) in observations {
+                let window = Window::at(read_point.position);
                 let (records, candidates) = self.find_candidates(observation.block, window);
                 let candidates = oldest.max(*candidates.start())..=*candidates.end();
                 let explanation =
-                    self.find_explanation(records, candidates, viewpoint, observation);
+                    self.find_explanation(records, candidates, read_point, observation);
                 oldest = explanation.unwrap_or(oldest);
             }
         });

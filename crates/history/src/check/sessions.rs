@@ -89,8 +89,9 @@ fn check_response(
     response: &Response,
 ) {
     let (header, height) = (&operation.input.header, response.reception.height);
-    let report =
-        |promise, reason: String| context.report(promise, &operation.get_subject(), reason);
+    let report = |promise, reason: String| {
+        context.report_violation(promise, &operation.get_subject(), reason)
+    };
     let last_seen = context
         .batches
         .find_last_seen_before(operation.earliest_sent_us);
@@ -171,7 +172,7 @@ fn check_opens(context: &Context<'_>, operations: &[Operation]) {
                 };
                 let reason =
                     format!("it found session={found} after an answer with session={expected}");
-                context.report(promise, &operation.get_subject(), reason);
+                context.report_violation(promise, &operation.get_subject(), reason);
             }
         }
         known = Some((generation, response.session));
@@ -230,7 +231,7 @@ fn build_chain(context: &Context<'_>, operations: Vec<Operation>) -> Chain {
                 "the device's input with session={} sequence={} was executed at height={}",
                 last_key.1, last_key.2, last.height
             );
-            context.report(Promise::Order, &operation.get_subject(), reason);
+            context.report_violation(Promise::Order, &operation.get_subject(), reason);
             continue;
         }
         // A batch has one input per device besides opens, and a newer input fences older ones.

@@ -58,7 +58,7 @@ impl Train {
                 .as_ref()
                 .is_some_and(|reply| reply.is_none() || !is_decoded)
             {
-                context.report(
+                context.report_violation(
                     Promise::Rules,
                     &subject,
                     "the request or its reply is malformed",
@@ -95,8 +95,8 @@ pub(super) struct Transition {
     pub is_release_certain: bool,
 }
 
-/// Walks through one train's steps.
-pub(super) struct Walker<'a> {
+/// Follows one train's path through its steps.
+pub(super) struct PathTracker<'a> {
     context: &'a Context<'a>,
     sensors: &'a Sensors<'a>,
     directives: &'a Directives<'a>,
@@ -111,7 +111,7 @@ pub(super) struct Walker<'a> {
     pub transitions: Vec<Interval<Transition>>,
 }
 
-impl<'a> Walker<'a> {
+impl<'a> PathTracker<'a> {
     pub fn new(
         context: &'a Context<'a>,
         sensors: &'a Sensors<'a>,
@@ -278,7 +278,8 @@ impl<'a> Walker<'a> {
                 .unwrap_or_default(),
             list_ids(granted)
         );
-        self.context.report(promise, &step.subject, reason);
+        self.context
+            .report_violation(promise, &step.subject, reason);
         None
     }
 
@@ -295,7 +296,7 @@ impl<'a> Walker<'a> {
     }
 
     /// Notes that the train has `path` after the input at `position`, which follows `pending`.
-    fn advance(&mut self, pending: &[TrainStep], position: Position, path: Vec<SegmentId>) {
+    fn record_path(&mut self, pending: &[TrainStep], position: Position, path: Vec<SegmentId>) {
         let layout = &self.context.header.layout;
         let mut held: Vec<_> = path
             .iter()
@@ -341,12 +342,12 @@ impl<'a> Walker<'a> {
         .take_while(|write| write.window.from < position)
         .filter(|write| write.value == Status::Removed);
         for write in removals {
-            self.advance(pending, write.window.from, Vec::new());
+            self.record_path(pending, write.window.from, Vec::new());
         }
     }
 
     /// Checks the path in each reply, and fills in `retained_count`.
-    pub fn walk(&mut self, steps: &mut [TrainStep]) {
+    pub fn check_steps(&mut self, steps: &mut [TrainStep]) {
         let mut pending_start = 0;
         for index in 0..steps.len() {
             let (pending, step) = (&steps[pending_start..index], &steps[index]);
@@ -354,12 +355,12 @@ impl<'a> Walker<'a> {
             let (position, granted) = (step.window.from, collect_path(reply));
             self.apply_removals(pending, position);
             let retained_count = self.check_reply(pending, step, reply.outcome, &granted);
-            self.advance(pending, position, granted);
+            self.record_path(pending, position, granted);
             steps[index].retained_count = retained_count;
             pending_start = index + 1;
         }
         let pending = &steps[pending_start..];
         self.apply_removals(pending, Position::END);
-        self.advance(pending, Position::END, Vec::new());
+        self.record_path(pending, Position::END, Vec::new());
     }
 }

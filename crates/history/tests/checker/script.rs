@@ -37,11 +37,11 @@ impl Script {
                 &[],
             );
             script.service.log_entry(Entry::Input(open.clone()));
-            script.execute(open);
+            script.execute_input(open);
         }
         for block in 0..BLOCK_COUNT {
             let input = script.send_report(block, if block % 7 == 0 { OCCUPIED } else { CLEAR });
-            script.execute(input);
+            script.execute_input(input);
         }
         for (train, segment) in [(EASTBOUND_TRAIN, 0), (WESTBOUND_TRAIN, 15)] {
             let payload = Request::Register {
@@ -49,7 +49,7 @@ impl Script {
             }
             .encode();
             let input = script.send_input(train, InputKind::Request, 0, &payload);
-            script.execute(input);
+            script.execute_input(input);
         }
         script
     }
@@ -96,25 +96,25 @@ impl Script {
         self.send_input(dispatcher, InputKind::Command, 0, &command.encode())
     }
 
-    pub fn execute_silently(&mut self, inputs: Vec<Input>) -> Vec<Entry> {
+    pub fn execute_unrecorded(&mut self, inputs: Vec<Input>) -> Vec<Entry> {
         self.service.now_us += 10_000;
         self.service.execute_batch(inputs)
     }
 
-    pub fn execute(&mut self, input: Input) {
-        let answer = self.execute_silently(vec![input]).remove(0);
+    pub fn execute_input(&mut self, input: Input) {
+        let answer = self.execute_unrecorded(vec![input]).remove(0);
         self.service.log_entry(answer);
     }
 
     pub fn execute_move(&mut self, train: u32, length: u32) {
         let input = self.send_move(train, length);
-        self.execute(input);
+        self.execute_input(input);
     }
 
     /// Answers `input`. A faulty service then continues as if the batch had been empty.
     pub fn execute_and_forget(&mut self, input: Input) {
         let old_machine = self.service.clone_machine();
-        self.execute(input);
+        self.execute_input(input);
         if self.is_faulty {
             self.service.machine = old_machine;
             self.service.execute_batch(Vec::new());

@@ -47,13 +47,13 @@ fn double_grant_after_a_lost_answer_breaks_exclusion() {
         |script| {
             let input = script.send_move(EASTBOUND_TRAIN, 5);
             let mut other_machine = script.service.clone_machine();
-            script.execute_silently(vec![input]);
+            script.execute_unrecorded(vec![input]);
             let input = script.send_move(WESTBOUND_TRAIN, 4);
             if script.is_faulty {
                 std::mem::swap(&mut script.service.machine, &mut other_machine);
                 script.service.execute_batch(Vec::new());
             }
-            script.execute(input);
+            script.execute_input(input);
             if script.is_faulty {
                 script.service.machine = other_machine;
                 script.service.execute_batch(Vec::new());
@@ -109,7 +109,7 @@ fn lost_grant_breaks_durability() {
                     script.send_move(EASTBOUND_TRAIN, 4);
                 }
                 let input = script.send_report(2, OCCUPIED);
-                script.execute(input);
+                script.execute_input(input);
                 script.execute_move(EASTBOUND_TRAIN, 3);
             },
         );
@@ -124,14 +124,14 @@ fn grant_that_a_disaster_recovery_loses_breaks_durability() {
         let recorded_count = script.service.entries.len();
         let (id, restriction) = (RestrictionId(0), Restriction::StopAll);
         let input = script.send_command(DISPATCHER, Command::Impose { id, restriction });
-        script.execute(input);
+        script.execute_input(input);
         script.service.entries.truncate(recorded_count);
         script.service.header.epoch += 1;
         let input = script.send_report(1, OCCUPIED);
-        script.execute(input);
+        script.execute_input(input);
         script.execute_move(EASTBOUND_TRAIN, 3);
         let input = script.send_command(DISPATCHER, Command::Lift { id });
-        script.execute(input);
+        script.execute_input(input);
         script.service.header.epoch -= 1;
         script.service.options.recovery_count = 1;
     });
@@ -177,7 +177,7 @@ fn lost_restriction_is_detected_by_queries() {
             let input = script.send_command(DISPATCHER, Command::Impose { id, restriction });
             script.execute_and_forget(input);
             let input = script.send_command(DISPATCHER, query.clone());
-            script.execute(input);
+            script.execute_input(input);
         });
     }
 }
@@ -202,7 +202,7 @@ fn lost_session_breaks_durability() {
 fn removal_by_one_dispatcher_breaks_the_rules() {
     assert_detected(Promise::Rules, "no other dispatcher", |script| {
         let input = script.send_command(DISPATCHER, Command::BeginRemoval { train: TrainId(0) });
-        script.execute(input);
+        script.execute_input(input);
         script.alter_decision(|reply| *reply = CommandReply::Applied);
     });
 }
@@ -229,7 +229,7 @@ fn unacknowledged_report_that_an_answer_showed_cannot_be_undone() {
             let report = script.send_report(2, OCCUPIED);
             let request = script.send_move(EASTBOUND_TRAIN, 4);
             let old_machine = script.service.clone_machine();
-            let answer = script.execute_silently(vec![report, request]).remove(1);
+            let answer = script.execute_unrecorded(vec![report, request]).remove(1);
             script.service.log_entry(answer);
             if script.is_faulty {
                 script.service.machine = old_machine;
@@ -258,9 +258,9 @@ fn grant_before_a_new_clear_report_breaks_the_rules() {
 fn order_request_in_the_past(script: &mut Script) {
     let request = script.send_move(EASTBOUND_TRAIN, 4);
     let request_index = script.service.entries.len() - 1;
-    let answer = script.execute_silently(vec![request]).remove(0);
+    let answer = script.execute_unrecorded(vec![request]).remove(0);
     let report = script.send_report(2, OCCUPIED);
-    script.execute(report);
+    script.execute_input(report);
     script.service.now_us += 5_000;
     if script.is_faulty {
         script.service.entries[request_index].0 = script.service.now_us;
@@ -376,7 +376,7 @@ fn late_or_missing_answer_breaks_the_deadline_outside_excluded_intervals() {
             script.service.options.excluded_intervals.push(outage);
             script.service.now_us += 1_100_000;
             if is_answered {
-                script.execute(input);
+                script.execute_input(input);
             }
         });
     }

@@ -325,7 +325,7 @@ impl Subjects {
 }
 
 /// Returns the block list of `restriction`, which is empty if it has none.
-pub(crate) fn get_restricted_blocks(restriction: &Restriction) -> &[BlockId] {
+pub fn get_restricted_blocks(restriction: &Restriction) -> &[BlockId] {
     match restriction {
         Restriction::Closure { blocks }
         | Restriction::StopBlocks { blocks }

@@ -12,8 +12,7 @@ use vumara_config::ClusterConfig;
 use vumara_execution::{ExecutedBatch, Implementation, StateMachine};
 use vumara_protocol::{BatchId, Checkpoint};
 
-pub(crate) use events::get_restricted_blocks;
-pub use events::{Event, EventDetail, EventFilter, describe_answer};
+pub use events::{Event, EventDetail, EventFilter, describe_answer, get_restricted_blocks};
 pub use holder::HolderReport;
 
 use crate::format_time;

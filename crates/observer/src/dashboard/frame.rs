@@ -15,7 +15,7 @@ use vumara_protocol::{BatchId, DeviceId};
 use super::trains::{Reason, TrainCondition, TrainState, find_cycles, find_front_index};
 use crate::audit::get_restricted_blocks;
 
-// The bits of a block on the map. `assets/map.js` relies on the values.
+// The bits of a block on the map. `assets/painter.js` relies on the values.
 const OCCUPIED: u8 = 1;
 const UNKNOWN: u8 = 1 << 1;
 const HELD: u8 = 1 << 2;

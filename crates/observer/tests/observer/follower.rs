@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde_json::json;
 
 use crate::chain::LAST_HEIGHT;
-use crate::mock::Behavior::*;
+use crate::mock::Behaviour::*;
 use crate::mock::{Observer, start_replicas};
 
 #[test]

@@ -19,7 +19,7 @@ use crate::chain::{Chain, LAST_HEIGHT, UNLIMITED, find_implementation};
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Behavior {
+pub enum Behaviour {
     Correct,
     Closes,
     Hangs,
@@ -44,17 +44,17 @@ pub struct Script {
 }
 
 impl Script {
-    fn serve_request(&self, index: usize, behavior: Behavior, request: Request) -> Response {
+    fn serve_request(&self, index: usize, behaviour: Behaviour, request: Request) -> Response {
         let chain = &self.chain;
         let mut image = chain.images[&self.checkpoint_height].clone();
-        if behavior == Behavior::ForgesSnapshot {
+        if behaviour == Behaviour::ForgesSnapshot {
             image = SnapshotImage::new(
                 chain.images[&LAST_HEIGHT].checkpoint.batch,
                 image.bytes[1..].to_vec(),
             );
         }
         let is_pruned = |root| {
-            behavior == Behavior::Correct
+            behaviour == Behaviour::Correct
                 && (self.is_snapshot_pruned || root != image.checkpoint.root)
         };
         match request {
@@ -70,7 +70,7 @@ impl Script {
                 index,
                 bytes: Vec::new(),
             },
-            Request::FinalBatches { first_height } => self.list_batches(behavior, first_height),
+            Request::FinalBatches { first_height } => self.list_batches(behaviour, first_height),
             Request::Checkpoints => Response::Checkpoints(vec![CheckpointVote::sign(
                 &chain.identities[index],
                 image.checkpoint,
@@ -88,9 +88,9 @@ impl Script {
         }
     }
 
-    fn list_batches(&self, behavior: Behavior, first_height: u64) -> Response {
-        let retained_height = match behavior {
-            Behavior::ForgesSnapshot => u64::MAX,
+    fn list_batches(&self, behaviour: Behaviour, first_height: u64) -> Response {
+        let retained_height = match behaviour {
+            Behaviour::ForgesSnapshot => u64::MAX,
             _ => self.retained_height,
         };
         if !(retained_height..=self.final_height).contains(&first_height) {
@@ -110,15 +110,15 @@ impl Script {
             Vec::new(),
             Default::default(),
         ));
-        match behavior {
-            Behavior::ForgesAncestor => run.batches[0] = forged,
-            Behavior::ForgesFinalization => {
+        match behaviour {
+            Behaviour::ForgesAncestor => run.batches[0] = forged,
+            Behaviour::ForgesFinalization => {
                 run.finalization = self
                     .chain
                     .sign_statement(Statement::Finalize(forged.id()), 4);
                 run.batches = vec![forged];
             }
-            Behavior::SendsNotarization => {
+            Behaviour::SendsNotarization => {
                 run.finalization = self
                     .chain
                     .sign_statement(Statement::Notarize(forged.id()), 5);
@@ -138,7 +138,7 @@ fn serve_connection(
     mut stream: TcpStream,
     script: &RwLock<Script>,
     index: usize,
-    behavior: Behavior,
+    behaviour: Behaviour,
 ) -> io::Result<()> {
     let config = script.read().chain.config.clone();
     let mut payload = borsh::to_vec(&(PEER_PROTOCOL_VERSION, config.cluster_id, config.epoch))?;
@@ -146,13 +146,13 @@ fn serve_connection(
         let mut frame = Vec::new();
         write_frame(&mut frame, &payload);
         stream.write_all(&frame)?;
-        if behavior == Behavior::Hangs {
+        if behaviour == Behaviour::Hangs {
             return io::copy(&mut stream, &mut io::sink()).map(drop);
         }
         let mut prefix = [0; 4];
         stream.read_exact(&mut prefix)?;
         // The same port receives the observer's HTTP requests for `/status`.
-        if behavior == Behavior::Closes || &prefix == b"GET " {
+        if behaviour == Behaviour::Closes || &prefix == b"GET " {
             return Ok(());
         }
         let mut bytes = vec![0; u32::from_le_bytes(prefix) as usize];
@@ -162,12 +162,12 @@ fn serve_connection(
             return Ok(());
         }
         payload =
-            borsh::to_vec(&script.serve_request(index, behavior, borsh::from_slice(&bytes)?))?;
+            borsh::to_vec(&script.serve_request(index, behaviour, borsh::from_slice(&bytes)?))?;
     }
 }
 
 /// The replicas listen until the test process ends.
-pub fn start_replicas(behaviors: [Behavior; 7]) -> Arc<RwLock<Script>> {
+pub fn start_replicas(behaviours: [Behaviour; 7]) -> Arc<RwLock<Script>> {
     let listeners = [(); 7].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
     let script = Arc::new(RwLock::new(Script {
         chain: Chain::create_at(
@@ -185,7 +185,7 @@ pub fn start_replicas(behaviors: [Behavior; 7]) -> Arc<RwLock<Script>> {
         let script = Arc::downgrade(&script);
         thread::spawn(move || {
             while let (Ok((stream, _)), Some(script)) = (listener.accept(), script.upgrade()) {
-                thread::spawn(move || serve_connection(stream, &script, index, behaviors[index]));
+                thread::spawn(move || serve_connection(stream, &script, index, behaviours[index]));
             }
         });
     }

@@ -9,7 +9,7 @@ use vumara_authority::{
     TrainRecord, TrainReply, TrainStatus,
 };
 
-/// A train's state on the map. `assets/map.js` relies on the values.
+/// A train's state on the map. `assets/painter.js` relies on the values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum TrainState {

@@ -1,22 +1,23 @@
 //! `vumara audit`
 
+mod output;
+
 use std::fs;
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use serde::Serialize;
-use vumara_authority::{BlockId, BlockRecord, Request, Restriction, TrainId};
+use vumara_authority::{BlockId, TrainId};
 use vumara_config::ClusterConfig;
 use vumara_observer::audit::{
-    AuditLog, Event, EventDetail, EventFilter, HolderReport, Interval, ReplaySummary, Step,
-    describe_answer,
+    AuditLog, EventFilter, Interval, ReplaySummary, Step, describe_answer,
 };
-use vumara_observer::{format_time, parse_time};
-use vumara_protocol::{AnswerCertificate, BatchId};
+use vumara_observer::parse_time;
+use vumara_protocol::AnswerCertificate;
 
 use crate::arguments::ClusterArgument;
 use crate::observer::LogArguments;
+use output::{describe_batch, write_holder, write_json, write_summary};
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
@@ -205,18 +206,6 @@ fn find_block(log: &AuditLog, name: &str) -> Result<BlockId> {
         .with_context(|| format!("--block={name:?} is not in the layout"))
 }
 
-fn write_json(output: &mut impl Write, value: &impl Serialize) -> Result<()> {
-    serde_json::to_writer(&mut *output, value).map_err(io::Error::from)?;
-    Ok(writeln!(output)?)
-}
-
-fn describe_batch(batch: BatchId) -> String {
-    match batch.height {
-        0 => "genesis".to_owned(),
-        height => format!("height {height} ({})", format_time(batch.time_ms)),
-    }
-}
-
 fn verify_certificates(output: &mut impl Write, config: &ClusterConfig, path: &Path) -> Result<()> {
     let text = fs::read_to_string(path)?;
     let text = text.trim_start_matches('\u{feff}');
@@ -237,119 +226,6 @@ fn verify_certificates(output: &mut impl Write, config: &ClusterConfig, path: &P
             .map(|proof| proof.replica.index())
             .collect();
         write_json(output, &description)?;
-    }
-    Ok(())
-}
-
-fn write_summary(
-    output: &mut impl Write,
-    summary: &ReplaySummary,
-    implementation: &str,
-) -> io::Result<()> {
-    writeln!(
-        output,
-        "Verified {} segments, from {} to {}.\n\
-         Replayed {} batches with {} answers through {implementation}, and reproduced {} certified checkpoints.",
-        summary.segment_count,
-        describe_batch(summary.first_batch),
-        describe_batch(summary.last_batch),
-        summary.batch_count,
-        summary.answer_count,
-        summary.matched_checkpoint_count
-    )?;
-    for gap in &summary.gaps {
-        writeln!(output, "Gap: {gap}")?;
-    }
-    if let byte_count @ 1.. = summary.incomplete_byte_count {
-        writeln!(
-            output,
-            "Not verified: {byte_count} bytes of an incomplete last record"
-        )?;
-    }
-    for path in &summary.discarded_files {
-        writeln!(output, "Not verified: damaged bytes in {}", path.display())?;
-    }
-    if let count @ 1.. = summary.other_epoch_segment_count {
-        writeln!(
-            output,
-            "Not verified: {count} segments of other epochs, which need their own cluster files"
-        )?;
-    }
-    Ok(())
-}
-
-fn describe_event(event: &Event) -> String {
-    let action = match &event.detail {
-        EventDetail::Report { state, .. } => {
-            format!("the sensor reported {state:?}").to_lowercase()
-        }
-        EventDetail::Request {
-            train,
-            request: Request::Register { .. },
-            ..
-        } => format!("train {} registered", train.0),
-        EventDetail::Request { train, .. } | EventDetail::Session { train, .. } => {
-            format!("train {} requested a path", train.0)
-        }
-        EventDetail::Command { dispatcher, .. } => {
-            format!("dispatcher {} confirmed the holder's removal", dispatcher.0)
-        }
-    };
-    let effects = [("granted", &event.granted), ("released", &event.released)].into_iter();
-    let effects: String = (effects.filter(|(_, names)| !names.is_empty()))
-        .map(|(effect, names)| format!("; {effect} {names:?}"))
-        .collect();
-    format!(
-        "height {} ({}): {action}{effects}",
-        event.height, event.time
-    )
-}
-
-fn write_holder(output: &mut impl Write, report: &HolderReport) -> io::Result<()> {
-    let holder = report
-        .holder
-        .map_or("no train".to_owned(), |train| format!("train {}", train.0));
-    let batch = describe_batch(report.batch);
-    writeln!(
-        output,
-        "Block {:?} was held by {holder} at {batch}.",
-        report.block_name
-    )?;
-    let sensor = match report.sensor {
-        BlockRecord::Silent => "silent",
-        BlockRecord::Clear { .. } => "clear",
-        BlockRecord::Occupied => "occupied",
-        BlockRecord::Disturbed => "disturbed",
-    };
-    writeln!(output, "  Sensor:       {sensor}")?;
-    for record in &report.restrictions {
-        let kind = match record.restriction {
-            Restriction::Closure { .. } => "closure".to_owned(),
-            Restriction::SpeedLimit { speed_kmh, .. } => format!("speed limit of {speed_kmh} km/h"),
-            _ => "stop".to_owned(),
-        };
-        writeln!(
-            output,
-            "  Restriction:  {}, a {kind} by dispatcher {}",
-            record.id.0, record.owner.0
-        )?;
-    }
-    let events = [
-        ("Last release:", &report.release),
-        ("Before grant:", &report.report),
-        ("Grant:", &report.grant),
-    ];
-    for (label, event) in events {
-        if let Some(event) = event {
-            writeln!(output, "  {label:<13} {}", describe_event(event))?;
-        }
-    }
-    if report.holder.is_some() && report.grant.is_none() {
-        let start = describe_batch(report.searched_from);
-        writeln!(
-            output,
-            "  Grant:        at or before {start}, where the log starts or resumes after a gap"
-        )?;
     }
     Ok(())
 }

@@ -27,7 +27,7 @@ pub fn restart_devices(
         trains_per_connection: DEVICES_PER_CONNECTION,
         sensors_per_connection: DEVICES_PER_CONNECTION,
         partial_reach: None,
-        history_directory: Some(history_directory.with_extension("audit")),
+        history_directory: Some(history_directory.with_extension("restart")),
         ..config
     })?;
     let deadline = Instant::now() + TIMEOUT;
@@ -37,7 +37,7 @@ pub fn restart_devices(
     }
     for path in generator.finish(Duration::ZERO)?.history_files {
         let name = path.file_name().unwrap_or_default().display();
-        fs::rename(&path, history_directory.join(format!("audit-{name}")))?;
+        fs::rename(&path, history_directory.join(format!("restart-{name}")))?;
     }
     Ok(())
 }
