@@ -41,7 +41,13 @@ impl Checkpoints {
         let votes = &mut self.votes[vote.signer.index()];
         votes.insert(checkpoint.batch.height, *vote);
         if votes.len() > MAX_VOTES_PER_REPLICA {
-            votes.pop_first();
+            // A correct replica holds no vote below `MAX_IMAGE_COUNT` others. The higher ones are
+            // then from before its repair, and must not displace its votes for ever.
+            if votes.range(checkpoint.batch.height..).count() > MAX_IMAGE_COUNT {
+                votes.pop_last();
+            } else {
+                votes.pop_first();
+            }
         }
         let vote_count = self.count_votes(&checkpoint);
         for (highest, quorum) in [

@@ -11,6 +11,9 @@ use vumara_protocol::{
 
 /// A peer that sent something that no correct replica sends is ignored for this long.
 const BAN_DURATION: Micros = SECOND;
+/// A new link may come from a repaired process, so it shortens a ban to this. It does not end the
+/// ban, because a faulty peer can reconnect at will.
+const MIN_BAN_DURATION: Micros = 250 * MILLISECOND;
 /// A replica that sends nothing for this long is stalled, and after the maximum it is down.
 pub(crate) const MIN_STALL_DURATION: Micros = 40 * MILLISECOND;
 const MAX_STALL_DURATION: Micros = SECOND;
@@ -49,7 +52,8 @@ pub(crate) struct Peer {
     /// The start of the current period, and the lowest round trips of the previous and the current one.
     lowest_round_trips: (Option<Micros>, [Micros; 2]),
     pub(crate) violation_count: u64,
-    banned_until: Micros,
+    /// The start and duration of the last ban.
+    ban: (Micros, Micros),
     /// Its clock minus this replica's monotonic clock, from the least delayed start-up answer.
     clock_offset_ms: Option<i128>,
     /// The `sent_at` of the last heartbeat, and its arrival time.
@@ -58,14 +62,18 @@ pub(crate) struct Peer {
 
 impl Peer {
     pub(crate) fn is_banned(&self, now: Micros) -> bool {
-        now < self.banned_until
+        now < self.ban.0 + self.ban.1
     }
 
     pub(crate) fn ban(&mut self, now: Micros) {
         self.violation_count += 1;
-        self.banned_until = now + BAN_DURATION;
+        self.ban = (now, BAN_DURATION);
         self.heard_at = None;
         self.certificates.clear();
+    }
+
+    pub(crate) fn shorten_ban(&mut self) {
+        self.ban.1 = self.ban.1.min(MIN_BAN_DURATION);
     }
 
     pub(crate) fn record_clock(&mut self, now: Micros, clock_ms: u64) {
@@ -152,7 +160,7 @@ impl Peers {
                 round_trip: 0,
                 lowest_round_trips: (None, [0; 2]),
                 violation_count: 0,
-                banned_until: 0,
+                ban: (0, 0),
                 clock_offset_ms: None,
                 last_heartbeat: None,
             }),

@@ -169,6 +169,15 @@ impl VoteKeeper {
             .collect()
     }
 
+    /// Removes the votes of `signer` from `first_view` on whose signatures are not verified.
+    pub(crate) fn remove_unverified_votes(&mut self, signer: ReplicaId, first_view: u64) {
+        for (_, votes) in self.views.range_mut(first_view..) {
+            for slots in &mut votes.slots {
+                slots[signer.index()].take_if(|slot| !slot.is_verified);
+            }
+        }
+    }
+
     pub(crate) fn prune_through(&mut self, view: u64) {
         self.views = self.views.split_off(&view.saturating_add(1));
     }

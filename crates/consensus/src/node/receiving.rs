@@ -67,6 +67,9 @@ impl Node {
         self.proposals
             .remove_future_proposals(peer, self.round.view);
         if is_up && self.peers.all.contains(peer) {
+            // The peer resends its current votes, which a forgery would keep out of their slots.
+            self.votes.remove_unverified_votes(peer, self.round.view);
+            self.peers[peer].shorten_ban();
             self.new_links.insert(peer);
         } else {
             self.peers[peer].heard_at = None;
