@@ -9,9 +9,15 @@ use vumara_protocol::{AGREEMENT_QUORUM, REPLICA_COUNT};
 
 use super::CLOSE_TIMEOUT;
 
-/// A peer may also send this multiple of the third highest rate, which is at most a correct peer's.
+/// A peer may also send this multiple of the reference rate.
 const RELATIVE_RATE: f64 = 4.0;
 const SMOOTHING_PERIOD_S: f64 = 0.1;
+
+/// Returns the third highest of `rates`, which is at most a correct peer's.
+pub(super) fn select_reference_rate(mut rates: [f64; REPLICA_COUNT]) -> f64 {
+    rates.sort_unstable_by(f64::total_cmp);
+    rates[AGREEMENT_QUORUM - 1]
+}
 
 /// A budget of bytes or of frames.
 pub(super) struct Allowance {
@@ -55,13 +61,12 @@ impl Allowance {
     }
 
     /// Returns the remaining credit. `rates` has the `rate` of every replica.
-    pub fn renew_credit(&mut self, now: Instant, mut rates: [f64; REPLICA_COUNT]) -> usize {
+    pub fn renew_credit(&mut self, now: Instant, rates: [f64; REPLICA_COUNT]) -> usize {
         let elapsed = now - std::mem::replace(&mut self.renewed_at, now);
         let elapsed_s = elapsed.as_secs_f64();
         let spent = std::mem::take(&mut self.spent);
         self.rate = (self.rate * SMOOTHING_PERIOD_S + spent) / (SMOOTHING_PERIOD_S + elapsed_s);
-        rates.sort_unstable_by(f64::total_cmp);
-        let allowed_rate = self.min_rate + RELATIVE_RATE * rates[AGREEMENT_QUORUM - 1];
+        let allowed_rate = self.min_rate + RELATIVE_RATE * select_reference_rate(rates);
         // After a stall of the link or of this process, what was sent meanwhile arrives at once.
         let stall = (now - self.spent_at).min(CLOSE_TIMEOUT);
         let max_credit = self.burst + allowed_rate * stall.as_secs_f64();

@@ -13,6 +13,7 @@ mod fragments;
 mod lanes;
 mod link;
 mod penalty;
+mod probation;
 mod receiver;
 #[cfg(test)]
 mod tests;
@@ -32,11 +33,13 @@ use vumara_consensus::message::Message;
 use vumara_consensus::{Micros, NodeStatus};
 use vumara_protocol::{AGREEMENT_QUORUM, REPLICA_COUNT, ReplicaId, ReplicaMask};
 
+use self::allowance::select_reference_rate;
 use self::compression::compress_frame;
 use self::connector::{Connector, Established};
 use self::lanes::Lanes;
 use self::link::Link;
 use self::penalty::Penalty;
+use self::probation::Probation;
 use self::receiver::MessageReceiver;
 pub(crate) use self::tls::TlsContext;
 use crate::metrics::Metrics;
@@ -54,7 +57,7 @@ const MAX_STANDBY_BYTES: usize = 4 << 10;
 const MAX_STANDBY_READ_BYTES: usize = 32 << 10;
 /// From this round trip on, large messages are compressed and striped over lanes. Below it, TCP
 /// repairs a loss quickly, and both would only cost CPU time.
-const MIN_DISTANT_ROUND_TRIP: Micros = 5_000;
+const MIN_DISTANT_ROUND_TRIP: Duration = Duration::from_millis(5);
 /// Smaller messages fit in 2 packets.
 const MIN_LARGE_MESSAGE_BYTES: usize = 2_500;
 /// The authenticated connections that may wait for the ordering thread.
@@ -92,11 +95,17 @@ struct Peer {
     lanes: Lanes,
     receiver: MessageReceiver,
     penalty: Penalty,
+    /// While this exists, the peer has no other connection.
+    probation: Option<Probation>,
 }
 
 impl Peer {
     fn is_live(&self, now: Instant) -> bool {
         (self.active.as_ref()).is_some_and(|link| now < link.last_received + SILENCE_TIMEOUT)
+    }
+
+    fn allows_connection(&self, now: Instant, is_steady: bool) -> bool {
+        self.probation.is_none() && self.penalty.allows_connection(now, is_steady)
     }
 
     /// Returns whether new bytes have arrived on the standby.
@@ -150,7 +159,7 @@ pub(crate) struct PeerLinks {
     events: Vec<LinkEvent>,
     read_buffer: Vec<u8>,
     encode_buffer: Vec<u8>,
-    is_distant: bool,
+    round_trip: Duration,
     /// Otherwise a peer over its allowance is only throttled. See [`penalty::is_steady`].
     is_steady: bool,
     metrics: Arc<Metrics>,
@@ -190,6 +199,7 @@ impl PeerLinks {
                 active: None,
                 standby: None,
                 penalty: Penalty::default(),
+                probation: None,
                 lanes: Lanes::default(),
                 receiver: MessageReceiver::new(limits, now),
             }),
@@ -201,7 +211,7 @@ impl PeerLinks {
             events: Vec::new(),
             read_buffer: vec![0; READ_BUFFER_BYTES],
             encode_buffer: Vec::new(),
-            is_distant: false,
+            round_trip: Duration::ZERO,
             is_steady: false,
             metrics,
         };
@@ -225,7 +235,10 @@ impl PeerLinks {
         let peer = &mut self.peers[peer_index];
         let links = match lane {
             // A link and its standby share a token, which costs at most one refused system call.
-            None => [peer.active.as_mut(), peer.standby.as_mut()],
+            None => [
+                peer.active.as_mut(),
+                (peer.standby.as_mut()).or(peer.probation.as_mut().map(|state| &mut state.link)),
+            ],
             Some(index) => [
                 peer.lanes.links.get_mut(index).and_then(Option::as_mut),
                 None,
@@ -245,26 +258,8 @@ impl PeerLinks {
             .take(MAX_ESTABLISHED_COUNT)
             .collect();
         let has_connections = !connections.is_empty();
-        for Established {
-            peer,
-            mut stream,
-            tls,
-        } in connections
-        {
-            if !(self.peers[peer.index()].penalty).is_active(now, self.is_steady) {
-                self.registry.register(
-                    &mut stream,
-                    Token(peer.index()),
-                    Interest::READABLE | Interest::WRITABLE,
-                )?;
-                let mut link = Link::new(stream, tls, self.limits, now);
-                if let Some(index) = self.find_lane_to_dial(peer, now) {
-                    Lanes::announce_lane(&mut link, index);
-                    self.add_lane(peer, index, link);
-                } else {
-                    self.peers[peer.index()].standby = Some(link);
-                }
-            }
+        for connection in connections {
+            self.add_connection(connection, now)?;
         }
         if has_connections {
             dial_mask = self.service_links(now);
@@ -278,9 +273,36 @@ impl PeerLinks {
         Ok(())
     }
 
+    fn add_connection(&mut self, connection: Established, now: Instant) -> io::Result<()> {
+        let Established {
+            peer: replica,
+            mut stream,
+            tls,
+        } = connection;
+        if !self.peers[replica.index()].allows_connection(now, self.is_steady) {
+            return Ok(());
+        }
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        (self.registry).register(&mut stream, Token(replica.index()), interest)?;
+        let mut link = Link::new(stream, tls, self.limits, now);
+        if (self.peers[replica.index()].penalty).is_active(now, self.is_steady) {
+            let rates = (self.peers.each_ref()).map(|peer| peer.receiver.get_rates().0);
+            let probation = Probation::new(link, self.round_trip, select_reference_rate(rates));
+            let peer = &mut self.peers[replica.index()];
+            (peer.standby, peer.probation) = (None, Some(probation));
+        } else if let Some(index) = self.find_lane_to_dial(replica, now) {
+            Lanes::announce_lane(&mut link, index);
+            self.add_lane(replica, index, link);
+        } else {
+            self.peers[replica.index()].standby = Some(link);
+        }
+        Ok(())
+    }
+
     /// Returns the peers to dial.
     fn service_links(&mut self, now: Instant) -> ReplicaMask {
         let service_link = |&replica: &ReplicaId| {
+            self.advance_probation(replica, now);
             // The standby is read first, because a heartbeat is written to it last.
             let is_standby_heard =
                 self.peers[replica.index()].read_standby(&mut self.read_buffer, now);
@@ -290,6 +312,22 @@ impl PeerLinks {
                 || self.find_lane_to_dial(replica, now).is_some()
         };
         ReplicaId::all().filter(service_link).collect()
+    }
+
+    fn advance_probation(&mut self, replica: ReplicaId, now: Instant) {
+        let peer = &mut self.peers[replica.index()];
+        let Some(mut probation) = peer.probation.take() else {
+            return;
+        };
+        let is_waived = !peer.penalty.is_active(now, self.is_steady);
+        match probation.observe_peer(&mut self.read_buffer, now, is_waived) {
+            Ok(false) => peer.probation = Some(probation),
+            Ok(true) => self.activate_link(replica, probation.link, now),
+            Err(error) => {
+                tracing::debug!(peer = %replica, %error, "a penalized peer failed its probation");
+                peer.penalty.delay_probation(now);
+            }
+        }
     }
 
     fn receive_messages(&mut self, replica: ReplicaId, now: Instant) {
@@ -312,7 +350,7 @@ impl PeerLinks {
 
     fn find_lane_to_dial(&self, replica: ReplicaId, now: Instant) -> Option<usize> {
         let peer = &self.peers[replica.index()];
-        let is_needed = self.is_distant && self.replica < replica && peer.is_live(now);
+        let is_needed = self.is_distant() && self.replica < replica && peer.is_live(now);
         is_needed.then(|| peer.lanes.find_vacant_index()).flatten()
     }
 
@@ -335,6 +373,19 @@ impl PeerLinks {
         }
     }
 
+    fn activate_link(&mut self, replica: ReplicaId, mut link: Link, now: Instant) {
+        self.close_link(replica, "replaced by a new connection");
+        link.queue_frame(&[]);
+        link.last_received = now;
+        let peer = &mut self.peers[replica.index()];
+        peer.active = Some(link);
+        peer.penalty.lift();
+        (peer.receiver).record_new_link(now, peer.penalty.is_recent(now));
+        self.events.push(LinkEvent::Up(replica));
+        self.metrics.peer_connection_count.inc();
+        tracing::info!(peer = %replica, "peer link is up");
+    }
+
     /// Promotes or closes the connections of `replica`, and returns whether to dial it.
     fn maintain_link(&mut self, replica: ReplicaId, is_standby_heard: bool, now: Instant) -> bool {
         let is_silent = |link: &Option<Link>, timeout| {
@@ -345,16 +396,8 @@ impl PeerLinks {
         let peer = &mut self.peers[replica.index()];
         let is_promoted =
             is_standby_heard && (is_dialer || is_silent(&peer.active, SILENCE_TIMEOUT));
-        if is_promoted && let Some(mut link) = peer.standby.take() {
-            self.close_link(replica, "replaced by a new connection");
-            link.queue_frame(&[]);
-            link.last_received = now;
-            let peer = &mut self.peers[replica.index()];
-            peer.active = Some(link);
-            (peer.receiver).record_new_link(now, peer.penalty.is_recent(now));
-            self.events.push(LinkEvent::Up(replica));
-            self.metrics.peer_connection_count.inc();
-            tracing::info!(peer = %replica, "peer link is up");
+        if is_promoted && let Some(link) = peer.standby.take() {
+            self.activate_link(replica, link, now);
             self.receive_messages(replica, now);
         }
         if is_silent(&self.peers[replica.index()].active, CLOSE_TIMEOUT) {
@@ -378,7 +421,7 @@ impl PeerLinks {
             .chain(standby)
             .for_each(|link| link.queue_frame(&[]));
         is_probing
-            && !peer.penalty.is_active(now, self.is_steady)
+            && peer.allows_connection(now, self.is_steady)
             && is_silent(&peer.standby, SILENCE_TIMEOUT)
     }
 
@@ -401,7 +444,11 @@ impl PeerLinks {
 
     /// Takes the round trip between replicas, which decides how large messages are sent.
     pub fn set_round_trip(&mut self, round_trip: Micros) {
-        self.is_distant = round_trip >= MIN_DISTANT_ROUND_TRIP;
+        self.round_trip = Duration::from_micros(round_trip);
+    }
+
+    fn is_distant(&self) -> bool {
+        self.round_trip >= MIN_DISTANT_ROUND_TRIP
     }
 
     /// Takes the replica's state, which decides whether a flooding peer is disconnected.
@@ -419,7 +466,7 @@ impl PeerLinks {
         self.encode_buffer.clear();
         borsh::to_writer(&mut self.encode_buffer, message).expect("writing to a Vec cannot fail");
         // A peer chooses how many responses it gets, so they must not cost compression or lanes.
-        let is_large = self.is_distant
+        let is_large = self.is_distant()
             && matches!(message, Message::InputSet(_) | Message::Proposal(_))
             && self.encode_buffer.len() >= MIN_LARGE_MESSAGE_BYTES;
         let compressed = is_large
@@ -476,7 +523,7 @@ impl PeerLinks {
         self.close_link(replica, reason);
         self.metrics.peer_penalty_count.inc();
         let peer = &mut self.peers[replica.index()];
-        peer.standby = None;
+        (peer.standby, peer.probation) = (None, None);
         peer.penalty.impose(Instant::now());
     }
 

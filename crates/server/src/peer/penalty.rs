@@ -1,11 +1,13 @@
-//! How long a peer that violated the protocol or flooded its link stays disconnected.
+//! How long a peer that violated the protocol or flooded its link stays disconnected, unless it
+//! passes a [probation](super::probation).
 
 use std::time::{Duration, Instant};
 
 use vumara_consensus::{NodeStatus, Phase};
 
+use super::probation::RETRY_DELAY;
+
 pub(super) const MIN_DURATION: Duration = Duration::from_millis(500);
-/// A repaired peer is missing for up to this long.
 const MAX_DURATION: Duration = Duration::from_secs(8);
 /// A penalty is recent for this long after its end.
 const RETENTION_DURATION: Duration = Duration::from_secs(30);
@@ -23,29 +25,49 @@ pub(super) fn is_steady(status: &NodeStatus) -> bool {
         && status.final_height <= status.executed_height + MAX_STEADY_LAG_BATCHES
 }
 
-/// The start and duration of a peer's last penalty.
 #[derive(Default)]
-pub(super) struct Penalty(Option<(Instant, Duration)>);
+pub(super) struct Penalty {
+    /// The start and duration of the last penalty.
+    last: Option<(Instant, Duration)>,
+    /// The earliest time for a probation. `None` once the peer has passed one.
+    probation_at: Option<Instant>,
+}
 
 impl Penalty {
     pub fn impose(&mut self, now: Instant) {
-        let duration = match self.0 {
+        let duration = match self.last {
             Some((_, duration)) if self.is_recent(now) => {
                 (duration * GROWTH_FACTOR).min(MAX_DURATION)
             }
             _ => MIN_DURATION,
         };
-        self.0 = Some((now, duration));
+        self.last = Some((now, duration));
+        self.delay_probation(now);
+    }
+
+    pub fn delay_probation(&mut self, now: Instant) {
+        self.probation_at = Some(now + RETRY_DELAY);
+    }
+
+    /// Ends the penalty, which stays recent.
+    pub fn lift(&mut self) {
+        self.probation_at = None;
     }
 
     pub fn is_recent(&self, now: Instant) -> bool {
-        (self.0).is_some_and(|(start, duration)| now < start + duration + RETENTION_DURATION)
+        (self.last).is_some_and(|(start, duration)| now < start + duration + RETENTION_DURATION)
     }
 
     /// Unless `is_steady`, only [`MIN_DURATION`] applies: a quorum may need the peer by then.
     pub fn is_active(&self, now: Instant, is_steady: bool) -> bool {
-        self.0.is_some_and(|(start, duration)| {
-            now < start + if is_steady { duration } else { MIN_DURATION }
-        })
+        self.probation_at.is_some()
+            && self.last.is_some_and(|(start, duration)| {
+                now < start + if is_steady { duration } else { MIN_DURATION }
+            })
+    }
+
+    /// Returns whether the peer may have a connection, be it only for a probation.
+    pub fn allows_connection(&self, now: Instant, is_steady: bool) -> bool {
+        !self.is_active(now, is_steady) || self.probation_at.is_some_and(|time| now >= time)
     }
 }

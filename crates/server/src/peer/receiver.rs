@@ -19,7 +19,7 @@ pub(super) const FRAMES_PER_PERIOD: usize = 300;
 /// A correct response to a peer has under half as many batches.
 pub(super) const MAX_BATCHES_PER_MESSAGE: u32 = 4_096;
 /// A frame, or a batch in a frame, costs as much as this many bytes.
-const ITEM_COST_BYTES: usize = 512;
+pub(super) const ITEM_COST_BYTES: usize = 512;
 pub(super) const MIN_BYTES_PER_S: usize = 8_000_000;
 /// Above the requests of a peer that is catching up, which the other peers do not match.
 pub(super) const MIN_FRAMES_PER_S: usize = 4_000;

@@ -2,6 +2,7 @@
 
 mod compression;
 mod large_messages;
+mod probation;
 
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -86,6 +87,10 @@ impl Endpoint {
     }
 
     fn run_iteration(&mut self) {
+        self.run_iteration_at(Instant::now);
+    }
+
+    fn run_iteration_at(&mut self, read_clock: impl FnOnce() -> Instant) {
         let mut events = Events::with_capacity(32);
         self.poll
             .poll(&mut events, Some(Duration::from_millis(1)))
@@ -94,7 +99,7 @@ impl Endpoint {
             .iter()
             .for_each(|event| self.links.record_event(event));
         self.links
-            .receive_events(Instant::now(), &mut self.events)
+            .receive_events(read_clock(), &mut self.events)
             .unwrap();
         self.links.flush_links();
     }
