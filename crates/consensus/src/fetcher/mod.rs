@@ -1,5 +1,8 @@
 //! Decides which peer to ask for which missing final batch, and when.
 
+#[cfg(test)]
+mod tests;
+
 use crate::{MILLISECOND, Micros};
 use std::collections::{BTreeMap, BTreeSet};
 use vumara_protocol::{BatchId, REPLICA_COUNT, ReplicaId, ReplicaMask};
