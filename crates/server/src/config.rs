@@ -1,3 +1,5 @@
+//! The file `replica.toml`.
+
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};

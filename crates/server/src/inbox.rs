@@ -1,3 +1,5 @@
+//! The queues from the device threads to the ordering and execution threads.
+
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;

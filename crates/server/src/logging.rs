@@ -1,3 +1,5 @@
+//! The process log.
+
 use std::io::{self, IsTerminal};
 
 use tracing_subscriber::EnvFilter;

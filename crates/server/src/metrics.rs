@@ -1,4 +1,4 @@
-//! The Prometheus metrics. `docs/operations.md` lists them.
+//! The Prometheus metrics, each with the description that `/metrics` shows.
 
 use std::fmt;
 
@@ -87,7 +87,7 @@ impl Metrics {
             ),
             (
                 "peer_penalties",
-                "Peer links closed for invalid messages",
+                "Peer links closed for invalid messages or a flood",
                 &self.peer_penalty_count,
             ),
             (
@@ -102,7 +102,7 @@ impl Metrics {
             ),
             (
                 "device_evictions",
-                "Device connections closed for invalid frames or a timeout",
+                "Device connections closed for invalid frames, a timeout or a per-device limit",
                 &self.device_eviction_count,
             ),
             (

@@ -220,11 +220,5 @@ impl ReplicaStatus {
                 "restored a snapshot from peers"
             );
         }
-        for (peer, earlier) in node.peers.iter().zip(&previous.node.peers) {
-            if let (Some(proof), None) = (&peer.equivocation, &earlier.equivocation) {
-                let proof = serde_json::to_string(proof).unwrap_or_default();
-                tracing::error!(peer = %peer.replica, proof, "a replica signed conflicting votes");
-            }
-        }
     }
 }

@@ -9,6 +9,8 @@ use rustls::Connection;
 use crate::framing::{FrameBuffer, write_frame};
 use crate::socket::ReadyStream;
 
+/// The read size for a connection that is not a link yet. It holds at least one whole TLS record.
+pub(super) const SHORT_READ_BYTES: usize = 32 << 10;
 /// Capacity of the send buffer above this is released after a flush.
 const RETAINED_BYTES: usize = 1 << 20;
 

@@ -1,13 +1,8 @@
 //! The links to the other replicas, as the ordering thread uses them.
-//!
-//! TCP retransmits too slowly after a partition, so a silent link is replaced. The replacement is
-//! first a *standby*, on which the dialing end also sends its heartbeats. The accepting end promotes
-//! it when one arrives there while the old link stays silent, and the dialing end when the first
-//! byte comes back. Replicas that merely stall therefore lose no message, and a second process with
-//! a peer's key cannot displace a live link.
 
 mod allowance;
 mod compression;
+mod connections;
 mod connector;
 mod fragments;
 mod lanes;
@@ -35,12 +30,11 @@ use vumara_protocol::{AGREEMENT_QUORUM, REPLICA_COUNT, ReplicaId, ReplicaMask};
 
 use self::allowance::select_reference_rate;
 use self::compression::compress_frame;
+use self::connections::Peer;
 use self::connector::{Connector, Established};
 use self::lanes::Lanes;
 use self::link::Link;
-use self::penalty::Penalty;
 use self::probation::Probation;
-use self::receiver::MessageReceiver;
 pub(crate) use self::tls::TlsContext;
 use crate::metrics::Metrics;
 use crate::timer::WAKER_TOKEN;
@@ -51,10 +45,6 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(40);
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(200);
 /// A link or standby that has been silent for this long is closed.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
-/// A standby that has buffered more than this without a promotion is closed.
-const MAX_STANDBY_BYTES: usize = 4 << 10;
-/// Holds at least one whole TLS record.
-const MAX_STANDBY_READ_BYTES: usize = 32 << 10;
 /// From this round trip on, large messages are compressed and striped over lanes. Below it, TCP
 /// repairs a loss quickly, and both would only cost CPU time.
 const MIN_DISTANT_ROUND_TRIP: Duration = Duration::from_millis(5);
@@ -86,65 +76,6 @@ pub(crate) enum LinkEvent {
     Up(ReplicaId),
     Down(ReplicaId),
     Message(ReplicaId, Message),
-}
-
-struct Peer {
-    active: Option<Link>,
-    standby: Option<Link>,
-    /// They are closed with `active`.
-    lanes: Lanes,
-    receiver: MessageReceiver,
-    penalty: Penalty,
-    /// While this exists, the peer has no other connection.
-    probation: Option<Probation>,
-}
-
-impl Peer {
-    fn is_live(&self, now: Instant) -> bool {
-        (self.active.as_ref()).is_some_and(|link| now < link.last_received + SILENCE_TIMEOUT)
-    }
-
-    fn allows_connection(&self, now: Instant, is_steady: bool) -> bool {
-        self.probation.is_none() && self.penalty.allows_connection(now, is_steady)
-    }
-
-    /// Returns whether new bytes have arrived on the standby.
-    fn read_standby(&mut self, scratch: &mut [u8], now: Instant) -> bool {
-        let Some(standby) = &mut self.standby else {
-            return false;
-        };
-        let previous_bytes = standby.inbound.count_pending_bytes();
-        if previous_bytes > MAX_STANDBY_BYTES
-            || standby
-                .read_socket(&mut scratch[..MAX_STANDBY_READ_BYTES], now)
-                .is_err()
-        {
-            self.standby = None;
-            return false;
-        }
-        standby.inbound.count_pending_bytes() > previous_bytes
-    }
-
-    /// Reads the main link and the lanes. A lane that fails is closed alone, unless it was misused.
-    fn receive_messages(
-        &mut self,
-        scratch: &mut [u8],
-        now: Instant,
-        mut deliver: impl FnMut(Message),
-    ) -> io::Result<()> {
-        if let Some(link) = &mut self.active {
-            (self.receiver).receive_messages(link, scratch, now, &mut deliver)?;
-        }
-        for lane in &mut self.lanes.links {
-            let Some(link) = lane else { continue };
-            match (self.receiver).receive_messages(link, scratch, now, &mut deliver) {
-                Ok(()) => {}
-                Err(error) if error.kind() == io::ErrorKind::InvalidData => return Err(error),
-                Err(_) => *lane = None,
-            }
-        }
-        Ok(())
-    }
 }
 
 pub(crate) struct PeerLinks {
@@ -195,14 +126,7 @@ impl PeerLinks {
         let now = Instant::now();
         let links = Self {
             replica,
-            peers: std::array::from_fn(|_| Peer {
-                active: None,
-                standby: None,
-                penalty: Penalty::default(),
-                probation: None,
-                lanes: Lanes::default(),
-                receiver: MessageReceiver::new(limits, now),
-            }),
+            peers: std::array::from_fn(|_| Peer::new(limits, now)),
             limits,
             registry: registry.try_clone()?,
             established,
@@ -232,19 +156,7 @@ impl PeerLinks {
 
     pub fn record_event(&mut self, event: &Event) {
         let (peer_index, lane) = lanes::parse_token(event.token());
-        let peer = &mut self.peers[peer_index];
-        let links = match lane {
-            // A link and its standby share a token, which costs at most one refused system call.
-            None => [
-                peer.active.as_mut(),
-                (peer.standby.as_mut()).or(peer.probation.as_mut().map(|state| &mut state.link)),
-            ],
-            Some(index) => [
-                peer.lanes.links.get_mut(index).and_then(Option::as_mut),
-                None,
-            ],
-        };
-        (links.into_iter().flatten()).for_each(|link| link.socket.record_event(event));
+        self.peers[peer_index].record_event(lane, event);
     }
 
     /// Reads all ready links within their budgets, replaces silent ones, and moves what happened
@@ -388,41 +300,18 @@ impl PeerLinks {
 
     /// Promotes or closes the connections of `replica`, and returns whether to dial it.
     fn maintain_link(&mut self, replica: ReplicaId, is_standby_heard: bool, now: Instant) -> bool {
-        let is_silent = |link: &Option<Link>, timeout| {
-            link.as_ref()
-                .is_none_or(|link| now >= link.last_received + timeout)
-        };
         let is_dialer = self.replica < replica;
         let peer = &mut self.peers[replica.index()];
-        let is_promoted =
-            is_standby_heard && (is_dialer || is_silent(&peer.active, SILENCE_TIMEOUT));
+        let is_promoted = is_standby_heard && (is_dialer || !peer.is_live(now));
         if is_promoted && let Some(link) = peer.standby.take() {
             self.activate_link(replica, link, now);
             self.receive_messages(replica, now);
         }
-        if is_silent(&self.peers[replica.index()].active, CLOSE_TIMEOUT) {
+        if self.peers[replica.index()].is_link_expired(now) {
             self.close_link(replica, "the peer is silent");
         }
         let peer = &mut self.peers[replica.index()];
-        if is_silent(&peer.standby, CLOSE_TIMEOUT) {
-            peer.standby = None;
-        }
-        let is_probing = is_dialer && is_silent(&peer.active, SILENCE_TIMEOUT);
-        let standby = peer
-            .standby
-            .as_mut()
-            .filter(|link| is_probing && link.is_heartbeat_due(now));
-        let active = peer
-            .active
-            .as_mut()
-            .filter(|link| standby.is_some() || link.is_heartbeat_due(now));
-        active
-            .into_iter()
-            .chain(standby)
-            .for_each(|link| link.queue_frame(&[]));
-        is_probing
-            && peer.allows_connection(now, self.is_steady)
-            && is_silent(&peer.standby, SILENCE_TIMEOUT)
+        peer.probe_links(now, is_dialer) && peer.allows_connection(now, self.is_steady)
     }
 
     /// Returns the time by which `receive_events` must be called again.
@@ -518,7 +407,7 @@ impl PeerLinks {
         }
     }
 
-    /// Disconnects a peer that violated the protocol, and refuses it for a while.
+    /// Disconnects a peer that violated the protocol or floods its link, and imposes a penalty.
     pub fn penalize_peer(&mut self, replica: ReplicaId, reason: &str) {
         self.close_link(replica, reason);
         self.metrics.peer_penalty_count.inc();

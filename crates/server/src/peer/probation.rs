@@ -8,7 +8,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use super::SILENCE_TIMEOUT;
-use super::link::Link;
+use super::link::{Link, SHORT_READ_BYTES};
 use super::receiver::ITEM_COST_BYTES;
 
 /// The time from a penalty or a failed probation to the next probation.
@@ -19,8 +19,6 @@ const BASE_DURATION: Duration = Duration::from_millis(100);
 const MIN_COST_LIMIT_BYTES: usize = 64 << 10;
 /// A peer may also send this multiple of a correct peer's rate, since it may be voting on other links.
 const RELATIVE_RATE: f64 = 2.0;
-/// Holds at least one whole TLS record.
-const MAX_READ_BYTES: usize = 32 << 10;
 
 pub(super) struct Probation {
     pub link: Link,
@@ -52,7 +50,9 @@ impl Probation {
         is_waived: bool,
     ) -> io::Result<bool> {
         while self.link.socket.is_readable {
-            let mut cost_bytes = self.link.read_socket(&mut scratch[..MAX_READ_BYTES], now)?;
+            let mut cost_bytes = self
+                .link
+                .read_socket(&mut scratch[..SHORT_READ_BYTES], now)?;
             while self.link.inbound.take_frame()?.is_some() {
                 cost_bytes += ITEM_COST_BYTES;
             }

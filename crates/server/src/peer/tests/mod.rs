@@ -13,10 +13,10 @@ use mio::Events;
 use vumara_config::ClusterConfig;
 use vumara_consensus::Phase;
 use vumara_consensus::message::Response;
-use vumara_protocol::Digest;
-use vumara_protocol::{Batch, BatchId};
+use vumara_protocol::{Batch, BatchId, Digest};
 
 use super::allowance::Allowance;
+use super::penalty::Penalty;
 use super::receiver::{
     BURST_FRAME_COUNT, FRAMES_PER_PERIOD, MAX_BATCHES_PER_MESSAGE, MIN_BYTES_PER_S,
     MIN_FRAMES_PER_S,
