@@ -55,6 +55,7 @@ pub struct PartialReach {
 
 /// A change of the sending rate.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct LoadStep {
     /// From the start of the measurement.
     pub at_s: f64,

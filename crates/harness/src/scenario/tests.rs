@@ -85,6 +85,10 @@ fn errors_name_the_file_the_field_and_the_value() {
     let crash = "[[faults]]\nkind = \"crash\"\n";
     let cases = [
         ("duration = 3".to_owned(), "unknown field `duration`"),
+        (
+            "[load]\nsteps = [{ at_s = 1, factor = 2, duration_s = 3 }]".to_owned(),
+            "unknown field `duration_s`",
+        ),
         ("duration_s = nan".to_owned(), "duration_s=NaN"),
         (
             "[railway]\ntrain_count = 0".to_owned(),
