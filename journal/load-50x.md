@@ -61,7 +61,11 @@ a leader with a large set a longer silence.
   a checkpoint that reached new pages stalled execution for 2 s. At 50x a replica needs seconds to map its reserve, and a run that
   starts earlier measures the host. The figures above are from a machine that keeps its memory.
 - **The first 50x run on a fresh machine.** At `7d2de0f` it took 4,642, 3,465 and 3,765 ms on three machines, and their later runs 399 to 638 ms. The
-  guess is again the host mapping memory on first use. Holding back readiness until the reserve is mapped was not tried.
+  guess was that the run starts before the reserve is mapped. It does not: on a fourth machine the reserve was complete about 4 s before the measurement,
+  and the run still took 2,109 ms. Holding back readiness would gain nothing. That run began with a backlog from start-up, and the host withheld 35 s
+  of CPU time. The second run lost 38 s and took 1,642 ms, and the third lost 3 s and took 762 ms.
+- **Fat LTO with one codegen unit.** At 45x, in 4 alternating runs at `bbe0be2`, an input cost 1.47, 1.41, 1.42 and 1.37 µs with it, and 1.47, 1.49, 1.43
+  and 1.41 µs without. The longest waits were 314 to 426 ms against 259 to 356 ms, and the build took 161 s instead of 65 s.
 
 ## Not built
 
@@ -75,3 +79,10 @@ a leader with a large set a longer silence.
 55x held in three runs of four, and 60x in none of four. At 50x a view of 53,000 inputs takes 31 ms, of which building the sets and
 merging them are 17. Executing it takes 22 ms. So ordering and execution both end near 2.3 million inputs a second, and by
 then replicas and load generator use 27 of the 32 cores.
+
+A checkpoint is the largest regular disturbance, and the disk is not its cause. In two rounds at 50x without faults, the longest wait of a second rose
+from about 250 ms to 766 and 1,069 ms after a checkpoint, and to 928 and 1,049 ms with the data on a tmpfs. Without checkpoints it reached 601 and 659 ms.
+In a first round, the host withheld 43 to 74 s of CPU time per run, and all three variants missed the deadline.
+
+The hottest single instructions in `Pool::add_inputs` and `Executor::add_arrivals` are the prefetches themselves, with 38% and 82% of those
+functions' samples. That suggests page-table walks, which a longer prefetch distance cannot hide.

@@ -78,7 +78,7 @@ replica before and 105 MiB after.
   then stayed constant. The price is that a process stays at its peak size. mimalloc also purges any
   block above 32 MiB at once unless purging is off.
 - **Thin LTO gains nothing** once the tags are computed in lanes: 1.72, 1.57 and 1.56 cores per
-  replica at 30x without it, and 1.63, 1.59 and 1.56 with it. It stays off. Fat LTO and jemalloc were
+  replica at 30x without it, and 1.63, 1.59 and 1.56 with it. It stays off. jemalloc was
   not tried.
 - **A send interval of 10 ms instead of 4** saved 0.7 cores in the device threads and 0.5 in the
   generator at 50x, in one run, and left the reports' waits as they were. It is not the default.
