@@ -97,6 +97,8 @@ struct Driver {
     client: Client,
     group: GroupId,
     transport: Transport,
+    /// Set once the keys of the only device are certified as revoked. It sends nothing after that.
+    revoked_device: Option<DeviceId>,
 }
 
 fn compute_deadline(timeout: Duration) -> Micros {
@@ -111,6 +113,7 @@ impl Driver {
             client,
             group,
             transport: Transport::new(config.addresses)?,
+            revoked_device: None,
         })
     }
 
@@ -125,6 +128,9 @@ impl Driver {
         expected_ticket: Ticket,
         timeout: Duration,
     ) -> Result<AnswerCertificate, ClientError> {
+        if let Some(device) = self.revoked_device {
+            return Err(ClientError::KeysRevoked(device));
+        }
         let deadline = compute_deadline(timeout);
         loop {
             self.transport.run_once(&mut self.client, deadline)?;
@@ -139,7 +145,8 @@ impl Driver {
                 };
                 match certificate.answer.outcome {
                     Outcome::KeysRevoked => {
-                        return Err(ClientError::KeysRevoked(certificate.answer.device));
+                        let device = self.revoked_device.insert(certificate.answer.device);
+                        return Err(ClientError::KeysRevoked(*device));
                     }
                     Outcome::Executed | Outcome::SessionOpened if ticket == expected_ticket => {
                         return Ok(*certificate);

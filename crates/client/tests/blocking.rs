@@ -102,7 +102,7 @@ fn devices_work_across_restarts_of_the_cluster_and_of_a_train() {
         resumed.reply
     );
 
-    let train = connect_train(TIMEOUT).unwrap();
+    let mut train = connect_train(TIMEOUT).unwrap();
     let reply = train.get_reply().unwrap();
     assert_eq!(
         (reply.authority.len(), reply.stop_order),
@@ -123,4 +123,12 @@ fn devices_work_across_restarts_of_the_cluster_and_of_a_train() {
         connect_train(TIMEOUT),
         Err(ClientError::KeysRevoked(_))
     ));
+    // The running train learns of it by its session probe, and later calls fail without waiting.
+    for timeout in [TIMEOUT, SHORT_TIMEOUT] {
+        let result = train.send_request(&request, timeout);
+        assert!(
+            matches!(result, Err(ClientError::KeysRevoked(_))),
+            "timeout={timeout:?} result={result:?}"
+        );
+    }
 }
