@@ -3,6 +3,9 @@
 # it. Fails unless the check that the patch names fails in at least one seed.
 #
 # Usage: run.sh [SEED_COUNT [PATCH...]]
+#
+# Set DEFECT_BUILD_DIRECTORY to keep the compiled dependencies between runs. It receives defective
+# binaries, so it must not be the workspace's target directory.
 set -euo pipefail
 directory=$(cd "$(dirname "$0")" && pwd)
 seed_count=${1:-1000}
@@ -11,6 +14,7 @@ patch_files=("${@:2}")
 
 copy=$(mktemp -d)
 trap 'rm -rf "$copy"' EXIT
+build_directory=${DEFECT_BUILD_DIRECTORY:-$copy/target}
 cp -R "$directory"/../../{Cargo.toml,Cargo.lock,crates} "$copy"
 
 # A defect can make a replica loop and allocate for ever, so each seed is a process with limits.
@@ -27,9 +31,9 @@ for patch_file in "${patch_files[@]}"; do
     check=$(sed -n 's/^Check: //p' "$patch_file")
     patch --quiet --strip=1 --directory="$copy" <"$patch_file"
     RUSTFLAGS=-Awarnings cargo build --quiet --release --package vumara-harness \
-        --manifest-path "$copy/Cargo.toml" --target-dir "$copy/target"
+        --manifest-path "$copy/Cargo.toml" --target-dir "$build_directory"
     seq 0 $((seed_count - 1)) | xargs -P "$(nproc)" -n 1 bash -c 'run_seed "$0" "$1"' \
-        "$copy/target/release/vumara-harness" >"$copy/output"
+        "$build_directory/release/vumara-harness" >"$copy/output"
     patch --quiet --strip=1 --directory="$copy" --reverse <"$patch_file"
 
     first_seed=$(sed -n "s/^seed=\([0-9]*\): $check at .*/\1/p" "$copy/output" | sort -n | sed -n 1p)
