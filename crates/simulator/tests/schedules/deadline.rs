@@ -26,7 +26,7 @@ impl Cluster {
             .begin_fault(Fault::SlowExecution { replicas, delay_us });
     }
 
-    fn cut_off(&mut self, replicas: &[ReplicaId]) -> FaultId {
+    fn partition_replicas(&mut self, replicas: &[ReplicaId]) -> FaultId {
         let links = LinkSet::around(to_mask(replicas));
         self.simulation.begin_fault(Fault::Partition {
             links,
@@ -34,10 +34,25 @@ impl Cluster {
         })
     }
 
+    fn drop_faulty_messages_except_heartbeats(&mut self) {
+        self.set_filter(&[], |from, _, message| {
+            drop_if(is_faulty(from) && !matches!(message, Message::Heartbeat(_)))
+        });
+    }
+
     fn count_batches(&mut self, duration_us: Micros) -> u64 {
         let height = self.simulation.get_final_batch().height;
         self.simulation.run_for(duration_us);
         self.simulation.get_final_batch().height - height
+    }
+
+    /// Ends `slow_period` at the moment from which X and Y send only heartbeats.
+    #[track_caller]
+    fn finish_after_slow_period(mut self, slow_period: FaultId, limit_ms: u64) {
+        self.drop_faulty_messages_except_heartbeats();
+        self.simulation.end_fault(slow_period);
+        self.simulation.run_for(2 * SECOND);
+        self.finish_within(limit_ms);
     }
 
     #[track_caller]
@@ -103,7 +118,7 @@ fn slow_replica_restores_a_checkpoint_instead_of_executing_its_backlog() {
     cluster.isolate_client();
     cluster.slow_down_execution(C);
     cluster.simulation.run_for(SECOND);
-    let partition = cluster.cut_off(&[C]);
+    let partition = cluster.partition_replicas(&[C]);
     cluster.wait_for_batches(55);
     cluster.simulation.end_fault(partition);
     cluster.simulation.run_for(2 * SECOND);
@@ -119,12 +134,7 @@ fn timeouts_of_a_slow_period_do_not_outlast_it() {
         let (replicas, delay_us) = (to_mask(&[A, B, C, D]), 250 * MILLISECOND);
         let fault = (cluster.simulation).begin_fault(Fault::SlowDisk { replicas, delay_us });
         cluster.simulation.run_for(duration_ms * MILLISECOND);
-        cluster.set_filter(&[], |from, _, message| {
-            drop_if(is_faulty(from) && !matches!(message, Message::Heartbeat(_)))
-        });
-        cluster.simulation.end_fault(fault);
-        cluster.simulation.run_for(2 * SECOND);
-        cluster.finish_within(700);
+        cluster.finish_after_slow_period(fault, 700);
     }
 }
 
@@ -136,12 +146,7 @@ fn timeouts_of_a_slow_cluster_do_not_outlast_it() {
     let fault = (cluster.simulation).begin_fault(Fault::SlowDisk { replicas, delay_us });
     cluster.simulation.run_for(8 * SECOND);
     cluster.wait_until(|cluster| ReplicaId::leader_of(cluster.get_status(A).view) == E);
-    cluster.set_filter(&[], |from, _, message| {
-        drop_if(is_faulty(from) && !matches!(message, Message::Heartbeat(_)))
-    });
-    cluster.simulation.end_fault(fault);
-    cluster.simulation.run_for(2 * SECOND);
-    cluster.finish_within(450);
+    cluster.finish_after_slow_period(fault, 450);
 }
 
 /// With X and Y down, one nullify vote prevents a view's finalization.
@@ -168,7 +173,7 @@ fn late_proposal_gets_no_nullify_vote_while_two_other_replicas_are_silent() {
 #[test]
 fn old_finalization_does_not_restart_the_wait_of_a_starting_replica() {
     let mut cluster = Cluster::start(create_config_with_checkpoints(8_000));
-    let partition = cluster.cut_off(&[E]);
+    let partition = cluster.partition_replicas(&[E]);
     cluster.wait_for_batches(5);
     cluster.stop_replicas(&[X, Y]);
     cluster.restart_replicas(&[E]);
@@ -204,7 +209,7 @@ fn lost_chunk_requests_are_repeated_soon() {
 #[test]
 fn replica_that_missed_the_checkpoint_votes_asks_for_them() {
     let mut cluster = Cluster::start(create_config_with_checkpoints(2_000));
-    let partition = cluster.cut_off(&[A]);
+    let partition = cluster.partition_replicas(&[A]);
     cluster.simulation.run_for(5_200 * MILLISECOND);
     cluster.simulation.end_fault(partition);
     cluster.simulation.run_for(300 * MILLISECOND);
@@ -217,9 +222,7 @@ fn replica_that_missed_the_checkpoint_votes_asks_for_them() {
 fn backoff_lets_views_finalize_while_needed_replicas_stay_slow() {
     for slow in [&[E][..], &CORRECT] {
         let mut cluster = Cluster::start(create_config());
-        cluster.set_filter(&[], |from, _, message| {
-            drop_if(is_faulty(from) && !matches!(message, Message::Heartbeat(_)))
-        });
+        cluster.drop_faulty_messages_except_heartbeats();
         let (replicas, delay_us) = (to_mask(slow), 250 * MILLISECOND);
         let fault = (cluster.simulation).begin_fault(Fault::SlowDisk { replicas, delay_us });
         cluster.simulation.run_for(10 * SECOND);

@@ -59,6 +59,7 @@ fn exactly_five_replicas_keep_the_full_timeout() {
     drop_proposals(&mut cluster, to_mask(&[C]));
     let duration = measure_view(&mut cluster, view);
     assert!(duration > 85 * MILLISECOND, "duration={duration}");
+    cluster.finish();
 }
 
 /// D and E still hear X, so X is never skipped.
@@ -77,6 +78,7 @@ fn a_leader_that_three_replicas_lost_costs_no_timeout() {
     let timeout_counts = count_timeouts(&cluster);
     cluster.simulation.run_for(5 * SECOND);
     assert_eq!(count_timeouts(&cluster), timeout_counts);
+    cluster.finish();
 }
 
 /// X alternates between voting and starting, which changes the suspects of A each time.
@@ -101,6 +103,7 @@ fn a_peer_cannot_make_a_replica_flood_the_others_with_heartbeats() {
     }
     let heartbeat_count = heartbeat_count.load(Ordering::Relaxed);
     assert!(heartbeat_count <= 101, "heartbeat_count={heartbeat_count}");
+    cluster.finish();
 }
 
 #[test]
@@ -111,6 +114,7 @@ fn leaders_that_receive_nothing_are_skipped_without_further_timeouts() {
     let timeout_count = cluster.get_status(A).timeout_count;
     cluster.simulation.run_for(5 * SECOND);
     assert_eq!(cluster.get_status(A).timeout_count, timeout_count);
+    cluster.finish();
 }
 
 #[test]
@@ -148,4 +152,5 @@ fn a_restarted_replica_is_not_blamed_for_what_it_sent_ahead() {
             0
         );
     }
+    cluster.finish();
 }

@@ -8,7 +8,7 @@ use vumara_consensus::Phase;
 use vumara_consensus::message::{Heartbeat, Message, Response, StartAnswer};
 use vumara_protocol::{Checkpoint, CheckpointVote, MATCH_QUORUM, ReplicaId, Statement, Vote};
 use vumara_simulator::{
-    Config, Damage, Delivery, Effect, Fault, Healing, LinkSet, MILLISECOND, SECOND,
+    Config, Damage, Delivery, Effect, Fault, FaultId, Healing, LinkSet, MILLISECOND, SECOND,
 };
 
 /// If replicas signed a checkpoint from memory, all would prune, and a power loss before the
@@ -100,6 +100,14 @@ fn rejoining_replica_nullifies_the_view_after_its_nonce() {
     cluster.finish();
 }
 
+fn remove_evidence(answer: &StartAnswer) -> Delivery {
+    replace_with(Message::StartAnswer(Box::new(StartAnswer {
+        certificates: Vec::new(),
+        newest_vote: None,
+        ..*answer
+    })))
+}
+
 /// A, B, C, X and Y finalize a view. A restarts with an old disk, and D, E, X and Y answer it
 /// first. With A's vote, those four would nullify the final view.
 #[test]
@@ -117,14 +125,7 @@ fn old_disk_does_not_vote_on_the_first_four_answers() {
     cluster.set_filter(&CORRECT, |from, to, message| {
         let is_informed = |replica| [B, C].contains(&replica);
         match message {
-            Message::StartAnswer(answer) if is_faulty(from) => {
-                let answer = StartAnswer {
-                    certificates: Vec::new(),
-                    newest_vote: None,
-                    ..(**answer).clone()
-                };
-                replace_with(Message::StartAnswer(Box::new(answer)))
-            }
+            Message::StartAnswer(answer) if is_faulty(from) => remove_evidence(answer),
             _ if is_informed(from) && to == A => Delivery::Delay(300 * MILLISECOND),
             _ => drop_if(is_faulty(from) || is_informed(from)),
         }
@@ -165,14 +166,7 @@ fn restored_old_disk_stays_silent_across_restarts() {
     assert_eq!(cluster.log.list_votes(A), []);
 
     cluster.set_filter(&[A], |_, to, message| match message {
-        Message::StartAnswer(answer) => {
-            let answer = StartAnswer {
-                certificates: Vec::new(),
-                newest_vote: None,
-                ..(**answer).clone()
-            };
-            replace_with(Message::StartAnswer(Box::new(answer)))
-        }
+        Message::StartAnswer(answer) => remove_evidence(answer),
         _ => drop_if(to == A),
     });
     cluster.restart_replicas(&[A]);
@@ -251,25 +245,32 @@ fn uncertified_height_does_not_stall_catch_up() {
     cluster.finish();
 }
 
-/// The others restart from snapshots whose finalization they never synced, and the quorum needs E,
-/// which is far behind. Only the checkpoint's signatures can show E the way.
-#[test]
-fn certified_checkpoint_replaces_a_lost_finalization() {
-    let mut cluster = Cluster::start(create_config());
-    let outage = cluster.stop_replicas(&[E]);
+/// The view of `message`, if it proposes a batch that a checkpoint follows.
+fn get_checkpoint_view(message: &Message) -> Option<u64> {
+    let Message::Proposal(proposal) = message else {
+        return None;
+    };
+    let interval_ms = create_config().settings.checkpoint_interval_ms;
+    (proposal.batch.time_ms / interval_ms > proposal.parent.time_ms / interval_ms)
+        .then_some(proposal.batch.view)
+}
+
+/// Stalls ordering after the next checkpoint's batch. Then X and Y stop, A to D restart, and
+/// `outage` ends. Until then `is_dropped` gets that batch's view, or `u64::MAX` before it is
+/// proposed, and the recipient of each message.
+#[track_caller]
+fn restart_after_checkpoint(
+    mut cluster: Cluster,
+    outage: FaultId,
+    is_dropped: fn(u64, ReplicaId, &Message) -> bool,
+) {
     let last_view = Rc::new(Cell::new(u64::MAX));
     let found_view = last_view.clone();
-    let interval_ms = create_config().settings.checkpoint_interval_ms;
-    cluster.set_filter(&CORRECT, move |_, _, message| {
-        if let Message::Proposal(proposal) = message
-            && proposal.batch.time_ms / interval_ms > proposal.parent.time_ms / interval_ms
-        {
-            found_view.set(found_view.get().min(proposal.batch.view));
-        }
-        drop_if(
-            matches!(message, Message::Checkpoint(_))
-                || matches!(message, Message::InputSet(set) if set.view > found_view.get()),
-        )
+    cluster.set_filter(&CORRECT, move |_, to, message| {
+        let view = (found_view.get()).min(get_checkpoint_view(message).unwrap_or(u64::MAX));
+        found_view.set(view);
+        let is_later_set = matches!(message, Message::InputSet(set) if set.view > view);
+        drop_if(is_later_set || is_dropped(view, to, message))
     });
     cluster.wait_until(|cluster| cluster.simulation.get_final_batch().view == last_view.get());
     cluster.simulation.run_for(15 * MILLISECOND);
@@ -278,6 +279,17 @@ fn certified_checkpoint_replaces_a_lost_finalization() {
     cluster.simulation.end_fault(outage);
     cluster.clear_filter();
     cluster.finish();
+}
+
+/// The others restart from snapshots whose finalization they never synced, and the quorum needs E,
+/// which is far behind. Only the checkpoint's signatures can show E the way.
+#[test]
+fn certified_checkpoint_replaces_a_lost_finalization() {
+    let mut cluster = Cluster::start(create_config());
+    let outage = cluster.stop_replicas(&[E]);
+    restart_after_checkpoint(cluster, outage, |_, _, message| {
+        matches!(message, Message::Checkpoint(_))
+    });
 }
 
 /// B and C lack the snapshot or refuse to serve it, and their refusals overlap.
@@ -379,16 +391,12 @@ fn replica_that_is_catching_up_asks_to_be_skipped() {
 #[test]
 fn proposal_that_skips_a_checkpoint_does_not_get_its_leader_banned() {
     let mut cluster = Cluster::start(Config::default());
-    let interval_ms = create_config().settings.checkpoint_interval_ms;
+
     let checkpoint_view = Rc::new(Cell::new(None));
     let found_view = checkpoint_view.clone();
     let get_lagging_replica = |view: u64| ReplicaId::leader_of(view + 5);
     cluster.set_filter(&[A, B, C, D, E, X, Y], move |_, to, message| {
-        if let Message::Proposal(proposal) = message
-            && proposal.batch.time_ms / interval_ms > proposal.parent.time_ms / interval_ms
-        {
-            found_view.set(found_view.get().or(Some(proposal.batch.view)));
-        }
+        found_view.set(found_view.get().or(get_checkpoint_view(message)));
         let Some(view) = found_view.get() else {
             return Delivery::Deliver;
         };
@@ -427,27 +435,11 @@ fn snapshot_is_never_synced_before_its_finalization() {
     let mut cluster = Cluster::start(create_config());
     let outage = cluster.stop_replicas(&[E]);
     cluster.simulation.run_for(SECOND);
-    let last_view = Rc::new(Cell::new(u64::MAX));
-    let found_view = last_view.clone();
-    let interval_ms = create_config().settings.checkpoint_interval_ms;
-    cluster.set_filter(&CORRECT, move |_, to, message| {
-        if let Message::Proposal(proposal) = message
-            && proposal.batch.time_ms / interval_ms > proposal.parent.time_ms / interval_ms
-        {
-            found_view.set(found_view.get().min(proposal.batch.view));
+    restart_after_checkpoint(cluster, outage, |view, to, message| match message {
+        Message::Checkpoint(vote) => vote.checkpoint.batch.view >= view,
+        _ => {
+            to > B
+                && matches!(get_statement(message), Some(Statement::Finalize(batch)) if batch.view >= view)
         }
-        let view = found_view.get();
-        drop_if(match message {
-            Message::Checkpoint(vote) => vote.checkpoint.batch.view >= view,
-            Message::InputSet(set) => set.view > view,
-            _ => to > B && matches!(get_statement(message), Some(Statement::Finalize(batch)) if batch.view >= view),
-        })
     });
-    cluster.wait_until(|cluster| cluster.simulation.get_final_batch().view == last_view.get());
-    cluster.simulation.run_for(15 * MILLISECOND);
-    cluster.stop_replicas(&[X, Y]);
-    cluster.restart_replicas(&[A, B, C, D]);
-    cluster.simulation.end_fault(outage);
-    cluster.clear_filter();
-    cluster.finish();
 }
