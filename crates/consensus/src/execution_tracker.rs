@@ -1,4 +1,4 @@
-//! How far execution has come, and whether ordering must wait for it.
+//! The progress of execution, and whether ordering must wait for it.
 
 use crate::{MILLISECOND, Micros};
 use vumara_protocol::{BatchId, Checkpoint};

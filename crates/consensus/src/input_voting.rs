@@ -49,7 +49,7 @@ fn hash_subset(inputs: &InputList, masks: &[u8], bit: u8) -> Digest {
     let mut hasher = HashDomain::INPUT_SET.create_hasher();
     let mut buffer = Vec::with_capacity(inputs.as_bytes().len().min(2 * RUN_BYTES));
     for (record, mask) in inputs.iter_records().zip(masks) {
-        // Which sets list an input is unpredictable, so it is written and then taken back.
+        // Which sets list an input is unpredictable, so it is written and then truncated.
         let length = buffer.len();
         record.append_bytes(&mut buffer);
         buffer.truncate(select_unpredictable(mask & bit != 0, buffer.len(), length));

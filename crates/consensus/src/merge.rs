@@ -1,4 +1,4 @@
-//! Merges the inputs of several sets: each distinct input once, with a mask of the sets that list it.
+//! The union and the intersection of lists that are sorted by slot.
 
 use vumara_protocol::{INPUT_HEADER_BYTES, InputList, InputRecord, InputRecords, ReplicaId};
 
@@ -23,18 +23,18 @@ impl Cursor<'_> {
     }
 }
 
-/// Iterates over the positions of the set bits of `mask`.
+/// Iterates over the indexes of the set bits of `mask`.
 #[inline]
 fn iter_bits(mut mask: u8) -> impl Iterator<Item = usize> {
     std::iter::from_fn(move || {
-        let position = std::num::NonZero::new(mask)?.trailing_zeros() as usize;
+        let index = std::num::NonZero::new(mask)?.trailing_zeros() as usize;
         mask &= mask - 1;
-        Some(position)
+        Some(index)
     })
 }
 
-/// Returns the inputs in voting order, and their masks. Each list is in strictly ascending slot
-/// order, and has another signer.
+/// Returns each distinct input once, in voting order, and the masks of the signers that list it.
+/// Each list is in strictly ascending slot order, and has another signer.
 pub(crate) fn merge_lists(lists: &[(ReplicaId, &InputList)]) -> (InputList, Vec<u8>) {
     let byte_counts = lists.iter().map(|(_, list)| list.as_bytes().len());
     let byte_capacity = byte_counts.max().unwrap_or(0) * 3 / 2;
@@ -68,4 +68,18 @@ pub(crate) fn merge_lists(lists: &[(ReplicaId, &InputList)]) -> (InputList, Vec<
         masks.push(mask);
         iter_bits(mask).for_each(|index| slots[index] = cursors[index].advance());
     }
+}
+
+/// Iterates over the items of `first` that are also in `second`. Both are strictly ascending by
+/// `get_slot`.
+pub(crate) fn intersect_sorted<T: PartialEq>(
+    first: impl IntoIterator<Item = T>,
+    second: &[T],
+    get_slot: impl Fn(&T) -> u64,
+) -> impl Iterator<Item = T> {
+    let mut second = second.iter().peekable();
+    first.into_iter().filter(move |item| {
+        while (second.next_if(|other| get_slot(other) < get_slot(item))).is_some() {}
+        second.peek() == Some(&item)
+    })
 }

@@ -8,6 +8,7 @@
 //! Notarize votes are delayed, not input sets: faulty replicas can make only some replicas
 //! throttle, and their late sets would starve more inputs.
 
+use crate::merge::intersect_sorted;
 use crate::{MILLISECOND, Micros, SECOND};
 use vumara_protocol::{InputHeader, InputList, MATCH_QUORUM, ReplicaId, ReplicaMask};
 
@@ -52,8 +53,8 @@ impl Throttle {
 
     /// Forgets the reports of all replicas but `live`.
     pub(crate) fn retain_reports(&mut self, live: ReplicaMask) {
-        self.lagging.0 &= live.0;
-        self.starved.0 &= live.0;
+        self.lagging = self.lagging.intersection(live);
+        self.starved = self.starved.intersection(live);
     }
 
     pub(crate) fn record_notarized_height(&mut self, now: Micros, height: u64) {
@@ -85,7 +86,7 @@ impl Throttle {
     fn is_active(&self) -> bool {
         !self.lagging.is_empty()
             && !self.starved.is_empty()
-            && ReplicaMask(self.lagging.0 | self.starved.0).len() >= MATCH_QUORUM
+            && self.lagging.union(self.starved).len() >= MATCH_QUORUM
     }
 
     pub(crate) fn has_starved_input(&self, now: Micros) -> bool {
@@ -100,23 +101,16 @@ impl Throttle {
         }
         let sample =
             (self.sample).take_if(|(height, _)| parent_height >= *height + STARVATION_BATCH_COUNT);
-        if sample.is_some_and(|(_, headers)| contains_any(inputs, &headers)) {
+        let headers = inputs.iter().map(|input| input.header);
+        if let Some((_, sampled)) = sample
+            && intersect_sorted(headers.clone(), &sampled, InputHeader::slot)
+                .next()
+                .is_some()
+        {
             self.starved_until = now + STARVATION_REPORT_DURATION;
         }
         if self.sample.is_none() && !inputs.is_empty() {
-            self.sample = Some((
-                parent_height,
-                inputs.iter().map(|input| input.header).collect(),
-            ));
+            self.sample = Some((parent_height, headers.collect()));
         }
     }
-}
-
-/// Returns whether one of `inputs` has one of `headers`. Both are in slot order.
-fn contains_any(inputs: &InputList, headers: &[InputHeader]) -> bool {
-    let mut headers = headers.iter().peekable();
-    inputs.iter().any(|input| {
-        while (headers.next_if(|header| header.slot() < input.header.slot())).is_some() {}
-        headers.peek() == Some(&&input.header)
-    })
 }

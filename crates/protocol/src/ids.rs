@@ -101,6 +101,26 @@ impl ReplicaMask {
         self.0 & (1 << replica.0) != 0
     }
 
+    /// The replicas that are in either set.
+    pub const fn union(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
+    /// The replicas that are in both sets.
+    pub const fn intersection(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+
+    /// The replicas of this set that are not in `other`.
+    pub const fn difference(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+
+    /// The replicas that are not in this set.
+    pub const fn complement(self) -> Self {
+        Self::ALL.difference(self)
+    }
+
     /// The number of replicas in the set.
     pub const fn len(self) -> usize {
         (self.0 & Self::ALL.0).count_ones() as usize

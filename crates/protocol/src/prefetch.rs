@@ -34,3 +34,22 @@ pub fn iter_prefetched<I: Iterator + Clone>(
     prefetches.by_ref().take(PREFETCH_DISTANCE).for_each(drop);
     items.inspect(move |_| prefetches.next().unwrap_or(()))
 }
+
+/// Like [`iter_prefetched`], for a loop whose body `visit` mutates the `state` that `prefetch`
+/// reads. An iterator would keep `state` borrowed.
+#[inline]
+pub fn visit_prefetched<S, I: Iterator + Clone>(
+    state: &mut S,
+    items: I,
+    prefetch: impl Fn(&S, I::Item),
+    mut visit: impl FnMut(&mut S, I::Item),
+) {
+    let mut later_items = items.clone();
+    (later_items.by_ref().take(PREFETCH_DISTANCE)).for_each(|item| prefetch(state, item));
+    for item in items {
+        if let Some(later_item) = later_items.next() {
+            prefetch(state, later_item);
+        }
+        visit(state, item);
+    }
+}

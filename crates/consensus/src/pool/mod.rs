@@ -11,7 +11,7 @@ mod tests;
 use crate::Limits;
 use slot_set::SlotSet;
 use smallvec::SmallVec;
-use vumara_protocol::prefetch::{PREFETCH_DISTANCE, prefetch_item};
+use vumara_protocol::prefetch::{prefetch_item, visit_prefetched};
 use vumara_protocol::{
     DeviceRoster, INPUT_HEADER_BYTES, InputHeader, InputKind, InputList, InputRef,
     REPORT_CHANGED_FLAG,
@@ -36,7 +36,7 @@ struct Entry {
 /// Holds a typical request without an allocation.
 type Payload = SmallVec<[u8; 120]>;
 
-/// Returns whether `header` is no use once `other` is final. Only an input of the same keys and
+/// Returns whether `header` is obsolete once `other` is final. Only an input of the same keys and
 /// session counts, so that neither revoked keys nor a wrong session can lock a device out.
 #[inline]
 fn is_settled_by(header: &InputHeader, other: &InputHeader) -> bool {
@@ -145,17 +145,13 @@ impl Pool {
         prefetch: impl Fn(&Self, usize),
         mut visit: impl FnMut(&mut Self, InputRef<'a>, Entry),
     ) {
-        let mut later_slots = inputs.clone().map(|input| get_slot(&input.header));
-        (later_slots.by_ref().take(PREFETCH_DISTANCE)).for_each(|slot| prefetch(self, slot));
-        for input in inputs {
-            if let Some(slot) = later_slots.next() {
-                prefetch(self, slot);
-            }
+        let prefetch = |pool: &Self, input: InputRef<'a>| prefetch(pool, get_slot(&input.header));
+        visit_prefetched(self, inputs, prefetch, |pool, input| {
             let slot = get_slot(&input.header);
-            if let Some(&entry) = self.entries[slot % 2].get(slot / 2) {
-                visit(self, input, entry);
+            if let Some(&entry) = pool.entries[slot % 2].get(slot / 2) {
+                visit(pool, input, entry);
             }
-        }
+        });
     }
 
     #[inline]
@@ -317,28 +313,21 @@ impl Pool {
             MAX_LISTING_COUNT
         };
         let mut inputs = InputList::with_byte_capacity(slots.len() * INPUT_HEADER_BYTES * 3 / 2);
-        for (index, &slot) in slots.iter().enumerate() {
-            if let Some(&later) = slots.get(index + PREFETCH_DISTANCE) {
-                self.prefetch_input(later);
-            }
-            let entry = self.get_entry(slot);
+        let slots = slots.iter().copied();
+        visit_prefetched(self, slots, Self::prefetch_input, |pool, slot| {
+            let entry = pool.get_entry(slot);
             if entry.listing_count >= listing_limit {
-                self.replace_entry(slot, Entry::default());
-                continue;
+                return pool.replace_entry(slot, Entry::default());
             }
             entry.listing_count += u16::from(counts_toward_expiry);
-            let Entry {
-                header,
-                listing_count,
-                ..
-            } = *entry;
-            self.aged_count += usize::from(listing_count >= AGED_LISTING_COUNT);
-            let payload = self
+            let (header, listing_count) = (entry.header, entry.listing_count);
+            pool.aged_count += usize::from(listing_count >= AGED_LISTING_COUNT);
+            let payload = pool
                 .get_payload_index(slot)
-                .map(|index| &self.payloads[index][..]);
+                .map(|index| &pool.payloads[index][..]);
             let payload = payload.unwrap_or_default();
             inputs.push(InputRef { header, payload });
-        }
+        });
         inputs
     }
 }

@@ -4,6 +4,7 @@
 mod tests;
 
 use crate::input_voting::{DecodedSet, MergedSets, VotingError};
+use crate::merge::intersect_sorted;
 use crate::message::InputSet;
 use crate::parallel::map_in_parallel;
 use crate::{Limits, MILLISECOND, Micros};
@@ -20,7 +21,7 @@ const FULL_WAIT_SPACING: Micros = 4;
 const SIZE_TOLERANCE_BYTES: usize = 4 << 10;
 /// From this size on, merging the sets is a large part of a view.
 const LARGE_SET_INPUT_COUNT: u32 = 4_096;
-/// The leader looks for the votes of an input in large sets only in one of this many views, a power of two.
+/// With large sets, at most one in this many views has a full wait. It is a power of two.
 const LARGE_SET_WAIT_PERIOD: u64 = 4;
 
 #[derive(Debug)]
@@ -56,19 +57,16 @@ impl WaitPolicy {
     ///
     /// Faulty replicas can both demand a wait and prolong it, so nothing that they send affects
     /// which views get the full one. A power of two is coprime with the number of leaders, and
-    /// replicas that measure different durations still share the views of the longer period.
-    fn has_full_wait(&self, view: u64) -> bool {
+    /// replicas that compute different periods still share the views of the longer period.
+    fn has_full_wait(&self, view: u64, are_sets_large: bool) -> bool {
         let period =
             (FULL_WAIT_SPACING * self.max_wait).div_ceil(self.view_duration.max(MILLISECOND));
-        view.is_multiple_of(period.next_power_of_two())
-    }
-
-    fn get_vote_wait(&self, view: u64) -> Micros {
-        if self.has_full_wait(view) {
-            self.max_wait
+        let min_period = if are_sets_large {
+            LARGE_SET_WAIT_PERIOD
         } else {
-            self.max_wait.min(self.view_duration / SHORT_WAIT_DIVISOR)
-        }
+            1
+        };
+        view.is_multiple_of(period.next_power_of_two().max(min_period))
     }
 }
 
@@ -80,13 +78,9 @@ pub(crate) struct SetCollector {
     previous_rejected_slots: Vec<u64>,
 }
 
-fn intersect_slots(first: &[u64], second: &[u64]) -> Vec<u64> {
-    let mut second = second.iter().peekable();
-    let common = first.iter().filter(|slot| {
-        while second.next_if(|other| other < slot).is_some() {}
-        second.peek() == Some(slot)
-    });
-    common.copied().collect()
+/// Returns those of the ascending `slots` whose newest input in `merged` has fewer than 3 votes.
+fn find_starved_slots(merged: &MergedSets, slots: &[u64]) -> Vec<u64> {
+    intersect_sorted(merged.find_rejected_slots(), slots, |slot| *slot).collect()
 }
 
 impl SetCollector {
@@ -179,32 +173,34 @@ impl SetCollector {
             None => present,
         };
         let merged = self.merge_sets(chosen, context, violations)?;
-        if large.is_some()
-            && !(view.is_multiple_of(LARGE_SET_WAIT_PERIOD) && policy.has_full_wait(view))
-        {
+        let has_full_wait = policy.has_full_wait(view, large.is_some());
+        // Large sets get no short wait, because a late set would have to be merged again.
+        if large.is_some() && !has_full_wait {
             return Some(merged);
         }
-        let find_starved = |merged: &MergedSets, slots: &[u64]| {
-            intersect_slots(&merged.find_rejected_slots(), slots)
-        };
-        let starved = find_starved(&merged, &self.previous_rejected_slots);
+        let starved = find_starved_slots(&merged, &self.previous_rejected_slots);
         if starved.is_empty() {
             return Some(merged);
         }
+        // Decoding 2 padded sets takes as long as a whole view, so it needs a full wait too.
+        let (wait_duration, candidates) = if has_full_wait {
+            (policy.max_wait, present)
+        } else {
+            (
+                policy
+                    .max_wait
+                    .min(policy.view_duration / SHORT_WAIT_DIVISOR),
+                regular,
+            )
+        };
         self.wait.is_for_votes = true;
-        self.wait.deadline = get_open_deadline(started_at + policy.get_vote_wait(view));
+        self.wait.deadline = get_open_deadline(started_at + wait_duration);
         if self.wait.deadline.is_some() {
             return None;
         }
-        // Decoding 2 padded sets takes as long as a whole view.
-        let candidates = if policy.has_full_wait(view) {
-            present
-        } else {
-            regular
-        };
         if candidates.len() > chosen.len() {
             let extended = self.merge_sets(candidates, context, violations)?;
-            if find_starved(&extended, &starved).len() < starved.len() {
+            if find_starved_slots(&extended, &starved).len() < starved.len() {
                 return Some(extended);
             }
         }

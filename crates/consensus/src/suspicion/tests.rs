@@ -23,7 +23,7 @@ fn a_failed_site_is_suspected_in_place_of_convicted_replicas() {
 
 #[test]
 fn a_returning_peer_stays_suspected_for_as_long_as_it_was_silent() {
-    let (paused, nobody) = (ReplicaMask(0b0011), ReplicaMask::default());
+    let (paused, empty) = (ReplicaMask(0b0011), ReplicaMask::default());
     for (silence, expected_duration) in [(SECOND / 10, SECOND / 10), (60 * SECOND, SECOND)] {
         let mut suspicion = Suspicion::default();
         let mut select_suspects =
@@ -31,10 +31,10 @@ fn a_returning_peer_stays_suspected_for_as_long_as_it_was_silent() {
         assert_eq!(select_suspects(0, paused), paused);
         assert_eq!(select_suspects(silence, paused), paused);
         let end = silence + expected_duration;
-        assert_eq!(select_suspects(end - 2, nobody), paused);
+        assert_eq!(select_suspects(end - 2, empty), paused);
         let site = ReplicaMask(0b1100);
         assert_eq!(select_suspects(end - 1, site), site);
-        assert_eq!(select_suspects(end, nobody), nobody);
+        assert_eq!(select_suspects(end, empty), empty);
     }
 }
 
