@@ -98,11 +98,11 @@ impl FaultyDevice {
             return vec![self.create_open(0, 0)];
         }
         let rotation = self.keys.device.0 as usize;
-        let position = (replica.index() + rotation) % REPLICA_COUNT;
+        let rotated_index = (replica.index() + rotation) % REPLICA_COUNT;
         let group_size = 1 + (rotation + step as usize / 8) % MATCH_QUORUM;
         let request = self.create_request(step, 0);
         match self.fault {
-            DeviceFault::Conflicting => vec![self.create_request(step, position / group_size)],
+            DeviceFault::Conflicting => vec![self.create_request(step, rotated_index / group_size)],
             DeviceFault::Replayed => vec![
                 self.create_open(0, 0),
                 self.create_request(1, 0),
@@ -120,7 +120,7 @@ impl FaultyDevice {
             DeviceFault::Excessive => (0..EXCESSIVE_INPUTS_PER_STEP)
                 .map(|index| self.create_request(step * EXCESSIVE_INPUTS_PER_STEP + index, 0))
                 .collect(),
-            DeviceFault::PartialReach if position >= group_size => Vec::new(),
+            DeviceFault::PartialReach if rotated_index >= group_size => Vec::new(),
             DeviceFault::PartialReach | DeviceFault::SlowReader => vec![request],
             DeviceFault::Reopening => vec![self.create_open(step / 2, step.into())],
         }

@@ -117,7 +117,7 @@ impl Links {
         group
     }
 
-    /// Makes room for a device whose frames, in either direction, have at most `max_frame_bytes`.
+    /// Raises the limits of `group` for a device whose frames have at most `max_frame_bytes`.
     pub(crate) fn reserve_device(&mut self, group: GroupId, max_frame_bytes: usize) {
         let group = &mut self.groups[group.0 as usize];
         group.ping_allowance_us += PING_TIMEOUT_PER_DEVICE_US;
@@ -223,7 +223,7 @@ impl Links {
         Some((std::mem::take(&mut link.partial_frame), is_ready))
     }
 
-    /// If `connection` is an overdue attempt, it takes the place of its replacement.
+    /// If `connection` is an overdue attempt, closes its replacement and resumes it.
     #[inline]
     fn resume_overdue_attempt(&mut self, connection: ConnectionId) {
         let ConnectionId { group, replica, .. } = connection;

@@ -71,7 +71,7 @@ impl Monitor {
                 self.statuses[replica.index()].outvoted_count += 1;
             }
         }
-        let caught_up = ReplicaMask(matching.0 & self.catching_up.0);
+        let caught_up = matching.intersection(self.catching_up);
         if !caught_up.is_empty() && self.newest_batch_time_ms - batch_time_ms <= CURRENT_WITHIN_MS {
             for replica in caught_up.iter() {
                 self.catching_up.remove(replica);
@@ -93,11 +93,11 @@ impl Monitor {
         batch_time_ms: u64,
         events: &mut VecDeque<Event>,
     ) {
-        let (voter, nobody) = (ReplicaMask::of(replica), ReplicaMask::default());
+        let (voter, empty) = (ReplicaMask::of(replica), ReplicaMask::default());
         let (matching, outvoted) = if is_matching {
-            (voter, nobody)
+            (voter, empty)
         } else {
-            (nobody, voter)
+            (empty, voter)
         };
         self.record_votes(matching, outvoted, batch_time_ms, events);
     }

@@ -18,9 +18,9 @@ use vumara_protocol::REPLICA_COUNT;
 use crate::{Action, ConnectionError, ConnectionId, Endpoint, Micros};
 
 const TIMER_TOKEN: Token = Token(usize::MAX);
-/// The most bytes read from one socket before the other ready sockets get a turn.
+/// The most bytes read from one socket before the other ready sockets are read.
 const READ_BUFFER_BYTES: usize = 256 << 10;
-/// Large enough that all ready sockets are read before a timeout declares one of them dead.
+/// Large enough that all ready sockets are read before one of them can time out.
 const MAX_EVENT_COUNT: usize = 32 << 10;
 
 /// Returns `CLOCK_BOOTTIME`, which all processes of a machine share. Unlike `CLOCK_MONOTONIC` it

@@ -251,7 +251,7 @@ fn reconnected_replica_is_current_once_it_sends_a_recent_matching_answer() {
 }
 
 #[test]
-fn stall_of_the_client_does_not_condemn_a_connection() {
+fn stall_of_the_client_times_out_no_connection() {
     let mut mock = MockCluster::new();
     let train = mock.add_train(0);
     mock.request_path(train, &[0]);

@@ -13,7 +13,7 @@ use vumara_protocol::{Answer, DeviceId, InputKind, REPORT_CHANGED_FLAG};
 const CLEAR: u8 = SensorState::Clear as u8;
 const OCCUPIED: u8 = SensorState::Occupied as u8;
 
-fn get_permitted(mock: &MockCluster, train: TrainHandle, occupied: &[u32]) -> Vec<u32> {
+fn list_permitted_segments(mock: &MockCluster, train: TrainHandle, occupied: &[u32]) -> Vec<u32> {
     let blocks = mock
         .client
         .get_permitted_blocks(mock.now, train, |segment| occupied.contains(&segment.0));
@@ -120,19 +120,19 @@ fn sensor_counts_time_from_the_answer_and_train_from_the_first_transmission() {
 }
 
 #[test]
-fn train_gives_up_blocks_before_sending_and_ignores_a_superseded_grant() {
+fn train_releases_blocks_before_sending_and_ignores_a_superseded_grant() {
     let mut mock = MockCluster::new();
     let train = mock.add_train(0);
     let answer = mock.request_path(train, &[0, 2, 4]);
-    assert_eq!(get_permitted(&mock, train, &[0]), [0; 0]);
+    assert_eq!(list_permitted_segments(&mock, train, &[0]), [0; 0]);
     mock.send_answer(&[0, 1, 2], &answer);
-    assert_eq!(get_permitted(&mock, train, &[0]), [0, 2, 4]);
+    assert_eq!(list_permitted_segments(&mock, train, &[0]), [0, 2, 4]);
 
     let superseded = mock.request_path(train, &[0, 2, 4, 6]);
     mock.request_path(train, &[0, 2]);
     let newest = mock.request_path(train, &[0, 2, 4]);
     assert_eq!(
-        get_permitted(&mock, train, &[0]),
+        list_permitted_segments(&mock, train, &[0]),
         [0, 2],
         "naming a block again does not restore it"
     );
@@ -146,13 +146,13 @@ fn train_gives_up_blocks_before_sending_and_ignores_a_superseded_grant() {
             ..
         }]
     ));
-    assert_eq!(get_permitted(&mock, train, &[0]), [0, 2]);
+    assert_eq!(list_permitted_segments(&mock, train, &[0]), [0, 2]);
     mock.send_answer(&[0, 1, 2], &newest);
-    assert_eq!(get_permitted(&mock, train, &[0]), [0, 2, 4]);
+    assert_eq!(list_permitted_segments(&mock, train, &[0]), [0, 2, 4]);
 
     mock.request_path(train, &[3, 1]);
     assert_eq!(
-        get_permitted(&mock, train, &[3]),
+        list_permitted_segments(&mock, train, &[3]),
         [3, 1],
         "a reversal retains its blocks"
     );
@@ -172,9 +172,9 @@ fn permission_lapses_from_the_first_transmission_and_no_refusal_renews_it() {
         outcome,
         ..create_grant(&[0, 2])
     });
-    assert_eq!(get_permitted(&mock, train, &[0]), [0, 2]);
+    assert_eq!(list_permitted_segments(&mock, train, &[0]), [0, 2]);
     mock.run_for(MS);
-    assert_eq!(get_permitted(&mock, train, &[0]), [0; 0]);
+    assert_eq!(list_permitted_segments(&mock, train, &[0]), [0; 0]);
 }
 
 #[test]
@@ -193,7 +193,7 @@ fn session_reply_describes_the_authority_but_permits_nothing() {
     };
     mock.answer_last_input(&reply);
     assert_eq!(mock.client.get_train_reply(train), Some(&reply));
-    assert_eq!(get_permitted(&mock, train, &[0]), [0; 0]);
+    assert_eq!(list_permitted_segments(&mock, train, &[0]), [0; 0]);
     assert_eq!(mock.get_last_input().payload(), create_move(&[0]).encode());
 }
 
@@ -239,7 +239,7 @@ fn train_stops_as_rule_12_requires() {
         mock.request_path(train, &[0, 2, 4, 6, 8]);
         mock.answer_last_input(&reply);
         assert_eq!(
-            get_permitted(&mock, train, &[2, 4]),
+            list_permitted_segments(&mock, train, &[2, 4]),
             expected,
             "case={index}"
         );
@@ -327,5 +327,5 @@ fn invalid_calls_are_refused_and_change_nothing() {
     );
     let result = client.send_request(mock.now, train, &create_move(&[8; 200]));
     assert_eq!(result, Err(UsageError::PayloadTooLong(813, 512)));
-    assert_eq!(get_permitted(&mock, train, &[0]), [0, 2]);
+    assert_eq!(list_permitted_segments(&mock, train, &[0]), [0, 2]);
 }

@@ -47,7 +47,7 @@ fn repeated_wrong_answers_neither_win_nor_displace_correct_ones() {
 }
 
 #[test]
-fn invalid_signature_costs_its_connection_and_does_not_count() {
+fn invalid_signature_closes_its_connection_and_does_not_count() {
     for order in [[0, 1, 2], [1, 2, 0]] {
         let mut mock = MockCluster::new();
         let train = mock.add_train(0);
@@ -74,7 +74,7 @@ fn invalid_signature_costs_its_connection_and_does_not_count() {
 }
 
 #[test]
-fn replica_cannot_vote_in_the_name_of_another() {
+fn replica_cannot_impersonate_another() {
     let mut mock = MockCluster::new();
     let train = mock.add_train(0);
     let answer = mock.request_path(train, &[0]);

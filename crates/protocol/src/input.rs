@@ -35,7 +35,7 @@ pub enum InputKind {
 impl InputKind {
     /// Decodes the two lowest bits of `bits`.
     #[inline]
-    pub(crate) const fn from_low_bits(bits: u8) -> Self {
+    pub const fn from_low_bits(bits: u8) -> Self {
         match bits & 3 {
             0 => Self::Open,
             1 => Self::Report,

@@ -36,13 +36,13 @@ impl LinkSet {
 
     /// The links between `side` and all other replicas, in both directions.
     pub fn around(side: ReplicaMask) -> Self {
-        Self::between(side, ReplicaMask(!side.0))
+        Self::between(side, side.complement())
     }
 
     /// The links of both sets.
     pub fn union(self, other: Self) -> Self {
         Self(std::array::from_fn(|index| {
-            ReplicaMask(self.0[index].0 | other.0[index].0)
+            self.0[index].union(other.0[index])
         }))
     }
 

@@ -34,7 +34,7 @@ struct ClientProcess {
 }
 
 impl ClientProcess {
-    /// Devices are dealt to the clients in turn, so that each has sensors and a train.
+    /// Devices are assigned round-robin, so that each has sensors and a train.
     fn start(client_index: usize, incarnation: u32, world: &mut World) -> Self {
         let deployment = &world.deployment;
         let parameters = &deployment.configuration.parameters;

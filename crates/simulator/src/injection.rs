@@ -106,7 +106,7 @@ impl Simulation {
     /// promised while they are at most 2.
     pub fn find_unreliable_replicas(&self) -> ReplicaMask {
         let safety = &self.world.safety;
-        ReplicaMask(safety.faulty.0 | safety.find_damaged().0 | safety.find_defective().0)
+        (safety.faulty.union(safety.find_damaged())).union(safety.find_defective())
     }
 
     /// Stops `replica` and damages its disk. It restarts at once unless a fault keeps it stopped.

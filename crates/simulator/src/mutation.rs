@@ -6,6 +6,7 @@ use crate::{Effect, Fault, Random};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use std::sync::Arc;
+use vumara_adversary::peer::split_proposal;
 use vumara_consensus::Limits;
 use vumara_consensus::input_voting::{DecodedSet, MergedSets};
 use vumara_consensus::message::{
@@ -335,19 +336,10 @@ impl Mutator {
         random: &mut Random,
     ) -> Option<Proposal> {
         let view = proposal.batch.view;
-        let inputs = proposal.inputs.decode().ok()?;
         let mut sets = Vec::new();
-        for header in &proposal.sets {
-            let listed = (inputs.iter().zip(&proposal.masks))
-                .filter(|(_, mask)| ReplicaMask(**mask).contains(header.signer));
-            let listed: Vec<_> = listed.map(|(input, _)| input.clone()).collect();
-            let set = InputSet {
-                view,
-                header: header.clone(),
-                inputs: EncodedInputs::encode(&listed),
-            };
+        for set in split_proposal(proposal)? {
             let mutant = self
-                .find_identity(header.signer)
+                .find_identity(set.header.signer)
                 .and_then(|signer| self.mutate_set(signer, &set, random));
             sets.push(match mutant.filter(|mutant| mutant.view == view) {
                 Some(mutant) => mutant,

@@ -252,20 +252,20 @@ impl Scheduler {
     }
 
     fn draw_three_replica_reach(&mut self) -> Fault {
-        let reached = self.draw_subset(ReplicaMask(!self.faulty.0), MATCH_QUORUM);
+        let reached = self.draw_subset(self.faulty.complement(), MATCH_QUORUM);
         Fault::DeviceIsolation {
             client_index: self.random.random_range(0..CLIENT_COUNT),
-            replicas: ReplicaMask(!reached.0),
+            replicas: reached.complement(),
         }
     }
 
     /// Returns the split, and the links between the correct replicas of its two sides.
     fn draw_twin_split(&mut self) -> (Fault, LinkSet) {
-        let correct = ReplicaMask(!self.faulty.0);
+        let correct = self.faulty.complement();
         let count = self.random.random_range(2..=correct.len() - 2);
         let replicas = self.draw_subset(correct, count);
         let clients = self.random.random_range(0..1 << CLIENT_COUNT);
-        let links = LinkSet::between(replicas, ReplicaMask(correct.0 & !replicas.0));
+        let links = LinkSet::between(replicas, correct.difference(replicas));
         (Fault::TwinSplit { replicas, clients }, links)
     }
 
@@ -279,7 +279,7 @@ impl Scheduler {
     }
 
     /// Chooses a replica whose damage leaves at most 2 replicas unreliable.
-    fn choose_victim(&mut self, candidates: ReplicaMask) -> Option<ReplicaId> {
+    fn choose_damageable_replica(&mut self, candidates: ReplicaMask) -> Option<ReplicaId> {
         let unreliable = self.simulation.find_unreliable_replicas();
         (candidates.iter())
             .filter(|id| unreliable.len() < MAX_FAULTY_COUNT || unreliable.contains(*id))
@@ -342,7 +342,7 @@ impl Scheduler {
                 };
                 self.inject_fault(crash, duration_us / 2);
                 for _ in 0..self.random.random_range(1..=MAX_FAULTY_COUNT) {
-                    if let Some(replica) = self.choose_victim(replicas) {
+                    if let Some(replica) = self.choose_damageable_replica(replicas) {
                         let damage = self.choose_variant::<Damage>();
                         self.simulation.damage_disk(replica, damage);
                     }
@@ -378,7 +378,7 @@ impl Scheduler {
             Event::Defect => {
                 let defect = self.choose(Defect::VARIANTS).1;
                 for _ in 0..self.random.random_range(1..=MAX_FAULTY_COUNT) {
-                    if let Some(replica) = self.choose_victim(replicas) {
+                    if let Some(replica) = self.choose_damageable_replica(replicas) {
                         let replicas = ReplicaMask::of(replica);
                         self.inject_fault(Fault::Defect { replicas, defect }, duration_us);
                     }

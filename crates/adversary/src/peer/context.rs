@@ -77,11 +77,3 @@ impl Context<'_> {
         self.switch.record_effects(1);
     }
 }
-
-pub(super) fn intersect_masks(first: ReplicaMask, second: ReplicaMask) -> ReplicaMask {
-    ReplicaMask(first.0 & second.0)
-}
-
-pub(super) fn subtract_mask(first: ReplicaMask, second: ReplicaMask) -> ReplicaMask {
-    ReplicaMask(first.0 & !second.0)
-}

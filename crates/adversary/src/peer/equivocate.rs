@@ -7,9 +7,9 @@ use std::sync::Arc;
 use vumara_consensus::input_voting::{DecodedSet, MergedSets};
 use vumara_consensus::message::{InputSet, Message, Proposal};
 use vumara_protocol::input_codec::EncodedInputs;
-use vumara_protocol::{BatchId, ReplicaId, ReplicaMask, Statement, Vote};
+use vumara_protocol::{AGREEMENT_QUORUM, BatchId, ReplicaId, ReplicaMask, Statement, Vote};
 
-use super::context::{Behaviour, Context, intersect_masks, subtract_mask};
+use super::context::{Behaviour, Context};
 use super::knowledge::Knowledge;
 
 #[derive(Default)]
@@ -18,23 +18,32 @@ pub(super) struct Equivocate {
     branches: Vec<(BatchId, ReplicaMask)>,
 }
 
+/// Returns the signed sets that were merged into `proposal`, or `None` if its inputs do not decode.
+pub fn split_proposal(proposal: &Proposal) -> Option<Vec<InputSet>> {
+    let inputs = proposal.inputs.decode().ok()?;
+    let sets = proposal.sets.iter().map(|header| {
+        let listed = (inputs.iter().zip(&proposal.masks))
+            .filter(|(_, mask)| ReplicaMask(**mask).contains(header.signer));
+        InputSet {
+            view: proposal.batch.view,
+            header: header.clone(),
+            inputs: EncodedInputs::encode(listed.map(|(input, _)| input)),
+        }
+    });
+    Some(sets.collect())
+}
+
 /// Returns a valid proposal in which the faulty replicas' sets are empty and have `clock_ms`.
 fn rebuild_proposal(knowledge: &Knowledge, proposal: &Proposal, clock_ms: u64) -> Option<Proposal> {
     let view = proposal.batch.view;
-    let inputs = proposal.inputs.decode().ok()?;
+
     let mut sets: Vec<_> = (knowledge.iter_identities())
         .map(|identity| DecodedSet::sign(identity, view, clock_ms, Vec::new(), Vec::new()))
         .collect();
     let correct = knowledge.list_correct();
-    let headers = (proposal.sets.iter()).filter(|header| correct.contains(header.signer));
-    for header in headers.take(vumara_protocol::AGREEMENT_QUORUM.saturating_sub(sets.len())) {
-        let listed = (inputs.iter().zip(&proposal.masks))
-            .filter(|(_, mask)| ReplicaMask(**mask).contains(header.signer));
-        let set = InputSet {
-            view,
-            header: header.clone(),
-            inputs: EncodedInputs::encode(listed.map(|(input, _)| input)),
-        };
+    let correct_sets =
+        (split_proposal(proposal)?.into_iter()).filter(|set| correct.contains(set.header.signer));
+    for set in correct_sets.take(AGREEMENT_QUORUM.saturating_sub(sets.len())) {
         sets.push(DecodedSet::decode(&knowledge.identity.cluster, &knowledge.limits, &set).ok()?);
     }
     sets.sort_by_key(|set| set.header.signer);
@@ -90,8 +99,8 @@ impl Behaviour for Equivocate {
     ) {
         let knowledge = context.knowledge;
         let victims = knowledge.select_victims(knowledge.list_correct().len() / 2);
-        let deceived = intersect_masks(recipients, victims);
-        let others = subtract_mask(recipients, victims);
+        let deceived = recipients.intersection(victims);
+        let others = recipients.difference(victims);
         let conflicting = match &message {
             Message::Proposal(proposal) => {
                 let other = build_conflicting_proposal(knowledge, proposal);

@@ -9,8 +9,6 @@ use vumara_protocol::{
     Statement, Vote,
 };
 
-use super::context::subtract_mask;
-
 const RETAINED_STATEMENT_COUNT: usize = 256;
 const RETAINED_DURATION_COUNT: usize = 15;
 
@@ -90,7 +88,7 @@ impl Knowledge {
     }
 
     pub fn list_correct(&self) -> ReplicaMask {
-        subtract_mask(ReplicaMask::ALL, self.list_faulty())
+        self.list_faulty().complement()
     }
 
     /// Returns the first `count` correct replicas that lead after the first faulty one. All

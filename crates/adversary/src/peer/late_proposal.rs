@@ -7,7 +7,7 @@ use vumara_consensus::message::Message;
 use vumara_protocol::{AGREEMENT_QUORUM, ReplicaId, ReplicaMask, Statement};
 
 use super::MILLISECOND;
-use super::context::{Behaviour, Context, subtract_mask};
+use super::context::{Behaviour, Context};
 
 /// Allows for the variation of a view's duration.
 const TIMEOUT_MARGIN: Micros = 4 * MILLISECOND;
@@ -99,7 +99,7 @@ impl Behaviour for LateProposal {
                 };
                 let timeout = context.node.get_status(context.now).timeout_us;
                 let delay = timeout.saturating_sub(view_duration + TIMEOUT_MARGIN);
-                let recipients = subtract_mask(recipients, knowledge.select_victims(1));
+                let recipients = recipients.difference(knowledge.select_victims(1));
                 context.send_message_at(started_at + delay, recipients, message);
             }
             Lateness::Tolerated => {

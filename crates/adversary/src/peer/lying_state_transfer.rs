@@ -13,7 +13,7 @@ use vumara_protocol::{
 };
 
 use super::MILLISECOND;
-use super::context::{Behaviour, Context, intersect_masks, subtract_mask};
+use super::context::{Behaviour, Context};
 
 /// Just within the delay after which a chunk is requested elsewhere.
 const CHUNK_DELAY: Micros = 45 * MILLISECOND;
@@ -168,13 +168,13 @@ impl Behaviour for LyingStateTransfer {
         mut recipients: ReplicaMask,
         mut message: Message,
     ) {
-        let deceived = intersect_masks(recipients, self.starting);
+        let deceived = recipients.intersection(self.starting);
         match &mut message {
             Message::Checkpoint(vote) if !deceived.is_empty() => {
                 let checkpoint = falsify_checkpoint(vote.checkpoint);
                 let false_vote = CheckpointVote::sign(&context.knowledge.identity, checkpoint);
                 context.send_message(deceived, Message::Checkpoint(false_vote));
-                recipients = subtract_mask(recipients, deceived);
+                recipients = recipients.difference(deceived);
                 context.record_effect();
             }
             // This hides both the cluster's progress and the evidence of an old disk.

@@ -23,6 +23,7 @@ use crate::FaultSwitch;
 use context::{Behaviour, Context, Effect};
 use knowledge::Knowledge;
 
+pub use equivocate::split_proposal;
 pub use false_input_sets::SetFault;
 pub use flood::{DEFAULT_FLOOD_BYTES_PER_S, FloodFault};
 pub use late_proposal::Lateness;

@@ -6,7 +6,7 @@
 use vumara_consensus::message::{Message, Request};
 use vumara_protocol::{BatchId, MATCH_QUORUM, ReplicaId, ReplicaMask, Statement};
 
-use super::context::{Behaviour, Context, subtract_mask};
+use super::context::{Behaviour, Context};
 
 #[derive(Default)]
 pub(super) struct PartialProposal {
@@ -44,13 +44,13 @@ impl Behaviour for PartialProposal {
             Message::Proposal(proposal) => {
                 self.proposed = Some(proposal.batch);
                 let excluded_count = correct.len().saturating_sub(MATCH_QUORUM);
-                recipients = subtract_mask(recipients, knowledge.select_victims(excluded_count));
+                recipients = recipients.difference(knowledge.select_victims(excluded_count));
                 context.record_effect();
             }
             Message::Vote(vote)
                 if correct.contains(ReplicaId::leader_of(vote.statement.view())) =>
             {
-                recipients = subtract_mask(recipients, correct);
+                recipients = recipients.difference(correct);
             }
             _ => {}
         }

@@ -72,7 +72,7 @@ impl AnswerTally {
                 result = Some(self.take_certificate(&quorum, &matching));
                 break;
             }
-            rejected.0 |= invalid.0;
+            rejected = rejected.union(invalid);
             matching.retain(|index| !invalid.contains(self.votes[*index].proof.replica));
         }
         self.votes

@@ -1,7 +1,7 @@
 //! The output voter: an answer counts once 3 distinct replicas have sent identical contents.
 //!
 //! A mismatch never ends the vote. Each replica has its own bounded number of entries per input and
-//! can displace only those, so faulty replicas cannot crowd out correct ones.
+//! can displace only those, so faulty replicas cannot evict correct ones.
 
 mod acknowledgement;
 mod answer;
@@ -24,15 +24,11 @@ impl Verdict {
     #[inline]
     fn new(matching: ReplicaMask, voters: ReplicaMask, kind: InputKind) -> Self {
         // Correct replicas may answer one open at different heights.
-        let outvoted = if kind == InputKind::Open {
-            0
-        } else {
-            voters.0 & !matching.0
+        let outvoted = match kind {
+            InputKind::Open => ReplicaMask::default(),
+            _ => voters.difference(matching),
         };
-        Self {
-            matching,
-            outvoted: ReplicaMask(outvoted),
-        }
+        Self { matching, outvoted }
     }
 }
 

@@ -107,7 +107,7 @@ impl SignatureChecker {
             self.valid[0].insert(**item);
             self.newest_valid[item.replica.index()] = Some(**item);
         }
-        self.offenders.0 |= invalid.0;
+        self.offenders = self.offenders.union(invalid);
         invalid
     }
 }

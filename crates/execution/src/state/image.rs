@@ -188,7 +188,6 @@ impl<'a> ImageReader<'a> {
     }
 
     fn read_device(&mut self, device: DeviceId) -> Result<(Session, Option<Arc<Answer>>), String> {
-        use InputKind::{Command, Open, Report, Request};
         let flags = self.read_slice(1)?[0];
         let has_generation = flags & GENERATION_FLAG != 0;
         let generation = match has_generation {
@@ -212,7 +211,7 @@ impl<'a> ImageReader<'a> {
         let last_input = InputHeader {
             device,
             generation,
-            kind: [Open, Report, Request, Command][usize::from(flags & 3)],
+            kind: InputKind::from_low_bits(flags),
             value: flags >> 2 & 7,
             session: session_number,
             sequence,
@@ -220,7 +219,11 @@ impl<'a> ImageReader<'a> {
         };
         let class = (Input::new(last_input, &[]).validate(&self.header.roster))
             .map_err(|error| error.to_string())?;
-        let impossible_session = if last_input.kind == Open { u32::MAX } else { 0 };
+        let impossible_session = if last_input.kind == InputKind::Open {
+            u32::MAX
+        } else {
+            0
+        };
         if height == 0 || session_number == impossible_session {
             return Err(format!("height={height} with session={session_number}"));
         }

@@ -22,13 +22,12 @@ pub(crate) struct HeaderCell([AtomicU32; 5]);
 impl HeaderCell {
     #[inline]
     pub(crate) fn load(&self, device: DeviceId) -> InputHeader {
-        use InputKind::{Command, Open, Report, Request};
         let [fields, session, sequence, low, high] = &self.0;
         let fields = fields.load(Relaxed);
         InputHeader {
             device,
             generation: fields as u16,
-            kind: [Open, Report, Request, Command][(fields >> 16 & 3) as usize],
+            kind: InputKind::from_low_bits((fields >> 16) as u8),
             value: (fields >> 24) as u8,
             session: session.load(Relaxed),
             sequence: sequence.load(Relaxed),
@@ -184,8 +183,9 @@ impl Capture {
             let first_index = chunk_index * CHUNK_DEVICE_COUNT;
             let devices = (first_index as u32..).map(DeviceId);
             sessions.clear();
-            sessions
-                .extend((records.iter().zip(devices)).map(|(r, device)| r.load_session(device)));
+            sessions.extend(
+                (records.iter().zip(devices)).map(|(record, device)| record.load_session(device)),
+            );
             for session in self.take_overwritten(chunk_index) {
                 sessions[session.last_input.device.0 as usize - first_index] = session;
             }

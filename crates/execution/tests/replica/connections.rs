@@ -78,7 +78,7 @@ fn bad_frame_closes_only_its_own_connection() {
         (create_open(13, 0, 1), "device=13 is not in"),
         (create_move(1, 1, &[0]), "device=1 may not send"),
         (create_report(1, 0, Clear), "sequence=0"),
-        (edit_header(&report, |h| h.value = 3), "value=3"),
+        (edit_header(&report, |header| header.value = 3), "value=3"),
         (
             create_input(1, 1, InputKind::Report, &[0]),
             "payload_bytes=1",
@@ -227,7 +227,7 @@ fn rate_limit_counts_per_device_keys_and_connection() {
     assert_eq!(replica.pool.len(), INPUT_LIMIT);
     replica.send_input(other_link, &report);
     replica.send_input(link, &create_report(2, 1, Clear));
-    replica.send_input(link, &edit_header(&report, |h| h.generation = 1));
+    replica.send_input(link, &edit_header(&report, |header| header.generation = 1));
     replica.now += RATE_WINDOW_US;
     replica.send_input(link, &report);
     assert_eq!(replica.pool.len(), INPUT_LIMIT + 4);

@@ -34,12 +34,12 @@ struct Trigger {
 }
 
 impl Trigger {
-    fn is_firing(&self, defect: Defect) -> bool {
+    fn is_triggered(&self, defect: Defect) -> bool {
         self.defect == defect && self.is_active.load(Relaxed)
     }
 
     fn panic_on(&self, defect: Defect) {
-        assert!(!self.is_firing(defect), "seeded defect={defect:?}");
+        assert!(!self.is_triggered(defect), "seeded defect={defect:?}");
     }
 }
 
@@ -51,7 +51,7 @@ impl Authority for Defective {
     }
 
     fn apply_reports(&mut self, reports: &[Report]) {
-        if !self.1.is_firing(Defect::UnsafeGrant) {
+        if !self.1.is_triggered(Defect::UnsafeGrant) {
             self.0.apply_reports(reports);
         }
     }
@@ -62,7 +62,7 @@ impl Authority for Defective {
         time: u64,
         command: &Command,
     ) -> CommandReply {
-        if !self.1.is_firing(Defect::OversizedReply) {
+        if !self.1.is_triggered(Defect::OversizedReply) {
             return self.0.apply_command(sender, time, command);
         }
         let blocks = vec![BlockId(0); 20_000];
@@ -81,7 +81,7 @@ impl Authority for Defective {
     fn apply_request(&mut self, train: TrainId, time: u64, request: &Request) -> TrainReply {
         self.1.panic_on(Defect::PanicOnRequest);
         let mut reply = self.0.apply_request(train, time, request);
-        if self.1.is_firing(Defect::WithheldGrant) {
+        if self.1.is_triggered(Defect::WithheldGrant) {
             reply.authority.truncate(1);
         }
         reply
@@ -94,7 +94,7 @@ impl Authority for Defective {
     fn export_snapshot(&self) -> Snapshot {
         self.1.panic_on(Defect::PanicOnExport);
         let mut snapshot = self.0.export_snapshot();
-        if self.1.is_firing(Defect::WrongExport) {
+        if self.1.is_triggered(Defect::WrongExport) {
             snapshot.blocks[0] = BlockRecord::Clear { age_ms: 0 };
         }
         snapshot

@@ -114,7 +114,10 @@ fn failed_open_is_answered_at_every_execution() {
         }
         let replies = replica.read_replies(link);
         let results: Vec<_> = (replies.iter().map(|reply| (reply.outcome, reply.height))).collect();
-        assert_eq!(results, [4, 5, 6].map(|h| (Outcome::SessionMismatch, h)));
+        assert_eq!(
+            results,
+            [4, 5, 6].map(|height| (Outcome::SessionMismatch, height))
+        );
     }
 }
 

@@ -129,7 +129,9 @@ fn open_of_a_removed_train_renews_no_permission() {
     assert_eq!(reply.outcome, vumara_authority::Outcome::Described);
     assert!(reply.is_removed);
 
-    let request = edit_header(&create_move(TRAINS[0], 1, &[0]), |h| h.session = 2);
+    let request = edit_header(&create_move(TRAINS[0], 1, &[0]), |header| {
+        header.session = 2
+    });
     let reply = replica.exchange_input(link, &request).unwrap();
     let refusal = vumara_authority::Outcome::Refused(RequestRefusal::TrainRemoved);
     assert_eq!(reply.decode_train_reply().outcome, refusal);
@@ -145,7 +147,7 @@ fn revocation_fences_the_old_keys_and_admits_the_next_generation() {
     for (device, target) in ONE_OF_EACH_CLASS.into_iter().zip(targets) {
         let mut replica = Replica::start().populate();
         let (link, last_input) = (replica.connect(), create_any_input(device, 2));
-        let new_open = edit_header(&create_open(device, 0, 3), |h| h.generation = 1);
+        let new_open = edit_header(&create_open(device, 0, 3), |header| header.generation = 1);
         let premature = replica.exchange_input(link, &new_open).unwrap();
         assert_eq!(premature.outcome, Outcome::KeysRevoked);
         assert!(replica.exchange_input(link, &last_input).is_some());
@@ -168,7 +170,7 @@ fn revocation_fences_the_old_keys_and_admits_the_next_generation() {
             (opened.outcome, opened.session),
             (Outcome::SessionOpened, 1)
         );
-        let input = edit_header(&create_any_input(device, 1), |h| h.generation = 1);
+        let input = edit_header(&create_any_input(device, 1), |header| header.generation = 1);
         assert!(replica.exchange_input(link, &input).is_some());
     }
 }

@@ -217,7 +217,7 @@ fn last_key_generation_and_last_session_number_open_nothing() {
     let bytes = [&genesis.bytes[..29], &entries, &genesis.bytes[31..]].concat();
     replica.restore_image(Arc::new(SnapshotImage::new(replica.last_batch, bytes)));
     let opens = [
-        edit_header(&create_open(0, 0, 1), |h| h.generation = u16::MAX),
+        edit_header(&create_open(0, 0, 1), |header| header.generation = u16::MAX),
         create_open(1, u32::MAX, 1),
     ];
     let outcomes = opens.map(|open| replica.exchange_input(link, &open).unwrap().outcome);

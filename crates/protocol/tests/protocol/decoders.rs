@@ -50,7 +50,7 @@ fn generate_sorted_inputs() -> impl Strategy<Value = Vec<Input>> {
     })
 }
 
-/// Positions and the values to write there.
+/// Byte indexes and the values to write there.
 fn generate_damage() -> impl Strategy<Value = Vec<(Index, u8)>> {
     vec(
         (
@@ -62,8 +62,8 @@ fn generate_damage() -> impl Strategy<Value = Vec<(Index, u8)>> {
 }
 
 fn apply_damage(bytes: &mut [u8], damage: &[(Index, u8)]) {
-    for (position, value) in damage {
-        if let Some(byte) = bytes.get_mut(position.index(bytes.len().max(1))) {
+    for (byte_index, value) in damage {
+        if let Some(byte) = bytes.get_mut(byte_index.index(bytes.len().max(1))) {
             *byte = *value;
         }
     }

@@ -51,8 +51,11 @@ impl DeviceThread {
         while let Some(id) = self.endpoint.pop_writable() {
             let mut bytes = self.endpoint.get_output(id).to_vec();
             self.endpoint.consume_output(id, bytes.len());
-            for liar in byzantine.iter_mut().flat_map(|it| &mut it.wrong_replies) {
-                liar.rewrite_frames(&std::mem::take(&mut bytes), &mut bytes);
+            for behaviour in byzantine
+                .iter_mut()
+                .flat_map(|byzantine| &mut byzantine.wrong_replies)
+            {
+                behaviour.rewrite_frames(&std::mem::take(&mut bytes), &mut bytes);
             }
             if !bytes.is_empty() {
                 world.send_to_client(host, self.sockets[&id], Segment::Bytes(bytes));
@@ -99,16 +102,16 @@ impl Process {
                         thread.close_connection(&socket);
                         world.send_to_client(host, socket, Segment::Reset);
                     }
-                    let mut lies = Vec::new();
-                    for liar in self
+                    let mut false_answers = Vec::new();
+                    for behaviour in self
                         .byzantine
                         .iter_mut()
-                        .flat_map(|it| &mut it.wrong_replies)
+                        .flat_map(|byzantine| &mut byzantine.wrong_replies)
                     {
-                        liar.answer_inputs(&received.inputs.to_vec(), &mut lies);
+                        behaviour.answer_inputs(&received.inputs.to_vec(), &mut false_answers);
                     }
-                    if !lies.is_empty() {
-                        world.send_to_client(host, socket, Segment::Bytes(lies));
+                    if !false_answers.is_empty() {
+                        world.send_to_client(host, socket, Segment::Bytes(false_answers));
                     }
                     self.ordering.inputs.append(&mut received.inputs);
                     self.execution

@@ -1,5 +1,5 @@
-//! When an answer is owed. It depends on the injected faults, and on the replicas' behaviour only
-//! where that makes the check stricter, or where a disk was damaged.
+//! When the deadline applies to an input. It depends on the injected faults, and on the replicas'
+//! behaviour only where that makes the check stricter, or where a disk was damaged.
 
 use crate::world::{HostId, World};
 use crate::{CLIENT_COUNT, Check, Micros, NEVER, SECOND};

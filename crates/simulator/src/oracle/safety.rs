@@ -297,7 +297,7 @@ impl World {
             let message = format!("{id:?} has an input that no device sent: {inputs:?}");
             self.add_violation(Check::InputAuthenticity, message);
         }
-        let wrong_clocks = ReplicaMask(self.safety.fast_clocks.0 | self.config.faulty.0);
+        let wrong_clocks = self.safety.fast_clocks.union(self.config.faulty);
         let latest_ms = self.read_true_time_ms() + MAX_CLOCK_SKEW_MS as u64 + ROUNDING_ALLOWANCE_MS;
         if wrong_clocks.len() <= MAX_FAULTY_COUNT && id.time_ms > latest_ms {
             self.add_violation(

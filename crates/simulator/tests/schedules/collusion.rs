@@ -2,7 +2,7 @@
 
 use crate::support::*;
 use vumara_adversary::ReplyFault;
-use vumara_protocol::{ReplicaId, ReplicaMask};
+use vumara_protocol::ReplicaId;
 use vumara_simulator::{Behaviour, Check, Config, Fault, Healing, LinkSet, Report, SECOND};
 
 /// Each faulty replica runs twice: once with A, B and one client, and once with the rest.
@@ -14,7 +14,8 @@ fn run_split_cluster(faulty: &[ReplicaId]) -> Report {
         ..Config::default()
     })
     .simulation;
-    let links = LinkSet::between(side, ReplicaMask(!side.0 & !faulty.0));
+    let other_side = side.union(faulty).complement();
+    let links = LinkSet::between(side, other_side);
     let faults = [
         Fault::TwinSplit {
             replicas: side,
@@ -26,7 +27,7 @@ fn run_split_cluster(faulty: &[ReplicaId]) -> Report {
         },
         Fault::DeviceIsolation {
             client_index: 0,
-            replicas: ReplicaMask(!side.0 & !faulty.0),
+            replicas: other_side,
         },
     ];
     let faults = faults.map(|fault| simulation.begin_fault(fault));
