@@ -107,11 +107,6 @@ impl Client {
         self.outbox.links.add_group(replicas)
     }
 
-    /// The number of groups that have been added.
-    pub fn group_count(&self) -> usize {
-        self.group_members.len()
-    }
-
     /// Adds a sensor that uses the connections of `group`.
     pub fn add_sensor(
         &mut self,
