@@ -22,6 +22,7 @@ mod proposals;
 mod results;
 mod set_collector;
 mod settings;
+mod stalls;
 pub mod startup;
 mod status;
 mod suspicion;

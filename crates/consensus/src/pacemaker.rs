@@ -100,12 +100,17 @@ impl Pacemaker {
     /// `max_timeout_ms`, they raise the timeout only while the round trip is long or the set is very large.
     pub(crate) fn compute_view_duration(&self) -> Micros {
         let duration = select_third_highest(self.latest);
-        if self.allowance > BULK_SET_INPUT_COUNT * ALLOWANCE_PER_INPUT {
+        if self.has_bulk_set() {
             return duration;
         }
         let limit =
             (self.settings.max_timeout_ms * MILLISECOND / 2).saturating_sub(TIMEOUT_MARGIN) / 2;
         duration.min(limit.max(2 * self.round_trip))
+    }
+
+    /// Returns whether this replica's set for the current view is very large.
+    pub(crate) fn has_bulk_set(&self) -> bool {
+        self.allowance > BULK_SET_INPUT_COUNT * ALLOWANCE_PER_INPUT
     }
 
     pub(crate) fn allowance(&self) -> Micros {
@@ -212,6 +217,11 @@ impl Pacemaker {
             .max(2 * network_round_trip);
         let remaining_delay = delay - set_age.min(network_round_trip / 2);
         (self.compute_base_timeout()).saturating_sub(remaining_delay + margin)
+    }
+
+    /// Returns whether a view has timed out since the last finalization.
+    pub(crate) fn has_timed_out(&self) -> bool {
+        self.timeouts_since_finalization > 0
     }
 
     pub(crate) fn record_timeout(&mut self) {

@@ -161,12 +161,12 @@ impl OrderingThread {
                 self.links.flush_links();
                 let start = Instant::now();
                 self.log.sync()?;
-                let average = self.log.get_average_sync_duration();
-                self.node.set_sync_duration(average.as_micros() as Micros);
+                let duration = start.elapsed();
+                (self.node).record_sync(self.clock.read_micros(), duration.as_micros() as Micros);
                 tracing::trace!(stage = "log_synced");
                 self.metrics
                     .log_sync_seconds
-                    .observe(start.elapsed().as_secs_f64());
+                    .observe(duration.as_secs_f64());
             }
             // The receiver is gone only during a shutdown.
             Action::Execution(command) => drop(self.commands.send(command)),

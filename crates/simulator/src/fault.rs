@@ -204,6 +204,11 @@ pub enum Fault {
         replicas: ReplicaMask,
         delay_us: Micros,
     },
+    /// The disks of `replicas` perform at most `operations_per_s`, in steps of 10.
+    LimitedDisk {
+        replicas: ReplicaMask,
+        operations_per_s: u64,
+    },
     /// Each batch takes `replicas` `delay_us` to execute.
     SlowExecution {
         replicas: ReplicaMask,

@@ -9,6 +9,8 @@ use parking_lot::{Condvar, Mutex};
 /// proportional to the log's rate, so it keeps up at any load.
 const GAP_LOG_BYTES: usize = 512 << 10;
 const MAX_GAP_DURATION: Duration = Duration::from_secs(1);
+/// A checkpoint begins with an extra sync of the log. The views that it delays end within this time.
+const SNAPSHOT_GAP_DURATION: Duration = Duration::from_millis(400);
 
 /// The interval after a background sync that belongs to the log.
 struct Gap {
@@ -24,9 +26,9 @@ struct PacerState {
 }
 
 impl PacerState {
-    fn begin_gap(&mut self) {
+    fn begin_gap(&mut self, duration: Duration) {
         self.gap = Some(Gap {
-            deadline: Instant::now() + MAX_GAP_DURATION,
+            deadline: Instant::now() + duration,
             remaining_bytes: GAP_LOG_BYTES,
         });
     }
@@ -57,6 +59,14 @@ impl SyncPacer {
         }
     }
 
+    /// Keeps the first sync of a snapshot apart from the log's sync for the same checkpoint.
+    pub fn begin_snapshot(&self) {
+        let mut state = self.state.lock();
+        if state.find_deadline().is_none() {
+            state.begin_gap(SNAPSHOT_GAP_DURATION);
+        }
+    }
+
     /// Calls `sync` after the gap that follows the previous background sync.
     pub fn run_sync<T>(&self, sync: impl FnOnce() -> T) -> T {
         let mut state = self.state.lock();
@@ -64,10 +74,10 @@ impl SyncPacer {
             self.has_gap_ended.wait_until(&mut state, deadline);
         }
         // This gap holds back the other background thread during the sync.
-        state.begin_gap();
+        state.begin_gap(MAX_GAP_DURATION);
         drop(state);
         let result = sync();
-        self.state.lock().begin_gap();
+        self.state.lock().begin_gap(MAX_GAP_DURATION);
         result
     }
 }

@@ -30,6 +30,7 @@ impl SnapshotStore {
     /// durable on return.
     pub fn write_snapshot(&self, height: u64, parts: &[&[u8]]) -> Result<(), StorageError> {
         let name = format_name(height);
+        self.volume.pacer.begin_snapshot();
         self.volume
             .write_envelope(&name, self.volume.derive_seed(&name), parts)
     }

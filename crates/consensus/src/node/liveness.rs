@@ -21,18 +21,20 @@ const RESPONSE_ALLOWANCE: Micros = 20 * MILLISECOND;
 
 impl Node {
     pub(super) fn find_live_peers(&self, now: Micros) -> ReplicaMask {
-        self.peers.find_live(now, self.compute_silence_limit())
+        self.peers.find_live(now, self.compute_silence_limit(now))
     }
 
     /// A peer sends no heartbeat while it works on a large set.
-    fn compute_silence_limit(&self) -> Micros {
-        (self.pacemaker.compute_base_timeout() * 3 / 4).max(MIN_SILENCE_LIMIT)
+    fn compute_silence_limit(&self, now: Micros) -> Micros {
+        (self.pacemaker.compute_base_timeout() * 3 / 4)
+            .max(MIN_SILENCE_LIMIT)
+            .max(self.compute_disk_silence_limit(now))
             + self.pacemaker.allowance() / 2
     }
 
     /// Returns whether the suspected leaders changed.
     pub(super) fn update_suspects(&mut self, now: Micros, live: ReplicaMask) -> bool {
-        let silence_limit = self.compute_silence_limit();
+        let silence_limit = self.compute_silence_limit(now);
         // While a paused leader stalls the view, only heartbeats would cause a poll.
         if let Some(heard_at) = live
             .iter()

@@ -4,7 +4,7 @@ mod liveness;
 mod receiving;
 mod recovery;
 mod serving;
-mod shared_sync;
+mod slow_disks;
 mod voting;
 
 use crate::agreement::Agreement;
@@ -20,6 +20,7 @@ use crate::pool::Pool;
 use crate::proposals::ProposalBuffer;
 use crate::results::ResultComparison;
 use crate::set_collector::SetCollector;
+use crate::stalls::StallDetector;
 use crate::startup::Startup;
 use crate::suspicion::Suspicion;
 use crate::throttle::Throttle;
@@ -85,7 +86,8 @@ pub struct Node {
     votes: VoteKeeper,
     round: Round,
     early_set: Option<EarlySet>,
-    finalize_delay: shared_sync::FinalizeDelay,
+    finalize_delay: slow_disks::FinalizeDelay,
+    stalls: StallDetector,
     pacemaker: Pacemaker,
     throttle: Throttle,
     timeout_count: u64,
@@ -156,6 +158,7 @@ impl Node {
             round: Round::default(),
             early_set: None,
             finalize_delay: Default::default(),
+            stalls: StallDetector::default(),
             pacemaker: Pacemaker::new(settings),
             throttle: Throttle::default(),
             timeout_count: 0,

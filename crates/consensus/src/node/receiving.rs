@@ -41,6 +41,8 @@ impl Node {
             Message::Checkpoint(vote) => self.receive_checkpoint_vote(now, peer, &vote),
             Message::Heartbeat(heartbeat) => {
                 self.peers[peer].record_heartbeat(now, &heartbeat);
+                let is_busy = self.pacemaker.has_bulk_set();
+                (self.stalls).record_heartbeat(now, peer, heartbeat.sent_at, is_busy);
                 (self.throttle).record_report(
                     peer,
                     heartbeat.is_lagging,

@@ -191,7 +191,8 @@ impl Node {
             .filter(|_| self.agreement.can_nullify());
         let is_vote_decisive =
             !self.can_leader_be_faulty() && self.votes.count_nullify_votes(view) == 0;
-        let backoff = self.pacemaker.compute_backoff(is_vote_decisive);
+        let backoff =
+            self.pacemaker.compute_backoff(is_vote_decisive) + self.compute_stall_allowance(now);
         if timeout_at.is_some_and(|time| self.is_due(now, time + backoff)) {
             tracing::debug!(view, %leader, "the view timed out");
             self.timeout_count += 1;
@@ -210,7 +211,8 @@ impl Node {
     /// Views are paced by delaying the set rather than the proposal, so that sets are fresh when
     /// they are used.
     fn is_set_due(&mut self, now: Micros) -> bool {
-        let mut interval = self.settings.view_interval_us;
+        let mut interval =
+            (self.settings.view_interval_us).max(self.compute_disk_view_interval(now));
         if self.pool.len() == 0 {
             interval = interval.max(IDLE_VIEW_INTERVAL);
         }

@@ -4,6 +4,7 @@ mod byzantine;
 mod devices;
 mod disk;
 mod execution;
+mod operation_limit;
 mod ordering;
 mod snapshots;
 
@@ -13,6 +14,7 @@ use byzantine::{Byzantine, DefectSwitches};
 use devices::DeviceThread;
 pub(crate) use disk::Disk;
 use execution::ExecutionThread;
+use operation_limit::OperationLimit;
 use ordering::OrderingThread;
 use rand::Rng;
 use snapshots::SnapshotThread;
@@ -34,6 +36,7 @@ struct Process {
     execution: ExecutionThread,
     snapshots: SnapshotThread,
     devices: DeviceThread,
+    operation_limit: OperationLimit,
     /// Present in a faulty replica.
     byzantine: Option<Byzantine>,
 }
@@ -141,6 +144,7 @@ impl Host {
                 1,
             )),
             snapshots: SnapshotThread::default(),
+            operation_limit: OperationLimit::default(),
             byzantine: (world.config.faulty.contains(replica))
                 .then(|| Byzantine::new(self.id, world)),
         }));

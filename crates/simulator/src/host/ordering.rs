@@ -183,9 +183,12 @@ impl Process {
             }
             Action::Append { view, record } => self.ordering.unsynced.push((view, record)),
             Action::Sync => {
-                let end = begin_write(host, world, world.config.sync_us)?;
+                let end = begin_write(host, world, world.config.sync_us)?
+                    .max(self.operation_limit.begin_sync(host, world));
                 self.ordering.sync_ends_at = Some(end);
-                self.ordering.node.set_sync_duration(end - world.now);
+                let duration = end - world.now;
+                let ended_at = self.read_clock(world) + duration;
+                self.ordering.node.record_sync(ended_at, duration);
             }
             Action::Execution(command) => {
                 world.check_command(host.replica, &command);

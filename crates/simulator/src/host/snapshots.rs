@@ -65,6 +65,7 @@ impl Process {
                 .extend(exported_image.into_iter().chain(work.fetched_image));
         }
         if !thread.unsynced.is_empty() {
+            self.operation_limit.begin_checkpoint(host, world);
             thread.write_ends_at = begin_write(host, world, world.config.snapshot_us)?;
         }
         Ok(())

@@ -1,10 +1,12 @@
-//! Finalize votes that wait to share a sync, with exactly 5 replicas, so that every vote is needed.
+//! Disks with slow syncs, and disks that are limited in operations per second.
 
 use crate::support::*;
+use vumara_adversary::peer::PeerFault;
 use vumara_consensus::message::Message;
-use vumara_protocol::Statement;
-use vumara_simulator::{Delivery, Fault, MILLISECOND, SECOND};
+use vumara_protocol::{ReplicaMask, Statement};
+use vumara_simulator::{Behaviour, Config, Delivery, Fault, FaultId, MILLISECOND, SECOND, Stop};
 
+/// Exactly 5 replicas run, so that every vote is needed.
 fn start_slow_cluster() -> Cluster {
     let mut cluster = Cluster::start(create_config());
     cluster.stop_replicas(&[X, Y]);
@@ -56,5 +58,76 @@ fn a_batch_is_finalized_before_a_missing_proposal_times_out() {
     cluster.wait_until(|cluster| cluster.simulation.get_final_batch().view >= view - 1);
     assert!(!cluster.log.has_voted(A, view));
     cluster.clear_filter();
+    cluster.finish();
+}
+
+/// Four sites that are 20 ms apart, where the disks of `replicas` have had 50 operations a second for 3 s.
+fn start_limited_cluster(seed: u64, replicas: ReplicaMask) -> (Cluster, FaultId) {
+    let mut config = Config {
+        seed,
+        site_delay_us: 10 * MILLISECOND,
+        device_delay_us: 5 * MILLISECOND,
+        ..create_config()
+    };
+    config.settings.checkpoint_interval_ms = 8_000;
+    let mut cluster = Cluster::start(config);
+    let fault = cluster.simulation.begin_fault(Fault::LimitedDisk {
+        replicas,
+        operations_per_s: 50,
+    });
+    cluster.simulation.run_for(3 * SECOND);
+    (cluster, fault)
+}
+
+/// The fault of X and Y spans two checkpoints, and their restart a third.
+#[test]
+fn limited_disks_and_two_faulty_replicas_leave_a_margin_to_the_deadline() {
+    let replicas = to_mask(&[X, Y]);
+    let faults = [
+        Fault::Crash {
+            replicas,
+            stop: Stop::Kill,
+            action_count: 0,
+        },
+        Fault::Pause { replicas },
+        Fault::Byzantine {
+            replicas,
+            behaviour: Behaviour::Peer(PeerFault::LateProposal(None)),
+        },
+    ];
+    for limited in [
+        to_mask(&[D, E, X, Y]),
+        to_mask(&[A, B, C, D]),
+        ReplicaMask::ALL,
+    ] {
+        for (seed, fault) in (0..2).flat_map(|seed| faults.iter().map(move |fault| (seed, fault))) {
+            let (mut cluster, _) = start_limited_cluster(seed, limited);
+            let fault_id = cluster.simulation.begin_fault(fault.clone());
+            cluster.simulation.run_for(16 * SECOND);
+            cluster.simulation.end_fault(fault_id);
+            cluster.restart_replicas(&[X, Y]);
+            cluster.simulation.run_for(8 * SECOND);
+            let wait_ms = cluster.finish().max_counted_wait_us / MILLISECOND;
+            assert!(
+                wait_ms <= 850,
+                "wait_ms={wait_ms} seed={seed} limited={limited:?} fault={fault:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn views_are_paced_only_while_disks_stall() {
+    let (mut cluster, fault) = start_limited_cluster(0, ReplicaMask::ALL);
+    cluster.simulation.end_fault(fault);
+    let mut count_batches_after = |delay_us| {
+        cluster.simulation.run_for(delay_us);
+        let height = cluster.simulation.get_final_batch().height;
+        cluster.simulation.run_for(SECOND);
+        cluster.simulation.get_final_batch().height - height
+    };
+    let (paced_count, unpaced_count) = (count_batches_after(0), count_batches_after(5 * SECOND));
+    assert!(paced_count <= 16, "paced_count={paced_count}");
+    assert!(unpaced_count >= 35, "unpaced_count={unpaced_count}");
     cluster.finish();
 }

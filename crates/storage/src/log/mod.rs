@@ -19,8 +19,11 @@ use crate::error::ReadError;
 
 /// Prefixes the segment files of the most recent lost log, which are kept for diagnosis.
 const CORRUPT_PREFIX: &str = "corrupt-";
-/// Background syncs are paced while the average log sync takes longer than this.
+/// Background syncs are paced once the average log sync takes longer than this.
 const SLOW_SYNC_DURATION: Duration = Duration::from_millis(5);
+/// A log that stays below the disk's limit syncs fast until the next checkpoint, so pacing lasts
+/// longer than a checkpoint interval.
+const PACING_HOLD_DURATION: Duration = Duration::from_secs(10);
 const AVERAGE_WEIGHT: u32 = 32;
 
 /// How a log is laid out and maintained.
@@ -101,6 +104,8 @@ pub struct WriteAheadLog {
     demand: Demand,
     maintenance: Maintenance,
     average_sync_duration: Duration,
+    /// When that average last exceeded [`SLOW_SYNC_DURATION`].
+    slow_at: Option<Instant>,
     failure: Option<String>,
 }
 
@@ -128,6 +133,7 @@ impl WriteAheadLog {
             },
             maintenance: Maintenance::start(volume, manifest, options.use_maintenance_thread)?,
             average_sync_duration: Duration::ZERO,
+            slow_at: None,
             failure: None,
         };
         log.maintenance.submit_demand(log.demand);
@@ -172,11 +178,6 @@ impl WriteAheadLog {
         (self.end_position - self.demand.first_position) * SECTOR_BYTES as u64
     }
 
-    /// Returns the moving average of the time that recent syncs spent writing and syncing.
-    pub fn get_average_sync_duration(&self) -> Duration {
-        self.average_sync_duration
-    }
-
     fn write_buffer(&mut self) -> Result<(), StorageError> {
         let mut remaining = self.buffer.seal_sectors(self.seed, self.end_position);
         let new_end_position = self.end_position + (remaining.len() / SECTOR_BYTES) as u64;
@@ -194,7 +195,7 @@ impl WriteAheadLog {
         }
         // Without a spare segment, a delay in preparing one could block this or the next write.
         let has_spare = self.files.len() > segment_count;
-        let is_slow = self.average_sync_duration > SLOW_SYNC_DURATION;
+        let is_slow = (self.slow_at).is_some_and(|time| time.elapsed() < PACING_HOLD_DURATION);
         self.maintenance
             .update_pacing(is_slow && has_spare, remaining.len());
         while self.files.len() < segment_count {
@@ -221,6 +222,9 @@ impl WriteAheadLog {
             .try_for_each(NamedFile::sync)?;
         self.average_sync_duration =
             (self.average_sync_duration * (AVERAGE_WEIGHT - 1) + start.elapsed()) / AVERAGE_WEIGHT;
+        if self.average_sync_duration > SLOW_SYNC_DURATION {
+            self.slow_at = Some(Instant::now());
+        }
 
         self.files
             .drain(..(new_end_position / self.sectors_per_segment - first_segment) as usize);
