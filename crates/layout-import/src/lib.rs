@@ -71,8 +71,17 @@ fn read_source(path: &Path, options: &ImportOptions) -> Result<Import, FormatErr
         version: Option<serde_json::Value>,
     }
 
-    // A PBF file can be far larger than memory, so only its start is read here.
+    let wrap_layout = |layout| Import {
+        layout,
+        source_format: SourceFormat::Vumara,
+        boundary_names: Vec::new(),
+        warnings: Vec::new(),
+    };
     let mut file = std::fs::File::open(path)?;
+    if let Some(layout) = Layout::stream_json_file(&mut file)? {
+        return Ok(wrap_layout(layout));
+    }
+    // A PBF file can be far larger than memory, so only its start is read here.
     let mut bytes = Vec::new();
     file.by_ref().take(64).read_to_end(&mut bytes)?;
     if bytes.first() == Some(&0) && bytes.windows(9).any(|window| window == b"OSMHeader") {
@@ -97,10 +106,5 @@ fn read_source(path: &Path, options: &ImportOptions) -> Result<Import, FormatErr
         let network = railjson::read_network(&bytes, version)?;
         return Ok(blocks::derive_layout(network, SourceFormat::RailJson)?);
     }
-    Ok(Import {
-        layout: Layout::from_bytes(&bytes)?,
-        source_format: SourceFormat::Vumara,
-        boundary_names: Vec::new(),
-        warnings: Vec::new(),
-    })
+    Layout::from_bytes(&bytes).map(wrap_layout)
 }

@@ -4,31 +4,60 @@ use std::io::{self, BufWriter, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::file::BUFFER_BYTES;
 use crate::{FormatError, Layout, LayoutBuilder, LayoutError, Point, Route};
 
 /// The first bytes of the binary form.
 pub const BINARY_MAGIC: &[u8; 8] = b"VUMARALY";
 const VERSION: u32 = 1;
+/// Slightly less than in a generated layout, so that a capacity derived from it suffices.
+const TYPICAL_BYTES_PER_BLOCK: u64 = 40;
+
+struct HashingWriter<W> {
+    writer: W,
+    hasher: blake3::Hasher,
+}
+
+impl<W: Write> Write for HashingWriter<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let byte_count = self.writer.write(bytes)?;
+        self.hasher.update(&bytes[..byte_count]);
+        Ok(byte_count)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.writer.flush()
+    }
+}
 
 impl Layout {
     /// The BLAKE3 hash of the content. It is the same for the JSON and the binary form.
     pub fn digest(&self) -> [u8; 32] {
         *self.digest.get_or_init(|| {
-            let mut hasher = blake3::Hasher::new();
-            self.write_body(BufWriter::with_capacity(1 << 16, &mut hasher))
-                .expect("a hasher accepts every write");
-            hasher.finalize().into()
+            (self.write_hashed_body(io::sink())).expect("a sink accepts every write")
         })
     }
 
     /// Encodes the binary form.
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut bytes = Vec::new();
-        self.write_body(&mut bytes)
-            .expect("a vector accepts every write");
-        let digest = self.digest.get_or_init(|| blake3::hash(&bytes).into());
-        bytes.extend_from_slice(digest);
+        (self.write_binary(&mut bytes)).expect("a vector accepts every write");
         bytes
+    }
+
+    /// Writes the binary form in large chunks, so `writer` needs no buffer.
+    pub(crate) fn write_binary(&self, mut writer: impl Write) -> io::Result<()> {
+        let digest = self.write_hashed_body(&mut writer)?;
+        self.digest.get_or_init(|| digest);
+        writer.write_all(&digest)
+    }
+
+    /// Writes everything before the digest, and returns the digest.
+    fn write_hashed_body(&self, writer: impl Write) -> io::Result<[u8; 32]> {
+        let hasher = blake3::Hasher::new();
+        let mut writer = HashingWriter { writer, hasher };
+        self.write_body(BufWriter::with_capacity(BUFFER_BYTES, &mut writer))?;
+        Ok(writer.hasher.finalize().into())
     }
 
     fn write_body(&self, mut writer: impl Write) -> io::Result<()> {
@@ -73,7 +102,7 @@ pub(crate) fn decode_binary(bytes: &[u8]) -> Result<Layout, FormatError> {
         let reason = format!("this program reads version {VERSION}");
         return Err(LayoutError::new("version", version, reason).into());
     }
-    let mut builder = LayoutBuilder::default();
+    let mut builder = LayoutBuilder::with_capacity(bytes.len() as u64 / TYPICAL_BYTES_PER_BLOCK);
     for _ in 0..read_value::<u32>(reader)? {
         let [x_m, y_m] = read_value::<[i32; 2]>(reader)?.map(|value_dm| f64::from(value_dm) / 10.0);
         builder.add_boundary(Point { x_m, y_m })?;
@@ -82,6 +111,11 @@ pub(crate) fn decode_binary(bytes: &[u8]) -> Result<Layout, FormatError> {
         let (name, length_m, is_platform, links): (String, u32, bool, Vec<(u32, u32)>) =
             read_value(reader)?;
         let block = builder.add_block(&name, length_m, &links)?;
+        // Otherwise the file's digest would differ from that of the layout's own encoding.
+        if builder.layout.block_name(block) != name {
+            let field = format!("blocks[{block}].name");
+            return Err(LayoutError::new(field, name, "must be in Unicode NFC").into());
+        }
         if is_platform {
             builder.mark_platform(block);
         }
@@ -93,8 +127,7 @@ pub(crate) fn decode_binary(bytes: &[u8]) -> Result<Layout, FormatError> {
     if !reader.is_empty() {
         return Err(LayoutError::new("trailing_byte_count", reader.len(), "must be 0").into());
     }
-    // Only a validated layout is ever encoded, so the slow check for duplicate names is skipped.
-    let mut layout = builder.layout;
+    let mut layout = builder.build()?;
     layout.digest = (*digest).into();
     Ok(layout)
 }

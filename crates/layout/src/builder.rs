@@ -1,8 +1,7 @@
 //! Incremental construction and validation of a layout.
 
-use std::collections::HashMap;
-
 use crate::model::{NO_BLOCK, normalize_name};
+use crate::names::{NameIndex, NameList};
 use crate::{BlockId, Layout, LayoutError, Point, Route, SegmentId};
 
 pub(crate) const MAX_BLOCK_COUNT: u32 = 20_000_000;
@@ -17,10 +16,33 @@ const MAX_COORDINATE_M: f64 = 200_000_000.0;
 pub struct LayoutBuilder {
     pub(crate) layout: Layout,
     /// Names for error messages. Empty if the source numbers its boundaries.
-    pub(crate) boundary_names: Vec<String>,
+    pub(crate) boundary_names: NameList,
 }
 
 impl LayoutBuilder {
+    /// Allocates for about `block_count` blocks. An array that has to grow is copied to new pages,
+    /// whose faults cost more than building the layout. Unused capacity is never mapped.
+    pub(crate) fn with_capacity(block_count: u64) -> Self {
+        let block_count = block_count.min(MAX_BLOCK_COUNT.into()) as usize;
+        // Junctions have more than one link, and add more than one boundary.
+        let link_count = block_count + block_count / 4;
+        let layout = Layout {
+            segment_entries: Vec::with_capacity(2 * link_count),
+            link_blocks: Vec::with_capacity(link_count),
+            link_ends: Vec::with_capacity(block_count),
+            lengths_m: Vec::with_capacity(block_count),
+            platform_flags: Vec::with_capacity(block_count),
+            block_names: NameList::with_capacity(block_count),
+            entered_blocks: Vec::with_capacity(2 * link_count),
+            positions_dm: Vec::with_capacity(link_count),
+            ..Layout::default()
+        };
+        Self {
+            layout,
+            boundary_names: NameList::default(),
+        }
+    }
+
     /// Adds a boundary and returns its number.
     pub fn add_boundary(&mut self, position: Point) -> Result<u32, LayoutError> {
         let number = self.layout.boundary_count();
@@ -74,7 +96,7 @@ impl LayoutBuilder {
         for (index, &(from, to)) in links.iter().enumerate() {
             self.add_link(block, from, to).map_err(|reason| {
                 let field = field(&format!("links[{index}]"));
-                match [from, to].map(|number| self.boundary_names.get(number as usize)) {
+                match [from, to].map(|number| self.boundary_names.get(number)) {
                     [Some(from), Some(to)] => LayoutError::new(field, [from, to], reason),
                     _ => LayoutError::new(field, [from, to], reason),
                 }
@@ -84,8 +106,7 @@ impl LayoutBuilder {
         layout.link_ends.push(layout.link_blocks.len() as u32);
         layout.lengths_m.push(length_m);
         layout.platform_flags.push(false);
-        layout.names.push_str(name);
-        layout.name_ends.push(layout.names.len() as u32);
+        layout.block_names.push(name);
         Ok(block)
     }
 
@@ -177,15 +198,7 @@ impl LayoutBuilder {
         if layout.block_count() == 0 {
             return Err(LayoutError::new("blocks.length", 0, "must be at least 1"));
         }
-        let mut blocks_by_name = HashMap::with_capacity(layout.block_count() as usize);
-        for block in layout.blocks() {
-            let name = layout.block_name(block);
-            if let Some(first) = blocks_by_name.insert(name, block) {
-                let reason = format!("is also the name of blocks[{first}]");
-                let field = format!("blocks[{block}].name");
-                return Err(LayoutError::new(field, name, reason));
-            }
-        }
+        NameIndex::new(&layout.block_names, "blocks")?;
         Ok(layout)
     }
 }

@@ -1,13 +1,16 @@
 //! Reading and writing layout files in either form.
 
 use std::fs::{File, Permissions};
-use std::io::{self, BufWriter, Write};
+use std::io::{self, BufWriter, Read, Seek};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use crate::binary::{BINARY_MAGIC, decode_binary};
-use crate::json::{decode_json, write_json};
+use crate::json::{decode_json, stream_json, write_json};
 use crate::{FileError, FormatError, Layout};
+
+/// The size of file buffers.
+pub(crate) const BUFFER_BYTES: usize = 1 << 16;
 
 impl Layout {
     /// Decodes the JSON or the binary form, whichever `bytes` holds.
@@ -22,8 +25,29 @@ impl Layout {
     /// Reads and validates a file in either form.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, FileError> {
         let path = path.as_ref();
-        let bytes = std::fs::read(path).map_err(|error| FileError::new(path, error))?;
-        Self::from_bytes(&bytes).map_err(|error| FileError::new(path, error))
+        Self::read_file(path).map_err(|error| FileError::new(path, error))
+    }
+
+    /// Reads a valid JSON layout in UTF-8 without holding the text in memory. For any other content,
+    /// or a pipe, it returns `None` with `file` at its start: pass the bytes to [`Self::from_bytes`].
+    pub fn stream_json_file(file: &mut File) -> io::Result<Option<Self>> {
+        let metadata = file.metadata()?;
+        if !metadata.is_file() {
+            return Ok(None);
+        }
+        let layout = stream_json(&mut *file, metadata.len()).ok();
+        file.rewind()?;
+        Ok(layout)
+    }
+
+    fn read_file(path: &Path) -> Result<Self, FormatError> {
+        let mut file = File::open(path)?;
+        if let Some(layout) = Self::stream_json_file(&mut file)? {
+            return Ok(layout);
+        }
+        let mut bytes = Vec::new();
+        file.read_to_end(&mut bytes)?;
+        Self::from_bytes(&bytes)
     }
 
     /// Writes the JSON form if the extension is `json`, and otherwise the binary form. The file is
@@ -44,9 +68,9 @@ impl Layout {
             .extension()
             .is_some_and(|extension| extension.eq_ignore_ascii_case("json"))
         {
-            write_json(self, BufWriter::new(&mut file))?;
+            write_json(self, BufWriter::with_capacity(BUFFER_BYTES, &mut file))?;
         } else {
-            file.write_all(&self.to_bytes())?;
+            self.write_binary(&mut file)?;
         }
         file.as_file().sync_all()?;
         file.persist(path)?;

@@ -25,6 +25,7 @@ mod generator;
 mod ids;
 mod json;
 mod model;
+mod names;
 mod summary;
 
 pub use binary::BINARY_MAGIC;

@@ -5,6 +5,7 @@ use std::sync::OnceLock;
 
 use unicode_normalization::UnicodeNormalization;
 
+use crate::names::NameList;
 use crate::{BlockId, BoundaryId, SegmentId};
 
 /// Marks a directed boundary that leads out of the layout.
@@ -53,9 +54,7 @@ pub struct Layout {
     pub(crate) link_ends: Vec<u32>,
     pub(crate) lengths_m: Vec<u32>,
     pub(crate) platform_flags: Vec<bool>,
-    /// Per block: the end offset of its name in `names`.
-    pub(crate) name_ends: Vec<u32>,
-    pub(crate) names: String,
+    pub(crate) block_names: NameList,
     /// Per directed boundary: the block that it leads into, or `NO_BLOCK`.
     pub(crate) entered_blocks: Vec<u32>,
     /// Per boundary: x and y in decimetres.
@@ -67,7 +66,7 @@ pub struct Layout {
 
 /// Returns element `index`'s range, given each element's end offset.
 #[inline]
-pub(crate) fn get_range(ends: &[u32], index: usize) -> std::ops::Range<u32> {
+fn get_range(ends: &[u32], index: usize) -> std::ops::Range<u32> {
     let start = index.checked_sub(1).map_or(0, |previous| ends[previous]);
     start..ends[index]
 }
@@ -173,8 +172,7 @@ impl Layout {
 
     /// The unique name of `block`.
     pub fn block_name(&self, block: BlockId) -> &str {
-        let range = get_range(&self.name_ends, block.index());
-        &self.names[range.start as usize..range.end as usize]
+        &self.block_names[block.0]
     }
 
     /// The length of `block`, at least 1 m. All its segments count as having this length.

@@ -1,6 +1,6 @@
 //! Both file forms, and the errors for invalid files.
 
-use vumara_layout::{BlockId, GeneratorConfig, Layout, generate_layout};
+use vumara_layout::{BINARY_MAGIC, BlockId, GeneratorConfig, Layout, generate_layout};
 
 const SAMPLE: &str = include_str!("data/passing_loop.json");
 
@@ -149,5 +149,84 @@ fn errors_name_the_file_field_and_value() {
             message.contains("network.json: ") && message.contains(expected),
             "{message}"
         );
+    }
+}
+
+/// Joins the sample's top-level `fields` in this order.
+fn arrange_fields(fields: &[&str]) -> String {
+    let document: serde_json::Value = serde_json::from_str(SAMPLE).unwrap();
+    let members: Vec<_> = (fields.iter())
+        .map(|field| format!("{field:?}: {}", document[field]))
+        .collect();
+    format!("{{{}}}", members.join(",\n"))
+}
+
+#[test]
+fn field_order_does_not_matter() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let mut lists = ["boundaries", "blocks", "routes"];
+    for step in 0..6 {
+        lists.swap(step % 2, step % 2 + 1);
+        let text = arrange_fields(&[&lists[..], &["version", "format"]].concat());
+        std::fs::write(&file, text).unwrap();
+        let layout = Layout::stream_json_file(&mut file.reopen().unwrap()).unwrap();
+        assert_eq!(
+            layout.unwrap().digest(),
+            parse_sample().digest(),
+            "{lists:?}"
+        );
+    }
+    let text = arrange_fields(&["blocks", "boundaries", "format", "version"]);
+    let layout = Layout::from_bytes(text.as_bytes()).unwrap();
+    assert_eq!((layout.block_count(), layout.routes().len()), (6, 0));
+}
+
+#[test]
+fn missing_repeated_and_unknown_fields_are_refused() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    for (fields, suffix, expected) in [
+        ("version boundaries blocks", "", r#"format="":"#),
+        ("format boundaries blocks", "", "missing field `version`"),
+        ("format version blocks", "", "missing field `boundaries`"),
+        ("format version boundaries", "", "missing field `blocks`"),
+        (
+            "format version boundaries blocks blocks",
+            "",
+            "duplicate field `blocks`",
+        ),
+        (
+            "format version boundaries blocks notes",
+            "",
+            "unknown field `notes`",
+        ),
+        (
+            "format version boundaries blocks",
+            "{}",
+            "trailing characters",
+        ),
+    ] {
+        let fields: Vec<_> = fields.split(' ').collect();
+        std::fs::write(&file, arrange_fields(&fields) + suffix).unwrap();
+        let message = Layout::load(&file).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn binary_form_from_another_program_is_validated() {
+    for (names, expected) in [
+        (&[][..], "blocks.length=0:"),
+        (&["A", "A"], r#"blocks[1].name="A":"#),
+        (&["o\u{308}"], "must be in Unicode NFC"),
+    ] {
+        let blocks: Vec<_> = (names.iter().zip(0u32..))
+            .map(|(&name, index)| (name, 100u32, false, vec![(index, index + 1)]))
+            .collect();
+        let (version, boundaries, route_count) = (1u32, vec![[0i32; 2]; 3], 0u32);
+        let body = (BINARY_MAGIC, version, boundaries, blocks, route_count);
+        let mut bytes = borsh::to_vec(&body).unwrap();
+        bytes.extend(blake3::hash(&bytes).as_bytes());
+        let message = Layout::from_bytes(&bytes).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
     }
 }

@@ -98,7 +98,7 @@ pub fn generate_layout(config: &GeneratorConfig) -> Result<Layout, LayoutError> 
         })
         .collect();
 
-    let mut builder = LayoutBuilder::default();
+    let mut builder = LayoutBuilder::with_capacity(config.sensor_count.into());
     let mut end_boundaries: Vec<[Option<u32>; 4]> = Vec::with_capacity(ranks.len());
     for (index, &rank) in ranks.iter().enumerate() {
         // East, north, west and south. The last two are built already.

@@ -1,0 +1,138 @@
+//! The JSON form, which users edit.
+
+mod converter;
+mod stream;
+mod writer;
+
+use std::borrow::Cow;
+use std::io::Cursor;
+use std::marker::PhantomData;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
+
+use crate::{FormatError, Layout, LayoutError};
+pub(crate) use stream::stream_json;
+pub(crate) use writer::write_json;
+
+const FORMAT_NAME: &str = "vumara-layout";
+const VERSION: u32 = 1;
+
+/// Parsed first, so that another format or version is reported instead of its unknown fields.
+#[derive(Deserialize)]
+#[serde(expecting = "a layout object")]
+struct Header {
+    #[serde(default)]
+    format: String,
+    version: Option<serde_json::Value>,
+}
+
+/// The fields and their types. Parsing it locates a syntax or type error, and stores no record.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+#[expect(dead_code, reason = "only the errors are used")]
+struct Document {
+    format: String,
+    version: f64,
+    boundaries: Vec<Discarded<BoundaryRecord>>,
+    blocks: Vec<Discarded<BlockRecord>>,
+    #[serde(default)]
+    routes: Vec<Discarded<RouteRecord>>,
+}
+
+/// Parses a `T` and drops it.
+struct Discarded<T>(PhantomData<T>);
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Discarded<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        T::deserialize(deserializer).map(|_| Self(PhantomData))
+    }
+}
+
+#[derive(Deserialize, Serialize)]
+#[serde(deny_unknown_fields, expecting = "a boundary object")]
+struct BoundaryRecord {
+    name: String,
+    x_m: f64,
+    y_m: f64,
+}
+
+#[derive(Deserialize, Serialize)]
+#[serde(deny_unknown_fields, expecting = "a block object")]
+struct BlockRecord {
+    name: String,
+    length_m: f64,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    platform: bool,
+    links: Vec<[String; 2]>,
+}
+
+#[derive(Deserialize, Serialize)]
+#[serde(deny_unknown_fields, expecting = "a route object")]
+struct RouteRecord {
+    name: String,
+    boundaries: Vec<String>,
+}
+
+/// Parses JSON in UTF-8, or in UTF-16 with a byte order mark. Errors name the field and the line.
+pub fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, FormatError> {
+    parse_text(&decode_text(bytes)?)
+}
+
+pub(crate) fn decode_json(bytes: &[u8]) -> Result<Layout, FormatError> {
+    let text = decode_text(bytes)?;
+    stream_json(Cursor::new(text.as_bytes()), text.len() as u64).or_else(|error| {
+        // Tracking the current field is slow, so only an invalid file is parsed that way.
+        check_header(parse_text(&text)?)?;
+        parse_text::<Document>(&text)?;
+        Err(error)
+    })
+}
+
+fn decode_text(bytes: &[u8]) -> Result<Cow<'_, str>, FormatError> {
+    let (text, encoding, is_malformed) = encoding_rs::UTF_8.decode(bytes);
+    if is_malformed {
+        let line_number = text
+            .split('\u{fffd}')
+            .next()
+            .map_or(1, |prefix| prefix.split('\n').count());
+        return Err(FormatError::Malformed(format!(
+            "line {line_number} is not valid {} text: expected JSON saved as UTF-8",
+            encoding.name()
+        )));
+    }
+    Ok(text)
+}
+
+fn parse_text<T: DeserializeOwned>(text: &str) -> Result<T, FormatError> {
+    let mut deserializer = serde_json::Deserializer::from_str(text);
+    let value = serde_path_to_error::deserialize(&mut deserializer).map_err(create_syntax_error)?;
+    deserializer.end().map_err(create_syntax_error)?;
+    Ok(value)
+}
+
+fn create_syntax_error(cause: impl std::fmt::Display) -> FormatError {
+    FormatError::Malformed(format!("invalid JSON: {cause}"))
+}
+
+fn check_header(header: Header) -> Result<(), LayoutError> {
+    if header.format != FORMAT_NAME {
+        let reason = format!(
+            "must be {FORMAT_NAME:?}; convert RailJSON and OpenStreetMap files with `vumara layout import`"
+        );
+        return Err(LayoutError::new("format", header.format, reason));
+    }
+    if let Some(version) = header
+        .version
+        .filter(|version| version.as_f64() != Some(VERSION.into()))
+    {
+        let reason =
+            format!("must be the number {VERSION}, the only version that this program reads");
+        return Err(LayoutError::new(
+            "version",
+            format_args!("{version}"),
+            reason,
+        ));
+    }
+    Ok(())
+}

@@ -1,0 +1,60 @@
+//! Writes the JSON form.
+
+use std::io::{self, Write};
+
+use serde::Serialize;
+
+use super::{BlockRecord, BoundaryRecord, FORMAT_NAME, RouteRecord, VERSION};
+use crate::{BoundaryId, Layout, Point};
+
+/// Writes one record per line, so that files can be searched and compared.
+pub(crate) fn write_json(layout: &Layout, mut writer: impl Write) -> io::Result<()> {
+    let format_name = |number: u32| format!("n{number}");
+    write!(
+        writer,
+        "{{\n  \"format\": \"{FORMAT_NAME}\",\n  \"version\": {VERSION}"
+    )?;
+    let boundaries = (0..layout.boundary_count()).map(|number| {
+        let Point { x_m, y_m } = layout.boundary_position(BoundaryId(2 * number));
+        BoundaryRecord {
+            name: format_name(number),
+            x_m,
+            y_m,
+        }
+    });
+    write_array(&mut writer, "boundaries", boundaries)?;
+    let blocks = layout.blocks().map(|block| BlockRecord {
+        name: layout.block_name(block).to_owned(),
+        length_m: layout.block_length_m(block).into(),
+        platform: layout.is_platform(block),
+        links: layout
+            .block_links(block)
+            .map(|(from, to)| [from, to].map(format_name))
+            .collect(),
+    });
+    write_array(&mut writer, "blocks", blocks)?;
+    let routes = layout.routes().iter().map(|route| RouteRecord {
+        name: route.name.clone(),
+        boundaries: route
+            .segments
+            .iter()
+            .map(|&id| format_name(layout.segment_entry(id).number()))
+            .collect(),
+    });
+    write_array(&mut writer, "routes", routes)?;
+    writeln!(writer, "\n}}")?;
+    writer.flush()
+}
+
+fn write_array(
+    writer: &mut impl Write,
+    key: &str,
+    records: impl Iterator<Item = impl Serialize>,
+) -> io::Result<()> {
+    write!(writer, ",\n  \"{key}\": [")?;
+    for (index, record) in records.enumerate() {
+        write!(writer, "{}\n    ", if index == 0 { "" } else { "," })?;
+        serde_json::to_writer(&mut *writer, &record)?;
+    }
+    write!(writer, "\n  ]")
+}
