@@ -182,6 +182,12 @@ impl Run<'_> {
         let timestamp_ms = self.generator.generate_timestamp(&self.model);
         let request = self.generator.generate_request(&self.model, train);
         let old_record = self.model.get_train(train).clone();
+        // A replica prefetches before any validation, so no request may cause a panic here.
+        let requests = [(train, request.clone())];
+        self.monitor.prefetch_requests(&requests);
+        for instance in &self.instances {
+            instance.prefetch_requests(&requests);
+        }
         let reply = self.compare(&(train, timestamp_ms, &request, &old_record), |authority| {
             authority.apply_request(train, timestamp_ms, &request)
         })?;
