@@ -20,6 +20,7 @@ including every command on 7 real processes, so no documented byte was wrong. Th
 |---|---|---|
 | Concurrency | One thread and `poll()`, which fits a control loop or a simulator's step | A background thread that repeats reports: it would keep a block `Clear` after the program that reads the detector has hung |
 | Borsh | About 100 lines driven by type annotations, so that each message is declared once as a typed dataclass | A schema library, which needs a second, untyped declaration |
+| Reconnection | A fixed handshake timeout of 400 ms, and one overdue attempt that stays open for 3 s, as in the Rust client. | Doubling the timeout up to 6.4 s: after a long partition a device waited that long to reconnect |
 | Lost session | A probe, as in the Rust client. At first the application had to call `reopen_session`, so a device stayed silent after disaster recovery. | Reopening after a timeout: two processes with one key would fence each other forever |
 
 ## SUMO

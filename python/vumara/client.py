@@ -79,7 +79,7 @@ class Client:
         for connection in self._connections:
             connection.write_output(now_ms)
         for key, _ in self._selector.select(min(timeout_s, MAX_POLL_TIMEOUT_S)):
-            key.data.read_input(self._clock())
+            key.data.read_input(key.fileobj, self._clock())
         for connection in self._connections:
             connection.check_timeout(now_ms)
 

@@ -14,9 +14,11 @@ from .wire import FrameType, Input, encode_frame, parse_hello, pop_frame
 PING_DELAY_MS = 150
 IDLE_PING_DELAY_MS = 20_000
 RECONNECT_DELAY_MS = 100
-# The timeout for a Hello or a Pong doubles with each expiry, so a slow link still connects.
-MIN_TIMEOUT_MS = 400
-MAX_TIMEOUT_MS = 6_400
+# A short timeout notices a healed network quickly, but would never succeed on a slow one. So one
+# overdue attempt stays open beside its replacements, and the first to receive data is used.
+HANDSHAKE_TIMEOUT_MS = 400
+OVERDUE_TIMEOUT_MS = 3_000
+MIN_PONG_TIMEOUT_MS = 400
 # This bounds the work that one replica can cause before the other six are read.
 READ_SIZE = 16_384
 MAX_OUTPUT_SIZE = 16 << 20
@@ -38,10 +40,12 @@ class Connection:
         self._selector = selector
         self._handle_frame = handle_frame
         self._socket: socket.socket | None = None
+        self._overdue_socket: socket.socket | None = None
+        self._overdue_since_ms = 0
         self._challenge: bytes | None = None
         self._input = bytearray()
         self._output = bytearray()
-        self._timeout_ms = MIN_TIMEOUT_MS
+        self._pong_timeout_ms = MIN_PONG_TIMEOUT_MS
         self._connect_at_ms: int | None = None
         self._ping_at_ms = 0
         self._waiting_since_ms: int | None = None
@@ -73,9 +77,13 @@ class Connection:
         except OSError as error:
             self._record_failure(str(error), now_ms)
 
-    def read_input(self, now_ms: int) -> None:
-        """Read once, and pass each complete frame to the handler."""
-        if self._socket is None:
+    def read_input(self, readable: object, now_ms: int) -> None:
+        """Read once from the socket `readable`, and pass each complete frame to the handler."""
+        if readable is self._overdue_socket:
+            self._close_current_socket()
+            self._socket, self._overdue_socket = self._overdue_socket, None
+            self._waiting_since_ms = self._overdue_since_ms
+        if self._socket is None or readable is not self._socket:
             return
         try:
             data = self._socket.recv(READ_SIZE)
@@ -91,16 +99,33 @@ class Connection:
 
     def check_timeout(self, now_ms: int) -> None:
         """Close a connection whose Hello or Pong is overdue. Call this after reading."""
+        if now_ms - self._overdue_since_ms >= OVERDUE_TIMEOUT_MS:
+            self._close_overdue_socket()
         since_ms = self._waiting_since_ms
-        if since_ms is not None and now_ms - since_ms >= self._timeout_ms:
-            self._record_failure(f"no frame within timeout_ms={self._timeout_ms}", now_ms)
-            self._timeout_ms = min(2 * self._timeout_ms, MAX_TIMEOUT_MS)
+        timeout_ms = self._pong_timeout_ms if self.is_ready else HANDSHAKE_TIMEOUT_MS
+        if since_ms is None or now_ms - since_ms < timeout_ms:
+            return
+        if not self.is_ready and not self._input and self._overdue_socket is None:
+            self._overdue_socket, self._socket = self._socket, None
+            self._overdue_since_ms = since_ms
+        self._record_failure(f"no frame within timeout_ms={timeout_ms}", now_ms)
 
     def close(self) -> None:
-        """Close the socket and discard its buffers."""
-        if self._socket is not None:
-            self._selector.unregister(self._socket)
-            self._socket.close()
+        """Close the sockets and discard their buffers."""
+        self._close_current_socket()
+        self._close_overdue_socket()
+
+    def _close_socket(self, closed: socket.socket | None) -> None:
+        if closed is not None:
+            self._selector.unregister(closed)
+            closed.close()
+
+    def _close_overdue_socket(self) -> None:
+        self._close_socket(self._overdue_socket)
+        self._overdue_socket = None
+
+    def _close_current_socket(self) -> None:
+        self._close_socket(self._socket)
         self._socket = self._challenge = self._waiting_since_ms = None
         self._input.clear()
         self._output.clear()
@@ -122,13 +147,16 @@ class Connection:
         if frame_type == FrameType.HELLO:
             self._challenge = parse_hello(self._cluster, self.replica, body)
             self.last_error = None
-            round_trip_ms = now_ms - (self._waiting_since_ms or now_ms)
-            self._timeout_ms = min(max(MIN_TIMEOUT_MS, 4 * round_trip_ms), MAX_TIMEOUT_MS)
+            self._close_overdue_socket()
+            # An overdue attempt may have spanned a partition, so it counts as one that just met
+            # its timeout.
+            handshake_ms = min(now_ms - (self._waiting_since_ms or now_ms), HANDSHAKE_TIMEOUT_MS)
+            self._pong_timeout_ms = max(MIN_PONG_TIMEOUT_MS, 4 * handshake_ms)
         self._waiting_since_ms = None
         self._ping_at_ms = now_ms + IDLE_PING_DELAY_MS
         self._handle_frame(self, frame_type, body)
 
     def _record_failure(self, message: str, now_ms: int) -> None:
-        self.close()
+        self._close_current_socket()
         self.last_error = message
         self._connect_at_ms = now_ms + RECONNECT_DELAY_MS

@@ -1,0 +1,66 @@
+"""Reconnection, on loopback sockets and a manual clock."""
+
+import contextlib
+import dataclasses
+import selectors
+import socket
+
+import pytest
+from mock_replicas import CLUSTER
+
+from vumara.connection import Connection
+from vumara.wire import HELLO, FrameType, encode_frame
+
+STEP_MS = 20
+HELLO_FRAME = encode_frame(
+    FrameType.HELLO, HELLO.pack(1, CLUSTER.cluster_id, CLUSTER.epoch, 0, bytes(8))
+)
+
+
+def measure_connection_time_ms(partition_ms, handshake_ms):
+    """Return how long after the partition the connection is ready.
+
+    An attempt during the partition never gets a Hello. Any other gets it after `handshake_ms`.
+    """
+    with contextlib.ExitStack() as stack:
+        listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+        selector = stack.enter_context(selectors.DefaultSelector())
+        replica = dataclasses.replace(CLUSTER.replicas[0], address=listener.getsockname())
+        cluster = dataclasses.replace(CLUSTER, replicas=(replica,))
+        connection = Connection(cluster, 0, selector, lambda *_: None)
+        stack.callback(connection.close)
+        client_sockets, server_sockets_by_time = set(), {}
+        for now_ms in range(0, partition_ms + 10_000, STEP_MS):
+            connection.write_output(now_ms)
+            open_sockets = {key.fileobj for key in selector.get_map().values()}
+            assert len(open_sockets) <= 2
+            if open_sockets - client_sockets:
+                client_sockets |= open_sockets
+                accepted = stack.enter_context(listener.accept()[0])
+                if now_ms >= partition_ms:
+                    server_sockets_by_time[now_ms + handshake_ms] = accepted
+            sender, timeout_s = server_sockets_by_time.get(now_ms), 0
+            if sender and any(s.getsockname() == sender.getpeername() for s in open_sockets):
+                sender.sendall(HELLO_FRAME)
+                timeout_s = 60
+            for key, _ in selector.select(timeout_s):
+                connection.read_input(key.fileobj, now_ms)
+            connection.check_timeout(now_ms)
+            if connection.is_ready:
+                assert len(selector.get_map()) == 1
+                return now_ms - partition_ms
+    pytest.fail(f"no connection with partition_ms={partition_ms} and handshake_ms={handshake_ms}")
+
+
+@pytest.mark.parametrize("partition_ms", [100, 3_000, 30_020, 30_400, 33_000])
+def test_connection_returns_within_600_ms_of_a_partition_of_any_length(partition_ms):
+    assert measure_connection_time_ms(partition_ms, handshake_ms=40) <= 600
+
+
+@pytest.mark.parametrize("handshake_ms", [420, 600, 2_900])
+def test_slow_link_connects_at_its_first_attempt(handshake_ms):
+    assert measure_connection_time_ms(0, handshake_ms) == handshake_ms
+
+
+def test_slow_link_connects_after_a_partition():
+    assert measure_connection_time_ms(10_000, handshake_ms=1_000) <= 4_500
