@@ -50,6 +50,7 @@ impl Node {
                 !live.contains(*peer) || unreachable.contains(*peer) || !self.peers[*peer].is_voting
             })
             .collect();
+        (self.suspicion).set_backlog(self.pool.len() > self.limits.max_set_inputs / 2);
         let suspected = self
             .suspicion
             .select_suspects(now, self.peers.all, self.silent);

@@ -16,21 +16,35 @@ const MIN_EXPIRY_SPACING: Micros = SECOND / 2;
 /// A peer that was silent has a backlog in proportion, so it stays suspected for as long again, up
 /// to this duration.
 const MAX_RECOVERY_DURATION: Micros = SECOND;
+/// The limit instead of [`MAX_RECOVERY_DURATION`] while a recovery is postponed.
+const MAX_POSTPONED_RECOVERY_DURATION: Micros = 8 * SECOND;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct SilenceRecord {
     /// `None` unless the peer is silent.
     started_at: Option<Micros>,
     recovering_until: Micros,
+    /// The latest time to which the recovery can be postponed.
+    recovery_deadline: Micros,
 }
 
 impl SilenceRecord {
-    fn update(&mut self, now: Micros, is_silent: bool) {
+    fn update(&mut self, now: Micros, is_silent: bool, must_postpone: bool) {
         self.started_at = is_silent.then(|| self.started_at.unwrap_or(now));
         if let Some(start) = self.started_at {
-            let duration = now.saturating_sub(start).min(MAX_RECOVERY_DURATION);
-            self.recovering_until = self.recovering_until.max(now + duration);
+            let duration = now
+                .saturating_sub(start)
+                .min(MAX_POSTPONED_RECOVERY_DURATION);
+            self.recovery_deadline = self.recovery_deadline.max(now + duration);
+            self.recovering_until =
+                (self.recovering_until).max(now + duration.min(MAX_RECOVERY_DURATION));
+        } else if must_postpone && now < self.recovering_until {
+            self.recovering_until = self.recovery_deadline.min(now + MAX_RECOVERY_DURATION);
         }
+    }
+
+    fn is_recovering(&self, now: Micros) -> bool {
+        self.started_at.is_none() && now < self.recovering_until
     }
 }
 
@@ -47,9 +61,14 @@ pub(crate) struct Suspicion {
     slow: [SlowRecord; REPLICA_COUNT],
     silences: [SilenceRecord; REPLICA_COUNT],
     convictions: [Option<EquivocationProof>; REPLICA_COUNT],
+    has_backlog: bool,
 }
 
 impl Suspicion {
+    pub(crate) fn set_backlog(&mut self, has_backlog: bool) {
+        self.has_backlog = has_backlog;
+    }
+
     pub(crate) fn record_slow_view(&mut self, now: Micros, view: u64) {
         let index = ReplicaId::leader_of(view).index();
         let record = self.slow[index];
@@ -96,8 +115,13 @@ impl Suspicion {
             self.slow = Default::default();
             self.silences = Default::default();
         }
+        // A returning leader's first proposal is slow, because its connections are new. So it does
+        // not coincide with a backlog or another such proposal. See `journal/repaired-replicas.md`.
+        let mut must_postpone = self.has_backlog;
         for peer in peers.iter() {
-            self.silences[peer.index()].update(now, silent.contains(peer));
+            let record = &mut self.silences[peer.index()];
+            record.update(now, silent.contains(peer), must_postpone);
+            must_postpone |= record.is_recovering(now);
         }
         let mut suspects: Vec<_> = (peers.iter())
             .filter_map(|peer| {
