@@ -79,7 +79,8 @@ pub enum Action {
         record: LogRecord,
     },
     /// Hand the earlier messages to the network, then make the log durable. If that fails, the
-    /// driver must stop without performing any later action.
+    /// driver must stop without performing any later action. Otherwise it reports the duration to
+    /// [`crate::Node::record_sync`].
     Sync,
     /// Pass a command to execution, which handles commands in order.
     Execution(ExecutionCommand),

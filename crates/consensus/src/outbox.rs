@@ -15,8 +15,9 @@ pub(crate) struct Outbox {
     after_sync: Vec<Action>,
     commands: Vec<Action>,
     needs_sync: bool,
-    /// A finalization may count this replica's own vote, so execution must then wait for the sync.
-    has_unsynced_finalize: bool,
+    /// Whether execution waits for the sync, because a finalization may count this replica's unsynced
+    /// vote, or because a checkpoint follows.
+    must_hold_commands: bool,
     unsynced_bytes: usize,
 }
 
@@ -59,7 +60,7 @@ impl Outbox {
             }
         ) && self.unsynced_bytes > 0
         {
-            (self.needs_sync, self.has_unsynced_finalize) = (true, true);
+            (self.needs_sync, self.must_hold_commands) = (true, true);
         }
         self.commands.push(Action::Execution(command));
     }
@@ -70,7 +71,7 @@ impl Outbox {
         match &record {
             LogRecord::Vote(vote) => {
                 self.needs_sync = true;
-                self.has_unsynced_finalize |= matches!(vote.statement, Statement::Finalize(_));
+                self.must_hold_commands |= matches!(vote.statement, Statement::Finalize(_));
             }
             LogRecord::Horizon(_) => self.needs_sync = true,
             LogRecord::Batch(batch) => self.unsynced_bytes += batch.byte_count(),
@@ -81,7 +82,7 @@ impl Outbox {
 
     pub(crate) fn take_actions(&mut self) -> Vec<Action> {
         let mut actions = Vec::new();
-        if !std::mem::take(&mut self.has_unsynced_finalize) {
+        if !std::mem::take(&mut self.must_hold_commands) {
             actions.append(&mut self.commands);
         }
         actions.append(&mut self.before_sync);

@@ -113,8 +113,10 @@ impl Pacemaker {
         self.allowance > BULK_SET_INPUT_COUNT * ALLOWANCE_PER_INPUT
     }
 
-    pub(crate) fn allowance(&self) -> Micros {
-        self.allowance
+    /// The time after which a peer that sends nothing is not live, at least `minimum`. A peer sends
+    /// no heartbeat while it works on a large set.
+    pub(crate) fn compute_silence_limit(&self, minimum: Micros) -> Micros {
+        (self.compute_base_timeout() * 3 / 4).max(minimum) + self.allowance / 2
     }
 
     pub(crate) fn compute_base_timeout(&self) -> Micros {
@@ -238,6 +240,47 @@ impl Pacemaker {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The last view of each leader took its entry of `durations_ms`.
+    fn create_pacemaker(durations_ms: [Micros; REPLICA_COUNT]) -> Pacemaker {
+        let mut pacemaker = Pacemaker::new(Settings::default());
+        for (view, duration_ms) in (0..).zip(durations_ms) {
+            pacemaker.start_view(view * SECOND, view, 0);
+            pacemaker.measure_view(view * SECOND + duration_ms * MILLISECOND, view);
+        }
+        pacemaker
+    }
+
+    #[test]
+    fn timeout_follows_the_third_highest_view_duration() {
+        for (durations_ms, expected_ms) in [
+            // Two slow leaders cannot raise it.
+            ([900, 20, 20, 900, 20, 20, 20], 60),
+            // Four short measurements, which may be stale, cannot lower it.
+            ([5, 60, 5, 50, 5, 55, 5], 120),
+        ] {
+            let timeout = create_pacemaker(durations_ms).compute_base_timeout();
+            assert_eq!(
+                timeout,
+                expected_ms * MILLISECOND,
+                "durations_ms={durations_ms:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_large_set_lets_peers_be_silent_for_longer() {
+        for (input_count, expected_ms) in [(0, 45), (100_000, 145)] {
+            let mut pacemaker = create_pacemaker([20; REPLICA_COUNT]);
+            pacemaker.start_view(7 * SECOND, 7, input_count);
+            let limit = pacemaker.compute_silence_limit(24 * MILLISECOND);
+            assert_eq!(
+                limit,
+                expected_ms * MILLISECOND,
+                "input_count={input_count}"
+            );
+        }
+    }
 
     #[test]
     fn slow_views_raise_the_timeout_to_its_maximum_only_for_very_large_sets() {

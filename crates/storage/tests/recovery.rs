@@ -351,6 +351,20 @@ fn background_syncs_on_a_slow_disk_are_a_second_apart() {
 }
 
 #[test]
+fn pacing_outlasts_the_slow_syncs_and_delays_the_first_sync_of_a_snapshot() {
+    let (directory, mut log) = open_slow_log(&MemoryFileSystem::default());
+    // These return the average to below 5 ms, and fill less than the first segment and one spare.
+    for _ in 0..30 {
+        log.append(0, b"vote");
+        log.sync().unwrap();
+    }
+    let start = Instant::now();
+    let store = directory.get_snapshot_store();
+    store.write_snapshot(1, &[b"state"]).unwrap();
+    assert!(start.elapsed() >= Duration::from_millis(1_400));
+}
+
+#[test]
 fn a_log_without_spare_segments_does_not_wait_for_pacing() {
     let (_directory, mut log) = open_slow_log(&MemoryFileSystem::default());
     let start = Instant::now();

@@ -24,12 +24,9 @@ impl Node {
         self.peers.find_live(now, self.compute_silence_limit(now))
     }
 
-    /// A peer sends no heartbeat while it works on a large set.
     fn compute_silence_limit(&self, now: Micros) -> Micros {
-        (self.pacemaker.compute_base_timeout() * 3 / 4)
-            .max(MIN_SILENCE_LIMIT)
-            .max(self.compute_disk_silence_limit(now))
-            + self.pacemaker.allowance() / 2
+        let minimum = MIN_SILENCE_LIMIT.max(self.compute_disk_silence_limit(now));
+        self.pacemaker.compute_silence_limit(minimum)
     }
 
     /// Returns whether the suspected leaders changed.

@@ -1,5 +1,6 @@
 //! One replica's ordering logic: it connects the parts of this crate.
 
+mod input_sets;
 mod liveness;
 mod receiving;
 mod recovery;
@@ -42,7 +43,7 @@ const BUSY_POLL_INTERVAL: Micros = 2 * MILLISECOND;
 #[derive(Debug, Default)]
 struct Round {
     view: u64,
-    /// Without backoff. `None` until the input set is due.
+    /// Without backoff and the allowance for stalls. `None` until the input set is due.
     timeout_at: Option<Micros>,
     /// What `timeout_at` lacks of the base timeout.
     timeout_discount: Micros,
@@ -67,8 +68,8 @@ struct EarlySet {
 /// The ordering state machine of one replica.
 ///
 /// A driver calls the `handle_*` methods and [`Node::add_inputs`] for everything that is ready,
-/// then [`Node::poll`], and performs the returned actions in order before it calls anything else.
-/// It polls again no later than [`Node::next_deadline`].
+/// then [`Node::poll`], and performs the returned actions in order before it calls anything but
+/// [`Node::record_sync`]. It polls again no later than [`Node::next_deadline`].
 #[derive(Debug)]
 pub struct Node {
     identity: Identity,

@@ -31,11 +31,14 @@ pub(super) struct SegmentManager {
 }
 
 impl SegmentManager {
-    fn satisfy_demand(&mut self, demand: Demand) {
-        if let Err(error) = self.update_segments(demand) {
-            // The send fails only if the log is being dropped.
-            let _ = self.ready_files.send(Err(error));
-        }
+    /// Returns false after passing a failure to the writer.
+    fn satisfy_demand(&mut self, demand: Demand) -> bool {
+        let Err(error) = self.update_segments(demand) else {
+            return true;
+        };
+        // The send fails only if the log is being dropped.
+        let _ = self.ready_files.send(Err(error));
+        false
     }
 
     fn update_segments(&mut self, demand: Demand) -> Result<(), StorageError> {
@@ -158,10 +161,7 @@ impl Maintenance {
         let (demands, receiver) = mpsc::channel();
         let run_manager = move || {
             while let Ok(demand) = receiver.recv() {
-                if let Err(error) =
-                    manager.update_segments(receiver.try_iter().last().unwrap_or(demand))
-                {
-                    let _ = manager.ready_files.send(Err(error));
+                if !manager.satisfy_demand(receiver.try_iter().last().unwrap_or(demand)) {
                     return;
                 }
             }
@@ -190,7 +190,7 @@ impl Maintenance {
     /// A failure is delivered through `ready_files`.
     pub fn submit_demand(&mut self, demand: Demand) {
         match &mut self.runner {
-            Runner::Inline(manager) => manager.satisfy_demand(demand),
+            Runner::Inline(manager) => _ = manager.satisfy_demand(demand),
             Runner::Thread { demands, .. } => drop(demands.send(demand)),
         }
     }
