@@ -14,12 +14,46 @@ is one comparison. This requires different blocks on the two sides of a boundary
 **Two forms with one digest.** The binary form is decoded through the same builder as JSON, so there is one validation, and no file can produce an
 index out of range. Mapping the arrays from the file directly would be faster, but needs a second validation; it was not built.
 
-| 3,000,000 blocks, one core of a loaded machine | Size | Time |
-|---|---|---|
-| Binary, decode | 130 MB | 0.33 to 0.62 s |
-| JSON, `vumara layout import` to binary (peak memory 2.4 GiB) | 454 MB | 16 to 18 s |
-
 **Importers in their own crate,** because the PBF reader compiles a protobuf code generator that replicas do not need.
+
+## Scaling
+
+At 50x the files are 52 (binary) and 54 (JSON) times as large as at 1x, but checking JSON took about 70 times as long, and generating the
+binary form 55 times or more. `perf` showed the same two causes in both, and neither was parsing:
+
+| Share of the samples at 50x | Generate, binary | Check, JSON | Why it is small at 1x |
+|---|---|---|---|
+| The kernel clearing new pages | 47% | 37% | Probably because a few MiB come from pages that the virtual machine's host has already mapped |
+| Hash tables of names | 19% | 9% or more | The table fits the cache |
+
+JSON held the text and every parsed record at once, and was parsed three times with field tracking. Arrays grew by doubling under an allocator
+that retains freed memory.
+
+| Step, at 50x, one run each under `perf` | Generate, binary | Check, JSON |
+|---|---|---|
+| Before | 2.8 s user, 2.8 s system, 431 MiB | 9.9 s user, 6.5 s system, 1,802 MiB |
+| Records streamed into the builder, arrays allocated once, binary form written in chunks, hash tables of 4-byte indexes | 2.6 s, 0.45 s, 267 MiB | 6.4 s, 0.72 s, 313 MiB |
+| Names indexed by sorting their hashes (middle of 3 runs, without `perf`) | 1.3 s, 0.18 s, 267 MiB | 4.7 s, 0.98 s, 314 MiB |
+
+**The smaller hash table failed.** We expected its 4 MiB of control bytes to stay in the cache, but building it still took 32% of the generator's time.
+
+Three alternating runs of each version, on a 32-core AMD EPYC with a load average of about 170 from other work:
+
+| Command | Version | 1x, s | 50x, s | Ratio of the medians | Peak MiB at 50x |
+|---|---|---|---|---|---|
+| `layout check`, JSON | Before | 0.139 to 0.186 | 9.6 to 14.2 | 92 | 1,802 |
+| | After | 0.097 to 0.119 | 4.8 to 5.1 | 49 | 314 |
+| `layout generate`, binary | Before | 0.039 to 0.123 | 3.7 to 4.4 | 91 | 430 |
+| | After | 0.036 to 0.057 | 1.4 to 1.8 | 38 | 267 |
+| `layout check`, binary | Before | 0.016 to 0.037 | 0.76 to 0.85 | 45 | 328 |
+| | After | 0.019 to 0.060 | 0.75 to 0.98 | 37 | 368 |
+
+**The cost** is in the last row: about 0.1 s of user time and 40 MiB at 50x. The binary form now gets the check for duplicate names, which it had
+skipped as too slow, and name offsets have 8 bytes.
+
+The streaming parser does not track the current field. An invalid file is parsed again in memory with tracking, so the messages are unchanged: the old and
+new programs printed the same for 700 randomly damaged files, 630 of them invalid. Generated files are byte-identical. A file in UTF-16 or with a byte order
+mark, and a pipe, are also read into memory first.
 
 ## Import
 
