@@ -50,14 +50,77 @@ of `a0ff9ec` at each limit alternated with those of `fe570d4`.
 - The variant with hysteresis had the same longest waits as the row above it, and can stay on for a disk that is merely busy, so it was dropped.
   The later runs show that the spread between runs is larger than any difference that these few could reveal.
 
-**At 60 operations a second with 2 replicas down, the deadline is still missed in some runs.** Back-to-back syncs then take 50 ms each. The log
+**At 60 operations a second with 2 replicas down, the deadline was still missed in some runs.** Back-to-back syncs then take 50 ms each. The log
 still uses every operation, and the 5 disks stall at different moments. During the 1,233 ms the sampled replica was idle, so another one
-stalled. The cause is not known: the kernel's periodic write-back of metadata is a guess. Not tried:
-lengthening views until the log stays under the limit, which would cost latency on a disk that is slow per operation. Staggering the replicas'
+stalled. The cause is not known: the kernel's periodic write-back of metadata is a guess. Staggering the replicas'
 checkpoints was not built, because with 2 faults every quorum contains the busy replica.
 
 `slow_disk` with `operations_per_s` models the counts above. With the pause by duration it gave a p50 of 204 ms and a longest wait of 1,026 ms,
 against 199 and 1,015 ms on the machines. At `7d2de0f`, `scenarios/slow_disks.toml` had longest waits of 865, 790 and 755 ms with three seeds.
+
+## 50 operations a second
+
+On separate machines the longest wait was 1,132 ms with 4 such disks, and 1,114 ms with 7 and a paused site. To trace it, the simulator got
+`Fault::LimitedDisk`: 5 operations every 100 ms at a different phase per replica, 3 per log sync, and 4 commits of 9 per checkpoint. It gave a p50 of
+225 ms and longest waits near 1 s, as the machines did.
+
+The simulator has few sensors, so the figures below are an upper bound computed from its messages: for every batch, an input that just misses it,
+followed by a second that is sent on the first one's answer. Each row is 70 runs of 34 s: 10 seeds of 4 slow disks with 2 replicas crashed, late or
+withholding proposals, and of 7 slow disks with no fault, or 2 replicas paused, late or withholding. *Typical* is the mean, over those 7 cases, of the
+median seed's bound. *Counted* is the longest wait that the simulator's own devices had in any run. Differences under 30 ms in *typical* are noise.
+
+The traces showed four parts:
+
+- The log used every operation, so each sync waited for a refill, first the leader's and then that of the slowest of 4 voters.
+- A commit stalls a sync for 200 to 300 ms, against a timeout of 150 ms. Replicas that had voted notarize then voted nullify, which cost the view its
+  finalization and everyone another sync. They also took stalled peers for silent, skipped correct leaders, and cleared their suspicion of faulty ones.
+- The worst waits began with a checkpoint, whose extra log sync directly preceded the snapshot's first commit.
+- A skipped view costs a sync of its own, 20 ms after the previous one.
+
+| Variant | p50, ms | Typical, ms | Worst bound, ms | Counted, ms |
+|---|---|---|---|---|
+| Before | 225 | 1,053 | 1,406 | 949 |
+| **All six changes** | 195 | 845 | 1,094 | 825 |
+| Without pacing views by 50 ms | 219 | 899 | 1,094 | 820 |
+| Without 400 ms more after a notarize vote | 197 | 933 | 1,410 | 910 |
+| Without 200 ms more for a leader that sends nothing | 197 | 858 | 1,224 | 922 |
+| Without the silence limit of 350 ms | 195 | 891 | 1,202 | 851 |
+| Without the finalize delay of 200 ms | 200 | 882 | 1,046 | 862 |
+| Without 400 ms before a snapshot's first sync | 193 | 880 | 1,082 | 825 |
+| Pacing by a period of 70 or 80 ms between sets instead | 202; 203 | 872; 871 | 1,040; 1,092 | 824; 836 |
+| 80 operations a second: before; after | 144; 149 | 641; 544 | 804; 678 | 663; 559 |
+
+With fast disks, and with a constant 20 ms per sync, every figure was the same before and after. **The aim of 750 ms is missed.** The 18 schedules
+of `limited_disks_and_two_faulty_replicas_leave_a_margin_to_the_deadline` take 531 to 808 ms, so its limit is 850 ms. An earlier variant without any commits
+still had a typical bound of 745 ms: an answer takes 3 views of 80 ms, and a changed report two answers.
+
+The harness ran both versions side by side, at a load average of 130 to 170 and with its schedule up to 180 ms late, so only the differences mean
+anything. The fourth runs kept their data in memory. Longest waits, in ms:
+
+| 50 operations a second | Before | After |
+|---|---|---|
+| 7 disks, 2 replicas paused | 1,325; 1,406; 1,459; 1,394 | 1,278; 1,521; 1,437; 1,222 |
+| `slow_disks_late_leaders.toml` | 1,388; 1,217; 1,513; 1,076 | 1,213; 1,112; 1,187; 1,376 |
+
+Those maxima show no clear gain. With 7 disks the p99 fell in all 4 pairs, from 799-934 to 664-762 ms.
+
+What failed, or was not built:
+
+- Pacing was expected to be the main gain, and is one of the smaller. 75 ms was worse than 45 or 60. Views of 130 ms with an immediate finalize vote were
+  worse than no change, with a typical bound of 1,095 ms.
+- A longer timeout for every view, by 150 ms, let two withholding leaders cause bounds of 1,574 and 1,818 ms. The allowances therefore go only where a
+  faulty leader gains little.
+- Tolerating slow views in the suspicion rules, lowering a leader's level after a good view, and restarting the timeout after the replica's own stall
+  each changed nothing beyond the noise. The first would also let a late leader go unsuspected.
+- The average sync is a poor signal once views are paced, because pacing lowers it. Hence the count of stalls with a hold, and the hold in storage.
+  Replicas with fast disks must allow for the others' stalls too, and the send times of heartbeats show those without a change to the peer protocol.
+- The first version paced views whenever syncs were long. `timeouts_of_a_slow_cluster_do_not_outlast_it`, with a constant 250 ms, then took 632 ms against its
+  450. Fewer syncs help only a disk that also has fast ones, so only a slow sync after a fast one counts.
+- Sending the proposal before the leader's sync was not built. The proposal is the leader's notarize vote, so a notarization could consist of it, 2 faulty
+  votes and only 2 durable ones. A restart could also look like an old disk to the start-up rule. It needs a proposal signature that is no vote, which is a
+  new peer protocol version. It remains the most promising step, with syncs moved off the ordering thread: a leader's disk would then not affect timeouts.
+- Fewer commits per checkpoint were not built. A snapshot's name holds its height, so it needs a rename, and the commits are already too far apart for one
+  wait to include two of one replica.
 
 ## A cheaper sync on a normal disk: nothing found
 
