@@ -49,6 +49,8 @@ impl Probation {
         now: Instant,
         is_waived: bool,
     ) -> io::Result<bool> {
+        // Only an arrival ends a probation, because a stalled sender may resume its flood.
+        let mut has_passed = false;
         while self.link.socket.is_readable {
             let mut cost_bytes = self
                 .link
@@ -57,7 +59,7 @@ impl Probation {
                 cost_bytes += ITEM_COST_BYTES;
             }
             if cost_bytes > 0 {
-                self.end.get_or_insert(now + self.duration);
+                has_passed = now >= *self.end.get_or_insert(now + self.duration) || is_waived;
             }
             self.remaining_bytes = (self.remaining_bytes.checked_sub(cost_bytes))
                 .ok_or_else(|| io::Error::other("the peer sends far more than the others"))?;
@@ -69,6 +71,6 @@ impl Probation {
             self.link.queue_frame(&[]);
         }
         self.link.flush_frames(now)?;
-        Ok(self.end.is_some_and(|end| is_waived || now >= end))
+        Ok(has_passed)
     }
 }
