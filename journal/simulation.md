@@ -82,7 +82,7 @@ build ran on fresh seeds too.
 | 24 | Reading | The 2 s handshake timeout of bug 1 returned after 10 s. | One overdue attempt stays open beside its replacements. |
 | 25 | Separate machines, 1% loss, exactly 5 replicas | The median duration was a dead leader's stale sample, so 2 replicas timed out in every rotation and prevented finalization. | The third highest, and `max_timeout_ms` while one nullify vote would be decisive. |
 
-Each has a named test, except the fetch timeouts of 17 and the third highest of 25. What each change gains by itself was measured on an intermediate build, by
+Each has a named test, except the fetch timeouts of 17. What each change gains by itself was measured on an intermediate build, by
 turning it off, on the same 50,000 seeds. That build lacked the fixes for 19 to 21, and the visible cause of 15.
 
 | Turned off | At least 500 ms | At least 700 ms |

@@ -68,6 +68,7 @@ The simulator has few sensors, so the figures below are an upper bound computed 
 followed by a second that is sent on the first one's answer. Each row is 70 runs of 34 s: 10 seeds of 4 slow disks with 2 replicas crashed, late or
 withholding proposals, and of 7 slow disks with no fault, or 2 replicas paused, late or withholding. *Typical* is the mean, over those 7 cases, of the
 median seed's bound. *Counted* is the longest wait that the simulator's own devices had in any run. Differences under 30 ms in *typical* are noise.
+*Before* is the same build with the six changes switched off.
 
 The traces showed four parts:
 

@@ -65,12 +65,15 @@ impl Node {
     /// What stalling disks add to the current view's timeout.
     ///
     /// A replica that has voted notarize waits for the other voters' syncs. A faulty leader gains
-    /// nothing from that: unless 4 correct replicas have its proposal, 2 vote nullify in time.
-    /// Without a proposal, it waits for a leader that seems to be in a sync. A faulty leader can
-    /// imitate that, so it applies only until the first timeout after a finalization.
+    /// nothing from that: unless 4 correct replicas have its proposal, 2 vote nullify in time,
+    /// and different proposals convict it. Without a proposal, the replica waits for a leader that
+    /// seems to be in a sync. A faulty leader can imitate that, so it applies only until the first
+    /// timeout after a finalization.
     pub(super) fn compute_stall_allowance(&self, now: Micros) -> Micros {
         let view = self.round.view;
+        let leader = ReplicaId::leader_of(view);
         if !self.stalls.is_quorum_stalling(now)
+            || self.suspicion.get_conviction(leader).is_some()
             || self.votes.count_nullify_votes(view) >= MAX_FAULTY_COUNT
         {
             return 0;
@@ -78,7 +81,6 @@ impl Node {
         if self.round.proposal.is_some() {
             return VOTER_STALL_ALLOWANCE;
         }
-        let leader = ReplicaId::leader_of(view);
         let is_in_sync =
             (self.peers[leader].heard_at).is_some_and(|time| now > time + MIN_LEADER_SILENCE);
         if is_in_sync && !self.silent.contains(leader) && !self.pacemaker.has_timed_out() {

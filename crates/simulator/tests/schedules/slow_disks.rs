@@ -131,3 +131,17 @@ fn views_are_paced_only_while_disks_stall() {
     assert!(unpaced_count >= 35, "unpaced_count={unpaced_count}");
     cluster.finish();
 }
+
+/// Every correct replica votes notarize in such a leader's view, but no batch gets a quorum.
+#[test]
+fn equivocating_leaders_do_not_exhaust_the_deadline_on_limited_disks() {
+    for seed in 0..3 {
+        let (mut cluster, _) = start_limited_cluster(seed, ReplicaMask::ALL);
+        cluster.simulation.begin_fault(Fault::Byzantine {
+            replicas: to_mask(&[X, Y]),
+            behaviour: Behaviour::Peer(PeerFault::Equivocate),
+        });
+        cluster.simulation.run_for(16 * SECOND);
+        cluster.finish();
+    }
+}
