@@ -51,7 +51,11 @@ The first generator never built an authority of 64 segments in 200 histories, wh
 Now 6% of the histories have few trains and faults on long plain track.
 
 Under mutation testing, the conformance suite alone caught every mutant of `records` and `bitsets` that compiled and terminated. It missed
-two of `relations`, which changed only memory use. `tables` was tested with its own `tests/rules` alone.
+two of `relations`, which changed only memory use. `tables` was first tested with its own `tests/rules` alone.
+
+Prefetching was added after that run. It reads requests before their validation, yet no conformance test called it, so a panic there on an
+invalid segment would have passed the suite. The differential run now prefetches every request, and found no panic. In the repeated mutation
+run, the 4 mutants that remove or change a prefetch survive, as they must: no reply depends on one.
 
 ## The monitor
 
