@@ -21,6 +21,9 @@ const SWEEP_INTERVAL_US: Micros = 20_000;
 const STABLE_AFTER_US: Micros = 1_000_000;
 const INITIAL_BACKOFF_US: Micros = 25_000;
 const MAX_BACKOFF_DOUBLING_COUNT: u8 = 6;
+/// A correct replica that restarts repeatedly ends connections too, and a device may need it within
+/// the deadline. A silent replica can force a replacement about as often anyway.
+const MAX_IO_BACKOFF_US: Micros = 400_000;
 /// The output limit of a connection, before each device adds its share.
 const BASE_OUTPUT_LIMIT_BYTES: usize = 16 << 10;
 
@@ -334,7 +337,11 @@ impl Links {
         };
         let was_ready = matches!(old_state, State::Ready { .. });
         if was_ready && short_lived_count > 0 {
-            let until_us = now + (INITIAL_BACKOFF_US << (short_lived_count - 1));
+            let mut backoff_us = INITIAL_BACKOFF_US << (short_lived_count - 1);
+            if matches!(error, ConnectionError::Io(_)) {
+                backoff_us = backoff_us.min(MAX_IO_BACKOFF_US);
+            }
+            let until_us = now + backoff_us;
             self.start_timer(group, replica, State::BackingOff { until_us });
         } else {
             self.dialers[replica.index()].enqueue_group(group);

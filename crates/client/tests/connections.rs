@@ -182,6 +182,17 @@ fn replica_that_sends_garbage_is_reconnected_with_backoff() {
 }
 
 #[test]
+fn replica_that_restarts_repeatedly_is_reconnected_within_half_a_second() {
+    let mut mock = MockCluster::new();
+    for restart_count in 1..=10 {
+        break_connections(&mut mock, 0);
+        mock.run_for(500 * MS);
+        let connected_count = mock.client.get_replica_statuses()[0].connected_count;
+        assert_eq!(connected_count, 1, "restart_count={restart_count}");
+    }
+}
+
+#[test]
 fn replica_of_another_cluster_gets_no_input() {
     let mut mock = MockCluster::new();
     let group = mock
