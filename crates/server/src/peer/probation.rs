@@ -12,13 +12,13 @@ use super::link::{Link, SHORT_READ_BYTES};
 use super::receiver::ITEM_COST_BYTES;
 
 /// The time from a penalty or a failed probation to the next probation.
-pub(super) const RETRY_DELAY: Duration = Duration::from_millis(200);
+pub(super) const RETRY_DELAY: Duration = Duration::from_millis(350);
 /// A peer is observed for this long, plus the round trip in which it learns of the link.
 const BASE_DURATION: Duration = Duration::from_millis(100);
-/// About 5 times the cost of what a starting replica sends during a probation.
-const MIN_COST_LIMIT_BYTES: usize = 64 << 10;
+/// About twice the cost of what a starting replica sends during a probation.
+const MIN_COST_LIMIT_BYTES: usize = 32 << 10;
 /// A peer may also send this multiple of a correct peer's rate, since it may be voting on other links.
-const RELATIVE_RATE: f64 = 2.0;
+const RELATIVE_RATE: f64 = 1.25;
 
 pub(super) struct Probation {
     pub link: Link,

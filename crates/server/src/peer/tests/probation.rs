@@ -69,7 +69,7 @@ fn probations_are_spaced_and_passing_one_does_not_reset_the_growth_of_penalties(
     let retry_delay = super::super::probation::RETRY_DELAY;
     let start = Instant::now();
     let mut penalty = Penalty::default();
-    penalty.impose(start);
+    (0..2).for_each(|_| penalty.impose(start));
     assert!(!penalty.allows_connection(start, true));
     let now = start + retry_delay;
     assert!(penalty.allows_connection(now, true) && penalty.is_active(now, true));
