@@ -5,9 +5,8 @@ from functools import lru_cache
 from typing import Any
 
 from blake3 import blake3
-from nacl.exceptions import BadSignatureError
-from nacl.signing import VerifyKey
 
+from .ed25519 import verify_signature
 from .model import Header
 
 REQUIRED_SIGNER_COUNT = 3
@@ -35,13 +34,11 @@ def hash_nodes(node: bytes, sibling_hex: str) -> bytes:
 
 
 @lru_cache(maxsize=1 << 16)
-def verify_signature(public_key: bytes, message: bytes, signature_hex: str) -> bool:
-    """libsodium is stricter than ZIP-215, and accepts every signature of a correct replica."""
+def verify_hex_signature(public_key: bytes, message: bytes, signature_hex: str) -> bool:
     try:
-        VerifyKey(public_key).verify(message, bytes.fromhex(signature_hex))
-    except (BadSignatureError, ValueError):
+        return verify_signature(public_key, message, bytes.fromhex(signature_hex))
+    except ValueError:
         return False
-    return True
 
 
 def find_defect(header: Header, leaf: bytes, proofs: list[dict[str, Any]]) -> str | None:
@@ -56,6 +53,6 @@ def find_defect(header: Header, leaf: bytes, proofs: list[dict[str, Any]]) -> st
         for sibling_hex in proof["path"]:
             node = hash_nodes(node, sibling_hex)
         message = header.signing_prefix + node
-        if not verify_signature(header.public_keys[signer], message, proof["signature"]):
+        if not verify_hex_signature(header.public_keys[signer], message, proof["signature"]):
             return f"the signature of replica={signer} is invalid"
     return None
