@@ -98,7 +98,7 @@ class CommandEffects:
                 self.add_restriction(command)
             if command.may_have_effect and command.command[0] == "BeginRemoval":
                 train = command.command[1]
-                undoers = self.find_effective("ReinstateTrain", train)
+                undoers = self.find_effective_commands("ReinstateTrain", train)
                 absences = [undoer.operation.earliest for undoer in undoers if undoer.reply]
                 self.removals[train].append(build_lifetime(command, 1, undoers, absences))
 
@@ -114,7 +114,7 @@ class CommandEffects:
                 continue
             yield Command(operation, command, reply)
 
-    def find_effective(self, name: str, target: int) -> list[Command]:
+    def find_effective_commands(self, name: str, target: int) -> list[Command]:
         return [each for each in self.targets.get((name, target), ()) if each.may_have_effect]
 
     def add_restriction(self, origin: Command) -> None:
@@ -125,7 +125,7 @@ class CommandEffects:
             for each in self.targets.get((name, identifier), ())
             if each.reply and (each.may_have_effect or each.reply == UNKNOWN_RESTRICTION)
         ]
-        lifts = self.find_effective("Lift", identifier)
+        lifts = self.find_effective_commands("Lift", identifier)
         self.restrictions[identifier].append(build_lifetime(origin, identifier, lifts, absences))
         value = fields[1] if kind == "SpeedLimit" else 1 if kind == "StopBlocks" else identifier
         lifetime = build_lifetime(origin, value, lifts, absences)
@@ -143,12 +143,12 @@ class CommandEffects:
                 by_block[block].append(lifetime)
 
     def is_permit_possible(self, train: int, block: int, position: int) -> bool:
-        withdrawals = self.find_effective("WithdrawOnSight", train)
+        withdrawals = self.find_effective_commands("WithdrawOnSight", train)
         absences = [withdrawal.operation.earliest for withdrawal in withdrawals if withdrawal.reply]
         return any(
             block in permit.command[2]
             and position in build_lifetime(permit, 1, (), absences).possible
-            for permit in self.find_effective("PermitOnSight", train)
+            for permit in self.find_effective_commands("PermitOnSight", train)
         )
 
     def collect_revoked_devices(self) -> set[int]:

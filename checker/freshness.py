@@ -20,11 +20,11 @@ class DetectionClaims:
     def __init__(self) -> None:
         self.rows = array("q")
 
-    def add(self, operation: Operation, block: int, allowed: int) -> None:
+    def add_claim(self, operation: Operation, block: int, allowed: int) -> None:
         """`allowed` has the bit `1 << detection` for each detection that fits the answer."""
-        self.add_dated(operation, block, allowed, 0, INFINITY)
+        self.add_dated_claim(operation, block, allowed, 0, INFINITY)
 
-    def add_dated(
+    def add_dated_claim(
         self, operation: Operation, block: int, allowed: int, min_date_ms: int, max_date_ms: int
     ) -> None:
         """A clear report fits only if its date is within the inclusive bounds."""

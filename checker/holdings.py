@@ -72,20 +72,20 @@ class Holdings:
             closures = self.effects.closures.get(block, ())
             check_lowest_value(closures, closure, f"block={block} closure", operation, self.report)
             if name == "Occupied":
-                detections.add(operation, block, 1 << OCCUPIED)
+                detections.add_claim(operation, block, 1 << OCCUPIED)
             elif name == "NotOccupied":
-                detections.add(operation, block, 1 << CLEAR | 1 << UNKNOWN)
+                detections.add_claim(operation, block, 1 << CLEAR | 1 << UNKNOWN)
             elif name == "Unknown":
-                detections.add(operation, block, 1 << UNKNOWN)
+                detections.add_claim(operation, block, 1 << UNKNOWN)
             elif name == "AwaitingClear":
                 release_ms = self.find_latest_release_time(block, position)
-                detections.add_dated(operation, block, 1 << CLEAR, 0, release_ms)
+                detections.add_dated_claim(operation, block, 1 << CLEAR, 0, release_ms)
             elif name is None:
                 train = operation.device - self.effects.header.sensor_count
                 has_permit = self.effects.is_permit_possible(train, block, position)
                 allowed = 1 << CLEAR | has_permit << UNKNOWN
                 min_date_ms = self.get_minimum_time(previous.end) + 1 if previous else 0
-                detections.add_dated(operation, block, allowed, min_date_ms, INFINITY)
+                detections.add_dated_claim(operation, block, allowed, min_date_ms, INFINITY)
 
     def check_holder(self, operation: Operation, block: int, holder: int) -> None:
         position = operation.earliest

@@ -157,17 +157,25 @@ def compute_seen_heights(history: History, heights: Integers) -> Integers:
     return heights[np.searchsorted(reached_us, inputs.sent_us - uncertainty_us[inputs.stream]) - 1]
 
 
-def check_answers(history: History, input_rows: Integers, seen: Integers, report: Report) -> Mask:
+def check_answers(
+    history: History, input_rows: Integers, seen_heights: Integers, report: Report
+) -> Mask:
     """Checks each answer against its input. Returns which answers are the first with an effect."""
     inputs, answers = history.inputs, history.answers
 
     def describe_answer(row: int) -> str:
         return f"{describe_input(inputs, input_rows[row])} height={answers.height[row]}"
 
+    def get_contents(row: int) -> tuple[int, bytes | None]:
+        index = answers.decision_index[row]
+        return answers.height[row], history.decisions[index] if index >= 0 else None
+
     report.add_violations(
         "order",
-        np.flatnonzero(answers.height <= seen[input_rows]),
-        lambda row: f"{describe_answer(row)}: height={seen[input_rows[row]]} was seen earlier",
+        np.flatnonzero(answers.height <= seen_heights[input_rows]),
+        lambda row: (
+            f"{describe_answer(row)}: height={seen_heights[input_rows[row]]} was seen earlier"
+        ),
     )
     is_open = answers.sequence == 0
     has_effect = answers.outcome <= Outcome.SESSION_OPENED
@@ -185,12 +193,7 @@ def check_answers(history: History, input_rows: Integers, seen: Integers, report
     rows = np.flatnonzero(has_effect)
     is_repeated = np.diff(input_rows[rows]) == 0
     for earlier, later in zip(rows[:-1][is_repeated], rows[1:][is_repeated], strict=True):
-        contents = {
-            (answers.height[row], index >= 0 and history.decisions[index])
-            for row in (earlier, later)
-            for index in [answers.decision_index[row]]
-        }
-        if len(contents) > 1:
+        if get_contents(earlier) != get_contents(later):
             report.add_violation(
                 "durability", f"{describe_answer(later)} has two different answers"
             )
@@ -219,14 +222,14 @@ def build_order(history: History, report: Report) -> Order:
     input_rows = match_answers(history, report)
     inputs, answers = history.inputs, history.answers
     heights, batch_times_ms = collect_batch_times(answers, report)
-    seen = compute_seen_heights(history, heights)
-    has_effect = check_answers(history, input_rows, seen, report)
+    seen_heights = compute_seen_heights(history, heights)
+    has_effect = check_answers(history, input_rows, seen_heights, report)
     check_sessions(history, has_effect, report)
 
     answered = input_rows[has_effect]
-    answer_row = np.full(len(seen), -1)
+    answer_row = np.full(len(seen_heights), -1)
     answer_row[answered] = np.flatnonzero(has_effect)
-    height = np.full(len(seen), INFINITY)
+    height = np.full(len(seen_heights), INFINITY)
     height[answered] = answers.height[has_effect]
     # One batch may execute an open and then another input of the same device.
     steps = np.diff(height[answered]) + (inputs.kind[answered[:-1]] == Kind.OPEN)
@@ -238,9 +241,9 @@ def build_order(history: History, report: Report) -> Order:
             "device's older input"
         ),
     )
-    received_us = np.full(len(seen), INFINITY)
+    received_us = np.full(len(seen_heights), INFINITY)
     np.minimum.at(received_us, input_rows, answers.received_us)
     next_height = np.minimum(compute_suffix_minimum(inputs.device, height), MAX_HEIGHT)
-    earliest = np.where(answer_row >= 0, height, seen + 1)
+    earliest = np.where(answer_row >= 0, height, seen_heights + 1)
     latest = np.where(answer_row >= 0, height, next_height - 1)
     return Order(history, answer_row, earliest, latest, received_us, heights, batch_times_ms)

@@ -30,7 +30,7 @@ class TrainChecker:
         self.detections = detections
         self.report = report
         self.stops = [*effects.train_stops.get(train, ()), *effects.general_stops]
-        completions = effects.find_effective("CompleteRemoval", train)
+        completions = effects.find_effective_commands("CompleteRemoval", train)
         self.completions = [command.operation for command in completions]
         self.last_position = 0
         # The paths that the train may have, given its unanswered requests.
@@ -46,7 +46,7 @@ class TrainChecker:
                 if operation.decision is not None:
                     self.check_reply(operation, decode_train_reply(operation.decision))
                 elif operation.kind == Kind.REQUEST:
-                    self.add_unanswered(operation, decode_request(operation.payload))
+                    self.add_unanswered_request(operation, decode_request(operation.payload))
             except DecodeError as error:
                 if operation.decision is not None:
                     self.add_violation("rules", operation, str(error))
@@ -73,7 +73,7 @@ class TrainChecker:
                 self.candidates.add(())
                 self.release_blocks(self.certain, set(), completion.earliest)
 
-    def add_unanswered(self, operation: Operation, request: Variant) -> None:
+    def add_unanswered_request(self, operation: Operation, request: Variant) -> None:
         for held in list(self.candidates):
             retained_count = judge_request(self.header, held, request)
             if not isinstance(retained_count, int):
@@ -92,7 +92,7 @@ class TrainChecker:
         except KeyError as error:
             raise DecodeError(f"segment={error} does not exist") from None
         if operation.kind == Kind.OPEN or outcome[0] != "Accepted":
-            self.check_unchanged(operation, outcome, is_removed, path)
+            self.check_unchanged_path(operation, outcome, is_removed, path)
         elif is_removed:
             self.add_violation("rules", operation, "the request of a removed train was accepted")
         else:
@@ -113,7 +113,7 @@ class TrainChecker:
         effects, report = self.effects, self.report
         for segment, detection, speed_limit_kmh, is_stopped, is_on_sight in authority:
             block = self.header.segment_blocks[segment]
-            self.detections.add(operation, block, 1 << min(detection, UNKNOWN + 1))
+            self.detections.add_claim(operation, block, 1 << min(detection, UNKNOWN + 1))
             if speed_limit_kmh is not None or block in effects.speed_limits:
                 limits = effects.speed_limits.get(block, ())
                 check_lowest_value(limits, speed_limit_kmh, "speed_limit_kmh", operation, report)
@@ -133,7 +133,7 @@ class TrainChecker:
             f"outcome={outcome} with path={path} follows from none of {sorted(self.candidates)}",
         )
 
-    def check_unchanged(
+    def check_unchanged_path(
         self, operation: Operation, outcome: Variant, is_removed: bool, path: Path
     ) -> None:
         """Checks a refusal or a session opening, neither of which changes the path."""
