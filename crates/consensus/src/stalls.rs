@@ -1,13 +1,13 @@
 //! Detects disks that stall repeatedly, as they do under a limit on operations per second.
 //!
-//! A replica sends nothing during a sync, so a peer's stall is a gap between the send times of its
-//! heartbeats. A delay in the network leaves those times as they are.
+//! A heartbeat is stamped before a sync and sent after it. A peer's stall thus shows as two heartbeats
+//! whose stamps are further apart than their arrivals. Neither a delay in the network nor lost
+//! heartbeats have that effect.
 
-use crate::peers::MIN_STALL_DURATION;
 use crate::{MILLISECOND, Micros, SECOND};
 use vumara_protocol::{MAX_FAULTY_COUNT, REPLICA_COUNT, ReplicaId};
 
-/// A sync of this duration can stretch a heartbeat interval to about [`MIN_STALL_DURATION`].
+/// A longer sync is a stall. It exceeds the 20 ms that a correct disk may take for every sync.
 const MIN_STALLED_SYNC_DURATION: Micros = 30 * MILLISECOND;
 /// Stalls count once this many have occurred, each within the interval after the previous one.
 const MIN_STALL_COUNT: u32 = 4;
@@ -41,8 +41,8 @@ pub(crate) struct StallDetector {
     own: StallHistory,
     was_last_sync_fast: bool,
     peers: [StallHistory; REPLICA_COUNT],
-    /// The `sent_at` of each peer's newest heartbeat, on that peer's clock.
-    heartbeat_times: [Option<Micros>; REPLICA_COUNT],
+    /// The `sent_at` of each peer's newest heartbeat, on that peer's clock, and its arrival time.
+    heartbeat_times: [Option<(Micros, Micros)>; REPLICA_COUNT],
 }
 
 impl StallDetector {
@@ -62,10 +62,12 @@ impl StallDetector {
         sent_at: Micros,
         is_busy: bool,
     ) {
-        let previous = self.heartbeat_times[peer.index()].replace(sent_at);
-        if !is_busy
-            && previous.is_some_and(|time| sent_at.saturating_sub(time) > MIN_STALL_DURATION)
-        {
+        let previous = self.heartbeat_times[peer.index()].replace((sent_at, now));
+        let is_stall = previous.is_some_and(|(previous_sent_at, previous_arrival)| {
+            let arrival_interval = now.saturating_sub(previous_arrival);
+            sent_at.saturating_sub(previous_sent_at) > arrival_interval + MIN_STALLED_SYNC_DURATION
+        });
+        if is_stall && !is_busy {
             self.peers[peer.index()].record_stall(now);
         }
     }
@@ -85,11 +87,12 @@ impl StallDetector {
 mod tests {
     use super::*;
 
-    /// Every one of the first `peer_count` replicas sends 10 heartbeats, `gap` apart.
+    /// Every one of the first `peer_count` replicas stalls 10 times in a row, for `gap` each.
     fn create_detector(peer_count: usize, gap: Micros, is_busy: bool) -> StallDetector {
         let mut detector = StallDetector::default();
         for time in (1..=10).map(|index| index * gap) {
             for peer in ReplicaId::all().take(peer_count) {
+                detector.record_heartbeat(time, peer, time - gap, is_busy);
                 detector.record_heartbeat(time, peer, time, is_busy);
             }
         }
@@ -101,6 +104,15 @@ mod tests {
         let detector = create_detector(3, 100 * MILLISECOND, false);
         assert!(detector.is_quorum_stalling(6 * SECOND));
         assert!(!detector.is_quorum_stalling(7 * SECOND));
+    }
+
+    #[test]
+    fn lost_heartbeats_are_no_stalls() {
+        let mut detector = StallDetector::default();
+        for time in (1..=10).map(|index| index * 100 * MILLISECOND) {
+            ReplicaId::all().for_each(|peer| detector.record_heartbeat(time, peer, time, false));
+        }
+        assert!(!detector.is_quorum_stalling(SECOND));
     }
 
     #[test]

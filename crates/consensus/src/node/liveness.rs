@@ -95,7 +95,14 @@ impl Node {
             && self.is_due(now, self.heartbeat_at + MIN_HEARTBEAT_INTERVAL);
         let is_shared = self.outbox.has_messages_after_sync()
             && now >= self.heartbeat_at + HEARTBEAT_INTERVALS.0;
-        if !is_urgent && !is_shared && !self.is_due(now, self.heartbeat_at + HEARTBEAT_INTERVALS.1)
+        // Peers see a stall only by a heartbeat that waits for the sync.
+        let may_stall = self.outbox.needs_sync()
+            && self.stalls.is_own_disk_stalling(now)
+            && now >= self.heartbeat_at + MIN_HEARTBEAT_INTERVAL;
+        if !is_urgent
+            && !is_shared
+            && !may_stall
+            && !self.is_due(now, self.heartbeat_at + HEARTBEAT_INTERVALS.1)
         {
             return;
         }
