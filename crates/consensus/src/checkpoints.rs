@@ -25,6 +25,8 @@ pub(crate) struct Checkpoints {
     /// Per replica, its highest verified votes by height.
     votes: [BTreeMap<u64, CheckpointVote>; REPLICA_COUNT],
     images: BTreeMap<u64, HeldImage>,
+    /// Lower images are held only while a peer fetches them.
+    stable_height: u64,
     /// The highest checkpoint that 3 replicas signed, so that its state is right.
     pub(crate) certified: Option<Checkpoint>,
     /// The highest checkpoint that 5 replicas signed, so that 3 correct ones have synced it.
@@ -112,11 +114,15 @@ impl Checkpoints {
     }
 
     pub(crate) fn release_images(&mut self, now: Micros, stable_height: u64) {
+        self.stable_height = stable_height;
         (self.images).retain(|height, held| *height >= stable_height || now < held.retained_until);
     }
 
+    /// Omits images below the stable one. Such a vote can be so old that a peer would take the
+    /// newer ones to be from before a repair, and drop the newest.
     pub(crate) fn list_own_votes(&self) -> Vec<CheckpointVote> {
-        self.images.values().map(|held| held.vote).collect()
+        let images = self.images.range(self.stable_height..);
+        images.map(|(_, held)| held.vote).collect()
     }
 
     pub(crate) fn find_image(&self, root: &Digest) -> Option<&SnapshotImage> {
