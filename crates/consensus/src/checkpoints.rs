@@ -137,3 +137,35 @@ impl Checkpoints {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use vumara_protocol::{BatchId, ReplicaId, Signature};
+
+    #[test]
+    fn vote_of_an_image_that_is_held_only_for_serving_is_not_listed() {
+        let mut checkpoints = Checkpoints::default();
+        for height in [1, 2] {
+            let batch = BatchId {
+                height,
+                ..BatchId::default()
+            };
+            let image = Arc::new(SnapshotImage::new(batch, vec![height as u8]));
+            let checkpoint = image.checkpoint;
+            let vote = CheckpointVote {
+                checkpoint,
+                signer: ReplicaId::FIRST,
+                signature: Signature([0; 64]),
+            };
+            checkpoints.add_image(image, vote);
+            checkpoints.retain_served_image(0, &checkpoint.root);
+        }
+        let [served, stable] = checkpoints.list_own_votes()[..] else {
+            panic!("expected vote_count=2");
+        };
+        checkpoints.release_images(0, 2);
+        assert!(checkpoints.find_image(&served.checkpoint.root).is_some());
+        assert_eq!(checkpoints.list_own_votes(), [stable]);
+    }
+}
