@@ -92,7 +92,7 @@ The traces showed four parts:
 | 80 operations a second: before; after | 144; 149 | 641; 544 | 804; 678 | 663; 559 |
 
 With fast disks, and with a constant 20 ms per sync, every figure was the same before and after. **The aim of 750 ms is missed.** The 18 schedules
-of `limited_disks_and_two_faulty_replicas_leave_a_margin_to_the_deadline` take 531 to 808 ms, so its limit is 850 ms. An earlier variant without any commits
+of `limited_disks_and_two_faulty_replicas_leave_a_margin_to_the_deadline` took 531 to 808 ms, so its limit is 850 ms. An earlier variant without any commits
 still had a typical bound of 745 ms: an answer takes 3 views of 80 ms, and a changed report two answers.
 
 The harness ran both versions side by side, at a load average of 130 to 170 and with its schedule up to 180 ms late, so only the differences mean
@@ -115,6 +115,11 @@ What failed, or was not built:
   each changed nothing beyond the noise. The first would also let a late leader go unsuspected.
 - The average sync is a poor signal once views are paced, because pacing lowers it. Hence the count of stalls with a hold, and the hold in storage.
   Replicas with fast disks must allow for the others' stalls too, and the send times of heartbeats show those without a change to the peer protocol.
+- At first any gap between a peer's time stamps was a stall. Heartbeats that were lost in repeated partitions then switched the allowances on with fast
+  disks, and seed 6809 went from 111 to 696 ms. Now the stamps must be further apart than the arrivals. The tables and harness runs above predate that
+  change. With it, the simulated figures were 195, 838, 1,054 and 865 ms.
+- Seed 14164 missed the deadline, and the false stalls were the wrong guess. Replicas resent the vote of an old snapshot that they held only for serving,
+  which made their peers drop the newest vote as one from before a repair. Without that resend the seed takes 214 ms instead of 1,174.
 - The first version paced views whenever syncs were long. `timeouts_of_a_slow_cluster_do_not_outlast_it`, with a constant 250 ms, then took 632 ms against its
   450. Fewer syncs help only a disk that also has fast ones, so only a slow sync after a fast one counts.
 - Sending the proposal before the leader's sync was not built. The proposal is the leader's notarize vote, so a notarization could consist of it, 2 faulty
