@@ -1,14 +1,15 @@
 //! Checkpoint votes, and the snapshots that this replica has synced and serves.
 
 use crate::{Micros, SECOND};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use vumara_protocol::{
     AGREEMENT_QUORUM, Checkpoint, CheckpointVote, Digest, MATCH_QUORUM, REPLICA_COUNT,
     SnapshotImage,
 };
 
-const MAX_VOTES_PER_REPLICA: usize = 4;
+/// A replica resends the votes of all its images, which must not displace its 4 newest.
+const MAX_VOTES_PER_REPLICA: usize = 4 + MAX_IMAGE_COUNT;
 pub(crate) const MAX_IMAGE_COUNT: usize = 3;
 /// A superseded snapshot stays in memory for this long after a peer last fetched from it.
 const SERVING_GRACE: Micros = 2 * SECOND;
@@ -22,8 +23,9 @@ struct HeldImage {
 
 #[derive(Debug, Default)]
 pub(crate) struct Checkpoints {
-    /// Per replica, its highest verified votes by height.
-    votes: [BTreeMap<u64, CheckpointVote>; REPLICA_COUNT],
+    /// Per replica, its last verified votes in order of arrival, at most one per height. Keeping the
+    /// highest would let a faulty process displace the votes of its repaired successor for ever.
+    votes: [VecDeque<CheckpointVote>; REPLICA_COUNT],
     images: BTreeMap<u64, HeldImage>,
     /// Lower images are held only while a peer fetches them.
     stable_height: u64,
@@ -41,15 +43,10 @@ impl Checkpoints {
     pub(crate) fn add_vote(&mut self, vote: &CheckpointVote) {
         let checkpoint = vote.checkpoint;
         let votes = &mut self.votes[vote.signer.index()];
-        votes.insert(checkpoint.batch.height, *vote);
+        votes.retain(|held| held.checkpoint.batch.height != checkpoint.batch.height);
+        votes.push_back(*vote);
         if votes.len() > MAX_VOTES_PER_REPLICA {
-            // A correct replica holds no vote below `MAX_IMAGE_COUNT` others. The higher ones are
-            // then from before its repair, and must not displace its votes for ever.
-            if votes.range(checkpoint.batch.height..).count() > MAX_IMAGE_COUNT {
-                votes.pop_last();
-            } else {
-                votes.pop_first();
-            }
+            votes.pop_front();
         }
         let vote_count = self.count_votes(&checkpoint);
         for (highest, quorum) in [
@@ -77,7 +74,7 @@ impl Checkpoints {
         checkpoint: &Checkpoint,
     ) -> impl Iterator<Item = &CheckpointVote> {
         (self.votes.iter())
-            .filter_map(|votes| votes.get(&checkpoint.batch.height))
+            .flatten()
             .filter(move |vote| vote.checkpoint == *checkpoint)
     }
 

@@ -100,3 +100,19 @@ fn checkpoint_votes_for_unreachable_heights_do_not_displace_later_ones() {
     drop(node.poll(0));
     assert_eq!(node.get_status(0).stable_height, 5);
 }
+
+/// A peer resends the vote of an old snapshot for as long as it serves that snapshot.
+#[test]
+fn a_resent_old_checkpoint_vote_does_not_displace_the_newest() {
+    let (mut node, identities) = start_node();
+    let create_image = |height| SnapshotImage::new(create_batch_id(height), Vec::new());
+    for identity in &identities[1..=4] {
+        for height in (1..=10).chain([1]) {
+            let vote = CheckpointVote::sign(identity, create_image(height).checkpoint);
+            node.handle_message(0, identity.replica, Message::Checkpoint(vote));
+        }
+    }
+    node.handle_execution_event(0, ExecutionEvent::SnapshotSynced(create_image(10).into()));
+    drop(node.poll(0));
+    assert_eq!(node.get_status(0).stable_height, 10);
+}
