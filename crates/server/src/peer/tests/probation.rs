@@ -23,10 +23,22 @@ fn create_penalized_pair(correct_index: usize) -> Vec<Endpoint> {
     endpoints
 }
 
+/// Sends at a starting replica's rate until the probation is passed, and then tests the link.
+fn pass_probation(endpoints: &mut [Endpoint], correct_index: usize) {
+    const SEND_INTERVAL: Duration = Duration::from_millis(5);
+    let offender = endpoints[1 - correct_index].links.replica;
+    run_until(endpoints, |endpoints| {
+        thread::sleep(SEND_INTERVAL);
+        endpoints[1 - correct_index].send_nonce(3);
+        endpoints[correct_index].count_events(LinkEvent::Up(offender)) > 0
+    });
+    exchange_nonces(endpoints, 4);
+}
+
 #[test]
 fn a_peer_that_has_stopped_flooding_gets_a_link_before_its_penalty_ends() {
     for (correct_index, _) in ROLES {
-        exchange_nonces(&mut create_penalized_pair(correct_index), 1);
+        pass_probation(&mut create_penalized_pair(correct_index), correct_index);
     }
 }
 
@@ -59,7 +71,7 @@ fn a_peer_that_keeps_flooding_exchanges_no_message_until_it_stops() {
 
             let penalty = &mut endpoints[correct_index].links.peers[offender.index()].penalty;
             penalty.delay_probation(Instant::now());
-            exchange_nonces(&mut endpoints, 3);
+            pass_probation(&mut endpoints, correct_index);
         }
     }
 }
