@@ -49,7 +49,8 @@ Three alternating runs of each version, on a 32-core AMD EPYC with a load averag
 | | After | 0.019 to 0.060 | 0.75 to 0.98 | 37 | 368 |
 
 **The cost** is in the last row: about 0.1 s of user time and 40 MiB at 50x. The binary form now gets the check for duplicate names, which it had
-skipped as too slow, and name offsets have 8 bytes.
+skipped as too slow, and name offsets have 8 bytes. The `scale` example later decoded 50x in 0.70 to 0.92 s, against 0.33 to 0.62 s in earlier runs.
+Those two were not alternated, and its unchanged simulation step was also 1.5 to 2.5 times slower, so most of that is probably the machine's load.
 
 The streaming parser does not track the current field. An invalid file is parsed again in memory with tracking, so the messages are unchanged: the old and
 new programs printed the same for 700 randomly damaged files, 630 of them invalid. Generated files are byte-identical. A file in UTF-16 or with a byte order
