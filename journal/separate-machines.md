@@ -103,7 +103,7 @@ begin 3 to 6 s after a repair, on other replicas. Its findings at 1x needed such
 |---|---|---|---|
 | 2,313 and 1,807 ms | Under 1% loss, one site returns from a partition. Then another receives nothing, or loses power. | The timeout came from the median over 7 leaders, of which up to 4 had stale samples. It stayed at 114 to 127 ms on some replicas while others measured 200 to 300 ms, and with exactly 5 replicas one nullify vote prevents a finalization. The site that received nothing was still heard, so it was not silent. | The third highest sample; the full timeout while 2 peers are silent; a peer that echoes no heartbeat is silent. The same sequence then took 291 and 246 ms. |
 | 938, 972 and 1,081 ms | 2 replicas flood and are repaired. 3 s later a third restarts. | The repaired replicas were still serving their penalty, so they had to reconnect and catch up when the quorum needed them. | Shortening the longest penalty from 32 to 8 s did not help. Lifting it as soon as the links for a quorum are missing gave 710 and 677 ms. |
-| 1,324 ms | The same under 1% loss, and 2 others restart. | The penalty was lifted within 0.1 s, but both repaired replicas were 170 batches behind and had to pass the start-up rule. | **Not fixed.** Not tried: serving batches to a penalized peer at a low rate, so that it stays caught up. |
+| 1,324 ms | The same under 1% loss, and 2 others restart. | The penalty was lifted within 0.1 s, but both repaired replicas were 170 batches behind and had to pass the start-up rule. | A probation ends the penalty: see [repaired-replicas.md](repaired-replicas.md) and the third check below. |
 | 725 ms | 70 s after that flood, a site loses power. | Proposals that the flooders had sent for future views got them banned when those views came. | They are dropped when the link changes. |
 | 1,138 ms | After a flood, with 4 slow disks, 2 replicas stop on a full disk. | Peers showed a repaired flooder its own forged vote, for which it banned them and did not finish starting for 9 s. It became a needed voter just as it finished. Its share of the wait is not known. | A forged vote is not shown. |
 
@@ -147,7 +147,53 @@ often the replica syncs: it rises until the disk keeps up. Code that syncs less 
 | 45 | 25 to 50 ms, 2,180 ms | |
 | 42, with a site paused | | 20 to 31 ms, 2,100 ms |
 
-Each figure is one interval of 4 to 40 s. The check therefore reports 60 and 50 operations a second, and also a constant delay of 20 ms.
+Each figure is one interval of 4 to 40 s. The check therefore reports a limit on operations, and also a constant delay of 20 ms.
+
+## The third check
+
+The driver was written anew, and first had to reproduce the two misses of `0afa9f7` on the unchanged code. The fixes were not run on these
+machines before the check itself, so nothing was tuned on its schedules. Each figure is the longest wait of one occurrence.
+
+| Sequence | Before the fixes, ms | `f1c752c`, ms |
+|---|---|---|
+| Under loss, 2 flooders are repaired, and 2 others are killed 3 s later | 1,084; 445 | 452; 199; 303; 223 |
+| 4 disks at 50 operations, 2 late leaders are repaired, and 2 others fail | 849; 919 | 839; 810 |
+| All 7 disks at 50 operations, any fault on 2 replicas | 877 to 1,114, in 4 faults | 668 to 1,358, in 14 faults, of which 4 exceed 1,000 |
+| 10x while a site is cut off and returns | 10,803; 15,020 | 733; 22,204; 26,172 |
+
+The probation removes the first miss. The second did not reproduce on the old code, so its pass proves little. The rules for stalling disks
+lowered the median with all 7 limited from 257 to about 205 ms, and the mean sync from 15 to 23 ms to 7 to 13 ms. They did not lower the
+worst wait. All 5 misses came within about 2 s of the start of two replicas. In 4 of them ordering never stopped for more than about 0.7 s, and
+only 1 to 39 inputs were late, so those inputs were probably left out of several batches. That is inferred from status samples, not traced.
+
+The 1,358 ms is partly the schedule's doing. The limit also slowed the driver, so two replicas started 1.5 and 2.3 s late after a power loss,
+and were not voting yet when the next two were paused. It is reported as a miss, since only planned outages are excluded.
+
+**10x collapses, and stays collapsed.** At a 1,500-byte MTU each replica's tunnel carries 27 MB/s of replies in 70,000 packets a second,
+against 3 MB/s for its peers, and some machines had 10 to 30% steal time. Once views are slow enough for sets to reach 131,072 inputs, they
+take 0.3 s to several seconds, with thousands of retransmissions a second, and carry less than arrives. Three triggers were seen:
+
+| Trigger | Runs |
+|---|---|
+| The first proposals of a returned site, on new lanes | 1 before the fixes |
+| The cut, which makes the machines with steal time necessary | 1 before, 1 after |
+| No fault: the backlog formed within 16 s of the devices' start-up | 1 after |
+
+Only the first was addressed, and one run of `f1c752c` reached its return in good health. Whether the new timing rules make the other two more
+likely is not known: the runs before and after used different machines. Not tried: a smaller limit on sets while views time out.
+
+With the generators' clocks set before each run, they drifted by at most 1 ms in it, and neither checker reported an `order` violation with
+10 ms declared. That supports the explanation of the 300,000 violations above.
+
+Mistakes:
+
+- The first flood lasted 9.5 s, and the sequence then took 201 and 732 ms, the latter from the slow disks that followed. The 8 s penalty begins
+  about 3 s into a flood, and had just expired. A flood of 4.5 to 6 s leaves it in force at the next fault.
+- `late_proposal` and `partial_proposal` were drawn for a replica that was already convicted, and had no effect, presumably because it was skipped.
+- A second process that dials the same peers as the first often sends nothing. Giving each its own peers made both vote.
+
+The second checker used to verify signatures only with libsodium, which refuses some that ZIP-215 accepts. It now falls back to the cofactored
+equation in plain Python, which only a faulty replica's signature reaches.
 
 ## What the tests cover
 
