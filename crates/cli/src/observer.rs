@@ -64,7 +64,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    install_logger(match arguments.log_json {
+    let _log_guard = install_logger(match arguments.log_json {
         true => LogFormat::Json,
         false => LogFormat::Text,
     });

@@ -16,7 +16,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    install_logger(if arguments.log_json {
+    let _log_guard = install_logger(if arguments.log_json {
         LogFormat::Json
     } else {
         LogFormat::Text

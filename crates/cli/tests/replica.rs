@@ -13,7 +13,8 @@ use vumara_consensus::message::{Request, Response};
 use vumara_launcher::Signal;
 use vumara_protocol::frame::{PING_FRAME, PONG_FRAME, ReplicaFrame, write_input_frame};
 use vumara_protocol::{Input, InputHeader, Statement, Vote};
-use vumara_server::{Alarm, ClusterSummary, FollowerClient};
+use vumara_service::follower::FollowerClient;
+use vumara_service::{Alarm, ClusterSummary};
 
 fn connect_stream(address: SocketAddr) -> TcpStream {
     let stream = TcpStream::connect(address).unwrap();

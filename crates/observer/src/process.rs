@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use vumara_config::ClusterConfig;
 use vumara_execution::Implementation;
-use vumara_server::{ClusterSummary, Shutdown, ThreadGroup};
+use vumara_service::{ClusterSummary, Shutdown, ThreadGroup};
 
 use crate::dashboard::{Dashboard, run_viewer, serve_dashboard};
 use crate::follower::Follower;

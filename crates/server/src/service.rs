@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::net::TcpListener;
+use vumara_service::accept_connections;
 
 use crate::follower::{FollowerService, MAX_FOLLOWER_COUNT};
 use crate::http::{MAX_HTTP_CONNECTION_COUNT, serve_http};
@@ -53,31 +53,5 @@ impl ServiceThread {
                 }
                 Ok(())
             })
-    }
-}
-
-/// Serves at most `max_count` connections at a time, and closes further ones at once.
-pub async fn accept_connections<F>(
-    listener: TcpListener,
-    max_count: usize,
-    serve: impl Fn(TcpStream) -> F,
-) where
-    F: Future<Output = Result<()>> + Send + 'static,
-{
-    let permits = Arc::new(Semaphore::new(max_count));
-    loop {
-        let Ok((stream, address)) = listener.accept().await else {
-            tokio::time::sleep(POLL_INTERVAL).await;
-            continue;
-        };
-        if let Ok(permit) = Arc::clone(&permits).try_acquire_owned() {
-            let connection = serve(stream);
-            tokio::spawn(async move {
-                if let Err(error) = connection.await {
-                    tracing::debug!(%address, %error, "closing a service connection");
-                }
-                drop(permit);
-            });
-        }
     }
 }

@@ -31,11 +31,12 @@ struct FaultyReplica {
     switches: Vec<Arc<FaultSwitch>>,
     active_colluders: Arc<AtomicU8>,
     power_loss: Option<PowerLossFileSystem>,
+    _log_guard: vumara_server::LogGuard,
 }
 
 impl FaultyReplica {
     fn prepare(plan: ReplicaPlan) -> Result<(Self, Hooks)> {
-        install_logger(LogFormat::Text);
+        let log_guard = install_logger(LogFormat::Text);
         let has_fault =
             |predicate: fn(&Fault) -> bool| plan.faults.iter().any(|(_, fault)| predicate(fault));
         let replica = Self {
@@ -44,6 +45,7 @@ impl FaultyReplica {
                 .then(|| PowerLossFileSystem::new(has_fault(|fault| fault.skip_syncs))),
             active_colluders: Arc::new(plan.active_colluders.into()),
             plan,
+            _log_guard: log_guard,
         };
         replica.set_active_faults(&replica.plan.active_faults);
         let mut hooks = Hooks {

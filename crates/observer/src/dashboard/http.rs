@@ -14,7 +14,7 @@ use hyper_util::rt::TokioIo;
 use serde_json::Value;
 use tokio::net::TcpStream;
 use vumara_authority::{BlockId, TrainId};
-use vumara_server::{Shutdown, accept_connections};
+use vumara_service::{Shutdown, accept_connections};
 
 use super::{Dashboard, STALE_AGE_MS};
 

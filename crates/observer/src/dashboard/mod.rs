@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 use vumara_authority::{Configuration, Layout};
 use vumara_config::ClusterConfig;
-use vumara_server::ClusterSummary;
+use vumara_service::ClusterSummary;
 
 use crate::ObserverOptions;
 use crate::follower::FollowerStatus;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use vumara_execution::StateMachine;
-use vumara_server::Shutdown;
+use vumara_service::Shutdown;
 
 use super::{Dashboard, Frame, View};
 use crate::log::{SegmentFile, SegmentReader};

@@ -14,7 +14,7 @@ use vumara_consensus::message::{Request, Response};
 use vumara_protocol::{
     Batch, Certificate, Cluster, MATCH_QUORUM, REPLICA_COUNT, ReplicaId, ReplicaMask,
 };
-use vumara_server::Shutdown;
+use vumara_service::Shutdown;
 
 use crate::FinalRun;
 use crate::log::{LogPosition, LogWriter};

@@ -9,7 +9,7 @@ use crossbeam_channel::{Receiver, Sender};
 use vumara_config::ClusterConfig;
 use vumara_consensus::message::{Request, Response};
 use vumara_protocol::{REPLICA_COUNT, ReplicaId, ReplicaMask};
-use vumara_server::FollowerClient;
+use vumara_service::follower::FollowerClient;
 
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
 const RECONNECT_DELAY: Duration = Duration::from_millis(500);

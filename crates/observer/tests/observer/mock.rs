@@ -11,8 +11,8 @@ use parking_lot::RwLock;
 use vumara_consensus::message::{PEER_PROTOCOL_VERSION, Request, Response};
 use vumara_observer::{ObserverOptions, run_observer};
 use vumara_protocol::{Batch, CheckpointVote, SnapshotImage, Statement};
-use vumara_server::Shutdown;
-use vumara_server::framing::write_frame;
+use vumara_service::Shutdown;
+use vumara_service::framing::write_frame;
 
 use crate::chain::{Chain, LAST_HEIGHT, UNLIMITED, find_implementation};
 

@@ -1,8 +1,5 @@
 //! Combines the replicas' own reports into a view of the cluster that 2 liars cannot dictate.
 
-#[cfg(test)]
-mod tests;
-
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};

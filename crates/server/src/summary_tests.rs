@@ -3,9 +3,10 @@ use std::sync::Arc;
 use vumara_consensus::{Node, Settings, StartState};
 use vumara_protocol::{Identity, Statement, Vote};
 
-use super::*;
 use crate::status::StatusBoard;
 use crate::test_cluster::TestCluster;
+use crate::{ClusterSummary, ReplicaStatus};
+use vumara_protocol::{EquivocationProof, ReplicaId};
 
 fn create_identity(cluster: &TestCluster, replica: ReplicaId) -> Identity {
     Identity {

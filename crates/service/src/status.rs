@@ -1,0 +1,133 @@
+//! What a replica reports about itself at `/status`.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use vumara_consensus::NodeStatus;
+use vumara_protocol::{ClusterId, ReplicaId};
+
+const MAX_STATUS_BYTES: u64 = 1 << 20;
+
+/// A condition of a replica that needs attention. `docs/operations.md` describes the responses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Alarm {
+    /// The replica has seen no batch become final for 1 s.
+    NoQuorum,
+    /// The replica has lost its vote history, and waits for 5 others to finalize a batch.
+    HistoryLost,
+    /// The replica's state is wrong or was vetoed, and it signs nothing until it is restored.
+    ExecutionFailed,
+    /// The replica is at its limit of device connections.
+    ConnectionLimit,
+}
+
+impl Alarm {
+    /// Every alarm.
+    pub const ALL: [Self; 4] = [
+        Self::NoQuorum,
+        Self::HistoryLost,
+        Self::ExecutionFailed,
+        Self::ConnectionLimit,
+    ];
+
+    /// Returns the name in JSON, metrics and logs.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::NoQuorum => "no_quorum",
+            Self::HistoryLost => "history_lost",
+            Self::ExecutionFailed => "execution_failed",
+            Self::ConnectionLimit => "connection_limit",
+        }
+    }
+}
+
+/// One replica's own, unauthenticated report. A faulty replica can report anything.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    /// The reporting replica.
+    pub replica: ReplicaId,
+    /// Its cluster.
+    pub cluster_id: ClusterId,
+    /// Its epoch.
+    pub epoch: u32,
+    /// The version of its program.
+    pub version: String,
+    /// The movement-authority implementation that it runs.
+    pub implementation: String,
+    /// The time since it started.
+    pub uptime_ms: u64,
+    /// Whether it votes, answers devices, and saw a batch become final within 1 s.
+    pub is_ready: bool,
+    /// Whether it answers devices.
+    pub is_replying: bool,
+    /// The active alarms.
+    pub alarms: Vec<Alarm>,
+    /// The open device connections.
+    pub device_connection_count: u64,
+    /// The authenticated inputs received since the start.
+    pub input_count: u64,
+    /// The bytes sent to peers since the start, including TLS framing.
+    pub peer_sent_bytes: u64,
+    /// The bytes sent to devices since the start.
+    pub device_sent_bytes: u64,
+    /// The age of `node`: at most about 60 ms, unless the ordering thread is blocked.
+    pub node_age_ms: u64,
+    /// Its ordering state.
+    pub node: NodeStatus,
+}
+
+/// Requests `/status` from the HTTP listener at `address`.
+pub fn fetch_status(address: SocketAddr, timeout: Duration) -> Result<ReplicaStatus> {
+    let config = ureq::Agent::config_builder()
+        .timeout_global(Some(timeout))
+        .proxy(None)
+        .max_redirects(0)
+        .build();
+    let mut response = config
+        .new_agent()
+        .get(format!("http://{address}/status"))
+        .call()?;
+    Ok(serde_json::from_slice(
+        &response
+            .body_mut()
+            .with_config()
+            .limit(MAX_STATUS_BYTES)
+            .read_to_vec()?,
+    )?)
+}
+
+impl ReplicaStatus {
+    /// Logs what an operator needs to know about the changes since `previous`.
+    pub fn log_changes(&self, previous: &Self) {
+        let (node, height) = (&self.node, self.node.final_height);
+        if (node.phase, self.is_ready) != (previous.node.phase, previous.is_ready) {
+            tracing::info!(phase = ?node.phase, is_ready = self.is_ready, height, "readiness changed");
+        }
+        for alarm in Alarm::ALL {
+            match (
+                previous.alarms.contains(&alarm),
+                self.alarms.contains(&alarm),
+            ) {
+                (false, true) => tracing::warn!(alarm = alarm.as_str(), height, "alarm is raised"),
+                (true, false) => tracing::info!(alarm = alarm.as_str(), height, "alarm is cleared"),
+                _ => {}
+            }
+        }
+        if node.execution_alarm_count > previous.node.execution_alarm_count {
+            tracing::error!(
+                reason = node.execution_alarm.as_deref(),
+                height,
+                "execution failed"
+            );
+        }
+        if node.transfer_count > previous.node.transfer_count {
+            tracing::info!(
+                height = node.executed_height,
+                "restored a snapshot from peers"
+            );
+        }
+    }
+}
