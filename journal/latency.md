@@ -49,7 +49,7 @@ advantage of a stable leader came from dropping the sets.
 
 ## Input voting, against a signature on every input
 
-`cargo run --release -p vumara-protocol --example input_authentication_cost`, with IFMA, 5 rounds:
+`cargo run --release -p vumara-protocol --example input_authentication_cost`, with IFMA and commonware's signatures (the example now uses ed25519-zebra), 5 rounds:
 
 | Authentication | Per input and replica | Cores at 1x | Cores at 30x |
 |---|---|---|---|

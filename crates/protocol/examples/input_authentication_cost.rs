@@ -1,9 +1,7 @@
 //! Compares two ways for a replica to authenticate a report: the MAC that input voting needs, and
 //! a batch-verified signature on every input, which would make input sets unnecessary.
 
-use commonware_codec::DecodeExt;
-use commonware_cryptography::{BatchEntry, BatchVerifier};
-use commonware_cryptography_curve25519::signing::{SigningKey, VerifyingKey};
+use ed25519_zebra::{SigningKey, VerificationKeyBytes, batch};
 use std::hint::black_box;
 use std::time::Instant;
 use vumara_protocol::frame::{DeviceFrame, write_input_frame};
@@ -55,25 +53,23 @@ fn measure_macs() {
 
 fn measure_signatures() {
     let sign_report = |device: u32| {
-        let key = SigningKey::decode(device.to_le_bytes().repeat(8)).expect("a seed has 32 bytes");
+        let key = SigningKey::from(*blake3::hash(&device.to_le_bytes()).as_bytes());
         let message = create_header(device).to_bytes();
-        (key.verifying_key(), key.sign(b"input", &message), message)
+        (
+            VerificationKeyBytes::from(&key),
+            key.sign(&message),
+            message,
+        )
     };
     let reports: Vec<_> = (0..INPUT_COUNT).map(sign_report).collect();
     for batch_size in [64, 1_024, 16_384] {
         print_cost(&format!("signature, in batches of {batch_size}"), || {
-            for batch in reports.chunks(batch_size) {
-                assert!(VerifyingKey::verify_batch(
-                    &mut rand::rng(),
-                    batch,
-                    |_, (public_key, signature, message)| BatchEntry {
-                        namespace: b"input",
-                        message,
-                        public_key,
-                        signature
-                    },
-                    &commonware_parallel::Sequential,
-                ));
+            for chunk in reports.chunks(batch_size) {
+                let mut verifier = batch::Verifier::new();
+                for (public_key, signature, message) in chunk {
+                    verifier.queue((*public_key, *signature, message));
+                }
+                assert!(verifier.verify(rand::rng()).is_ok());
             }
         });
     }

@@ -1,32 +1,17 @@
 //! Ed25519 keys and signatures, verified by the ZIP-215 rules so that single and batch
-//! verification always agree.
-//!
-//! On processors with AVX-512 IFMA, commonware's implementation is about 3 times as fast as
-//! ed25519-zebra. Elsewhere ed25519-zebra is the faster one. Both produce the same signatures and
-//! accept the same ones. See `journal/signatures.md`.
+//! verification always agree. `journal/signatures.md` compares the libraries.
 
 use crate::{REPLICA_COUNT, ReplicaId};
 use borsh::{BorshDeserialize, BorshSerialize};
-use commonware_codec::DecodeExt;
-use commonware_cryptography_curve25519::signing as commonware;
+use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
 /// Precedes every signed message, so that no other use of a replica's key can yield one.
 const SIGNATURE_PREFIX: &[u8] = b"\x09vumara-v1";
 
-/// commonware prepends the namespace's length itself.
-const NAMESPACE: &[u8] = SIGNATURE_PREFIX.split_at(1).1;
-
-fn has_avx512_ifma() -> bool {
-    #[cfg(target_arch = "x86_64")]
-    return is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("avx512vl");
-    #[cfg(not(target_arch = "x86_64"))]
-    false
-}
-
-fn decode_array<T: DecodeExt<()>>(bytes: &[u8]) -> T {
-    T::decode(commonware_codec::Copying(bytes)).expect("every array of this length is an encoding")
+fn add_prefix(message: &[u8]) -> Vec<u8> {
+    [SIGNATURE_PREFIX, message].concat()
 }
 
 /// What a signature is for. The value is part of the signed bytes.
@@ -65,8 +50,7 @@ impl PublicKey {
     /// Returns whether anyone can sign for this key. The ZIP-215 rules allow a point of small
     /// order, such as the all-zero encoding, under which the all-zero signature is always valid.
     pub fn has_small_order(&self) -> bool {
-        ed25519_zebra::VerificationKey::try_from(self.0)
-            .is_ok_and(|key| key.verify(&[0; 64].into(), &[]).is_ok())
+        VerificationKey::try_from(self.0).is_ok_and(|key| key.verify(&[0; 64].into(), &[]).is_ok())
     }
 }
 
@@ -95,82 +79,53 @@ pub trait Verifier: Send + Sync {
 
 /// A replica's Ed25519 private key.
 #[derive(Clone)]
-pub struct SigningKey {
-    portable: ed25519_zebra::SigningKey,
-    accelerated: Option<commonware::SigningKey>,
-}
+pub struct SigningKey(ed25519_zebra::SigningKey);
 
 impl SigningKey {
     /// Expands an RFC 8032 private key.
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self {
-            portable: seed.into(),
-            accelerated: has_avx512_ifma().then(|| decode_array(&seed)),
-        }
+        Self(seed.into())
     }
 
     /// The matching public key.
     pub fn public_key(&self) -> PublicKey {
-        PublicKey(ed25519_zebra::VerificationKey::from(&self.portable).into())
+        PublicKey(VerificationKey::from(&self.0).into())
     }
 }
 
 impl Signer for SigningKey {
     fn sign_message(&self, message: &[u8]) -> Signature {
-        let Some(key) = &self.accelerated else {
-            return Signature(
-                self.portable
-                    .sign(&[SIGNATURE_PREFIX, message].concat())
-                    .into(),
-            );
-        };
-        let mut bytes = [0; 64];
-        bytes.copy_from_slice(&key.sign(NAMESPACE, message));
-        Signature(bytes)
+        Signature(self.0.sign(&add_prefix(message)).into())
     }
 }
 
 /// The production [`Verifier`].
 pub struct Ed25519Verifier {
-    portable: Vec<ed25519_zebra::VerificationKey>,
-    accelerated: Option<[commonware::VerifyingKey; REPLICA_COUNT]>,
+    keys: Vec<VerificationKey>,
 }
 
 impl Ed25519Verifier {
     /// Fails with the first replica whose public key is not a curve point.
     pub fn new(public_keys: &[PublicKey; REPLICA_COUNT]) -> Result<Self, ReplicaId> {
         Ok(Self {
-            portable: ReplicaId::all()
+            keys: ReplicaId::all()
                 .map(|replica| public_keys[replica.index()].0.try_into().or(Err(replica)))
                 .collect::<Result<_, _>>()?,
-            accelerated: has_avx512_ifma().then(|| public_keys.map(|key| decode_array(&key.0))),
         })
     }
 }
 
 impl Verifier for Ed25519Verifier {
     fn verify_signatures(&self, items: &[SignedMessage<'_>]) -> bool {
-        if let Some(keys) = &self.accelerated {
-            // Its batch verification is faster only from 7 signatures on.
-            return items.iter().all(|item| {
-                keys[item.signer.index()].verify(
-                    NAMESPACE,
-                    item.message,
-                    &decode_array(&item.signature.0),
-                )
-            });
-        }
         if let [item] = items {
-            let message = [SIGNATURE_PREFIX, item.message].concat();
-            return self.portable[item.signer.index()]
-                .verify(&item.signature.0.into(), &message)
+            return self.keys[item.signer.index()]
+                .verify(&item.signature.0.into(), &add_prefix(item.message))
                 .is_ok();
         }
-        let mut batch = ed25519_zebra::batch::Verifier::new();
+        let mut batch = batch::Verifier::new();
         for item in items {
-            let key = ed25519_zebra::VerificationKeyBytes::from(self.portable[item.signer.index()]);
-            let message = [SIGNATURE_PREFIX, item.message].concat();
-            batch.queue((key, item.signature.0.into(), &message));
+            let key = VerificationKeyBytes::from(self.keys[item.signer.index()]);
+            batch.queue((key, item.signature.0.into(), &add_prefix(item.message)));
         }
         batch.verify(rand::rng()).is_ok()
     }

@@ -1,4 +1,4 @@
-//! Replicas on different processors use different libraries, and must still agree.
+//! Replicas verify a signature alone or in a batch, and must still agree.
 
 use super::*;
 
@@ -10,38 +10,40 @@ fn list_identity_encodings() -> [[u8; 32]; 2] {
     encodings
 }
 
-fn verify_with_both(public_key: PublicKey, message: &[u8], signature: &Signature) -> bool {
-    let mut verifier = Ed25519Verifier::new(&[public_key; REPLICA_COUNT]).unwrap();
+fn verify_alone_and_batched(public_key: PublicKey, message: &[u8], signature: &Signature) -> bool {
+    let verifier = Ed25519Verifier::new(&[public_key; REPLICA_COUNT]).unwrap();
     let item = SignedMessage {
         signer: ReplicaId::FIRST,
         message,
         signature,
     };
-    verifier.accelerated = None;
     let expected = verifier.verify_signatures(&[item]);
     assert_eq!(verifier.verify_signatures(&[item, item]), expected);
-    verifier.accelerated = Some([public_key; REPLICA_COUNT].map(|key| decode_array(&key.0)));
-    assert_eq!(verifier.verify_signatures(&[item]), expected);
     expected
 }
 
 #[test]
-fn libraries_sign_identically_and_refuse_every_flipped_bit() {
-    let mut key = SigningKey::from_seed([7; 32]);
-    key.accelerated = None;
+fn every_flipped_bit_is_refused() {
+    let key = SigningKey::from_seed([7; 32]);
     let signature = key.sign_message(b"message");
-    key.accelerated = Some(decode_array(&[7; 32]));
-    assert_eq!(key.sign_message(b"message"), signature);
-    assert!(verify_with_both(key.public_key(), b"message", &signature));
+    assert!(verify_alone_and_batched(
+        key.public_key(),
+        b"message",
+        &signature
+    ));
     for bit in 0..512 {
         let mut altered = signature;
         altered.0[bit / 8] ^= 1 << (bit % 8);
-        assert!(!verify_with_both(key.public_key(), b"message", &altered));
+        assert!(!verify_alone_and_batched(
+            key.public_key(),
+            b"message",
+            &altered
+        ));
     }
 }
 
 #[test]
-fn libraries_accept_small_order_and_non_canonical_points() {
+fn small_order_and_non_canonical_points_are_accepted() {
     // The all-zero encoding has order 4, so only the cofactored equation accepts it.
     let points = [list_identity_encodings().as_slice(), &[[0; 32]]].concat();
     assert!(
@@ -54,7 +56,7 @@ fn libraries_accept_small_order_and_non_canonical_points() {
         for commitment in &points {
             let mut signature = Signature([0; 64]);
             signature.0[..32].copy_from_slice(commitment);
-            assert!(verify_with_both(
+            assert!(verify_alone_and_batched(
                 PublicKey(*public_key),
                 b"message",
                 &signature
