@@ -11,7 +11,7 @@ use support::{
 };
 use vumara_authority::{Layout, Request};
 use vumara_execution::Implementation;
-use vumara_launcher::{ChildProcess, Signal, edit_replica_config};
+use vumara_launcher::{ChildProcess, Signal};
 use vumara_protocol::{Answer, AnswerCertificate, ReplicaId};
 
 fn start_observer(cluster: &LocalCluster) -> ChildProcess {
@@ -69,7 +69,7 @@ fn every_implementation_replays_the_answers_that_the_train_received() {
     let mut cluster = LocalCluster::create();
     for replica in ReplicaId::all() {
         // The replicas retain one interval, which must outlast the observer's restart.
-        edit_replica_config(&cluster.directory, replica, |config| {
+        vumara_server::ReplicaConfig::edit_file(&cluster.directory, replica, |config| {
             config.consensus.checkpoint_interval_ms = 20_000
         })
         .unwrap();

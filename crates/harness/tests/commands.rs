@@ -12,7 +12,7 @@ use procfs::process::all_processes;
 use rustix::process::{Pid, Signal, kill_process};
 use support::{Workspace, assert_service, format_fault, get_product_binary, list_invalid_reasons};
 use vumara_config::ClusterDirectory;
-use vumara_launcher::{ChildProcess, PortReservations, build_replica_command, edit_replica_config};
+use vumara_launcher::{ChildProcess, PortReservations, build_replica_command};
 use vumara_layout::{GeneratorConfig, generate_layout};
 use vumara_protocol::ReplicaId;
 use vumara_server::{InitOptions, initialize_cluster};
@@ -166,7 +166,7 @@ fn start_cluster(
     .unwrap();
     let directory = ClusterDirectory(path.to_owned());
     let start_replica = |replica: ReplicaId| {
-        edit_replica_config(&directory, replica, |config| {
+        vumara_server::ReplicaConfig::edit_file(&directory, replica, |config| {
             config.consensus.view_interval_us = 20_000
         })
         .unwrap();

@@ -7,7 +7,6 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result, ensure};
 use vumara_config::{ClusterConfig, ClusterDirectory, Visibility, write_toml};
 use vumara_protocol::ReplicaId;
-use vumara_server::ReplicaConfig;
 
 use crate::PortReservations;
 
@@ -17,19 +16,6 @@ pub fn build_replica_command(binary: &Path, config_file: &Path) -> Command {
     command.args(["replica", "--config"]).arg(config_file);
     command.stdin(Stdio::null()).stdout(Stdio::null());
     command
-}
-
-/// Applies `edit` to a replica's configuration file, and returns the result with resolved paths.
-pub fn edit_replica_config(
-    directory: &ClusterDirectory,
-    replica: ReplicaId,
-    edit: impl FnOnce(&mut ReplicaConfig),
-) -> Result<ReplicaConfig> {
-    let path = directory.get_replica_file(replica);
-    let mut config = ReplicaConfig::load(&path)?;
-    edit(&mut config);
-    config.save(&path)?;
-    Ok(config.resolve_paths(&path))
 }
 
 /// Reserves the ports of an existing cluster. If other programs have taken some meanwhile, it moves

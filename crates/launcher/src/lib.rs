@@ -4,7 +4,7 @@ mod cluster;
 mod ports;
 mod process;
 
-pub use cluster::{build_replica_command, edit_replica_config, reserve_cluster_addresses};
+pub use cluster::{build_replica_command, reserve_cluster_addresses};
 pub use ports::PortReservations;
 pub use process::{ChildProcess, Interrupt, supervise_command};
 pub use rustix::process::Signal;

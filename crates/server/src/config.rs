@@ -151,6 +151,19 @@ impl ReplicaConfig {
         std::fs::rename(&temporary_path, path).map_err(|error| ConfigError::new(path, error))
     }
 
+    /// Applies `edit` to the file of `replica`, and returns the result with resolved paths.
+    pub fn edit_file(
+        directory: &ClusterDirectory,
+        replica: ReplicaId,
+        edit: impl FnOnce(&mut Self),
+    ) -> Result<Self, ConfigError> {
+        let path = directory.get_replica_file(replica);
+        let mut config = Self::load(&path)?;
+        edit(&mut config);
+        config.save(&path)?;
+        Ok(config.resolve_paths(&path))
+    }
+
     /// Joins the relative paths to the directory of the file `config_path`.
     pub fn resolve_paths(mut self, config_path: &Path) -> Self {
         let directory = config_path.parent().unwrap_or(Path::new(""));

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use vumara_config::{
     ClusterConfig, ClusterDirectory, FormatVersion, Visibility, read_toml, write_toml,
 };
-use vumara_launcher::{PortReservations, edit_replica_config, reserve_cluster_addresses};
+use vumara_launcher::{PortReservations, reserve_cluster_addresses};
 use vumara_layout::{GeneratorConfig, Layout, generate_layout};
 use vumara_layout_import::{ImportOptions, import_layout};
 use vumara_protocol::{Digest, ReplicaId};
@@ -130,7 +130,7 @@ fn create_cluster(
     );
     let config = initialize_cluster(&directory.0, &options)?;
     for replica in ReplicaId::all() {
-        edit_replica_config(directory, replica, |config| {
+        ReplicaConfig::edit_file(directory, replica, |config| {
             config.consensus.view_interval_us = VIEW_INTERVAL_US
         })?;
     }

@@ -12,9 +12,7 @@ use tempfile::TempDir;
 use vumara_authority::{BlockId, Layout, Parameters, Request, SegmentId, SensorState, TrainReply};
 use vumara_client::{SensorClient, ServiceConfig, TrainClient};
 use vumara_config::{ClusterConfig, ClusterDirectory, read_device_keys};
-use vumara_launcher::{
-    ChildProcess, PortReservations, Signal, build_replica_command, edit_replica_config,
-};
+use vumara_launcher::{ChildProcess, PortReservations, Signal, build_replica_command};
 use vumara_protocol::{REPLICA_COUNT, ReplicaId};
 use vumara_server::{InitOptions, ReplicaStatus, fetch_status, initialize_cluster};
 
@@ -110,7 +108,7 @@ impl LocalCluster {
         let config = initialize_cluster(temporary.path(), &options).unwrap();
         let directory = ClusterDirectory(temporary.path().to_owned());
         for replica in ReplicaId::all() {
-            edit_replica_config(&directory, replica, |config| {
+            vumara_server::ReplicaConfig::edit_file(&directory, replica, |config| {
                 config.consensus.view_interval_us = 20_000;
                 config.consensus.checkpoint_interval_ms = 500;
                 config.devices.thread_count = Some(2);

@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use vumara_adversary::FaultSwitch;
 use vumara_client::read_monotonic_us;
 use vumara_config::{ClusterConfig, ClusterDirectory, ProvisioningKeys};
-use vumara_launcher::{PortReservations, edit_replica_config};
+use vumara_launcher::PortReservations;
 use vumara_layout::Layout;
 use vumara_protocol::{ReplicaId, ReplicaMask};
 use vumara_server::{InitOptions, ReplicaConfig, initialize_cluster};
@@ -105,7 +105,7 @@ impl TestCluster {
             .fold(LinkSet::default(), LinkSet::union);
         for replica in ReplicaId::all() {
             let dial_addresses = self.route_links((replica, false), partitioned_links)?;
-            let config = edit_replica_config(&self.directory, replica, |config| {
+            let config = ReplicaConfig::edit_file(&self.directory, replica, |config| {
                 config.dial_addresses.extend(dial_addresses);
                 config.consensus = scenario.replicas.consensus;
                 config.devices = scenario.replicas.devices;
