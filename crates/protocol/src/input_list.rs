@@ -19,6 +19,11 @@ impl InputList {
         }
     }
 
+    /// Makes room for `byte_count` more bytes.
+    pub(crate) fn reserve_bytes(&mut self, byte_count: usize) {
+        self.bytes.reserve(byte_count);
+    }
+
     /// The number of inputs.
     pub fn len(&self) -> usize {
         self.input_count
@@ -44,6 +49,13 @@ impl InputList {
             (self.bytes).extend_from_slice(&input.payload[..length.into()]);
         }
         self.input_count += 1;
+    }
+
+    /// Appends the encoded `headers` of inputs whose kinds have no payload.
+    #[inline]
+    pub(crate) fn extend_headers(&mut self, headers: &[[u8; INPUT_HEADER_BYTES]]) {
+        self.bytes.extend_from_slice(headers.as_flattened());
+        self.input_count += headers.len();
     }
 
     /// Appends an input of another list.

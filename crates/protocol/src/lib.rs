@@ -6,6 +6,7 @@ mod answer;
 mod batch;
 mod checkpoint;
 mod cluster;
+mod columns;
 mod digest;
 pub mod frame;
 mod ids;
@@ -13,6 +14,7 @@ mod input;
 pub mod input_codec;
 mod input_list;
 mod mac;
+mod packed_inputs;
 pub mod prefetch;
 mod reader;
 mod signature;
@@ -35,6 +37,7 @@ pub use input::{
 };
 pub use input_list::{InputList, InputRecord, InputRecords};
 pub use mac::{Challenge, DeviceKeys, MacKey, MacTag, MasterSecret, TAG_BATCH_LENGTH};
+pub use packed_inputs::PackedInputs;
 pub use reader::DecodeError;
 pub use signature::{
     Ed25519Verifier, PublicKey, Signature, SignatureDomain, SignedMessage, Signer, SigningKey,

@@ -4,5 +4,6 @@
 mod certificates;
 mod decoders;
 mod fixtures;
+mod packed_inputs;
 mod signatures;
 mod vectors;
