@@ -20,6 +20,7 @@ pub const ROSTER: DeviceRoster = DeviceRoster {
     sensor_count: 4,
     train_count: 2,
     dispatcher_count: 2,
+    ..DeviceRoster::EMPTY
 };
 pub const MASTER_SECRET: MasterSecret = MasterSecret(MacKey([7; 16]));
 /// Every signature of these replicas verifies, so the fuzzer can sign anything as them.
@@ -37,6 +38,7 @@ pub static CLUSTER: LazyLock<Arc<Cluster>> = LazyLock::new(|| {
     Arc::new(Cluster {
         id: ClusterId([1; 16]),
         epoch: 0,
+        configuration_number: 0,
         roster: ROSTER,
         genesis: GENESIS.checkpoint,
         verifier: Arc::new(HashVerifier),

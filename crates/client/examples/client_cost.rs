@@ -23,6 +23,7 @@ const ROSTER: DeviceRoster = DeviceRoster {
     sensor_count: 375_000,
     train_count: 25_000,
     dispatcher_count: 0,
+    ..DeviceRoster::EMPTY
 };
 const BATCH_INTERVAL_US: u64 = 20_000;
 const BATCHES_PER_PERIOD: usize = 100;

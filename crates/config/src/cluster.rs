@@ -189,6 +189,7 @@ impl ClusterConfig {
         Arc::new(Cluster {
             id: self.cluster_id,
             epoch: self.epoch,
+            configuration_number: 0,
             roster: self.roster,
             genesis: self.genesis,
             verifier: Arc::new(verifier),

@@ -25,6 +25,7 @@ fn create_nodes(roster: DeviceRoster, view_ms: u64) -> Vec<Node> {
     let cluster = Arc::new(Cluster {
         id: ClusterId([0; 16]),
         epoch: 0,
+        configuration_number: 0,
         roster,
         genesis: genesis.checkpoint,
         verifier: Arc::new(Ed25519Verifier::new(&public_keys).expect("the keys are valid")),
@@ -87,6 +88,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         sensor_count: 60_000 * load_factor,
         train_count: 4_000 * load_factor,
         dispatcher_count: 0,
+        ..DeviceRoster::EMPTY
     };
     let mut nodes = create_nodes(roster, view_ms);
     let mut queues: [VecDeque<(ReplicaId, Vec<u8>)>; 7] = Default::default();

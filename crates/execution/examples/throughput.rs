@@ -209,6 +209,7 @@ fn main() {
         sensor_count: train_count * BLOCKS_PER_TRAIN,
         train_count,
         dispatcher_count: 0,
+        ..DeviceRoster::EMPTY
     };
     let deployment = Deployment::new(roster);
     let (cluster, identity) = (deployment.cluster.clone(), deployment.get_identity(REPLICA));

@@ -82,6 +82,7 @@ fn record_history(
             sensor_count,
             train_count,
             dispatcher_count: 2,
+            ..DeviceRoster::EMPTY
         },
         parameters: Default::default(),
         layout: layout.clone(),

@@ -22,6 +22,7 @@ fn create_header() -> Header {
             sensor_count: 4,
             train_count: 2,
             dispatcher_count: 2,
+            ..DeviceRoster::EMPTY
         },
         parameters: Default::default(),
         layout: Arc::new(Layout::straight_line(4)),

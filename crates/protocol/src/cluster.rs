@@ -58,6 +58,8 @@ pub struct Cluster {
     pub id: ClusterId,
     /// Raised by disaster recovery, so that older signatures do not count.
     pub epoch: u32,
+    /// How many configuration changes `roster` and `verifier` reflect.
+    pub configuration_number: u32,
     /// The devices that may send inputs.
     pub roster: DeviceRoster,
     /// The state that this epoch starts from. Its batch has view 0.

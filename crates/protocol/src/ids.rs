@@ -143,7 +143,7 @@ impl FromIterator<ReplicaId> for ReplicaMask {
     }
 }
 
-/// A device. Identifiers are dense: sensors first, then trains, then dispatchers.
+/// A device. [`crate::DeviceRoster`] assigns the identifiers.
 #[derive(
     Clone,
     Copy,
@@ -164,68 +164,5 @@ pub struct DeviceId(pub u32);
 impl fmt::Display for DeviceId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(formatter)
-    }
-}
-
-/// The class of a device, with its index within that class.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum DeviceClass {
-    /// The sensor of the block with this index.
-    Sensor(u32),
-    /// A train.
-    Train(u32),
-    /// A dispatcher console.
-    Dispatcher(u32),
-}
-
-/// How many devices of each class a cluster has.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
-#[serde(deny_unknown_fields)]
-pub struct DeviceRoster {
-    /// Equal to the layout's block count.
-    pub sensor_count: u32,
-    /// Includes spare train identifiers.
-    pub train_count: u32,
-    /// The number of dispatcher consoles.
-    pub dispatcher_count: u32,
-}
-
-impl DeviceRoster {
-    /// The largest roster. Replicas and checkers allocate memory per device.
-    pub const MAX_DEVICE_COUNT: u32 = 50_000_000;
-
-    /// The total over all classes.
-    pub const fn device_count(&self) -> u32 {
-        self.sensor_count
-            .saturating_add(self.train_count)
-            .saturating_add(self.dispatcher_count)
-    }
-
-    /// Returns `None` for an identifier outside the roster.
-    #[inline]
-    pub fn classify_device(&self, device: DeviceId) -> Option<DeviceClass> {
-        let Some(train_index) = device.0.checked_sub(self.sensor_count) else {
-            return Some(DeviceClass::Sensor(device.0));
-        };
-        let Some(dispatcher_index) = train_index.checked_sub(self.train_count) else {
-            return Some(DeviceClass::Train(train_index));
-        };
-        (dispatcher_index < self.dispatcher_count)
-            .then_some(DeviceClass::Dispatcher(dispatcher_index))
-    }
-
-    /// The inverse of [`Self::classify_device`]. Returns `None` for an index outside its class.
-    pub fn get_device_id(&self, class: DeviceClass) -> Option<DeviceId> {
-        let device = DeviceId(match class {
-            DeviceClass::Sensor(index) => index,
-            DeviceClass::Train(index) => self.sensor_count.checked_add(index)?,
-            DeviceClass::Dispatcher(index) => self
-                .sensor_count
-                .checked_add(self.train_count)?
-                .checked_add(index)?,
-        });
-        (self.classify_device(device) == Some(class)).then_some(device)
     }
 }

@@ -17,6 +17,7 @@ mod mac;
 mod packed_inputs;
 pub mod prefetch;
 mod reader;
+mod roster;
 mod signature;
 mod vote;
 
@@ -28,8 +29,8 @@ pub use checkpoint::{CHUNK_BYTES, Checkpoint, CheckpointVote, SnapshotImage};
 pub use cluster::{CertificateError, Cluster, ClusterId, Identity};
 pub use digest::{Digest, HashDomain};
 pub use ids::{
-    AGREEMENT_QUORUM, DeviceClass, DeviceId, DeviceRoster, MATCH_QUORUM, MAX_FAULTY_COUNT,
-    REPLICA_COUNT, ReplicaId, ReplicaMask,
+    AGREEMENT_QUORUM, DeviceId, MATCH_QUORUM, MAX_FAULTY_COUNT, REPLICA_COUNT, ReplicaId,
+    ReplicaMask,
 };
 pub use input::{
     INPUT_HEADER_BYTES, Input, InputError, InputHeader, InputKind, InputRef, InputVersion,
@@ -39,8 +40,9 @@ pub use input_list::{InputList, InputRecord, InputRecords};
 pub use mac::{Challenge, DeviceKeys, MacKey, MacTag, MasterSecret, TAG_BATCH_LENGTH};
 pub use packed_inputs::PackedInputs;
 pub use reader::DecodeError;
+pub use roster::{DeviceClass, DeviceRoster};
 pub use signature::{
-    Ed25519Verifier, PublicKey, Signature, SignatureDomain, SignedMessage, Signer, SigningKey,
-    Verifier,
+    Ed25519Verifier, KEY_ACTIVATION_TICKS, PublicKey, Signature, SignatureDomain, SignedMessage,
+    Signer, SigningKey, Verifier,
 };
 pub use vote::{Certificate, EquivocationProof, Statement, Vote};

@@ -154,6 +154,7 @@ fn write_cluster(
             sensor_count: options.layout.block_count(),
             train_count: options.train_count,
             dispatcher_count: options.dispatcher_count,
+            ..DeviceRoster::EMPTY
         },
         parameters: options.parameters,
         genesis: Checkpoint {

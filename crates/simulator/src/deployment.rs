@@ -61,10 +61,12 @@ impl Deployment {
             cluster: Arc::new(Cluster {
                 id: ClusterId(random.random()),
                 epoch: 0,
+                configuration_number: 0,
                 roster: DeviceRoster {
                     sensor_count: block_count,
                     train_count: TRAIN_COUNT,
                     dispatcher_count: DISPATCHER_COUNT,
+                    ..DeviceRoster::EMPTY
                 },
                 genesis: genesis.checkpoint,
                 verifier: Arc::new(HashVerifier(signing_keys)),

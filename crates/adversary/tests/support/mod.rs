@@ -35,6 +35,7 @@ const ROSTER: DeviceRoster = DeviceRoster {
     sensor_count: 16_000,
     train_count: 0,
     dispatcher_count: 0,
+    ..DeviceRoster::EMPTY
 };
 
 /// A digest in place of a signature, which would take most of a test's time.
@@ -283,6 +284,7 @@ fn create_replicas(faults: &[(usize, PeerFault)], switch: &Arc<FaultSwitch>) -> 
     let cluster = Arc::new(Cluster {
         id: ClusterId([0; 16]),
         epoch: 0,
+        configuration_number: 0,
         roster: ROSTER,
         genesis: genesis.checkpoint,
         verifier: Arc::new(DigestVerifier),

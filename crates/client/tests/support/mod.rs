@@ -23,6 +23,7 @@ pub const ROSTER: DeviceRoster = DeviceRoster {
     sensor_count: 5000,
     train_count: 2000,
     dispatcher_count: 2,
+    ..DeviceRoster::EMPTY
 };
 pub const MS: Micros = 1000;
 /// The batch time of every answer that a test does not alter.
@@ -172,6 +173,7 @@ impl MockCluster {
         let cluster = Arc::new(Cluster {
             id: ClusterId([9; 16]),
             epoch: EPOCH,
+            configuration_number: 0,
             roster,
             genesis: SnapshotImage::new(BatchId::default(), vec![0]).checkpoint,
             verifier: Arc::new(verifier),

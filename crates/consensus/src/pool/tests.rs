@@ -5,6 +5,7 @@ const ROSTER: DeviceRoster = DeviceRoster {
     sensor_count: 4_000,
     train_count: 90,
     dispatcher_count: 2,
+    ..DeviceRoster::EMPTY
 };
 
 fn create_input(device: u32, kind: InputKind, session: u32, sequence: u32) -> Input {

@@ -11,10 +11,12 @@ pub fn create_identities() -> Vec<Identity> {
     let cluster = Arc::new(Cluster {
         id: ClusterId([1; 16]),
         epoch: 0,
+        configuration_number: 0,
         roster: DeviceRoster {
             sensor_count: 100,
             train_count: 10,
             dispatcher_count: 2,
+            ..DeviceRoster::EMPTY
         },
         genesis: Checkpoint {
             batch: BatchId::default(),

@@ -28,6 +28,7 @@ pub(crate) fn get_roster(configuration: &Configuration) -> DeviceRoster {
         sensor_count: configuration.layout.block_count(),
         train_count: configuration.train_count,
         dispatcher_count: configuration.dispatcher_count,
+        ..DeviceRoster::EMPTY
     }
 }
 

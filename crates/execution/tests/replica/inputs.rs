@@ -7,6 +7,7 @@ pub const ROSTER: DeviceRoster = DeviceRoster {
     sensor_count: 8,
     train_count: 3,
     dispatcher_count: 2,
+    ..DeviceRoster::EMPTY
 };
 pub const TRAINS: [u32; 3] = [8, 9, 10];
 pub const DISPATCHERS: [u32; 2] = [11, 12];

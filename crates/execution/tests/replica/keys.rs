@@ -50,6 +50,7 @@ impl Deployment {
         let cluster = Arc::new(Cluster {
             id: ClusterId([0xc1; 16]),
             epoch: 1,
+            configuration_number: 0,
             roster,
             genesis: genesis.checkpoint,
             verifier: Arc::new(Ed25519Verifier::new(&public_keys).unwrap()),

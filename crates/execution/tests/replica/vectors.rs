@@ -32,6 +32,7 @@ fn replica_produces_the_documented_frames() {
         sensor_count: 4,
         train_count: 2,
         dispatcher_count: 2,
+        ..DeviceRoster::EMPTY
     };
     let mut replica = Replica::start_with(roster, get_tables());
     let link = replica.connect_with(Challenge([0, 1, 2, 3, 4, 5, 6, 7]));

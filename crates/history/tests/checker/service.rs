@@ -92,6 +92,7 @@ impl Service {
                     sensor_count: configuration.layout.block_count(),
                     train_count,
                     dispatcher_count: configuration.dispatcher_count,
+                    ..DeviceRoster::EMPTY
                 },
                 parameters,
                 layout: configuration.layout.clone(),

@@ -10,6 +10,10 @@ use std::fmt;
 /// Precedes every signed message, so that no other use of a replica's key can yield one.
 const SIGNATURE_PREFIX: &[u8] = b"\x09vumara-v1";
 
+/// A replica key that is ordered at tick `t` counts for the ticks above `t` plus this many. So no
+/// replica may verify an ordering statement further than this above its last executed tick.
+pub const KEY_ACTIVATION_TICKS: u64 = 2_048;
+
 fn add_prefix(message: &[u8]) -> Vec<u8> {
     [SIGNATURE_PREFIX, message].concat()
 }
@@ -75,6 +79,12 @@ pub trait Signer: Send + Sync {
 pub trait Verifier: Send + Sync {
     /// Returns whether every signature is valid.
     fn verify_signatures(&self, items: &[SignedMessage<'_>]) -> bool;
+
+    /// Returns whether every signature is valid under the keys of `tick`. Ordering statements and
+    /// checkpoints use it, because a replica's key changes at a tick that all know in advance.
+    fn verify_at_tick(&self, _tick: u64, items: &[SignedMessage<'_>]) -> bool {
+        self.verify_signatures(items)
+    }
 }
 
 /// A replica's Ed25519 private key.

@@ -26,10 +26,12 @@ pub fn create_cluster() -> Cluster {
     Cluster {
         id: ClusterId([0xc1; 16]),
         epoch: 1,
+        configuration_number: 0,
         roster: DeviceRoster {
             sensor_count: 4,
             train_count: 2,
             dispatcher_count: 1,
+            ..DeviceRoster::EMPTY
         },
         genesis: SnapshotImage::new(BatchId::default(), Vec::new()).checkpoint,
         verifier: Arc::new(Ed25519Verifier::new(&public_keys).unwrap()),
