@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
-use vumara_layout::{GeneratorConfig, Layout, LayoutSummary, generate_layout};
+use vumara_layout::{
+    FileError, GeneratorConfig, Layout, LayoutSummary, escape_invisible, generate_layout,
+};
 use vumara_layout_import::{ImportOptions, SourceFormat, import_layout};
 use vumara_railway::count_train_capacity;
 
@@ -117,6 +119,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
 fn check_file(file: &Path, is_json: bool) -> Result<()> {
     let mut import = import_layout(file, &ImportOptions::default())?;
+    (import.layout.check_new_layout_rules()).map_err(|error| FileError::new(file, error))?;
     if import.source_format != SourceFormat::Vumara {
         import
             .warnings
@@ -168,7 +171,7 @@ fn print_findings(layout: &Layout, mut warnings: Vec<String>, is_json: bool) -> 
         writeln!(stdout, "{label:<28}{value}")?;
     }
     for warning in &findings.warnings {
-        writeln!(stdout, "warning: {warning}")?;
+        writeln!(stdout, "warning: {}", escape_invisible(warning))?;
     }
     Ok(())
 }

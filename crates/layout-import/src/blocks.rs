@@ -2,14 +2,11 @@
 
 use std::collections::{HashMap, HashSet};
 
-use vumara_layout::{LayoutBuilder, LayoutError, MAX_LINKS_PER_BLOCK};
+use vumara_layout::{LayoutBuilder, LayoutError, MAX_LINKS_PER_BLOCK, sanitize_name};
 
 use crate::network::{Network, add_warning};
 use crate::pieces::{PieceEnd, PieceGraph};
 use crate::{Import, SourceFormat};
-
-/// Leaves room for a suffix within the layout's limit of 200 bytes.
-const MAX_NAME_BYTES: usize = 180;
 
 /// A way through a block: its two ends and its length in metres.
 type Link = (PieceEnd, PieceEnd, f64);
@@ -65,8 +62,16 @@ pub(crate) fn derive_layout(
                 error.reason += &format!(" (in the derived block {name:?})");
                 error
             })?;
-        if pieces.iter().any(|&piece| graph.pieces[piece].has_station) {
+        let points = pieces.iter().flat_map(|&index| {
+            let piece = &graph.pieces[index];
+            &network.tracks[piece.track_index].station_points[piece.station_points.clone()]
+        });
+        if points.clone().any(|point| point.is_platform) {
             builder.mark_platform(block);
+        }
+        let named_points = points.filter(|point| !point.name.is_empty());
+        if let Some(point) = named_points.min_by_key(|point| !point.is_platform) {
+            builder.set_station(block, &point.name)?;
         }
     }
     let mut warnings = network.warnings;
@@ -157,7 +162,7 @@ impl LinkFinder<'_> {
     }
 
     fn create_cycle_error(&self, piece: usize) -> LayoutError {
-        self.create_error(piece, "is on a cycle without a detector between two blocks; add at least 2 detectors to the cycle")
+        self.create_error(piece, "is on a cycle without a detector between two blocks; a ring or reversing loop needs at least 2 detectors")
     }
 
     /// Walks from each boundary of a block to every next one.
@@ -175,13 +180,14 @@ impl LinkFinder<'_> {
                     self.visits[piece] = Visit::Finished;
                     continue;
                 };
-                if std::mem::replace(&mut self.visits[piece], Visit::OnCurrentWalk)
-                    == Visit::OnCurrentWalk
-                {
-                    return Err(self.create_cycle_error(piece));
-                }
+                self.visits[piece] = Visit::OnCurrentWalk;
                 let distance_m = distance_m + self.graph.pieces[piece].length_m;
                 let connections = &self.graph.ends[exit].connections;
+                // The piece that closes a cycle is on it. The piece that it leads to may be only
+                // the approach to a reversing loop.
+                if (connections.iter()).any(|next| self.visits[next / 2] == Visit::OnCurrentWalk) {
+                    return Err(self.create_cycle_error(piece));
+                }
                 stack.push((entry, None));
                 stack.extend(
                     connections
@@ -229,8 +235,7 @@ impl NameAllocator {
             Some(index) => &network.switches[index].name,
             None => &network.tracks[graph.pieces[pieces[0]].track_index].name,
         };
-        let printable_name = source_name.replace(char::is_control, " ");
-        let base = printable_name[..printable_name.floor_char_boundary(MAX_NAME_BYTES)].trim();
+        let base = &*sanitize_name(source_name);
         if switch.is_some() && !base.is_empty() && self.used_names.insert(base.to_owned()) {
             return base.to_owned();
         }

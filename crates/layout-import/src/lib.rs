@@ -83,19 +83,15 @@ fn read_source(path: &Path, options: &ImportOptions) -> Result<Import, FormatErr
     }
     // A PBF file can be far larger than memory, so only its start is read here.
     let mut bytes = Vec::new();
-    file.by_ref().take(64).read_to_end(&mut bytes)?;
-    if bytes.first() == Some(&0) && bytes.windows(9).any(|window| window == b"OSMHeader") {
+    file.by_ref().take(1024).read_to_end(&mut bytes)?;
+    if bytes.first() == Some(&0) && contains_bytes(&bytes, b"OSMHeader") {
         return blocks::derive_layout(
             osm::read_network(path, options)?,
             SourceFormat::OpenStreetMap,
         )
         .map_err(Into::into);
     }
-    if bytes.trim_ascii_start().starts_with(b"<") {
-        let reason =
-            "is not supported; convert OpenStreetMap XML with `osmium cat FILE -o FILE.osm.pbf`";
-        return Err(LayoutError::new("format", "XML", reason).into());
-    }
+    check_signature(&bytes)?;
     file.read_to_end(&mut bytes)?;
     if !bytes.starts_with(BINARY_MAGIC)
         && let Header {
@@ -107,4 +103,31 @@ fn read_source(path: &Path, options: &ImportOptions) -> Result<Import, FormatErr
         return Ok(blocks::derive_layout(network, SourceFormat::RailJson)?);
     }
     Layout::from_bytes(&bytes).map(wrap_layout)
+}
+
+fn contains_bytes(bytes: &[u8], pattern: &[u8]) -> bool {
+    bytes.windows(pattern.len()).any(|window| window == pattern)
+}
+
+/// Names the format of a file that begins with `start`, if it is a known unsupported one.
+fn check_signature(start: &[u8]) -> Result<(), LayoutError> {
+    const OSMIUM_ADVICE: &str = "convert it with `osmium cat FILE -o FILE.osm.pbf`";
+    const FORMAT_ADVICE: &str = "expected OSRD RailJSON, OpenStreetMap PBF or a layout file";
+    let text = start.strip_prefix(b"\xef\xbb\xbf").unwrap_or(start);
+    let (format, advice) = match text.trim_ascii_start() {
+        [b'<', ..] if contains_bytes(text, b"<osm") => ("OpenStreetMap XML", OSMIUM_ADVICE),
+        [b'<', ..] if contains_bytes(&text.to_ascii_lowercase(), b"railml") => {
+            ("railML", FORMAT_ADVICE)
+        }
+        [b'<', ..] => ("XML", FORMAT_ADVICE),
+        [0x1f, 0x8b, ..] => ("gzip", "decompress it"),
+        [b'B', b'Z', b'h', ..] => ("bzip2", "decompress it"),
+        [b'P', b'K', 3, 4, ..] => ("ZIP", "extract it"),
+        _ => return Ok(()),
+    };
+    Err(LayoutError::new(
+        "format",
+        format,
+        format!("is not supported; {advice}"),
+    ))
 }

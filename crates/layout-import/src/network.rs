@@ -1,17 +1,44 @@
 //! The format-independent description of a source network.
 
-use vumara_layout::Point;
+use vumara_layout::{LayoutError, Point};
 
+/// The most tracks that meet in one switch. A large turntable has about 50.
+pub(crate) const MAX_PORTS_PER_SWITCH: usize = 64;
 const METRES_PER_DEGREE: f64 = 111_195.0;
 
 /// A WGS 84 position in degrees.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct Coordinate {
     pub longitude: f64,
     pub latitude: f64,
 }
 
 impl Coordinate {
+    /// Refuses a position that is not on the globe. `create_field` names it in the error.
+    pub fn new(
+        longitude: f64,
+        latitude: f64,
+        create_field: impl FnOnce() -> String,
+    ) -> Result<Self, LayoutError> {
+        if longitude.abs() <= 180.0 && latitude.abs() <= 90.0 {
+            return Ok(Self {
+                longitude,
+                latitude,
+            });
+        }
+        let reason = "must be a longitude from -180 to 180 and a latitude from -90 to 90";
+        Err(LayoutError::new(
+            create_field(),
+            [longitude, latitude],
+            reason,
+        ))
+    }
+
+    pub fn compute_distance_m(self, other: Self) -> f64 {
+        let offset = other.project(self);
+        offset.x_m.hypot(offset.y_m)
+    }
+
     /// Projects onto a plane that is true to scale at the latitude of `origin`.
     pub fn project(self, origin: Self) -> Point {
         let longitude_offset =
@@ -27,8 +54,7 @@ impl Coordinate {
 pub(crate) fn accumulate_distances_m(geometry: &[Coordinate]) -> Vec<f64> {
     let mut distances_m = vec![0.0];
     for (index, pair) in geometry.windows(2).enumerate() {
-        let offset = pair[1].project(pair[0]);
-        distances_m.push(distances_m[index] + offset.x_m.hypot(offset.y_m));
+        distances_m.push(distances_m[index] + pair[0].compute_distance_m(pair[1]));
     }
     distances_m
 }
@@ -48,7 +74,16 @@ pub(crate) struct Track {
     /// May be empty, and need not match `length_m`.
     pub geometry: Vec<Coordinate>,
     pub cuts: Vec<Cut>,
-    pub station_positions_m: Vec<f64>,
+    pub station_points: Vec<StationPoint>,
+}
+
+/// A position on a track that belongs to a station.
+pub(crate) struct StationPoint {
+    pub position_m: f64,
+    /// A valid name, or empty.
+    pub name: String,
+    /// Whether passenger trains stop here.
+    pub is_platform: bool,
 }
 
 /// `2 * track_index` for the beginning of a track, and one more for its end.

@@ -10,7 +10,8 @@ pub(crate) type PieceEnd = usize;
 pub(crate) struct Piece {
     pub track_index: usize,
     pub length_m: f64,
-    pub has_station: bool,
+    /// Indexes into the track's `station_points`.
+    pub station_points: std::ops::Range<usize>,
 }
 
 #[derive(Default)]
@@ -99,6 +100,7 @@ impl PieceGraph {
         track
             .cuts
             .dedup_by(|later, earlier| later.position_m == earlier.position_m);
+        (track.station_points).sort_by(|left, right| left.position_m.total_cmp(&right.position_m));
         let distances_m = accumulate_distances_m(&track.geometry);
         let describe_end = |cut: Option<&Cut>, position_m: f64| EndDetails {
             position: locate_position(track, &distances_m, position_m, origin),
@@ -121,14 +123,13 @@ impl PieceGraph {
                 self.ends[start].opposite_end = Some(start - 1);
                 self.ends[start - 1].opposite_end = Some(start);
             }
-            let has_station = track
-                .station_positions_m
-                .iter()
-                .any(|position_m| (start_m..=end_m).contains(position_m));
+            let points = &track.station_points;
+            let station_points = points.partition_point(|point| point.position_m < start_m)
+                ..points.partition_point(|point| point.position_m <= end_m);
             self.pieces.push(Piece {
                 track_index,
                 length_m: end_m - start_m,
-                has_station,
+                station_points,
             });
         }
     }

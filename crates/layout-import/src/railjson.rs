@@ -1,11 +1,14 @@
 //! Reads OSRD RailJSON. Fields that do not affect the topology are ignored.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use serde::Deserialize;
-use vumara_layout::{FormatError, LayoutError, parse_json};
+use vumara_layout::{FormatError, LayoutError, parse_json, sanitize_name};
 
-use crate::network::{Coordinate, Cut, Network, Switch, Track, TrackEnd, add_warning};
+use crate::network::{
+    Coordinate, Cut, MAX_PORTS_PER_SWITCH, Network, StationPoint, Switch, Track, TrackEnd,
+    add_warning,
+};
 
 const SUPPORTED_MAJOR_VERSION: u32 = 3;
 /// Exporters round positions and lengths separately.
@@ -96,8 +99,32 @@ struct Waypoint {
 
 #[derive(Deserialize)]
 struct OperationalPoint {
+    id: Option<String>,
+    name: Option<String>,
+    /// Earlier versions have the name here.
+    extensions: Option<OperationalPointExtensions>,
+    /// Earlier versions lack it, and all their points count as passenger stations.
+    is_passenger_station: Option<bool>,
     #[serde(default)]
     parts: Vec<OperationalPointPart>,
+}
+
+#[derive(Deserialize)]
+struct OperationalPointExtensions {
+    identifier: Option<Identifier>,
+}
+
+#[derive(Deserialize)]
+struct Identifier {
+    name: Option<String>,
+}
+
+impl OperationalPoint {
+    fn find_name(&self) -> Option<&String> {
+        (self.name.as_ref())
+            .or_else(|| self.extensions.as_ref()?.identifier.as_ref()?.name.as_ref())
+            .or(self.id.as_ref())
+    }
 }
 
 #[derive(Deserialize)]
@@ -174,10 +201,9 @@ impl<'a> Converter<'a> {
                 ));
             }
             let convert_coordinate = |values: &Vec<f64>| match values[..] {
-                [longitude, latitude, ..] => Ok(Coordinate {
-                    longitude,
-                    latitude,
-                }),
+                [longitude, latitude, ..] => {
+                    Coordinate::new(longitude, latitude, || field("geo.coordinates"))
+                }
                 _ => Err(LayoutError::new(
                     field("geo.coordinates"),
                     values,
@@ -241,12 +267,19 @@ impl<'a> Converter<'a> {
 
     fn add_stations(&mut self, points: &[OperationalPoint]) {
         let mut unknown_tracks = Vec::new();
-        for part in points.iter().flat_map(|point| &point.parts) {
-            match self.track_indexes.get(part.track.as_str()) {
-                Some(&index) => self.network.tracks[index]
-                    .station_positions_m
-                    .push(part.position),
-                None => unknown_tracks.push(part.track.clone()),
+        for point in points {
+            let name = sanitize_name(point.find_name().map_or("", String::as_str));
+            for part in &point.parts {
+                let Some(&index) = self.track_indexes.get(part.track.as_str()) else {
+                    unknown_tracks.push(part.track.clone());
+                    continue;
+                };
+                let track = &mut self.network.tracks[index];
+                track.station_points.push(StationPoint {
+                    position_m: part.position.clamp(0.0, track.length_m),
+                    name: name.clone(),
+                    is_platform: point.is_passenger_station.unwrap_or(true),
+                });
             }
         }
         add_warning(
@@ -266,10 +299,12 @@ impl<'a> Converter<'a> {
             .chain(&infrastructure.extended_switch_types)
         {
             let connections = switch_type.groups.values().flatten();
+            let mut seen_pairs = HashSet::new();
             port_pairs.insert(
                 &switch_type.id,
                 connections
                     .map(|pair| (&pair.src[..], &pair.dst[..]))
+                    .filter(|&pair| seen_pairs.insert(pair))
                     .collect(),
             );
         }
@@ -282,6 +317,11 @@ impl<'a> Converter<'a> {
                     reason,
                 )
             })?;
+            if record.ports.len() > MAX_PORTS_PER_SWITCH {
+                let field = format!("switches[{index}].ports.length");
+                let reason = format!("must be at most {MAX_PORTS_PER_SWITCH}");
+                return Err(LayoutError::new(field, record.ports.len(), reason));
+            }
             let mut ports = BTreeMap::new();
             for (name, port) in &record.ports {
                 let field = format!("switches[{index}].ports.{}", name.escape_debug());

@@ -146,10 +146,50 @@ fn reversing_loop_needs_two_detectors() {
     );
     assert_eq!(count_elements(&document), (3, 8));
     document["detectors"].as_array_mut().unwrap().pop();
+    let message = import_document(&document).unwrap_err();
     assert!(
-        import_document(&document)
-            .unwrap_err()
-            .contains("cycle without a detector")
+        message.contains(r#"track="B2": is on a cycle"#),
+        "{message}"
+    );
+}
+
+#[test]
+fn operational_points_give_station_names_and_platforms() {
+    let mut document = create_point_switch();
+    let list_parts = |track| json!([{"track": track, "position": 500}]);
+    document["operational_points"] = json!([
+        {"id": "1", "parts": list_parts("A"), "extensions": {"identifier": {"name": "Old\u{200b} Town"}}},
+        {"id": "2", "parts": list_parts("B1"), "name": "Yard", "is_passenger_station": false},
+        {"id": "Halt", "parts": list_parts("B2"), "is_passenger_station": true},
+    ]);
+    let layout = import_document(&document).unwrap().layout;
+    let stations: Vec<_> = (layout.blocks())
+        .map(|block| (layout.block_station(block), layout.is_platform(block)))
+        .collect();
+    let expected = [
+        (None, false),
+        (Some("Old Town"), true),
+        (Some("Yard"), false),
+        (Some("Halt"), true),
+    ];
+    assert_eq!(stations, expected);
+}
+
+#[test]
+fn coordinates_and_port_counts_are_limited() {
+    let mut document = create_point_switch();
+    document["track_sections"][1]["geo"] = json!({"coordinates": [[7, 50], [7, 91]]});
+    let message = import_document(&document).unwrap_err();
+    assert!(
+        message.contains("track_sections[1].geo.coordinates=[7.0, 91.0]:"),
+        "{message}"
+    );
+    let ports: Vec<_> = (0..65).map(|index| index.to_string()).collect();
+    let ports: Vec<_> = ports.iter().map(String::as_str).collect();
+    let message = import_document(&create_star("link", &ports)).unwrap_err();
+    assert!(
+        message.contains("switches[0].ports.length=65:"),
+        "{message}"
     );
 }
 
@@ -181,7 +221,7 @@ fn detector_inside_one_block_is_ignored() {
 fn unusable_and_colliding_identifiers_give_unique_names() {
     let text = create_point_switch()
         .to_string()
-        .replace(r#""id":"S""#, r#""id":" A/1\n""#);
+        .replace(r#""id":"S""#, r#""id":" A/\u202e1\n""#);
     let layout = import_bytes(text.as_bytes()).unwrap().layout;
     let names: Vec<_> = layout
         .blocks()
@@ -254,14 +294,16 @@ fn formats_are_recognized_by_content() {
         (import.source_format, import.layout.digest()),
         (SourceFormat::Vumara, layout.digest())
     );
-    assert!(
-        import_bytes(b"<?xml version='1.0'?><osm/>")
-            .unwrap_err()
-            .contains("osmium cat")
-    );
-    assert!(
-        import_bytes(b"\0\0\0\x0d\n\tOSMHeader")
-            .unwrap_err()
-            .contains("invalid OpenStreetMap PBF")
-    );
+    for (bytes, expected) in [
+        (&b"<?xml version='1.0'?><osm/>"[..], "osmium cat"),
+        (
+            b"\xef\xbb\xbf<?xml version='1.0'?><railML/>",
+            r#"format="railML""#,
+        ),
+        (b"\x1f\x8b\x08", r#"format="gzip""#),
+        (b"\0\0\0\x0d\n\tOSMHeader", "invalid OpenStreetMap PBF"),
+    ] {
+        let message = import_bytes(bytes).unwrap_err();
+        assert!(message.contains(expected), "{message}");
+    }
 }

@@ -4,12 +4,11 @@ use std::io::{self, BufWriter, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::file::BUFFER_BYTES;
-use crate::{FormatError, Layout, LayoutBuilder, LayoutError, Point, Route};
+use crate::file::{BUFFER_BYTES, MAX_VERSION};
+use crate::{BlockId, FormatError, Layout, LayoutBuilder, LayoutError, Point, Route};
 
 /// The first bytes of the binary form.
 pub const BINARY_MAGIC: &[u8; 8] = b"VUMARALY";
-const VERSION: u32 = 1;
 /// Slightly less than in a generated layout, so that a capacity derived from it suffices.
 const TYPICAL_BYTES_PER_BLOCK: u64 = 40;
 
@@ -63,7 +62,7 @@ impl Layout {
     fn write_body(&self, mut writer: impl Write) -> io::Result<()> {
         (
             BINARY_MAGIC,
-            VERSION,
+            self.format_version(),
             &self.positions_dm,
             self.block_count(),
         )
@@ -85,6 +84,9 @@ impl Layout {
         for route in &self.routes {
             (&route.name, &route.segments).serialize(&mut writer)?;
         }
+        if self.format_version() >= 2 {
+            self.station_names.serialize(&mut writer)?;
+        }
         writer.flush()
     }
 }
@@ -98,8 +100,8 @@ pub(crate) fn decode_binary(bytes: &[u8]) -> Result<Layout, FormatError> {
     }
     let reader = &mut body;
     let (_, version): ([u8; 8], u32) = read_value(reader)?;
-    if version != VERSION {
-        let reason = format!("this program reads version {VERSION}");
+    if !(1..=MAX_VERSION).contains(&version) {
+        let reason = format!("this program reads versions 1 to {MAX_VERSION}");
         return Err(LayoutError::new("version", version, reason).into());
     }
     let mut builder = LayoutBuilder::with_capacity(bytes.len() as u64 / TYPICAL_BYTES_PER_BLOCK);
@@ -124,11 +126,25 @@ pub(crate) fn decode_binary(bytes: &[u8]) -> Result<Layout, FormatError> {
         let (name, segments) = read_value(reader)?;
         builder.add_route(Route { name, segments })?;
     }
+    if version >= 2 {
+        for (block, name) in read_value::<Vec<(BlockId, String)>>(reader)? {
+            if !builder.layout.contains_block(block) {
+                let reason = format!("must be less than block_count={}", builder.block_count());
+                return Err(LayoutError::new("stations.block", block.0, reason).into());
+            }
+            builder.set_station(block, &name)?;
+        }
+    }
     if !reader.is_empty() {
         return Err(LayoutError::new("trailing_byte_count", reader.len(), "must be 0").into());
     }
-    let mut layout = builder.build()?;
-    layout.digest = (*digest).into();
+    let mut layout = builder.build_stored()?;
+    if version == 1 {
+        layout.digest = (*digest).into();
+    } else if layout.digest() != *digest {
+        let reason = "needs a station, and stations in Unicode NFC and in ascending block order";
+        return Err(LayoutError::new("version", version, reason).into());
+    }
     Ok(layout)
 }
 

@@ -2,12 +2,13 @@
 
 use crate::model::{NO_BLOCK, normalize_name};
 use crate::names::{NameIndex, NameList};
+use crate::text::{MAX_NAME_BYTES, check_visible};
 use crate::{BlockId, Layout, LayoutError, Point, Route, SegmentId};
 
 pub(crate) const MAX_BLOCK_COUNT: u32 = 20_000_000;
-/// The most links in one block.
-pub const MAX_LINKS_PER_BLOCK: usize = 4096;
-const MAX_NAME_BYTES: usize = 200;
+/// The most links in one block of a new layout.
+pub const MAX_LINKS_PER_BLOCK: usize = 1024;
+const MAX_STORED_LINKS_PER_BLOCK: usize = 4096;
 const MAX_LENGTH_M: u32 = 1_000_000;
 const MAX_COORDINATE_M: f64 = 200_000_000.0;
 
@@ -75,23 +76,13 @@ impl LayoutBuilder {
             let reason = format!("exceeds the limit of {MAX_BLOCK_COUNT} blocks");
             return Err(LayoutError::new(field("name"), name, reason));
         }
-        if name.is_empty()
-            || name.len() > MAX_NAME_BYTES
-            || name.trim().len() != name.len()
-            || name.chars().any(char::is_control)
-        {
-            let reason = format!(
-                "must have 1 to {MAX_NAME_BYTES} bytes, no control character, and no leading or trailing whitespace"
-            );
-            return Err(LayoutError::new(field("name"), name, reason));
-        }
+        check_name(name, || field("name"))?;
         if !(1..=MAX_LENGTH_M).contains(&length_m) {
             let reason = format!("must be between 1 and {MAX_LENGTH_M}");
             return Err(LayoutError::new(field("length_m"), length_m, reason));
         }
-        if !(1..=MAX_LINKS_PER_BLOCK).contains(&links.len()) {
-            let reason = format!("must be between 1 and {MAX_LINKS_PER_BLOCK}");
-            return Err(LayoutError::new(field("links.length"), links.len(), reason));
+        if !(1..=MAX_STORED_LINKS_PER_BLOCK).contains(&links.len()) {
+            return Err(create_link_count_error(block, links.len()));
         }
         for (index, &(from, to)) in links.iter().enumerate() {
             self.add_link(block, from, to).map_err(|reason| {
@@ -113,6 +104,16 @@ impl LayoutBuilder {
     /// Marks `block`, which was added before, as a station stop for simulated trains.
     pub fn mark_platform(&mut self, block: BlockId) {
         self.layout.platform_flags[block.index()] = true;
+    }
+
+    /// Assigns `block`, which was added before, to the station `name`.
+    pub fn set_station(&mut self, block: BlockId, name: &str) -> Result<(), LayoutError> {
+        let name = normalize_name(name);
+        let create_field = || format!("blocks[{block}].station");
+        check_name(&name, create_field)?;
+        check_visible(&name, create_field)?;
+        self.layout.station_names.insert(block, name.into_owned());
+        Ok(())
     }
 
     /// Adds a route over segments that were added before.
@@ -192,8 +193,14 @@ impl LayoutBuilder {
         ))
     }
 
-    /// Checks that there is a block and that names are unique, and returns the layout.
+    /// Checks that there is a block and that names are unique and visible, and returns the layout.
     pub fn build(self) -> Result<Layout, LayoutError> {
+        self.layout.check_new_layout_rules()?;
+        self.build_stored()
+    }
+
+    /// Omits [`Layout::check_new_layout_rules`], so that an existing cluster's layout opens.
+    pub(crate) fn build_stored(self) -> Result<Layout, LayoutError> {
         let layout = self.layout;
         if layout.block_count() == 0 {
             return Err(LayoutError::new("blocks.length", 0, "must be at least 1"));
@@ -203,7 +210,39 @@ impl LayoutBuilder {
     }
 }
 
+fn check_name(name: &str, create_field: impl FnOnce() -> String) -> Result<(), LayoutError> {
+    if name.is_empty()
+        || name.len() > MAX_NAME_BYTES
+        || name.trim().len() != name.len()
+        || name.chars().any(char::is_control)
+    {
+        let reason = format!(
+            "must have 1 to {MAX_NAME_BYTES} bytes, no control character, and no leading or trailing whitespace"
+        );
+        return Err(LayoutError::new(create_field(), name, reason));
+    }
+    Ok(())
+}
+
+fn create_link_count_error(block: BlockId, link_count: usize) -> LayoutError {
+    let reason = format!("must be between 1 and {MAX_LINKS_PER_BLOCK}");
+    LayoutError::new(format!("blocks[{block}].links.length"), link_count, reason)
+}
+
 impl Layout {
+    /// Checks the rules that only a binary file can violate: no invisible character in a name, and
+    /// at most [`MAX_LINKS_PER_BLOCK`] links. Call it before a cluster adopts such a file.
+    pub fn check_new_layout_rules(&self) -> Result<(), LayoutError> {
+        for block in self.blocks() {
+            check_visible(self.block_name(block), || format!("blocks[{block}].name"))?;
+            let link_count = self.block_links(block).len();
+            if link_count > MAX_LINKS_PER_BLOCK {
+                return Err(create_link_count_error(block, link_count));
+            }
+        }
+        Ok(())
+    }
+
     /// Builds a small layout from each block's links, which are pairs of boundary numbers.
     ///
     /// Block `i` is named `B{i}` and is 500 m long. Link `k`, counted over all blocks, has segment

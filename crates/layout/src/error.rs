@@ -1,8 +1,10 @@
-//! Validation errors.
+//! Validation errors. They quote files, so they are displayed with invisible characters escaped.
+
+use crate::escape_invisible;
 
 /// An invalid value in a layout.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-#[error("{field}={value}: {reason}")]
+#[error("{}", escape_invisible(&format!("{field}={value}: {reason}")))]
 pub struct LayoutError {
     /// The field, as in the JSON form, for example `blocks[3].length_m`.
     pub field: String,
@@ -31,7 +33,7 @@ impl LayoutError {
 #[derive(Debug, thiserror::Error)]
 pub enum FormatError {
     /// The bytes cannot be parsed. The text names the cause and its location.
-    #[error("{0}")]
+    #[error("{}", escape_invisible(.0))]
     Malformed(String),
     /// A parsed value is invalid.
     #[error(transparent)]
@@ -43,7 +45,7 @@ pub enum FormatError {
 
 /// A failure to read or write a layout file.
 #[derive(Debug, thiserror::Error)]
-#[error("{}: {cause}", path.display())]
+#[error("{}: {cause}", escape_invisible(&path.to_string_lossy()))]
 pub struct FileError {
     /// The file.
     pub path: std::path::PathBuf,

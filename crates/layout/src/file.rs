@@ -9,6 +9,8 @@ use crate::binary::{BINARY_MAGIC, decode_binary};
 use crate::json::{decode_json, stream_json, write_json};
 use crate::{FileError, FormatError, Layout};
 
+/// The newest version of both forms.
+pub(crate) const MAX_VERSION: u32 = 2;
 /// The size of file buffers.
 pub(crate) const BUFFER_BYTES: usize = 1 << 16;
 

@@ -27,6 +27,7 @@ mod json;
 mod model;
 mod names;
 mod summary;
+mod text;
 
 pub use binary::BINARY_MAGIC;
 pub use builder::{LayoutBuilder, MAX_LINKS_PER_BLOCK};
@@ -36,3 +37,4 @@ pub use ids::{BlockId, BoundaryId, SegmentId};
 pub use json::parse_json;
 pub use model::{Layout, Point, Route, normalize_name};
 pub use summary::LayoutSummary;
+pub use text::{escape_invisible, is_invisible, sanitize_name};

@@ -1,6 +1,7 @@
 //! The immutable layout, in flat arrays.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
 use unicode_normalization::UnicodeNormalization;
@@ -55,6 +56,7 @@ pub struct Layout {
     pub(crate) lengths_m: Vec<u32>,
     pub(crate) platform_flags: Vec<bool>,
     pub(crate) block_names: NameList,
+    pub(crate) station_names: BTreeMap<BlockId, String>,
     /// Per directed boundary: the block that it leads into, or `NO_BLOCK`.
     pub(crate) entered_blocks: Vec<u32>,
     /// Per boundary: x and y in decimetres.
@@ -184,6 +186,17 @@ impl Layout {
     /// Whether simulated trains make a station stop in `block`.
     pub fn is_platform(&self, block: BlockId) -> bool {
         self.platform_flags[block.index()]
+    }
+
+    /// The name of the station to which `block` belongs. The authority rules ignore it.
+    pub fn block_station(&self, block: BlockId) -> Option<&str> {
+        self.station_names.get(&block).map(String::as_str)
+    }
+
+    /// The lowest file version that can hold this layout. Files are written in it, so a layout
+    /// keeps its digest when a later version is added.
+    pub(crate) fn format_version(&self) -> u32 {
+        if self.station_names.is_empty() { 1 } else { 2 }
     }
 
     /// The declared routes for simulated trains, possibly none.

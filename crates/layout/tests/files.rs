@@ -87,7 +87,7 @@ fn errors_name_the_file_field_and_value() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("network.json");
     for (original, replacement, expected) in [
-        (r#""version": 1"#, r#""version": 2, "new": 0"#, "version=2:"),
+        (r#""version": 1"#, r#""version": 3, "new": 0"#, "version=3:"),
         ("vumara-layout", "other", r#"format="other":"#),
         (
             r#""length_m": 60"#,
@@ -212,21 +212,117 @@ fn missing_repeated_and_unknown_fields_are_refused() {
     }
 }
 
+/// Encodes plain track in the binary form. `suffix` follows the empty list of routes.
+fn encode_binary(version: u32, names: &[&str], suffix: impl borsh::BorshSerialize) -> Vec<u8> {
+    let blocks: Vec<_> = (names.iter().zip(0u32..))
+        .map(|(&name, index)| (name, 100u32, false, vec![(index, index + 1)]))
+        .collect();
+    let (boundaries, route_count) = (vec![[0i32; 2]; 3], 0u32);
+    let body = (
+        BINARY_MAGIC,
+        version,
+        boundaries,
+        blocks,
+        route_count,
+        suffix,
+    );
+    let mut bytes = borsh::to_vec(&body).unwrap();
+    bytes.extend(blake3::hash(&bytes).as_bytes());
+    bytes
+}
+
 #[test]
 fn binary_form_from_another_program_is_validated() {
-    for (names, expected) in [
-        (&[][..], "blocks.length=0:"),
-        (&["A", "A"], r#"blocks[1].name="A":"#),
-        (&["o\u{308}"], "must be in Unicode NFC"),
+    let encode_stations = |stations: &[(u32, &str)]| encode_binary(2, &["A", "B"], stations);
+    for (bytes, expected) in [
+        (encode_binary(1, &[], ()), "blocks.length=0:"),
+        (encode_binary(1, &["A", "A"], ()), r#"blocks[1].name="A":"#),
+        (
+            encode_binary(1, &["o\u{308}"], ()),
+            "must be in Unicode NFC",
+        ),
+        (encode_stations(&[(2, "S")]), "stations.block=2:"),
+        (encode_stations(&[(0, "S\u{202e}")]), "U+202E"),
+        (encode_stations(&[(1, "S"), (0, "S")]), "version=2:"),
+        (encode_stations(&[]), "version=2:"),
     ] {
-        let blocks: Vec<_> = (names.iter().zip(0u32..))
-            .map(|(&name, index)| (name, 100u32, false, vec![(index, index + 1)]))
-            .collect();
-        let (version, boundaries, route_count) = (1u32, vec![[0i32; 2]; 3], 0u32);
-        let body = (BINARY_MAGIC, version, boundaries, blocks, route_count);
-        let mut bytes = borsh::to_vec(&body).unwrap();
-        bytes.extend(blake3::hash(&bytes).as_bytes());
         let message = Layout::from_bytes(&bytes).unwrap_err().to_string();
         assert!(message.contains(expected), "{message}");
     }
+}
+
+#[test]
+fn version_1_keeps_its_digest() {
+    assert_eq!(
+        parse_sample().summarize().digest,
+        "a9a92652fba2160f078868c387b9828c5a4bc2cbde0c94f69ab6f68e33e0c617"
+    );
+}
+
+#[test]
+fn both_forms_preserve_station_names() {
+    let text = SAMPLE.replacen(r#""platform""#, r#""station": "Köln Hbf", "platform""#, 1);
+    let layout = Layout::from_bytes(text.as_bytes()).unwrap();
+    assert_ne!(layout.digest(), parse_sample().digest());
+    let directory = tempfile::tempdir().unwrap();
+    for name in ["layout.json", "layout.bin"] {
+        let path = directory.path().join(name);
+        layout.save(&path).unwrap();
+        let loaded = Layout::load(&path).unwrap();
+        let stations = [0, 1].map(|index| loaded.block_station(BlockId(index)));
+        assert_eq!(stations, [Some("Köln Hbf"), None]);
+        assert_eq!(loaded.digest(), layout.digest());
+    }
+}
+
+#[test]
+fn names_with_invisible_characters_are_refused_unless_stored() {
+    for character in ['\u{200b}', '\u{202e}', '\u{2028}', '\u{3164}', '\u{a0}'] {
+        let name = format!("Loop{character}1");
+        let error = Layout::from_bytes(SAMPLE.replace("Loop 2", &name).as_bytes()).unwrap_err();
+        let message = error.to_string();
+        let expected = format!("U+{:04X}", u32::from(character));
+        assert!(
+            message.contains(&expected) && message.is_ascii(),
+            "{message}"
+        );
+
+        let bytes = encode_binary(1, &[&name], ());
+        let stored = Layout::from_bytes(&bytes).unwrap();
+        assert_eq!(stored.to_bytes(), bytes);
+        assert!(stored.check_new_layout_rules().is_err());
+    }
+}
+
+#[test]
+fn invisible_characters_match_the_unicode_database() {
+    let pattern = r"[\p{Default_Ignorable_Code_Point}\p{Cc}\s\u{2800}\u{fff9}-\u{fffb}--\x20]";
+    let characters: String = ('\0'..=char::MAX).collect();
+    let regex = regex::Regex::new(pattern).unwrap();
+    let expected = regex.find_iter(&characters).map(|found| found.as_str());
+    assert!(expected.eq(characters.matches(vumara_layout::is_invisible)));
+}
+
+#[test]
+fn errors_escape_and_truncate_foreign_text() {
+    let field = format!(r#""\u001b[2J\nerror: {}""#, "x".repeat(10_000));
+    let text = SAMPLE.replacen(r#""platform""#, &field, 1);
+    let message = Layout::from_bytes(text.as_bytes()).unwrap_err().to_string();
+    assert!(
+        message.contains(r"\u{1b}[2J\nerror") && message.contains("line 15"),
+        "{message}"
+    );
+    assert!(message.len() < 1000 && !message.contains(char::is_control));
+}
+
+#[test]
+fn dense_block_is_refused() {
+    let links: Vec<_> = (0..33 * 32)
+        .map(|index| (index / 32, 33 + index % 32))
+        .collect();
+    let message = Layout::from_links(&[&links]).unwrap_err().to_string();
+    assert!(
+        message.starts_with("blocks[0].links.length=1056:"),
+        "{message}"
+    );
 }

@@ -14,6 +14,8 @@ use crate::route::{Circuit, list_passages};
 
 /// Bounds the search for a way back, which keeps the total time linear in the block count.
 const MAX_VISITED_SEGMENT_COUNT: usize = 1000;
+/// Every segment of a double slip is tried. More would take time quadratic in a block's links.
+const MAX_STARTS_PER_BLOCK: usize = 8;
 /// The cost of a block that cannot become a berth, relative to an unused block.
 const SHARED_BLOCK_COST: u32 = 4;
 
@@ -53,7 +55,8 @@ pub(crate) fn search_routes(layout: &Layout, min_berth_length_m: u32) -> Vec<Cir
     };
     let mut circuits = Vec::new();
     for (max_walk_length, min_berth_count) in PASSES {
-        for start in layout.segments() {
+        let list_starts = |block| layout.block_segments(block).take(MAX_STARTS_PER_BLOCK);
+        for start in layout.blocks().flat_map(list_starts) {
             if search.can_become_berth(layout.segment_block(start))
                 && let Some(segments) = search.find_candidate(start, max_walk_length)
             {

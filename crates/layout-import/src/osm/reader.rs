@@ -3,10 +3,22 @@
 
 use std::collections::{HashMap, HashSet};
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use osmpbf::{Element, ElementReader};
+use osmpbf::{BlobDecode, BlobError, BlobReader, Element, ErrorKind, HeaderBlock, Way};
+use rayon::iter::{ParallelBridge, ParallelIterator};
+use vumara_layout::{FormatError, LayoutError, sanitize_name};
 
 use crate::network::Coordinate;
+
+const SUPPORTED_FEATURES: [&str; 3] = ["OsmSchema-V0.6", "DenseNodes", "LocationsOnWays"];
+/// The latitude that osmium stores in a way for a node that the extract lacks.
+const UNDEFINED_NANO_LATITUDE: i64 = 100 * i32::MAX as i64;
+
+/// The string table of a block, to which tags refer by index.
+type Strings = [Vec<u8>];
+/// Values stay bytes, because the library's text iterator ends at the first invalid UTF-8.
+type Tags<'a> = HashMap<&'a [u8], &'a [u8]>;
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(super) enum NodeKind {
@@ -21,10 +33,12 @@ pub(super) enum NodeKind {
     Station,
 }
 
-#[derive(Clone, Copy)]
+#[derive(PartialEq)]
 pub(super) struct Node {
     pub coordinate: Coordinate,
     pub kind: NodeKind,
+    /// A valid name, or empty.
+    pub station_name: String,
 }
 
 pub(super) struct Map {
@@ -34,75 +48,204 @@ pub(super) struct Map {
     pub nodes: HashMap<i64, Node>,
 }
 
-pub(super) fn read_map(path: &Path, railway_types: &[String]) -> osmpbf::Result<Map> {
-    let is_track_tag = |(key, value): (&str, &str)| {
-        key == "railway" && railway_types.iter().any(|name| name == value)
-    };
-    let mut ways = collect_elements(path, |element| match element {
-        Element::Way(way) if way.tags().any(is_track_tag) => {
-            Some((way.id(), way.refs().collect::<Vec<_>>()))
+impl Map {
+    pub fn compute_distance_m(&self, nodes: [i64; 2]) -> f64 {
+        let [from, to] = nodes.map(|node| self.nodes[&node].coordinate);
+        from.compute_distance_m(to)
+    }
+}
+
+#[derive(PartialEq)]
+struct WayRecord {
+    node_ids: Vec<i64>,
+    /// The nodes whose coordinates the way itself stores.
+    nodes: Vec<(i64, Node)>,
+}
+
+/// Refuses a file whose track has more than `max_element_count` ways, nodes or node references.
+pub(super) fn read_map(
+    path: &Path,
+    railway_types: &[String],
+    max_element_count: u64,
+) -> Result<Map, FormatError> {
+    let element_count = AtomicU64::new(0);
+    let count_elements = |count: usize| {
+        let total = element_count.fetch_add(count as u64, Ordering::Relaxed) + count as u64;
+        if total <= max_element_count {
+            return Ok(());
         }
-        _ => None,
-    })?;
-    ways.sort();
-    let node_ids: HashSet<i64> = ways
-        .iter()
-        .flat_map(|(_, node_ids)| node_ids.iter().copied())
-        .collect();
-    let create_node = |longitude, latitude, kind| Node {
-        coordinate: Coordinate {
-            longitude,
-            latitude,
-        },
-        kind,
+        let reason = format!("exceeds {max_element_count}, the limit for a file of this size");
+        Err(LayoutError::new("track_node_count", total, reason))
     };
-    let nodes = collect_elements(path, |element| match element {
-        Element::Node(node) if node_ids.contains(&node.id()) => Some((
-            node.id(),
-            create_node(node.lon(), node.lat(), classify_node(node.tags())),
-        )),
-        Element::DenseNode(node) if node_ids.contains(&node.id()) => Some((
-            node.id(),
-            create_node(node.lon(), node.lat(), classify_node(node.tags())),
-        )),
-        _ => None,
+    let ways = collect_elements(path, "way", |element, strings| match element {
+        Element::Way(way) if way.info().visible() && is_track(&way, strings, railway_types) => {
+            count_elements(way.raw_refs().len().max(1))?;
+            Ok(Some((way.id(), convert_way(&way)?)))
+        }
+        _ => Ok(None),
     })?;
-    Ok(Map {
-        ways,
-        nodes: nodes.into_iter().collect(),
+    let node_ids: HashSet<i64> = (ways.iter())
+        .flat_map(|(_, way)| way.node_ids.iter().copied())
+        .collect();
+    element_count.store(0, Ordering::Relaxed);
+    let nodes = collect_elements(path, "node", |element, strings| {
+        let (id, longitude, latitude, tags) = match element {
+            Element::Node(node) if node_ids.contains(&node.id()) && node.info().visible() => (
+                node.id(),
+                node.lon(),
+                node.lat(),
+                resolve_tags(node.raw_tags(), strings).collect(),
+            ),
+            Element::DenseNode(node)
+                if node_ids.contains(&node.id())
+                    && node.info().is_none_or(|info| info.visible()) =>
+            {
+                let indexes = node
+                    .raw_tags()
+                    .map(|(key, value)| (key as u32, value as u32));
+                (
+                    node.id(),
+                    node.lon(),
+                    node.lat(),
+                    resolve_tags(indexes, strings).collect(),
+                )
+            }
+            _ => return Ok(None),
+        };
+        count_elements(1)?;
+        create_node(id, longitude, latitude, &tags).map(Some)
+    })?;
+    let mut map = Map {
+        ways: Vec::new(),
+        nodes: HashMap::new(),
+    };
+    for (id, way) in ways {
+        map.ways.push((id, way.node_ids));
+        map.nodes.extend(way.nodes);
+    }
+    // A separate node has tags, so it replaces a way's copy.
+    map.nodes.extend(nodes);
+    Ok(map)
+}
+
+/// Returns the converted elements by ascending id. `kind` names them in an error.
+fn collect_elements<T: Send + PartialEq>(
+    path: &Path,
+    kind: &str,
+    convert: impl Fn(Element, &Strings) -> Result<Option<(i64, T)>, LayoutError> + Sync,
+) -> Result<Vec<(i64, T)>, FormatError> {
+    let convert_blob = |blob: osmpbf::Result<osmpbf::Blob>| -> Result<Vec<_>, FormatError> {
+        match blob
+            .map_err(convert_error)?
+            .decode()
+            .map_err(convert_error)?
+        {
+            BlobDecode::OsmHeader(header) => check_features(&header)?,
+            BlobDecode::OsmData(block) => {
+                let strings = block.raw_stringtable();
+                let elements = block
+                    .elements()
+                    .filter_map(|element| convert(element, strings).transpose());
+                return Ok(elements.collect::<Result<_, _>>()?);
+            }
+            BlobDecode::Unknown(_) => {}
+        }
+        Ok(Vec::new())
+    };
+    let mut blobs = BlobReader::from_path(path).map_err(convert_error)?;
+    // The header comes first, and its error takes precedence over those that it explains.
+    let mut elements = blobs.next().map_or(Ok(Vec::new()), convert_blob)?;
+    let lists: Vec<_> = (blobs.par_bridge().map(convert_blob)).collect::<Result<_, _>>()?;
+    elements.extend(lists.into_iter().flatten());
+    elements.sort_by_key(|(id, _)| *id);
+    elements.dedup();
+    if let Some(pair) = elements.windows(2).find(|pair| pair[0].0 == pair[1].0) {
+        let reason = "occurs in several versions; keep the newest with `osmium time-filter`";
+        return Err(LayoutError::new(kind, pair[0].0, reason).into());
+    }
+    Ok(elements)
+}
+
+fn check_features(header: &HeaderBlock) -> Result<(), LayoutError> {
+    let mut features = header.required_features().iter();
+    let Some(feature) = features.find(|name| !SUPPORTED_FEATURES.contains(&name.as_str())) else {
+        return Ok(());
+    };
+    let reason = match feature.as_str() {
+        "HistoricalInformation" => {
+            "is not supported; extract the current map with `osmium time-filter FILE -o current.osm.pbf`"
+        }
+        _ => "is not supported",
+    };
+    Err(LayoutError::new("required_features", feature, reason))
+}
+
+fn convert_error(error: osmpbf::Error) -> FormatError {
+    FormatError::Malformed(match error.kind() {
+        // The library reports a blob without raw or zlib data as empty.
+        ErrorKind::Blob(BlobError::Empty) => "the PBF file uses a compression other than zlib, such as LZ4; convert it with `osmium cat FILE -o zlib.osm.pbf`".into(),
+        _ => format!("invalid OpenStreetMap PBF: {error}"),
     })
 }
 
-fn collect_elements<T: Send>(
-    path: &Path,
-    convert: impl Fn(Element) -> Option<T> + Send + Sync,
-) -> osmpbf::Result<Vec<T>> {
-    ElementReader::from_path(path)?.par_map_reduce(
-        |element| Vec::from_iter(convert(element)),
-        Vec::new,
-        |mut left, right| {
-            left.extend(right);
-            left
-        },
-    )
+fn resolve_tags(
+    indexes: impl Iterator<Item = (u32, u32)>,
+    strings: &Strings,
+) -> impl Iterator<Item = (&[u8], &[u8])> {
+    let get_string = |index: u32| strings.get(index as usize).map(Vec::as_slice);
+    indexes.filter_map(move |(key, value)| get_string(key).zip(get_string(value)))
 }
 
-fn classify_node<'a>(tags: impl Iterator<Item = (&'a str, &'a str)>) -> NodeKind {
-    let tags: HashMap<&str, &str> = tags.collect();
-    let has_signal = |key: &str| tags.get(key).is_some_and(|&value| value != "no");
-    match tags.get("railway").copied() {
-        Some("switch") if tags.get("railway:switch") == Some(&"single_slip") => {
+fn is_track(way: &Way, strings: &Strings, railway_types: &[String]) -> bool {
+    resolve_tags(way.raw_tags(), strings).any(|(key, value)| {
+        key == b"railway" && railway_types.iter().any(|name| name.as_bytes() == value)
+    })
+}
+
+fn convert_way(way: &Way) -> Result<WayRecord, LayoutError> {
+    let nodes = (way.refs().zip(way.node_locations()))
+        .filter(|(_, location)| location.nano_lat() != UNDEFINED_NANO_LATITUDE)
+        .map(|(id, location)| create_node(id, location.lon(), location.lat(), &Tags::new()));
+    Ok(WayRecord {
+        node_ids: way.refs().collect(),
+        nodes: nodes.collect::<Result<_, _>>()?,
+    })
+}
+
+fn create_node(
+    id: i64,
+    longitude: f64,
+    latitude: f64,
+    tags: &Tags,
+) -> Result<(i64, Node), LayoutError> {
+    let kind = classify_node(tags);
+    let name = tags.get(&b"name"[..]).filter(|_| kind == NodeKind::Station);
+    let node = Node {
+        coordinate: Coordinate::new(longitude, latitude, || format!("node/{id}"))?,
+        kind,
+        station_name: name.map_or_else(String::new, |name| {
+            sanitize_name(&String::from_utf8_lossy(name))
+        }),
+    };
+    Ok((id, node))
+}
+
+fn classify_node(tags: &Tags) -> NodeKind {
+    let get_tag = |key: &str| tags.get(key.as_bytes()).copied();
+    let has_signal = |key: &str| get_tag(key).is_some_and(|value| value != b"no");
+    match get_tag("railway") {
+        Some(b"switch") if get_tag("railway:switch") == Some(b"single_slip") => {
             NodeKind::SingleSlip
         }
-        Some("switch") => NodeKind::Switch,
-        Some("railway_crossing") => NodeKind::Crossing,
-        Some("buffer_stop") => NodeKind::BufferStop,
-        Some("vacancy_detection") => NodeKind::Detector,
-        Some("stop" | "halt" | "station") => NodeKind::Station,
+        Some(b"switch") => NodeKind::Switch,
+        Some(b"railway_crossing") => NodeKind::Crossing,
+        Some(b"buffer_stop") => NodeKind::BufferStop,
+        Some(b"vacancy_detection") => NodeKind::Detector,
+        Some(b"stop" | b"halt" | b"station") => NodeKind::Station,
         _ if has_signal("railway:signal:main") || has_signal("railway:signal:combined") => {
             NodeKind::Detector
         }
-        _ if tags.get("public_transport") == Some(&"stop_position") => NodeKind::Station,
+        _ if get_tag("public_transport") == Some(b"stop_position") => NodeKind::Station,
         _ => NodeKind::Plain,
     }
 }

@@ -16,12 +16,17 @@ fn import_map(nodes: &[(f64, f64, NodeKind)], ways: &[&[i64]]) -> Import {
             latitude: y / 1000.0,
         },
         kind,
+        station_name: String::new(),
     };
     let map = Map {
         ways: (0..).zip(ways.iter().map(|way| way.to_vec())).collect(),
         nodes: (0..).zip(nodes.iter().map(create_node)).collect(),
     };
-    derive_layout(build_network(&map, 500.0), SourceFormat::OpenStreetMap).unwrap()
+    derive_layout(
+        build_network(&map, 500.0, u64::MAX).unwrap(),
+        SourceFormat::OpenStreetMap,
+    )
+    .unwrap()
 }
 
 fn list_lengths_m(layout: &Layout) -> Vec<u32> {

@@ -4,8 +4,13 @@
 use std::collections::{BTreeMap, HashSet};
 use std::f64::consts::{FRAC_PI_2, FRAC_PI_3, PI, TAU};
 
+use vumara_layout::LayoutError;
+
 use super::reader::{Map, NodeKind};
-use crate::network::{Cut, Network, Switch, Track, TrackEnd, accumulate_distances_m, add_warning};
+use crate::network::{
+    Cut, MAX_PORTS_PER_SWITCH, Network, StationPoint, Switch, Track, TrackEnd,
+    accumulate_distances_m, add_warning,
+};
 
 /// The distance of a detector from its switch.
 const SWITCH_CLEARANCE_M: f64 = 25.0;
@@ -13,6 +18,9 @@ const SWITCH_CLEARANCE_M: f64 = 25.0;
 const MIN_DETECTOR_SPACING_M: f64 = 40.0;
 /// The sharpest change of direction through a switch, in radians.
 const MAX_SWITCH_TURN: f64 = FRAC_PI_3;
+
+/// Consecutive nodes of a way that are further apart include one with wrong coordinates.
+const MAX_EDGE_LENGTH_M: f64 = 100_000.0;
 
 /// A neighbouring node, and the way that leads to it.
 #[derive(Clone, Copy)]
@@ -32,9 +40,20 @@ struct Graph<'a> {
     edges: BTreeMap<i64, Vec<Edge>>,
 }
 
-pub(super) fn build_network(map: &Map, max_block_length_m: f64) -> Network {
+pub(super) fn build_network(
+    map: &Map,
+    max_block_length_m: f64,
+    max_block_count: u64,
+) -> Result<Network, LayoutError> {
     let mut network = Network::default();
-    let graph = Graph::new(map, &mut network.warnings);
+    let graph = Graph::new(map, &mut network.warnings)?;
+    let length_m = graph.compute_total_length_m();
+    if length_m / max_block_length_m > max_block_count as f64 {
+        let reason = format!(
+            "needs more than {max_block_count} blocks of max_block_length_m={max_block_length_m}, the limit for a file of this size"
+        );
+        return Err(LayoutError::new("total_length_m", length_m as u64, reason));
+    }
     let mut legs: BTreeMap<i64, Vec<Leg>> = BTreeMap::new();
     let mut visited_edges = HashSet::new();
     // After the tracks between junctions, only rings remain. Each starts at any of its nodes.
@@ -76,11 +95,11 @@ pub(super) fn build_network(map: &Map, max_block_length_m: f64) -> Network {
             ports: legs.iter().map(|leg| leg.track_end).collect(),
         });
     }
-    network
+    Ok(network)
 }
 
 impl<'a> Graph<'a> {
-    fn new(map: &'a Map, warnings: &mut Vec<String>) -> Self {
+    fn new(map: &'a Map, warnings: &mut Vec<String>) -> Result<Self, LayoutError> {
         let mut edges: BTreeMap<i64, Vec<Edge>> = BTreeMap::new();
         let mut incomplete_ways = Vec::new();
         for (way, nodes) in &map.ways {
@@ -92,11 +111,16 @@ impl<'a> Graph<'a> {
                 .windows(2)
                 .filter(|pair| pair[0] != pair[1] && pair.iter().all(is_present))
             {
+                check_edge_length(map, *way, [pair[0], pair[1]])?;
                 for (from, node) in [(pair[0], pair[1]), (pair[1], pair[0])] {
                     // Overlapping ways describe one track.
                     let neighbours = edges.entry(from).or_default();
                     if neighbours.iter().all(|edge| edge.node != node) {
                         neighbours.push(Edge { node, way: *way });
+                    }
+                    if neighbours.len() > MAX_PORTS_PER_SWITCH {
+                        let reason = format!("joins more than {MAX_PORTS_PER_SWITCH} tracks");
+                        return Err(LayoutError::new("node", from, reason));
                     }
                 }
             }
@@ -106,7 +130,16 @@ impl<'a> Graph<'a> {
             "ways with nodes outside the file, which were cut there",
             &incomplete_ways,
         );
-        Self { map, edges }
+        Ok(Self { map, edges })
+    }
+
+    fn compute_total_length_m(&self) -> f64 {
+        let pairs = (self.edges.iter())
+            .flat_map(|(&from, edges)| edges.iter().map(move |edge| [from, edge.node]));
+        pairs
+            .map(|pair| self.map.compute_distance_m(pair))
+            .sum::<f64>()
+            / 2.0
     }
 
     fn compute_heading(&self, from: i64, to: i64) -> f64 {
@@ -122,10 +155,7 @@ impl<'a> Graph<'a> {
         let [first, second] = self.edges[&node][..] else {
             return true;
         };
-        let has_length = |edge: Edge| {
-            accumulate_distances_m(&[node, edge.node].map(|id| self.map.nodes[&id].coordinate))[1]
-                > 0.0
-        };
+        let has_length = |edge: Edge| self.map.compute_distance_m([node, edge.node]) > 0.0;
         compute_turn(
             self.compute_heading(node, first.node),
             self.compute_heading(node, second.node),
@@ -159,8 +189,10 @@ impl<'a> Graph<'a> {
         let length_m = distances_m[nodes.len() - 1].max(1.0);
         let has_switch = ends.map(|node| self.edges[&node].len() > 1);
         let mut positions_m = place_switch_detectors(length_m, has_switch, ends[0] == ends[1]);
+        let fixed_positions_m = [&positions_m[..], &[0.0, length_m]].concat();
         for (_, position_m) in list_nodes(NodeKind::Detector) {
-            let mut others_m = positions_m.iter().copied().chain([0.0, length_m]);
+            // Signals come in ascending order, so the last one that was added is the nearest.
+            let mut others_m = fixed_positions_m.iter().chain(positions_m.last());
             if others_m.all(|other_m| (other_m - position_m).abs() >= MIN_DETECTOR_SPACING_M) {
                 positions_m.push(position_m);
             }
@@ -180,14 +212,37 @@ impl<'a> Graph<'a> {
         });
         Track {
             cuts: detectors.chain(buffer_stops).collect(),
-            station_positions_m: list_nodes(NodeKind::Station)
-                .map(|(_, position_m)| position_m)
+            station_points: list_nodes(NodeKind::Station)
+                .map(|(node, position_m)| StationPoint {
+                    position_m,
+                    name: self.map.nodes[node].station_name.clone(),
+                    is_platform: true,
+                })
                 .collect(),
             name,
             length_m,
             geometry,
         }
     }
+}
+
+fn check_edge_length(map: &Map, way: i64, nodes: [i64; 2]) -> Result<(), LayoutError> {
+    let length_m = map.compute_distance_m(nodes);
+    if length_m <= MAX_EDGE_LENGTH_M {
+        return Ok(());
+    }
+    let [first, second] = nodes.map(|node| {
+        let coordinate = map.nodes[&node].coordinate;
+        format!(
+            "{node} (latitude {:.4}, longitude {:.4})",
+            coordinate.latitude, coordinate.longitude
+        )
+    });
+    let reason = format!(
+        "its consecutive nodes {first} and {second} are more than {} km apart; correct the misplaced node, or remove it with `osmium removeid`",
+        MAX_EDGE_LENGTH_M / 1000.0
+    );
+    Err(LayoutError::new("way", way, reason))
 }
 
 /// Separates every switch from every other one, and a loop from its own switch.

@@ -52,6 +52,9 @@ impl Converter {
         if record.platform {
             self.builder.mark_platform(block);
         }
+        if let Some(station) = &record.station {
+            self.builder.set_station(block, station)?;
+        }
         Ok(())
     }
 

@@ -11,12 +11,14 @@ use std::marker::PhantomData;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::file::MAX_VERSION;
 use crate::{FormatError, Layout, LayoutError};
 pub(crate) use stream::stream_json;
 pub(crate) use writer::write_json;
 
 const FORMAT_NAME: &str = "vumara-layout";
-const VERSION: u32 = 1;
+/// The most bytes of a parser's message that are kept at each end, since it quotes the file.
+const MAX_MESSAGE_END_LENGTH: usize = 200;
 
 /// Parsed first, so that another format or version is reported instead of its unknown fields.
 #[derive(Deserialize)]
@@ -64,6 +66,8 @@ struct BlockRecord {
     length_m: f64,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     platform: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    station: Option<String>,
     links: Vec<[String; 2]>,
 }
 
@@ -112,7 +116,20 @@ fn parse_text<T: DeserializeOwned>(text: &str) -> Result<T, FormatError> {
 }
 
 fn create_syntax_error(cause: impl std::fmt::Display) -> FormatError {
-    FormatError::Malformed(format!("invalid JSON: {cause}"))
+    let mut message = format!("invalid JSON: {cause}");
+    if message.len() > 3 * MAX_MESSAGE_END_LENGTH {
+        let [start, end] = [
+            MAX_MESSAGE_END_LENGTH,
+            message.len() - MAX_MESSAGE_END_LENGTH,
+        ]
+        .map(|index| message.floor_char_boundary(index));
+        message.replace_range(start..end, "...");
+    }
+    FormatError::Malformed(message)
+}
+
+fn is_supported_version(version: f64) -> bool {
+    (1..=MAX_VERSION).any(|supported| version == f64::from(supported))
 }
 
 fn check_header(header: Header) -> Result<(), LayoutError> {
@@ -124,10 +141,11 @@ fn check_header(header: Header) -> Result<(), LayoutError> {
     }
     if let Some(version) = header
         .version
-        .filter(|version| version.as_f64() != Some(VERSION.into()))
+        .filter(|version| !version.as_f64().is_some_and(is_supported_version))
     {
-        let reason =
-            format!("must be the number {VERSION}, the only version that this program reads");
+        let reason = format!(
+            "must be a number from 1 to {MAX_VERSION}, the versions that this program reads"
+        );
         return Err(LayoutError::new(
             "version",
             format_args!("{version}"),

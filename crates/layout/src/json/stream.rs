@@ -11,7 +11,7 @@ use serde::de::{DeserializeSeed, Error, IgnoredAny, MapAccess, SeqAccess, Visito
 use serde::{Deserialize, Deserializer};
 
 use super::converter::Converter;
-use super::{FORMAT_NAME, VERSION};
+use super::{FORMAT_NAME, is_supported_version};
 use crate::file::BUFFER_BYTES;
 use crate::{FormatError, Layout, LayoutError};
 
@@ -83,7 +83,7 @@ impl DocumentReader {
     ) -> Result<(), A::Error> {
         match field {
             Field::Format if map.next_value::<String>()? == FORMAT_NAME => {}
-            Field::Version if map.next_value::<f64>()? == f64::from(VERSION) => {}
+            Field::Version if is_supported_version(map.next_value()?) => {}
             Field::Format | Field::Version => {
                 return Err(A::Error::custom("unsupported format or version"));
             }

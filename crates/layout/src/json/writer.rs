@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use serde::Serialize;
 
-use super::{BlockRecord, BoundaryRecord, FORMAT_NAME, RouteRecord, VERSION};
+use super::{BlockRecord, BoundaryRecord, FORMAT_NAME, RouteRecord};
 use crate::{BoundaryId, Layout, Point};
 
 /// Writes one record per line, so that files can be searched and compared.
@@ -12,7 +12,8 @@ pub(crate) fn write_json(layout: &Layout, mut writer: impl Write) -> io::Result<
     let format_name = |number: u32| format!("n{number}");
     write!(
         writer,
-        "{{\n  \"format\": \"{FORMAT_NAME}\",\n  \"version\": {VERSION}"
+        "{{\n  \"format\": \"{FORMAT_NAME}\",\n  \"version\": {}",
+        layout.format_version()
     )?;
     let boundaries = (0..layout.boundary_count()).map(|number| {
         let Point { x_m, y_m } = layout.boundary_position(BoundaryId(2 * number));
@@ -27,6 +28,7 @@ pub(crate) fn write_json(layout: &Layout, mut writer: impl Write) -> io::Result<
         name: layout.block_name(block).to_owned(),
         length_m: layout.block_length_m(block).into(),
         platform: layout.is_platform(block),
+        station: layout.block_station(block).map(str::to_owned),
         links: layout
             .block_links(block)
             .map(|(from, to)| [from, to].map(format_name))

@@ -1,0 +1,80 @@
+//! Characters that a reader cannot see, and names that contain none.
+
+use std::borrow::Cow;
+
+use crate::{LayoutError, normalize_name};
+
+pub(crate) const MAX_NAME_BYTES: usize = 200;
+
+/// Whether `character` has no glyph, changes the direction of text, or is whitespace other than
+/// U+0020. The ranges are Unicode's `Default_Ignorable_Code_Point`, the annotation controls and the
+/// blank Braille pattern. A table keeps a Unicode database out of a train's client.
+pub fn is_invisible(character: char) -> bool {
+    character.is_control()
+        || (character.is_whitespace() && character != ' ')
+        || matches!(
+            u32::from(character),
+            0xad | 0x34f
+                | 0x61c
+                | 0x115f..=0x1160
+                | 0x17b4..=0x17b5
+                | 0x180b..=0x180f
+                | 0x200b..=0x200f
+                | 0x202a..=0x202e
+                | 0x2060..=0x206f
+                | 0x2800
+                | 0x3164
+                | 0xfe00..=0xfe0f
+                | 0xfeff
+                | 0xffa0
+                | 0xfff0..=0xfffb
+                | 0x1bca0..=0x1bca3
+                | 0x1d173..=0x1d17a
+                | 0xe0000..=0xe0fff
+        )
+}
+
+/// Replaces each [invisible](is_invisible) character by an escape such as `\u{200b}`, which makes
+/// text from a file safe for a terminal or a page.
+pub fn escape_invisible(text: &str) -> Cow<'_, str> {
+    if !text.contains(is_invisible) {
+        return text.into();
+    }
+    let mut escaped = String::new();
+    for character in text.chars() {
+        match is_invisible(character) {
+            true => escaped.extend(character.escape_default()),
+            false => escaped.push(character),
+        }
+    }
+    escaped.into()
+}
+
+/// Makes a valid name, or an empty string, from another format's `text`. It leaves room for a
+/// suffix of 20 bytes.
+pub fn sanitize_name(text: &str) -> String {
+    let words: Vec<_> = (text.split(|character: char| character.is_whitespace()))
+        .map(|word| word.replace(is_invisible, ""))
+        .filter(|word| !word.is_empty())
+        .collect();
+    let name = words.join(" ");
+    let name = normalize_name(&name);
+    name[..name.floor_char_boundary(MAX_NAME_BYTES - 20)]
+        .trim_end()
+        .to_owned()
+}
+
+/// Refuses a `name` with an [invisible](is_invisible) character. `create_field` names it in the error.
+pub(crate) fn check_visible(
+    name: &str,
+    create_field: impl FnOnce() -> String,
+) -> Result<(), LayoutError> {
+    let Some(character) = name.chars().find(|&character| is_invisible(character)) else {
+        return Ok(());
+    };
+    let reason = format!(
+        "contains the invisible or direction-changing character U+{:04X}",
+        u32::from(character)
+    );
+    Err(LayoutError::new(create_field(), name, reason))
+}
