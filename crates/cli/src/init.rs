@@ -139,6 +139,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             ..GeneratorConfig::default()
         })?,
     };
+    layout.check_new_layout_rules()?;
     let train_count = choose_train_count(layout.block_count());
     let spare_train_count = arguments
         .spare_train_count

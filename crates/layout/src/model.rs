@@ -193,6 +193,15 @@ impl Layout {
         self.station_names.get(&block).map(String::as_str)
     }
 
+    /// The same layout without station names.
+    pub fn without_stations(self) -> Self {
+        Self {
+            station_names: BTreeMap::new(),
+            digest: OnceLock::new(),
+            ..self
+        }
+    }
+
     /// The lowest file version that can hold this layout. Files are written in it, so a layout
     /// keeps its digest when a later version is added.
     pub(crate) fn format_version(&self) -> u32 {

@@ -272,6 +272,7 @@ fn both_forms_preserve_station_names() {
         let stations = [0, 1].map(|index| loaded.block_station(BlockId(index)));
         assert_eq!(stations, [Some("Köln Hbf"), None]);
         assert_eq!(loaded.digest(), layout.digest());
+        assert_eq!(loaded.without_stations().digest(), parse_sample().digest());
     }
 }
 

@@ -109,7 +109,10 @@ fn create_cluster(
     ports: &mut PortReservations,
 ) -> Result<(ClusterConfig, u32)> {
     let (train_count, layout) = match layout {
-        Some(layout) => (choose_train_count(&layout, train_count)?, layout),
+        Some(layout) => {
+            layout.check_new_layout_rules()?;
+            (choose_train_count(&layout, train_count)?, layout)
+        }
         None => {
             let train_count = train_count.unwrap_or(DEFAULT_TRAIN_COUNT);
             let sensor_count = MIN_BLOCK_COUNT.max(train_count * BLOCKS_PER_TRAIN);
@@ -146,7 +149,11 @@ fn reopen_cluster(
     let config = ClusterConfig::load(&directory.get_cluster_file())?;
     let path = directory.0.display();
     ensure!(
-        layout.is_none_or(|layout| Digest(layout.digest()) == config.layout_digest),
+        layout.is_none_or(|layout| {
+            // A cluster may have been created from an import without station names.
+            Digest(layout.digest()) == config.layout_digest
+                || Digest(layout.without_stations().digest()) == config.layout_digest
+        }),
         "--layout differs from the layout of the cluster in {path}: choose another --data-dir"
     );
     let railway_path = directory.0.join(RAILWAY_FILE);
