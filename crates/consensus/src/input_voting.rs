@@ -63,7 +63,13 @@ fn hash_subset(inputs: &InputList, masks: &[u8], bit: u8) -> Digest {
 }
 
 fn encode_set_message(cluster: &Cluster, view: u64, header: &SetHeader, digest: Digest) -> Vec<u8> {
-    let payload = (view, header.clock_ms, &header.restart_nonces, digest);
+    let payload = (
+        view,
+        header.clock_ms,
+        header.aged_height,
+        &header.restart_nonces,
+        digest,
+    );
     cluster.encode_message(SignatureDomain::InputSet, &payload)
 }
 
@@ -99,7 +105,7 @@ pub struct DecodedSet {
 }
 
 impl DecodedSet {
-    /// Signs `inputs`, which are in strictly ascending slot order.
+    /// Like [`Self::sign_with_aged_height`], without an aged height.
     pub fn sign(
         identity: &Identity,
         view: u64,
@@ -107,10 +113,23 @@ impl DecodedSet {
         restart_nonces: Vec<u64>,
         inputs: impl Into<InputList>,
     ) -> Self {
+        Self::sign_with_aged_height(identity, view, clock_ms, 0, restart_nonces, inputs)
+    }
+
+    /// Signs `inputs`, which are in strictly ascending slot order.
+    pub fn sign_with_aged_height(
+        identity: &Identity,
+        view: u64,
+        clock_ms: u64,
+        aged_height: u64,
+        restart_nonces: Vec<u64>,
+        inputs: impl Into<InputList>,
+    ) -> Self {
         let inputs = inputs.into();
         let mut header = SetHeader {
             signer: identity.replica,
             clock_ms,
+            aged_height,
             restart_nonces,
             signature: Signature([0; 64]),
         };
@@ -302,7 +321,10 @@ impl MergedSets {
     fn build_batch(&self, parent: BatchId, view: u64) -> VotedBatch {
         let mut clock_readings: Vec<_> = self.headers.iter().map(|set| set.clock_ms).collect();
         clock_readings.sort_unstable();
-        let clock_ms = clock_readings[(clock_readings.len() - 1) / 2];
+        let clock_ms = clock_readings[(clock_readings.len() - 1) / 2].max(parent.time_ms);
+        let mut aged_heights: Vec<_> = self.headers.iter().map(|set| set.aged_height).collect();
+        aged_heights.sort_unstable();
+        let aged_height = *aged_heights.iter().nth_back(MATCH_QUORUM - 1).unwrap_or(&0);
 
         let listed_nonces = self.headers.iter().flat_map(|set| &set.restart_nonces);
         let mut listed_nonces: Vec<u64> = listed_nonces.copied().collect();
@@ -318,7 +340,14 @@ impl MergedSets {
             accepted.push(input.header);
         });
         VotedBatch {
-            batch: Batch::new(parent, view, clock_ms, restart_nonces, encoder.finish()),
+            batch: Batch::with_aged_height(
+                parent,
+                view,
+                clock_ms,
+                aged_height,
+                restart_nonces,
+                encoder.finish(),
+            ),
             accepted,
             rejected_slots,
         }

@@ -20,7 +20,7 @@ pub struct StartState {
     pub records: Vec<LogRecord>,
     /// Unpredictable, and new on every start.
     pub restart_nonce: u64,
-    /// Unix time. The wall clock is not read again.
+    /// Unix time, until the first [`crate::Node::set_wall_clock`].
     pub wall_clock_ms: u64,
 }
 

@@ -6,6 +6,7 @@
 pub mod agreement;
 mod chain;
 mod checkpoints;
+mod clocks;
 mod execution_tracker;
 mod fetcher;
 pub mod input_voting;

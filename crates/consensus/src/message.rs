@@ -65,11 +65,13 @@ impl Message {
 pub struct SetHeader {
     /// The replica that listed the inputs.
     pub signer: ReplicaId,
-    /// The signer's clock reading.
+    /// The signer's wall clock.
     pub clock_ms: u64,
+    /// The signer's statement for [`Batch::aged_height`].
+    pub aged_height: u64,
     /// The nonces of starting peers, ascending, and at most one per replica.
     pub restart_nonces: Vec<u64>,
-    /// Covers the view, `clock_ms`, `restart_nonces` and the digest of the inputs.
+    /// Covers the view, `clock_ms`, `aged_height`, `restart_nonces` and the digest of the inputs.
     pub signature: Signature,
 }
 
@@ -138,6 +140,8 @@ pub struct Heartbeat {
     pub has_starved_input: bool,
     /// The sender's highest final view. Unverified: it only prompts a peer to send its finalization.
     pub final_view: u64,
+    /// The sender's wall clock.
+    pub wall_clock_ms: u64,
     /// The sender's monotonic clock.
     pub sent_at: Micros,
     /// The recipient's last `sent_at`, plus the time for which the sender held it. Zero if none.

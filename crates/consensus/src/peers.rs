@@ -1,5 +1,6 @@
 //! What this replica knows of each peer, and how much work each may cause.
 
+use crate::clocks::WallClock;
 use crate::message::Heartbeat;
 use crate::token_bucket::TokenBucket;
 use crate::{MILLISECOND, Micros, SECOND, Settings};
@@ -56,6 +57,8 @@ pub(crate) struct Peer {
     ban: (Micros, Micros),
     /// Its clock minus this replica's monotonic clock, from the least delayed start-up answer.
     clock_offset_ms: Option<i128>,
+    /// From its last heartbeat.
+    pub(crate) wall_clock: Option<WallClock>,
     /// The `sent_at` of the last heartbeat, and its arrival time.
     last_heartbeat: Option<(Micros, Micros)>,
 }
@@ -94,6 +97,7 @@ impl Peer {
         self.record_suspected(heartbeat.suspected);
         self.is_voting = heartbeat.is_voting;
         self.final_view = heartbeat.final_view;
+        self.wall_clock = Some(WallClock::new(now, heartbeat.wall_clock_ms));
         self.last_heartbeat = Some((heartbeat.sent_at, now));
         if heartbeat.is_voting {
             self.restart_nonce = None;
@@ -162,6 +166,7 @@ impl Peers {
                 violation_count: 0,
                 ban: (0, 0),
                 clock_offset_ms: None,
+                wall_clock: None,
                 last_heartbeat: None,
             }),
             all: ReplicaId::all().filter(|replica| *replica != own).collect(),

@@ -28,6 +28,8 @@ pub struct PeerStatus {
     pub is_skipped: bool,
     /// The smoothed round trip time.
     pub round_trip_us: u64,
+    /// Its wall clock minus the reporting replica's, less the one-way delay. Zero unless it is live.
+    pub clock_offset_ms: i64,
     /// The batches for which its answers differed from those of 3 other replicas.
     pub outvoted_count: u64,
     /// Its messages that no correct replica sends.
@@ -49,6 +51,8 @@ pub struct NodeStatus {
     pub final_time_ms: u64,
     /// The time since the final height last rose, or since the start.
     pub final_age_ms: u64,
+    /// This replica's wall clock minus the median of the live replicas' wall clocks.
+    pub clock_offset_ms: i64,
     /// The height of the executed state.
     pub executed_height: u64,
     /// The height of the newest checkpoint that 5 replicas, including this one, have synced.

@@ -6,6 +6,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::io;
 
+/// The real time for which a replica has seen a height final before it states that height as aged.
+pub const AGED_HEIGHT_INTERVAL_MS: u64 = 1_000;
+
+/// Set in the encoded count of restart nonces if an aged height follows them. Version 1 had none.
+const AGED_HEIGHT_FLAG: u32 = 1 << 31;
+
 /// Names a batch. Votes sign all four fields, so a certificate proves the height and the time, and
 /// a replica can extend a notarized batch whose body it has not received.
 #[derive(
@@ -29,7 +35,7 @@ pub struct BatchId {
     pub view: u64,
     /// One more than the parent's height.
     pub height: u64,
-    /// The batch time, which is never less than the parent's.
+    /// The median of the replicas' wall clocks. It is only a label, and may be less than the parent's.
     pub time_ms: u64,
     /// Covers the other fields, the parent and the inputs.
     pub digest: Digest,
@@ -41,35 +47,73 @@ pub struct Batch {
     id: BatchId,
     parent: BatchId,
     restart_nonces: Vec<u64>,
+    /// `None` in a batch of version 1.
+    aged_height: Option<u64>,
     inputs: EncodedInputs,
 }
 
 impl Batch {
-    /// Creates the child of `parent` in `view`. Its time is the later of `clock_ms` and the parent's.
+    /// Creates the child of `parent` in `view`, without an aged height.
     pub fn new(
         parent: BatchId,
         view: u64,
-        clock_ms: u64,
+        time_ms: u64,
         restart_nonces: Vec<u64>,
         inputs: EncodedInputs,
     ) -> Self {
-        let height = parent.height.saturating_add(1);
-        let time_ms = clock_ms.max(parent.time_ms);
-        let inputs_digest = HashDomain::BATCH_INPUTS.hash_bytes(&inputs.bytes);
-        let count = inputs.input_count;
-        let header = borsh::to_vec(&(parent, view, time_ms, &restart_nonces, count, inputs_digest))
-            .expect("writing to a Vec cannot fail");
-        Self {
+        Self::with_aged_height(parent, view, time_ms, 0, restart_nonces, inputs)
+    }
+
+    /// Creates the child of `parent` in `view`. See [`Self::aged_height`].
+    pub fn with_aged_height(
+        parent: BatchId,
+        view: u64,
+        time_ms: u64,
+        aged_height: u64,
+        restart_nonces: Vec<u64>,
+        inputs: EncodedInputs,
+    ) -> Self {
+        let aged_height = Some(aged_height);
+        Self::from_fields(parent, view, time_ms, restart_nonces, aged_height, inputs)
+    }
+
+    fn from_fields(
+        parent: BatchId,
+        view: u64,
+        time_ms: u64,
+        restart_nonces: Vec<u64>,
+        aged_height: Option<u64>,
+        inputs: EncodedInputs,
+    ) -> Self {
+        let mut batch = Self {
             id: BatchId {
                 view,
-                height,
+                height: parent.height.saturating_add(1),
                 time_ms,
-                digest: HashDomain::BATCH.hash_bytes(&header),
+                digest: Digest::default(),
             },
             parent,
             restart_nonces,
+            aged_height,
             inputs,
-        }
+        };
+        let inputs_digest = HashDomain::BATCH_INPUTS.hash_bytes(&batch.inputs.bytes);
+        let mut bytes = Vec::with_capacity(160);
+        (batch.write_header(&mut bytes))
+            .and_then(|()| borsh::to_writer(&mut bytes, &(batch.inputs.input_count, inputs_digest)))
+            .expect("writing to a Vec cannot fail");
+        batch.id.digest = HashDomain::BATCH.hash_bytes(&bytes);
+        batch
+    }
+
+    /// Writes everything before the inputs.
+    fn write_header<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flag = self.aged_height.map_or(0, |_| AGED_HEIGHT_FLAG);
+        let nonce_count = self.restart_nonces.len() as u32 | flag;
+        let fields = (self.parent, self.id.view, self.id.time_ms, nonce_count);
+        BorshSerialize::serialize(&fields, writer)?;
+        (self.restart_nonces.iter().chain(&self.aged_height))
+            .try_for_each(|value| BorshSerialize::serialize(value, writer))
     }
 
     /// The identifier that votes sign.
@@ -87,6 +131,19 @@ impl Batch {
         &self.restart_nonces
     }
 
+    /// A height that some correct replica had seen final for [`AGED_HEIGHT_INTERVAL_MS`] of its
+    /// monotonic clock before this batch was decided, or 0. It is the third highest of the input
+    /// sets' statements, and execution's only evidence that time has passed.
+    pub fn aged_height(&self) -> u64 {
+        self.aged_height.unwrap_or(0)
+    }
+
+    /// Whether this is a stored batch of version 1, whose inputs carry timestamps instead of
+    /// heights. Only decoding creates one.
+    pub fn is_version_1(&self) -> bool {
+        self.aged_height.is_none()
+    }
+
     /// The accepted inputs, in ascending slot order with at most one per slot.
     pub fn inputs(&self) -> &EncodedInputs {
         &self.inputs
@@ -100,28 +157,29 @@ impl Batch {
 
 impl BorshSerialize for Batch {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let BatchId { view, time_ms, .. } = self.id;
-        let fields = (
-            self.parent,
-            view,
-            time_ms,
-            &self.restart_nonces,
-            &self.inputs,
-        );
-        BorshSerialize::serialize(&fields, writer)
+        self.write_header(writer)?;
+        BorshSerialize::serialize(&self.inputs, writer)
     }
 }
 
 impl BorshDeserialize for Batch {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (parent, view, time_ms, restart_nonces, inputs): (BatchId, _, _, _, _) =
+        let (parent, view, time_ms, nonce_count): (BatchId, u64, u64, u32) =
             BorshDeserialize::deserialize_reader(reader)?;
-        if time_ms < parent.time_ms {
-            return Err(io::Error::other(format!(
-                "time_ms={time_ms} must be at least parent.time_ms={}",
-                parent.time_ms
-            )));
-        }
-        Ok(Self::new(parent, view, time_ms, restart_nonces, inputs))
+        let restart_nonces = (0..nonce_count & !AGED_HEIGHT_FLAG)
+            .map(|_| u64::deserialize_reader(reader))
+            .collect::<io::Result<_>>()?;
+        let aged_height = (nonce_count & AGED_HEIGHT_FLAG != 0)
+            .then(|| u64::deserialize_reader(reader))
+            .transpose()?;
+        let inputs = EncodedInputs::deserialize_reader(reader)?;
+        Ok(Self::from_fields(
+            parent,
+            view,
+            time_ms,
+            restart_nonces,
+            aged_height,
+            inputs,
+        ))
     }
 }

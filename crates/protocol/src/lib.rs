@@ -24,7 +24,7 @@ mod vote;
 pub use answer::{
     Answer, AnswerCertificate, AnswerProof, AnswerTree, MAX_MERKLE_PATH_LENGTH, Outcome, RootCache,
 };
-pub use batch::{Batch, BatchId};
+pub use batch::{AGED_HEIGHT_INTERVAL_MS, Batch, BatchId};
 pub use checkpoint::{CHUNK_BYTES, Checkpoint, CheckpointVote, SnapshotImage};
 pub use cluster::{CertificateError, Cluster, ClusterId, Identity};
 pub use digest::{Digest, HashDomain};

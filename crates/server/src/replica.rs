@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use mio::Waker;
@@ -27,7 +27,7 @@ use crate::persistence::{
 use crate::service::ServiceThread;
 use crate::socket::bind_listener;
 use crate::status::StatusBoard;
-use crate::timer::{Clock, PrecisePoll, WAKER_TOKEN};
+use crate::timer::{Clock, PrecisePoll, WAKER_TOKEN, read_wall_clock_ms};
 use crate::{Hooks, ReplicaConfig};
 
 /// About the memory that batches and checkpoints add to the state under load.
@@ -71,14 +71,11 @@ fn recover_state(
         record_count = records.len(),
         "data directory is open"
     );
-    let wall_clock = SystemTime::UNIX_EPOCH
-        .elapsed()
-        .context("the system clock is before 1970")?;
     let start = StartState {
         snapshot: Some(snapshot),
         records,
         restart_nonce: rand::random(),
-        wall_clock_ms: wall_clock.as_millis() as u64,
+        wall_clock_ms: read_wall_clock_ms(),
     };
     Ok((log, directory.get_snapshot_store(), start))
 }

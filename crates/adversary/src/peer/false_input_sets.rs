@@ -79,7 +79,14 @@ fn sign_set(knowledge: &Knowledge, view: u64, mut inputs: Vec<Input>) -> Message
     inputs.sort_by_key(|input| input.header.slot());
     inputs.dedup_by_key(|input| input.header.slot());
     let clock_ms = if view.is_multiple_of(2) { u64::MAX } else { 0 };
-    let set = DecodedSet::sign(&knowledge.identity, view, clock_ms, vec![view], inputs);
+    let set = DecodedSet::sign_with_aged_height(
+        &knowledge.identity,
+        view,
+        clock_ms,
+        clock_ms,
+        vec![view],
+        inputs,
+    );
     Message::InputSet(Arc::new(set.encode()))
 }
 

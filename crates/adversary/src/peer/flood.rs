@@ -123,6 +123,7 @@ fn create_future_message(context: &mut Context<'_>, signature: Signature) -> Mes
         2 => create_proposal(context, distance, signature, 0),
         3 => Message::Start { nonce: view },
         4 => Message::Heartbeat(Heartbeat {
+            wall_clock_ms: u64::MAX,
             suspected: context.knowledge.select_victims(2),
             is_voting: true,
             is_lagging: true,
@@ -187,6 +188,7 @@ fn send_large_message(context: &mut Context<'_>, signature: Signature, byte_coun
                     header: SetHeader {
                         signer: knowledge.identity.replica,
                         clock_ms: 0,
+                        aged_height: 0,
                         restart_nonces: vec![0; byte_count / 8],
                         signature,
                     },

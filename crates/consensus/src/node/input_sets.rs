@@ -114,10 +114,11 @@ impl Node {
         let mut nonces: Vec<u64> = nonces.collect();
         nonces.sort_unstable();
         nonces.dedup();
-        let set = DecodedSet::sign(
+        let set = DecodedSet::sign_with_aged_height(
             &self.identity,
             view,
-            self.read_clock_ms(now),
+            self.wall_clock.read_ms(now),
+            self.height_ages.get_aged_height(),
             nonces,
             inputs,
         );

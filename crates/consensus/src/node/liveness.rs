@@ -123,6 +123,7 @@ impl Node {
         for peer in self.peers.all.iter() {
             let echo = self.peers[peer].take_echo(now);
             let heartbeat = Heartbeat {
+                wall_clock_ms: self.wall_clock.read_ms(now),
                 suspected: self.suspected,
                 is_voting,
                 is_lagging: self.execution.is_lagging(&self.agreement.finalized()),

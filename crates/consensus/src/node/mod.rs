@@ -11,6 +11,7 @@ mod voting;
 use crate::agreement::Agreement;
 use crate::chain::Chain;
 use crate::checkpoints::Checkpoints;
+use crate::clocks::{HeightAges, WallClock};
 use crate::execution_tracker::ExecutionTracker;
 use crate::fetcher::Fetcher;
 use crate::message::Proposal;
@@ -77,8 +78,8 @@ pub struct Node {
     limits: Limits,
     outbox: Outbox,
     deadline: Micros,
-    /// Added to the monotonic clock to get this replica's reading of batch time.
-    clock_offset_ms: i128,
+    wall_clock: WallClock,
+    height_ages: HeightAges,
 
     pool: Pool,
     collector: SetCollector,
@@ -150,7 +151,8 @@ impl Node {
             limits,
             outbox: Outbox::default(),
             deadline: now,
-            clock_offset_ms: i128::from(start.wall_clock_ms) - i128::from(now / MILLISECOND),
+            wall_clock: WallClock::new(now, start.wall_clock_ms),
+            height_ages: HeightAges::default(),
             pool: Pool::new(cluster.roster, limits),
             collector: SetCollector::default(),
             proposals: ProposalBuffer::default(),
@@ -194,12 +196,17 @@ impl Node {
             identity,
         };
         node.replay_log(start.records);
-        node.follow_batch_time(now, node.agreement.find_highest_notarized().time_ms);
         if let Some(image) = start.snapshot {
             node.restore_state(image.clone());
             node.announce_snapshot(image);
         }
         node
+    }
+
+    /// Records that the wall clock shows `wall_clock_ms` at `now`. A driver calls it several times
+    /// a second. The wall clock only labels batches.
+    pub fn set_wall_clock(&mut self, now: Micros, wall_clock_ms: u64) {
+        self.wall_clock = WallClock::new(now, wall_clock_ms);
     }
 
     /// Pools `inputs`, which are authenticated and passed [`vumara_protocol::Input::validate`].
@@ -211,6 +218,7 @@ impl Node {
     #[must_use]
     pub fn poll(&mut self, now: Micros) -> Vec<Action> {
         self.deadline = Micros::MAX;
+        (self.height_ages).record_final_height(now, self.agreement.finalized().height);
         let round_trip = self.peers.compute_round_trip();
         (self.pacemaker).record_conditions(now, round_trip, self.peers.is_any_delayed(now));
         let live = self.find_live_peers(now);
@@ -254,12 +262,22 @@ impl Node {
     pub fn get_status(&self, now: Micros) -> NodeStatus {
         let live = self.find_live_peers(now);
         let finalized = self.agreement.finalized();
+        let get_clock_offset_ms = |replica: ReplicaId| {
+            let clock = self.peers[replica]
+                .wall_clock
+                .filter(|_| live.contains(replica));
+            clock.map_or(0, |clock| clock.compute_lead_ms(self.wall_clock))
+        };
+        let mut clock_offsets_ms: Vec<_> =
+            live.iter().map(get_clock_offset_ms).chain([0]).collect();
+        clock_offsets_ms.sort_unstable();
         let describe_peer = |replica: ReplicaId| PeerStatus {
             replica,
             is_live: live.contains(replica) || replica == self.identity.replica,
             is_suspected: self.suspected.contains(replica),
             is_skipped: self.is_skipped(replica, live),
             round_trip_us: self.peers[replica].round_trip,
+            clock_offset_ms: get_clock_offset_ms(replica),
             outvoted_count: self.results.outvoted_counts[replica.index()],
             violation_count: self.peers[replica].violation_count,
             equivocation: self.suspicion.get_conviction(replica),
@@ -274,6 +292,7 @@ impl Node {
             final_height: finalized.height,
             final_time_ms: finalized.time_ms,
             final_age_ms: now.saturating_sub(self.finalized_at) / MILLISECOND,
+            clock_offset_ms: -clock_offsets_ms[clock_offsets_ms.len() / 2],
             executed_height: self.execution.executed.height,
             stable_height: self.stable_height,
             is_transferring: self.transfer.is_some(),
@@ -298,19 +317,6 @@ impl Node {
             self.wake_at(time);
         }
         now >= time
-    }
-
-    fn read_clock_ms(&self, now: Micros) -> u64 {
-        (i128::from(now / MILLISECOND) + self.clock_offset_ms).clamp(0, u64::MAX.into()) as u64
-    }
-
-    fn set_clock(&mut self, now: Micros, time_ms: u64) {
-        self.clock_offset_ms = i128::from(time_ms) - i128::from(now / MILLISECOND);
-    }
-
-    /// Moves the clock forward to `time_ms`, which a correct replica's clock has reached.
-    fn follow_batch_time(&mut self, now: Micros, time_ms: u64) {
-        self.set_clock(now, self.read_clock_ms(now).max(time_ms));
     }
 
     /// Ignores `peer` for a while, because it sent something that no correct replica sends.

@@ -169,7 +169,7 @@ impl Node {
                 nonce,
                 certificates: self.list_highest_certificates(),
                 newest_vote: self.peers[peer].newest_vote,
-                clock_ms: self.read_clock_ms(now),
+                clock_ms: self.wall_clock.read_ms(now),
             };
             (self.outbox).send_before_sync(
                 ReplicaMask::of(peer),

@@ -17,8 +17,6 @@ const START_REQUEST_INTERVAL: Micros = 50 * MILLISECOND;
 const STALL_DURATION: Micros = 500 * MILLISECOND;
 /// After an old finalization, the other peers get this long to show a vote that the log lacks.
 const EVIDENCE_DURATION: Micros = 3 * START_REQUEST_INTERVAL;
-/// A replica that resumes from its log keeps a clock that is at most this far ahead of its peers'.
-const MAX_CLOCK_LEAD_MS: i128 = 250;
 const CHECKPOINT_REQUEST_INTERVAL: Micros = 100 * MILLISECOND;
 const TRANSFER_POLL_INTERVAL: Micros = 5 * MILLISECOND;
 /// A transfer without progress for this long moves to a newer checkpoint, if there is one.
@@ -144,21 +142,10 @@ impl Node {
             }
             return;
         };
-        if let Some(batch) = startup.nonce_batch() {
-            // The batch was ordered after this start, which bounds the true time. A fast wall
-            // clock would otherwise let 2 faulty replicas advance batch time up to it.
-            let latest_ms = batch.time_ms + (now - self.started_at) / MILLISECOND;
-            self.set_clock(now, self.read_clock_ms(now).min(latest_ms));
+        if startup.nonce_batch().is_some() {
             // The others have ordered these inputs already, and devices resend the rest.
             self.pool.expire_inputs();
-        } else if let Some(offset_ms) = self.peers.compute_clock_offset()
-            && self.clock_offset_ms > offset_ms + MAX_CLOCK_LEAD_MS
-        {
-            // Faulty replicas can prevent that batch, by withholding their votes.
-            tracing::warn!("the wall clock is ahead of 4 peers' clocks, which replace it");
-            self.clock_offset_ms = offset_ms;
         }
-        self.follow_batch_time(now, self.agreement.find_highest_notarized().time_ms);
         tracing::info!(
             view = self.agreement.view(),
             height = finalized.height,
@@ -206,7 +193,7 @@ impl Node {
             self.execution.record_dispatched(now, batch.id());
             self.outbox.push_command(ExecutionCommand::Execute {
                 is_checkpoint: batch.id().time_ms / interval_ms
-                    > batch.parent().time_ms / interval_ms,
+                    != batch.parent().time_ms / interval_ms,
                 batch: batch.clone(),
             });
         }
@@ -314,7 +301,7 @@ impl Node {
         let interval_ms = self.settings.checkpoint_interval_ms;
         self.chain.history_bytes() > self.limits.max_retained_bytes
             && (self.chain.get_final_batch(self.chain.retained_height())).is_some_and(|first| {
-                self.chain.committed().time_ms / interval_ms > first.parent().time_ms / interval_ms
+                self.chain.committed().time_ms / interval_ms != first.parent().time_ms / interval_ms
             })
     }
 
@@ -336,7 +323,7 @@ impl Node {
         }
         let target = certified.batch;
         let is_far_behind = target.height > dispatched.height + MIN_TRANSFER_GAP_BATCHES
-            && target.time_ms > dispatched.time_ms + self.settings.checkpoint_interval_ms;
+            && target.time_ms.abs_diff(dispatched.time_ms) > self.settings.checkpoint_interval_ms;
         let is_unavailable = self.fetcher.is_unavailable_through(target.height)
             || dispatched.height + 1 < self.chain.retained_height();
         let is_worthwhile = self.execution.is_restore_faster(&certified)

@@ -69,7 +69,7 @@ impl Node {
                 .send_after_sync(self.peers.all, Message::Certificate(certificate.clone()));
         }
         if let Statement::Notarize(batch) | Statement::Finalize(batch) = statement {
-            self.follow_batch_time(now, batch.time_ms);
+            self.set_wall_clock(now, self.wall_clock.read_ms(now).max(batch.time_ms));
         }
         if let Statement::Finalize(_) = statement {
             self.finalized_at = now;

@@ -180,7 +180,7 @@ proptest! {
         damage in generate_damage(),
     ) {
         let batch = Batch::new(BATCH_ID, 11, clock_ms, vec![3], EncodedInputs::encode(&inputs));
-        prop_assert_eq!((batch.id().height, batch.id().time_ms), (8, clock_ms.max(1_000)));
+        prop_assert_eq!((batch.id().height, batch.id().time_ms), (8, clock_ms));
         let bytes = borsh::to_vec(&batch).unwrap();
         prop_assert_eq!(&borsh::from_slice::<Batch>(&bytes).unwrap(), &batch);
         let mut damaged = bytes.clone();

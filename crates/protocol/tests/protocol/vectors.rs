@@ -71,14 +71,20 @@ fn batch_encoding_and_digest() {
         bytes: vec![1, 2, 3, 4],
     };
     let inputs_digest = hash_bytes("vumara batch inputs", &inputs.bytes);
-    let batch = Batch::new(BATCH_ID, 11, 1_002, vec![5], inputs);
-    let parent = format_batch_id();
-    let header =
-        format!("{parent} 0b00000000000000 ea03000000000000 01000000 0500000000000000 01000000");
-    let expected = decode_fields(&format!("{header} 04000000 01020304"));
-    assert_eq!(borsh::to_vec(&batch).unwrap(), expected);
-    let hashed_bytes = decode_fields(&format!("{header} {inputs_digest}"));
-    assert_eq!(batch.id().digest, hash_bytes("vumara batch", &hashed_bytes));
+    let prefix = format!("{} 0b00000000000000 ea03000000000000", format_batch_id());
+    let decode_batch = |fields: &str| {
+        let bytes = decode_fields(&format!("{prefix} {fields} 01000000 04000000 01020304"));
+        let batch: Batch = borsh::from_slice(&bytes).unwrap();
+        assert_eq!(borsh::to_vec(&batch).unwrap(), bytes);
+        let hashed_bytes = decode_fields(&format!("{prefix} {fields} 01000000 {inputs_digest}"));
+        assert_eq!(batch.id().digest, hash_bytes("vumara batch", &hashed_bytes));
+        batch
+    };
+    assert_eq!(
+        decode_batch("01000080 0500000000000000 0600000000000000"),
+        Batch::with_aged_height(BATCH_ID, 11, 1_002, 6, vec![5], inputs)
+    );
+    assert!(decode_batch("01000000 0500000000000000").is_version_1());
 }
 
 #[test]

@@ -4,7 +4,7 @@
 #[cfg_attr(not(target_os = "linux"), path = "portable.rs")]
 mod poll;
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use mio::Token;
 
@@ -14,6 +14,11 @@ pub(crate) use self::poll::PrecisePoll;
 
 /// The token of each thread's [`mio::Waker`].
 pub(crate) const WAKER_TOKEN: Token = Token(usize::MAX - 2);
+
+/// Reads Unix time. A system clock before 1970 reads as 0.
+pub(crate) fn read_wall_clock_ms() -> u64 {
+    (SystemTime::UNIX_EPOCH.elapsed()).map_or(0, |elapsed| elapsed.as_millis() as u64)
+}
 
 /// Converts between instants and the microsecond readings of the sans-I/O logic.
 #[derive(Clone, Copy)]

@@ -3,15 +3,9 @@
 use crate::support::*;
 use std::sync::Arc;
 use vumara_authority::{Detection, Encoding, TrainReply};
-use vumara_consensus::Phase;
-use vumara_consensus::input_voting::DecodedSet;
 use vumara_consensus::message::Message;
 use vumara_protocol::{DeviceClass, ReplicaMask, Statement};
-use vumara_simulator::{
-    CLIENT_COUNT, Delivery, Effect, Fault, Healing, LinkSet, MILLISECOND, SECOND,
-};
-
-const HOUR_MS: u64 = 3_600_000;
+use vumara_simulator::{CLIENT_COUNT, Delivery, Fault, Healing, LinkSet, MILLISECOND, SECOND};
 
 /// X and Y send empty sets at once, and A has no device connections. The first 5 sets of every
 /// view give each input 2 votes.
@@ -99,64 +93,6 @@ fn old_clear_report_is_not_fresh_in_a_batch_with_an_old_time() {
         "{detections:?}"
     );
     cluster.finish();
-}
-
-/// A restarts with a wall clock that is an hour fast, X and Y report the same, and the leaders
-/// get few other sets. Batch time must keep its pace, since it counts the wait before a removal.
-fn check_fast_wall_clock(is_resume_forced: bool) {
-    let mut cluster = Cluster::start(create_config());
-    let (replicas, offset_ms) = (to_mask(&[A]), HOUR_MS as i64);
-    cluster.simulation.begin_fault(Fault::ClockStep {
-        replicas,
-        offset_ms,
-    });
-    cluster.set_filter(&[], move |from, _, message| {
-        drop_if(is_resume_forced && is_faulty(from) && get_statement(message).is_some())
-    });
-    cluster.restart_replicas(&[A]);
-    cluster.wait_until(|cluster| cluster.get_status(A).phase == Phase::Voting);
-
-    let rejoin_count = cluster
-        .simulation
-        .report()
-        .get_effect_count(Effect::RejoinByNonce);
-    assert!(!is_resume_forced || rejoin_count == 0);
-
-    let identities = [X, Y].map(|replica| cluster.simulation.get_faulty_identity(replica));
-    cluster.set_filter(&[], move |from, _, message| match message {
-        Message::InputSet(set) if is_faulty(from) => {
-            let identity = &identities[from.index() - X.index()];
-            let inputs = decode_set(identity, set).inputs;
-            let set = DecodedSet::sign(
-                identity,
-                set.view,
-                set.header.clock_ms + HOUR_MS,
-                Vec::new(),
-                inputs,
-            );
-            replace_with(Message::InputSet(Arc::new(set.encode())))
-        }
-        Message::InputSet(_) if from == D || from == E => Delivery::Delay(5 * MILLISECOND),
-        _ => Delivery::Deliver,
-    });
-    cluster.wait_for_batches(100);
-    let time_ms = cluster.simulation.get_final_batch().time_ms;
-    assert!(
-        time_ms.abs_diff(cluster.simulation.read_true_time_ms()) < 500,
-        "time_ms={time_ms}"
-    );
-    cluster.finish();
-}
-
-#[test]
-fn fast_wall_clock_of_a_rejoining_replica_does_not_advance_batch_time() {
-    check_fast_wall_clock(false);
-}
-
-/// X and Y withhold their votes while A starts, so that no batch can order its nonce.
-#[test]
-fn fast_wall_clock_of_a_resuming_replica_does_not_advance_batch_time() {
-    check_fast_wall_clock(true);
 }
 
 /// In a long outage, devices probe their sessions with the highest session number.

@@ -28,6 +28,7 @@ fn create_message(byte_count: usize, bit_count: u32) -> Message {
         header: SetHeader {
             signer: create_id(0),
             clock_ms: 0,
+            aged_height: 0,
             restart_nonces: Vec::new(),
             signature: Signature([0; 64]),
         },

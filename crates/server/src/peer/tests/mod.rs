@@ -445,6 +445,7 @@ fn a_replica_without_the_links_for_a_quorum_is_not_steady() {
         final_height: 0,
         final_time_ms: 0,
         final_age_ms: 0,
+        clock_offset_ms: 0,
         executed_height: 0,
         stable_height: 0,
         is_transferring: false,
