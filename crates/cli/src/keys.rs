@@ -5,7 +5,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use vumara_config::{
-    ClusterDirectory, ProvisioningKeys, Visibility, create_file, write_device_keys,
+    ClusterDirectory, ObserverKeys, ProvisioningKeys, Visibility, create_file, write_device_keys,
+    write_toml,
 };
 use vumara_protocol::DeviceClass;
 
@@ -43,6 +44,9 @@ pub struct Devices {
     /// A dispatcher's index. May be repeated
     #[arg(long, value_name = "INDEX")]
     dispatcher: Vec<u32>,
+    /// An observer's index, from 0 to 65535. `init` issues 0
+    #[arg(long, value_name = "INDEX", conflicts_with_all = ["train", "sensor", "dispatcher", "generation"])]
+    observer: Option<u16>,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -59,6 +63,18 @@ pub fn run(arguments: Arguments) -> Result<()> {
     });
     let provisioning = ProvisioningKeys::load(&provisioning_file, config.cluster_id)?;
 
+    if let Some(observer) = devices.observer {
+        write_toml(
+            &output,
+            Visibility::Secret,
+            &ObserverKeys::derive(&provisioning, observer),
+        )?;
+        return Ok(writeln!(
+            io::stdout(),
+            "Wrote {}: observer={observer}",
+            output.display()
+        )?);
+    }
     let roster = config.roster;
     let mut device_ids = Vec::new();
     for index in devices.train {

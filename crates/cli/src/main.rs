@@ -15,7 +15,7 @@ mod status;
 use std::io::{self, Write};
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::{CommandFactory, Parser, Subcommand};
 
 /// A Byzantine-fault-tolerant movement-authority service for railways.
@@ -59,6 +59,7 @@ enum Command {
 }
 
 fn run_command(command: Command) -> Result<ExitCode> {
+    vumara_service::disable_core_dumps().context("cannot disable core dumps")?;
     match command {
         Command::Dev(arguments) => dev::run(arguments),
         Command::Init(arguments) => init::run(arguments),

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use vumara_config::ClusterConfig;
+use vumara_config::{ClusterConfig, ClusterDirectory, ObserverKeys, ProvisioningKeys};
 use vumara_execution::Implementation;
 use vumara_observer::log::Retention;
 use vumara_observer::{ObserverOptions, run_observer};
@@ -46,6 +46,9 @@ impl LogArguments {
 pub struct Arguments {
     #[command(flatten)]
     log: LogArguments,
+    /// The observer's key file [default: observer.key beside the cluster file]
+    #[arg(long, value_name = "FILE")]
+    keys: Option<PathBuf>,
     /// The dashboard's address. It has no authentication: use a reverse proxy beyond loopback
     #[arg(long, value_name = "IP:PORT", default_value_t = DEFAULT_ADDRESS)]
     listen: SocketAddr,
@@ -76,6 +79,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         tracing::warn!(%address, "the dashboard is reachable from other machines without authentication");
     }
     let options = ObserverOptions {
+        keys: load_keys(arguments.keys, &config)
+            .context("an observer needs a key from `vumara keys issue --observer`")?,
         log_directory,
         retention: Retention {
             max_bytes: u64::from(arguments.max_log_mib) << 20,
@@ -87,4 +92,23 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let shutdown = Shutdown::on_signals()?;
     println!("Dashboard: http://{address}/");
     run_observer(config, &options, &listener, &shutdown)
+}
+
+fn load_keys(path: Option<PathBuf>, config: &ClusterConfig) -> Result<ObserverKeys> {
+    let directory = ClusterDirectory(config.path.with_file_name(""));
+    let (default_path, provisioning_path) = (
+        directory.get_observer_key_file(),
+        directory.get_provisioning_file(),
+    );
+    // A directory of format version 1 has no observer key.
+    if path.is_none() && !default_path.exists() && provisioning_path.exists() {
+        return Ok(ObserverKeys::derive(
+            &ProvisioningKeys::load(&provisioning_path, config.cluster_id)?,
+            0,
+        ));
+    }
+    Ok(ObserverKeys::load(
+        &path.unwrap_or(default_path),
+        config.cluster_id,
+    )?)
 }

@@ -55,8 +55,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
     ensure!(
         summary.fault_margin >= 0,
-        "healthy_count={} is below the quorum of {AGREEMENT_QUORUM}",
-        summary.healthy_count
+        "healthy_count={} with fault_margin={} is below the quorum of {AGREEMENT_QUORUM} connected replicas",
+        summary.healthy_count,
+        summary.fault_margin
     );
     Ok(())
 }
@@ -116,6 +117,21 @@ fn write_table(output: &mut impl Write, summary: &ClusterSummary) -> Result<()> 
         notes.extend(
             reasons.map(|reason| format!("Replica {}: {}", replica.replica, reason.escape_debug())),
         );
+        // A link to a replica that is itself down needs no note.
+        let peers: Vec<_> = (summary.replicas.iter())
+            .filter(|peer| {
+                peer.status.is_some()
+                    && status
+                        .is_some_and(|status| status.disconnected_peers.contains(&peer.replica))
+            })
+            .map(|peer| peer.replica.index())
+            .collect();
+        if !peers.is_empty() {
+            notes.push(format!(
+                "Replica {} has no link to replicas {peers:?}.",
+                replica.replica
+            ));
+        }
         if let Some(proof) = &replica.equivocation {
             let (view, proof) = (proof.first.statement.view(), serde_json::to_string(proof)?);
             notes.push(format!("Replica {} signed conflicting votes in view {view}. Proof, for --verify-proof:\n{proof}", replica.replica));

@@ -3,6 +3,7 @@
 mod support;
 
 use std::fs;
+use std::net::TcpStream;
 use std::process::{Command, Stdio};
 
 use serde_json::Value;
@@ -10,9 +11,12 @@ use support::{
     BINARY, GRANTED_PATH, LocalCluster, TIMEOUT, assert_refused, run_vumara, wait_until,
 };
 use vumara_authority::{Layout, Request};
+use vumara_config::{ClusterConfig, ObserverKeys, Visibility, write_toml};
 use vumara_execution::Implementation;
 use vumara_launcher::{ChildProcess, Signal};
-use vumara_protocol::{Answer, AnswerCertificate, ReplicaId};
+use vumara_protocol::{Answer, AnswerCertificate, ReplicaId, SigningKey};
+use vumara_service::Alarm;
+use vumara_service::follower::FollowerClient;
 
 fn start_observer(cluster: &LocalCluster) -> ChildProcess {
     let mut command = Command::new(BINARY);
@@ -67,13 +71,6 @@ fn collect_certificates(cluster: &LocalCluster) -> Vec<AnswerCertificate> {
 #[test]
 fn every_implementation_replays_the_answers_that_the_train_received() {
     let mut cluster = LocalCluster::create();
-    for replica in ReplicaId::all() {
-        // The replicas retain one interval, which must outlast the observer's restart.
-        vumara_server::ReplicaConfig::edit_file(&cluster.directory, replica, |config| {
-            config.consensus.checkpoint_interval_ms = 20_000
-        })
-        .unwrap();
-    }
     let observer = start_observer(&cluster);
     cluster.start_replicas(0..7);
     let mut certificates = collect_certificates(&cluster);
@@ -151,10 +148,12 @@ fn every_implementation_replays_the_answers_that_the_train_received() {
 
     let segment = fs::read_dir(cluster.directory.0.join("audit"))
         .unwrap()
-        .next()
-        .unwrap()
-        .unwrap()
-        .path();
+        .map(|entry| entry.unwrap().path())
+        .find(|path| {
+            path.extension()
+                .is_some_and(|extension| extension == "audit")
+        })
+        .unwrap();
     let mut bytes = fs::read(&segment).unwrap();
     let offset = bytes.len() / 2;
     bytes[offset] ^= 1;
@@ -165,13 +164,12 @@ fn every_implementation_replays_the_answers_that_the_train_received() {
     );
 }
 
-#[test]
-fn reports_the_batches_that_were_pruned_while_the_observer_was_down() {
-    let cluster = LocalCluster::start();
-    let observer = start_observer(&cluster);
-    wait_for_height(&cluster, 1);
+/// Runs an observer, stops it until every replica has pruned its next batch, and runs it again.
+fn interrupt_observer(cluster: &LocalCluster) {
+    let observer = start_observer(cluster);
+    wait_for_height(cluster, 1);
     drop(observer);
-    let summary: Vec<Value> = collect_lines(&cluster, &["verify", "--json", "--allow-gaps"]);
+    let summary: Vec<Value> = collect_lines(cluster, &["verify", "--json", "--allow-gaps"]);
     let mut height = summary[0]["last_batch"]["height"].as_u64().unwrap();
     // Each replica retains the batches since its previous stable checkpoint.
     for _ in 0..3 {
@@ -185,12 +183,120 @@ fn reports_the_batches_that_were_pruned_while_the_observer_was_down() {
             .node
             .final_height;
     }
-    let _observer = start_observer(&cluster);
-    wait_for_height(&cluster, height);
-    assert_refused(
-        &run_audit(&cluster, &["verify"]),
-        &["authentic, but has gap_count="],
+    let _observer = start_observer(cluster);
+    wait_for_height(cluster, height);
+}
+
+#[test]
+fn fills_from_the_archives_what_was_pruned_while_the_observer_was_down() {
+    let cluster = LocalCluster::start();
+    interrupt_observer(&cluster);
+    let summary: Vec<Value> = collect_lines(&cluster, &["verify", "--json"]);
+    assert_eq!(
+        summary[0]["batch_count"],
+        summary[0]["last_batch"]["height"]
     );
+}
+
+#[test]
+fn ordering_continues_without_an_archive_and_the_gap_is_reported() {
+    let mut cluster = LocalCluster::create();
+    for index in 0..7 {
+        fs::write(
+            cluster.get_replica_path(index, "data.archive"),
+            "not a directory",
+        )
+        .unwrap();
+    }
+    cluster.start_replicas(0..7);
+    cluster.wait_for_status(0, "the alarm is raised", |status| {
+        status.alarms.contains(&Alarm::ArchiveFailed)
+    });
+    interrupt_observer(&cluster);
+    assert_refused(&run_audit(&cluster, &["verify"]), &["lacks heights"]);
     let summary: Vec<Value> = collect_lines(&cluster, &["verify", "--json", "--allow-gaps"]);
     assert!(summary[0]["gaps"][0]["first_height"].is_u64());
+}
+
+#[test]
+fn only_issued_keys_are_admitted_and_keyless_connections_lock_nobody_out() {
+    let mut cluster = LocalCluster::create();
+    vumara_server::ReplicaConfig::edit_file(&cluster.directory, ReplicaId::FIRST, |config| {
+        config.revoked_observers = [0].into()
+    })
+    .unwrap();
+    cluster.spawn_replica(0);
+    cluster.wait_for_status(0, "it listens", |_| true);
+    let output = run_vumara(
+        &cluster.directory.0,
+        [
+            "keys",
+            "issue",
+            "--cluster=.",
+            "--observer=1",
+            "--output=second.key",
+        ],
+    );
+    assert!(output.status.success(), "{output:?}");
+    let [first, second] = ["observer.key", "second.key"].map(|name| {
+        ObserverKeys::load(&cluster.directory.0.join(name), cluster.config.cluster_id).unwrap()
+    });
+    let address = cluster.config.replicas[0].addresses.follower;
+    let _keyless: Vec<_> = (0..100)
+        .map(|_| TcpStream::connect(address).unwrap())
+        .collect();
+    let connect = |observer, key| {
+        FollowerClient::connect(
+            address,
+            &cluster.config.to_cluster(),
+            observer,
+            key,
+            TIMEOUT,
+        )
+    };
+    let _admitted = [(); 4].map(|()| connect(1, second.keys[0]).unwrap());
+    for (observer, key, expected) in [
+        (0, first.keys[0], "Revoked"),
+        (2, second.keys[0], "InvalidKey"),
+        (1, second.keys[1], "InvalidKey"),
+        (1, second.keys[0], "TooManyConnections"),
+    ] {
+        let error = connect(observer, key).err().unwrap().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[test]
+fn an_edited_public_key_is_refused_and_public_files_are_separate_copies() {
+    let cluster = LocalCluster::create();
+    let observer = start_observer(&cluster);
+    wait_until("the observer has opened its log", || {
+        cluster
+            .directory
+            .0
+            .join("audit/public-keys-0.toml")
+            .exists()
+    });
+    drop(observer);
+    let mut edited = cluster.config.clone();
+    edited.replicas[3].public_key = SigningKey::from_seed([3; 32]).public_key();
+    for path in [
+        cluster.directory.get_cluster_file(),
+        cluster.get_replica_path(0, "cluster.toml"),
+    ] {
+        fs::remove_file(&path).unwrap();
+        write_toml(&path, Visibility::Public, &edited).unwrap();
+    }
+    for arguments in [
+        ["replica", "--config", "replica-0/replica.toml"],
+        ["observer", "--cluster=.", "--listen=127.0.0.1:0"],
+    ] {
+        assert_refused(
+            &run_vumara(&cluster.directory.0, arguments),
+            &["replicas[3].public_key=", "must not be edited"],
+        );
+    }
+    fs::write(cluster.directory.0.join("genesis.snapshot"), "overwritten").unwrap();
+    let copy = ClusterConfig::load(&cluster.get_replica_path(1, "cluster.toml")).unwrap();
+    copy.load_genesis().unwrap();
 }

@@ -258,13 +258,19 @@ fn every_metric_in_the_alert_rules_exists() {
 }
 
 #[test]
-fn a_follower_fetches_verifiable_checkpoints_and_batches_without_a_key() {
+fn a_follower_fetches_verifiable_checkpoints_and_batches() {
     let cluster = LocalCluster::start();
     let (address, public_cluster) = (
         cluster.config.replicas[3].addresses.follower,
         cluster.config.to_cluster(),
     );
-    let mut follower = FollowerClient::connect(address, &public_cluster, TIMEOUT).unwrap();
+    let key = vumara_config::ObserverKeys::load(
+        &cluster.directory.get_observer_key_file(),
+        public_cluster.id,
+    )
+    .unwrap()
+    .keys[3];
+    let mut follower = FollowerClient::connect(address, &public_cluster, 0, key, TIMEOUT).unwrap();
     wait_until("a checkpoint and the batches after it are served", || {
         let Response::Checkpoints(votes) = follower.fetch_response(&Request::Checkpoints).unwrap()
         else {
@@ -298,6 +304,8 @@ fn a_follower_fetches_verifiable_checkpoints_and_batches_without_a_key() {
         FollowerClient::connect(
             address,
             &LocalCluster::create().config.to_cluster(),
+            0,
+            key,
             TIMEOUT
         )
         .is_err()
@@ -344,4 +352,46 @@ fn only_conflicting_votes_of_one_replica_are_a_proof() {
     };
     assert!(verify_proof(0).stdout.starts_with(b"Valid: replica 2 "));
     assert_refused(&verify_proof(1), &["proof.json", "do not conflict"]);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_replica_that_cannot_write_its_log_still_votes_and_reports_broken_links() {
+    use std::io::Write;
+    let mut cluster = LocalCluster::create();
+    // A socket that nobody reads, and whose buffer is full.
+    let (_reader, mut writer) = std::os::unix::net::UnixStream::pair().unwrap();
+    writer.set_nonblocking(true).unwrap();
+    while writer.write(&[0; 1024]).is_ok() {}
+    writer.set_nonblocking(false).unwrap();
+    let config_file = cluster.get_replica_path(0, "replica.toml");
+    let mut command =
+        vumara_launcher::build_replica_command(support::BINARY.as_ref(), &config_file);
+    struct KillOnDrop(std::process::Child);
+    impl Drop for KillOnDrop {
+        fn drop(&mut self) {
+            _ = self.0.kill().and_then(|()| self.0.wait());
+        }
+    }
+    let child = KillOnDrop(
+        command
+            .stderr(std::os::fd::OwnedFd::from(writer))
+            .spawn()
+            .unwrap(),
+    );
+    cluster.start_replicas(1..5);
+    cluster.wait_for_status(0, "it reports the two missing peers", |status| {
+        status.is_ready
+            && status.alarms.contains(&Alarm::PeerLinkDown)
+            && status.disconnected_peers == [5, 6].map(support::create_id)
+    });
+    let limits = fs::read_to_string(format!("/proc/{}/limits", child.0.id())).unwrap();
+    let core_limit = limits
+        .lines()
+        .find(|line| line.starts_with("Max core"))
+        .unwrap();
+    assert!(
+        core_limit.split_whitespace().skip(4).take(2).eq(["0", "0"]),
+        "{core_limit}"
+    );
 }

@@ -25,6 +25,11 @@ impl ClusterDirectory {
         self.0.join("provisioning.key")
     }
 
+    /// Returns the path of the first observer's [`crate::ObserverKeys`].
+    pub fn get_observer_key_file(&self) -> PathBuf {
+        self.0.join("observer.key")
+    }
+
     /// Returns the directory that holds everything that `replica` needs.
     pub fn get_replica_directory(&self, replica: ReplicaId) -> PathBuf {
         self.0.join(format!("replica-{replica}"))

@@ -67,7 +67,11 @@ struct DeviceKeyHeader {
     cluster_id: ClusterId,
 }
 
-fn check_cluster_id(path: &Path, found: ClusterId, expected: ClusterId) -> Result<(), ConfigError> {
+pub(crate) fn check_cluster_id(
+    path: &Path,
+    found: ClusterId,
+    expected: ClusterId,
+) -> Result<(), ConfigError> {
     if found != expected {
         return Err(ConfigError::new(
             path,

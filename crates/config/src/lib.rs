@@ -4,6 +4,8 @@ mod cluster;
 mod directory;
 mod file;
 mod keys;
+mod observer;
+mod pinned_keys;
 
 pub use cluster::{ClusterConfig, ReplicaAddresses, ReplicaEntry};
 pub use directory::ClusterDirectory;
@@ -11,3 +13,4 @@ pub use file::{
     ConfigError, FORMAT_VERSION, FormatVersion, Visibility, create_file, read_toml, write_toml,
 };
 pub use keys::{ProvisioningKeys, ReplicaKeys, read_device_keys, write_device_keys};
+pub use observer::{ObserverKeys, derive_observer_key};

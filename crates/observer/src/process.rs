@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use vumara_config::ClusterConfig;
+use vumara_config::{ClusterConfig, ObserverKeys};
 use vumara_execution::Implementation;
 use vumara_service::{ClusterSummary, Shutdown, ThreadGroup};
 
@@ -22,6 +22,8 @@ const SHUTDOWN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The settings of an observer.
 #[derive(Clone, Debug)]
 pub struct ObserverOptions {
+    /// Authenticate the observer to the replicas.
+    pub keys: ObserverKeys,
     /// The audit log's directory, which is created if it is missing.
     pub log_directory: PathBuf,
     /// The audit log's limits.
@@ -76,7 +78,7 @@ fn start_threads(
     let dashboard = Arc::new(Dashboard::new(config, options)?);
     let log = LogWriter::open(&options.log_directory, config, options.retention)?;
     tracing::info!(epoch = config.epoch, height = log.last_batch().height, log = %options.log_directory.display(), "following the cluster");
-    let follower = Follower::new(config, log)?;
+    let follower = Follower::new(config, &options.keys, log)?;
     let mut threads = ThreadGroup::new(stop);
     let shared = Arc::clone(&dashboard);
     threads.spawn_thread("follower", move |stop| follower.run(&shared.follower, stop))?;

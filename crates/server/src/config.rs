@@ -1,6 +1,6 @@
 //! The file `replica.toml`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -10,6 +10,8 @@ use vumara_config::{
 };
 use vumara_consensus::Settings;
 use vumara_protocol::{DeviceRoster, ReplicaId};
+
+use crate::ArchiveSettings;
 
 /// One replica's configuration (`replica.toml`). Relative paths start at the file's directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +27,12 @@ pub struct ReplicaConfig {
     pub key_file: PathBuf,
     /// Holds the write-ahead log and the snapshots.
     pub data_directory: PathBuf,
+    /// The observers whose keys are refused.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub revoked_observers: BTreeSet<u16>,
+    /// The final batches that are kept for observers.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub archive: ArchiveSettings,
     /// Overrides the cluster file's addresses for binding, as needed behind NAT.
     #[serde(default, skip_serializing_if = "is_default")]
     pub listen: ListenAddresses,
@@ -123,6 +131,8 @@ impl ReplicaConfig {
             cluster_file: ClusterDirectory::CLUSTER_FILE.into(),
             key_file: "replica.key".into(),
             data_directory: "data".into(),
+            revoked_observers: BTreeSet::new(),
+            archive: ArchiveSettings::default(),
             listen: ListenAddresses::default(),
             dial_addresses: BTreeMap::new(),
             consensus: Settings::default(),
@@ -171,7 +181,10 @@ impl ReplicaConfig {
             &mut self.cluster_file,
             &mut self.key_file,
             &mut self.data_directory,
-        ] {
+        ]
+        .into_iter()
+        .chain(&mut self.archive.directory)
+        {
             *path = directory.join(&*path);
         }
         self

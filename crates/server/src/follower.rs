@@ -1,23 +1,33 @@
-//! Serves the follower protocol.
+//! Serves the [follower protocol](vumara_service::follower) from the node and the archive.
 
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result};
+use borsh::BorshDeserialize;
 use mio::Waker;
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
+use tokio::task::AbortHandle;
 use tokio::time::timeout;
+use vumara_config::derive_observer_key;
 use vumara_consensus::message::{Request, Response};
-use vumara_protocol::Cluster;
-use vumara_service::follower::encode_greeting;
+use vumara_protocol::{Cluster, MasterSecret};
+use vumara_service::follower::{Admission, Credential, Greeting, encode_frame};
 
-use crate::framing::write_frame;
+use crate::archive::Archive;
 use crate::metrics::Metrics;
 
-pub(crate) const MAX_FOLLOWER_COUNT: usize = 8;
+/// A further connection closes the oldest one that has not authenticated.
+const MAX_HANDSHAKE_COUNT: usize = 64;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_FOLLOWER_COUNT: usize = 32;
+/// More than one, because a broken connection lasts until its timeout.
+const MAX_CONNECTIONS_PER_OBSERVER: usize = 4;
 const MAX_REQUEST_BYTES: u32 = 256;
 /// The time allowed for sending the next request, and for reading a response.
 const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -30,44 +40,142 @@ pub(crate) struct FollowerRequest {
     pub responder: oneshot::Sender<Response>,
 }
 
-pub(crate) struct FollowerService {
-    pub cluster: Arc<Cluster>,
+/// Passes requests to the ordering thread.
+#[derive(Clone)]
+pub(crate) struct NodeRequester {
     pub requests: Sender<FollowerRequest>,
     pub ordering_waker: Arc<Waker>,
+}
+
+impl NodeRequester {
+    /// The receiver fails if the replica is stopping.
+    pub fn send_request(&self, request: Request) -> oneshot::Receiver<Response> {
+        let (responder, response) = oneshot::channel();
+        if self
+            .requests
+            .send(FollowerRequest { request, responder })
+            .is_ok()
+        {
+            // The ordering thread's own timer also wakes it.
+            _ = self.ordering_waker.wake();
+        }
+        response
+    }
+}
+
+pub(crate) struct FollowerService {
+    pub cluster: Arc<Cluster>,
+    pub master_secret: MasterSecret,
+    pub revoked_observers: BTreeSet<u16>,
+    pub node: NodeRequester,
+    pub archive: Arc<Archive>,
     /// For all followers together.
     pub bytes_per_s: u64,
     /// The time at which the budget that the responses so far have spent is refilled.
     pub budget_time: Mutex<Instant>,
+    /// The authenticated connections, with their observers.
+    pub followers: Mutex<Vec<(u16, AbortHandle)>>,
     pub metrics: Arc<Metrics>,
 }
 
 impl FollowerService {
-    pub async fn serve_follower(self: Arc<Self>, mut stream: tokio::net::TcpStream) -> Result<()> {
-        stream.set_nodelay(true)?;
-        let mut payload = encode_greeting(&self.cluster);
+    /// Connections without a key take no slot of an observer, and cannot keep one from connecting.
+    pub async fn accept_followers(self: Arc<Self>, listener: TcpListener) {
+        let mut handshakes = VecDeque::<AbortHandle>::new();
         loop {
-            let mut frame = Vec::new();
-            write_frame(&mut frame, &std::mem::take(&mut payload));
+            let (stream, address) = vumara_service::accept_connection(&listener).await;
+            handshakes.retain(|task| !task.is_finished());
+            if handshakes.len() == MAX_HANDSHAKE_COUNT
+                && let Some(oldest) = handshakes.pop_front()
+            {
+                oldest.abort();
+            }
+            let handshake = timeout(HANDSHAKE_TIMEOUT, Arc::clone(&self).admit_follower(stream));
+            let task = tokio::spawn(async move {
+                if let result @ (Err(_) | Ok(Err(_))) = handshake.await {
+                    tracing::debug!(%address, ?result, "closing a follower connection");
+                }
+            });
+            handshakes.push_back(task.abort_handle());
+            tokio::task::yield_now().await;
+        }
+    }
+
+    async fn admit_follower(self: Arc<Self>, mut stream: TcpStream) -> Result<()> {
+        stream.set_nodelay(true)?;
+        let greeting = Greeting::new(&self.cluster, rand::random());
+        stream.write_all(&encode_frame(&greeting)).await?;
+        let credential: Credential = read_frame(&mut stream).await?;
+        let admission = self.check_credential(&greeting, credential);
+        if admission != Admission::Accepted {
+            return Ok(stream.write_all(&encode_frame(&admission)).await?);
+        }
+        let task = tokio::spawn(Arc::clone(&self).serve_follower(stream));
+        self.followers
+            .lock()
+            .push((credential.observer, task.abort_handle()));
+        Ok(())
+    }
+
+    fn check_credential(&self, greeting: &Greeting, credential: Credential) -> Admission {
+        let observer = credential.observer;
+        let mut followers = self.followers.lock();
+        followers.retain(|(_, task)| !task.is_finished());
+        let own_count = followers
+            .iter()
+            .filter(|(other, _)| *other == observer)
+            .count();
+        if credential
+            != greeting
+                .compute_credential(observer, derive_observer_key(&self.master_secret, observer))
+        {
+            Admission::InvalidKey
+        } else if self.revoked_observers.contains(&observer) {
+            Admission::Revoked
+        } else if followers.len() >= MAX_FOLLOWER_COUNT || own_count >= MAX_CONNECTIONS_PER_OBSERVER
+        {
+            Admission::TooManyConnections
+        } else {
+            Admission::Accepted
+        }
+    }
+
+    async fn serve_follower(self: Arc<Self>, mut stream: TcpStream) -> Result<()> {
+        let mut frame = encode_frame(&Admission::Accepted);
+        loop {
             let refilled_at = self.charge_bytes(frame.len());
             timeout(FOLLOWER_TIMEOUT, stream.write_all(&frame)).await??;
             self.metrics.follower_sent_bytes.inc_by(frame.len() as u64);
             drop(frame);
 
-            let request = timeout(FOLLOWER_TIMEOUT, read_request(&mut stream)).await??;
+            let request = timeout(FOLLOWER_TIMEOUT, read_frame(&mut stream)).await??;
             // The slack absorbs the timer's granularity of 1 ms.
             if refilled_at > Instant::now() + Duration::from_millis(5) {
                 tokio::time::sleep_until(refilled_at.into()).await;
             }
-            let (responder, response) = oneshot::channel();
-            ensure!(
-                self.requests
-                    .send(FollowerRequest { request, responder })
-                    .is_ok(),
-                "the replica is stopping"
-            );
-            self.ordering_waker.wake()?;
-            payload = borsh::to_vec(&response.await?)?;
+            frame = encode_frame(&self.fetch_response(request).await?);
         }
+    }
+
+    async fn fetch_response(&self, request: Request) -> Result<Response> {
+        let response = self
+            .node
+            .send_request(request.clone())
+            .await
+            .context("the replica is stopping")?;
+        if let (
+            Request::FinalBatches { first_height },
+            Response::FinalBatches {
+                retained_height, ..
+            },
+        ) = (request, &response)
+            && first_height < *retained_height
+        {
+            let archive = Arc::clone(&self.archive);
+            let archived = tokio::task::spawn_blocking(move || archive.read_batches(first_height));
+            return Ok(archived.await?.unwrap_or(response));
+        }
+        Ok(response)
     }
 
     fn charge_bytes(&self, byte_count: usize) -> Instant {
@@ -80,9 +188,9 @@ impl FollowerService {
     }
 }
 
-async fn read_request(stream: &mut tokio::net::TcpStream) -> Result<Request> {
+async fn read_frame<T: BorshDeserialize>(stream: &mut TcpStream) -> Result<T> {
     let length = stream.read_u32_le().await?;
-    ensure!(
+    anyhow::ensure!(
         length <= MAX_REQUEST_BYTES,
         "request_bytes={length} exceeds {MAX_REQUEST_BYTES}"
     );

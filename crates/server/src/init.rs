@@ -9,8 +9,9 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use vumara_authority::{Layout, Parameters};
 use vumara_config::{
-    ClusterConfig, ClusterDirectory, FormatVersion, ProvisioningKeys, ReplicaAddresses,
-    ReplicaEntry, ReplicaKeys, Visibility, create_file, write_device_keys, write_toml,
+    ClusterConfig, ClusterDirectory, FormatVersion, ObserverKeys, ProvisioningKeys,
+    ReplicaAddresses, ReplicaEntry, ReplicaKeys, Visibility, create_file, write_device_keys,
+    write_toml,
 };
 use vumara_execution::{Implementation, create_genesis};
 use vumara_protocol::{
@@ -186,6 +187,11 @@ fn write_cluster(
         Visibility::Secret,
         &provisioning,
     )?;
+    write_toml(
+        &directory.get_observer_key_file(),
+        Visibility::Secret,
+        &ObserverKeys::derive(&provisioning, 0),
+    )?;
     if options.writes_device_keys {
         write_device_files(directory, &cluster.roster, &provisioning)?;
     }
@@ -245,10 +251,11 @@ fn write_replica(
         ClusterDirectory::LAYOUT_FILE,
         ClusterDirectory::GENESIS_FILE,
     ] {
-        // These files never change, so the replicas' copies can share their blocks.
-        let (source, destination) = (directory.0.join(name), path.join(name));
-        fs::hard_link(&source, &destination)
-            .or_else(|_| fs::copy(&source, &destination).map(drop))?;
+        // A hard link would let a later `cp` onto one copy overwrite all of them.
+        let mut source = fs::File::open(directory.0.join(name))?;
+        create_file(&path.join(name), Visibility::Public, |writer| {
+            io::copy(&mut source, writer).map(drop)
+        })?;
     }
     let config = ReplicaConfig::new(replica);
     write_toml(
@@ -263,6 +270,7 @@ fn write_replica(
         identity,
         LogOptions::default(),
     )?;
+    cluster.pin_public_keys(&path.join(&config.data_directory))?;
     Ok(OsFileSystem.sync_directory(&path)?)
 }
 

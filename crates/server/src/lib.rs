@@ -7,8 +7,10 @@
 //! | `snapshot` | Exports, writes and deletes snapshots |
 //! | `device-N` | Authenticates inputs and writes answers |
 //! | `acceptor`, `connector` | Set up device and peer connections |
+//! | `archive` | Copies final batches to disk, for observers |
 //! | `service` | HTTP and followers |
 
+mod archive;
 mod config;
 mod device;
 mod disaster_recovery;
@@ -32,6 +34,7 @@ mod summary_tests;
 mod test_cluster;
 mod timer;
 
+pub use archive::ArchiveSettings;
 pub use config::{DeviceSettings, ListenAddresses, ReplicaConfig};
 pub use disaster_recovery::{RecoveryOptions, RecoveryReport, SurvivorReport, recover_cluster};
 pub use hooks::{DeviceContext, DeviceInterceptor, Hooks, PeerContext, PeerInterceptor};

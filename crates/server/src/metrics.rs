@@ -24,6 +24,9 @@ pub(crate) struct Metrics {
     pub follower_sent_bytes: Counter,
     pub device_connections: Gauge,
     pub log_bytes: Gauge,
+    pub archive_bytes: Gauge,
+    /// 1 while the archive cannot be written.
+    pub archive_failed: Gauge,
     pub log_sync_seconds: Histogram,
     pub execution_seconds: Histogram,
     pub snapshot_seconds: Histogram,
@@ -44,6 +47,8 @@ impl Default for Metrics {
             follower_sent_bytes: Counter::default(),
             device_connections: Gauge::default(),
             log_bytes: Gauge::default(),
+            archive_bytes: Gauge::default(),
+            archive_failed: Gauge::default(),
             log_sync_seconds: create_histogram(0.000_125),
             execution_seconds: create_histogram(0.000_025),
             snapshot_seconds: create_histogram(0.004),
@@ -122,6 +127,16 @@ impl Metrics {
             "log_bytes",
             "Unpruned bytes in the write-ahead log",
             self.log_bytes.clone(),
+        );
+        registry.register(
+            "archive_bytes",
+            "Bytes of final batches that are kept for observers",
+            self.archive_bytes.clone(),
+        );
+        registry.register(
+            "dropped_log_lines",
+            "Log lines dropped while standard error was blocked",
+            create_counter(vumara_service::count_dropped_log_lines()),
         );
         for (name, help, histogram) in [
             (

@@ -13,9 +13,10 @@ use vumara_execution::{DeviceEndpoint, Executor, Implementation};
 use vumara_protocol::{Identity, ReplicaId};
 use vumara_storage::{DataDirectory, FileSystem, OsFileSystem, SnapshotStore, WriteAheadLog};
 
+use crate::archive::Archive;
 use crate::device::{Acceptor, DeviceShared, DeviceThread, reserve_connections};
 use crate::execution::{ExecutionThread, SnapshotQueue};
-use crate::follower::FollowerService;
+use crate::follower::{FollowerService, NodeRequester};
 use crate::inbox::Inbox;
 use crate::lifecycle::{Shutdown, ThreadGroup};
 use crate::metrics::Metrics;
@@ -60,6 +61,7 @@ fn recover_state(
 ) -> Result<(WriteAheadLog, SnapshotStore, StartState)> {
     let identity = get_storage_identity(cluster, config.replica_index);
     let mut directory = DataDirectory::open(file_system, &config.data_directory, identity)?;
+    cluster.pin_public_keys(&config.data_directory)?;
     let stored = read_data_directory(&directory)?;
     let (log, records) = stored.log.or_else(|loss| {
         tracing::warn!(%loss, "the vote history is lost: recovering from peers");
@@ -225,14 +227,32 @@ fn start_threads(
         )
     })?;
 
-    let followers = Arc::new(FollowerService {
-        cluster: Arc::clone(&identity.cluster),
+    let node_requester = NodeRequester {
         requests: request_sender,
         ordering_waker,
+    };
+    let archive = Arc::new(Archive::new(
+        (config.archive.directory.clone())
+            .unwrap_or_else(|| config.data_directory.with_added_extension("archive")),
+        cluster.epoch,
+        config.archive.choose_max_bytes(&cluster.roster),
+    ));
+    let followers = Arc::new(FollowerService {
+        cluster: Arc::clone(&identity.cluster),
+        master_secret: keys.master_secret,
+        revoked_observers: config.revoked_observers.clone(),
+        node: node_requester.clone(),
+        archive: Arc::clone(&archive),
+        followers: Mutex::default(),
         bytes_per_s: config.consensus.serving_bytes_per_s,
         budget_time: Mutex::new(Instant::now()),
         metrics: Arc::clone(&metrics),
     });
+    let archive_metrics = Arc::clone(&metrics);
+    threads.spawn_thread("archive", move |shutdown| {
+        archive.run(&node_requester, &archive_metrics, shutdown);
+        Ok(())
+    })?;
     let service = ServiceThread {
         http_listener,
         follower_listener,

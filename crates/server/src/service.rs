@@ -7,7 +7,7 @@ use anyhow::Result;
 use tokio::net::TcpListener;
 use vumara_service::accept_connections;
 
-use crate::follower::{FollowerService, MAX_FOLLOWER_COUNT};
+use crate::follower::FollowerService;
 use crate::http::{MAX_HTTP_CONNECTION_COUNT, serve_http};
 use crate::lifecycle::Shutdown;
 use crate::status::StatusBoard;
@@ -39,11 +39,9 @@ impl ServiceThread {
                     MAX_HTTP_CONNECTION_COUNT,
                     move |stream| serve_http(stream, Arc::clone(&board), Arc::clone(&metrics)),
                 ));
-                tokio::spawn(accept_connections(
-                    TcpListener::from_std(follower_listener.into())?,
-                    MAX_FOLLOWER_COUNT,
-                    move |stream| Arc::clone(&followers).serve_follower(stream),
-                ));
+                tokio::spawn(
+                    followers.accept_followers(TcpListener::from_std(follower_listener.into())?),
+                );
                 let mut previous = status.get_status();
                 while !shutdown.is_requested() {
                     tokio::time::sleep(POLL_INTERVAL).await;

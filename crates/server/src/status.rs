@@ -2,18 +2,20 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use vumara_config::ClusterConfig;
 use vumara_consensus::{NodeStatus, Phase};
-use vumara_protocol::ReplicaId;
+use vumara_protocol::{REPLICA_COUNT, ReplicaId};
 use vumara_service::{Alarm, ReplicaStatus};
 
 use crate::metrics::Metrics;
 
 /// The deadline that the service promises to trains.
 const MAX_FINAL_AGE_MS: u64 = 1_000;
+/// A link that is redialled or merely slow is silent for less.
+const PEER_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Where the replica's threads publish their state for the service thread.
 pub(crate) struct StatusBoard {
@@ -22,6 +24,7 @@ pub(crate) struct StatusBoard {
     max_connection_count: usize,
     started_at: Instant,
     node: Mutex<(Instant, NodeStatus)>,
+    peers_live_at: Mutex<[Instant; REPLICA_COUNT]>,
     is_replying: AtomicBool,
     metrics: Arc<Metrics>,
 }
@@ -42,6 +45,7 @@ impl StatusBoard {
             max_connection_count,
             started_at,
             node,
+            peers_live_at: Mutex::new([started_at; REPLICA_COUNT]),
             is_replying: AtomicBool::new(false),
             metrics,
         }
@@ -55,7 +59,11 @@ impl StatusBoard {
         for proof in proofs.iter().flat_map(serde_json::to_string) {
             tracing::error!(%proof, "an equivocation proof, for `vumara status --verify-proof`");
         }
-        *self.node.lock() = (Instant::now(), status);
+        let now = Instant::now();
+        for peer in status.peers.iter().filter(|peer| peer.is_live) {
+            self.peers_live_at.lock()[peer.replica.index()] = now;
+        }
+        *self.node.lock() = (now, status);
     }
 
     pub fn set_replying(&self, is_replying: bool) {
@@ -66,10 +74,16 @@ impl StatusBoard {
         let (published_at, node) = self.node.lock().clone();
         let node_age_ms = published_at.elapsed().as_millis() as u64;
         let device_connection_count = self.metrics.device_connections.get() as u64;
+        let peers_live_at = *self.peers_live_at.lock();
+        let disconnected_peers: Vec<_> = ReplicaId::all()
+            .filter(|peer| published_at > peers_live_at[peer.index()] + PEER_SILENCE_TIMEOUT)
+            .collect();
         let is_raised = |alarm: &Alarm| match alarm {
             Alarm::NoQuorum => node.final_age_ms + node_age_ms > MAX_FINAL_AGE_MS,
             Alarm::HistoryLost => node.phase == Phase::HistoryLost,
             Alarm::ExecutionFailed => node.execution_alarm.is_some(),
+            Alarm::PeerLinkDown => !disconnected_peers.is_empty(),
+            Alarm::ArchiveFailed => self.metrics.archive_failed.get() != 0,
             Alarm::ConnectionLimit => device_connection_count >= self.max_connection_count as u64,
         };
         let is_replying =
@@ -88,6 +102,7 @@ impl StatusBoard {
             is_ready: node.phase == Phase::Voting && is_replying && !is_raised(&Alarm::NoQuorum),
             is_replying,
             alarms: Alarm::ALL.into_iter().filter(is_raised).collect(),
+            disconnected_peers,
             device_connection_count,
             input_count: self.metrics.input_count.get(),
             peer_sent_bytes: self.metrics.peer_sent_bytes.get(),

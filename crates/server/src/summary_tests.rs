@@ -99,3 +99,16 @@ fn convicted_outvoted_and_misaddressed_replicas_reduce_the_margin() {
     assert_eq!(summary.replicas[5].outvoted_count, 9);
     assert!(summarize_reports(&cluster, &reports, Some(&summary)).replicas[5].is_healthy);
 }
+
+#[test]
+fn broken_links_reduce_the_margin_and_a_liar_excludes_only_itself() {
+    let cluster = TestCluster::create();
+    let mut reports = create_reports(&cluster);
+    reports[0].disconnected_peers = ReplicaId::all().collect();
+    assert_eq!(summarize_reports(&cluster, &reports, None).fault_margin, 1);
+    for report in &mut reports[..2] {
+        report.disconnected_peers = ReplicaId::all().skip(5).collect();
+    }
+    let summary = summarize_reports(&cluster, &reports, None);
+    assert_eq!((summary.healthy_count, summary.fault_margin), (7, 0));
+}

@@ -1,23 +1,82 @@
 //! The follower protocol, by which observers fetch final batches and checkpoints.
 //!
-//! The replica first sends a frame with the protocol version, cluster identifier and epoch. Then
-//! each [`Request`] frame gets one [`Response`] frame. The connection is not authenticated, because
-//! followers verify every response against the cluster's public keys.
+//! 1. The replica sends a [`Greeting`], and the observer a [`Credential`].
+//! 2. The replica sends an [`Admission`].
+//! 3. Each [`Request`] gets one [`Response`].
+//!
+//! Replicas are not authenticated, because observers verify every response against the public keys.
 
 use std::io::{self, Read, Write};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use vumara_consensus::Limits;
 use vumara_consensus::message::{PEER_PROTOCOL_VERSION, Request, Response};
-use vumara_protocol::Cluster;
+use vumara_protocol::{Cluster, ClusterId, Digest, HashDomain, MacKey};
 
 use crate::framing::{FrameBuffer, write_frame};
 
-/// Returns the replica's first frame.
-pub fn encode_greeting(cluster: &Cluster) -> Vec<u8> {
-    borsh::to_vec(&(PEER_PROTOCOL_VERSION, cluster.id, cluster.epoch))
-        .expect("writing to a Vec cannot fail")
+/// Replicas end a response at about twice this size, so one that exceeds it suggests a backlog.
+pub const BACKLOG_BYTES: usize = 128 << 10;
+
+/// The replica's first frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Greeting {
+    protocol_version: u32,
+    cluster_id: ClusterId,
+    epoch: u32,
+    challenge: [u8; 16],
+}
+
+impl Greeting {
+    /// `challenge` must be random, and new for each connection.
+    pub fn new(cluster: &Cluster, challenge: [u8; 16]) -> Self {
+        Self {
+            protocol_version: PEER_PROTOCOL_VERSION.into(),
+            cluster_id: cluster.id,
+            epoch: cluster.epoch,
+            challenge,
+        }
+    }
+
+    /// Returns the credential of `observer`, which shares `key` with the sender of this greeting.
+    pub fn compute_credential(&self, observer: u16, key: MacKey) -> Credential {
+        let bytes = borsh::to_vec(&(key, observer, self)).expect("writing to a Vec cannot fail");
+        let tag = HashDomain::new("vumara follower credential").hash_bytes(&bytes);
+        Credential { observer, tag }
+    }
+}
+
+/// The observer's first frame. It is valid for one attempt, so any comparison is safe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Credential {
+    /// The observer's index.
+    pub observer: u16,
+    tag: Digest,
+}
+
+/// The replica's answer to a [`Credential`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Admission {
+    /// Requests may follow.
+    Accepted,
+    /// The credential is wrong.
+    InvalidKey,
+    /// The replica's configuration lists the observer as revoked.
+    Revoked,
+    /// Other connections use this key already, or too many observers are connected.
+    TooManyConnections,
+}
+
+/// Returns the frame that contains `value`.
+pub fn encode_frame(value: &impl BorshSerialize) -> Vec<u8> {
+    let mut frame = Vec::new();
+    write_frame(
+        &mut frame,
+        &borsh::to_vec(value).expect("writing to a Vec cannot fail"),
+    );
+    frame
 }
 
 /// A blocking connection to one replica's follower listener. After an error, reconnect.
@@ -28,8 +87,15 @@ pub struct FollowerClient {
 }
 
 impl FollowerClient {
-    /// Connects to a replica of `cluster`. `timeout` bounds connecting and each whole response.
-    pub fn connect(address: SocketAddr, cluster: &Cluster, timeout: Duration) -> io::Result<Self> {
+    /// Connects as `observer` to the replica of `cluster` that shares `key`. `timeout` bounds
+    /// connecting and each whole response.
+    pub fn connect(
+        address: SocketAddr,
+        cluster: &Cluster,
+        observer: u16,
+        key: MacKey,
+        timeout: Duration,
+    ) -> io::Result<Self> {
         let stream = std::net::TcpStream::connect_timeout(&address, timeout)?;
         stream.set_nodelay(true)?;
         stream.set_write_timeout(Some(timeout))?;
@@ -38,19 +104,30 @@ impl FollowerClient {
             inbound: FrameBuffer::new(Limits::new(&cluster.roster).max_message_bytes),
             timeout,
         };
-        if !client.read_frame(|greeting| Ok(greeting == encode_greeting(cluster)))? {
-            return Err(io::Error::other(format!(
+        let greeting = (client.read_frame(|bytes| Ok(Greeting::try_from_slice(bytes).ok()))?)
+            .filter(|greeting| *greeting == Greeting::new(cluster, greeting.challenge))
+            .ok_or_else(|| io::Error::other(format!(
                 "{address} is not a replica of {cluster:?} with protocol version {PEER_PROTOCOL_VERSION}"
-            )));
+            )))?;
+        match client.exchange_frames(&greeting.compute_credential(observer, key))? {
+            Admission::Accepted => Ok(client),
+            refusal => Err(io::Error::new(
+                io::ErrorKind::PermissionDenied,
+                format!("{address} refuses observer={observer}: {refusal:?}"),
+            )),
         }
-        Ok(client)
     }
 
     /// Sends `request` and waits for the response, which the caller must verify.
     pub fn fetch_response(&mut self, request: &Request) -> io::Result<Response> {
-        let mut frame = Vec::new();
-        write_frame(&mut frame, &borsh::to_vec(request)?);
-        self.stream.write_all(&frame)?;
+        self.exchange_frames(request)
+    }
+
+    fn exchange_frames<T: BorshDeserialize>(
+        &mut self,
+        value: &impl BorshSerialize,
+    ) -> io::Result<T> {
+        self.stream.write_all(&encode_frame(value))?;
         self.read_frame(borsh::from_slice)
     }
 

@@ -5,11 +5,15 @@ pub mod framing;
 pub mod lifecycle;
 mod listener;
 mod logging;
+mod run_codec;
 mod status;
 mod summary;
+mod system;
 
 pub use lifecycle::{Shutdown, ThreadGroup};
-pub use listener::accept_connections;
+pub use listener::{accept_connection, accept_connections};
 pub use logging::{LogFormat, LogGuard, count_dropped_log_lines, install_logger};
+pub use run_codec::{decode_run, encode_run};
 pub use status::{Alarm, ReplicaStatus, fetch_status};
 pub use summary::{ClusterSummary, ReplicaSummary};
+pub use system::{disable_core_dumps, read_available_bytes};

@@ -1,5 +1,6 @@
 //! Accepts connections up to a limit.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +9,16 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Returns the next connection, and retries after a failure such as `EMFILE`.
+pub async fn accept_connection(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    loop {
+        match listener.accept().await {
+            Ok(connection) => return connection,
+            Err(_) => tokio::time::sleep(RETRY_DELAY).await,
+        }
+    }
+}
 
 /// Serves at most `max_count` connections at a time, and closes further ones at once.
 pub async fn accept_connections<F>(
@@ -19,10 +30,7 @@ pub async fn accept_connections<F>(
 {
     let permits = Arc::new(Semaphore::new(max_count));
     loop {
-        let Ok((stream, address)) = listener.accept().await else {
-            tokio::time::sleep(RETRY_DELAY).await;
-            continue;
-        };
+        let (stream, address) = accept_connection(&listener).await;
         if let Ok(permit) = Arc::clone(&permits).try_acquire_owned() {
             let connection = serve(stream);
             tokio::spawn(async move {

@@ -22,15 +22,21 @@ pub enum Alarm {
     ExecutionFailed,
     /// The replica is at its limit of device connections.
     ConnectionLimit,
+    /// The replica has not heard from some peer for 2 s.
+    PeerLinkDown,
+    /// The replica cannot write the archive, from which observers fill gaps.
+    ArchiveFailed,
 }
 
 impl Alarm {
     /// Every alarm.
-    pub const ALL: [Self; 4] = [
+    pub const ALL: [Self; 6] = [
         Self::NoQuorum,
         Self::HistoryLost,
         Self::ExecutionFailed,
         Self::ConnectionLimit,
+        Self::PeerLinkDown,
+        Self::ArchiveFailed,
     ];
 
     /// Returns the name in JSON, metrics and logs.
@@ -40,6 +46,8 @@ impl Alarm {
             Self::HistoryLost => "history_lost",
             Self::ExecutionFailed => "execution_failed",
             Self::ConnectionLimit => "connection_limit",
+            Self::PeerLinkDown => "peer_link_down",
+            Self::ArchiveFailed => "archive_failed",
         }
     }
 }
@@ -65,6 +73,9 @@ pub struct ReplicaStatus {
     pub is_replying: bool,
     /// The active alarms.
     pub alarms: Vec<Alarm>,
+    /// The peers that it has not heard from for 2 s.
+    #[serde(default)]
+    pub disconnected_peers: Vec<ReplicaId>,
     /// The open device connections.
     pub device_connection_count: u64,
     /// The authenticated inputs received since the start.

@@ -58,7 +58,8 @@ pub struct ClusterSummary {
     pub final_height: u64,
     /// The number of healthy replicas.
     pub healthy_count: usize,
-    /// How many more replicas may fail before the service stops. Negative if fewer than 5 are healthy.
+    /// How many more replicas may fail before the service stops. It counts the largest group of
+    /// healthy replicas with all their links, and is negative if that has fewer than 5.
     pub fault_margin: i32,
     /// By replica index.
     pub replicas: Vec<ReplicaSummary>,
@@ -69,6 +70,27 @@ fn find_third_greatest(values: impl Iterator<Item = u64>) -> u64 {
     let mut values: Vec<u64> = values.collect();
     values.sort_unstable();
     values.into_iter().nth_back(MATCH_QUORUM - 1).unwrap_or(0)
+}
+
+/// Returns the size of the largest group of healthy replicas in which none reports a broken link
+/// to another. A replica that lies about its links excludes only itself.
+fn count_connected_replicas(replicas: &[ReplicaSummary]) -> u32 {
+    let is_connected = |group: &u32| {
+        let is_member = |replica: &ReplicaId| group >> replica.index() & 1 == 1;
+        (replicas
+            .iter()
+            .filter(|summary| is_member(&summary.replica)))
+        .all(|summary| {
+            summary.is_healthy
+                && !(summary.status.iter())
+                    .any(|status| status.disconnected_peers.iter().any(is_member))
+        })
+    };
+    (0..1 << replicas.len())
+        .filter(is_connected)
+        .map(u32::count_ones)
+        .max()
+        .unwrap_or(0)
 }
 
 impl ClusterSummary {
@@ -151,7 +173,7 @@ impl ClusterSummary {
             epoch: config.epoch,
             final_height,
             healthy_count,
-            fault_margin: healthy_count as i32 - AGREEMENT_QUORUM as i32,
+            fault_margin: count_connected_replicas(&replicas) as i32 - AGREEMENT_QUORUM as i32,
             replicas,
         }
     }

@@ -136,8 +136,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
             }
             ensure!(
                 allow_gaps || summary.gaps.is_empty(),
-                "the log is authentic, but has gap_count={}",
-                summary.gaps.len()
+                "the log is authentic, but lacks {}",
+                summary.gaps[0]
             );
         }
         Arguments::VerifyCertificate { cluster, file } => {

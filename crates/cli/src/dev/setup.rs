@@ -134,7 +134,9 @@ fn create_cluster(
     let config = initialize_cluster(&directory.0, &options)?;
     for replica in ReplicaId::all() {
         ReplicaConfig::edit_file(directory, replica, |config| {
-            config.consensus.view_interval_us = VIEW_INTERVAL_US
+            config.consensus.view_interval_us = VIEW_INTERVAL_US;
+            // Seven archives share this disk.
+            config.archive.max_mib = Some(128);
         })?;
     }
     Ok((config, train_count))

@@ -9,12 +9,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use vumara_config::ClusterConfig;
+use vumara_config::{ClusterConfig, ObserverKeys};
 use vumara_consensus::message::{Request, Response};
 use vumara_protocol::{
     Batch, Certificate, Cluster, MATCH_QUORUM, REPLICA_COUNT, ReplicaId, ReplicaMask,
 };
 use vumara_service::Shutdown;
+use vumara_service::follower::BACKLOG_BYTES;
 
 use crate::FinalRun;
 use crate::log::{LogPosition, LogWriter};
@@ -24,8 +25,6 @@ use sources::Sources;
 
 /// The next replica is asked after this long, whether or not the previous one has responded.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// Replicas end a response at twice this size, so a larger one suggests a backlog.
-const BACKLOG_BYTES: usize = 128 << 10;
 /// A gap is permanent, so every replica gets several chances to supply the next batch first.
 const MIN_REQUESTS_BEFORE_GAP: usize = 3 * REPLICA_COUNT;
 
@@ -51,11 +50,11 @@ pub struct Follower {
 }
 
 impl Follower {
-    pub fn new(config: &ClusterConfig, log: LogWriter) -> Result<Self> {
+    pub fn new(config: &ClusterConfig, keys: &ObserverKeys, log: LogWriter) -> Result<Self> {
         Ok(Self {
             cluster: config.to_cluster(),
             log,
-            sources: Sources::start(config).context("cannot start the source threads")?,
+            sources: Sources::start(config, keys).context("cannot start the source threads")?,
             snapshots: SnapshotFetcher::new(),
             last_asked: ReplicaId::FIRST,
             request_due_at: Instant::now(),

@@ -6,7 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
-use vumara_config::ClusterConfig;
+use vumara_config::{ClusterConfig, ObserverKeys};
 use vumara_consensus::message::{Request, Response};
 use vumara_protocol::{REPLICA_COUNT, ReplicaId, ReplicaMask};
 use vumara_service::follower::FollowerClient;
@@ -39,16 +39,18 @@ pub struct Sources {
 }
 
 impl Sources {
-    pub fn start(config: &ClusterConfig) -> io::Result<Self> {
+    pub fn start(config: &ClusterConfig, keys: &ObserverKeys) -> io::Result<Self> {
         let cluster = config.to_cluster();
         let (response_sender, responses) = crossbeam_channel::bounded(REPLICA_COUNT);
-        let start_source = |replica| {
+        let start_source = |replica: ReplicaId| {
+            let (observer, key) = (keys.observer, keys.keys[replica.index()]);
             let (requests, receiver) = crossbeam_channel::bounded(MAX_QUEUED_REQUESTS);
             let address = config.get_replica(replica).addresses.follower;
             let (cluster, responses) = (Arc::clone(&cluster), response_sender.clone());
             let mut connection = None;
             let mut fetch_response = move |request: Request| {
-                let connect = || FollowerClient::connect(address, &cluster, RESPONSE_TIMEOUT);
+                let connect =
+                    || FollowerClient::connect(address, &cluster, observer, key, RESPONSE_TIMEOUT);
                 let mut client = connection.take().map_or_else(connect, Ok)?;
                 let response = client.fetch_response(&request)?;
                 connection = Some(client);

@@ -95,6 +95,7 @@ impl LogWriter {
         if let Some(file) = list_segments(directory)?.pop() {
             (writer.resume_segment(file)).with_context(|| format!("cannot continue {name}"))?;
         }
+        config.pin_public_keys(directory)?;
         writer.apply_retention()?;
         Ok(writer)
     }

@@ -8,11 +8,11 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
-use vumara_consensus::message::{PEER_PROTOCOL_VERSION, Request, Response};
+use vumara_consensus::message::{Request, Response};
 use vumara_observer::{ObserverOptions, run_observer};
 use vumara_protocol::{Batch, CheckpointVote, SnapshotImage, Statement};
 use vumara_service::Shutdown;
-use vumara_service::framing::write_frame;
+use vumara_service::follower::{Admission, Greeting, encode_frame};
 
 use crate::chain::{Chain, LAST_HEIGHT, UNLIMITED, find_implementation};
 
@@ -141,10 +141,9 @@ fn serve_connection(
     behaviour: Behaviour,
 ) -> io::Result<()> {
     let config = script.read().chain.config.clone();
-    let mut payload = borsh::to_vec(&(PEER_PROTOCOL_VERSION, config.cluster_id, config.epoch))?;
+    let mut frame = encode_frame(&Greeting::new(&config.to_cluster(), [0; 16]));
+    let mut admission = Some(Admission::Accepted);
     loop {
-        let mut frame = Vec::new();
-        write_frame(&mut frame, &payload);
         stream.write_all(&frame)?;
         if behaviour == Behaviour::Hangs {
             return io::copy(&mut stream, &mut io::sink()).map(drop);
@@ -161,8 +160,12 @@ fn serve_connection(
         if script.chain.config.epoch != config.epoch {
             return Ok(());
         }
-        payload =
-            borsh::to_vec(&script.serve_request(index, behaviour, borsh::from_slice(&bytes)?))?;
+        frame = match admission.take() {
+            Some(admission) => encode_frame(&admission),
+            None => {
+                encode_frame(&script.serve_request(index, behaviour, borsh::from_slice(&bytes)?))
+            }
+        };
     }
 }
 
@@ -204,6 +207,11 @@ impl Observer {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let (address, shutdown) = (listener.local_addr().unwrap(), Shutdown::default());
         let options = ObserverOptions {
+            keys: vumara_config::ObserverKeys::load(
+                &chain.config.path.with_file_name("observer.key"),
+                chain.config.cluster_id,
+            )
+            .unwrap(),
             log_directory: chain.log_directory.clone(),
             retention: UNLIMITED,
             implementation: find_implementation(),

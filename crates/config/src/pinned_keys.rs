@@ -1,0 +1,55 @@
+//! Detects an edit of the cluster file's public keys, after which old and new signatures would
+//! verify under no single file.
+
+use std::fs::{self, File};
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use vumara_protocol::{PublicKey, REPLICA_COUNT};
+
+use crate::{ClusterConfig, ConfigError, FormatVersion, Visibility, read_toml, write_toml};
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PinnedKeys {
+    format_version: FormatVersion,
+    public_keys: [PublicKey; REPLICA_COUNT],
+}
+
+impl ClusterConfig {
+    /// Records this epoch's public keys in `directory`, which the caller has locked, or checks them
+    /// against those that are recorded there.
+    pub fn pin_public_keys(&self, directory: &Path) -> Result<(), ConfigError> {
+        let path = directory.join(format!("public-keys-{}.toml", self.epoch));
+        let public_keys = self.get_public_keys();
+        if !path.exists() {
+            let temporary_path = path.with_extension("new");
+            // Only an interrupted call leaves this file.
+            _ = fs::remove_file(&temporary_path);
+            write_toml(
+                &temporary_path,
+                Visibility::Public,
+                &PinnedKeys {
+                    format_version: FormatVersion,
+                    public_keys,
+                },
+            )?;
+            return (fs::rename(&temporary_path, &path))
+                .and_then(|()| File::open(directory)?.sync_all())
+                .map_err(|error| ConfigError::new(&path, error));
+        }
+        let pinned: PinnedKeys = read_toml(&path, Visibility::Public)?;
+        let Some(index) =
+            (0..REPLICA_COUNT).find(|&index| pinned.public_keys[index] != public_keys[index])
+        else {
+            return Ok(());
+        };
+        let [actual, expected] =
+            [public_keys, pinned.public_keys].map(|keys| hex::encode(keys[index].0));
+        let message = format!(
+            "replicas[{index}].public_key={actual} must not be edited: {} records {expected}",
+            path.display()
+        );
+        Err(ConfigError::new(&self.path, message))
+    }
+}

@@ -1,0 +1,256 @@
+//! Keeps recent final batches on disk, from which an observer fills a gap in its audit log.
+//!
+//! The archive follows the node like an observer, on its own thread. Nothing waits for it, and it
+//! may be deleted at any time. Observers verify what it serves, so its records have no checksums.
+
+mod file;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{fs, io, thread};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use vumara_consensus::message::{Request, Response};
+use vumara_protocol::{Batch, Certificate, DeviceRoster};
+use vumara_service::{Shutdown, read_available_bytes};
+
+use crate::follower::NodeRequester;
+use crate::metrics::Metrics;
+use file::{FileName, FileWriter};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Frequent, small syncs do not delay those of the write-ahead log.
+const SYNC_INTERVAL: Duration = Duration::from_secs(1);
+/// A lookup scans one file's record headers.
+const MAX_FILE_BYTES: u64 = 8 << 20;
+/// Whole files are deleted, so each is a small part of the budget.
+const MIN_FILE_COUNT: u64 = 16;
+/// The archive shrinks to leave this much of its file system to the log and the snapshots.
+const MIN_AVAILABLE_BYTES: u64 = 1 << 30;
+/// At one input every 2 s, a device adds about 17 KiB an hour.
+const DEFAULT_BYTES_PER_DEVICE: u64 = 32 << 10;
+/// Empty batches take up to about 100 MiB an hour.
+const DEFAULT_BASE_BYTES: u64 = 256 << 20;
+
+/// The `[archive]` section of `replica.toml`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ArchiveSettings {
+    /// By default the data directory's path with the extension `archive`.
+    pub directory: Option<PathBuf>,
+    /// The disk budget. By default it holds more than an hour. 0 keeps nothing.
+    pub max_mib: Option<u32>,
+}
+
+impl ArchiveSettings {
+    pub(crate) fn choose_max_bytes(&self, roster: &DeviceRoster) -> u64 {
+        let default_bytes =
+            DEFAULT_BASE_BYTES + u64::from(roster.device_count()) * DEFAULT_BYTES_PER_DEVICE;
+        self.max_mib
+            .map_or(default_bytes, |mib| u64::from(mib) << 20)
+    }
+}
+
+pub(crate) struct Archive {
+    directory: PathBuf,
+    epoch: u32,
+    max_bytes: u64,
+    min_available_bytes: u64,
+    /// The size of each file. The lock is never held during I/O.
+    files: Mutex<BTreeMap<FileName, u64>>,
+}
+
+impl Archive {
+    pub fn new(directory: PathBuf, epoch: u32, max_bytes: u64) -> Self {
+        Self {
+            directory,
+            epoch,
+            max_bytes,
+            min_available_bytes: MIN_AVAILABLE_BYTES,
+            files: Mutex::default(),
+        }
+    }
+
+    /// Returns the final batches from `first_height` on, if the archive has that one.
+    pub fn read_batches(&self, first_height: u64) -> Option<Response> {
+        let name = FileName {
+            epoch: self.epoch,
+            first_height,
+        };
+        let name = *self
+            .files
+            .lock()
+            .range(..=name)
+            .next_back()
+            .filter(|(name, _)| name.epoch == self.epoch)?
+            .0;
+        let (batches, finalization) =
+            (file::read_batches(&name.to_path(&self.directory), first_height))
+                .inspect_err(
+                    |error| tracing::debug!(%error, first_height, "cannot read the archive"),
+                )
+                .ok()??;
+        Some(Response::FinalBatches {
+            retained_height: first_height,
+            batches,
+            finalization: Some(finalization),
+        })
+    }
+
+    /// Runs the archive thread. A failure raises an alarm, and is retried.
+    pub fn run(&self, node: &NodeRequester, metrics: &Metrics, shutdown: &Shutdown) {
+        let mut writer = None;
+        while !shutdown.is_requested() {
+            thread::sleep(POLL_INTERVAL);
+            let mut extend_archive = || {
+                let mut open = writer
+                    .take()
+                    .map_or_else(|| ArchiveWriter::open(self), Ok)?;
+                while self.max_bytes > 0 && !shutdown.is_requested() && open.copy_batches(node)? {}
+                writer = Some(open);
+                io::Result::Ok(())
+            };
+            let result = extend_archive();
+            if let (Err(error), 0) = (&result, metrics.archive_failed.set(result.is_err().into())) {
+                tracing::error!(%error, directory = %self.directory.display(), "cannot write the archive");
+            }
+            metrics.archive_bytes.set(self.count_bytes() as i64);
+            if result.is_err() {
+                thread::sleep(SYNC_INTERVAL);
+            }
+        }
+    }
+
+    fn count_bytes(&self) -> u64 {
+        self.files.lock().values().sum()
+    }
+
+    /// Deletes the oldest files, except `open_file`, until `byte_count` more bytes fit.
+    fn reserve_bytes(&self, byte_count: u64, open_file: Option<FileName>) -> io::Result<()> {
+        loop {
+            let available_bytes = read_available_bytes(&self.directory)?;
+            if self.count_bytes() + byte_count <= self.max_bytes
+                && available_bytes >= self.min_available_bytes.saturating_add(byte_count)
+            {
+                return Ok(());
+            }
+            let oldest = self
+                .files
+                .lock()
+                .keys()
+                .copied()
+                .find(|name| Some(*name) != open_file);
+            let oldest = oldest.ok_or_else(|| io::Error::other(format!(
+                "byte_count={byte_count} does not fit: max_bytes={}, available_bytes={available_bytes}, min_available_bytes={}",
+                self.max_bytes, self.min_available_bytes
+            )))?;
+            match fs::remove_file(oldest.to_path(&self.directory)) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                _ => self.files.lock().remove(&oldest),
+            };
+        }
+    }
+}
+
+struct ArchiveWriter<'a> {
+    archive: &'a Archive,
+    /// Each process starts a new file, so an interrupted record is always a file's last.
+    file: Option<(FileName, FileWriter)>,
+    next_height: u64,
+    synced_at: Instant,
+}
+
+impl<'a> ArchiveWriter<'a> {
+    fn open(archive: &'a Archive) -> io::Result<Self> {
+        fs::create_dir_all(&archive.directory)?;
+        let mut files = BTreeMap::new();
+        for entry in fs::read_dir(&archive.directory)? {
+            let entry = entry?;
+            if let Some(name) = FileName::parse_path(&entry.path()) {
+                files.insert(name, entry.metadata()?.len());
+            }
+        }
+        let next_height = match files.keys().rfind(|name| name.epoch == archive.epoch) {
+            Some(name) => file::find_next_height(&name.to_path(&archive.directory))?
+                .unwrap_or(name.first_height),
+            None => 0,
+        };
+        *archive.files.lock() = files;
+        archive.reserve_bytes(0, None)?;
+        Ok(Self {
+            archive,
+            file: None,
+            next_height,
+            synced_at: Instant::now(),
+        })
+    }
+
+    /// Copies one response, and returns whether the node may have more.
+    fn copy_batches(&mut self, node: &NodeRequester) -> io::Result<bool> {
+        let request = Request::FinalBatches {
+            first_height: self.next_height,
+        };
+        match node.send_request(request).blocking_recv() {
+            Ok(Response::FinalBatches {
+                batches,
+                finalization: Some(finalization),
+                ..
+            }) if !batches.is_empty() => {
+                self.append_run(&batches, &finalization)?;
+                Ok(batches
+                    .iter()
+                    .map(|batch| batch.byte_count())
+                    .sum::<usize>()
+                    >= vumara_service::follower::BACKLOG_BYTES)
+            }
+            Ok(Response::FinalBatches {
+                retained_height, ..
+            }) if retained_height > self.next_height => {
+                (self.next_height, self.file) = (retained_height, None);
+                Ok(true)
+            }
+            _ => Ok(false),
+        }
+    }
+
+    fn append_run(&mut self, batches: &[Arc<Batch>], finalization: &Certificate) -> io::Result<()> {
+        let archive = self.archive;
+        let record = file::encode_record(batches, finalization)?;
+        let max_file_bytes = MAX_FILE_BYTES.min(archive.max_bytes / MIN_FILE_COUNT);
+        if let Some((_, full)) = self
+            .file
+            .take_if(|(_, file)| file.length() >= max_file_bytes)
+        {
+            full.sync()?;
+        }
+        archive.reserve_bytes(
+            record.len() as u64,
+            self.file.as_ref().map(|(name, _)| *name),
+        )?;
+        let first_height = batches[0].id().height;
+        let (name, file) = match &mut self.file {
+            Some(open) => open,
+            None => {
+                let name = FileName {
+                    epoch: archive.epoch,
+                    first_height,
+                };
+                self.file
+                    .insert((name, FileWriter::create(&name.to_path(&archive.directory))?))
+            }
+        };
+        file.append_record(&record)?;
+        archive.files.lock().insert(*name, file.length());
+        self.next_height = first_height + batches.len() as u64;
+        if self.synced_at.elapsed() >= SYNC_INTERVAL {
+            self.synced_at = Instant::now();
+            file.sync()?;
+        }
+        Ok(())
+    }
+}
