@@ -5,27 +5,14 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use vumara_authority::{Configuration, Parameters};
+use vumara_change::{KeySchedule, ReplicaAddresses};
 use vumara_layout::Layout;
 use vumara_protocol::{
     Checkpoint, Cluster, ClusterId, DeviceRoster, Digest, Ed25519Verifier, HashDomain,
     MAX_FAULTY_COUNT, PublicKey, REPLICA_COUNT, ReplicaId, SnapshotImage,
 };
 
-use crate::{ClusterDirectory, ConfigError, FormatVersion, Visibility, read_toml};
-
-/// The addresses of one replica's four listeners.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ReplicaAddresses {
-    /// For the other replicas.
-    pub peer: SocketAddr,
-    /// For trains, sensors and dispatchers.
-    pub device: SocketAddr,
-    /// For observers.
-    pub follower: SocketAddr,
-    /// For `/status`, `/metrics`, `/livez` and `/readyz`.
-    pub http: SocketAddr,
-}
+use crate::{ChangeHistory, ClusterDirectory, ConfigError, FormatVersion, Visibility, read_toml};
 
 /// The public facts of one replica.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,13 +28,17 @@ pub struct ReplicaEntry {
     pub addresses: ReplicaAddresses,
 }
 
-/// The public cluster file (`cluster.toml`), which replicas, devices and observers share.
+/// The public cluster file (`cluster.toml`), which replicas, devices and observers share, after
+/// the published changes. Only [`Self::initial`] may be written to a file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClusterConfig {
     /// The file that was loaded. The layout and genesis files are beside it.
     #[serde(skip)]
     pub path: PathBuf,
+    /// `None` until a change is added.
+    #[serde(skip)]
+    pub history: Option<ChangeHistory>,
     /// The file's format.
     pub format_version: FormatVersion,
     /// Signed into every message.
@@ -70,7 +61,8 @@ pub struct ClusterConfig {
 }
 
 impl ClusterConfig {
-    /// Reads and validates a cluster file, or the one in the directory `path`.
+    /// Reads and validates a cluster file, or the one in the directory `path`, and the changes
+    /// beside it.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let path = if path.is_dir() {
             path.join(ClusterDirectory::CLUSTER_FILE)
@@ -78,8 +70,9 @@ impl ClusterConfig {
             path.to_owned()
         };
         let content = read_toml(&path, Visibility::Public)?;
-        let config = Self { path, ..content };
+        let mut config = Self { path, ..content };
         config.validate()?;
+        config.read_changes(&config.path.with_file_name(ClusterDirectory::CHANGES_FILE))?;
         Ok(config)
     }
 
@@ -137,7 +130,7 @@ impl ClusterConfig {
         }
         if self.rules_digest != self.compute_rules_digest() {
             return refuse(format!(
-                "rules_digest does not match: roster and parameters cannot change after init (found {:?} and {:?})",
+                "rules_digest does not match: change roster and parameters with `vumara change`, not in this file (found {:?} and {:?})",
                 self.roster, self.parameters
             ));
         }
@@ -184,6 +177,9 @@ impl ClusterConfig {
 
     /// Returns what verifies this cluster's signatures. Panics unless [`Self::validate`] passes.
     pub fn to_cluster(&self) -> Arc<Cluster> {
+        if self.history.is_some() {
+            return KeySchedule::new(self.to_chain()).to_cluster();
+        }
         let verifier =
             Ed25519Verifier::new(&self.get_public_keys()).expect("the public keys were validated");
         Arc::new(Cluster {
@@ -196,8 +192,11 @@ impl ClusterConfig {
         })
     }
 
-    /// Reads the layout file beside the cluster file, and checks it against `layout_digest`.
+    /// Reads the layout file beside the cluster file, applies the changes, and checks it against `layout_digest`.
     pub fn load_layout(&self) -> Result<Arc<Layout>, ConfigError> {
+        if self.history.is_some() {
+            return self.change_layout(self.initial().load_layout()?);
+        }
         let path = self.path.with_file_name(ClusterDirectory::LAYOUT_FILE);
         let layout = Layout::load(&path).map_err(|error| ConfigError::new(&self.path, error))?;
         let digest = Digest(layout.digest());

@@ -12,6 +12,8 @@ impl ClusterDirectory {
     pub const CLUSTER_FILE: &str = "cluster.toml";
     /// The track.
     pub const LAYOUT_FILE: &str = "layout.bin";
+    /// The published changes, if there are any.
+    pub const CHANGES_FILE: &str = "changes.bin";
     /// The snapshot that the epoch starts from.
     pub const GENESIS_FILE: &str = "genesis.snapshot";
 

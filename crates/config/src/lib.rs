@@ -1,5 +1,6 @@
 //! The public cluster file and the key files. `docs/configuration.md` describes their fields.
 
+mod changes;
 mod cluster;
 mod directory;
 mod file;
@@ -7,10 +8,12 @@ mod keys;
 mod observer;
 mod pinned_keys;
 
-pub use cluster::{ClusterConfig, ReplicaAddresses, ReplicaEntry};
+pub use changes::ChangeHistory;
+pub use cluster::{ClusterConfig, ReplicaEntry};
 pub use directory::ClusterDirectory;
 pub use file::{
     ConfigError, FORMAT_VERSION, FormatVersion, Visibility, create_file, read_toml, write_toml,
 };
 pub use keys::{ProvisioningKeys, ReplicaKeys, read_device_keys, write_device_keys};
 pub use observer::{ObserverKeys, derive_observer_key};
+pub use vumara_change::ReplicaAddresses;

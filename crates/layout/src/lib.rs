@@ -19,6 +19,7 @@
 
 mod binary;
 mod builder;
+mod change;
 mod error;
 mod file;
 mod generator;
@@ -31,6 +32,7 @@ mod text;
 
 pub use binary::BINARY_MAGIC;
 pub use builder::{LayoutBuilder, MAX_LINKS_PER_BLOCK};
+pub use change::{BlockDefinition, BlockLabels, LayoutChange, Replacement};
 pub use error::{FileError, FormatError, LayoutError};
 pub use generator::{GeneratorConfig, generate_layout};
 pub use ids::{BlockId, BoundaryId, SegmentId};

@@ -145,6 +145,7 @@ fn write_cluster(
         addresses: options.addresses[index.index()],
     };
     let mut cluster = ClusterConfig {
+        history: None,
         path: final_cluster_file.to_owned(),
         format_version: FormatVersion,
         cluster_id: ClusterId(rand::random()),

@@ -37,7 +37,7 @@ const RESERVED_BYTES_PER_DEVICE: usize = 512;
 /// Runs the replica that `config_path` configures, until `shutdown` is requested or a thread fails.
 pub fn run_replica(config_path: &Path, hooks: Hooks, shutdown: Shutdown) -> Result<()> {
     let config = ReplicaConfig::load(config_path)?.resolve_paths(config_path);
-    let cluster = ClusterConfig::load(&config.cluster_file)?;
+    let cluster = ClusterConfig::load(&config.cluster_file)?.initial().clone();
     let keys = ReplicaKeys::load(&config.key_file)?;
     let replica = config.replica_index;
     ensure!(

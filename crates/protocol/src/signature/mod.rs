@@ -5,7 +5,7 @@ use crate::{REPLICA_COUNT, ReplicaId};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
 use serde::{Deserialize, Serialize};
-use std::fmt;
+use std::{fmt, sync::Arc};
 
 /// Precedes every signed message, so that no other use of a replica's key can yield one.
 const SIGNATURE_PREFIX: &[u8] = b"\x09vumara-v1";
@@ -85,6 +85,12 @@ pub trait Verifier: Send + Sync {
     fn verify_at_tick(&self, _tick: u64, items: &[SignedMessage<'_>]) -> bool {
         self.verify_signatures(items)
     }
+
+    /// Returns the verifier in which `replica` has `key`, or `None` if that key is invalid or has
+    /// been in use, or if the scheme's keys are fixed.
+    fn replace_key(&self, _replica: ReplicaId, _key: &PublicKey) -> Option<Arc<dyn Verifier>> {
+        None
+    }
 }
 
 /// A replica's Ed25519 private key.
@@ -112,6 +118,8 @@ impl Signer for SigningKey {
 /// The production [`Verifier`].
 pub struct Ed25519Verifier {
     keys: Vec<VerificationKey>,
+    /// The current keys and all that they have replaced.
+    used_keys: Vec<PublicKey>,
 }
 
 impl Ed25519Verifier {
@@ -121,6 +129,7 @@ impl Ed25519Verifier {
             keys: ReplicaId::all()
                 .map(|replica| public_keys[replica.index()].0.try_into().or(Err(replica)))
                 .collect::<Result<_, _>>()?,
+            used_keys: public_keys.to_vec(),
         })
     }
 }
@@ -138,6 +147,16 @@ impl Verifier for Ed25519Verifier {
             batch.queue((key, item.signature.0.into(), &add_prefix(item.message)));
         }
         batch.verify(rand::rng()).is_ok()
+    }
+
+    fn replace_key(&self, replica: ReplicaId, key: &PublicKey) -> Option<Arc<dyn Verifier>> {
+        if key.has_small_order() || self.used_keys.contains(key) {
+            return None;
+        }
+        let mut keys = self.keys.clone();
+        keys[replica.index()] = key.0.try_into().ok()?;
+        let used_keys = [&self.used_keys[..], &[*key]].concat();
+        Some(Arc::new(Self { keys, used_keys }))
     }
 }
 

@@ -1,0 +1,63 @@
+//! What operators prepare and dispatchers confirm.
+
+use crate::ReplicaChange;
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+use vumara_authority::{Encoding, Parameters};
+use vumara_layout::LayoutChange;
+use vumara_protocol::{ClusterId, Digest, HashDomain, PublicKey, ReplicaId};
+
+/// The largest encoded [`Change`]: about 80,000 new blocks.
+pub const MAX_CHANGE_BYTES: usize = 4 << 20;
+
+const CHANGE_DOMAIN: HashDomain = HashDomain::new("vumara change");
+
+/// The part of a change that every device needs. All fields but `replica` are absolute.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct Amendment {
+    /// The cluster to change.
+    pub cluster_id: ClusterId,
+    /// The number of the resulting configuration. The cluster file is number 0.
+    pub number: u32,
+    /// Identifies the resulting layout.
+    pub layout_digest: Digest,
+    /// The resulting numbers of sensors, trains and dispatchers.
+    pub device_counts: [u32; 3],
+    /// The resulting parameters.
+    pub parameters: Parameters,
+    /// What changes about one replica.
+    pub replica: Option<ReplicaChange>,
+}
+
+impl Amendment {
+    /// Returns the replica whose key is replaced, and its new key.
+    pub fn get_new_key(&self) -> Option<(ReplicaId, PublicKey)> {
+        let replica = self.replica.as_ref()?;
+        Some((replica.index, replica.public_key?))
+    }
+}
+
+/// One step from a configuration to the next.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Change {
+    /// Everything but the track.
+    pub amendment: Amendment,
+    /// The track's difference. It must lead to `amendment.layout_digest`.
+    pub layout: LayoutChange,
+}
+
+impl Encoding for Change {
+    const MAX_BYTE_COUNT: usize = MAX_CHANGE_BYTES;
+}
+
+impl Change {
+    /// The digest by which two dispatchers recognize that they have the same change.
+    pub fn compute_digest(&self) -> Digest {
+        CHANGE_DOMAIN.hash_bytes(&self.encode())
+    }
+
+    /// Returns whether the layout changes.
+    pub fn has_layout_change(&self) -> bool {
+        self.layout != LayoutChange::default()
+    }
+}

@@ -1,0 +1,165 @@
+//! The dispatcher commands that execution handles itself, outside the movement-authority rules.
+
+use crate::{Change, Link};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+use vumara_authority::{BlockId, Encoding, RestrictionId, TrainId};
+use vumara_protocol::{AnswerCertificate, DeviceId, MAX_COMMAND_BYTES};
+
+/// The bytes of an encoded change in one command or reply.
+pub const CHANGE_PART_BYTES: usize = 16 << 10;
+/// The most entries in [`ClusterReply::Devices`].
+pub const DEVICE_PAGE_LENGTH: usize = 1_000;
+
+/// Returns whether the `payload` of a command, or of its reply, belongs to this module's types.
+/// The tags of the movement-authority rules are all below 128.
+pub fn is_cluster_payload(payload: &[u8]) -> bool {
+    payload.first().is_some_and(|&tag| tag >= 128)
+}
+
+/// A command about the cluster itself. It executes after all other inputs of its batch.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[borsh(use_discriminant = true)]
+#[serde(rename_all = "snake_case")]
+#[repr(u8)]
+#[allow(missing_docs, reason = "each variant documents its fields")]
+pub enum ClusterCommand {
+    /// Appends `bytes` at `offset` of the sender's proposal, an encoded [`Change`] of `byte_count`
+    /// bytes. Offset 0 starts a new one. It takes effect once two dispatchers' proposals are equal.
+    ProposeChange {
+        byte_count: u32,
+        offset: u32,
+        #[serde(skip)]
+        bytes: Vec<u8>,
+    } = 128,
+    /// Reads the newest link.
+    ShowConfiguration = 129,
+    /// Stores the certificate of a [`ClusterReply::Current`], which makes that link public.
+    PublishLink { certificate: AnswerCertificate } = 130,
+    /// Reads a part of the encoded change that led to configuration `number`.
+    ReadChange { number: u32, offset: u32 } = 131,
+    /// Reads one page of the devices whose identifiers are at least `first_device`.
+    ListDevices { first_device: DeviceId } = 132,
+}
+
+impl ClusterCommand {
+    /// Returns the commands that propose `change`, in order.
+    pub fn split_change(change: &Change) -> Vec<Self> {
+        let bytes = change.encode();
+        let offsets = (0..).step_by(CHANGE_PART_BYTES);
+        let create_command = |(offset, part): (u32, &[u8])| Self::ProposeChange {
+            byte_count: bytes.len().try_into().unwrap_or(u32::MAX),
+            offset,
+            bytes: part.to_vec(),
+        };
+        (offsets
+            .zip(bytes.chunks(CHANGE_PART_BYTES))
+            .map(create_command))
+        .collect()
+    }
+}
+
+/// The reply to a [`ClusterCommand`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[borsh(use_discriminant = true)]
+#[serde(rename_all = "snake_case")]
+#[repr(u8)]
+#[allow(missing_docs, reason = "each variant documents its fields")]
+pub enum ClusterReply {
+    /// The configuration is unchanged.
+    Refused(ChangeRefusal) = 128,
+    /// The part is stored, and the proposal needs more.
+    PartStored = 129,
+    /// The change takes effect if another dispatcher proposes it by this batch time.
+    AwaitingConfirmation { expires_at_ms: u64 } = 130,
+    /// The change is applied, and the tick of `link` is still ahead.
+    Pending { link: Link } = 131,
+    /// The change is in force, and this reply's certificate proves it.
+    Current { link: Link } = 132,
+    /// Every link up to configuration `number` has a certificate, and there is no later one.
+    Published { number: u32 } = 133,
+    /// A part of an encoded change of `byte_count` bytes.
+    ChangePart {
+        byte_count: u32,
+        #[serde(skip)]
+        bytes: Vec<u8>,
+    } = 134,
+    /// One page of devices, and the first identifier of the next page if there is one.
+    Devices {
+        entries: Vec<DeviceSummary>,
+        next_device: Option<DeviceId>,
+    } = 135,
+}
+
+impl Encoding for ClusterCommand {
+    const MAX_BYTE_COUNT: usize = MAX_COMMAND_BYTES;
+}
+
+impl Encoding for ClusterReply {
+    const MAX_BYTE_COUNT: usize = 20_000;
+}
+
+/// What the cluster knows of one device.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct DeviceSummary {
+    /// The device.
+    pub device: DeviceId,
+    /// The generation of the keys that it must use.
+    pub generation: u16,
+    /// Its session, or 0 if this generation has opened none.
+    pub session: u32,
+    /// The batch time of its last executed input, or 0 without a session.
+    pub last_input_ms: u64,
+}
+
+/// Why a [`ClusterCommand`] was refused.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, thiserror::Error,
+)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the error messages document the variants")]
+pub enum ChangeRefusal {
+    #[error("the change exceeds max_byte_count={}", crate::MAX_CHANGE_BYTES)]
+    TooLarge,
+    #[error("the part does not continue the sender's proposal, which may have expired")]
+    UnexpectedPart,
+    #[error("too many dispatchers have a proposal; retry when one has expired")]
+    TooManyProposals,
+    #[error("the change cannot be decoded")]
+    Malformed,
+    #[error("the change was prepared for another cluster")]
+    WrongCluster,
+    #[error("the change does not follow configuration_number={number}; prepare it again")]
+    Outdated { number: u32 },
+    #[error("configuration_number={number} is not published yet")]
+    Unpublished { number: u32 },
+    #[error("a parameter is outside its range")]
+    InvalidParameters,
+    #[error(
+        "removal_wait_ms must be at least {minimum_ms}, because a train may still use an earlier \
+         permission_lifetime_ms"
+    )]
+    RemovalWaitTooShort { minimum_ms: u64 },
+    #[error("a device count shrinks or exceeds its limit, or sensor_count is not block_count")]
+    InvalidRoster,
+    #[error("the replica's implementation is unknown, or its key is invalid or was used before")]
+    InvalidReplica,
+    #[error("the layout's difference is invalid, or does not lead to its layout_digest")]
+    InvalidLayout,
+    #[error("block={} would be retired, but no closure covers it", block.0)]
+    BlockNotClosed { block: BlockId },
+    #[error("block={} would be retired, but train={} holds it", block.0, holder.0)]
+    BlockHeld { block: BlockId, holder: TrainId },
+    #[error(
+        "restriction={} would cover more than {} blocks",
+        id.0,
+        vumara_authority::MAX_RESTRICTION_BLOCK_COUNT
+    )]
+    RestrictionTooLarge { id: RestrictionId },
+    #[error("a dispatcher has more restrictions or proposals than the new quota allows")]
+    QuotaExceeded,
+    #[error("the certificate does not prove the newest link under the previous keys")]
+    InvalidCertificate,
+    #[error("no change has this number")]
+    UnknownChange,
+}

@@ -1,0 +1,24 @@
+//! Changes to a running cluster. `docs/reconfiguration.md` is the manual.
+//!
+//! A cluster's configuration is its initial cluster file and a list of [`Change`]s. Two dispatchers
+//! send a change as [`ClusterCommand`]s, and execution applies it at the end of a batch. Its
+//! [`Link`] then gets a certificate, so that anyone can follow a [`Chain`] of them from the file.
+
+mod chain;
+mod change;
+mod command;
+mod key_schedule;
+mod log;
+mod replica;
+mod transform;
+
+pub use chain::{Chain, ChainError, Link, PublishedChange, SignedLink};
+pub use change::{Amendment, Change, MAX_CHANGE_BYTES};
+pub use command::{
+    CHANGE_PART_BYTES, ChangeRefusal, ClusterCommand, ClusterReply, DEVICE_PAGE_LENGTH,
+    DeviceSummary, is_cluster_payload,
+};
+pub use key_schedule::KeySchedule;
+pub use log::{ChangeLog, CommandContext, Configurations, MAX_PROPOSAL_COUNT, Transition};
+pub use replica::{ReplicaAddresses, ReplicaChange};
+pub use transform::{derive_configuration, extend_restriction};

@@ -1,0 +1,357 @@
+//! The replicated part of reconfiguration: applied changes, and proposals of the next one.
+
+use crate::transform::transform_snapshot;
+use crate::{
+    CHANGE_PART_BYTES, Chain, Change, ChangeRefusal, ClusterReply, Link, MAX_CHANGE_BYTES,
+    PublishedChange, SignedLink, derive_configuration,
+};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use vumara_authority::{Configuration, DispatcherId, Encoding, Parameters, Snapshot};
+use vumara_protocol::{AnswerCertificate, BatchId, Cluster, KEY_ACTIVATION_TICKS};
+
+/// The most dispatchers that have a proposal at one time. It bounds their memory to 32 MiB.
+pub const MAX_PROPOSAL_COUNT: usize = 8;
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+struct AppliedChange {
+    link: Link,
+    signed_link: Option<SignedLink>,
+    /// The encoded [`Change`].
+    bytes: Arc<Vec<u8>>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+struct Proposal {
+    byte_count: u32,
+    /// A prefix of the encoded [`Change`].
+    bytes: Arc<Vec<u8>>,
+    expires_at_ms: u64,
+}
+
+/// What a snapshot holds of reconfiguration. Cloning it shares the changes' bytes.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct ChangeLog {
+    changes: Vec<AppliedChange>,
+    proposals: BTreeMap<DispatcherId, Proposal>,
+}
+
+impl ChangeLog {
+    /// Returns whether there is neither a change nor a proposal.
+    pub fn is_empty(&self) -> bool {
+        self.changes.is_empty() && self.proposals.is_empty()
+    }
+
+    /// Returns the configuration that the applied changes make of `initial`.
+    pub fn compute_configuration(&self, initial: &Configuration) -> Result<Configuration, String> {
+        let Some(amendment) = self.changes.last().map(|last| &last.link.amendment) else {
+            return Ok(initial.clone());
+        };
+        let changes: Vec<Change> = (self.changes.iter().map(|it| Change::decode(&it.bytes)))
+            .collect::<Result<_, _>>()
+            .map_err(|error| format!("change: {error}"))?;
+        let layout = (initial
+            .layout
+            .apply_changes(changes.iter().map(|it| &it.layout)))
+        .map_err(|error| format!("changed layout: {error}"))?;
+        let [sensor_count, train_count, dispatcher_count] = amendment.device_counts;
+        if (layout.digest(), layout.block_count()) != (amendment.layout_digest.0, sensor_count) {
+            return Err(format!(
+                "the changes do not lead to layout_digest={}",
+                amendment.layout_digest
+            ));
+        }
+        (amendment.parameters.validate()).map_err(|error| error.to_string())?;
+        Ok(Configuration {
+            layout: Arc::new(layout),
+            parameters: amendment.parameters,
+            train_count,
+            dispatcher_count,
+        })
+    }
+
+    /// Iterates over the changes that have a certificate.
+    pub fn iter_published(&self) -> impl Iterator<Item = PublishedChange> {
+        self.changes.iter().map_while(|change| {
+            Some(PublishedChange {
+                signed_link: change.signed_link.clone()?,
+                layout: Change::decode(&change.bytes)
+                    .ok()
+                    .map(|change| change.layout),
+            })
+        })
+    }
+
+    /// Verifies the links from `initial` on.
+    pub fn verify_chain(&self, initial: &Arc<Cluster>) -> Result<Chain, String> {
+        let mut chain = Chain::new(initial.clone());
+        for change in &self.changes {
+            let number = chain.number() + 1;
+            (chain.append_link(change.link.clone()))
+                .and_then(|()| {
+                    (change.signed_link.clone()).map_or(Ok(()), |it| chain.publish_link(it))
+                })
+                .map_err(|error| format!("configuration_number={number}: {error}"))?;
+        }
+        Ok(chain)
+    }
+}
+
+/// The position of a [`crate::ClusterCommand`] in the order.
+#[derive(Clone, Copy, Debug)]
+pub struct CommandContext {
+    /// The executing batch.
+    pub batch: BatchId,
+    /// The time of the movement-authority rules.
+    pub time_ms: u64,
+    /// The sender.
+    pub dispatcher: DispatcherId,
+    /// The command's timestamp, on the scale of `time_ms`.
+    pub timestamp_ms: u64,
+}
+
+/// A confirmed and validated change, which the caller applies or refuses as a whole.
+pub struct Transition {
+    change: Change,
+    bytes: Arc<Vec<u8>>,
+    chain: Chain,
+    configuration: Configuration,
+}
+
+impl Transition {
+    /// The change.
+    pub fn change(&self) -> &Change {
+        &self.change
+    }
+}
+
+/// A [`ChangeLog`] with what follows from it.
+pub struct Configurations {
+    log: ChangeLog,
+    chain: Chain,
+    initial_parameters: Parameters,
+    current: Configuration,
+}
+
+impl Configurations {
+    /// `current` is [`ChangeLog::compute_configuration`] of `initial`.
+    pub fn new(
+        log: ChangeLog,
+        cluster: &Arc<Cluster>,
+        (initial, current): (&Configuration, Configuration),
+    ) -> Result<Self, String> {
+        Ok(Self {
+            chain: log.verify_chain(cluster)?,
+            log,
+            initial_parameters: initial.parameters,
+            current,
+        })
+    }
+
+    /// The replicated state.
+    pub fn log(&self) -> &ChangeLog {
+        &self.log
+    }
+
+    /// Every applied change's link.
+    pub fn chain(&self) -> &Chain {
+        &self.chain
+    }
+
+    /// The newest layout, parameters and device counts.
+    pub fn current(&self) -> &Configuration {
+        &self.current
+    }
+
+    /// Deletes the proposal of `dispatcher`, whose keys were revoked.
+    pub fn withdraw_proposal(&mut self, dispatcher: DispatcherId) {
+        self.log.proposals.remove(&dispatcher);
+    }
+
+    /// Executes [`crate::ClusterCommand::ProposeChange`]. `Err` is the final reply.
+    ///
+    /// Whatever takes time in proportion to the layout follows the confirmation, and consumes both
+    /// proposals. So one faulty dispatcher cannot slow execution.
+    pub fn add_part(
+        &mut self,
+        context: &CommandContext,
+        (byte_count, offset, part): (u32, u32, &[u8]),
+    ) -> Result<Transition, Box<ClusterReply>> {
+        let refuse = |refusal| Box::new(ClusterReply::Refused(refusal));
+        let proposal = (self.store_part(context, byte_count, offset, part)).map_err(refuse)?;
+        if proposal.bytes.len() < byte_count as usize {
+            return Err(ClusterReply::PartStored.into());
+        }
+        let Proposal {
+            bytes,
+            expires_at_ms,
+            ..
+        } = proposal.clone();
+        let change = self.decode_change(&bytes).map_err(|refusal| {
+            self.withdraw_proposal(context.dispatcher);
+            refuse(refusal)
+        })?;
+        let is_confirmation = self.log.proposals.iter().any(|(&dispatcher, other)| {
+            dispatcher != context.dispatcher
+                && other.expires_at_ms >= context.timestamp_ms.max(context.time_ms)
+                && (other.byte_count, &other.bytes) == (byte_count, &bytes)
+        });
+        if !is_confirmation {
+            return Err(ClusterReply::AwaitingConfirmation { expires_at_ms }.into());
+        }
+        self.log.proposals.retain(|_, other| other.bytes != bytes);
+        (self.prepare_transition(context.batch, change, bytes)).map_err(refuse)
+    }
+
+    fn store_part(
+        &mut self,
+        context: &CommandContext,
+        byte_count: u32,
+        offset: u32,
+        part: &[u8],
+    ) -> Result<&Proposal, ChangeRefusal> {
+        let proposals = &mut self.log.proposals;
+        proposals.retain(|_, proposal| proposal.expires_at_ms >= context.time_ms);
+        let own = proposals.get(&context.dispatcher);
+        let is_continued =
+            |it: &Proposal| (it.byte_count, it.bytes.len()) == (byte_count, offset as usize);
+        let missing_count = (byte_count as usize).saturating_sub(offset as usize);
+        if byte_count as usize > MAX_CHANGE_BYTES {
+            return Err(ChangeRefusal::TooLarge);
+        } else if part.is_empty()
+            || part.len() > missing_count
+            || (offset != 0 && !own.is_some_and(is_continued))
+        {
+            return Err(ChangeRefusal::UnexpectedPart);
+        } else if own.is_none() && proposals.len() >= MAX_PROPOSAL_COUNT {
+            return Err(ChangeRefusal::TooManyProposals);
+        }
+        let continued = proposals
+            .remove(&context.dispatcher)
+            .filter(|_| offset != 0);
+        let mut bytes = continued.map(|proposal| proposal.bytes).unwrap_or_default();
+        Arc::make_mut(&mut bytes).extend_from_slice(part);
+        let window_ms = self.current.parameters.confirmation_window_ms;
+        Ok(proposals.entry(context.dispatcher).or_insert(Proposal {
+            byte_count,
+            bytes,
+            expires_at_ms: (context.timestamp_ms.min(context.time_ms)).saturating_add(window_ms),
+        }))
+    }
+
+    fn decode_change(&self, bytes: &[u8]) -> Result<Change, ChangeRefusal> {
+        let change = Change::decode(bytes).or(Err(ChangeRefusal::Malformed))?;
+        let (amendment, cluster, number) =
+            (&change.amendment, self.chain.current(), self.chain.number());
+        if amendment.cluster_id != cluster.id {
+            Err(ChangeRefusal::WrongCluster)
+        } else if amendment.number != number + 1 {
+            Err(ChangeRefusal::Outdated { number })
+        } else if self.chain.published_number() != number {
+            Err(ChangeRefusal::Unpublished { number })
+        } else if cluster.roster.grow_to(amendment.device_counts).is_none() {
+            Err(ChangeRefusal::InvalidRoster)
+        } else {
+            Ok(change)
+        }
+    }
+
+    fn prepare_transition(
+        &self,
+        batch: BatchId,
+        change: Change,
+        bytes: Arc<Vec<u8>>,
+    ) -> Result<Transition, ChangeRefusal> {
+        let delay_ticks = (change.amendment.get_new_key()).map_or(0, |_| KEY_ACTIVATION_TICKS + 1);
+        let mut chain = self.chain.clone();
+        let link = Link {
+            amendment: change.amendment.clone(),
+            epoch: chain.current().epoch,
+            height: batch.height,
+            first_tick: batch.view.saturating_add(delay_ticks),
+        };
+        chain
+            .append_link(link)
+            .or(Err(ChangeRefusal::InvalidReplica))?;
+        let links = self.chain.iter_links();
+        Ok(Transition {
+            configuration: derive_configuration(
+                &self.current,
+                &change,
+                &self.initial_parameters,
+                links,
+            )?,
+            change,
+            bytes,
+            chain,
+        })
+    }
+
+    /// Applies `transition` if `snapshot`, the current state, allows it. Returns the new state.
+    pub fn apply_transition(
+        &mut self,
+        transition: Transition,
+        snapshot: Snapshot,
+    ) -> Result<Snapshot, ChangeRefusal> {
+        let configurations = (&self.current, &transition.configuration);
+        let snapshot = transform_snapshot(snapshot, &transition.change, configurations)?;
+        (self.chain, self.current) = (transition.chain, transition.configuration);
+        let link = self.chain.iter_links().next_back().cloned();
+        self.log.changes.extend(link.map(|link| AppliedChange {
+            link,
+            signed_link: None,
+            bytes: transition.bytes,
+        }));
+        self.log.proposals.clear();
+        Ok(snapshot)
+    }
+
+    /// Executes [`crate::ClusterCommand::ShowConfiguration`] in `batch`.
+    pub fn show_configuration(&self, batch: BatchId) -> ClusterReply {
+        let number = self.chain.number();
+        match self
+            .log
+            .changes
+            .last()
+            .filter(|last| last.signed_link.is_none())
+        {
+            None => ClusterReply::Published { number },
+            Some(AppliedChange { link, .. }) => match link.clone() {
+                link if self.chain.find_number_at_tick(batch.view) < number => {
+                    ClusterReply::Pending { link }
+                }
+                link => ClusterReply::Current { link },
+            },
+        }
+    }
+
+    /// Executes [`crate::ClusterCommand::PublishLink`]. It has no effect once the newest link is published.
+    pub fn publish_link(&mut self, certificate: AnswerCertificate) -> ClusterReply {
+        let number = self.chain.number();
+        if let Some(last) = (self.log.changes.last_mut()).filter(|last| last.signed_link.is_none())
+        {
+            let epoch = self.chain.current().epoch;
+            let signed_link = SignedLink { epoch, certificate };
+            if self.chain.publish_link(signed_link.clone()).is_err() {
+                return ClusterReply::Refused(ChangeRefusal::InvalidCertificate);
+            }
+            last.signed_link = Some(signed_link);
+        }
+        ClusterReply::Published { number }
+    }
+
+    /// Executes [`crate::ClusterCommand::ReadChange`].
+    pub fn read_change(&self, number: u32, offset: u32) -> ClusterReply {
+        let Some(change) =
+            (number.checked_sub(1)).and_then(|index| self.log.changes.get(index as usize))
+        else {
+            return ClusterReply::Refused(ChangeRefusal::UnknownChange);
+        };
+        let remainder = change.bytes.get(offset as usize..).unwrap_or_default();
+        ClusterReply::ChangePart {
+            byte_count: change.bytes.len() as u32,
+            bytes: remainder[..remainder.len().min(CHANGE_PART_BYTES)].to_vec(),
+        }
+    }
+}

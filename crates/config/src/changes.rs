@@ -1,0 +1,186 @@
+//! The file of published changes, and the configuration that they make of a cluster file.
+
+use std::io::{self, Write};
+use std::path::Path;
+use std::sync::Arc;
+use std::{fs, process};
+
+use vumara_change::{Chain, ChainError, PublishedChange};
+use vumara_layout::Layout;
+
+use crate::{ClusterConfig, ConfigError, Visibility, create_file};
+
+/// The magic and the format version. A list of [`PublishedChange`] in Borsh follows.
+const PREAMBLE: &[u8] = b"VUMARACH\x01\0\0\0";
+
+/// How a [`ClusterConfig`] follows from its cluster file.
+#[derive(Clone, Debug)]
+pub struct ChangeHistory {
+    initial: Arc<ClusterConfig>,
+    chain: Chain,
+    changes: Vec<Arc<PublishedChange>>,
+}
+
+impl PartialEq for ChangeHistory {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.initial, &self.changes) == (&other.initial, &other.changes)
+    }
+}
+
+impl Eq for ChangeHistory {}
+
+impl ClusterConfig {
+    /// The configuration in the cluster file. Execution starts from it, and holds the changes itself.
+    pub fn initial(&self) -> &Self {
+        self.history
+            .as_ref()
+            .map_or(self, |history| &history.initial)
+    }
+
+    /// How many changes this configuration reflects.
+    pub fn number(&self) -> u32 {
+        self.published_changes().len() as u32
+    }
+
+    /// The changes that this configuration reflects, from number 1.
+    pub fn published_changes(&self) -> &[Arc<PublishedChange>] {
+        self.history
+            .as_ref()
+            .map_or(&[], |history| &history.changes)
+    }
+
+    /// Returns the verified chain from the cluster file to this configuration.
+    pub fn to_chain(&self) -> Chain {
+        match &self.history {
+            Some(history) => history.chain.clone(),
+            None => Chain::new(self.to_cluster()),
+        }
+    }
+
+    /// Verifies and applies `change` if it is the next one. Of a known change, it takes the
+    /// layout's difference if that was missing.
+    pub fn add_change(&mut self, change: PublishedChange) -> Result<(), ChainError> {
+        let amendment = change.signed_link.decode_link()?.amendment;
+        let index = (amendment.number as usize).wrapping_sub(1);
+        if let Some(known) = (self.history.as_mut()).and_then(|it| it.changes.get_mut(index)) {
+            if known.signed_link.decode_link()?.amendment != amendment {
+                return Err(ChainError::InvalidAmendment);
+            }
+            let layout = &mut Arc::make_mut(known).layout;
+            *layout = layout.take().or(change.layout);
+            return Ok(());
+        }
+        let mut chain = self.to_chain();
+        chain.publish_link(change.signed_link.clone())?;
+        let mut history = self.history.take().unwrap_or_else(|| ChangeHistory {
+            initial: Arc::new(self.clone()),
+            chain: chain.clone(),
+            changes: Vec::new(),
+        });
+        let mut layout = change.layout;
+        if amendment.layout_digest == self.layout_digest {
+            layout = Some(Default::default());
+        }
+        self.apply_amendment(&amendment, chain.current().roster);
+        history.chain = chain;
+        history
+            .changes
+            .push(Arc::new(PublishedChange { layout, ..change }));
+        self.history = Some(history);
+        Ok(())
+    }
+
+    /// Sets the fields that `amendment` changes, without verifying anything.
+    pub fn apply_amendment(
+        &mut self,
+        amendment: &vumara_change::Amendment,
+        roster: vumara_protocol::DeviceRoster,
+    ) {
+        (self.roster, self.parameters) = (roster, amendment.parameters);
+        self.layout_digest = amendment.layout_digest;
+        self.rules_digest = self.compute_rules_digest();
+        if let Some(replica) = amendment.replica.clone() {
+            let entry = &mut self.replicas[replica.index.index()];
+            entry.public_key = replica.public_key.unwrap_or(entry.public_key);
+            entry.addresses = replica.addresses.unwrap_or(entry.addresses);
+            if let Some(implementation) = replica.implementation {
+                entry.implementation = implementation;
+            }
+        }
+    }
+
+    /// Adds the published links of `chain` that this configuration lacks. Returns whether there
+    /// were any.
+    pub fn follow_chain(&mut self, chain: &Chain) -> Result<bool, ChainError> {
+        let number = self.number();
+        while let Some(signed_link) = chain.get_signed_link(self.number() + 1).cloned() {
+            self.add_change(signed_link.into())?;
+        }
+        Ok(self.number() > number)
+    }
+
+    /// Adds the changes in the file at `path`, if it exists.
+    pub fn read_changes(&mut self, path: &Path) -> Result<(), ConfigError> {
+        let bytes = match fs::read(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            result => result.map_err(|error| ConfigError::new(path, error))?,
+        };
+        let body = (bytes.strip_prefix(PREAMBLE)).ok_or_else(|| {
+            ConfigError::new(path, "expected a file of changes in format version 1")
+        })?;
+        let changes: Vec<PublishedChange> =
+            borsh::from_slice(body).map_err(|error| ConfigError::new(path, error))?;
+        (1..)
+            .zip(changes)
+            .try_for_each(|(number, change): (u32, _)| {
+                (self.add_change(change)).map_err(|error| {
+                    ConfigError::new(path, format!("configuration_number={number}: {error}"))
+                })
+            })
+    }
+
+    /// Creates or atomically replaces the file of changes at `path`, and syncs it.
+    pub fn write_changes(&self, path: &Path) -> Result<(), ConfigError> {
+        let temporary_path = path.with_extension(format!("{}.new", process::id()));
+        // A process with the same identifier may have crashed here.
+        let _ = fs::remove_file(&temporary_path);
+        create_file(&temporary_path, Visibility::Public, |writer| {
+            writer.write_all(PREAMBLE)?;
+            borsh::to_writer(writer, self.published_changes())
+        })?;
+        (fs::rename(&temporary_path, path))
+            .and_then(|()| fs::File::open(path.with_file_name("."))?.sync_all())
+            .map_err(|error| ConfigError::new(path, error))
+    }
+
+    /// Applies every change to `initial_layout`.
+    pub(crate) fn change_layout(
+        &self,
+        initial_layout: Arc<Layout>,
+    ) -> Result<Arc<Layout>, ConfigError> {
+        if self.layout_digest == self.initial().layout_digest {
+            return Ok(initial_layout);
+        }
+        let refuse = |cause: String| {
+            let path = self
+                .path
+                .with_file_name(crate::ClusterDirectory::CHANGES_FILE);
+            ConfigError::new(
+                &path,
+                format!("{cause}; delete the file and run `vumara change sync`"),
+            )
+        };
+        let changes: Option<Vec<_>> =
+            (self.published_changes().iter().map(|it| it.layout.as_ref())).collect();
+        let changes = changes.ok_or_else(|| refuse("a layout's difference is missing".into()))?;
+        let layout =
+            (initial_layout.apply_changes(changes)).map_err(|error| refuse(error.to_string()))?;
+        if layout.digest() != self.layout_digest.0 {
+            return Err(refuse(format!(
+                "the changes do not lead to layout_digest={}",
+                self.layout_digest
+            )));
+        }
+        Ok(Arc::new(layout))
+    }
+}

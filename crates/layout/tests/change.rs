@@ -1,0 +1,113 @@
+//! Layout changes keep the meaning of identifiers.
+
+use vumara_layout::{
+    BlockId, GeneratorConfig, Layout, LayoutBuilder, Point, Replacement, Route, SegmentId,
+    generate_layout,
+};
+
+/// A line of named blocks, each from the previous block's end to its own `end_m`.
+fn create_line(blocks: &[(&str, u32)], has_route: bool) -> Layout {
+    let mut builder = LayoutBuilder::default();
+    builder.add_boundary(Point::default()).unwrap();
+    let mut start_m = 0;
+    for (number, &(name, end_m)) in (0..).zip(blocks) {
+        let x_m = end_m.into();
+        builder.add_boundary(Point { x_m, y_m: 0.0 }).unwrap();
+        (builder.add_block(name, end_m - start_m, &[(number, number + 1)])).unwrap();
+        start_m = end_m;
+    }
+    if has_route {
+        let forward = (0..blocks.len() as u32).map(|index| 2 * index);
+        let backward = forward.clone().rev().map(|segment| segment + 1);
+        let segments = forward.chain(backward).map(SegmentId).collect();
+        let name = "shuttle".into();
+        builder.add_route(Route { name, segments }).unwrap();
+    }
+    builder.build().unwrap()
+}
+
+fn list_names_from(layout: &Layout, first: SegmentId) -> Vec<&str> {
+    std::iter::successors(Some(first), |&segment| layout.successors(segment).next())
+        .map(|segment| layout.block_name(layout.segment_block(segment)))
+        .collect()
+}
+
+#[test]
+fn a_split_retires_one_block_and_keeps_the_other_identifiers() {
+    let before = create_line(&[("W", 100), ("X", 300), ("Y", 400)], true);
+    let blocks = [("W", 100), ("X1", 200), ("X2", 300), ("Y", 400), ("Z", 500)];
+    let target = create_line(&blocks, true);
+    let change = before.compute_change(&target);
+    let after = before.apply_changes([&change]).unwrap();
+
+    assert_eq!(
+        list_names_from(&after, SegmentId(0)),
+        ["W", "X1", "X2", "Y", "Z"]
+    );
+    assert_eq!(after.find_block("Y"), Some(BlockId(2)));
+    assert_eq!(after.segment_block(SegmentId(4)), BlockId(2));
+    assert!(after.is_retired(BlockId(1)) && after.successors(SegmentId(2)).next().is_none());
+    assert_eq!(
+        after.routes()[0].segments[..5],
+        [0, 6, 8, 4, 10].map(SegmentId)
+    );
+    let expected = Replacement {
+        retired_blocks: vec![BlockId(1)],
+        added_blocks: vec![BlockId(3), BlockId(4)],
+    };
+    assert_eq!(before.list_replacements(&change), [expected]);
+    assert_eq!(after.compute_change(&target), Default::default());
+    assert_eq!(after.compute_change(&after), Default::default());
+}
+
+#[test]
+fn changes_give_one_digest_together_and_in_steps() {
+    let first = create_line(&[("W", 100), ("X", 300)], false);
+    let change = first.compute_change(&create_line(&[("W", 100), ("X", 350)], true));
+    let second = first.apply_changes([&change]).unwrap();
+    assert_eq!(second.find_block("X"), Some(BlockId(2)));
+    let next_change = second.compute_change(&create_line(&[("V", 100), ("X", 350)], false));
+    let third = second.apply_changes([&next_change]).unwrap();
+    let together = first.apply_changes([&change, &next_change]).unwrap();
+    assert_eq!(third.digest(), together.digest());
+    assert_eq!(
+        Layout::from_bytes(&third.to_bytes()).unwrap().digest(),
+        third.digest()
+    );
+    let error = first.apply_changes([&change, &change]).unwrap_err();
+    assert_eq!(error.field, "retired_blocks");
+}
+
+#[test]
+fn joining_or_separating_blocks_retires_one_of_them() {
+    let joined = Layout::from_links(&[&[(0, 1)], &[(1, 2)]]).unwrap();
+    let mut builder = LayoutBuilder::default();
+    for x_m in [0.0, 500.0, 500.0, 1000.0] {
+        builder.add_boundary(Point { x_m, y_m: 0.0 }).unwrap();
+    }
+    builder.add_block("B0", 500, &[(0, 1)]).unwrap();
+    builder.add_block("B1", 500, &[(2, 3)]).unwrap();
+    let separate = builder.build().unwrap();
+    for (before, target, name_count) in [(&joined, &separate, 1), (&separate, &joined, 2)] {
+        let change = before.compute_change(target);
+        assert_eq!(change.retired_blocks, [BlockId(1)].into());
+        let after = before.apply_changes([&change]).unwrap();
+        assert_eq!(list_names_from(&after, SegmentId(0)).len(), name_count);
+    }
+}
+
+#[test]
+fn an_empty_change_keeps_the_digest_of_a_generated_layout() {
+    let config = GeneratorConfig {
+        train_count: 40,
+        sensor_count: 2_000,
+        ..GeneratorConfig::default()
+    };
+    let layout = generate_layout(&config).unwrap();
+    let change = layout.compute_change(&layout);
+    assert_eq!(change, Default::default());
+    assert_eq!(
+        layout.apply_changes([&change]).unwrap().digest(),
+        layout.digest()
+    );
+}
