@@ -31,9 +31,22 @@ delays and drops it.
 
 ## Which waits are excluded
 
-Only the schedule can open an outage. An unscheduled exit or a replica that lags by itself counts as running, because otherwise the worst
-failures would remove their own waits from the report. Exclusion works on 50 ms slots, since a record per wait would be 48 million
-records in 30 s at 50x. The cost is that up to 50 ms of inputs at each edge of an outage are excluded with it.
+Only the schedule can open an outage, because otherwise the worst failures would remove their own waits from the report.
+
+| Rule | Result |
+|---|---|
+| Exclude until 5 replicas have caught up and waits are under 1 s again (first release) | The product set the length of its own exclusion. A 10 ms pause of 3 replicas turned a 7.5 s stall into a pass, rolling restarts were mostly excluded, and a total stall without an outage exited 0. |
+| A pure function of the schedule, plus fixed allowances | Chosen. It reads no status, so separate machines compute the same intervals without talking to each other. |
+
+Outages are computed on the scheduled times, not the observed ones: a restart and another replica's crash at the same scheduled instant
+would otherwise overlap by a millisecond, and earn 2 s of allowance. Exclusion works on 50 ms slots, since a record per wait would be 48
+million records in 30 s at 50x. A slot that straddles the end of an allowance counts.
+
+## Separate machines
+
+`machine` needs no coordinator: each machine applies its own faults from a common Unix time. It starts replicas and the load generator as
+child programs, so another release can be measured under the same schedule and the same counting. A share's trains use only its own blocks,
+so each load machine checks its own history. Only agreement between shares needs the files in one place.
 
 ## Ports
 

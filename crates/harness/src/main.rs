@@ -29,6 +29,8 @@ struct Arguments {
 enum Command {
     /// Run a scenario on 7 replica processes, and check the whole history
     Run(run::RunArguments),
+    /// Run this machine's part of a scenario on separate machines
+    Machine(run::MachineArguments),
     /// Run a scenario's load against a cluster that is already running, and record it
     Load(load::LoadArguments),
     /// Check a recorded history, report its waits, and optionally export it
@@ -48,6 +50,7 @@ enum Command {
 fn run_command(command: Command) -> Result<ExitCode> {
     match command {
         Command::Run(arguments) => return run::run_scenario(arguments),
+        Command::Machine(arguments) => return run::run_machine(arguments),
         Command::Load(arguments) => return load::run_load(arguments),
         Command::Check(arguments) => return check::run_check(arguments),
         Command::Simulate(arguments) => return simulate::run_simulation(arguments),

@@ -98,6 +98,21 @@ fn an_equivocating_leader_is_convicted_by_a_proof_that_verifies_offline() {
 }
 
 #[test]
+fn a_convicted_replica_that_never_proposes_has_no_effect_by_equivocating() {
+    let report = run_scenario(
+        12.0,
+        &[
+            format_fault("equivocate", "0, 1", "duration_s = 10"),
+            format_fault("equivocate", "0, 1", "at_s = 10.5"),
+        ],
+    );
+    assert_eq!(
+        support::list_invalid_reasons(&report),
+        ["faults[1] (kind=equivocate) had no effect at start_s=10.500"]
+    );
+}
+
+#[test]
 fn late_proposals_are_tolerated() {
     assert_tolerated(&[
         ("late_proposal", "0", ""),

@@ -233,6 +233,64 @@ fn fault_without_effect_invalidates_the_run() {
     assert_eq!(report["valid"], false);
     assert_eq!(
         list_invalid_reasons(&report),
-        ["faults[1] (kind=slow_disk) had no effect"]
+        ["faults[1] (kind=slow_disk) had no effect at start_s=1.000"]
     );
+}
+
+#[test]
+fn each_occurrence_needs_an_effect_of_its_own() {
+    let timing = "at_s = 0.5; duration_s = 2; repeat_count = 2; period_s = 3";
+    let report = run_scenario(
+        4.0,
+        &[
+            format_fault("slow_disk", "0", &format!("{timing}; sync_ms = 200")),
+            format_fault("crash", "0", "at_s = 3"),
+            format_fault("slow_disk", "1", "sync_ms = 0"),
+            format_fault("slow_execution", "1", "delay_ms = 0"),
+        ],
+    );
+    assert_eq!(
+        list_invalid_reasons(&report),
+        [
+            "faults[0] (kind=slow_disk) had no effect at start_s=3.500",
+            "faults[2] (kind=slow_disk) had no effect at start_s=0.000",
+            "faults[3] (kind=slow_execution) had no effect at start_s=0.000",
+        ]
+    );
+}
+
+#[test]
+fn a_total_stall_is_a_violation() {
+    let fault = format_fault("slow_execution", ALL, "at_s = 0.5; delay_ms = 60000");
+    let workspace = Workspace::from_text(&format!(
+        "duration_s = 2\ndrain_s = 1{SMALL_RAILWAY}{fault}"
+    ));
+    let report = workspace.collect_report(workspace.build_run_command());
+    assert!(
+        report["violations"][0]
+            .as_str()
+            .unwrap()
+            .contains("after the drain")
+    );
+}
+
+#[test]
+fn a_clock_offset_lasts_across_a_restart() {
+    let report = run_scenario(
+        4.0,
+        &[
+            format_fault("clock_offset", "0, 1", "at_s = 0.5; offset_s = -3600"),
+            format_fault("crash", "1", "at_s = 1; duration_s = 0.1"),
+        ],
+    );
+    assert_service(&report);
+    assert_no_outage(&report);
+    for (index, expected_hours) in [-1.0, -1.0, 0.0].into_iter().enumerate() {
+        let offset_ms = &report["replicas"][index]["last_status"]["node"]["clock_offset_ms"];
+        assert_eq!(
+            (get_number(offset_ms) / 3.6e6).round(),
+            expected_hours,
+            "index={index}"
+        );
+    }
 }

@@ -107,6 +107,7 @@ impl ScheduleLag {
 
 /// The outcome of a run. Waits cover the inputs that were scheduled during the measurement.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct LoadResult {
     /// The start of the measurement. Equal to `end_us` if there was none.
     pub start_us: Micros,

@@ -20,6 +20,8 @@ pub struct Hooks {
     pub wrap_implementation: Option<Box<dyn FnOnce(Implementation) -> Implementation + Send>>,
     /// Runs on the execution thread before each batch.
     pub before_execution: Option<Box<dyn FnMut(&Batch) + Send>>,
+    /// Changes every reading of the wall clock, in Unix milliseconds.
+    pub adjust_wall_clock: Option<Box<dyn Fn(u64) -> u64 + Send>>,
     /// Runs on the ordering thread.
     pub peer_interceptor: Option<Box<dyn PeerInterceptor>>,
     /// Called once per device thread.

@@ -18,7 +18,7 @@ use crate::lifecycle::Shutdown;
 use crate::metrics::Metrics;
 use crate::peer::{LinkEvent, PeerLinks};
 use crate::status::StatusBoard;
-use crate::timer::{Clock, PrecisePoll, read_wall_clock_ms};
+use crate::timer::{Clock, PrecisePoll, WallClock};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(20);
 /// A peer with this many new violations in one status interval is disconnected: each can cost a
@@ -52,6 +52,7 @@ impl PeerInterceptor for PassThrough {}
 
 pub(crate) struct OrderingThread {
     pub clock: Clock,
+    pub wall_clock: WallClock,
     pub poll: PrecisePoll,
     pub node: Node,
     pub links: PeerLinks,
@@ -120,7 +121,7 @@ impl OrderingThread {
             }
             if now >= next_status {
                 next_status = now + STATUS_INTERVAL;
-                (self.node).set_wall_clock(self.clock.read_micros(), read_wall_clock_ms());
+                (self.node).set_wall_clock(self.clock.read_micros(), self.wall_clock.read_ms());
                 self.publish_status(node_time, &mut violation_counts);
                 self.links
                     .set_round_trip(self.node.compute_network_round_trip());

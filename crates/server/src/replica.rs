@@ -28,7 +28,7 @@ use crate::persistence::{
 use crate::service::ServiceThread;
 use crate::socket::bind_listener;
 use crate::status::StatusBoard;
-use crate::timer::{Clock, PrecisePoll, WAKER_TOKEN, read_wall_clock_ms};
+use crate::timer::{Clock, PrecisePoll, WAKER_TOKEN, WallClock};
 use crate::{Hooks, ReplicaConfig};
 
 /// About the memory that batches and checkpoints add to the state under load.
@@ -58,6 +58,7 @@ fn recover_state(
     config: &ReplicaConfig,
     cluster: &ClusterConfig,
     file_system: Arc<dyn FileSystem>,
+    wall_clock: &WallClock,
 ) -> Result<(WriteAheadLog, SnapshotStore, StartState)> {
     let identity = get_storage_identity(cluster, config.replica_index);
     let mut directory = DataDirectory::open(file_system, &config.data_directory, identity)?;
@@ -77,7 +78,7 @@ fn recover_state(
         snapshot: Some(snapshot),
         records,
         restart_nonce: rand::random(),
-        wall_clock_ms: read_wall_clock_ms(),
+        wall_clock_ms: wall_clock.read_ms(),
     };
     Ok((log, directory.get_snapshot_store(), start))
 }
@@ -102,10 +103,12 @@ fn start_threads(
     }
     let authority_configuration = cluster.to_authority_configuration(cluster.load_layout()?);
     let max_connection_count = reserve_connections(config.devices.max_connection_count);
+    let wall_clock = WallClock(hooks.adjust_wall_clock);
     let (log, snapshot_store, start) = recover_state(
         config,
         cluster,
         hooks.file_system.unwrap_or_else(|| Arc::new(OsFileSystem)),
+        &wall_clock,
     )?;
 
     let bind = |name: &str, configured: Option<_>, published| {
@@ -288,6 +291,7 @@ fn start_threads(
 
     let ordering = OrderingThread {
         clock,
+        wall_clock,
         poll,
         node,
         links,

@@ -104,6 +104,7 @@ impl Behaviour for Equivocate {
         let conflicting = match &message {
             Message::Proposal(proposal) => {
                 let other = build_conflicting_proposal(knowledge, proposal);
+                context.record_effect();
                 self.branches = vec![(proposal.batch, others), (other.batch, deceived)];
                 Message::Proposal(Arc::new(other))
             }
@@ -119,7 +120,6 @@ impl Behaviour for Equivocate {
             Message::Equivocation(_) => return,
             _ => return context.send_message(recipients, knowledge.falsify_suspects(message)),
         };
-        context.record_effect();
         context.send_message(others, knowledge.falsify_suspects(message));
         context.send_message(deceived, conflicting);
     }

@@ -18,7 +18,7 @@ use vumara_load::{Isolation, LoadConfig, LoadGenerator, PartialReach};
 
 use crate::scenario::{Occurrence, Scenario};
 
-pub use share::{ShareResult, merge_shares};
+pub use share::{ShareResult, merge_shares, read_share};
 pub use standalone::{LoadArguments, run_load};
 
 pub fn build_load_config(

@@ -31,7 +31,7 @@ impl ShareResult<&LoadResult> {
     }
 }
 
-fn read_share(directory: &Path, index: usize) -> Result<ShareResult> {
+pub fn read_share(directory: &Path, index: usize) -> Result<ShareResult> {
     let path = get_share_file(directory, index);
     let read_file = || -> Result<ShareResult> { Ok(serde_json::from_slice(&fs::read(&path)?)?) };
     read_file().with_context(|| {

@@ -18,7 +18,7 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use vumara_protocol::{REPLICA_COUNT, ReplicaId, ReplicaMask};
 
-use crate::scenario::Network;
+use crate::scenario::{Fault, FaultKind, Network};
 
 /// Each connection has a thread, so a flooding replica must not open them without bound.
 const MAX_CONNECTIONS_PER_LISTENER: usize = 128;
@@ -28,6 +28,14 @@ const MAX_CONNECTIONS_PER_LISTENER: usize = 128;
 pub struct LinkSet(u64);
 
 impl LinkSet {
+    /// Returns the links that `fault` blocks while it affects `replicas`.
+    pub fn from_fault(fault: &Fault, replicas: ReplicaMask) -> Self {
+        match fault.kind {
+            FaultKind::Partition => Self::from_partition(replicas, fault.one_way),
+            _ => Self::default(),
+        }
+    }
+
     /// Returns the links from `side` to the other replicas, and back unless `is_one_way`.
     pub fn from_partition(side: ReplicaMask, is_one_way: bool) -> Self {
         let mut links = Self::default();

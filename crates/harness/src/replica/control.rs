@@ -112,6 +112,16 @@ impl ControlChannel {
         let _ = write_line(&mut self.input, control);
     }
 
+    /// Returns the effects of a fault in the newest report.
+    pub fn count_effects(&self, fault_index: usize) -> u64 {
+        let effects = self.effects.lock();
+        let entry = effects
+            .counts
+            .iter()
+            .find(|(index, _)| *index == fault_index);
+        entry.map_or(0, |(_, count)| *count)
+    }
+
     pub fn has_lost_power(&self) -> bool {
         self.effects.lock().power_loss.is_some()
     }

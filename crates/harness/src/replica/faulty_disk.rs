@@ -35,14 +35,17 @@ impl OperationLimit {
         }
     }
 
-    fn wait_for_operation(&self) {
+    /// Returns how long it waited.
+    fn wait_for_operation(&self) -> Duration {
         let current_refill = (self.start.elapsed().as_secs_f64() / REFILL_INTERVAL_S).floor();
         let mut next_index = self.next_operation_index.lock();
         let index = next_index.max(current_refill * self.operations_per_refill);
         *next_index = index + 1.0;
         drop(next_index);
         let due_s = (index / self.operations_per_refill).floor() * REFILL_INTERVAL_S;
-        thread::sleep(Duration::from_secs_f64(due_s).saturating_sub(self.start.elapsed()));
+        let delay = Duration::from_secs_f64(due_s).saturating_sub(self.start.elapsed());
+        thread::sleep(delay);
+        delay
     }
 }
 
@@ -85,11 +88,15 @@ impl<T> FaultyDisk<T> {
         if let DiskFault::Slow(duration, limit) = &self.fault
             && self.switch.is_active()
         {
-            self.switch.record_effects(1);
-            if let Some(limit) = limit {
-                (0..operation_count).for_each(|_| limit.wait_for_operation());
-            }
-            thread::sleep(duration.saturating_sub(start.elapsed()));
+            let limit_delay: Duration = limit.as_ref().map_or(Duration::ZERO, |limit| {
+                (0..operation_count)
+                    .map(|_| limit.wait_for_operation())
+                    .sum()
+            });
+            let delay = duration.saturating_sub(start.elapsed());
+            self.switch
+                .record_effects((!(limit_delay + delay).is_zero()).into());
+            thread::sleep(delay);
         }
         Ok(())
     }

@@ -59,9 +59,19 @@ impl FaultyReplica {
             .collect();
         hooks.before_execution = Some(Box::new(move |_| {
             for (delay, switch) in delays.iter().filter(|(_, switch)| switch.is_active()) {
-                switch.record_effects(1);
+                switch.record_effects((!delay.is_zero()).into());
                 std::thread::sleep(*delay);
             }
+        }));
+        let offsets: Vec<_> = (replica.iter_faults())
+            .filter_map(|(fault, switch)| Some(((fault.offset_s? * 1e3).round() as i64, switch)))
+            .collect();
+        hooks.adjust_wall_clock = Some(Box::new(move |time_ms| {
+            let active = offsets.iter().filter(|(_, switch)| switch.is_active());
+            active.fold(time_ms, |time_ms, (offset_ms, switch)| {
+                switch.record_effects((*offset_ms != 0).into());
+                time_ms.saturating_add_signed(*offset_ms)
+            })
         }));
         let byzantine_faults = replica
             .iter_faults()

@@ -20,15 +20,15 @@ use vumara_server::ReplicaStatus;
 
 use crate::replica::PowerLossCounts;
 use crate::scenario::{FaultKind, Occurrence};
-use outage::{Outage, Recovery, SlotOutcome, is_excluded, measure_recoveries};
+use outage::{
+    Outage, Recovery, SlotOutcome, ends_outside_outages, is_excluded, measure_recoveries,
+};
 
 pub use output::OutputFile;
 
 const FORMAT_VERSION: u32 = 1;
 const DEADLINE_MS: f64 = 1_000.0;
 const SECOND_US: u64 = 1_000_000;
-/// Inputs that are still unanswered this long after the last heal mean that service never resumed.
-const MAX_INCOMPLETE_RECOVERY_US: u64 = 3 * SECOND_US;
 
 #[derive(Serialize)]
 pub struct Report {
@@ -53,7 +53,7 @@ pub struct Report {
     pub outages: Vec<OutageReport>,
     pub check: Option<CheckSummary>,
     pub timeline: Vec<TimelineEntry>,
-    /// Start-up, the outages and their recoveries, on the recording clock.
+    /// Start-up, the outages and their allowances, on the recording clock.
     #[serde(skip)]
     pub excluded_us: Vec<Range<u64>>,
 }
@@ -117,14 +117,16 @@ pub struct OccurrenceReport {
     replicas: Vec<ReplicaId>,
     start_s: f64,
     end_s: Option<f64>,
+    effect_count: u64,
 }
 
-impl From<&Occurrence> for OccurrenceReport {
-    fn from(occurrence: &Occurrence) -> Self {
+impl OccurrenceReport {
+    pub fn new(occurrence: &Occurrence, effect_count: u64) -> Self {
         Self {
             replicas: occurrence.replicas.iter().collect(),
             start_s: occurrence.start_s,
             end_s: occurrence.end_s,
+            effect_count,
         }
     }
 }
@@ -182,17 +184,15 @@ impl Report {
             is_complete: recovery.is_complete,
         };
         let railway = load.railway;
-        let excluded_us = recoveries
-            .iter()
-            .map(|recovery| recovery.excluded_us.clone());
+        let excluded_us = outages.iter().map(Outage::get_excluded_us);
         let mut report = Self {
             valid: true,
             violations: load.violations.clone(),
             requests: RequestReport {
-                inputs: summarize_waits(&load.requests, &recoveries),
+                inputs: summarize_waits(&load.requests, outages),
                 extended: load.extended_count,
             },
-            reports: summarize_waits(&load.reports, &recoveries),
+            reports: summarize_waits(&load.reports, outages),
             railway: RailwayReport {
                 statistics: railway,
                 handover_share: railway.handover_train_count as f64
@@ -210,7 +210,7 @@ impl Report {
             invalid_reasons: Vec::new(),
             warnings: Vec::new(),
             duration_s: get_offset_s(load.end_us),
-            commands: summarize_waits(&load.commands, &recoveries),
+            commands: summarize_waits(&load.commands, outages),
             max_schedule_lag_ms: convert_to_ms(load.schedule_lag.max_us),
             outages: outages
                 .iter()
@@ -240,13 +240,16 @@ impl Report {
             ));
         }
         report.deadline_met = report.compute_max_wait_ms() <= DEADLINE_MS;
-        // Replicas that lost their sessions answer nothing, so the history shows no contradiction.
-        let incomplete_us = (recoveries.last().filter(|recovery| !recovery.is_complete))
-            .and_then(|recovery| recovery.duration_us);
-        if let Some(duration_us) = incomplete_us.filter(|it| *it >= MAX_INCOMPLETE_RECOVERY_US) {
+        let unexcused_count: u64 = [&load.requests, &load.reports, &load.commands]
+            .into_iter()
+            .flat_map(|log| log.slots.values())
+            .filter(|slot| ends_outside_outages(outages, slot))
+            .map(|slot| slot.offered - slot.answered)
+            .sum();
+        if unexcused_count > 0 {
+            report.deadline_met = false;
             report.violations.push(format!(
-                "Deadline: inputs were still unanswered {} ms after the last outage healed",
-                convert_to_ms(duration_us)
+                "Deadline: unanswered_count={unexcused_count} inputs after the drain, outside an outage"
             ));
         }
         if railway.collision_count > 0 {
@@ -306,9 +309,8 @@ fn merge_slots(load: &LoadResult) -> BTreeMap<u64, SlotOutcome> {
     slots
 }
 
-fn summarize_waits(log: &WaitLog, recoveries: &[Recovery]) -> WaitReport {
-    let included =
-        log.summarize(|start_us, slot| !is_excluded(recoveries, start_us..slot.last_completion_us));
+fn summarize_waits(log: &WaitLog, outages: &[Outage]) -> WaitReport {
+    let included = log.summarize(|start_us, slot| !is_excluded(outages, start_us, slot));
     let WaitSummary {
         offered, answered, ..
     } = log.summarize(|_, _| true);

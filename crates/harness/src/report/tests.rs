@@ -27,3 +27,59 @@ fn the_timeline_of_a_day_counts_every_slot_once() {
     expected[SECOND_COUNT as usize - 1] += 1;
     assert!(counts == expected);
 }
+
+/// Each slot is its start and its longest wait in milliseconds, and whether it was answered.
+fn build_report(slots: &[(u64, u64, bool)], outages: &[Outage]) -> Report {
+    let mut load = LoadResult {
+        end_us: 10 * SECOND_US,
+        ..LoadResult::default()
+    };
+    for &(start_ms, wait_ms, is_answered) in slots {
+        let slot = WaitSlot {
+            offered: 1,
+            answered: is_answered.into(),
+            max_wait_us: wait_ms * 1_000,
+            last_completion_us: (start_ms + wait_ms) * 1_000,
+            ..WaitSlot::default()
+        };
+        load.requests.slots.insert(start_ms * 1_000, slot);
+    }
+    Report::new(&load, outages)
+}
+
+const SHORT_OUTAGE: Outage = Outage {
+    start_us: 2_000_000,
+    heal_us: Some(2_010_000),
+    end_us: Some(3_010_000),
+};
+
+#[test]
+fn long_waits_do_not_lengthen_an_exclusion() {
+    let slots = [
+        (1_000, 900, true),
+        (1_900, 7_500, true),
+        (2_950, 7_000, true),
+        (3_000, 6_000, true),
+    ];
+    let report = build_report(&slots, &[SHORT_OUTAGE]);
+    assert_eq!(report.requests.inputs.excluded, 2);
+    assert_eq!(report.requests.inputs.waits.max_ms, 6_000.0);
+    assert!(!report.deadline_met);
+}
+
+#[test]
+fn an_unanswered_input_is_a_violation_unless_the_drain_ends_in_an_outage() {
+    let count_violations = |outages| {
+        build_report(&[(1_000, 14_000, false)], outages)
+            .violations
+            .len()
+    };
+    assert_eq!(count_violations(&[]), 1);
+    assert_eq!(count_violations(&[SHORT_OUTAGE]), 1);
+    let unhealed = [Outage {
+        heal_us: None,
+        end_us: None,
+        ..SHORT_OUTAGE
+    }];
+    assert_eq!(count_violations(&unhealed), 0);
+}

@@ -10,13 +10,11 @@ use vumara_adversary::FaultSwitch;
 use vumara_client::read_monotonic_us;
 use vumara_config::{ClusterConfig, ClusterDirectory, ProvisioningKeys};
 use vumara_launcher::PortReservations;
-use vumara_layout::Layout;
 use vumara_protocol::{ReplicaId, ReplicaMask};
 use vumara_server::{InitOptions, ReplicaConfig, initialize_cluster};
 
 use super::cores::CoreAssignment;
 use super::faulty_devices::start_faulty_devices;
-use super::injector::get_blocked_links;
 use super::process::{Program, ReplicaProcess};
 use super::twins::Twins;
 use crate::proxy::{LinkSet, Proxy};
@@ -36,7 +34,8 @@ pub struct Restart {
 pub struct TestCluster {
     pub directory: ClusterDirectory,
     pub config: ClusterConfig,
-    pub layout: Arc<Layout>,
+    /// The replicas that run on this machine.
+    pub local: ReplicaMask,
     pub occurrences: Vec<Occurrence>,
     /// The replicas that have a Byzantine fault at any time.
     pub byzantine: ReplicaMask,
@@ -60,15 +59,23 @@ impl TestCluster {
         let options = InitOptions {
             writes_device_keys: false,
             ..InitOptions::new(
-                Arc::clone(&layout),
+                layout,
                 scenario.railway.train_count + scenario.count_faulty_devices(),
                 ports.reserve_replica_addresses()?,
             )
         };
         let directory = ClusterDirectory(work_directory.join("cluster"));
         let config = initialize_cluster(&directory.0, &options)?;
-        let occurrences = expand_faults(scenario, &config.replicas);
         Ok(Self {
+            ports,
+            ..Self::open(scenario, directory, config)
+        })
+    }
+
+    /// Uses the existing files in `directory`. It starts no process.
+    pub fn open(scenario: &Scenario, directory: ClusterDirectory, config: ClusterConfig) -> Self {
+        let occurrences = expand_faults(scenario, &config.replicas);
+        Self {
             byzantine: find_affected_replicas(scenario, &occurrences, |fault| {
                 fault.kind.is_byzantine()
             }),
@@ -81,26 +88,29 @@ impl TestCluster {
             processes: Vec::new(),
             proxy: Proxy::new(scenario.network.clone()),
             data_directories: Vec::new(),
-            ports,
+            ports: PortReservations::default(),
+            local: ReplicaMask::ALL,
             directory,
             config,
-            layout,
             occurrences,
-        })
+        }
     }
 
     /// Routes the peer links and starts all replicas.
     pub fn start(
         &mut self,
         scenario: &Scenario,
-        binary: &Path,
+        binaries: &Binaries,
         cores: &CoreAssignment,
     ) -> Result<()> {
         let partitioned_links = self
             .occurrences
             .iter()
             .map(|occurrence| {
-                get_blocked_links(&scenario.faults[occurrence.fault_index], occurrence)
+                LinkSet::from_fault(
+                    &scenario.faults[occurrence.fault_index],
+                    occurrence.replicas,
+                )
             })
             .fold(LinkSet::default(), LinkSet::union);
         for replica in ReplicaId::all() {
@@ -117,20 +127,65 @@ impl TestCluster {
                 };
                 let directory = self.directory.0.with_file_name(format!("twin-{replica}"));
                 self.twins
-                    .add_twin(twin_config, &directory, binary, &mut self.ports)?;
+                    .add_twin(twin_config, &directory, &binaries.product, &mut self.ports)?;
             }
-            self.data_directories.push(config.data_directory);
-            let mut process = ReplicaProcess::new(
-                self.choose_program(scenario, replica, binary),
-                self.directory
-                    .0
-                    .with_file_name(format!("replica-{replica}.log")),
-                cores.get_replica_cores(replica),
-            );
-            process.start()?;
-            self.processes.push(process);
+            self.add_process(scenario, config, binaries, cores.get_replica_cores(replica))?;
         }
         self.prepare_faulty_devices(scenario)
+    }
+
+    /// Starts only `local`, whose peers run on other machines.
+    pub fn start_replica(
+        &mut self,
+        scenario: &Scenario,
+        local: ReplicaId,
+        binaries: &Binaries,
+    ) -> Result<()> {
+        self.local = [local].into_iter().collect();
+        let cores = Vec::from_iter(0..scenario.replicas.cores_per_replica.unwrap_or(0));
+        for replica in ReplicaId::all() {
+            let path = self.directory.get_replica_file(replica);
+            let original = ReplicaConfig::load(&path)?;
+            let config = ReplicaConfig {
+                consensus: scenario.replicas.consensus,
+                devices: scenario.replicas.devices,
+                ..original.clone()
+            };
+            // An unchanged file keeps the format of the release that wrote it.
+            if config != original {
+                config.save(&path)?;
+            }
+            self.add_process(
+                scenario,
+                config.resolve_paths(&path),
+                binaries,
+                cores.clone(),
+            )?;
+        }
+        Ok(())
+    }
+
+    fn add_process(
+        &mut self,
+        scenario: &Scenario,
+        config: ReplicaConfig,
+        binaries: &Binaries,
+        cores: Vec<usize>,
+    ) -> Result<()> {
+        let replica = config.replica_index;
+        self.data_directories.push(config.data_directory);
+        let mut process = ReplicaProcess::new(
+            self.choose_program(scenario, replica, binaries),
+            self.directory
+                .0
+                .with_file_name(format!("replica-{replica}.log")),
+            cores,
+        );
+        if self.local.contains(replica) {
+            process.start()?;
+        }
+        self.processes.push(process);
+        Ok(())
     }
 
     /// Returns the addresses that a replica's original process or its twin dials.
@@ -171,7 +226,12 @@ impl TestCluster {
         Ok(())
     }
 
-    fn choose_program(&self, scenario: &Scenario, replica: ReplicaId, binary: &Path) -> Program {
+    fn choose_program(
+        &self,
+        scenario: &Scenario,
+        replica: ReplicaId,
+        binaries: &Binaries,
+    ) -> Program {
         let colluders = self.byzantine.iter().filter(|&other| other != replica);
         let plan = ReplicaPlan::new(
             scenario,
@@ -184,11 +244,14 @@ impl TestCluster {
         );
         if plan.faults.is_empty() {
             Program::Product {
-                binary: binary.to_owned(),
+                binary: binaries.product.clone(),
                 config_file: plan.config_file,
             }
         } else {
-            Program::Faulty(plan)
+            Program::Faulty {
+                binary: binaries.harness.clone(),
+                plan,
+            }
         }
     }
 
@@ -212,13 +275,26 @@ impl TestCluster {
     }
 }
 
-/// Returns the `vumara` binary beside this one.
-pub fn find_product_binary() -> Result<PathBuf> {
-    let path = std::env::current_exe()?.with_file_name("vumara");
-    ensure!(
-        path.is_file(),
-        "{} does not exist: build it with `cargo build --release --workspace`, or pass --vumara",
-        path.display()
-    );
-    Ok(path)
+/// The programs under test.
+pub struct Binaries {
+    pub product: PathBuf,
+    /// Runs the replicas that have injected faults.
+    pub harness: PathBuf,
+}
+
+impl Binaries {
+    /// The defaults are this program, and the `vumara` beside the harness.
+    pub fn find(product: Option<PathBuf>, harness: Option<PathBuf>) -> Result<Self> {
+        let harness = harness.map_or_else(std::env::current_exe, Ok)?;
+        let default_product = harness.with_file_name("vumara");
+        ensure!(
+            product.is_some() || default_product.is_file(),
+            "{} does not exist: build it with `cargo build --release --workspace`, or pass --vumara",
+            default_product.display()
+        );
+        Ok(Self {
+            product: product.unwrap_or(default_product),
+            harness,
+        })
+    }
 }

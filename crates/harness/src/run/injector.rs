@@ -25,7 +25,9 @@ pub struct Injector<'a> {
     active: Vec<ActiveFault<'a>>,
     random: ChaCha8Rng,
     /// The effects that the harness itself observed, by fault index.
-    pub effect_counts: Vec<u64>,
+    effect_counts: Vec<u64>,
+    /// By occurrence, the effects that its fault had before it.
+    initial_effect_counts: Vec<u64>,
 }
 
 struct ActiveFault<'a> {
@@ -35,16 +37,12 @@ struct ActiveFault<'a> {
 }
 
 impl ActiveFault<'_> {
-    fn get_blocked_links(&self) -> LinkSet {
-        get_blocked_links(self.fault, &self.occurrence)
+    fn count_drops(&self, cluster: &TestCluster) -> u64 {
+        cluster.proxy.count_drops(self.get_blocked_links()) - self.initial_drop_count
     }
-}
 
-/// Returns the links that an occurrence of `fault` blocks.
-pub fn get_blocked_links(fault: &Fault, occurrence: &Occurrence) -> LinkSet {
-    match fault.kind {
-        FaultKind::Partition => LinkSet::from_partition(occurrence.replicas, fault.one_way),
-        _ => LinkSet::default(),
+    fn get_blocked_links(&self) -> LinkSet {
+        LinkSet::from_fault(self.fault, self.occurrence.replicas)
     }
 }
 
@@ -56,6 +54,7 @@ impl<'a> Injector<'a> {
             active: Vec::new(),
             random: ChaCha8Rng::seed_from_u64(scenario.seed),
             effect_counts: vec![0; scenario.faults.len()],
+            initial_effect_counts: Vec::new(),
         }
     }
 
@@ -69,15 +68,29 @@ impl<'a> Injector<'a> {
         ends.chain(start).min_by(f64::total_cmp)
     }
 
+    /// Reaps the processes that have exited, and returns those that no fault explains.
+    pub fn collect_exits(&self, cluster: &mut TestCluster) -> Vec<(ReplicaId, String)> {
+        // A failed write must stop the replica, so that exit is part of the schedule.
+        let full = self.find_replicas(|fault| fault.kind == FaultKind::FullDisk);
+        let exits: Vec<_> = ReplicaId::all()
+            .filter_map(|replica| Some((replica, cluster.get_process(replica).poll_exit()?)))
+            .filter(|(replica, _)| !full.contains(*replica))
+            .collect();
+        exits
+            .iter()
+            .for_each(|(replica, _)| _ = cluster.failed.insert(*replica));
+        exits
+    }
+
     /// Returns the replicas under an active fault that satisfies `predicate`.
-    pub fn find_replicas(&self, predicate: impl Fn(&Fault) -> bool) -> ReplicaMask {
+    fn find_replicas(&self, predicate: impl Fn(&Fault) -> bool) -> ReplicaMask {
         let matching = self.active.iter().filter(|active| predicate(active.fault));
         matching
             .flat_map(|active| active.occurrence.replicas.iter())
             .collect()
     }
 
-    pub fn get_blocked_links(&self) -> LinkSet {
+    fn get_blocked_links(&self) -> LinkSet {
         let links = self.active.iter().map(ActiveFault::get_blocked_links);
         links.fold(LinkSet::default(), LinkSet::union)
     }
@@ -88,7 +101,9 @@ impl<'a> Injector<'a> {
         let mut started = Vec::new();
         while let Some(occurrence) = self.upcoming.pop_front_if(|next| next.start_s <= event_s) {
             let fault = &self.scenario.faults[occurrence.fault_index];
-            let links = get_blocked_links(fault, &occurrence);
+            let links = LinkSet::from_fault(fault, occurrence.replicas);
+            let effect_count = self.count_effects(occurrence.fault_index, cluster);
+            self.initial_effect_counts.push(effect_count);
             started.push(occurrence.clone());
             self.active.push(ActiveFault {
                 fault,
@@ -99,8 +114,35 @@ impl<'a> Injector<'a> {
         started
     }
 
+    /// Returns the effects of all occurrences of a fault so far.
+    fn count_effects(&self, fault_index: usize, cluster: &TestCluster) -> u64 {
+        let drop_counts = (self.active.iter())
+            .filter(|active| active.occurrence.fault_index == fault_index)
+            .map(|active| active.count_drops(cluster));
+        let reported_counts =
+            (cluster.processes.iter()).map(|process| process.count_effects(fault_index));
+        self.effect_counts[fault_index]
+            + cluster.switches[fault_index].get_effect_count()
+            + drop_counts.chain(reported_counts).sum::<u64>()
+    }
+
+    /// Ends all faults, and returns the effect count of each occurrence: the effects of its fault
+    /// from its start until that fault's next start.
+    pub fn finish(mut self, cluster: &TestCluster) -> Vec<u64> {
+        self.end_faults(f64::INFINITY, cluster);
+        let mut final_counts = Vec::from_iter(
+            (0..self.scenario.faults.len()).map(|index| self.count_effects(index, cluster)),
+        );
+        let mut counts = vec![0; cluster.occurrences.len()];
+        for (index, &initial_count) in self.initial_effect_counts.iter().enumerate().rev() {
+            let final_count = &mut final_counts[cluster.occurrences[index].fault_index];
+            counts[index] = std::mem::replace(final_count, initial_count) - initial_count;
+        }
+        counts
+    }
+
     /// Deactivates the faults that end by `event_s`.
-    pub fn end_faults(&mut self, event_s: f64, cluster: &TestCluster) {
+    fn end_faults(&mut self, event_s: f64, cluster: &TestCluster) {
         let has_ended =
             |active: &mut ActiveFault| active.occurrence.end_s.unwrap_or(f64::INFINITY) <= event_s;
         for ended in self.active.extract_if(.., has_ended).collect::<Vec<_>>() {
@@ -112,8 +154,7 @@ impl<'a> Injector<'a> {
                     self.effect_counts[other.occurrence.fault_index] += held.len() as u64;
                 }
             }
-            self.effect_counts[ended.occurrence.fault_index] +=
-                cluster.proxy.count_drops(ended.get_blocked_links()) - ended.initial_drop_count;
+            self.effect_counts[ended.occurrence.fault_index] += ended.count_drops(cluster);
         }
     }
 
@@ -135,7 +176,7 @@ impl<'a> Injector<'a> {
         }
         self.stop_processes(started, cluster)?;
         for occurrence in started {
-            for replica in occurrence.replicas.iter() {
+            for replica in occurrence.replicas.intersection(cluster.local).iter() {
                 self.effect_counts[occurrence.fault_index] += self
                     .damage_disk(occurrence, replica, cluster)
                     .with_context(|| {
@@ -147,7 +188,7 @@ impl<'a> Injector<'a> {
         let stopped = self.find_replicas(|fault| fault.kind.stops_process());
         let full = self.find_replicas(|fault| fault.kind == FaultKind::FullDisk);
         let paused = self.find_replicas(|fault| fault.kind == FaultKind::Pause);
-        for replica in ReplicaId::all() {
+        for replica in cluster.local.iter() {
             let is_held = stopped.contains(replica) || cluster.failed.contains(replica);
             if !is_held && !full.contains(replica) && !cluster.get_process(replica).exists() {
                 cluster.restart_replica(replica)?;

@@ -7,10 +7,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use vumara_client::read_monotonic_us;
-use vumara_consensus::Phase;
 use vumara_launcher::Interrupt;
 use vumara_load::{LoadGenerator, LoadResult, convert_to_us};
-use vumara_protocol::{MATCH_QUORUM, REPLICA_COUNT, ReplicaId, ReplicaMask};
+use vumara_protocol::{MATCH_QUORUM, REPLICA_COUNT, ReplicaId};
 use vumara_server::ReplicaStatus;
 
 use super::cluster::TestCluster;
@@ -20,7 +19,7 @@ use super::process::Usage;
 use super::status::StatusPoller;
 use crate::load::wait_until_ready;
 use crate::report::ReplicaSample;
-use crate::report::outage::{Availability, OutageTracker};
+use crate::report::outage::{Outage, ScheduleClock, find_outages};
 use crate::scenario::{FaultKind, Scenario, find_affected_replicas};
 
 const TICK_US: u64 = 20_000;
@@ -32,7 +31,7 @@ const HEIGHT_MARGIN_US: u64 = 100_000;
 /// What the harness saw of the replicas.
 #[derive(Default)]
 pub struct Observations {
-    pub outages: OutageTracker,
+    pub outages: Vec<Outage>,
     /// The resource use during the measured interval, by replica.
     pub usages: Vec<Usage>,
     /// One entry per second.
@@ -44,7 +43,7 @@ pub struct Observations {
     pub unscheduled_exits: Vec<(ReplicaId, String)>,
     /// Whether enough replicas to certify an answer were ready after the drain.
     pub is_serving_at_end: bool,
-    /// The effects that the harness itself observed, by fault index.
+    /// By occurrence.
     pub effect_counts: Vec<u64>,
 }
 
@@ -59,9 +58,6 @@ pub struct Measurement<'a> {
     interrupt: &'a Interrupt,
     poller: StatusPoller,
     injector: Injector<'a>,
-    catching_up: ReplicaMask,
-    /// The replicas whose disk a fault damaged, and that have not been ready since.
-    damaged: ReplicaMask,
     /// The highest final height over the last [`HEIGHT_MARGIN_US`].
     final_heights: VecDeque<HeightSample>,
     observations: Observations,
@@ -79,8 +75,6 @@ impl<'a> Measurement<'a> {
             poller: StatusPoller::start(&cluster.config),
             injector: Injector::new(scenario, &cluster.occurrences),
             cluster,
-            catching_up: ReplicaMask::default(),
-            damaged: ReplicaMask::default(),
             final_heights: VecDeque::new(),
             observations: Observations::default(),
         }
@@ -93,7 +87,13 @@ impl<'a> Measurement<'a> {
         let initial_usages = self.sample_usages();
         let start_us = read_monotonic_us();
         generator.begin_measurement(start_us)?;
-        self.follow_schedule(&mut generator, start_us)?;
+        let clock = self.follow_schedule(&mut generator, start_us)?;
+        self.observations.outages = find_outages(
+            self.scenario,
+            &self.cluster.occurrences,
+            self.cluster.config.roster.sensor_count + self.scenario.railway.train_count,
+            &clock,
+        );
         let usages = self.sample_usages().into_iter().zip(initial_usages);
         self.observations.usages = usages
             .map(|(usage, initial)| usage.subtract(initial))
@@ -106,8 +106,7 @@ impl<'a> Measurement<'a> {
             .filter(|&replica| self.get_ready_status(replica).is_some())
             .count();
         self.observations.is_serving_at_end = ready_count >= MATCH_QUORUM;
-        self.injector.end_faults(f64::INFINITY, self.cluster);
-        self.observations.effect_counts = self.injector.effect_counts;
+        self.observations.effect_counts = self.injector.finish(self.cluster);
         Ok((result, self.observations))
     }
 
@@ -140,7 +139,12 @@ impl<'a> Measurement<'a> {
         Ok(())
     }
 
-    fn follow_schedule(&mut self, generator: &mut LoadGenerator, start_us: u64) -> Result<()> {
+    fn follow_schedule(
+        &mut self,
+        generator: &mut LoadGenerator,
+        start_us: u64,
+    ) -> Result<ScheduleClock> {
+        let mut clock = ScheduleClock::new(start_us);
         let end_us = start_us + convert_to_us(self.scenario.duration_s);
         let mut sample_us = start_us;
         loop {
@@ -153,13 +157,13 @@ impl<'a> Measurement<'a> {
             let event = event.filter(|&(_, event_us)| event_us <= end_us);
             if let Some((event_s, _)) = event.filter(|&(_, event_us)| event_us <= now_us) {
                 self.apply_event(event_s)?;
+                clock.record_event(event_s, read_monotonic_us());
                 continue;
             }
             if now_us >= end_us {
-                return Ok(());
+                return Ok(clock);
             }
             self.observe_replicas();
-            self.observe_availability(now_us);
             if now_us >= sample_us {
                 self.take_sample(generator, now_us, start_us)?;
                 sample_us += SAMPLE_INTERVAL_US;
@@ -175,7 +179,6 @@ impl<'a> Measurement<'a> {
 
     fn apply_event(&mut self, event_s: f64) -> Result<()> {
         self.observe_replicas();
-        let event_us = read_monotonic_us();
         let started = self.injector.advance_schedule(event_s, self.cluster);
         let previous_count = self.cluster.restarts.len();
         self.injector.apply_faults(&started, self.cluster)?;
@@ -190,30 +193,20 @@ impl<'a> Measurement<'a> {
                 .missed_batch_counts
                 .push(final_height.saturating_sub(executed_height));
         }
-        self.observe_availability(event_us);
         Ok(())
     }
 
     /// Notices exits, and takes over the newest statuses.
     fn observe_replicas(&mut self) {
-        let full = self
-            .injector
-            .find_replicas(|fault| fault.kind == FaultKind::FullDisk);
+        let exits = self.injector.collect_exits(self.cluster);
+        self.observations.unscheduled_exits.extend(exits);
         let mut final_height = self
             .final_heights
             .back()
             .map_or(0, |sample| sample.final_height);
         for replica in ReplicaId::all() {
             let process = self.cluster.get_process(replica);
-            if let Some(description) = process.poll_exit() {
-                // A failed write must stop the replica, so that exit is part of the schedule.
-                if !full.contains(replica) {
-                    self.cluster.failed.insert(replica);
-                    self.observations
-                        .unscheduled_exits
-                        .push((replica, description));
-                }
-            } else if let Some(status) = self.poller.get_status(replica, process.resume_us) {
+            if let Some(status) = self.poller.get_status(replica, process.resume_us) {
                 process.record_traffic(status.peer_sent_bytes, status.device_sent_bytes);
                 final_height = final_height.max(status.node.final_height);
                 self.observations.statuses[replica.index()] = Some(status);
@@ -242,59 +235,6 @@ impl<'a> Measurement<'a> {
         let process = &self.cluster.processes[replica.index()];
         let status = self.poller.get_status(replica, process.resume_us)?;
         (process.is_running() && status.is_ready).then_some(status)
-    }
-
-    /// Returns the replicas that cannot be a quorum's fifth member because a fault destroyed their
-    /// vote history. One that loses its history without such a fault excuses no wait.
-    fn find_replicas_without_history(&mut self) -> ReplicaMask {
-        self.damaged.0 |= self
-            .injector
-            .find_replicas(|fault| fault.kind.damages_disk())
-            .0;
-        let mut replicas = ReplicaMask::default();
-        for replica in self.damaged.iter() {
-            let resume_us = self.cluster.processes[replica.index()].resume_us;
-            let status = self.poller.get_status(replica, resume_us);
-            if self.get_ready_status(replica).is_some() {
-                self.damaged.remove(replica);
-            } else if status.is_some_and(|status| status.node.phase == Phase::HistoryLost) {
-                replicas.insert(replica);
-            }
-        }
-        replicas
-    }
-
-    fn observe_availability(&mut self, now_us: u64) {
-        let unavailable = self.injector.find_replicas(|fault| {
-            fault.isolate_devices
-                || fault.kind == FaultKind::FullDisk
-                || (fault.kind.is_byzantine() && fault.kind != FaultKind::LyingStateTransfer)
-        });
-        let without_history = self.find_replicas_without_history();
-        let is_running = |replica: &ReplicaId| {
-            // An unscheduled exit is not the schedule's doing, so it excuses no wait.
-            let is_up = self.cluster.processes[replica.index()].is_running()
-                || self.cluster.failed.contains(*replica);
-            is_up && !unavailable.contains(*replica) && !without_history.contains(*replica)
-        };
-        let mut availability = Availability {
-            running: ReplicaId::all().filter(is_running).collect(),
-            catching_up: ReplicaMask::default(),
-            blocked_links: self.injector.get_blocked_links(),
-        };
-        // Only a fault makes a replica count as behind. One that lags by itself excuses no wait.
-        let members = availability.find_quorum_members(availability.running);
-        for replica in ReplicaId::all() {
-            if !members.contains(replica) {
-                self.catching_up.insert(replica);
-            } else if self.catching_up.contains(replica) && self.is_caught_up(replica) {
-                self.catching_up.remove(replica);
-            }
-        }
-        availability.catching_up = self.catching_up;
-        self.observations
-            .outages
-            .observe_availability(now_us, availability);
     }
 
     fn sample_usages(&mut self) -> Vec<Usage> {

@@ -6,18 +6,19 @@ mod device_restart;
 mod disk;
 mod faulty_devices;
 mod injector;
+mod machine;
 mod measurement;
 mod process;
 mod relay;
 mod results;
 mod status;
 mod twins;
+mod work_directory;
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use tempfile::TempDir;
 use vumara_config::FormatVersion;
 use vumara_launcher::Interrupt;
 use vumara_load::Share;
@@ -26,9 +27,12 @@ use crate::check::check_directory;
 use crate::load::{ShareResult, build_header, build_load_config, spawn_generator};
 use crate::report::{OutputFile, Report};
 use crate::scenario::Scenario;
-use cluster::{TestCluster, find_product_binary};
+use cluster::{Binaries, TestCluster};
 use cores::CoreAssignment;
 use measurement::Measurement;
+use work_directory::create_work_directory;
+
+pub use machine::{MachineArguments, run_machine};
 
 #[derive(clap::Args)]
 pub struct RunArguments {
@@ -57,7 +61,7 @@ pub struct RunArguments {
 pub fn run_scenario(arguments: RunArguments) -> Result<ExitCode> {
     let mut scenario = Scenario::load(&arguments.scenario)?;
     scenario.seed = arguments.seed.unwrap_or(scenario.seed);
-    let binary = arguments.vumara.map_or_else(find_product_binary, Ok)?;
+    let binaries = Binaries::find(arguments.vumara, None)?;
     let interrupt = Interrupt::install()?;
     let report_file = arguments.report.map(OutputFile::create).transpose()?;
     let history_file = arguments.history.map(OutputFile::create).transpose()?;
@@ -69,7 +73,7 @@ pub fn run_scenario(arguments: RunArguments) -> Result<ExitCode> {
     let history_directory = directory.path().join("history");
     let mut report = measure_scenario(
         &scenario,
-        &binary,
+        &binaries,
         directory.path(),
         &history_directory,
         &interrupt,
@@ -87,16 +91,21 @@ pub fn run_scenario(arguments: RunArguments) -> Result<ExitCode> {
 /// Returns after every process that it started has ended.
 fn measure_scenario(
     scenario: &Scenario,
-    binary: &Path,
+    binaries: &Binaries,
     work_directory: &Path,
     history_directory: &Path,
     interrupt: &Interrupt,
 ) -> Result<Report> {
     let mut cluster = TestCluster::create(scenario, work_directory)?;
-    build_header(scenario, &cluster.config, cluster.layout.clone(), true)
-        .save(history_directory)?;
+    build_header(
+        scenario,
+        &cluster.config,
+        cluster.config.load_layout()?,
+        true,
+    )
+    .save(history_directory)?;
     let cores = CoreAssignment::new(scenario.replicas.cores_per_replica)?;
-    cluster.start(scenario, binary, &cores)?;
+    cluster.start(scenario, binaries, &cores)?;
     let config = build_load_config(
         scenario,
         &cluster.directory,
@@ -123,7 +132,7 @@ fn measure_scenario(
     ShareResult {
         format_version: FormatVersion,
         share: Share { index: 0, count: 1 },
-        outages: observations.outages.outages.clone(),
+        outages: observations.outages.clone(),
         load: &load,
     }
     .save(history_directory)?;
@@ -138,25 +147,4 @@ fn measure_scenario(
         ));
     }
     Ok(report)
-}
-
-fn create_work_directory(parent: Option<PathBuf>) -> Result<TempDir> {
-    /// Syncs on a tmpfs cost nothing, which would falsify every figure.
-    const TMPFS_MAGIC: u64 = 0x0102_1994;
-    let is_on_disk = |path: &PathBuf| {
-        rustix::fs::statfs(path).is_ok_and(|statistics| statistics.f_type as u64 != TMPFS_MAGIC)
-    };
-    let candidates = [std::env::temp_dir(), "/var/tmp".into()];
-    let parent = parent
-        .or_else(|| candidates.into_iter().find(is_on_disk))
-        .unwrap_or(".".into());
-    tempfile::Builder::new()
-        .prefix("vumara-harness-")
-        .tempdir_in(&parent)
-        .with_context(|| {
-            format!(
-                "cannot create a directory in work_directory={}",
-                parent.display()
-            )
-        })
 }

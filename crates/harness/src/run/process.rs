@@ -19,7 +19,7 @@ pub enum Program {
         config_file: PathBuf,
     },
     /// The harness binary, with the faults of the plan.
-    Faulty(ReplicaPlan),
+    Faulty { binary: PathBuf, plan: ReplicaPlan },
 }
 
 /// Resource use, summed over a replica's processes.
@@ -68,7 +68,7 @@ pub struct ReplicaProcess {
     pub stop_times_us: Vec<u64>,
     pub peak_rss_bytes: u64,
     /// The effects that ended processes reported, by fault index.
-    pub effect_counts: BTreeMap<usize, u64>,
+    effect_counts: BTreeMap<usize, u64>,
     pub power_losses: PowerLossCounts,
 }
 
@@ -105,8 +105,8 @@ impl ReplicaProcess {
                 binary,
                 config_file,
             } => build_replica_command(binary, config_file),
-            Program::Faulty(_) => {
-                let mut command = Command::new(std::env::current_exe()?);
+            Program::Faulty { binary, .. } => {
+                let mut command = Command::new(binary);
                 command
                     .arg("serve-replica")
                     .stdin(Stdio::piped())
@@ -117,7 +117,7 @@ impl ReplicaProcess {
         let mut child = ChildProcess::spawn(command, &self.log_file, &self.cores)?;
         let control = match &self.program {
             Program::Product { .. } => None,
-            Program::Faulty(plan) => {
+            Program::Faulty { plan, .. } => {
                 let pipes = child.take_pipes().context("the child has no pipes")?;
                 Some(ControlChannel::open(pipes, plan))
             }
@@ -134,7 +134,7 @@ impl ReplicaProcess {
 
     /// Tells this process, and any later one, which faults are active.
     pub fn set_active_faults(&mut self, indexes: Vec<usize>) {
-        if let Program::Faulty(plan) = &mut self.program
+        if let Program::Faulty { plan, .. } = &mut self.program
             && plan.active_faults != indexes
         {
             plan.active_faults.clone_from(&indexes);
@@ -144,7 +144,7 @@ impl ReplicaProcess {
 
     /// Tells this process, and any later one, whose keys it may use.
     pub fn set_active_colluders(&mut self, colluders: ReplicaMask) {
-        if let Program::Faulty(plan) = &mut self.program
+        if let Program::Faulty { plan, .. } = &mut self.program
             && std::mem::replace(&mut plan.active_colluders, colluders.0) != colluders.0
         {
             self.send_control(&Control::SetActiveColluders(colluders.0));
@@ -252,6 +252,16 @@ impl ReplicaProcess {
             usage.peer_sent_bytes = usage.peer_sent_bytes.max(peer_sent_bytes);
             usage.device_sent_bytes = usage.device_sent_bytes.max(device_sent_bytes);
         }
+    }
+
+    /// Returns the effects of a fault that all processes have reported so far.
+    pub fn count_effects(&self, fault_index: usize) -> u64 {
+        let control = self
+            .running
+            .as_ref()
+            .and_then(|running| running.control.as_ref());
+        self.effect_counts.get(&fault_index).unwrap_or(&0)
+            + control.map_or(0, |control| control.count_effects(fault_index))
     }
 
     pub fn get_usage(&self) -> Usage {

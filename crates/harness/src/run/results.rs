@@ -1,14 +1,15 @@
 //! Adds what the harness knows of the replicas and faults to the load generator's results.
 
-use vumara_load::LoadResult;
+use vumara_load::{LoadResult, SLOT_US, convert_to_us};
 use vumara_protocol::ReplicaId;
 
 use super::cluster::TestCluster;
 use super::measurement::Observations;
 use crate::report::{
-    FaultReport, ReplicaReport, Report, RestartReport, convert_to_ms, convert_to_s,
+    FaultReport, OccurrenceReport, ReplicaReport, Report, RestartReport, convert_to_ms,
+    convert_to_s,
 };
-use crate::scenario::{Fault, FaultKind, Scenario};
+use crate::scenario::{Fault, Occurrence, Scenario};
 
 pub fn build_report(
     scenario: &Scenario,
@@ -16,7 +17,7 @@ pub fn build_report(
     load: &LoadResult,
     observations: &Observations,
 ) -> Report {
-    let mut report = Report::new(load, &observations.outages.outages);
+    let mut report = Report::new(load, &observations.outages);
     for (second, sample) in report.timeline.iter_mut().zip(&observations.samples) {
         second.replicas.clone_from(sample);
     }
@@ -31,39 +32,43 @@ pub fn build_report(
         }
     }
     for (index, fault) in scenario.faults.iter().enumerate() {
-        let reported = cluster
-            .processes
-            .iter()
-            .filter_map(|process| process.effect_counts.get(&index));
-        let effect_count = reported.sum::<u64>()
-            + observations.effect_counts[index]
-            + cluster.switches[index].get_effect_count()
-            + count_device_effects(fault, load);
-        if effect_count == 0 {
-            report.invalidate(format!(
-                "faults[{index}] (kind={}) had no effect",
-                fault.kind
-            ));
-        }
-        let occurrences = cluster
-            .occurrences
-            .iter()
-            .filter(|occurrence| occurrence.fault_index == index);
-        report.faults.push(FaultReport {
+        let mut fault_report = FaultReport {
             kind: fault.kind,
-            effect_count,
-            occurrences: occurrences.map(Into::into).collect(),
-        });
+            effect_count: 0,
+            occurrences: Vec::new(),
+        };
+        for (occurrence, effect_count) in
+            (cluster.occurrences.iter().zip(&observations.effect_counts))
+                .filter(|(occurrence, _)| occurrence.fault_index == index)
+        {
+            let effect_count = effect_count + count_isolated_inputs(fault, occurrence, load);
+            if effect_count == 0 {
+                report.invalidate(occurrence.describe_missing_effect(fault));
+            }
+            fault_report.effect_count += effect_count;
+            fault_report
+                .occurrences
+                .push(OccurrenceReport::new(occurrence, effect_count));
+        }
+        report.faults.push(fault_report);
     }
     report
 }
 
 /// A partition of all replicas from the devices drops no traffic between replicas.
-fn count_device_effects(fault: &Fault, load: &LoadResult) -> u64 {
-    match fault.kind == FaultKind::Partition && fault.isolate_devices {
-        true => load.dropped_byte_count,
-        false => 0,
+fn count_isolated_inputs(fault: &Fault, occurrence: &Occurrence, load: &LoadResult) -> u64 {
+    if !fault.isolate_devices || load.dropped_byte_count == 0 {
+        return 0;
     }
+    let start_us = load.start_us + convert_to_us(occurrence.start_s);
+    let end_us = (occurrence.end_s).map_or(u64::MAX, |end_s| load.start_us + convert_to_us(end_s));
+    [&load.requests, &load.reports]
+        .map(|log| {
+            log.summarize_range(start_us - start_us % SLOT_US..end_us)
+                .offered
+        })
+        .iter()
+        .sum()
 }
 
 fn describe_replica(

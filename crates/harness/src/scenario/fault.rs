@@ -22,6 +22,7 @@ pub enum FaultKind {
     FullDisk,
     SlowExecution,
     Partition,
+    ClockOffset,
     Equivocate,
     LateProposal,
     PartialProposal,
@@ -74,7 +75,11 @@ impl FaultKind {
         (self.is_byzantine() && self != Self::DuplicateIdentity)
             || matches!(
                 self,
-                Self::PowerLoss | Self::SlowDisk | Self::FullDisk | Self::SlowExecution
+                Self::PowerLoss
+                    | Self::SlowDisk
+                    | Self::FullDisk
+                    | Self::SlowExecution
+                    | Self::ClockOffset
             )
     }
 }
@@ -110,6 +115,9 @@ pub struct Fault {
     pub operations_per_s: Option<u32>,
     delay_ms: Option<f64>,
     device_count: Option<u32>,
+    /// What a `clock_offset` adds to the wall clock.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub offset_s: Option<f64>,
     /// What a `flood` offers each correct replica.
     pub bytes_per_s: Option<u64>,
     #[serde(default)]
@@ -162,6 +170,7 @@ impl Fault {
                 self.device_count.is_some(),
                 FaultKind::FaultyDevices,
             ),
+            ("offset_s", self.offset_s.is_some(), FaultKind::ClockOffset),
             ("one_way", self.one_way, FaultKind::Partition),
             (
                 "isolate_devices",
@@ -176,6 +185,11 @@ impl Fault {
             );
         }
         self.parse_behaviour()?;
+        ensure!(
+            self.kind != FaultKind::ClockOffset || self.offset_s.is_some(),
+            "offset_s is required"
+        );
+        check_option("offset_s", self.offset_s, -1e10..=1e10)?;
         check_option("sync_ms", self.sync_ms, 0.0..=60_000.0)?;
         check_option("operations_per_s", self.operations_per_s, 1..=1_000_000)?;
         check_option("delay_ms", self.delay_ms, 0.0..=60_000.0)?;

@@ -26,7 +26,7 @@ pub use fault::{Fault, FaultKind};
 pub use schedule::{Occurrence, expand_faults, find_affected_replicas};
 
 const MAX_DURATION_S: f64 = 86_400.0;
-const SENSORS_PER_TRAIN: u32 = 15;
+pub const SENSORS_PER_TRAIN: u32 = 15;
 const MIN_DEFAULT_SENSOR_COUNT: u32 = 64;
 
 /// One benchmark or fault test.

@@ -19,6 +19,16 @@ pub struct Occurrence {
     pub end_s: Option<f64>,
 }
 
+impl Occurrence {
+    /// Returns why a run is invalid if this occurrence of `fault` did nothing.
+    pub fn describe_missing_effect(&self, fault: &Fault) -> String {
+        format!(
+            "faults[{}] (kind={}) had no effect at start_s={:.3}",
+            self.fault_index, fault.kind, self.start_s
+        )
+    }
+}
+
 /// Returns every occurrence in order of start.
 pub fn expand_faults(scenario: &Scenario, entries: &[ReplicaEntry]) -> Vec<Occurrence> {
     let mut occurrences = Vec::new();

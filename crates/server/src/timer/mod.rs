@@ -15,9 +15,16 @@ pub(crate) use self::poll::PrecisePoll;
 /// The token of each thread's [`mio::Waker`].
 pub(crate) const WAKER_TOKEN: Token = Token(usize::MAX - 2);
 
-/// Reads Unix time. A system clock before 1970 reads as 0.
-pub(crate) fn read_wall_clock_ms() -> u64 {
-    (SystemTime::UNIX_EPOCH.elapsed()).map_or(0, |elapsed| elapsed.as_millis() as u64)
+/// The replica's only source of Unix time, with [`crate::Hooks::adjust_wall_clock`].
+pub(crate) struct WallClock(pub Option<Box<dyn Fn(u64) -> u64 + Send>>);
+
+impl WallClock {
+    /// A system clock before 1970 reads as 0.
+    pub fn read_ms(&self) -> u64 {
+        let time_ms =
+            (SystemTime::UNIX_EPOCH.elapsed()).map_or(0, |elapsed| elapsed.as_millis() as u64);
+        self.0.as_ref().map_or(time_ms, |adjust| adjust(time_ms))
+    }
 }
 
 /// Converts between instants and the microsecond readings of the sans-I/O logic.

@@ -1,19 +1,39 @@
+use vumara_protocol::ReplicaMask;
+
 use super::*;
+use crate::scenario::{Occurrence, Scenario};
 
 const MS: u64 = 1_000;
+const NEVER_MS: u64 = u64::MAX / MS;
+const CRASH: &str = "'crash'";
+const WIPE: &str = "'wipe_disk'";
 
-/// Each observation is a time, the running replicas and those that are catching up.
-fn track_outages(observations: &[(u64, u8, u8)]) -> Vec<Outage> {
-    let mut tracker = OutageTracker::default();
-    for &(now_us, running, catching_up) in observations {
-        let availability = Availability {
-            running: ReplicaMask(running),
-            catching_up: ReplicaMask(catching_up),
-            blocked_links: LinkSet::default(),
-        };
-        tracker.observe_availability(now_us, availability);
+/// Returns the start and the end of each exclusion in milliseconds. Each of `faults` is a kind,
+/// the replica mask, the start in seconds and the duration.
+fn list_exclusions(device_count: u32, faults: &[(&str, u8, f64, f64)]) -> Vec<(u64, u64)> {
+    let mut scenario = Scenario::default();
+    let mut occurrences = Vec::new();
+    for (fault_index, &(kind, replicas, start_s, duration_s)) in faults.iter().enumerate() {
+        scenario
+            .faults
+            .push(toml::from_str(&format!("kind = {kind}")).unwrap());
+        occurrences.push(Occurrence {
+            fault_index,
+            replicas: ReplicaMask(replicas),
+            start_s,
+            end_s: Some(start_s + duration_s),
+        });
     }
-    tracker.outages
+    let outages = find_outages(
+        &scenario,
+        &occurrences,
+        device_count,
+        &ScheduleClock::new(0),
+    );
+    let intervals = outages.iter().map(Outage::get_excluded_us);
+    intervals
+        .map(|interval| (interval.start / MS, interval.end / MS))
+        .collect()
 }
 
 fn build_outage(start_us: u64, heal_us: u64, end_us: u64) -> Outage {
@@ -38,48 +58,83 @@ fn build_slots(waits_ms: &[(u64, u64)]) -> BTreeMap<u64, SlotOutcome> {
 }
 
 #[test]
-fn two_faulty_replicas_exclude_nothing() {
+fn a_restarted_replica_counts_from_its_process_start() {
+    // 0.1 + 0.2 exceeds 0.3 in floating point.
+    let faults = [
+        (CRASH, 0x03, 0.1, 0.2),
+        (CRASH, 0x0c, 0.3, 0.05),
+        (CRASH, 0x30, 0.4, 0.05),
+    ];
+    assert_eq!(list_exclusions(1, &faults), []);
+}
+
+#[test]
+fn the_allowance_is_one_second_after_a_heal_and_two_after_a_start() {
+    for (kind, expected_end_ms) in [
+        ("'pause'", 3_010),
+        ("'partition'", 3_010),
+        ("'partition'\none_way = true", 3_010),
+        ("'flood'", 3_010),
+        (CRASH, 4_010),
+        ("'power_loss'", 4_010),
+        ("'full_disk'", 4_010),
+    ] {
+        let faults = [("'slow_disk'", 0x7f, 2.0, 7.0), (kind, 0x07, 2.0, 0.01)];
+        assert_eq!(
+            list_exclusions(1, &faults),
+            [(2_000, expected_end_ms)],
+            "{kind}"
+        );
+    }
+}
+
+#[test]
+fn faults_that_leave_five_correct_connected_replicas_exclude_nothing() {
+    for (kind, replicas) in [
+        ("'partition'", 0x03),
+        ("'partition'\none_way = true", 0x1f),
+        ("'slow_execution'", 0x7f),
+        ("'clock_offset'", 0x7f),
+        (WIPE, 0x03),
+    ] {
+        assert_eq!(
+            list_exclusions(1, &[(kind, replicas, 1.0, 1.0)]),
+            [],
+            "{kind}"
+        );
+    }
+}
+
+#[test]
+fn a_lost_disk_counts_a_fixed_time_after_it_and_five_others_run() {
+    let faults = [(WIPE, 0x01, 1.0, 1.0), ("'flood'", 0x06, 0.0, 20.0)];
+    assert_eq!(list_exclusions(64_000, &faults), [(1_000, 4_000)]);
+    assert_eq!(list_exclusions(64_001, &faults), [(1_000, 7_000)]);
+    let faults = [
+        (WIPE, 0x03, 1.0, 1.0),
+        (CRASH, 0x04, 3.0, 1.0),
+        (CRASH, 0x04, 5.9, 1.0),
+    ];
     assert_eq!(
-        track_outages(&[(1, 0x7c, 0), (2, 0x7f, 0x03), (3, 0x7f, 0)]),
+        list_exclusions(1, &faults),
+        [(3_000, 6_000), (5_900, 8_900)]
+    );
+    assert_eq!(
+        list_exclusions(1, &[(WIPE, 0x03, 1.0, 1.0), (CRASH, 0x0c, 4.0, 1.0)]),
         []
     );
-}
-
-#[test]
-fn outage_heals_with_the_fifth_process_and_ends_when_it_has_caught_up() {
-    let observations = [
-        (1, 0, 0),
-        (2, 0x0f, 0x0f),
-        (3, 0x1f, 0x1f),
-        (4, 0x1f, 0x10),
-        (5, 0x1f, 0),
-    ];
-    assert_eq!(track_outages(&observations), [build_outage(1, 3, 5)]);
-}
-
-#[test]
-fn failure_during_catch_up_starts_another_outage() {
-    let observations = [(1, 0, 0), (2, 0x7f, 0x7f), (3, 0, 0), (4, 0x7f, 0)];
     assert_eq!(
-        track_outages(&observations),
-        [build_outage(1, 2, 3), build_outage(3, 4, 4)]
+        list_exclusions(1, &[(WIPE, 0x07, 1.0, 1.0)]),
+        [(1_000, NEVER_MS)]
     );
 }
 
 #[test]
-fn quorum_needs_five_replicas_that_reach_each_other_both_ways() {
-    let has_quorum = |side, is_one_way| {
-        let availability = Availability {
-            running: ReplicaMask::ALL,
-            catching_up: ReplicaMask::default(),
-            blocked_links: LinkSet::from_partition(ReplicaMask(side), is_one_way),
-        };
-        availability.has_quorum(availability.running)
-    };
-    assert!(has_quorum(0b11, false));
-    assert!(has_quorum(0b1_1111, true));
-    assert!(!has_quorum(0b111, false));
-    assert!(!has_quorum(0b111, true));
+fn a_fault_that_outlasts_the_measurement_never_heals() {
+    assert_eq!(
+        list_exclusions(1, &[(CRASH, 0x07, 29.0, 2.0)]),
+        [(29_000, NEVER_MS)]
+    );
 }
 
 #[test]
@@ -95,11 +150,6 @@ fn recovery_lasts_until_earlier_inputs_are_answered_and_waits_are_short() {
     let recoveries = measure_recoveries(&outages, &slots);
     assert_eq!(recoveries[0].duration_us, Some(1_500 * MS));
     assert!(recoveries[0].is_complete);
-    let excluded: Vec<bool> = slots
-        .iter()
-        .map(|(&start_us, slot)| is_excluded(&recoveries, start_us..slot.last_completion_us))
-        .collect();
-    assert_eq!(excluded, [false, true, true, true, false]);
 }
 
 #[test]

@@ -1,0 +1,150 @@
+//! `vumara-harness machine`: one machine's part of a scenario on separate machines.
+//!
+//! Every machine derives the same schedule from the same arguments, and applies its own part from
+//! a common start time. The machines communicate only through the replicas' ports.
+
+mod files;
+mod load;
+mod replica;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Result, ensure};
+use vumara_config::ClusterDirectory;
+use vumara_launcher::Interrupt;
+use vumara_load::Share;
+use vumara_protocol::{REPLICA_COUNT, ReplicaId};
+
+use super::cluster::{Binaries, TestCluster};
+use super::work_directory::create_work_directory;
+use crate::report::OutputFile;
+use crate::scenario::{FaultKind, Scenario};
+
+#[derive(clap::Args)]
+pub struct MachineArguments {
+    /// The scenario file. Its train_count defaults to what suits the cluster
+    scenario: PathBuf,
+    /// An unused directory of `vumara init`, equal on all machines. It is copied, not changed
+    #[arg(long, value_name = "DIRECTORY")]
+    cluster: PathBuf,
+    /// The 7 replicas' hosts, which replace those in the cluster file. The ports stay
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
+    hosts: Vec<String>,
+    /// This machine: 0 to 6 run a replica, and the following ones a share of the load
+    #[arg(long)]
+    index: usize,
+    /// The number of machines that drive the railway
+    #[arg(long, default_value_t = 1, value_name = "COUNT")]
+    share_count: usize,
+    /// Start measuring at this Unix time, equal on all machines and after the cluster's start-up
+    #[arg(long, value_name = "SECONDS")]
+    start_unix_s: u32,
+    /// Replace the scenario's seed
+    #[arg(long)]
+    seed: Option<u32>,
+    /// Replace the scenario's connections by 64 connection sets
+    #[arg(long)]
+    gateway: bool,
+    /// The `vumara-harness` of the release under test, beside its `vumara` [default: this program]
+    #[arg(long, value_name = "FILE")]
+    harness: Option<PathBuf>,
+    /// On a load machine, write the report as JSON
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
+    /// Create the run's directory here [default: the temporary directory, if it is on a disk]
+    #[arg(long, value_name = "DIRECTORY")]
+    work_directory: Option<PathBuf>,
+    /// Keep the run's directory, with the replica's log and data or the recorded history
+    #[arg(long)]
+    keep: bool,
+}
+
+pub fn run_machine(arguments: MachineArguments) -> Result<ExitCode> {
+    let MachineArguments {
+        index,
+        share_count,
+        start_unix_s,
+        ..
+    } = arguments;
+    ensure!(
+        index.saturating_sub(REPLICA_COUNT) < share_count,
+        "index={index} must be less than {REPLICA_COUNT} + share_count={share_count}, and share_count at least 1"
+    );
+    let interrupt = Interrupt::install()?;
+    let binaries = Binaries::find(None, arguments.harness.clone())?;
+    let mut work_directory = create_work_directory(arguments.work_directory)?;
+    if arguments.keep {
+        work_directory.disable_cleanup(true);
+        eprintln!("keeping {}", work_directory.path().display());
+    }
+    let replica = ReplicaId::all().nth(index);
+    let directory = ClusterDirectory(work_directory.path().join("cluster"));
+    let config = files::copy_cluster(
+        &ClusterDirectory(arguments.cluster),
+        &directory,
+        &arguments.hosts,
+        replica,
+    )?;
+    let scenario_file = work_directory.path().join("scenario.toml");
+    let overrides = files::Overrides {
+        seed: arguments.seed,
+        is_gateway: arguments.gateway,
+    };
+    files::copy_scenario(
+        &arguments.scenario,
+        &scenario_file,
+        &config.roster,
+        overrides,
+    )?;
+    let scenario = Scenario::load(&scenario_file)?;
+    check_scenario(&scenario)?;
+    let cluster = TestCluster::open(&scenario, directory, config);
+    match replica {
+        Some(replica) => replica::run_replica(
+            &scenario,
+            cluster,
+            replica,
+            &binaries,
+            start_unix_s,
+            &interrupt,
+        ),
+        None => load::LoadMachine {
+            scenario: &scenario,
+            scenario_file: &scenario_file,
+            cluster: &cluster,
+            harness: &binaries.harness,
+            is_other_release: arguments.harness.is_some(),
+            share: Share {
+                index: index - REPLICA_COUNT,
+                count: share_count,
+            },
+            interrupt: &interrupt,
+        }
+        .run(
+            start_unix_s,
+            arguments.report.map(OutputFile::create).transpose()?,
+        ),
+    }
+}
+
+/// Refuses what only the single-machine harness can emulate, rather than ignoring it.
+fn check_scenario(scenario: &Scenario) -> Result<()> {
+    use FaultKind::{DuplicateIdentity, FaultyDevices, Partition, RollbackDisk};
+    for (index, fault) in scenario.faults.iter().enumerate() {
+        ensure!(
+            !matches!(
+                fault.kind,
+                Partition | DuplicateIdentity | FaultyDevices | RollbackDisk
+            ),
+            "faults[{index}] (kind={}) is not available on separate machines",
+            fault.kind
+        );
+    }
+    let network = &scenario.network;
+    ensure!(
+        network.site_round_trip_ms == 0.0 && network.replica_mbit_s.is_none(),
+        "network.site_round_trip_ms and network.replica_mbit_s are not available on separate machines"
+    );
+    Ok(())
+}
