@@ -3,11 +3,13 @@
 Chromium is taken from the environment variable CHROMIUM, or else from PATH.
 """
 
+import contextlib
 import os
 import re
 import shutil
 import signal
 import subprocess
+from urllib.parse import parse_qsl, urlsplit
 
 import pytest
 from local_cluster import TIMEOUT_S, LocalCluster, build_programs
@@ -20,13 +22,14 @@ BLOCK_NAMES = ["West", "Bridge", "Tunnel", MARKUP_NAME, "Yard", "Siding", "Depot
 # A ring. Segment 2i runs forward through block i, and segment 2i + 1 backward.
 LAYOUT = {
     "format": "vumara-layout",
-    "version": 1,
+    "version": 2,
     "boundaries": [{"name": f"n{i}", "x_m": 400 * i, "y_m": 900 * (i == 0)} for i in range(8)],
     "blocks": [
         {"name": name, "length_m": 400, "links": [[f"n{i}", f"n{(i + 1) % 8}"]]}
         for i, name in enumerate(BLOCK_NAMES)
     ],
 }
+LAYOUT["blocks"][4]["station"] = LAYOUT["blocks"][5]["station"] = "Köln Süd"
 # No train loses contact on a slow machine.
 PARAMETERS = "permission_lifetime_ms = 3600000\nremoval_wait_ms = 7200000\n"
 CLOSURE_COLOR = [0x1F, 0x62, 0xD6]
@@ -38,6 +41,31 @@ COUNT_PIXELS = """color => {
         count += color.every((value, channel) => data[offset + channel] === value);
     }
     return count;
+}"""
+SPEED_LIMIT_COLOR = [0x85, 0x7C, 0x26]
+# Keeps the centre of each text of the last frame, in the canvas's pixels.
+RECORD_TEXTS = """
+const { fillText, setTransform } = CanvasRenderingContext2D.prototype;
+CanvasRenderingContext2D.prototype.setTransform = function (...values) {
+    window.drawnTexts = [];
+    window.pixelRatio = values[0];
+    setTransform.apply(this, values);
+};
+CanvasRenderingContext2D.prototype.fillText = function (text, x, y) {
+    const point = this.getTransform().transformPoint({ x, y });
+    window.drawnTexts.push([String(text), point.x, point.y]);
+    fillText.call(this, text, x, y);
+};
+"""
+READ_FRAME = """async () => {
+    await new Promise(requestAnimationFrame);
+    const { width, height } = document.getElementById("map");
+    return [drawnTexts, pixelRatio, width, height];
+}"""
+READ_COLUMN = """x => {
+    const canvas = document.getElementById("map");
+    const { data } = canvas.getContext("2d").getImageData(x, 0, 1, canvas.height);
+    return Array.from({ length: canvas.height }, (_, y) => [...data.slice(4 * y, 4 * y + 3)]);
 }"""
 
 expect.set_options(timeout=TIMEOUT_S * 1000)
@@ -57,19 +85,32 @@ def browser():
 
 
 @pytest.fixture
-def cluster(tmp_path):
-    with LocalCluster(tmp_path, LAYOUT, PARAMETERS) as cluster:
+def layout():
+    return LAYOUT
+
+
+@pytest.fixture
+def cluster(tmp_path, layout):
+    with LocalCluster(tmp_path, layout, PARAMETERS) as cluster:
         yield cluster
+
+
+@contextlib.contextmanager
+def run_observer(cluster, address="127.0.0.1:0"):
+    command = [build_programs()["vumara"], "observer", f"--listen={address}", "--cluster=."]
+    with subprocess.Popen(
+        command, cwd=cluster.directory, stdout=subprocess.PIPE, text=True
+    ) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
 
 
 @pytest.fixture
 def observer(cluster):
-    command = [build_programs()["vumara"], "observer", "--listen=127.0.0.1:0", "--cluster=."]
-    with subprocess.Popen(
-        command, cwd=cluster.directory, stdout=subprocess.PIPE, text=True
-    ) as process:
+    with run_observer(cluster) as process:
         yield process
-        process.kill()
 
 
 @pytest.fixture
@@ -82,6 +123,7 @@ def page(browser, observer):
     page.on("pageerror", lambda error: errors.append(error))
     page.on("request", lambda request: urls.append(request.url))
     page.on("console", lambda message: messages.append(message.text))
+    page.add_init_script(RECORD_TEXTS)
     page.goto(url)
     expect(page.locator("#age")).to_contain_text("Live")
     yield page
@@ -106,10 +148,60 @@ def create_deadlock(client):
     for train, path in zip(trains, paths, strict=True):
         train.send_move(path)
     client.wait_for_answers(*trains, timeout_s=TIMEOUT_S)
+    return trains
+
+
+def create_parallel_tracks():
+    """Returns a layout with 12 m between tracks, and the ends of each block by its name.
+
+    Hub 3 has 4 tracks from the origin to the east, hub 13 has 2 that cross them diagonally, and
+    hub 4 has 2 that run south.
+    """
+    ends, boundaries, blocks = {}, [], []
+    for hub, track_count, start, direction in [
+        (3, 4, 0, 1),
+        (13, 2, -600j, 0.8 + 0.6j),
+        (4, 2, 1800 - 100j, -1j),
+    ]:
+        for track in range(track_count):
+            points = [start + direction * (400 * step + 12j * track) for step in range(6)]
+            names = [f"{hub}/{track}/{step}" for step in range(6)]
+            boundaries += [
+                {"name": name, "x_m": point.real, "y_m": point.imag}
+                for name, point in zip(names, points, strict=True)
+            ]
+            for step in range(5):
+                name = f"H{hub}-{10 * track + step}"
+                ends[name] = points[step : step + 2]
+                blocks.append({"name": name, "length_m": 400, "links": [names[step : step + 2]]})
+    return {**LAYOUT, "boundaries": boundaries, "blocks": blocks}, ends
+
+
+PARALLEL_LAYOUT, BLOCK_ENDS = create_parallel_tracks()
+
+
+def measure_distance(point, start, end):
+    fraction = min(1, max(0, ((point - start) / (end - start)).real))
+    return abs(point - start - fraction * (end - start))
+
+
+def open_address(page, fragment):
+    """Loads the page anew, as the recipient of a shared address does."""
+    url = page.url.partition("#")[0]
+    page.goto("about:blank")
+    page.goto(f"{url}#{fragment}")
+    expect(page.locator("#age")).to_contain_text("Live")
+
+
+def impose_restrictions(client, restrictions):
+    dispatcher = client.add_dispatcher(1)
+    for identifier, restriction in enumerate(restrictions):
+        client.execute_command(dispatcher, commands.Impose(identifier, restriction), TIMEOUT_S)
+    return dispatcher
 
 
 def search_for(page, query):
-    page.get_by_label("Train number or block name").fill(query)
+    page.get_by_label("Train, station or block").fill(query)
     page.keyboard.press("Enter")
 
 
@@ -122,9 +214,9 @@ def test_shows_why_a_train_waits_and_markup_as_text(cluster, page):
     search_for(page, "0")
     selection = page.locator("#selection")
     expected_chain = [
-        r"Train 0Waiting \d+ sTunnel is held by train 1",
-        rf"Train 1Waiting \d+ s{re.escape(MARKUP_NAME)} is held by train 2",
-        r"Train 2Waiting \d+ sTunnel is held by train 1",
+        r"Train 0Waiting (≥ )?\d+ sTunnel is held by train 1",
+        rf"Train 1Waiting (≥ )?\d+ s{re.escape(MARKUP_NAME)} is held by train 2",
+        r"Train 2Waiting (≥ )?\d+ sTunnel is held by train 1",
     ]
     expect(selection.locator("li")).to_have_text([re.compile(text) for text in expected_chain])
     expect(selection).to_contain_text("Deadlock")
@@ -140,7 +232,7 @@ def test_shows_why_a_train_waits_and_markup_as_text(cluster, page):
     page.locator("#map").click()
     expect(selection.locator("h2")).to_contain_text("Train 2")
     search_for(page, "99999")
-    expect(page.locator("#matches")).to_have_text("No train or block matches.")
+    expect(page.locator("#matches")).to_have_text("No train, station or block matches.")
 
 
 def test_shows_no_cycle_while_the_trains_may_still_clear_the_awaited_blocks(cluster, page):
@@ -165,15 +257,18 @@ def test_shows_a_new_closure_and_a_stop_of_all_trains(cluster, page):
     expect(page.locator("#restrictions")).to_contain_text("None")
     assert page.evaluate(COUNT_PIXELS, CLOSURE_COLOR) == 0
     with cluster.connect_client() as client:
-        dispatcher = client.add_dispatcher(1)
-        for identifier, restriction in enumerate([commands.Closure((3, 4)), commands.StopAll()]):
-            client.execute_command(dispatcher, commands.Impose(identifier, restriction), TIMEOUT_S)
+        impose_restrictions(client, [commands.Closure((3, 4)), commands.StopAll()])
     expect(page.locator("#restrictions li").first).to_have_text(
         f"Closure of {MARKUP_NAME} +1#0 · dispatcher 1"
     )
     expect(page.locator("#stop-banner")).to_be_visible()
     page.evaluate("() => new Promise(requestAnimationFrame)")
     assert page.evaluate(COUNT_PIXELS, CLOSURE_COLOR) > 100
+
+    page.locator("#restrictions").get_by_role("button", name="+1").click()
+    expect(page.locator("#selection")).to_contain_text(f"Blocks: {MARKUP_NAME}, Yard")
+    open_address(page, "restriction=7")
+    expect(page.locator("#selection")).to_contain_text("does not exist, or was lifted")
 
 
 def test_shows_killed_replicas_and_becomes_stale_without_a_quorum(cluster, page):
@@ -189,6 +284,8 @@ def test_shows_killed_replicas_and_becomes_stale_without_a_quorum(cluster, page)
     expect(banner).to_be_visible()
     expect(banner).to_contain_text(re.compile("STALE DATA from .* no quorum"))
     expect(margin).to_have_text("Fewer than 5 healthy replicas")
+    expect(page.locator("#replicas td.warning")).to_have_text(["○ up, no quorum"] * 4)
+    expect(page.locator("#replicas td.critical")).to_have_text(["✕ unreachable"] * 3)
     cluster.kill_replicas()
     cluster.start_replicas()
     expect(banner).to_be_hidden()
@@ -204,3 +301,129 @@ def test_becomes_stale_when_the_observer_hangs_or_is_gone(observer, page):
         expect(page.locator("#margin")).to_have_text("Fault margin unknown")
         expect(page).to_have_title(re.compile("^STALE"))
         observer.send_signal(signal.SIGCONT)
+
+
+@pytest.mark.parametrize("layout", [PARALLEL_LAYOUT], ids=["parallel"])
+def test_every_block_label_is_nearest_to_its_own_block(page):
+    labelled_names = set()
+    for screen_width, screen_height in [(1280, 720), (3840, 2160)]:
+        page.set_viewport_size({"width": screen_width, "height": screen_height})
+        for scale in (0.25, 0.5, 1, 2, 4):
+            open_address(page, f"x=1000&y=0&scale={scale}")
+            texts, ratio, width, height = page.evaluate(READ_FRAME)
+            labels = [text for text in texts if text[0] in BLOCK_ENDS]
+            assert labels, f"scale={scale}"
+            assert ratio == pytest.approx(max(1, screen_width / 1920), rel=0.01)
+            for name, x, y in labels:
+                point = 1000 + complex(x - width / 2, height / 2 - y) / (scale * ratio)
+                distances = {
+                    other: measure_distance(point, *ends) for other, ends in BLOCK_ENDS.items()
+                }
+                assert distances.pop(name) < min(distances.values()), f"{name}, scale={scale}"
+                labelled_names.add(name)
+    # Tracks between others have labels too, and so do both tracks in each direction.
+    assert {"H3-2", "H3-12", "H3-22", "H3-32", "H13-0", "H13-10", "H4-1", "H4-11"} <= labelled_names
+
+
+@pytest.mark.parametrize("layout", [PARALLEL_LAYOUT], ids=["parallel"])
+def test_restrictions_cover_neither_other_track_nor_each_other(cluster, page):
+    with cluster.connect_client() as client:
+        impose_restrictions(client, [commands.Closure((0,)), commands.SpeedLimit((0,), 40)])
+    # H3-0 is in the middle of the map, and its neighbour 3 pixels above it.
+    open_address(page, "x=200&y=0&scale=0.25")
+    expect(page.locator("#restrictions li")).to_have_count(2)
+    _, _, width, height = page.evaluate(READ_FRAME)
+    columns = [page.evaluate(READ_COLUMN, width // 2 + offset) for offset in range(-18, 18, 3)]
+    for color in (CLOSURE_COLOR, SPEED_LIMIT_COLOR):
+        rows = [y for column in columns for y, pixel in enumerate(column) if pixel == color]
+        assert len(rows) > 20
+        assert min(rows) >= height / 2 - 2
+
+
+@pytest.mark.parametrize("layout", [PARALLEL_LAYOUT], ids=["parallel"])
+def test_shared_address_restores_the_selection_and_the_viewport(page):
+    page.get_by_label("Train, station or block").fill("3-1")
+    expect(page.locator("#matches .link").first).to_have_text("H3-1")
+    expect(page.locator("#matches .link").nth(1)).to_have_text("H3-10")
+    page.keyboard.press("Enter")
+    page.wait_for_url(re.compile(r"#block=H3-1&x=600\.0&y=0\.0"))
+    for key in ("+", "ArrowRight", "ArrowUp"):
+        page.locator("#map").press(key)
+    page.wait_for_url(re.compile(r"&y=[1-9]"))
+    fragment = urlsplit(page.url).fragment
+    assert float(dict(parse_qsl(fragment))["x"]) > 600
+    expected_texts = page.evaluate(READ_FRAME)[0]
+
+    open_address(page, fragment)
+    expect(page.locator("#selection h2")).to_contain_text("Block H3-1×")
+    texts = page.evaluate(READ_FRAME)[0]
+    assert "H3-1" in [text[0] for text in texts]
+    assert texts == [pytest.approx(text, abs=0.5) for text in expected_texts]
+
+    open_address(page, "block=absent&x=east&y=0&scale=-1")
+    expect(page.locator("#selection")).to_contain_text("This block does not exist")
+
+
+def test_works_by_keyboard_and_keeps_focus_and_rows_in_place(cluster, page):
+    for key in ["/", *"koln", "ArrowDown", "Enter"]:
+        page.keyboard.press(key)
+    expect(page.locator("#selection")).to_contain_text("Station Köln Süd×Blocks: Yard, Siding")
+    with cluster.connect_client() as client:
+        create_deadlock(client)
+        dispatcher = impose_restrictions(client, [commands.Closure((block,)) for block in (0, 7)])
+        rows = page.locator("#restrictions li")
+        expect(rows).to_have_count(2)
+        for key in ["Tab"] * 3:
+            page.keyboard.press(key)
+        expect(page.locator("#map")).to_be_focused()
+        for key in ["Tab"] * 4 + ["End"]:
+            page.keyboard.press(key)
+        link = rows.get_by_role("button", name="#1")
+        expect(link).to_be_focused()
+        expected_box = link.bounding_box()
+        client.execute_command(dispatcher, commands.Lift(0), TIMEOUT_S)
+    expect(rows.first).to_have_class("obsolete")
+    expect(link).to_be_focused()
+    page.keyboard.press("Enter")
+    expect(page.locator("#selection h2")).to_contain_text("Restriction 1")
+
+    link.hover()
+    for key in ("m", "Enter"):
+        page.keyboard.press(key)
+    expect(page.locator("#selection h2")).to_contain_text(re.compile("Block|Train"))
+    assert link.bounding_box() == expected_box
+    page.locator("h1").hover()
+    expect(rows).to_have_count(1)
+
+
+def test_shows_a_train_s_authority_and_keeps_its_waiting_time(cluster, observer, page):
+    def fetch_since():
+        return page.request.get(f"{url}api/trains/0").json()["chain"][0]["since"]
+
+    url = page.url.partition("#")[0]
+    selection = page.locator("#selection")
+    with cluster.connect_client() as client:
+        dispatcher = impose_restrictions(client, [commands.SpeedLimit((1,), 40)])
+        train = create_deadlock(client)[0]
+        search_for(page, "0")
+        expect(selection).to_contain_text(
+            "Position: BridgeAuthority ends after: BridgeSpeed limit: 40 km/h from Bridge"
+        )
+        expect(selection.locator("li").first).to_contain_text("Waiting")
+        expected_since = fetch_since()
+        stop = commands.Impose(1, commands.StopAll())
+        for command, expected in [(stop, "Stopped"), (commands.Lift(1), "Waiting")]:
+            client.execute_command(dispatcher, command, TIMEOUT_S)
+            train.send_move([2, 4])
+            client.wait_for_answers(train, timeout_s=TIMEOUT_S)
+            expect(selection.locator("li").first).to_contain_text(expected)
+    assert fetch_since() == expected_since
+
+    expect(selection.locator("li").first).to_contain_text(re.compile(r"Waiting \D*([89]|\d\d+) s"))
+    observer.kill()
+    observer.wait()
+    expect(page.locator("#age")).to_contain_text("Stale")
+    with run_observer(cluster, urlsplit(url).netloc):
+        expect(page.locator("#age")).to_contain_text("Live")
+        # The restarted observer samples its log, so the time is a little late, and is not "now".
+        assert fetch_since()["time_ms"] - expected_since["time_ms"] < 6000

@@ -1,19 +1,25 @@
 // Polls the observer, and connects the search, the panels and the map.
 
+import { readAddress, scheduleAddressUpdate } from "./address.js";
+import { moveFocusInPanel, updatePanel } from "./dom.js";
 import { TrackMap } from "./map.js";
-import { TRACK_STYLES, TRAIN_STYLES, drawLegendSample } from "./painter.js";
-import { updateBadge, updateCluster, updatePanel, updateRailway, updateSelectedBlock, updateSelectedTrain } from "./panels.js";
-import { Describer, createElement, formatCount, formatDuration, formatTime } from "./text.js";
+import { drawLegendSample } from "./painter.js";
+import { updateBadge, updateCluster, updateRailway } from "./panels.js";
+import { Search } from "./search.js";
+import { SELECTION_PANELS, showAbsentSelection, showEmptySelection } from "./selection.js";
+import { BAND_STYLES, TRACK_STYLES, TRAIN_STYLES } from "./styles.js";
+import { Describer, createElement, formatDuration, formatTime } from "./text.js";
 
 const POLL_INTERVAL_MS = 500;
 const AGE_INTERVAL_MS = 250;
 const REQUEST_TIMEOUT_MS = 5000;
 const LAYOUT_TIMEOUT_MS = 30000;
-const MAX_MATCH_COUNT = 8;
 
+/** `{ geometry, blockNames, stations }` */
+let layout = null;
 let map = null;
 let describer = null;
-let searchableNames = [];
+let search = null;
 /** The last response of `/api/state` that is on the screen, and both clocks when it was requested. */
 let shown = null;
 let hasPollFailed = false;
@@ -24,39 +30,56 @@ let isPointerDown = false;
 
 async function fetchResponse(path, timeoutMs = REQUEST_TIMEOUT_MS) {
   const response = await fetch(`api/${path}`, { signal: AbortSignal.timeout(timeoutMs) });
-  if (!response.ok) throw new Error(`path=${path} returned status=${response.status}`);
-  return response;
+  if (response.ok) return response;
+  throw new Error(`path=${path} returned status=${response.status}`, { cause: response.status });
 }
 
 async function loadLayout() {
   const geometry = await (await fetchResponse("geometry", LAYOUT_TIMEOUT_MS)).arrayBuffer();
   const blockNames = await (await fetchResponse("block-names", LAYOUT_TIMEOUT_MS)).json();
-  searchableNames = blockNames.map((name) => name.toLowerCase());
-  describer = new Describer(blockNames);
-  map = new TrackMap(document.getElementById("map"), geometry, blockNames, (kind, index) => selectItem(kind, index, false));
+  const stations = await (await fetchResponse("stations", LAYOUT_TIMEOUT_MS)).json();
+  layout = { geometry, blockNames, stations };
+  describer = new Describer(layout);
+  search = new Search(layout, describer);
+  map = new TrackMap(document.getElementById("map"), layout, (kind, index) => selectItem(kind, index, false), updateAddress);
+  applyAddress(readAddress(layout));
+}
+
+function applyAddress(address) {
+  if (address.viewport) map.setViewport(address.viewport);
+  selectItem(address.selection?.kind ?? "none", address.selection?.index, !address.viewport);
+}
+
+function updateAddress() {
+  scheduleAddressUpdate(layout, () => ({ selection, viewport: map.getViewport() }));
+}
+
+/** Returns undefined if the item does not exist. */
+async function fetchItem({ kind, index }) {
+  if (kind === "stations") return layout.stations[index];
+  try {
+    return await (await fetchResponse(`${kind}/${index}`)).json();
+  } catch (error) {
+    if (error.cause !== 404) throw error;
+  }
 }
 
 async function refreshSelection() {
   const requested = selection;
   if (!requested || !shown?.state.railway) return;
-  const item = await (await fetchResponse(`${requested.kind}/${requested.index}`)).json();
+  const item = await fetchItem(requested);
   if (selection !== requested) return;
-  const wasVisible = map.selection && map.isLinkVisible(map.selection.link);
-  if (requested.kind === "blocks") {
-    updateSelectedBlock(describer, item);
-    map.selection = { link: map.blockLinks[item.block], chainLinks: [] };
-  } else {
-    const blocks = item.path.map((segment) => map.linkBlocks[segment >>> 1]);
-    updateSelectedTrain(describer, item, blocks, shown.state.railway.time_ms);
-    const chainLinks = item.chain.filter((view) => view.front !== null).map((view) => view.front >>> 1);
-    map.selection = item.path.length ? { link: chainLinks[0], chainLinks } : null;
-  }
-  document.getElementById("selection").hidden = false;
-  if (requested.isPending && map.selection) map.showLink(map.selection.link);
-  // The map follows a selected train, unless the user has moved it out of view.
-  else if (wasVisible && map.selection && !map.isLinkVisible(map.selection.link)) map.centerLink(map.selection.link);
-  requested.isPending = false;
+  const wasVisible = map.selection?.link !== undefined && map.isLinkVisible(map.selection.link);
+  map.selection = null;
   map.scheduleDraw();
+  if (!item) return showAbsentSelection(requested.kind);
+  const { blocks, chainLinks } = SELECTION_PANELS[requested.kind](describer, map, item, shown.state.railway.time_ms);
+  const link = requested.kind === "blocks" ? map.blockLinks[blocks[0]] : chainLinks[0];
+  map.selection = { blocks: new Set(blocks), link, chainLinks };
+  if (requested.isPending) map.showSelection();
+  // The map follows a selected train, unless the user has moved it out of view.
+  else if (wasVisible && link !== undefined && !map.isLinkVisible(link)) map.centerLink(link);
+  requested.isPending = false;
 }
 
 function selectItem(kind, index, isPending = true) {
@@ -64,8 +87,10 @@ function selectItem(kind, index, isPending = true) {
   selection = kind === "none" ? null : { kind, index, isPending };
   map.selection = null;
   map.scheduleDraw();
-  document.getElementById("selection").hidden = true;
+  showEmptySelection();
+  if (document.activeElement.closest("#matches")) document.getElementById("selection").focus();
   updatePanel("matches");
+  updateAddress();
   // The next poll repeats the request, and reports its failure.
   refreshSelection().catch(console.warn);
 }
@@ -82,8 +107,8 @@ async function pollObserver() {
     if (!isPointerDown) {
       updateCluster(state);
       if (state.railway) updateRailway(describer, state.railway);
-      if (state.railway) await refreshSelection();
       shown = { state, ...requestedAt };
+      await refreshSelection();
     }
     hasPollFailed = false;
   } catch (error) {
@@ -125,23 +150,22 @@ function updateAge() {
   }
 }
 
-/** Lists the train with that number, then the block with that name, then blocks that contain it. */
 function updateMatches() {
-  const query = document.getElementById("search").value.trim().normalize().toLowerCase();
-  if (!query || !shown) return updatePanel("matches");
-  const train = Number(/^(?:train\s*)?(\d+)$/.exec(query)?.[1]);
-  const links = train < shown.state.train_count ? [describer.linkTrain(train)] : [];
-  const exactBlocks = [];
-  const partialBlocks = [];
-  searchableNames.forEach((name, block) => {
-    if (name.includes(query)) (name === query ? exactBlocks : partialBlocks).push(block);
-  });
-  const blocks = exactBlocks.concat(partialBlocks);
-  links.push(...blocks.slice(0, MAX_MATCH_COUNT).map((block) => describer.linkBlock(block)));
-  const note = blocks.length > MAX_MATCH_COUNT ? `and ${formatCount(blocks.length - MAX_MATCH_COUNT)} more blocks` : "";
-  updatePanel("matches",
-    ...links.map((link) => createElement("p", "", link)),
-    createElement("p", "muted", links.length ? note : "No train or block matches."));
+  const query = document.getElementById("search").value.trim();
+  updatePanel("matches", ...(shown ? search.listMatches(query, shown.state.train_count) : []));
+}
+
+function handleShortcut(event) {
+  if (event.ctrlKey || event.metaKey || event.altKey || event.target.id === "search") return;
+  const actions = {
+    "/": () => document.getElementById("search").select(),
+    m: () => document.getElementById("map").focus(),
+    escape: () => selectItem("none"),
+  };
+  const action = actions[event.key.toLowerCase()];
+  if (!action) return;
+  event.preventDefault();
+  action();
 }
 
 function drawLegend(title, styles) {
@@ -169,9 +193,13 @@ addEventListener("click", ({ target }) => {
 });
 addEventListener("pointerdown", ({ target, button }) => (isPointerDown = button === 0 && Boolean(target.dataset?.kind)));
 for (const type of ["pointerup", "pointercancel", "blur"]) addEventListener(type, () => (isPointerDown = false));
+addEventListener("keydown", handleShortcut);
+addEventListener("keydown", moveFocusInPanel);
+addEventListener("hashchange", () => map && applyAddress(readAddress(layout)));
 document.addEventListener("visibilitychange", updateAge);
 
-drawLegend("Track", [...TRACK_STYLES.slice(3), ...TRACK_STYLES.slice(0, 3)]);
+drawLegend("Track", [...TRACK_STYLES, ...BAND_STYLES]);
 drawLegend("Trains", TRAIN_STYLES.slice(1));
+showEmptySelection();
 setInterval(updateAge, AGE_INTERVAL_MS);
 pollObserver();

@@ -1,18 +1,22 @@
 // The map's geometry, viewport and input. A link is a pair of segments: link `k` is `2k` and `2k + 1`.
+// A pixel of the map grows with the page's font size, so that a wall display stays legible.
 
+import { SEARCH_RADIUS_PIXELS, measureDistance } from "./lines.js";
 import { Painter } from "./painter.js";
 
 const WORDS_PER_LINK = 5;
 const MAX_PIXELS_PER_METRE = 20;
-/** Showing a selection zooms in until a block of average length is this long. */
-const FOCUSED_LINK_PIXELS = 90;
+const BASE_FONT_PIXELS = 13;
+/** Showing a selection zooms in until a block of average length is this long, if the selection fits. */
+const FOCUSED_LINK_PIXELS = 260;
+const FOCUSED_EXTENT_FRACTION = 0.7;
 const CLICK_RADIUS_PIXELS = 12;
 const MAX_CLICK_MOVEMENT_PIXELS = 4;
 
-/** Returns the fractions of a line between which it is within `0..limit` on one axis. */
+/** Returns the fractions of a line between which it is within `0..limit` on one axis, or near it. */
 function clipAxis(start, end, limit) {
   if (start === end) return [0, 1];
-  const [first, second] = [-start / (end - start), (limit - start) / (end - start)];
+  const [first, second] = [(-SEARCH_RADIUS_PIXELS - start) / (end - start), (limit + SEARCH_RADIUS_PIXELS - start) / (end - start)];
   return [Math.min(first, second), Math.max(first, second)];
 }
 
@@ -28,14 +32,15 @@ function clipLine(lines, offset, width, height) {
 }
 
 export class TrackMap {
-  /** `{ link, chainLinks }`: what to circle, and the chain of waiting trains to connect. */
+  /** `{ blocks, link, chainLinks }`: the set to highlight, the link to circle, and waiting trains to connect. */
   selection = null;
   visibleCount = 0;
   #isDrawScheduled = false;
 
   /** `handleSelection` receives the kind and index of what the user clicks. */
-  constructor(canvas, geometry, blockNames, handleSelection) {
-    Object.assign(this, { canvas, blockNames, handleSelection });
+  constructor(canvas, layout, handleSelection, handleViewportChange) {
+    Object.assign(this, { canvas, layout, handleSelection, handleViewportChange });
+    const { geometry, blockNames } = layout;
     const linkCount = geometry.byteLength / 4 / WORDS_PER_LINK;
     const words = new Uint32Array(geometry);
     this.coordinates = new Float32Array(geometry);
@@ -46,12 +51,10 @@ export class TrackMap {
     this.visibleLinks = new Uint32Array(linkCount);
     /** The clipped screen coordinates of `visibleLinks`. */
     this.lines = new Float32Array(4 * linkCount);
-    this.bounds = [Infinity, Infinity, -Infinity, -Infinity];
+    this.bounds = this.#computeBounds(() => true);
     this.meanLength = 0;
     for (let link = linkCount - 1; link >= 0; link--) {
       const [x1, y1, x2, y2] = this.#getLink(link);
-      const [left, bottom, right, top] = this.bounds;
-      this.bounds = [Math.min(left, x1, x2), Math.min(bottom, y1, y2), Math.max(right, x1, x2), Math.max(top, y1, y2)];
       this.blockLinks[this.linkBlocks[link]] = link;
       this.meanLength += Math.hypot(x2 - x1, y2 - y1) / linkCount;
     }
@@ -64,17 +67,34 @@ export class TrackMap {
 
   /** Takes the response of `/api/map`. */
   setState(bytes) {
-    const trainByteCount = bytes.byteLength - this.blockNames.length;
+    const trainByteCount = bytes.byteLength - this.blockFlags.length;
     this.trains = new Uint32Array(bytes, 0, trainByteCount / 4);
     this.blockFlags = new Uint8Array(bytes, trainByteCount);
     this.scheduleDraw();
   }
 
-  showAll() {
-    const [left, bottom, right, top] = this.bounds;
-    [this.centerX, this.centerY] = [(left + right) / 2, (bottom + top) / 2];
-    this.scale = this.#computeFittingScale();
+  /** The centre in metres, and the scale in pixels per metre. */
+  getViewport() {
+    return { x: this.centerX, y: this.centerY, scale: this.scale };
+  }
+
+  setViewport({ x, y, scale }) {
+    [this.centerX, this.centerY, this.scale] = [x, y, this.#clampScale(scale)];
     this.scheduleDraw();
+    this.handleViewportChange();
+  }
+
+  showAll() {
+    this.setViewport(this.#fitViewport(this.bounds, 0.92));
+  }
+
+  /** Centres the selection, and zooms in on it as far as all of it stays visible. */
+  showSelection() {
+    const { blocks, link: selectedLink } = this.selection;
+    const bounds = this.#computeBounds((link) => link === selectedLink || blocks.has(this.linkBlocks[link]));
+    if (!Number.isFinite(bounds[0])) return;
+    const { x, y, scale } = this.#fitViewport(bounds, FOCUSED_EXTENT_FRACTION);
+    this.setViewport({ x, y, scale: Math.min(scale, Math.max(this.scale, FOCUSED_LINK_PIXELS / this.meanLength)) });
   }
 
   centerLink(link) {
@@ -82,28 +102,30 @@ export class TrackMap {
     this.panBy(this.width / 2 - x, this.height / 2 - y);
   }
 
-  isLinkVisible(link) {
-    const [x, y] = this.getLinkCenter(link);
+  isPointVisible(x, y) {
     return x >= 0 && y >= 0 && x <= this.width && y <= this.height;
   }
 
-  showLink(link) {
-    this.centerLink(link);
-    this.scale = Math.max(this.scale, Math.min(MAX_PIXELS_PER_METRE, FOCUSED_LINK_PIXELS / this.meanLength));
+  isLinkVisible(link) {
+    return this.isPointVisible(...this.getLinkCenter(link));
+  }
+
+  /** The block of the line with this index in `lines`. */
+  getVisibleBlock(index) {
+    return this.linkBlocks[this.visibleLinks[index]];
   }
 
   /** Keeps the point at `x`, `y` on the screen where it is. */
   zoomBy(factor, x = this.width / 2, y = this.height / 2) {
     const [offsetX, offsetY] = [x - this.width / 2, y - this.height / 2];
     this.panBy(-offsetX, -offsetY);
-    this.scale = Math.min(MAX_PIXELS_PER_METRE, Math.max(this.#computeFittingScale() / 2, this.scale * factor));
+    this.scale = this.#clampScale(this.scale * factor);
     this.panBy(offsetX, offsetY);
   }
 
   panBy(deltaX, deltaY) {
-    this.centerX -= deltaX / this.scale;
-    this.centerY += deltaY / this.scale;
-    this.scheduleDraw();
+    const { centerX, centerY, scale } = this;
+    this.setViewport({ x: centerX - deltaX / scale, y: centerY + deltaY / scale, scale });
   }
 
   scheduleDraw() {
@@ -144,15 +166,34 @@ export class TrackMap {
     return [coordinates[offset + 1], coordinates[offset + 2], coordinates[offset + 3], coordinates[offset + 4]];
   }
 
-  #computeFittingScale() {
-    const [left, bottom, right, top] = this.bounds;
-    return Math.min(MAX_PIXELS_PER_METRE, 0.92 * Math.min(this.width / (right - left), this.height / (top - bottom)));
+  #computeBounds(isIncluded) {
+    let bounds = [Infinity, Infinity, -Infinity, -Infinity];
+    for (let link = 0; link < this.linkBlocks.length; link++) {
+      if (!isIncluded(link)) continue;
+      const [x1, y1, x2, y2] = this.#getLink(link);
+      const [left, bottom, right, top] = bounds;
+      bounds = [Math.min(left, x1, x2), Math.min(bottom, y1, y2), Math.max(right, x1, x2), Math.max(top, y1, y2)];
+    }
+    return bounds;
+  }
+
+  /** The viewport in which the bounds take `fraction` of the map. */
+  #fitViewport([left, bottom, right, top], fraction) {
+    const scale = fraction * Math.min(this.width / (right - left), this.height / (top - bottom));
+    return { x: (left + right) / 2, y: (bottom + top) / 2, scale };
+  }
+
+  #clampScale(scale) {
+    return Math.min(MAX_PIXELS_PER_METRE, Math.max(this.#fitViewport(this.bounds, 0.4).scale, scale));
   }
 
   #resizeCanvas() {
     const { canvas } = this;
-    [this.width, this.height] = [Math.max(1, canvas.clientWidth), Math.max(1, canvas.clientHeight)];
-    [canvas.width, canvas.height] = [this.width, this.height].map((length) => Math.ceil(length * devicePixelRatio));
+    /** In CSS pixels. */
+    this.pixelSize = parseFloat(getComputedStyle(document.documentElement).fontSize) / BASE_FONT_PIXELS;
+    const lengths = [canvas.clientWidth, canvas.clientHeight].map((length) => Math.max(1, length));
+    [this.width, this.height] = lengths.map((length) => length / this.pixelSize);
+    [canvas.width, canvas.height] = lengths.map((length) => Math.ceil(length * devicePixelRatio));
     this.scheduleDraw();
   }
 
@@ -160,11 +201,13 @@ export class TrackMap {
     const { coordinates, lines, visibleLinks, scale, width, height } = this;
     const originX = width / 2 - this.centerX * scale;
     const originY = height / 2 + this.centerY * scale;
+    const margin = SEARCH_RADIUS_PIXELS;
     let count = 0;
     for (let link = 0, offset = 0; link < visibleLinks.length; link++, offset += WORDS_PER_LINK) {
       const x1 = originX + coordinates[offset + 1] * scale, y1 = originY - coordinates[offset + 2] * scale;
       const x2 = originX + coordinates[offset + 3] * scale, y2 = originY - coordinates[offset + 4] * scale;
-      if ((x1 < 0 && x2 < 0) || (y1 < 0 && y2 < 0) || (x1 > width && x2 > width) || (y1 > height && y2 > height)) continue;
+      // Track just outside the screen is included, since it may be the nearest to a label.
+      if (Math.max(x1, x2) < -margin || Math.max(y1, y2) < -margin || Math.min(x1, x2) > width + margin || Math.min(y1, y2) > height + margin) continue;
       lines[4 * count] = x1;
       lines[4 * count + 1] = y1;
       lines[4 * count + 2] = x2;
@@ -176,24 +219,22 @@ export class TrackMap {
   }
 
   /** Selects the nearest train, or else the nearest block. */
-  #selectAt(x, y) {
-    let nearest = { distance: CLICK_RADIUS_PIXELS };
+  #selectAt(x, y, radius) {
+    let nearest = { distance: radius };
     for (const train of this.listVisibleTrains()) {
       const distance = Math.hypot(train.x - x, train.y - y);
       if (distance < nearest.distance) nearest = { distance, kind: "trains", index: train.train };
     }
     for (let index = 0; nearest.kind !== "trains" && index < this.visibleCount; index++) {
-      const [x1, y1, x2, y2] = this.lines.subarray(4 * index, 4 * index + 4);
-      const projection = ((x - x1) * (x2 - x1) + (y - y1) * (y2 - y1)) / ((x2 - x1) ** 2 + (y2 - y1) ** 2 || 1);
-      const fraction = Math.min(1, Math.max(0, projection));
-      const distance = Math.hypot(x1 + (x2 - x1) * fraction - x, y1 + (y2 - y1) * fraction - y);
-      if (distance < nearest.distance) nearest = { distance, kind: "blocks", index: this.linkBlocks[this.visibleLinks[index]] };
+      const distance = measureDistance(this.lines, index, x, y);
+      if (distance < nearest.distance) nearest = { distance, kind: "blocks", index: this.getVisibleBlock(index) };
     }
     if (nearest.kind) this.handleSelection(nearest.kind, nearest.index);
   }
 
   #listenForInput() {
     const { canvas } = this;
+    const locatePointer = (event) => [event.offsetX / this.pixelSize, event.offsetY / this.pixelSize];
     let drag = null;
     canvas.addEventListener("pointerdown", (event) => {
       if (event.button !== 0 || !event.isPrimary) return;
@@ -204,26 +245,28 @@ export class TrackMap {
       if (!drag || !event.isPrimary) return;
       const [deltaX, deltaY] = [event.clientX - drag.x, event.clientY - drag.y];
       drag = { x: event.clientX, y: event.clientY, distance: drag.distance + Math.hypot(deltaX, deltaY) };
-      this.panBy(deltaX, deltaY);
+      this.panBy(deltaX / this.pixelSize, deltaY / this.pixelSize);
     });
     canvas.addEventListener("pointerup", (event) => {
-      if (drag?.distance <= MAX_CLICK_MOVEMENT_PIXELS) this.#selectAt(event.offsetX, event.offsetY);
+      if (drag?.distance <= MAX_CLICK_MOVEMENT_PIXELS) this.#selectAt(...locatePointer(event), CLICK_RADIUS_PIXELS);
     });
     canvas.addEventListener("lostpointercapture", () => (drag = null));
     canvas.addEventListener("wheel", (event) => {
       event.preventDefault();
       const pixels = event.deltaY * (event.deltaMode === WheelEvent.DOM_DELTA_PIXEL ? 1 : 32);
-      this.zoomBy(2 ** (-pixels / 250), event.offsetX, event.offsetY);
+      this.zoomBy(2 ** (-pixels / 250), ...locatePointer(event));
     }, { passive: false });
     canvas.addEventListener("keydown", (event) => {
+      const step = event.shiftKey ? 8 : 80;
       const actions = {
-        ArrowLeft: () => this.panBy(80, 0),
-        ArrowRight: () => this.panBy(-80, 0),
-        ArrowUp: () => this.panBy(0, 80),
-        ArrowDown: () => this.panBy(0, -80),
+        ArrowLeft: () => this.panBy(step, 0),
+        ArrowRight: () => this.panBy(-step, 0),
+        ArrowUp: () => this.panBy(0, step),
+        ArrowDown: () => this.panBy(0, -step),
         "+": () => this.zoomBy(2),
         "-": () => this.zoomBy(0.5),
         0: () => this.showAll(),
+        Enter: () => this.#selectAt(this.width / 2, this.height / 2, 4 * CLICK_RADIUS_PIXELS),
       };
       if (event.ctrlKey || event.metaKey || event.altKey || !actions[event.key]) return;
       event.preventDefault();

@@ -1,37 +1,22 @@
-// Draws the visible track at one of two levels of detail. Coordinates are CSS pixels.
+// Draws the visible track at one of two levels of detail. Coordinates are the map's pixels.
 
-// The bits of a block and the states of a train, as in `src/dashboard/`.
-const [OCCUPIED, UNKNOWN, HELD, CLOSED, STOPPED, SPEED_LIMITED, ALARM] = [1, 2, 4, 8, 16, 32, 64];
-const BACKGROUND = "#0c1016";
-const TEXT_COLOR = "#98a6b8";
-const SELECTION_COLOR = "#5ab0ff";
-const FONT = '11px system-ui, "Liberation Sans", sans-serif';
-
-/** In drawing order. A restriction is a band under the track. */
-export const TRACK_STYLES = [
-  { label: "Speed limit", color: "#6b6420", width: 11, mask: SPEED_LIMITED, value: SPEED_LIMITED },
-  { label: "Closed", color: "#1f62d6", width: 11, mask: CLOSED, value: CLOSED },
-  { label: "Stop order", color: "#c96a00", width: 11, mask: STOPPED, value: STOPPED },
-  { label: "Clear", color: "#526073", width: 2, mask: OCCUPIED | UNKNOWN | HELD, value: 0 },
-  { label: "Authority", color: "#35c46f", width: 3, mask: OCCUPIED | UNKNOWN | HELD, value: HELD },
-  { label: "Occupied", color: "#ff5252", width: 5, mask: OCCUPIED | ALARM, value: OCCUPIED },
-  { label: "Sensor alarm", color: "#e070ff", width: 5, mask: ALARM, value: ALARM, dash: [5, 3] },
-];
-
-/** By train state, which is also the drawing order. `size` applies to the overview. */
-export const TRAIN_STYLES = [
-  null,
-  { label: "Running", color: "#f2f6fa", size: 1 },
-  { label: "Waiting", color: "#ffc233", size: 2 },
-  { label: "Stopped", color: "#ff7a45", size: 3 },
-  { label: "No contact", color: "#e070ff", size: 4 },
-];
+import { Labeller } from "./labels.js";
+import { LineIndex, describeLine, offsetPoint } from "./lines.js";
+import { ALARM_STYLE, BACKGROUND, BAND_STYLES, FONT, RESTRICTED, SELECTION_COLOR, TEXT_COLOR, TRACK_STYLES, TRAIN_STYLES } from "./styles.js";
 
 /** With more visible links than this, stroking paths misses the frame rate without a GPU. */
 const MAX_STROKED_LINK_COUNT = 2500;
 const MAX_ENLARGED_TRAIN_COUNT = 1500;
-const MAX_LABELLED_TRAIN_COUNT = 150;
+/** With less of the map per train than this, in square pixels, train numbers would hide the track. */
+const MIN_AREA_PER_TRAIN_LABEL = 4000;
 const MIN_DIVIDED_LINK_PIXELS = 14;
+/** Where a block of average length is this long, trains are arrows, however much track is visible. */
+const MIN_DETAILED_LINK_PIXELS = 12;
+/** Below this, parallel tracks are so close that lines of full width would cover each other. */
+const MIN_FULL_WIDTH_LINK_PIXELS = 120;
+const MIN_BAND_WIDTH = 4;
+/** Several restrictions on one block alternate in stripes of this length. */
+const STRIPE_PIXELS = 9;
 
 function setStroke(context, { color, width, dash = [] }, widthFactor = 1) {
   context.strokeStyle = color;
@@ -69,11 +54,11 @@ function toPixel(color) {
 
 export class Painter {
   #image = null;
-  #labelCells = new Set();
 
   /** `view` is the `TrackMap`. */
   constructor(view) {
     this.view = view;
+    this.stationsBySize = view.layout.stations.toSorted((left, right) => right.blocks.length - left.blocks.length);
     this.context = view.canvas.getContext("2d", { alpha: false });
   }
 
@@ -84,18 +69,28 @@ export class Painter {
     context.font = FONT;
     context.textAlign = "center";
     context.textBaseline = "middle";
-    this.#labelCells.clear();
     const trains = view.listVisibleTrains();
-    if (view.visibleCount > MAX_STROKED_LINK_COUNT) {
+    const lineIndex = new LineIndex(view);
+    const labeller = new Labeller(context, view, lineIndex);
+    const meanLinkPixels = view.meanLength * view.scale;
+    const isDetailed = meanLinkPixels >= MIN_DETAILED_LINK_PIXELS;
+    if (view.visibleCount > MAX_STROKED_LINK_COUNT && !isDetailed) {
       this.#drawPixels(trains, ratio);
       this.#drawSelection();
+      labeller.drawStationNames(this.stationsBySize);
     } else {
       context.fillStyle = BACKGROUND;
       context.fillRect(0, 0, view.width, view.height);
-      this.#drawPaths();
+      this.#drawBands(lineIndex);
+      this.#drawPaths(meanLinkPixels >= MIN_FULL_WIDTH_LINK_PIXELS ? 1 : 0.6);
       this.#drawSelection();
-      this.#drawTrains(trains);
-      this.#drawBlockNames();
+      for (const { x, y, angle, state } of trains) {
+        drawArrow(context, x, y, angle, isDetailed ? 7 : 4.5, TRAIN_STYLES[state].color);
+        labeller.reserveArea(x, y, 8);
+      }
+      labeller.drawStationNames(this.stationsBySize);
+      if (isDetailed || trains.length * MIN_AREA_PER_TRAIN_LABEL <= view.width * view.height) labeller.drawTrainNumbers(trains);
+      labeller.drawBlockNames();
     }
     this.#drawScale();
   }
@@ -114,124 +109,103 @@ export class Painter {
         for (let column = left; column < left + size; column++) pixels[row * width + column] = pixel;
       }
     };
-    const drawStyle = ({ color, mask, value }, size) => {
-      const pixel = toPixel(color);
+    const scaleSize = (size) => Math.max(1, Math.round(size * ratio));
+    const drawStyle = ({ color, mask, value, size }) => {
+      const [pixel, pixelSize] = [toPixel(color), scaleSize(size)];
       for (let index = 0; index < visibleCount; index++) {
         if ((blockFlags[linkBlocks[visibleLinks[index]]] & mask) !== value) continue;
         const x = lines[4 * index], y = lines[4 * index + 1];
         const deltaX = lines[4 * index + 2] - x, deltaY = lines[4 * index + 3] - y;
         const stepCount = Math.ceil(Math.max(Math.abs(deltaX), Math.abs(deltaY)) * ratio) || 1;
         for (let step = 0; step < stepCount; step++) {
-          fillSquare(x + (deltaX * step) / stepCount, y + (deltaY * step) / stepCount, size, pixel);
+          fillSquare(x + (deltaX * step) / stepCount, y + (deltaY * step) / stepCount, pixelSize, pixel);
         }
       }
     };
-    // Restrictions and alarms go on top, where thousands of trains cannot hide them.
-    const isException = (style) => style.value >= CLOSED;
-    const scaleSize = (size) => Math.max(1, Math.round(size * ratio));
-    for (const style of TRACK_STYLES.filter((style) => !isException(style))) drawStyle(style, scaleSize(1));
+    TRACK_STYLES.filter((style) => style !== ALARM_STYLE).forEach(drawStyle);
     for (let state = 1; state < TRAIN_STYLES.length; state++) {
       const { color, size } = TRAIN_STYLES[state];
       const [pixel, pixelSize] = [toPixel(color), scaleSize(trains.length > MAX_ENLARGED_TRAIN_COUNT ? size : size + 2)];
       for (const train of trains) if (train.state === state) fillSquare(train.x, train.y, pixelSize, pixel);
     }
-    for (const style of TRACK_STYLES.filter(isException)) drawStyle(style, scaleSize(style.value === ALARM ? 4 : 7));
+    // Restrictions and alarms go on top, where thousands of trains cannot hide them.
+    [...BAND_STYLES, ALARM_STYLE].forEach(drawStyle);
     this.context.putImageData(this.#image, 0, 0);
   }
 
-  #drawPaths() {
+  /** A band ends halfway to the neighbouring track, and extends further on a side that is free. */
+  #drawBands(lineIndex) {
+    const { context, view } = this;
+    for (let index = 0; index < view.visibleCount; index++) {
+      const block = view.getVisibleBlock(index);
+      if (!(view.blockFlags[block] & RESTRICTED)) continue;
+      const styles = BAND_STYLES.filter(({ mask }) => view.blockFlags[block] & mask);
+      const line = describeLine(view.lines, index);
+      const [negativeLimit, positiveLimit] = lineIndex.measureClearance(block, line).map((clearance) => clearance / 2);
+      const width = Math.min(styles[0].width, negativeLimit + positiveLimit);
+      const offset = Math.min(positiveLimit - width / 2, Math.max(width / 2 - negativeLimit, 0));
+      const stripeLength = Math.min(STRIPE_PIXELS, line.length / styles.length);
+      styles.forEach(({ color }, order) => {
+        const dash = order ? [0, order * stripeLength, stripeLength, (styles.length - order - 1) * stripeLength] : [];
+        setStroke(context, { color, width: Math.max(MIN_BAND_WIDTH, width), dash });
+        context.beginPath();
+        for (const along of [-line.length / 2, line.length / 2]) context.lineTo(...offsetPoint(line, along, offset));
+        context.stroke();
+      });
+    }
+  }
+
+  /** Makes the links of the blocks that satisfy `isIncluded` the current path. */
+  #traceBlocks(isIncluded) {
+    const { context, view } = this;
+    context.beginPath();
+    for (let index = 0; index < view.visibleCount; index++) {
+      if (!isIncluded(view.getVisibleBlock(index))) continue;
+      const [x1, y1, x2, y2] = view.lines.subarray(4 * index, 4 * index + 4);
+      const length = Math.hypot(x2 - x1, y2 - y1);
+      // A gap at each end shows the boundary between blocks.
+      const inset = length > MIN_DIVIDED_LINK_PIXELS ? 1.5 / length : 0;
+      context.moveTo(x1 + (x2 - x1) * inset, y1 + (y2 - y1) * inset);
+      context.lineTo(x2 - (x2 - x1) * inset, y2 - (y2 - y1) * inset);
+    }
+  }
+
+  #drawPaths(widthFactor) {
     const { context } = this;
-    const { lines, visibleLinks, visibleCount, linkBlocks, blockFlags } = this.view;
-    const widthFactor = visibleCount > 600 ? 0.6 : 1;
+    const { blockFlags } = this.view;
     for (const style of TRACK_STYLES) {
-      context.beginPath();
-      for (let index = 0; index < visibleCount; index++) {
-        if ((blockFlags[linkBlocks[visibleLinks[index]]] & style.mask) !== style.value) continue;
-        const [x1, y1, x2, y2] = lines.subarray(4 * index, 4 * index + 4);
-        const length = Math.hypot(x2 - x1, y2 - y1);
-        // A gap at each end shows the boundary between blocks.
-        const inset = length > MIN_DIVIDED_LINK_PIXELS ? 1.5 / length : 0;
-        context.moveTo(x1 + (x2 - x1) * inset, y1 + (y2 - y1) * inset);
-        context.lineTo(x2 - (x2 - x1) * inset, y2 - (y2 - y1) * inset);
+      // Restricted track is thin, so that it does not cover a narrow band.
+      for (const isRestricted of [false, true]) {
+        this.#traceBlocks((block) => (blockFlags[block] & style.mask) === style.value && Boolean(blockFlags[block] & RESTRICTED) === isRestricted);
+        setStroke(context, isRestricted ? { ...style, width: MIN_BAND_WIDTH / 2 } : style, widthFactor);
+        context.stroke();
       }
-      setStroke(context, style, widthFactor);
-      context.stroke();
     }
   }
 
   #drawSelection() {
     const { context, view } = this;
     if (!view.selection) return;
-    const [x, y] = view.getLinkCenter(view.selection.link);
+    // The dots leave the track's own colour visible.
+    this.#traceBlocks((block) => view.selection.blocks.has(block));
+    setStroke(context, { color: "#ffffff", width: 3, dash: [3, 9] });
+    context.stroke();
+    const { blocks, link } = view.selection;
+    // A long block is recognized by its dots, and a circle would cross its label.
+    if (link === undefined || (blocks.size && view.meanLength * view.scale >= MIN_FULL_WIDTH_LINK_PIXELS / 2)) return;
     setStroke(context, { color: SELECTION_COLOR, width: 2 });
     context.beginPath();
-    context.arc(x, y, 14, 0, 2 * Math.PI);
+    context.arc(...view.getLinkCenter(link), 14, 0, 2 * Math.PI);
     context.stroke();
     setStroke(context, { color: TRAIN_STYLES[2].color, width: 1, dash: [4, 4] });
     context.beginPath();
     // The chain is curved, so that it does not cover the track between the trains.
-    view.selection.chainLinks.map((link) => view.getLinkCenter(link)).forEach(([x2, y2], index, points) => {
+    view.selection.chainLinks.map((chainLink) => view.getLinkCenter(chainLink)).forEach(([x2, y2], index, points) => {
       if (index === 0) return context.moveTo(x2, y2);
       const [x1, y1] = points[index - 1];
       context.quadraticCurveTo((x1 + x2) / 2 + (y2 - y1) / 5, (y1 + y2) / 2 - (x2 - x1) / 5, x2, y2);
     });
     context.stroke();
-  }
-
-  #drawTrains(trains) {
-    const { context, view } = this;
-    const isLabelled = trains.length <= MAX_LABELLED_TRAIN_COUNT;
-    const size = view.visibleCount > 600 ? 4.5 : 7;
-    for (const { x, y, angle, state } of trains) {
-      drawArrow(context, x, y, angle, size, TRAIN_STYLES[state].color);
-      this.#reserveLabel(x, y, 8);
-    }
-    // Where labels would overlap, those of running trains are omitted first.
-    for (const { train, x, y, state } of isLabelled ? trains.toSorted((a, b) => b.state - a.state) : []) {
-      const width = context.measureText(train).width + 8;
-      const labelY = [y - 21, y + 21].find((candidate) => this.#reserveLabel(x, candidate, width));
-      if (labelY === undefined) continue;
-      context.fillStyle = TRAIN_STYLES[state].color;
-      context.fillRect(Math.round(x), Math.min(y, labelY), 1, Math.abs(labelY - y));
-      context.fillRect(x - width / 2, labelY - 7, width, 14);
-      context.fillStyle = BACKGROUND;
-      context.fillText(train, x, labelY + 0.5);
-    }
-  }
-
-  #drawBlockNames() {
-    const { context } = this;
-    const { lines, visibleLinks, visibleCount, linkBlocks, blockNames } = this.view;
-    context.fillStyle = TEXT_COLOR;
-    let previousBlock = -1;
-    for (let index = 0; index < visibleCount; index++) {
-      const [x1, y1, x2, y2] = lines.subarray(4 * index, 4 * index + 4);
-      const block = linkBlocks[visibleLinks[index]];
-      const length = Math.hypot(x2 - x1, y2 - y1);
-      if (length < 50 || block === previousBlock) continue;
-      const width = context.measureText(blockNames[block]).width;
-      // The label is beside the track, on its lower side.
-      const side = x2 < x1 ? -1 : 1;
-      const x = (x1 + x2) / 2 - ((side * (y2 - y1)) / length) * (width / 2 + 10);
-      const y = (y1 + y2) / 2 + ((side * (x2 - x1)) / length) * 21;
-      if (width > length || !this.#reserveLabel(x, y, width)) continue;
-      context.fillText(blockNames[block], x, y);
-      previousBlock = block;
-    }
-  }
-
-  /** Returns whether a label centred at `x`, `y` overlaps no earlier one, and then reserves its area. */
-  #reserveLabel(x, y, width) {
-    const CELL_PIXELS = 4;
-    const cells = [];
-    for (let row = Math.floor((y - 6) / CELL_PIXELS); row <= (y + 6) / CELL_PIXELS; row++) {
-      for (let column = Math.floor((x - width / 2) / CELL_PIXELS); column <= (x + width / 2) / CELL_PIXELS; column++) {
-        cells.push(row * 65536 + column);
-      }
-    }
-    if (cells.some((cell) => this.#labelCells.has(cell))) return false;
-    for (const cell of cells) this.#labelCells.add(cell);
-    return true;
   }
 
   #drawScale() {

@@ -1,25 +1,9 @@
 // The header and the side panels.
 
+import { arrangeRows, updatePanel } from "./dom.js";
 import { SENSOR_ALARMS, TRAIN_STATES, createElement, formatCount, formatDuration, formatTime } from "./text.js";
 
 const MAX_LISTED_CYCLE_LENGTH = 20;
-
-/** Replaces only the nodes that differ, so that focus and a selection of text survive an update. */
-function updateChildren(parent, children) {
-  children.forEach((child, index) => {
-    const current = parent.childNodes[index];
-    if (!current) parent.append(child);
-    else if (current.isEqualNode(child)) return;
-    else if (child.hasChildNodes() && current.cloneNode().isEqualNode(child.cloneNode())) {
-      updateChildren(current, [...child.childNodes]);
-    } else current.replaceWith(child);
-  });
-  while (parent.childNodes.length > children.length) parent.lastChild.remove();
-}
-
-export function updatePanel(id, ...children) {
-  updateChildren(document.getElementById(id), [...createElement("div", "", ...children).childNodes]);
-}
 
 export function updateBadge(id, className, text) {
   document.getElementById(id).className = `badge ${className}`;
@@ -30,34 +14,36 @@ function createHeading(title, note, className = "muted") {
   return createElement("h2", "", createElement("span", "", title), createElement("span", className, note));
 }
 
-function createRow(left, note, className = "muted") {
-  return createElement("div", "row", createElement("span", "", ...left), createElement("span", className, note));
+export function createRow(left, note, className = "muted") {
+  return createElement("div", "row", createElement("span", "", ...left), createElement("span", className, ...[note].flat()));
 }
 
-function updateList(id, title, totalCount, className, items) {
-  const omittedCount = totalCount - items.length;
+/** `rows` are pairs of a key and the row's children. */
+function updateList(id, title, totalCount, className, rows) {
+  const omittedCount = totalCount - rows.length;
   updatePanel(
     id,
     createHeading(title, formatCount(totalCount), totalCount ? className : "muted"),
-    createElement("ul", "", ...items.map((children) => createElement("li", "", ...children))),
+    createElement("ul", "", ...arrangeRows(id, new Map(rows.map(([key, children]) => [String(key), children])))),
     omittedCount ? createElement("p", "muted", `and ${formatCount(omittedCount)} more`) : "",
     totalCount ? "" : createElement("p", "muted", "None"),
   );
 }
 
-function describeTrain(describer, view, timeMs) {
+export function describeTrain(describer, view, timeMs) {
   const { label, className } = TRAIN_STATES[view.state];
-  const sinceMs = view.state === "silent" ? view.last_answer_ms : view.since_ms;
+  const [sinceMs, isExact] = view.state === "silent" ? [view.last_answer_ms, true] : [view.since.time_ms, view.since.is_exact];
   const hasDuration = !["running", "unregistered"].includes(view.state) && sinceMs !== null;
   const prefix = view.state === "running" ? "Further ahead, " : "";
   return [
-    createRow([describer.linkTrain(view.train)], hasDuration ? `${label} ${formatDuration(timeMs - sinceMs)}` : label, className),
+    createRow([describer.linkTrain(view.train)], hasDuration ? `${label} ${isExact ? "" : "≥ "}${formatDuration(timeMs - sinceMs)}` : label, className),
     view.reason ? createElement("div", "muted", prefix, ...describer.describeReason(view.reason)) : "",
   ];
 }
 
-function describeRestriction(describer, restriction) {
-  return [createRow(describer.describeRestriction(restriction), `#${restriction.id} · dispatcher ${restriction.owner}`)];
+export function describeRestriction(describer, restriction) {
+  const { id, owner } = restriction;
+  return [createRow(describer.describeRestriction(restriction), [describer.linkRestriction(id, `#${id}`), ` · dispatcher ${owner}`])];
 }
 
 export function updateRailway(describer, railway) {
@@ -73,27 +59,34 @@ export function updateRailway(describer, railway) {
   updatePanel("stop-banner", `ALL TRAINS ARE ORDERED TO STOP (restriction ${railway.stop_all})`);
 
   const standingCount = railway.waiting_count + railway.stopped_count + railway.silent_count;
-  updateList("standing", "Waiting or stopped, longest first", standingCount, "warning",
-    railway.standing.map((view) => describeTrain(describer, view, railway.time_ms)));
-  updateList("cycles", "Wait-for cycles", railway.cycle_count, "critical", railway.cycles.map((cycle) => [
+  updateList("standing", "Standing, longest first", standingCount, "warning",
+    railway.standing.map((view) => [view.train, describeTrain(describer, view, railway.time_ms)]));
+  updateList("cycles", "Wait-for cycles", railway.cycle_count, "critical", railway.cycles.map((cycle) => [cycle[0], [
     "Trains ",
     ...cycle.slice(0, MAX_LISTED_CYCLE_LENGTH).flatMap((train) => [describer.linkTrain(train, ""), " → "]),
     cycle.length > MAX_LISTED_CYCLE_LENGTH ? `${cycle.length - MAX_LISTED_CYCLE_LENGTH} more → ` : "",
     String(cycle[0]),
-  ]));
+  ]]));
   updateList("restrictions", "Restrictions", railway.restriction_count, "warning",
-    railway.restrictions.map((restriction) => describeRestriction(describer, restriction)));
+    railway.restrictions.map((restriction) => [restriction.id, describeRestriction(describer, restriction)]));
   updateList("alarms", "Sensor alarms", railway.alarm_count, "critical", railway.alarms.map(({ kind, block }) =>
-    [createRow([describer.linkBlock(block)], SENSOR_ALARMS[kind], kind === "silent" ? "warning" : "critical")]));
+    [block, [createRow([describer.linkBlock(block)], SENSOR_ALARMS[kind], kind === "silent" ? "warning" : "critical")]]));
 }
 
 function listReplicaNotes(replica) {
   return [
-    replica.convicted_view !== null && `signed conflicting votes in view ${replica.convicted_view}`,
+    replica.has_equivocated && "signed conflicting votes",
     replica.invalid_response_count > 0 && `invalid responses to the observer: ${replica.invalid_response_count}`,
     replica.error?.startsWith("answered by") && replica.error,
     ...(replica.alarms ?? []).filter((alarm) => alarm !== "no_quorum").map((alarm) => alarm.replaceAll("_", " ")),
   ].filter(Boolean);
+}
+
+/** A replica that runs but cannot serve yet needs no repair, so it differs from a failed one. */
+function createStateCell({ state, alarms, is_healthy: isHealthy, is_failed: isFailed }) {
+  if (isHealthy) return createElement("td", "good", `● ${state}`);
+  if (isFailed) return createElement("td", "critical", `✕ ${state}`);
+  return createElement("td", "warning", `○ ${alarms.includes("no_quorum") ? "up, no quorum" : state}`);
 }
 
 export function updateCluster(state) {
@@ -102,7 +95,7 @@ export function updateCluster(state) {
     const row = createElement("tr", "",
       createElement("td", "", String(replica.replica)),
       createElement("td", "", replica.implementation),
-      createElement("td", replica.is_healthy ? "good" : "critical", `${replica.is_healthy ? "●" : "✕"} ${replica.state}`),
+      createStateCell(replica),
       createElement("td", "", replica.lag === null ? "–" : formatCount(replica.lag)),
       createElement("td", replica.outvoted_count ? "warning" : "", formatCount(replica.outvoted_count)));
     row.title = replica.error ?? "";
@@ -111,7 +104,7 @@ export function updateCluster(state) {
   const titles = ["#", "Implementation", "State", "Lag", "Lost votes"].map((title) => createElement("th", "", title));
   const healthyCount = replicas.filter((replica) => replica.is_healthy).length;
   updatePanel("replicas",
-    createHeading("Replicas", `${healthyCount} of 7 healthy, 5 needed`),
+    createHeading("Replicas", `${replicas.filter((replica) => replica.alarms).length} respond, ${healthyCount} healthy, 5 needed`),
     createElement("table", "", createElement("tr", "", ...titles), ...rows),
     ...replicas.flatMap((replica) => listReplicaNotes(replica).map((note) =>
       createElement("p", "critical", `Replica ${replica.replica}: ${note}`))));
@@ -123,30 +116,4 @@ export function updateCluster(state) {
     ...audit.gaps.slice(-3).map((gap) =>
       createElement("p", "critical", `${formatCount(gap.last_height - gap.first_height + 1)} batches missing up to ${formatTime(gap.to_time_ms)}`)),
     createElement("p", "muted", `Cluster ${state.cluster_id.slice(0, 8)}, epoch ${state.epoch}, height ${formatCount(state.railway?.height ?? 0)}`));
-}
-
-function createSelectionHeading(title) {
-  const closeButton = createElement("button", "link", "×");
-  closeButton.dataset.kind = "none";
-  closeButton.ariaLabel = "Close";
-  return createElement("h2", "", createElement("span", "", title), closeButton);
-}
-
-export function updateSelectedTrain(describer, train, blocks, timeMs) {
-  const links = (list) => list.flatMap((block, index) => [index ? ", " : "", describer.linkBlock(block)]);
-  updatePanel("selection",
-    createSelectionHeading(`Train ${train.chain[0].train}`),
-    createElement("ol", "", ...train.chain.map((view) => createElement("li", "", ...describeTrain(describer, view, timeMs)))),
-    train.is_cycle ? createElement("p", "critical", "Deadlock: this chain ends in a cycle.") : "",
-    blocks.length ? createElement("p", "muted", "Holds, from its rear: ", ...links(blocks)) : "",
-    train.permit.length ? createElement("p", "muted", "May enter on sight: ", ...links(train.permit)) : "");
-}
-
-export function updateSelectedBlock(describer, block) {
-  updatePanel("selection",
-    createSelectionHeading(`Block ${describer.blockNames[block.block]}`),
-    createRow([`${formatCount(block.length_m)} m${block.is_platform ? ", platform" : ""}`],
-      block.alarm ? SENSOR_ALARMS[block.alarm] : `Sensor: ${block.sensor}`, block.alarm ? "critical" : "muted"),
-    createElement("p", "", ...(block.holder === null ? ["No train holds it."] : ["Held by ", describer.linkTrain(block.holder, "train")])),
-    createElement("ul", "", ...block.restrictions.map((restriction) => createElement("li", "", ...describeRestriction(describer, restriction)))));
 }

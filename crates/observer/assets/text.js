@@ -7,6 +7,13 @@ export function createElement(tag, className, ...children) {
   return element;
 }
 
+/** A click selects the item. Its panel is the tab stop: see `moveFocusInPanel`. */
+export function createLink(kind, index, label) {
+  const link = Object.assign(createElement("button", "link", label), { type: "button", tabIndex: -1 });
+  Object.assign(link.dataset, { kind, index });
+  return link;
+}
+
 export function formatCount(count) {
   return count.toLocaleString("en");
 }
@@ -39,34 +46,43 @@ export const SENSOR_ALARMS = {
 
 /** Builds descriptions as lists of strings and links. */
 export class Describer {
-  constructor(blockNames) {
-    this.blockNames = blockNames;
-  }
-
-  #createLink(kind, index, label) {
-    const link = createElement("button", "link", label);
-    Object.assign(link.dataset, { kind, index });
-    return link;
+  constructor(layout) {
+    this.layout = layout;
+    /** The index of each block's station, if it has one. */
+    this.blockStations = new Map(layout.stations.flatMap(({ blocks }, station) => blocks.map((block) => [block, station])));
   }
 
   linkTrain(train, prefix = "Train") {
-    return this.#createLink("trains", train, `${prefix} ${train}`.trim());
+    return createLink("trains", train, `${prefix} ${train}`.trim());
   }
 
   linkBlock(block) {
-    return this.#createLink("blocks", block, this.blockNames[block]);
+    return createLink("blocks", block, this.layout.blockNames[block]);
+  }
+
+  linkStation(station) {
+    return createLink("stations", station, this.layout.stations[station].name);
+  }
+
+  linkRestriction(id, label = `restriction ${id}`) {
+    return createLink("restrictions", id, label);
+  }
+
+  describeBlock(block) {
+    const station = this.blockStations.get(block);
+    return [this.linkBlock(block), ...(station === undefined ? [] : [" in ", this.linkStation(station)])];
   }
 
   describeReason(reason) {
     const block = reason.block === undefined ? "" : this.linkBlock(reason.block);
     switch (reason.kind) {
       case "held": return [block, " is held by ", this.linkTrain(reason.holder, "train")];
-      case "closed": return [block, ` is closed by restriction ${reason.restriction}`];
+      case "closed": return [block, " is closed by ", this.linkRestriction(reason.restriction)];
       case "occupied": return [block, " is occupied"];
       case "unknown": return [block, " has no valid sensor report"];
       case "awaiting_clear": return [block, " was only just released"];
       case "block_stopped": return [block, " is under a stop order"];
-      case "stop_order": return [`Ordered to stop by restriction ${reason.restriction}`];
+      case "stop_order": return ["Ordered to stop by ", this.linkRestriction(reason.restriction)];
       case "removing": return ["Dispatchers have begun its removal"];
       case "removed": return ["Removed by dispatchers"];
       case "refused": return [`Its request was refused: ${reason.message}`];
@@ -83,7 +99,7 @@ export class Describer {
     return [
       labels[kind],
       this.linkBlock(restriction.first_block),
-      blockCount > 1 ? ` +${formatCount(blockCount - 1)}` : "",
+      ...(blockCount > 1 ? [" ", this.linkRestriction(restriction.id, `+${formatCount(blockCount - 1)}`)] : []),
       heldCount ? createElement("div", "warning", `Not yet in force: ${heldCount} still held`) : "",
     ];
   }

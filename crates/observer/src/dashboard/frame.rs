@@ -6,13 +6,16 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use std::sync::Arc;
 use vumara_authority::{
-    BlockId, BlockRecord, Configuration, Encoding, Layout, Restriction, RestrictionRecord,
-    SegmentId, Snapshot, TrainId, TrainReply,
+    BlockId, BlockRecord, Configuration, Encoding, Layout, Restriction, RestrictionId,
+    RestrictionRecord, SegmentId, Snapshot, TrainId, TrainReply,
 };
 use vumara_execution::StateMachine;
 use vumara_protocol::{BatchId, DeviceId};
 
-use super::trains::{Reason, TrainCondition, TrainState, find_cycles, find_front_index};
+use super::trains::{
+    Reason, Since, SpeedLimit, TrainCondition, TrainState, find_cycles, find_front_index,
+    list_speed_limits,
+};
 use crate::audit::get_restricted_blocks;
 
 // The bits of a block on the map. `assets/painter.js` relies on the values.
@@ -48,9 +51,12 @@ struct TrainView {
     condition: TrainCondition,
     /// The segment with the train's front, as far as the sensors tell.
     front: Option<SegmentId>,
-    /// The batch time of the first frame with this state and front.
-    since_ms: u64,
+    /// When it began to stand, or to run, with this front.
+    since: Since,
     last_answer_ms: Option<u64>,
+    /// As its last reply states them.
+    #[serde(skip)]
+    speed_limits: Vec<SpeedLimit>,
 }
 
 pub struct Frame {
@@ -131,13 +137,21 @@ impl Frame {
                 == BlockRecord::Occupied
         });
         let front = record.path.get(find_front_index(occupancy)).copied();
-        let unchanged = (previous.map(|frame| &frame.trains[train.0 as usize]))
-            .filter(|view| (view.condition.state, view.front) == (condition.state, front));
+        let unchanged = (previous.map(|frame| &frame.trains[train.0 as usize])).filter(|view| {
+            (view.condition.state.is_standing(), view.front)
+                == (condition.state.is_standing(), front)
+        });
+        let new_since = Since::new(
+            self.batch.time_ms,
+            previous.map(|frame| frame.batch.time_ms),
+        );
         Ok(TrainView {
             train,
             condition,
             front,
-            since_ms: unchanged.map_or(self.batch.time_ms, |view| view.since_ms),
+            since: unchanged.map_or(new_since, |view| view.since),
+            speed_limits: reply
+                .map_or_else(Vec::new, |reply| list_speed_limits(&self.layout, &reply)),
             last_answer_ms: answer.map(|answer| answer.batch_time_ms),
         })
     }
@@ -149,7 +163,7 @@ impl Frame {
         let holder = &self.trains[holder.0 as usize];
         let is_front_block =
             holder.front.map(|front| self.layout.segment_block(front)) == Some(block);
-        let has_halted = self.batch.time_ms.saturating_sub(holder.since_ms) >= HALT_DELAY_MS;
+        let has_halted = self.batch.time_ms.saturating_sub(holder.since.time_ms) >= HALT_DELAY_MS;
         (is_front_block || has_halted).then_some(holder.train)
     }
 
@@ -226,14 +240,14 @@ impl Frame {
                 .count()
         };
         let mut standing: Vec<_> = (self.trains.iter())
-            .filter(|view| {
-                !matches!(
-                    view.condition.state,
-                    TrainState::Unregistered | TrainState::Running
-                )
-            })
+            .filter(|view| view.condition.state.is_standing())
             .collect();
-        standing.sort_by_key(|view| (view.condition.state != TrainState::Silent, view.since_ms));
+        standing.sort_by_key(|view| {
+            (
+                view.condition.state != TrainState::Silent,
+                view.since.time_ms,
+            )
+        });
         let cycles = &self.cycles;
         let restrictions = &self.snapshot.restrictions;
         let is_stop_all = |record: &&RestrictionRecord| record.restriction == Restriction::StopAll;
@@ -279,6 +293,14 @@ impl Frame {
         description
     }
 
+    /// Describes a restriction with all its blocks.
+    pub fn describe_extent(&self, id: RestrictionId) -> Option<Value> {
+        let record = (self.snapshot.restrictions.iter()).find(|record| record.id == id)?;
+        let mut description = self.describe_restriction(record);
+        description["blocks"] = json!(get_restricted_blocks(&record.restriction));
+        Some(description)
+    }
+
     /// Describes a train, and the chain of trains that it waits for.
     pub fn describe_train(&self, train: TrainId) -> Option<Value> {
         let mut chain = vec![self.trains.get(train.0 as usize)?];
@@ -297,9 +319,22 @@ impl Frame {
         let last_train = chain[chain.len() - 1].train;
         let is_cycle = self.cycles.iter().any(|cycle| cycle.contains(&last_train));
         let record = &self.snapshot.trains[train.0 as usize];
-        Some(
-            json!({ "chain": chain, "is_cycle": is_cycle, "path": record.path, "permit": record.permit }),
-        )
+        let authority_ahead_m: u64 = (record.path.iter().rev())
+            .take_while(|&&segment| Some(segment) != chain[0].front)
+            .map(|&segment| {
+                self.layout
+                    .block_length_m(self.layout.segment_block(segment))
+            })
+            .map(u64::from)
+            .sum();
+        Some(json!({
+            "chain": chain,
+            "is_cycle": is_cycle,
+            "path": record.path,
+            "permit": record.permit,
+            "authority_ahead_m": authority_ahead_m,
+            "speed_limits": chain[0].speed_limits,
+        }))
     }
 
     pub fn describe_block(&self, block: BlockId) -> Option<Value> {

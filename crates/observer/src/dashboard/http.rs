@@ -13,7 +13,7 @@ use hyper::{Method, Request, Response, StatusCode, header};
 use hyper_util::rt::TokioIo;
 use serde_json::Value;
 use tokio::net::TcpStream;
-use vumara_authority::{BlockId, TrainId};
+use vumara_authority::{BlockId, RestrictionId, TrainId};
 use vumara_service::{Shutdown, accept_connections};
 
 use super::{Dashboard, STALE_AGE_MS};
@@ -32,7 +32,16 @@ const TEXT: &str = "text/plain; charset=utf-8";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 const JSON: &str = "application/json";
 const BINARY: &str = "application/octet-stream";
-const ASSETS: &[(&str, &str, &str)] = &[
+
+/// Expands to the path, the content type and the content of each of the named scripts.
+macro_rules! include_scripts {
+    ($($name:literal),*) => {
+        &[$((concat!("/", $name, ".js"), SCRIPT, include_str!(concat!("../../assets/", $name, ".js")))),*]
+    };
+}
+
+type Asset = (&'static str, &'static str, &'static str);
+const DOCUMENTS: &[Asset] = &[
     (
         "/",
         "text/html; charset=utf-8",
@@ -48,16 +57,21 @@ const ASSETS: &[(&str, &str, &str)] = &[
         "image/svg+xml",
         include_str!("../../assets/icon.svg"),
     ),
-    ("/main.js", SCRIPT, include_str!("../../assets/main.js")),
-    ("/map.js", SCRIPT, include_str!("../../assets/map.js")),
-    (
-        "/painter.js",
-        SCRIPT,
-        include_str!("../../assets/painter.js"),
-    ),
-    ("/panels.js", SCRIPT, include_str!("../../assets/panels.js")),
-    ("/text.js", SCRIPT, include_str!("../../assets/text.js")),
 ];
+const SCRIPTS: &[Asset] = include_scripts!(
+    "address",
+    "dom",
+    "labels",
+    "lines",
+    "main",
+    "map",
+    "painter",
+    "panels",
+    "search",
+    "selection",
+    "styles",
+    "text"
+);
 
 type Content = (&'static str, Bytes);
 type Refusal = (StatusCode, String);
@@ -152,6 +166,7 @@ fn route_request(dashboard: &Dashboard, request: &Request<Incoming>) -> Result<C
         "/api/map" => Some((BINARY, get_frame()?.map.clone())),
         "/api/geometry" => Some((BINARY, dashboard.geometry.clone())),
         "/api/block-names" => Some((JSON, dashboard.block_names.clone())),
+        "/api/stations" => Some((JSON, dashboard.stations.clone())),
         "/readyz" => match dashboard.get_age_ms() {
             Some(0..=STALE_AGE_MS) => Some((TEXT, "ok\n".into())),
             age_ms => {
@@ -168,8 +183,14 @@ fn route_request(dashboard: &Dashboard, request: &Request<Incoming>) -> Result<C
         _ if let Some(index) = parse_index("/api/blocks/") => {
             get_frame()?.describe_block(BlockId(index)).map(encode_json)
         }
-        _ => (ASSETS.iter().find(|asset| asset.0 == path))
-            .map(|&(_, content_type, text)| (content_type, text.into())),
+        _ if let Some(id) = parse_index("/api/restrictions/") => get_frame()?
+            .describe_extent(RestrictionId(id))
+            .map(encode_json),
+        _ => (DOCUMENTS
+            .iter()
+            .chain(SCRIPTS)
+            .find(|asset| asset.0 == path))
+        .map(|&(_, content_type, text)| (content_type, text.into())),
     };
     content.ok_or_else(|| {
         (

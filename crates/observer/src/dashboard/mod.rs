@@ -5,6 +5,7 @@ mod http;
 mod trains;
 mod viewer;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -14,6 +15,7 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 use vumara_authority::{Configuration, Layout};
 use vumara_config::ClusterConfig;
+use vumara_layout::escape_invisible;
 use vumara_service::ClusterSummary;
 
 use crate::ObserverOptions;
@@ -45,6 +47,7 @@ pub struct Dashboard {
     view: Mutex<View>,
     geometry: Bytes,
     block_names: Bytes,
+    stations: Bytes,
 }
 
 impl Dashboard {
@@ -52,7 +55,7 @@ impl Dashboard {
         let layout = config.load_layout()?;
         let names: Vec<_> = layout
             .blocks()
-            .map(|block| layout.block_name(block))
+            .map(|block| escape_invisible(layout.block_name(block)))
             .collect();
         Ok(Self {
             config: config.clone(),
@@ -62,6 +65,7 @@ impl Dashboard {
             view: Mutex::default(),
             geometry: encode_geometry(&layout).into(),
             block_names: serde_json::to_vec(&names)?.into(),
+            stations: list_stations(&layout).to_string().into(),
             configuration: config.to_authority_configuration(layout),
         })
     }
@@ -97,7 +101,8 @@ impl Dashboard {
                     "is_healthy": replica.is_healthy,
                     "lag": replica.lag,
                     "outvoted_count": replica.outvoted_count,
-                    "convicted_view": replica.equivocation.map(|proof| proof.first.statement.view()),
+                    "is_failed": replica.status.is_none() || replica.is_being_outvoted || replica.equivocation.is_some(),
+                    "has_equivocated": replica.equivocation.is_some(),
                     "alarms": replica.status.as_ref().map(|status| &status.alarms),
                     "error": replica.error.as_ref().or(source.error.as_ref()),
                     "invalid_response_count": source.invalid_response_count,
@@ -123,6 +128,19 @@ impl Dashboard {
             "railway": self.get_frame().map(|frame| frame.overview.clone()),
         })
     }
+}
+
+/// Each station's name and blocks, in order of name.
+fn list_stations(layout: &Layout) -> Value {
+    let mut stations: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for block in layout.blocks() {
+        if let Some(name) = layout.block_station(block) {
+            stations.entry(name).or_default().push(block);
+        }
+    }
+    (stations.into_iter())
+        .map(|(name, blocks)| json!({ "name": name, "blocks": blocks }))
+        .collect()
 }
 
 /// Per pair of segments, 5 little-endian words: the block, and then `x` and `y` of the even

@@ -15,6 +15,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const FRAME_INTERVAL: Duration = Duration::from_millis(250);
 /// On a large layout frames come less often, so that they take at most a quarter of the time.
 const EXECUTION_TIME_PER_FRAME_TIME: u32 = 3;
+/// While it catches up, the viewer builds a frame per this much batch time, from which it recovers
+/// the waiting times after a restart.
+const CATCH_UP_FRAME_INTERVAL_MS: u64 = 2_000;
 
 /// Every segment starts from a certified snapshot, which also ends any failure or divergence.
 pub fn run_viewer(dashboard: &Dashboard, shutdown: &Shutdown) {
@@ -49,7 +52,14 @@ fn execute_segment(dashboard: &Dashboard, file: &SegmentFile, shutdown: &Shutdow
         }
         if let Some(run) = reader.read_run()? {
             (run.batches.iter()).try_for_each(|batch| state.execute_batch(batch).map(drop))?;
-            if Instant::now() < frame_due_at {
+            let is_sample_due = dashboard.get_frame().is_none_or(|frame| {
+                state.last_batch().time_ms
+                    >= frame
+                        .batch
+                        .time_ms
+                        .saturating_add(CATCH_UP_FRAME_INTERVAL_MS)
+            });
+            if Instant::now() < frame_due_at && !is_sample_due {
                 continue;
             }
         } else if Instant::now() < frame_due_at {

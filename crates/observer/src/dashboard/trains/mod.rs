@@ -5,8 +5,8 @@ mod tests;
 
 use serde::Serialize;
 use vumara_authority::{
-    AuthorityEnd, BlockId, Configuration, Detection, Obstacle, Outcome, RestrictionId, TrainId,
-    TrainRecord, TrainReply, TrainStatus,
+    AuthorityEnd, BlockId, Configuration, Detection, Layout, Obstacle, Outcome, RestrictionId,
+    TrainId, TrainRecord, TrainReply, TrainStatus,
 };
 
 /// A train's state on the map. `assets/painter.js` relies on the values.
@@ -18,6 +18,52 @@ pub enum TrainState {
     Waiting = 2,
     Stopped = 3,
     Silent = 4,
+}
+
+impl TrainState {
+    /// A change between two standing states, as by a stop order, continues a train's waiting time.
+    pub fn is_standing(self) -> bool {
+        !matches!(self, Self::Unregistered | Self::Running)
+    }
+}
+
+/// The start of a duration.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Since {
+    pub time_ms: u64,
+    /// Otherwise the true start may be earlier, and the duration is a lower bound.
+    pub is_exact: bool,
+}
+
+impl Since {
+    /// For a change that a frame at `time_ms` shows, and the frame at `previous_time_ms` did not.
+    pub fn new(time_ms: u64, previous_time_ms: Option<u64>) -> Self {
+        const MAX_EXACT_INTERVAL_MS: u64 = 3_000;
+        let is_exact = previous_time_ms
+            .is_some_and(|previous| previous.abs_diff(time_ms) <= MAX_EXACT_INTERVAL_MS);
+        Self { time_ms, is_exact }
+    }
+}
+
+/// A speed limit, and the first of the consecutive held blocks to which it applies.
+#[derive(Serialize)]
+pub struct SpeedLimit {
+    block: BlockId,
+    speed_kmh: u16,
+}
+
+/// Returns the speed limits in a train's authority, from its rear forward.
+pub fn list_speed_limits(layout: &Layout, reply: &TrainReply) -> Vec<SpeedLimit> {
+    (reply
+        .authority
+        .chunk_by(|left, right| left.speed_limit_kmh == right.speed_limit_kmh))
+    .filter_map(|run| {
+        Some(SpeedLimit {
+            block: layout.segment_block(run[0].segment),
+            speed_kmh: run[0].speed_limit_kmh?,
+        })
+    })
+    .collect()
 }
 
 /// What limits a train. `assets/text.js` has a sentence for each.

@@ -1,0 +1,86 @@
+// The panel of the selected train, block, station or restriction.
+
+import { updatePanel } from "./dom.js";
+import { createRow, describeRestriction, describeTrain } from "./panels.js";
+import { SENSOR_ALARMS, createElement, createLink, formatCount } from "./text.js";
+
+const MAX_LISTED_BLOCK_COUNT = 500;
+
+function showPanel(title, ...children) {
+  const closeButton = createLink("none", 0, "×");
+  closeButton.ariaLabel = "Close";
+  updatePanel("selection", createElement("h2", "", createElement("span", "", title), closeButton), ...children);
+}
+
+function createField(name, ...value) {
+  return createElement("p", "", createElement("span", "muted", `${name}: `), ...value);
+}
+
+function joinItems(items) {
+  return items.flatMap((item, index) => [index ? ", " : "", item].flat());
+}
+
+function createBlockList(describer, name, blocks) {
+  const items = blocks.slice(0, MAX_LISTED_BLOCK_COUNT).map((block) => describer.linkBlock(block));
+  if (blocks.length > items.length) items.push(`and ${formatCount(blocks.length - items.length)} more`);
+  return blocks.length ? createField(name, ...joinItems(items)) : "";
+}
+
+function describeMovement(describer, train, frontBlock, lastBlock) {
+  const limits = train.speed_limits.map(({ block, speed_kmh: speedKmh }) => [`${speedKmh} km/h from `, describer.linkBlock(block)]);
+  return [
+    createField("Position", ...describer.describeBlock(frontBlock)),
+    createField("Authority ends after", describer.linkBlock(lastBlock),
+      train.authority_ahead_m ? `, ${formatCount(train.authority_ahead_m)} m beyond its block` : ""),
+    createField("Speed limit", ...(limits.length ? joinItems(limits) : ["none"])),
+  ];
+}
+
+/** Each shows the response for its kind, and returns what the map marks: see `TrackMap.selection`. */
+export const SELECTION_PANELS = {
+  trains(describer, map, train, timeMs) {
+    const blocks = train.path.map((segment) => map.linkBlocks[segment >>> 1]);
+    const chainLinks = train.chain.filter((view) => view.front !== null).map((view) => view.front >>> 1);
+    showPanel(`Train ${train.chain[0].train}`,
+      ...(blocks.length ? describeMovement(describer, train, map.linkBlocks[chainLinks[0]], blocks.at(-1)) : []),
+      createElement("ol", "", ...train.chain.map((view) => createElement("li", "", ...describeTrain(describer, view, timeMs)))),
+      train.is_cycle ? createElement("p", "critical", "Deadlock: this chain ends in a cycle.") : "",
+      createBlockList(describer, "Holds, from its rear", blocks),
+      createBlockList(describer, "May enter on sight", train.permit));
+    return { blocks: [], chainLinks };
+  },
+
+  blocks(describer, map, block) {
+    const station = describer.blockStations.get(block.block);
+    showPanel(`Block ${describer.layout.blockNames[block.block]}`,
+      createRow([`${formatCount(block.length_m)} m${block.is_platform ? ", platform" : ""}`],
+        block.alarm ? SENSOR_ALARMS[block.alarm] : `Sensor: ${block.sensor}`, block.alarm ? "critical" : "muted"),
+      station === undefined ? "" : createField("Station", describer.linkStation(station)),
+      createElement("p", "", ...(block.holder === null ? ["No train holds it."] : ["Held by ", describer.linkTrain(block.holder, "train")])),
+      createElement("ul", "", ...block.restrictions.map((restriction) => createElement("li", "", ...describeRestriction(describer, restriction)))));
+    return { blocks: [block.block], chainLinks: [] };
+  },
+
+  stations(describer, map, { name, blocks }) {
+    showPanel(`Station ${name}`, createBlockList(describer, "Blocks", blocks));
+    return { blocks, chainLinks: [] };
+  },
+
+  restrictions(describer, map, restriction) {
+    showPanel(`Restriction ${restriction.id}`,
+      ...describeRestriction(describer, restriction),
+      createBlockList(describer, "Blocks", restriction.blocks));
+    return { blocks: restriction.blocks, chainLinks: [] };
+  },
+};
+
+export function showAbsentSelection(kind) {
+  showPanel("Not found", createElement("p", "muted", `This ${kind.slice(0, -1)} does not exist${kind === "restrictions" ? ", or was lifted" : ""}.`));
+}
+
+export function showEmptySelection() {
+  updatePanel("selection",
+    createElement("h2", "", "Nothing selected"),
+    createElement("p", "muted", "Click a train, a block or any blue name."),
+    createElement("p", "muted", "Keys: / searches, M goes to the map, Tab to the next panel, and ↑ ↓ through its links. Escape clears the selection."));
+}

@@ -1,0 +1,36 @@
+// The map's colours and line widths.
+
+// The bits of a block and the states of a train, as in `src/dashboard/`.
+const [OCCUPIED, UNKNOWN, HELD, CLOSED, STOPPED, SPEED_LIMITED, ALARM] = [1, 2, 4, 8, 16, 32, 64];
+export const RESTRICTED = CLOSED | STOPPED | SPEED_LIMITED;
+export const BACKGROUND = "#0c1016";
+export const TEXT_COLOR = "#a9b6c6";
+export const STATION_COLOR = "#7fd8d0";
+export const SELECTION_COLOR = "#8ec5ff";
+export const FONT = '11px system-ui, "Liberation Sans", sans-serif';
+
+/** A restriction is a band under the track. `size` applies to the overview, where they nest. */
+export const BAND_STYLES = [
+  { label: "Speed limit", color: "#857c26", width: 11, size: 9, mask: SPEED_LIMITED, value: SPEED_LIMITED },
+  { label: "Closed", color: "#1f62d6", width: 11, size: 7, mask: CLOSED, value: CLOSED },
+  { label: "Stop order", color: "#c96a00", width: 11, size: 5, mask: STOPPED, value: STOPPED },
+];
+
+export const ALARM_STYLE = { label: "Sensor alarm", color: "#e070ff", width: 5, size: 3, mask: ALARM, value: ALARM, dash: [5, 3] };
+
+/** In drawing order. */
+export const TRACK_STYLES = [
+  { label: "Clear", color: "#66768c", width: 2, size: 1, mask: OCCUPIED | UNKNOWN | HELD, value: 0 },
+  { label: "Authority", color: "#35c46f", width: 3, size: 1, mask: OCCUPIED | UNKNOWN | HELD, value: HELD },
+  { label: "Occupied", color: "#ff5252", width: 4, size: 1, mask: OCCUPIED | ALARM, value: OCCUPIED },
+  ALARM_STYLE,
+];
+
+/** By train state, which is also the drawing order. `size` applies to the overview. */
+export const TRAIN_STYLES = [
+  null,
+  { label: "Running", color: "#f2f6fa", size: 1 },
+  { label: "Waiting", color: "#ffc233", size: 2 },
+  { label: "Stopped", color: "#ff7a45", size: 3 },
+  { label: "No contact", color: "#e070ff", size: 4 },
+];
