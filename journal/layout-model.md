@@ -63,3 +63,37 @@ appears in 3.4.12 files; both were found by reading older revisions of OSRD's te
 
 In OpenStreetMap, the legs of a crossing are paired as opposites in angular order. Pairing by the smallest turn is unreliable, because on a
 shallow crossing the mapping error can exceed the crossing angle.
+
+## Cost at the first release
+
+On one core of a shared 32-core AMD EPYC, as the range of 3 runs of `cargo run --release -p vumara-railway --example scale -- FACTOR`:
+
+| | 1x: 60,000 blocks | 50x: 3,000,000 blocks |
+|---|---|---|
+| Generate | 16 to 24 ms | 0.9 to 1.3 s |
+| Binary size | 2.5 MB | 130 MB |
+| Decode and validate | 14 to 20 ms | 0.70 to 0.92 s |
+| Assign trains to routes | 4 to 6 ms | 0.19 to 0.23 s |
+| Simulate 20 s, with requests | 42 to 55 ms | 5.5 to 6.8 s |
+
+At 50x the JSON form has 454 MB, and `layout check` takes about 5 s and 314 MiB for it. The binary form takes under 1 s.
+
+Against a model of the service (`cargo test -p vumara-railway -- --show-output`) at `motion_speedup` 5:
+
+| Layout | Blocks | `train_capacity` | Trains | Duration | Trains that entered a block that another had released |
+|---|---|---|---|---|---|
+| Generated, 3 seeds | 60,000 | about 49,000 | 4,000 | 120 s | 3,966 to 3,968 |
+| OSRD `small_infra` | 86 | 66 | 9 | 300 s | 9 |
+| Cologne, from OpenStreetMap | 7,738 | 2,142 | 268 | 300 s | 266 |
+
+## Station names, and limits on sources
+
+Imports lost station names, and small files took a minute or aborted.
+
+| Question | Options | Choice |
+|---|---|---|
+| Where a station's name goes | In block names, which needs no new format but renames blocks that dispatchers' scripts use; or a field | A field. A layout is written in the lowest version that holds it, so version 1 keeps its digest. |
+| Invisible characters | A Unicode database crate, which every train's client would link; or a table of 18 ranges | The table. A test compares it with `regex`'s database. Binary files are exempt, because a running cluster's layout must open. |
+| Dense blocks | The time was not in parsing, but in the search for simulated routes, which started from every segment | At most 8 starts per block, and 1,024 links. A limit of 256 was the first idea, but a turntable with 64 legs needs about 700. |
+| Expansion of a PBF file | An absolute limit large enough for a continent lets a few kilobytes claim gigabytes | A limit that grows with the file's size. It does not cover the PBF library's own decoding of one blob of up to 32 MiB. |
+| A stray node | Cut the way with a warning, or refuse | Refuse above 100 km between nodes: the importer cannot tell which of the two is wrong. |

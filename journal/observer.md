@@ -52,3 +52,31 @@ The test of a gap in the log timed out in 2 of 9 runs on 2 cores, which looked l
 third checkpoint vote, and kept the 4 votes that arrived afterwards. If the snapshot was pruned meanwhile, it waited 3 s and then
 started again from those votes, now 3 s old, while the fresh ones were stored for the next attempt. With a checkpoint interval well below
 3 s it never caught up. It now discards the votes together with the transfer.
+
+## Cost at the first release
+
+Measured in two runs of `vumara dev` (4,000 trains, 60,000 blocks) of about 30 s each, with a development build, on 32 shared AMD EPYC
+cores at load averages of 65 and 110. Larger railways have not been measured.
+
+| Quantity | Value |
+|---|---|
+| Observer, with one browser | 0.08 cores, 42 MB |
+| Age of the data at the observer | Median 0.23 s, maximum 0.39 s |
+| Transfer per browser | 94 kB, twice a second |
+| Time per frame while panning, at 7 zoom levels, in headless Chromium without a GPU | Median 16 to 19 ms, 95th percentile 21 to 44 ms |
+
+## Block labels and waiting times
+
+Labels were always 21 pixels below their track. Parallel tracks are 12 m apart, so at most zoom levels a name stood on or beyond the
+neighbouring track, and a dispatcher could close the wrong one. Moving labels to the outer side would fix only double track. Now a label
+is tried on both sides and on the track itself, and is omitted unless all of it is nearest to its own block. In the middle of a large
+station names therefore appear only after zooming in. Bands use the same index of visible lines, and end halfway to the next track.
+
+Two first attempts failed in screenshots: the selection's circle crossed the selected block's label, and naming every station hid the
+overview of Cologne. A long selected block is now dotted instead, and named stations are 120 pixels apart, largest first.
+
+To keep waiting times over a restart, the observer could store them, but a stored time is wrong if the train moved during the outage.
+Instead the viewer samples a frame per 2 s of batch time while it replays the newest segment, and marks older starts as lower bounds.
+
+Time per frame while panning, in headless Chromium without a GPU on a shared machine, as the median of 30 frames in one run: 17 ms at
+1280x720. At 3840x2160 it was 20 ms in Cologne's main station, and 71 ms with the whole largest generated hub in view.
