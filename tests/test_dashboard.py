@@ -355,7 +355,7 @@ def test_shared_address_restores_the_selection_and_the_viewport(page):
     expected_texts = page.evaluate(READ_FRAME)[0]
 
     open_address(page, fragment)
-    expect(page.locator("#selection h2")).to_contain_text("Block H3-1×")
+    expect(page.locator("#selection h2 span")).to_have_text("Block H3-1")
     texts = page.evaluate(READ_FRAME)[0]
     assert "H3-1" in [text[0] for text in texts]
     assert texts == [pytest.approx(text, abs=0.5) for text in expected_texts]
@@ -367,7 +367,7 @@ def test_shared_address_restores_the_selection_and_the_viewport(page):
 def test_works_by_keyboard_and_keeps_focus_and_rows_in_place(cluster, page):
     for key in ["/", *"koln", "ArrowDown", "Enter"]:
         page.keyboard.press(key)
-    expect(page.locator("#selection")).to_contain_text("Station Köln Süd×Blocks: Yard, Siding")
+    expect(page.locator("#selection")).to_contain_text(re.compile("Köln Süd.Blocks: Yard, Siding"))
     with cluster.connect_client() as client:
         create_deadlock(client)
         dispatcher = impose_restrictions(client, [commands.Closure((block,)) for block in (0, 7)])

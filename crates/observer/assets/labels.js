@@ -109,7 +109,7 @@ export class Labeller {
         context.translate(x, y);
         context.rotate(line.angle);
         context.fillStyle = BACKGROUND;
-        if (!across) context.fillRect(-width / 2, -LABEL_HEIGHT / 2, width, LABEL_HEIGHT);
+        context.fillRect(-width / 2, -LABEL_HEIGHT / 2, width, LABEL_HEIGHT);
         context.fillStyle = view.selection?.blocks.has(block) ? SELECTION_COLOR : TEXT_COLOR;
         // A tick joins the label to its track.
         if (across) context.fillRect(-0.5, -across, 1, across - Math.sign(across) * (LABEL_HEIGHT / 2));

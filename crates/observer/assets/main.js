@@ -100,7 +100,7 @@ async function pollObserver() {
     if (!map) await loadLayout();
     const requestedAt = { monotonicMs: performance.now(), wallMs: Date.now() };
     const state = await (await fetchResponse("state")).json();
-    if (shown && (state.cluster_id !== shown.state.cluster_id || state.epoch !== shown.state.epoch)) {
+    if (shown && ["cluster_id", "epoch", "layout_digest"].some((key) => state[key] !== shown.state[key])) {
       return location.reload();
     }
     if (state.railway) map.setState(await (await fetchResponse("map")).arrayBuffer());

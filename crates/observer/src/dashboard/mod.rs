@@ -16,6 +16,7 @@ use serde_json::{Value, json};
 use vumara_authority::{Configuration, Layout};
 use vumara_config::ClusterConfig;
 use vumara_layout::escape_invisible;
+use vumara_protocol::Digest;
 use vumara_service::ClusterSummary;
 
 use crate::ObserverOptions;
@@ -113,6 +114,7 @@ impl Dashboard {
         json!({
             "cluster_id": self.config.cluster_id,
             "epoch": self.config.epoch,
+            "layout_digest": Digest(self.configuration.layout.digest()),
             "train_count": self.config.roster.train_count,
             "age_ms": age_ms,
             "stale_age_ms": STALE_AGE_MS,

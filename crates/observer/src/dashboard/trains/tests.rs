@@ -117,3 +117,10 @@ fn finds_each_cycle_once_without_the_trains_that_lead_to_it() {
         expected
     );
 }
+
+#[test]
+fn a_start_is_exact_only_after_a_recent_frame() {
+    let actual =
+        [None, Some(1_000), Some(9_750)].map(|time_ms| Since::new(10_000, time_ms).is_exact);
+    assert_eq!(actual, [false, false, true]);
+}
