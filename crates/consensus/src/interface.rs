@@ -1,10 +1,10 @@
 //! What a driver gives to a `Node`, and what it must do for it.
 
-use crate::message::Message;
+use crate::message::{InputSet, Message};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 use vumara_protocol::{
-    Batch, BatchId, Certificate, CheckpointVote, ReplicaMask, SnapshotImage, Vote,
+    Batch, BatchId, Certificate, CheckpointVote, ReplicaMask, SnapshotImage, TickStatement, Vote,
 };
 
 /// Microseconds on the driver's monotonic clock, or a difference between two readings.
@@ -16,7 +16,7 @@ pub struct StartState {
     /// The newest valid snapshot on disk, if there is one.
     pub snapshot: Option<Arc<SnapshotImage>>,
     /// The write-ahead log, oldest first. A log that replaces a missing or corrupt one must be
-    /// created with [`LogRecord::HISTORY_LOST`] as its first record, and that record passed here.
+    /// created with [`LogRecord::create_history_lost`] as its first record, and that record passed here.
     pub records: Vec<LogRecord>,
     /// Unpredictable, and new on every start.
     pub restart_nonce: u64,
@@ -26,73 +26,83 @@ pub struct StartState {
 
 /// What the write-ahead log can vouch for. The last such record replaces all earlier ones.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Horizon {
-    /// The log holds every vote that the replica sent above this view, unless `is_history_lost`.
-    pub floor_view: u64,
-    /// The replica may send only nullify in this view, and no vote below it.
-    pub rejoin_view: u64,
-    /// The replica may have sent votes that the log lacks, so it must not resume from the log.
+pub struct Reservation {
+    /// The replica has signed nothing above this tick.
+    pub horizon_tick: u64,
+    /// The log may lack its votes up to this tick, so it never signs there.
+    pub floor_tick: u64,
+    /// The log may lack any of its votes, so it must not resume from the log.
     pub is_history_lost: bool,
+    /// The last batch of a period that 5 replicas have synced. Earlier ticks are not needed again.
+    pub base: BatchId,
 }
 
 /// One record of the write-ahead log. Stored in its borsh encoding.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum LogRecord {
-    /// A vote of this replica.
-    Vote(Vote),
+    /// Only from version 1: a vote of this replica.
+    Version1Vote(Vote),
     /// A verified certificate.
     Certificate(Certificate),
-    /// The body of a batch that this replica voted for, or that is notarized.
-    Batch(Arc<Batch>),
-    /// See [`Horizon`].
-    Horizon(Horizon),
+    /// Only from version 1: a batch that may be final.
+    Version1Batch(Arc<Batch>),
+    /// Only from version 1: two views, and whether the history is lost.
+    Version1Horizon([u64; 2], bool),
     /// The votes that made a checkpoint stable. With them, disaster recovery can trust the
     /// snapshot of a single survivor. A replica does not read them.
     CheckpointVotes(Vec<CheckpointVote>),
+    /// See [`Reservation`].
+    Reservation(Reservation),
+    /// Verified statements about one tick, which include every vote of this replica.
+    Statements(Vec<Arc<TickStatement>>),
+    /// A notarized set.
+    Set(Arc<InputSet>),
+    /// A final batch.
+    Batch(Arc<Batch>),
 }
 
 impl LogRecord {
-    /// The first record of a log that replaces a missing or corrupt one.
-    pub const HISTORY_LOST: Self = Self::Horizon(Horizon {
-        floor_view: 0,
-        rejoin_view: 0,
-        is_history_lost: true,
-    });
+    /// Returns the first record of a log that replaces a missing or corrupt one.
+    pub fn create_history_lost() -> Self {
+        Self::Reservation(Reservation {
+            is_history_lost: true,
+            ..Reservation::default()
+        })
+    }
 }
 
-/// Work for the driver, which performs the actions strictly in order.
+/// Work for the driver, which performs the actions in order. None of them blocks.
 #[derive(Clone, Debug)]
 pub enum Action {
-    /// Send `message` to each of `recipients`, which never include this replica. A message for a
-    /// peer without a link is dropped.
+    /// Send `message` to each of `recipients`, which never include this replica. Messages may be
+    /// lost, repeated or reordered.
     Send {
         /// The peers to send to.
         recipients: ReplicaMask,
         /// The message.
         message: Message,
     },
-    /// Append `record` to the write-ahead log. It may stay buffered until the next `Sync`.
+    /// Append `record` to the write-ahead log. It may stay buffered until the next `Persist`.
     Append {
-        /// The view that [`Action::Prune`] compares.
-        view: u64,
+        /// The tick that [`Action::Prune`] compares.
+        tick: u64,
         /// The record.
         record: LogRecord,
     },
-    /// Hand the earlier messages to the network, then make the log durable. If that fails, the
-    /// driver must stop without performing any later action. Otherwise it reports the duration to
-    /// [`crate::Node::record_sync`].
-    Sync,
+    /// Make all appended records durable, then pass this sequence number, or a later one, to
+    /// [`crate::Node::handle_persisted`]. If that fails, the driver must stop.
+    Persist(u64),
     /// Pass a command to execution, which handles commands in order.
     Execution(ExecutionCommand),
     /// Write and sync a snapshot that came from peers, replacing one of the same height, then
     /// report [`ExecutionEvent::SnapshotSynced`].
     SaveSnapshot(Arc<SnapshotImage>),
-    /// The snapshot after this batch is stable. Log records of lower views, and snapshots of
+    /// The snapshot after this batch is stable. Log records of lower ticks, and snapshots of
     /// lower heights, may be deleted.
     Prune(BatchId),
 }
 
-/// A command from ordering to execution. At most 32 `Execute` commands are outstanding.
+/// A command from ordering to execution. At most 64 `Execute` commands are outstanding.
 #[derive(Clone, Debug)]
 pub enum ExecutionCommand {
     /// Replace the whole state, clear any failure, and report [`ExecutionEvent::Restored`].

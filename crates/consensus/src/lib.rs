@@ -4,39 +4,35 @@
 //! performs the [`Action`]s that it returns. `docs/design.md` explains the protocol.
 
 pub mod agreement;
-mod chain;
-mod checkpoints;
 mod clocks;
-mod execution_tracker;
-mod fetcher;
-pub mod input_voting;
+mod finality;
+mod history;
 mod interface;
-mod merge;
+mod ledger;
+mod lister;
+mod listing_window;
 pub mod message;
 mod node;
 mod outbox;
-mod pacemaker;
-mod parallel;
 mod peers;
 mod pool;
-mod proposals;
-mod results;
-mod set_collector;
+mod replay;
+mod reservation;
 mod settings;
-mod stalls;
-pub mod startup;
 mod status;
-mod suspicion;
-mod throttle;
+mod tick;
+mod tick_clock;
+mod tick_table;
+pub mod timing;
 mod token_bucket;
-pub mod transfer;
-mod votes;
 
+pub use history::transfer;
 pub use interface::{
-    Action, ExecutionCommand, ExecutionEvent, Horizon, LogRecord, Micros, StartState,
+    Action, ExecutionCommand, ExecutionEvent, LogRecord, Micros, Reservation, StartState,
 };
 pub use node::Node;
-pub use settings::{Limits, Settings};
+pub use replay::replay_ticks;
+pub use settings::{Limits, MAX_SET_INPUTS, Settings};
 pub use status::{NodeStatus, PeerStatus, Phase};
 
 const MILLISECOND: Micros = 1_000;

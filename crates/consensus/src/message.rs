@@ -3,39 +3,57 @@
 use crate::Micros;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
-use vumara_protocol::input_codec::EncodedInputs;
 use vumara_protocol::{
-    Batch, BatchId, Certificate, Checkpoint, CheckpointVote, Digest, EquivocationProof, ReplicaId,
-    ReplicaMask, Signature, Statement, Vote,
+    Batch, BatchId, Certificate, Checkpoint, CheckpointVote, Digest, EquivocationProof, HashDomain,
+    PackedInputs, Priority, ReplicaId, ReplicaMask, TickStatement, Vote,
 };
 
 /// The version of this encoding. Links refuse a peer that uses another.
-pub const PEER_PROTOCOL_VERSION: u16 = 2;
+pub const PEER_PROTOCOL_VERSION: u16 = 3;
+/// The most statements in one message. A tick normally has 14.
+pub const MAX_STATEMENTS_PER_MESSAGE: usize = 256;
+
+/// Names a statement by a part of its signature.
+pub type StatementId = [u8; 16];
+
+/// Returns the low half of the signature's scalar, which depends on the whole statement.
+pub fn get_statement_id(statement: &TickStatement) -> StatementId {
+    statement.signature.0.as_chunks().0[2]
+}
 
 /// A message from one replica to another.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
-    /// The sender's pending inputs, for the leader of the set's view.
-    InputSet(Arc<InputSet>),
-    /// The leader's batch, as the input sets that determine it.
-    Proposal(Arc<Proposal>),
-    /// A vote of the sender.
-    Vote(VoteMessage),
-    /// A certificate that the sender holds.
-    Certificate(Certificate),
-    /// Proof that a replica is faulty.
-    Equivocation(Box<EquivocationProof>),
+    /// The sender's own set, or one that the recipient asked for.
+    Set(Arc<InputSet>),
+    /// Statements about one tick: the sender's own, or verified ones that it passes on.
+    Statements(Vec<Arc<TickStatement>>),
+    /// Sent every [`crate::timing::HEARTBEAT_INTERVAL`].
+    Heartbeat(Heartbeat),
+    /// Asks for a notarized set.
+    SetRequest {
+        /// The set's tick.
+        tick: u64,
+        /// The set's owner.
+        owner: ReplicaId,
+        /// The notarized digest.
+        digest: Digest,
+    },
+    /// Asks for what the sender lacks of some overdue ticks.
+    Repair(Vec<RepairRequest>),
+    /// The sender has synced everything up to the last batch of a period.
+    Finalize(Vote),
     /// The sender has synced this snapshot.
     Checkpoint(CheckpointVote),
-    /// Sent about every 10 ms.
-    Heartbeat(Heartbeat),
-    /// The sender is starting, and asks to have its nonce ordered.
-    Start {
-        /// New on every start.
+    /// Proof that a replica is faulty.
+    Equivocation(Box<EquivocationProof>),
+    /// The response to a heartbeat with a restart nonce.
+    StartAnswer {
+        /// That nonce.
         nonce: u64,
+        /// The last votes that the sender received from the starting replica.
+        last_vote: Option<Arc<TickStatement>>,
     },
-    /// The response to `Start`.
-    StartAnswer(Box<StartAnswer>),
     /// Asks for data that the sender lacks.
     Request(Request),
     /// The response to a `Request`.
@@ -43,6 +61,17 @@ pub enum Message {
 }
 
 impl Message {
+    /// Returns the queue of a link that the message uses. Heartbeats queue behind sets, so that
+    /// their round trip measures what a set takes.
+    pub fn get_priority(&self) -> Priority {
+        match self {
+            Self::Set(_) | Self::Heartbeat(_) | Self::Repair(_) => Priority::Set,
+            Self::Response(Response::Certificates(_) | Response::Checkpoints(_)) => Priority::Set,
+            Self::Response(_) => Priority::Bulk,
+            _ => Priority::Vote,
+        }
+    }
+
     /// Returns the number of batches that the encoded message claims to hold. Decoding hashes
     /// each batch, so a receiver limits this first.
     pub fn count_encoded_batches(encoded: &[u8]) -> u32 {
@@ -60,118 +89,84 @@ impl Message {
     }
 }
 
-/// The part of an input set besides its inputs.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SetHeader {
-    /// The replica that listed the inputs.
-    pub signer: ReplicaId,
-    /// The signer's wall clock.
-    pub clock_ms: u64,
-    /// The signer's statement for [`Batch::aged_height`].
-    pub aged_height: u64,
-    /// The nonces of starting peers, ascending, and at most one per replica.
-    pub restart_nonces: Vec<u64>,
-    /// Covers the view, `clock_ms`, `aged_height`, `restart_nonces` and the digest of the inputs.
-    pub signature: Signature,
-}
-
-/// The inputs that one replica has received and that are not yet ordered.
+/// The inputs that one replica lists in one tick.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct InputSet {
-    /// The only view in which the set counts.
-    pub view: u64,
-    /// The signer and the signature.
-    pub header: SetHeader,
-    /// In ascending slot order, with at most one input per slot.
-    pub inputs: EncodedInputs,
+    /// The only tick in which the set counts.
+    pub tick: u64,
+    /// The replica that received the inputs.
+    pub owner: ReplicaId,
+    /// The owner's wall clock, in Unix time.
+    pub wall_clock_ms: u64,
+    /// See [`Batch::aged_height`].
+    pub aged_height: u64,
+    /// The nonces of the peers that are starting.
+    pub restart_nonces: Vec<u64>,
+    /// Until the epoch has a batch, the owner's highest stored certificate of version 1.
+    pub predecessor: Option<Certificate>,
+    /// The inputs.
+    pub inputs: PackedInputs,
 }
 
-/// Five to seven input sets, merged.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Proposal {
-    /// The batch that the sets yield.
-    pub batch: BatchId,
-    /// The leader's notarize vote for `batch`.
-    pub signature: Signature,
-    /// The batch that `batch` extends.
-    pub parent: BatchId,
-    /// In ascending signer order.
-    pub sets: Vec<SetHeader>,
-    /// Each distinct input once, in voting order.
-    pub inputs: EncodedInputs,
-    /// Per input, the [`ReplicaMask`] of the sets that list it.
-    pub masks: Vec<u8>,
-}
+impl InputSet {
+    /// Returns the digest that echoes name.
+    pub fn compute_digest(&self) -> Digest {
+        let mut hasher = HashDomain::INPUT_SET.create_hasher();
+        borsh::to_writer(&mut hasher, self).expect("hashing cannot fail");
+        hasher.finalize().into()
+    }
 
-impl Proposal {
-    /// The leader's notarize vote. Its signature is not verified.
-    pub fn leader_vote(&self) -> Vote {
-        Vote {
-            statement: Statement::Notarize(self.batch),
-            signer: ReplicaId::leader_of(self.batch.view),
-            signature: self.signature,
-        }
+    /// Returns the stated number of inputs. A malformed set counts as empty.
+    pub fn get_input_count(&self) -> usize {
+        self.inputs.get_input_count().unwrap_or(0)
     }
 }
 
-/// A vote whose signer is the sender.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct VoteMessage {
-    /// The signed statement.
-    pub statement: Statement,
-    /// The sender's signature.
-    pub signature: Signature,
-    /// With a notarize vote, the leader's signature on the same statement.
-    pub leader_signature: Option<Signature>,
-    /// The leaders that the sender suspects.
-    pub suspected: ReplicaMask,
+/// What the sender holds of one tick.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RepairRequest {
+    /// The tick.
+    pub tick: u64,
+    /// The owners whose sets it awaits before it can echo.
+    pub unheard_owners: ReplicaMask,
+    /// The replicas whose echo or abstention it has received from themselves.
+    pub echo_senders: ReplicaMask,
+    /// Its verified statements.
+    pub held_statements: Vec<StatementId>,
 }
 
-/// Shows that the sender is alive, and how far it has come.
+/// Shows that the sender is alive, and how far it has come. A faulty one can state anything.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Heartbeat {
-    /// The leaders that the sender suspects.
-    pub suspected: ReplicaMask,
-    /// False until the sender has passed the start-up rule, and while it is catching up.
-    pub is_voting: bool,
-    /// Whether the sender holds its input sets until its execution has caught up.
-    pub is_lagging: bool,
-    /// Whether the sender recently kept listing an input while some replica was lagging.
-    pub has_starved_input: bool,
-    /// The sender's highest final view. Unverified: it only prompts a peer to send its finalization.
-    pub final_view: u64,
-    /// The sender's wall clock.
-    pub wall_clock_ms: u64,
     /// The sender's monotonic clock.
     pub sent_at: Micros,
     /// The recipient's last `sent_at`, plus the time for which the sender held it. Zero if none.
-    pub echo: Micros,
+    pub returned_at: Micros,
+    /// The sender's tick clock, in units of 2^-20 ticks.
+    pub clock_position: u64,
+    /// The tick interval that the sender's latency calls for.
+    pub tick_interval_us: u32,
+    /// The hop bound that the sender's links call for.
+    pub hop_bound_us: u32,
+    /// The sender's last applied tick.
+    pub applied_tick: u64,
+    /// The lowest height whose batch the sender serves.
+    pub retained_height: u64,
+    /// The sender's wall clock, in Unix time.
+    pub wall_clock_ms: u64,
+    /// Present, and new on every start, until the sender has passed the start-up rule.
+    pub restart_nonce: Option<u64>,
     /// `(height, result)` of the batches that the sender executed since its last heartbeat.
     pub results: Vec<(u64, u64)>,
-}
-
-/// What a peer tells a starting replica.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct StartAnswer {
-    /// The nonce of the `Start` message.
-    pub nonce: u64,
-    /// The sender's highest finalization, and the certificate that justifies its view.
-    pub certificates: Vec<Certificate>,
-    /// The newest vote that the sender holds from the starting replica.
-    pub newest_vote: Option<Vote>,
-    /// The sender's clock reading.
-    pub clock_ms: u64,
 }
 
 /// A request for data, from a peer or an observer. Every response can be verified.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Request {
-    /// The certificates of `last_view` and of the views just below it, down to `first_view`.
+    /// The recipient's proofs of finality above `min_height`: its highest, then the lowest ones.
     Certificates {
-        /// The lowest view of interest.
-        first_view: u64,
-        /// The highest view of interest.
-        last_view: u64,
+        /// The highest height that is of no interest.
+        min_height: u64,
     },
     /// The body of `batch` and those of its ancestors, down to `min_height`.
     Ancestors {

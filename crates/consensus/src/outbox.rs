@@ -1,98 +1,136 @@
-//! Orders actions so that nothing leaves the replica before the log records that it depends on.
+//! The actions of one poll, and the effects that wait for the log to be durable.
 
 use crate::message::Message;
-use crate::{Action, ExecutionCommand, LogRecord};
-use vumara_protocol::{ReplicaMask, Statement};
+use crate::{Action, ExecutionCommand, LogRecord, Micros};
+use std::collections::VecDeque;
+use std::sync::Arc;
+use vumara_protocol::{BatchId, ReplicaId, ReplicaMask, TickStatement};
 
-/// A replica that does not vote still syncs this often, to bound its log buffer.
-const MAX_UNSYNCED_BYTES: usize = 1 << 20;
-const SMALL_RECORD_BYTES: usize = 512;
+/// An effect that may take place only when everything appended before it is durable.
+#[derive(Debug)]
+pub(crate) enum Deferred {
+    /// Count and send this replica's vote.
+    Vote(Arc<TickStatement>),
+    /// Sign sets and echoes up to this tick.
+    Horizon(u64),
+    /// State that this batch is final.
+    Finalize(BatchId),
+    /// Delete what precedes this stable checkpoint.
+    Prune(BatchId),
+}
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Outbox {
-    before_sync: Vec<Action>,
-    records: Vec<Action>,
-    after_sync: Vec<Action>,
-    commands: Vec<Action>,
-    needs_sync: bool,
-    /// Whether execution waits for the sync, because a finalization may count this replica's unsynced
-    /// vote, or because a checkpoint follows.
-    must_hold_commands: bool,
-    unsynced_bytes: usize,
+    peers: ReplicaMask,
+    actions: Vec<Action>,
+    /// The earliest timer of this poll.
+    deadline: Micros,
+    /// Each with the sequence number of the [`Action::Persist`] that releases it.
+    deferred: VecDeque<(u64, Deferred)>,
+    /// The sequence number of the next `Persist`.
+    sequence: u64,
+    persisted_sequence: u64,
 }
 
 impl Outbox {
-    /// Sends a message that contains no vote of this poll.
-    pub(crate) fn send_before_sync(&mut self, recipients: ReplicaMask, message: Message) {
-        self.before_sync.push(Action::Send {
-            recipients,
-            message,
-        });
+    pub(crate) fn new(own: ReplicaId) -> Self {
+        Self {
+            peers: ReplicaMask::of(own).complement(),
+            actions: Vec::new(),
+            deadline: 0,
+            deferred: VecDeque::new(),
+            sequence: 1,
+            persisted_sequence: 0,
+        }
     }
 
-    pub(crate) fn send_after_sync(&mut self, recipients: ReplicaMask, message: Message) {
-        self.perform_after_sync(Action::Send {
-            recipients,
-            message,
-        });
+    pub(crate) fn send_message(&mut self, recipients: ReplicaMask, message: Message) {
+        let recipients = recipients.intersection(self.peers);
+        if !recipients.is_empty() {
+            self.actions.push(Action::Send {
+                recipients,
+                message,
+            });
+        }
     }
 
-    pub(crate) fn perform_after_sync(&mut self, action: Action) {
-        self.after_sync.push(action);
+    pub(crate) fn broadcast(&mut self, message: Message) {
+        self.send_message(self.peers, message);
     }
 
-    pub(crate) fn has_messages_after_sync(&self) -> bool {
-        !self.after_sync.is_empty()
+    pub(crate) fn append_record(&mut self, tick: u64, record: LogRecord) {
+        self.actions.push(Action::Append { tick, record });
     }
 
-    pub(crate) fn needs_sync(&self) -> bool {
-        self.needs_sync
-    }
-
-    /// A snapshot must not become durable before its finalization. After a restart, its replica
-    /// could otherwise neither prove it to the peers nor sign their older checkpoint.
     pub(crate) fn push_command(&mut self, command: ExecutionCommand) {
-        if matches!(
-            command,
-            ExecutionCommand::Execute {
-                is_checkpoint: true,
-                ..
-            }
-        ) && self.unsynced_bytes > 0
-        {
-            (self.needs_sync, self.must_hold_commands) = (true, true);
-        }
-        self.commands.push(Action::Execution(command));
+        self.actions.push(Action::Execution(command));
     }
 
-    /// Votes and horizons are synced in this poll, other records with the next vote.
-    pub(crate) fn append_record(&mut self, view: u64, record: LogRecord) {
-        self.unsynced_bytes += SMALL_RECORD_BYTES;
-        match &record {
-            LogRecord::Vote(vote) => {
-                self.needs_sync = true;
-                self.must_hold_commands |= matches!(vote.statement, Statement::Finalize(_));
-            }
-            LogRecord::Horizon(_) => self.needs_sync = true,
-            LogRecord::Batch(batch) => self.unsynced_bytes += batch.byte_count(),
-            LogRecord::Certificate(_) | LogRecord::CheckpointVotes(_) => {}
+    pub(crate) fn push_action(&mut self, action: Action) {
+        self.actions.push(action);
+    }
+
+    pub(crate) fn defer_until_persisted(&mut self, effect: Deferred) {
+        self.deferred.push_back((self.sequence, effect));
+    }
+
+    /// Returns whether this poll will end with a `Persist`.
+    pub(crate) fn is_persist_due(&self) -> bool {
+        (self.deferred.back()).is_some_and(|(sequence, _)| *sequence == self.sequence)
+    }
+
+    /// The effects that wait for the disk.
+    pub(crate) fn count_deferred(&self) -> usize {
+        self.deferred.len()
+    }
+
+    pub(crate) fn record_persisted(&mut self, sequence: u64) {
+        assert!(sequence < self.sequence, "sequence={sequence} was never requested");
+        self.persisted_sequence = self.persisted_sequence.max(sequence);
+    }
+
+    /// Returns the oldest effect whose records are durable.
+    pub(crate) fn take_released(&mut self) -> Option<Deferred> {
+        let is_released = |entry: &mut (u64, Deferred)| entry.0 <= self.persisted_sequence;
+        self.deferred.pop_front_if(is_released).map(|entry| entry.1)
+    }
+
+    /// Runs `send`, and returns the bytes of the messages that it sent.
+    pub(crate) fn measure_sent_bytes(&mut self, send: impl FnOnce(&mut Self)) -> usize {
+        let start = self.actions.len();
+        send(self);
+        let sizes = self.actions[start..].iter().map(|action| match action {
+            Action::Send { message, .. } => borsh::object_length(message).unwrap_or(0),
+            _ => 0,
+        });
+        sizes.sum()
+    }
+
+    pub(crate) fn clear_timers(&mut self) {
+        self.deadline = Micros::MAX;
+    }
+
+    pub(crate) fn wake_at(&mut self, time: Micros) {
+        self.deadline = self.deadline.min(time);
+    }
+
+    /// Returns whether `time` has come, and otherwise schedules a poll for it.
+    pub(crate) fn is_due(&mut self, now: Micros, time: Micros) -> bool {
+        if now < time {
+            self.wake_at(time);
         }
-        self.records.push(Action::Append { view, record });
+        now >= time
+    }
+
+    pub(crate) fn get_deadline(&self) -> Micros {
+        self.deadline
     }
 
     pub(crate) fn take_actions(&mut self) -> Vec<Action> {
-        let mut actions = Vec::new();
-        if !std::mem::take(&mut self.must_hold_commands) {
-            actions.append(&mut self.commands);
+        if self.is_persist_due() {
+            self.actions.push(Action::Persist(self.sequence));
+            self.sequence += 1;
         }
-        actions.append(&mut self.before_sync);
-        actions.append(&mut self.records);
-        if std::mem::take(&mut self.needs_sync) || self.unsynced_bytes > MAX_UNSYNCED_BYTES {
-            self.unsynced_bytes = 0;
-            actions.push(Action::Sync);
-        }
-        actions.append(&mut self.commands);
-        actions.append(&mut self.after_sync);
-        actions
+        std::mem::take(&mut self.actions)
     }
 }

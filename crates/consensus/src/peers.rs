@@ -1,232 +1,158 @@
-//! What this replica knows of each peer, and how much work each may cause.
+//! What a replica knows about each peer, and the work that each may cause.
 
 use crate::clocks::WallClock;
 use crate::message::Heartbeat;
+use crate::timing::{IGNORE_DURATION, MAX_HOP_BOUND, ROUND_TRIP_SAMPLE_COUNT, SILENCE_TIMEOUT};
 use crate::token_bucket::TokenBucket;
 use crate::{MILLISECOND, Micros, SECOND, Settings};
+use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
+use std::sync::Arc;
 use vumara_protocol::{
-    AGREEMENT_QUORUM, Certificate, DeviceRoster, MAX_FAULTY_COUNT, REPLICA_COUNT, ReplicaId,
-    ReplicaMask, Vote,
+    DeviceRoster, EquivocationProof, MAX_FAULTY_COUNT, REPLICA_COUNT, ReplicaId, ReplicaMask,
+    TickStatement,
 };
 
-/// A peer that sent something that no correct replica sends is ignored for this long.
-const BAN_DURATION: Micros = SECOND;
-/// A new link may come from a repaired process, so it shortens a ban to this. It does not end the
-/// ban, because a faulty peer can reconnect at will.
-const MIN_BAN_DURATION: Micros = 250 * MILLISECOND;
-/// A replica that sends nothing for this long is stalled, and after the maximum it is down.
-pub(crate) const MIN_STALL_DURATION: Micros = 40 * MILLISECOND;
-const MAX_STALL_DURATION: Micros = SECOND;
-const LOWEST_ROUND_TRIP_PERIOD: Micros = 5 * SECOND;
-const MAX_ROUND_TRIP: Micros = 250 * MILLISECOND;
-/// The rate of messages that cost a signature check or a response, outside the voting path.
-const AUXILIARY_MESSAGES_PER_S: u64 = 200;
-const REFUSALS_PER_S: u64 = 2_000;
-/// A faulty peer can always draw what a catch-up does, so the budgets follow the roster. The burst
-/// of 128 bytes per device lets one peer serve a snapshot and the batches after it.
-const SUSTAINED_BYTES_PER_DEVICE_PER_S: u64 = 16;
-const MIN_SUSTAINED_BYTES_PER_S: u64 = 1 << 20;
-/// The peak rate is at most this multiple of the sustained one.
+/// Signatures outside ticks. A correct peer sends about 10 a second, and 64 certificates at once
+/// to a replica that is catching up.
+const SIGNATURES_PER_S: u64 = 500;
+/// Batches and snapshots. Each device yields about 4 bytes of batches a second.
+const BULK_BYTES_PER_DEVICE_PER_S: u64 = 16;
+/// A snapshot of 48 bytes per device then takes a twelfth of a second from 6 peers.
 const PEAK_RATE_FACTOR: u64 = 6;
-const SUSTAINED_BURST_DURATION: Micros = 8 * SECOND;
+/// Repairs of ticks. Each device yields about 2 bytes a second in one owner's sets.
+const REPAIR_BYTES_PER_DEVICE_PER_S: u64 = 4;
+const MIN_BYTES_PER_S: u64 = 2 << 20;
 
 #[derive(Debug)]
 pub(crate) struct Peer {
-    /// `None` while the link is down.
-    pub(crate) heard_at: Option<Micros>,
-    /// When a heartbeat last showed that the peer hears this replica.
-    echoed_at: Micros,
-    pub(crate) is_voting: bool,
-    pub(crate) suspected: ReplicaMask,
-    pub(crate) final_view: u64,
-    pub(crate) restart_nonce: Option<u64>,
-    pub(crate) newest_vote: Option<Vote>,
-    /// Forwarded certificates that are not verified yet.
-    pub(crate) certificates: Vec<Certificate>,
-    pub(crate) auxiliary_budget: TokenBucket,
-    pub(crate) serving_budget: TokenBucket,
-    /// Limits a peer that keeps requesting, which no catch-up needs.
-    pub(crate) sustained_serving_budget: TokenBucket,
-    pub(crate) refusal_budget: TokenBucket,
+    /// The newest heartbeat, and when it arrived.
+    heartbeat: Option<(Micros, Heartbeat)>,
+    round_trips: VecDeque<Micros>,
+    /// The median of `round_trips`.
     pub(crate) round_trip: Micros,
-    /// The start of the current period, and the lowest round trips of the previous and the current one.
-    lowest_round_trips: (Option<Micros>, [Micros; 2]),
+    ignored_until: Micros,
     pub(crate) violation_count: u64,
-    /// The start and duration of the last ban.
-    ban: (Micros, Micros),
-    /// Its clock minus this replica's monotonic clock, from the least delayed start-up answer.
-    clock_offset_ms: Option<i128>,
-    /// From its last heartbeat.
-    pub(crate) wall_clock: Option<WallClock>,
-    /// The `sent_at` of the last heartbeat, and its arrival time.
-    last_heartbeat: Option<(Micros, Micros)>,
+    pub(crate) excluded_set_count: u64,
+    /// Unverified. It lets the peer find out after a restart that its disk is old.
+    pub(crate) last_vote: Option<Arc<TickStatement>>,
+    /// The tick of its last abstention.
+    pub(crate) abstained_tick: u64,
+    pub(crate) equivocation: Option<EquivocationProof>,
+    pub(crate) signature_budget: TokenBucket,
+    pub(crate) repair_budget: TokenBucket,
+    /// The peak rate and the sustained rate.
+    pub(crate) bulk_budgets: [TokenBucket; 2],
 }
 
 impl Peer {
-    pub(crate) fn is_banned(&self, now: Micros) -> bool {
-        now < self.ban.0 + self.ban.1
+    pub(crate) fn is_ignored(&self, now: Micros) -> bool {
+        now < self.ignored_until
     }
 
-    pub(crate) fn ban(&mut self, now: Micros) {
+    /// Ignores the peer for a while, because it sent something that no correct replica sends.
+    pub(crate) fn record_violation(&mut self, now: Micros) {
         self.violation_count += 1;
-        self.ban = (now, BAN_DURATION);
-        self.heard_at = None;
-        self.certificates.clear();
+        self.ignored_until = now + IGNORE_DURATION;
     }
 
-    pub(crate) fn shorten_ban(&mut self) {
-        self.ban.1 = self.ban.1.min(MIN_BAN_DURATION);
-    }
-
-    pub(crate) fn record_clock(&mut self, now: Micros, clock_ms: u64) {
-        let offset_ms = i128::from(clock_ms) - i128::from(now / MILLISECOND);
-        self.clock_offset_ms = self.clock_offset_ms.max(Some(offset_ms));
-    }
-
-    pub(crate) fn record_suspected(&mut self, suspected: ReplicaMask) {
-        let is_valid = suspected.len() <= MAX_FAULTY_COUNT;
-        self.suspected = if is_valid {
-            suspected
-        } else {
-            ReplicaMask::default()
-        };
-    }
-
-    pub(crate) fn record_heartbeat(&mut self, now: Micros, heartbeat: &Heartbeat) {
-        self.record_suspected(heartbeat.suspected);
-        self.is_voting = heartbeat.is_voting;
-        self.final_view = heartbeat.final_view;
-        self.wall_clock = Some(WallClock::new(now, heartbeat.wall_clock_ms));
-        self.last_heartbeat = Some((heartbeat.sent_at, now));
-        if heartbeat.is_voting {
-            self.restart_nonce = None;
-        }
-        if let Some(sample) = now
-            .checked_sub(heartbeat.echo)
-            .filter(|_| heartbeat.echo != 0)
-        {
-            self.echoed_at = now;
-            self.round_trip = (self.round_trip * 7 + sample.min(MAX_ROUND_TRIP)) / 8;
-            self.record_lowest_round_trip(now, sample);
-        }
-    }
-
-    fn record_lowest_round_trip(&mut self, now: Micros, sample: Micros) {
-        let (started_at, [previous, current]) = &mut self.lowest_round_trips;
-        match *started_at {
-            None => (*started_at, *previous, *current) = (Some(now), sample, sample),
-            Some(start) if now > start + LOWEST_ROUND_TRIP_PERIOD => {
-                (*started_at, *previous, *current) = (Some(now), *current, sample);
+    pub(crate) fn record_heartbeat(&mut self, now: Micros, heartbeat: Heartbeat) {
+        if (1..=now).contains(&heartbeat.returned_at) {
+            if self.round_trips.len() == ROUND_TRIP_SAMPLE_COUNT {
+                self.round_trips.pop_front();
             }
-            Some(_) => *current = sample.min(*current),
+            (self.round_trips).push_back((now - heartbeat.returned_at).min(2 * MAX_HOP_BOUND));
+            let mut samples = Vec::from(self.round_trips.clone());
+            samples.sort_unstable();
+            self.round_trip = samples[(samples.len() - 1) / 2];
         }
+        self.heartbeat = Some((now, heartbeat));
     }
 
-    pub(crate) fn take_echo(&mut self, now: Micros) -> Micros {
-        self.last_heartbeat
-            .take()
-            .map_or(0, |(sent_at, received_at)| {
-                sent_at.saturating_add(now.saturating_sub(received_at))
-            })
+    /// Returns the peer's heartbeat and its age since it was sent, unless the peer is silent.
+    pub(crate) fn get_heartbeat(&self, now: Micros) -> Option<(Micros, &Heartbeat)> {
+        let (arrived_at, heartbeat) = self.heartbeat.as_ref()?;
+        let held_duration = now.saturating_sub(*arrived_at);
+        (held_duration < SILENCE_TIMEOUT).then_some((held_duration + self.get_hop(), heartbeat))
     }
+
+    pub(crate) fn get_hop(&self) -> Micros {
+        self.round_trip / 2
+    }
+
+    /// Returns [`Heartbeat::returned_at`] for a heartbeat to this peer.
+    pub(crate) fn compute_returned_at(&self, now: Micros) -> Micros {
+        let heartbeat = self.heartbeat.as_ref().filter(|_| self.get_heartbeat(now).is_some());
+        heartbeat.map_or(0, |(arrived_at, heartbeat)| {
+            heartbeat.sent_at.saturating_add(now.saturating_sub(*arrived_at))
+        })
+    }
+
+    pub(crate) fn get_wall_clock(&self, now: Micros) -> Option<WallClock> {
+        let (age, heartbeat) = self.get_heartbeat(now)?;
+        Some(WallClock::new(now, heartbeat.wall_clock_ms.saturating_add(age / MILLISECOND)))
+    }
+}
+
+/// Returns the greatest of `values` that a correct replica has reached.
+pub(crate) fn find_third_highest(values: impl Iterator<Item = u64>) -> Option<u64> {
+    let mut values: smallvec::SmallVec<[u64; REPLICA_COUNT]> = values.collect();
+    values.sort_unstable();
+    values.into_iter().nth_back(MAX_FAULTY_COUNT)
 }
 
 #[derive(Debug)]
 pub(crate) struct Peers {
+    own: ReplicaId,
     peers: [Peer; REPLICA_COUNT],
-    /// All replicas but this one.
-    pub(crate) all: ReplicaMask,
 }
 
 impl Peers {
     pub(crate) fn new(own: ReplicaId, settings: &Settings, roster: &DeviceRoster) -> Self {
-        let sustained_rate = (u64::from(roster.device_count()) * SUSTAINED_BYTES_PER_DEVICE_PER_S)
-            .max(MIN_SUSTAINED_BYTES_PER_S);
+        let scale_rate = |rate: u64| (u64::from(roster.device_count()) * rate).max(MIN_BYTES_PER_S);
+        let sustained_rate = scale_rate(BULK_BYTES_PER_DEVICE_PER_S);
         let peak_rate = (PEAK_RATE_FACTOR * sustained_rate).min(settings.serving_bytes_per_s);
-        Self {
-            peers: std::array::from_fn(|_| Peer {
-                heard_at: None,
-                echoed_at: 0,
-                is_voting: false,
-                suspected: ReplicaMask::default(),
-                final_view: 0,
-                restart_nonce: None,
-                newest_vote: None,
-                certificates: Vec::new(),
-                auxiliary_budget: TokenBucket::new(AUXILIARY_MESSAGES_PER_S, 100 * MILLISECOND),
-                serving_budget: TokenBucket::new(peak_rate, 20 * MILLISECOND),
-                sustained_serving_budget: TokenBucket::new(
-                    sustained_rate,
-                    SUSTAINED_BURST_DURATION,
-                ),
-                refusal_budget: TokenBucket::new(REFUSALS_PER_S, 100 * MILLISECOND),
-                round_trip: 0,
-                lowest_round_trips: (None, [0; 2]),
-                violation_count: 0,
-                ban: (0, 0),
-                clock_offset_ms: None,
-                wall_clock: None,
-                last_heartbeat: None,
-            }),
-            all: ReplicaId::all().filter(|replica| *replica != own).collect(),
-        }
+        let peers = std::array::from_fn(|_| Peer {
+            heartbeat: None,
+            round_trips: VecDeque::new(),
+            round_trip: 0,
+            ignored_until: 0,
+            violation_count: 0,
+            excluded_set_count: 0,
+            last_vote: None,
+            abstained_tick: 0,
+            equivocation: None,
+            signature_budget: TokenBucket::new(SIGNATURES_PER_S, SECOND / 10),
+            repair_budget: TokenBucket::new(scale_rate(REPAIR_BYTES_PER_DEVICE_PER_S), SECOND),
+            bulk_budgets: [
+                TokenBucket::new(peak_rate, SECOND / 50),
+                TokenBucket::new(sustained_rate, 8 * SECOND),
+            ],
+        });
+        Self { own, peers }
     }
 
-    /// The peers that were heard from within `silence_limit`.
-    pub(crate) fn find_live(&self, now: Micros, silence_limit: Micros) -> ReplicaMask {
-        (self.all.iter())
-            .filter(|peer| {
-                self[*peer]
-                    .heard_at
-                    .is_some_and(|time| now <= time + silence_limit)
-            })
-            .collect()
+    pub(crate) fn iter_ids(&self) -> impl Iterator<Item = ReplicaId> + use<> {
+        ReplicaMask::of(self.own).complement().iter()
     }
 
-    /// The peers that stopped echoing heartbeats over `silence_limit` before the third most recent
-    /// echo. A stall of this replica stops all echoes, and so blames nobody.
-    pub(crate) fn find_unreachable(&self, silence_limit: Micros) -> ReplicaMask {
-        let reference = self.select_third_highest(|peer| peer.echoed_at);
-        (self.all.iter())
-            .filter(|peer| self[*peer].echoed_at + silence_limit < reference)
-            .collect()
+    /// Iterates over the heartbeats of the peers that are not silent, with their ages.
+    pub(crate) fn iter_heartbeats(&self, now: Micros) -> impl Iterator<Item = (Micros, &Heartbeat)> {
+        self.peers.iter().filter_map(move |peer| peer.get_heartbeat(now))
     }
 
-    /// Returns whether any voting peer is stalled, or has a round trip of two such stalls.
-    pub(crate) fn is_any_delayed(&self, now: Micros) -> bool {
-        self.peers.iter().filter(|peer| peer.is_voting).any(|peer| {
-            (peer.heard_at.map(|time| now.saturating_sub(time))).is_some_and(|silence| {
-                silence < MAX_STALL_DURATION
-                    && silence.max(peer.round_trip / 2) > MIN_STALL_DURATION
-            })
-        })
+    /// Returns the peers that are not silent, nearest first.
+    pub(crate) fn list_live(&self, now: Micros) -> Vec<ReplicaId> {
+        let is_live = |id: &ReplicaId| self[*id].get_heartbeat(now).is_some();
+        let mut live: Vec<_> = self.iter_ids().filter(is_live).collect();
+        live.sort_by_key(|id| self[*id].round_trip);
+        live
     }
 
-    /// The fourth lowest of the peers' clock offsets. Neither 2 faulty peers and a slow clock can
-    /// lower it, nor faulty peers raise it once 4 correct ones have answered.
-    pub(crate) fn compute_clock_offset(&self) -> Option<i128> {
-        let mut offsets: Vec<_> = (self.peers.iter())
-            .filter_map(|peer| peer.clock_offset_ms)
-            .collect();
-        offsets.sort_unstable();
-        offsets.get(MAX_FAULTY_COUNT + 1).copied()
-    }
-
-    /// The smoothed round trip, including the time that busy replicas take to read a message.
-    pub(crate) fn compute_round_trip(&self) -> Micros {
-        self.select_third_highest(|peer| peer.round_trip)
-    }
-
-    /// The lowest recent round trip, which load does not raise.
-    pub(crate) fn compute_network_round_trip(&self) -> Micros {
-        self.select_third_highest(|peer| peer.lowest_round_trips.1.into_iter().min().unwrap_or(0))
-    }
-
-    /// Faulty peers cannot raise the result above a correct one's value.
-    fn select_third_highest(&self, get_value: impl Fn(&Peer) -> Micros) -> Micros {
-        let mut values = self.peers.each_ref().map(get_value);
-        *values.select_nth_unstable(AGREEMENT_QUORUM - 1).1
+    /// Returns the round trip to the fourth nearest live peer, which a quorum cannot do without.
+    pub(crate) fn compute_quorum_round_trip(&self, live: &[ReplicaId]) -> Micros {
+        let peer = live.get(REPLICA_COUNT - MAX_FAULTY_COUNT - 2).or(live.last());
+        peer.map_or(0, |id| self[*id].round_trip)
     }
 }
 

@@ -9,7 +9,7 @@ use vumara_protocol::{EquivocationProof, ReplicaId};
 pub enum Phase {
     /// It has not passed the start-up rule yet.
     Starting,
-    /// It is starting without its vote history, so 5 other replicas must finalize a batch for it.
+    /// It is starting without its vote history, so 5 other replicas must decide a tick for it.
     HistoryLost,
     /// It votes.
     Voting,
@@ -22,14 +22,12 @@ pub struct PeerStatus {
     pub replica: ReplicaId,
     /// Whether it was heard from recently.
     pub is_live: bool,
-    /// Whether the reporting replica suspects it as a leader.
-    pub is_suspected: bool,
-    /// Whether 5 replicas suspect it, so that its views are skipped.
-    pub is_skipped: bool,
-    /// The smoothed round trip time.
+    /// The median of the recent round trip times.
     pub round_trip_us: u64,
     /// Its wall clock minus the reporting replica's, less the one-way delay. Zero unless it is live.
     pub clock_offset_ms: i64,
+    /// The applied ticks that excluded its set.
+    pub excluded_set_count: u64,
     /// The batches for which its answers differed from those of 3 other replicas.
     pub outvoted_count: u64,
     /// Its messages that no correct replica sends.
@@ -43,16 +41,14 @@ pub struct PeerStatus {
 pub struct NodeStatus {
     /// See [`Phase`].
     pub phase: Phase,
-    /// The current view.
-    pub view: u64,
+    /// The last applied tick.
+    pub tick: u64,
     /// The highest height known to be final.
     pub final_height: u64,
     /// The time of that batch.
     pub final_time_ms: u64,
-    /// The time since the final height last rose, or since the start.
+    /// The time since a tick was last applied, or since the start.
     pub final_age_ms: u64,
-    /// This replica's wall clock minus the median of the live replicas' wall clocks.
-    pub clock_offset_ms: i64,
     /// The height of the executed state.
     pub executed_height: u64,
     /// The height of the newest checkpoint that 5 replicas, including this one, have synced.
@@ -61,12 +57,20 @@ pub struct NodeStatus {
     pub is_transferring: bool,
     /// The snapshots restored from peers since the start.
     pub transfer_count: u64,
-    /// The current view timeout.
-    pub timeout_us: u64,
-    /// The views that timed out since the start.
-    pub timeout_count: u64,
-    /// The inputs in the pool.
+    /// The current time between two ticks.
+    pub tick_interval_us: u64,
+    /// The current hop bound Δ.
+    pub hop_bound_us: u64,
+    /// The ticks since the start that needed a third ballot, because messages were not timely.
+    pub split_tick_count: u64,
+    /// The inputs that wait to be listed.
     pub pending_input_count: u64,
+    /// Whether inputs have been waiting to be listed for the whole of the last second.
+    pub is_overloaded: bool,
+    /// The reports that a newer one replaced while the replica was overloaded.
+    pub shed_input_count: u64,
+    /// This replica's wall clock minus the median of the live replicas' wall clocks.
+    pub clock_offset_ms: i64,
     /// Why the replica signs no answers until it has restored its state from peers.
     pub execution_alarm: Option<String>,
     /// How often `execution_alarm` was raised since the start.

@@ -27,10 +27,10 @@ impl TokenBucket {
         self.refilled_at = self.refilled_at.max(now) + token_count * SECOND / self.tokens_per_s;
     }
 
-    pub(crate) fn try_spend_token(&mut self, now: Micros) -> bool {
+    pub(crate) fn try_spend_tokens(&mut self, now: Micros, token_count: u64) -> bool {
         let has_tokens = self.has_tokens(now);
         if has_tokens {
-            self.spend_tokens(now, 1);
+            self.spend_tokens(now, token_count);
         }
         has_tokens
     }

@@ -38,11 +38,6 @@ impl ReplicaId {
         (0..REPLICA_COUNT as u8).map(Self)
     }
 
-    /// Returns the replica that proposes in `view`.
-    pub const fn leader_of(view: u64) -> Self {
-        Self((view % REPLICA_COUNT as u64) as u8)
-    }
-
     /// The index, for use with arrays of length [`REPLICA_COUNT`].
     pub const fn index(self) -> usize {
         self.0 as usize
@@ -72,7 +67,7 @@ impl fmt::Display for ReplicaId {
 }
 
 /// A set of replicas: bit `i` is replica `i`. Bit 7 is ignored.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct ReplicaMask(pub u8);
 
 impl ReplicaMask {

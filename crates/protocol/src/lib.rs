@@ -19,6 +19,7 @@ pub mod prefetch;
 mod reader;
 mod roster;
 mod signature;
+mod tick_statement;
 mod vote;
 
 pub use answer::{
@@ -45,4 +46,5 @@ pub use signature::{
     Ed25519Verifier, KEY_ACTIVATION_TICKS, PublicKey, Signature, SignatureDomain, SignedMessage,
     Signer, SigningKey, Verifier,
 };
-pub use vote::{Certificate, EquivocationProof, Statement, Vote};
+pub use tick_statement::{Ballot, Claim, EquivocationProof, MAX_BALLOT, TickStatement};
+pub use vote::{Certificate, Statement, Vote};

@@ -1,4 +1,4 @@
-//! Votes and certificates of the agreement.
+//! Votes on batches, and the certificates that prove a batch final.
 
 use crate::{
     AGREEMENT_QUORUM, BatchId, CertificateError, Cluster, Identity, ReplicaId, Signature,
@@ -24,12 +24,11 @@ use serde::{Deserialize, Serialize};
 )]
 #[serde(rename_all = "snake_case")]
 pub enum Statement {
-    /// The batch is a valid proposal, and its body is on the signer's disk. The leader's vote is
-    /// also its signature on the proposal.
+    /// Only in stored data of version 1: the batch may have become final.
     Notarize(BatchId),
-    /// The batch is notarized, and the signer will never nullify its view.
+    /// The batch is final, and the signer's disk holds what leads to it.
     Finalize(BatchId),
-    /// This view may be skipped, and the signer will never finalize it.
+    /// Only in stored data of version 1: this view has no batch.
     Nullify(u64),
 }
 
@@ -40,19 +39,6 @@ impl Statement {
             Self::Notarize(batch) | Self::Finalize(batch) => batch.view,
             Self::Nullify(view) => *view,
         }
-    }
-
-    /// Returns whether no correct replica signs both statements.
-    pub fn conflicts_with(&self, other: &Self) -> bool {
-        self.view() == other.view()
-            && match (self, other) {
-                (Self::Notarize(first), Self::Notarize(second))
-                | (Self::Finalize(first), Self::Finalize(second)) => first != second,
-                (Self::Finalize(_), Self::Nullify(_)) | (Self::Nullify(_), Self::Finalize(_)) => {
-                    true
-                }
-                _ => false,
-            }
     }
 }
 
@@ -99,7 +85,7 @@ impl Vote {
     }
 }
 
-/// Five votes for one statement: a notarization, a finalization or a nullification.
+/// Five votes for one statement.
 #[derive(
     Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
@@ -128,39 +114,5 @@ impl Certificate {
             signer,
             signature,
         })
-    }
-}
-
-/// Two conflicting votes of one replica. Anyone can verify it from the public keys.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-)]
-pub struct EquivocationProof {
-    /// One vote.
-    pub first: Vote,
-    /// A vote of the same signer that conflicts with `first`.
-    pub second: Vote,
-}
-
-impl EquivocationProof {
-    /// Returns the replica that the proof convicts.
-    pub fn verify(&self, cluster: &Cluster) -> Result<ReplicaId, CertificateError> {
-        let Self { first, second } = self;
-        if first.signer != second.signer || !first.statement.conflicts_with(&second.statement) {
-            return Err(CertificateError::NoConflict);
-        }
-        if !first.is_valid(cluster) || !second.is_valid(cluster) {
-            return Err(CertificateError::InvalidSignature);
-        }
-        Ok(first.signer)
     }
 }

@@ -1,327 +1,205 @@
-//! One replica's ordering logic: it connects the parts of this crate.
+//! One replica's ordering logic: it connects the components of this crate.
 
-mod input_sets;
-mod liveness;
+mod applying;
 mod receiving;
-mod recovery;
-mod serving;
-mod slow_disks;
-mod voting;
+mod reporting;
+mod ticking;
 
-use crate::agreement::Agreement;
-use crate::chain::Chain;
-use crate::checkpoints::Checkpoints;
 use crate::clocks::{HeightAges, WallClock};
-use crate::execution_tracker::ExecutionTracker;
-use crate::fetcher::Fetcher;
-use crate::message::Proposal;
+use crate::finality::FinalityVotes;
+use crate::history::History;
+use crate::ledger::Ledger;
+use crate::lister::Lister;
+use crate::message::{Request, Response};
 use crate::outbox::Outbox;
-use crate::pacemaker::Pacemaker;
 use crate::peers::Peers;
-use crate::pool::Pool;
-use crate::proposals::ProposalBuffer;
-use crate::results::ResultComparison;
-use crate::set_collector::SetCollector;
-use crate::stalls::StallDetector;
-use crate::startup::Startup;
-use crate::suspicion::Suspicion;
-use crate::throttle::Throttle;
-use crate::transfer::SnapshotTransfer;
-use crate::votes::VoteKeeper;
-use crate::{
-    Action, Horizon, Limits, LogRecord, MILLISECOND, Micros, NodeStatus, PeerStatus, Phase,
-    Settings, StartState,
-};
-use std::collections::VecDeque;
-use std::sync::Arc;
-use vumara_protocol::{BatchId, Identity, InputList, ReplicaId, ReplicaMask};
+use crate::reservation::Participation;
+use crate::tick_clock::TickClock;
+use crate::tick_table::TickTable;
+use crate::timing::FIRST_TICK;
+use crate::{Action, ExecutionEvent, Limits, LogRecord, Micros, Reservation, Settings, StartState};
+use vumara_protocol::{BatchId, Certificate, Claim, Identity, InputList, Statement};
 
-/// A busy replica collects its arrivals while it waits for the leader, not when the proposal is there.
-const BUSY_POOL_INPUT_COUNT: usize = 4_096;
-const BUSY_POLL_INTERVAL: Micros = 2 * MILLISECOND;
-
-/// The timers of the current view.
+/// How far the replica has come with each of its recurring tasks.
 #[derive(Debug, Default)]
-struct Round {
-    view: u64,
-    /// Without backoff and the allowance for stalls. `None` until the input set is due.
-    timeout_at: Option<Micros>,
-    /// What `timeout_at` lacks of the base timeout.
-    timeout_discount: Micros,
-    /// The leader keeps it for links that come up during the view.
-    own_proposal: Option<Arc<Proposal>>,
-    resend_at: Micros,
-    /// The proposal that this replica made or voted for.
-    proposal: Option<BatchId>,
-    /// Whether the previous view was notarized, so that the inputs it left out count as rejected.
-    follows_notarization: bool,
-}
-
-/// An input set that was sent before the view preceding `view` had ended.
-#[derive(Clone, Copy, Debug)]
-struct EarlySet {
-    view: u64,
-    parent: BatchId,
-    sent_at: Micros,
-    input_count: usize,
+struct Cursors {
+    /// The highest tick that the clock has started.
+    started_tick: u64,
+    /// The highest tick whose set this replica has sent or left out.
+    listed_tick: u64,
+    /// The newest committed batch that ends a period, until this replica votes on it.
+    unsigned_batch: Option<BatchId>,
+    /// Execution answers once it has reached this height, which was the newest at admission.
+    min_reply_height: Option<u64>,
+    applied_at: Micros,
+    /// Whether the last applied tick counted no set.
+    is_applied_tick_empty: bool,
+    heartbeat_at: Micros,
+    repair_at: Micros,
+    repair_count: usize,
+    split_tick_count: u64,
 }
 
 /// The ordering state machine of one replica.
 ///
 /// A driver calls the `handle_*` methods and [`Node::add_inputs`] for everything that is ready,
-/// then [`Node::poll`], and performs the returned actions in order before it calls anything but
-/// [`Node::record_sync`]. It polls again no later than [`Node::next_deadline`].
+/// then [`Node::poll`], and performs the returned actions in order. It polls again no later than
+/// [`Node::next_deadline`].
 #[derive(Debug)]
 pub struct Node {
     identity: Identity,
-    settings: Settings,
     limits: Limits,
     outbox: Outbox,
-    deadline: Micros,
+    peers: Peers,
+    clock: TickClock,
     wall_clock: WallClock,
     height_ages: HeightAges,
+    lister: Lister,
+    ticks: TickTable,
+    participation: Participation,
+    ledger: Ledger,
+    finality: FinalityVotes,
+    history: History,
+    /// See [`crate::message::InputSet::predecessor`].
+    predecessor: Option<Certificate>,
+    cursors: Cursors,
+}
 
-    pool: Pool,
-    collector: SetCollector,
-    proposals: ProposalBuffer,
-    agreement: Agreement,
-    votes: VoteKeeper,
-    round: Round,
-    early_set: Option<EarlySet>,
-    finalize_delay: slow_disks::FinalizeDelay,
-    stalls: StallDetector,
-    pacemaker: Pacemaker,
-    throttle: Throttle,
-    timeout_count: u64,
-    /// When the last proposal arrived. All replicas pace the next view from it.
-    proposed_at: Micros,
-    finalized_at: Micros,
-    /// Since when a certificate is missing, or when it was last requested.
-    certificate_request_at: Option<Micros>,
-
-    peers: Peers,
-    suspicion: Suspicion,
-    /// The peers that are not live, do not hear this replica, or do not vote.
-    silent: ReplicaMask,
-    suspected: ReplicaMask,
-    has_unsent_suspects: bool,
-    heartbeat_at: Micros,
-    /// Peers whose link came up, and that are sent the current state in the next poll.
-    new_links: ReplicaMask,
-
-    chain: Chain,
-    fetcher: Fetcher,
-    /// Whether a response has just revealed older missing batches, which cannot be on their way.
-    is_fetching_ancestors: bool,
-    execution: ExecutionTracker,
-    is_replying: bool,
-    results: ResultComparison,
-    unsent_results: VecDeque<(u64, u64)>,
-    checkpoints: Checkpoints,
-    checkpoint_request_at: Micros,
-    stable_height: u64,
-    transfer: Option<SnapshotTransfer>,
-    transfer_count: u64,
-    /// The height of a transferred snapshot that is not yet synced.
-    unsaved_height: Option<u64>,
-
-    horizon: Horizon,
-    /// `None` once the replica votes.
-    startup: Option<Startup>,
-    restart_nonce: u64,
-    started_at: Micros,
-    start_request_at: Micros,
+fn find_reservation(records: &[LogRecord]) -> Reservation {
+    let reservation = records.iter().rev().find_map(|record| match record {
+        LogRecord::Reservation(reservation) => Some(*reservation),
+        LogRecord::Version1Horizon(_, is_history_lost) => Some(Reservation {
+            is_history_lost: *is_history_lost,
+            ..Reservation::default()
+        }),
+        _ => None,
+    });
+    reservation.unwrap_or_default()
 }
 
 impl Node {
     /// Creates the node of a replica that starts at time `now`.
     pub fn new(identity: Identity, settings: Settings, start: StartState, now: Micros) -> Self {
-        let cluster = &identity.cluster;
-        let limits = Limits::new(&cluster.roster);
-        let snapshot = start.snapshot.as_ref();
-        let base = snapshot
-            .map_or(cluster.genesis, |image| image.checkpoint)
-            .batch;
-        let bodies = start.records.iter().filter_map(|record| match record {
-            LogRecord::Batch(batch) => Some(batch.clone()),
-            _ => None,
+        let (own, roster) = (identity.replica, identity.cluster.roster);
+        let limits = Limits::new(&roster);
+        let mut outbox = Outbox::new(own);
+        let reservation = find_reservation(&start.records);
+        let statements = start.records.iter().flat_map(|record| match record {
+            LogRecord::Statements(statements) => &statements[..],
+            _ => &[],
         });
+        let mut peers = Peers::new(own, &settings, &roster);
+        let mut own_votes = Vec::new();
+        for vote in statements.filter(|held| matches!(held.claim, Claim::Votes { .. })) {
+            if vote.signer != own {
+                peers[vote.signer].last_vote = Some(vote.clone());
+            } else if vote.tick > reservation.base.view {
+                own_votes.push(vote.signature);
+            }
+        }
+        // The nonce becomes public, so the secret seed is derived from a signature of it.
+        let seed_signature = identity.signer.sign_message(&start.restart_nonce.to_le_bytes());
+        let seed = u64::from_le_bytes(seed_signature.0.as_chunks().0[4]);
         let mut node = Self {
-            settings,
             limits,
-            outbox: Outbox::default(),
-            deadline: now,
+            peers,
+            clock: TickClock::new(settings, now),
             wall_clock: WallClock::new(now, start.wall_clock_ms),
             height_ages: HeightAges::default(),
-            pool: Pool::new(cluster.roster, limits),
-            collector: SetCollector::default(),
-            proposals: ProposalBuffer::default(),
-            agreement: Agreement::new(base),
-            votes: VoteKeeper::default(),
-            round: Round::default(),
-            early_set: None,
-            finalize_delay: Default::default(),
-            stalls: StallDetector::default(),
-            pacemaker: Pacemaker::new(settings),
-            throttle: Throttle::default(),
-            timeout_count: 0,
-            proposed_at: now,
-            finalized_at: now,
-            certificate_request_at: None,
-            peers: Peers::new(identity.replica, &settings, &cluster.roster),
-            suspicion: Suspicion::default(),
-            silent: ReplicaMask::default(),
-            suspected: ReplicaMask::default(),
-            has_unsent_suspects: false,
-            heartbeat_at: now,
-            new_links: ReplicaMask::default(),
-            chain: Chain::new(base, bodies),
-            fetcher: Fetcher::default(),
-            is_fetching_ancestors: false,
-            execution: ExecutionTracker::default(),
-            is_replying: false,
-            results: ResultComparison::default(),
-            unsent_results: VecDeque::new(),
-            checkpoints: Checkpoints::default(),
-            checkpoint_request_at: now,
-            stable_height: 0,
-            transfer: None,
-            transfer_count: 0,
-            unsaved_height: None,
-            horizon: Horizon::default(),
-            startup: Some(Startup::default()),
-            restart_nonce: start.restart_nonce,
-            started_at: now,
-            start_request_at: now,
+            lister: Lister::new(roster, limits),
+            ticks: TickTable::new(own),
+            participation: Participation::new(reservation, start.restart_nonce, &own_votes),
+            ledger: Ledger::new(reservation.base, seed),
+            finality: FinalityVotes::default(),
+            history: History::new(identity.clone(), &settings, start.snapshot, &mut outbox),
+            predecessor: None,
+            cursors: Cursors {
+                applied_at: now,
+                ..Cursors::default()
+            },
+            outbox,
             identity,
         };
-        node.replay_log(start.records);
-        if let Some(image) = start.snapshot {
-            node.restore_state(image.clone());
-            node.announce_snapshot(image);
-        }
+        node.restore_records(start.records);
         node
     }
 
-    /// Records that the wall clock shows `wall_clock_ms` at `now`. A driver calls it several times
-    /// a second. The wall clock only labels batches.
-    pub fn set_wall_clock(&mut self, now: Micros, wall_clock_ms: u64) {
-        self.wall_clock = WallClock::new(now, wall_clock_ms);
+    /// Reads the log newest first, so that batches below the snapshot also stay consecutive.
+    fn restore_records(&mut self, records: Vec<LogRecord>) {
+        let base = self.participation.get_base();
+        let chain = &mut self.history.chain;
+        for record in &records {
+            self.ticks.restore_record(base.view, record);
+            if let LogRecord::Version1Batch(batch) = record {
+                chain.add_candidate(batch.clone());
+            }
+        }
+        for record in records.into_iter().rev() {
+            match record {
+                LogRecord::Batch(batch) => drop(chain.add_batch(batch)),
+                LogRecord::Certificate(certificate) => {
+                    let view = certificate.statement.view();
+                    let is_highest = (self.predecessor.as_ref()).is_none_or(|held| held.statement.view() < view);
+                    if view < FIRST_TICK && is_highest && !matches!(certificate.statement, Statement::Nullify(_)) {
+                        self.predecessor = Some(certificate.clone());
+                    }
+                    if let Statement::Finalize(batch) = certificate.statement {
+                        chain.add_certificate(batch, certificate);
+                    }
+                }
+                _ => {}
+            }
+        }
+        chain.mark_final(base);
     }
 
     /// Pools `inputs`, which are authenticated and passed [`vumara_protocol::Input::validate`].
     pub fn add_inputs(&mut self, inputs: &InputList) {
-        self.pool.add_inputs(inputs);
+        self.lister.pool.add_inputs(inputs, self.ledger.get_applied_tick());
+    }
+
+    /// Reports that everything before the [`Action::Persist`] with `sequence` is durable.
+    pub fn handle_persisted(&mut self, sequence: u64) {
+        self.outbox.record_persisted(sequence);
+    }
+
+    /// Handles a report from execution or from the snapshot writer.
+    pub fn handle_execution_event(&mut self, now: Micros, event: ExecutionEvent) {
+        (self.history).handle_execution_event(now, event, &mut self.outbox);
+    }
+
+    /// Records a reading of the wall clock, in Unix time. It only labels batches.
+    pub fn set_wall_clock(&mut self, now: Micros, wall_clock_ms: u64) {
+        self.wall_clock = WallClock::new(now, wall_clock_ms);
     }
 
     /// Does all the work that is possible at `now`, and returns the actions to perform in order.
     #[must_use]
     pub fn poll(&mut self, now: Micros) -> Vec<Action> {
-        self.deadline = Micros::MAX;
-        (self.height_ages).record_final_height(now, self.agreement.finalized().height);
-        let round_trip = self.peers.compute_round_trip();
-        (self.pacemaker).record_conditions(now, round_trip, self.peers.is_any_delayed(now));
-        let live = self.find_live_peers(now);
-        let has_new_suspects = self.update_suspects(now, live);
-        self.adopt_certified_checkpoint();
-        self.update_throttle(now, live);
-        loop {
-            self.collect_certificates(now);
-            self.rebuild_certified_bodies(now);
-            self.commit_batches();
-            self.advance_startup(now);
-            // A vote of this replica may complete a certificate.
-            if !self.cast_next_vote(now, live) {
-                break;
-            }
-        }
-        self.advance_checkpoints(now);
-        self.advance_transfer(now, live);
-        self.dispatch_batches(now);
-        self.fetch_batches(now, live);
-        self.fetch_certificates(now, live);
-        self.resend_state(now);
-        self.send_heartbeats(now, has_new_suspects);
-        if self.pool.len() >= BUSY_POOL_INPUT_COUNT {
-            self.wake_at(now + BUSY_POLL_INTERVAL);
-        }
+        self.outbox.clear_timers();
+        // `now` may precede the arrival of this poll's messages, but not of the last one's.
+        (self.height_ages).record_final_height(now, self.ledger.get_tip().map_or(0, |tip| tip.height));
+        let live = self.peers.list_live(now);
+        self.release_persisted();
+        self.advance_clock(now, &live);
+        self.send_sets(now);
+        self.advance_ticks(now, &live);
+        self.apply_ticks(now);
+        self.advance_history(now, &live);
+        self.advance_startup(now);
+        self.repair_ticks(now, &live);
+        self.extend_reservation(now);
+        self.outbox.wake_at(self.ticks.get_deadline());
         self.outbox.take_actions()
     }
 
-    /// The latest time for the next call of [`Node::poll`].
+    /// The latest time for the next call of [`Node::poll`]. It may be in the past.
     pub fn next_deadline(&self) -> Micros {
-        self.deadline
+        self.outbox.get_deadline()
     }
 
-    /// The round trip of the network to the third most distant peer, whatever the load.
-    pub fn compute_network_round_trip(&self) -> Micros {
-        self.peers.compute_network_round_trip()
-    }
-
-    /// Describes the ordering state at `now`.
-    pub fn get_status(&self, now: Micros) -> NodeStatus {
-        let live = self.find_live_peers(now);
-        let finalized = self.agreement.finalized();
-        let get_clock_offset_ms = |replica: ReplicaId| {
-            let clock = self.peers[replica]
-                .wall_clock
-                .filter(|_| live.contains(replica));
-            clock.map_or(0, |clock| clock.compute_lead_ms(self.wall_clock))
-        };
-        let mut clock_offsets_ms: Vec<_> =
-            live.iter().map(get_clock_offset_ms).chain([0]).collect();
-        clock_offsets_ms.sort_unstable();
-        let describe_peer = |replica: ReplicaId| PeerStatus {
-            replica,
-            is_live: live.contains(replica) || replica == self.identity.replica,
-            is_suspected: self.suspected.contains(replica),
-            is_skipped: self.is_skipped(replica, live),
-            round_trip_us: self.peers[replica].round_trip,
-            clock_offset_ms: get_clock_offset_ms(replica),
-            outvoted_count: self.results.outvoted_counts[replica.index()],
-            violation_count: self.peers[replica].violation_count,
-            equivocation: self.suspicion.get_conviction(replica),
-        };
-        NodeStatus {
-            phase: match self.startup {
-                None => Phase::Voting,
-                Some(_) if self.horizon.is_history_lost => Phase::HistoryLost,
-                Some(_) => Phase::Starting,
-            },
-            view: self.agreement.view(),
-            final_height: finalized.height,
-            final_time_ms: finalized.time_ms,
-            final_age_ms: now.saturating_sub(self.finalized_at) / MILLISECOND,
-            clock_offset_ms: -clock_offsets_ms[clock_offsets_ms.len() / 2],
-            executed_height: self.execution.executed.height,
-            stable_height: self.stable_height,
-            is_transferring: self.transfer.is_some(),
-            transfer_count: self.transfer_count,
-            timeout_us: self.pacemaker.compute_base_timeout()
-                - (self.pacemaker).compute_discount(self.compute_network_round_trip(), 0),
-            timeout_count: self.timeout_count,
-            pending_input_count: self.pool.len() as u64,
-            execution_alarm: (self.execution.alarm.as_ref()).map(|alarm| alarm.reason.clone()),
-            execution_alarm_count: self.execution.alarm_count,
-            peers: ReplicaId::all().map(describe_peer).collect(),
-        }
-    }
-
-    fn wake_at(&mut self, time: Micros) {
-        self.deadline = self.deadline.min(time);
-    }
-
-    /// Returns whether `time` has come, and otherwise schedules a poll for it.
-    fn is_due(&mut self, now: Micros, time: Micros) -> bool {
-        if now < time {
-            self.wake_at(time);
-        }
-        now >= time
-    }
-
-    /// Ignores `peer` for a while, because it sent something that no correct replica sends.
-    fn ban_peer(&mut self, now: Micros, peer: ReplicaId, cause: &dyn std::fmt::Display) {
-        tracing::warn!(%peer, %cause, "ignoring a peer that broke the protocol");
-        self.peers[peer].ban(now);
+    /// Answers `request`, without any rate limit. A driver uses it for observers.
+    pub fn serve_request(&self, request: &Request) -> Response {
+        self.history.serve_request(request)
     }
 }

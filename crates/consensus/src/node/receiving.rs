@@ -1,242 +1,293 @@
-//! Stores what peers send, within a bound per peer. The costly work is left to `poll`.
+//! Checks each message from a peer against its limits, and hands it to the component that needs it.
 
 use super::Node;
 use crate::Micros;
-use crate::chain::Body;
-use crate::checkpoints::MAX_IMAGE_COUNT;
-use crate::message::{InputSet, Message, Proposal, Response, StartAnswer};
-use crate::results::MAX_RESULTS_PER_HEARTBEAT;
-use crate::votes::Accusation;
+use crate::history::serving::MAX_CERTIFICATES_PER_RESPONSE;
+use crate::history::{MAX_IMAGE_COUNT, MAX_RESULTS_PER_HEARTBEAT};
+use crate::message::{
+    Heartbeat, InputSet, MAX_STATEMENTS_PER_MESSAGE, Message, RepairRequest, Request, Response,
+};
+use crate::outbox::Outbox;
+use crate::tick::Tick;
+use crate::timing::{FIRST_TICK, PERIOD_TICKS, WINDOW_TICKS};
 use std::sync::Arc;
 use vumara_protocol::{
-    Batch, Certificate, CheckpointVote, EquivocationProof, REPLICA_COUNT, ReplicaId, ReplicaMask,
-    Signature, Vote,
+    AGREEMENT_QUORUM, Certificate, CheckpointVote, Claim, EquivocationProof, REPLICA_COUNT,
+    ReplicaId, ReplicaMask, Statement, TickStatement, Vote,
 };
 
-/// Votes further ahead of the current view are dropped. Forwarded certificates close such a gap.
-const MAX_FUTURE_VIEWS: u64 = 256;
-const MAX_QUEUED_CERTIFICATES: usize = 256;
+/// What a request costs of a peer's budget, besides its response.
+const REQUEST_COST_BYTES: usize = 1 << 10;
+
+/// The cause for which a peer is ignored.
+type Violation = &'static str;
+
+fn require(condition: bool, violation: Violation) -> Result<(), Violation> {
+    condition.then_some(()).ok_or(violation)
+}
 
 impl Node {
-    /// Handles a message that arrived on the authenticated link of `peer`.
-    pub fn handle_message(&mut self, now: Micros, peer: ReplicaId, message: Message) {
-        if !self.peers.all.contains(peer) || self.peers[peer].is_banned(now) {
+    /// Handles `message`, whose link has authenticated `sender`.
+    pub fn handle_message(&mut self, now: Micros, sender: ReplicaId, message: Message) {
+        if sender == self.identity.replica || self.peers[sender].is_ignored(now) {
             return;
         }
-        self.peers[peer].heard_at = Some(now);
+        if let Err(violation) = self.dispatch_message(now, sender, message) {
+            self.record_violation(now, sender, violation);
+        }
+    }
+
+    fn dispatch_message(&mut self, now: Micros, sender: ReplicaId, message: Message) -> Result<(), Violation> {
         match message {
-            Message::InputSet(set) => self.receive_set(now, peer, set),
-            Message::Proposal(proposal) => self.receive_proposal(now, peer, proposal),
-            Message::Vote(message) => {
-                self.peers[peer].record_suspected(message.suspected);
-                let vote = Vote {
-                    statement: message.statement,
-                    signer: peer,
-                    signature: message.signature,
-                };
-                self.receive_vote(now, vote, message.leader_signature);
+            Message::Set(set) => self.handle_set(now, sender, set)?,
+            Message::Statements(statements) => self.handle_statements(now, sender, statements)?,
+            Message::Heartbeat(heartbeat) => self.handle_heartbeat(now, sender, heartbeat)?,
+            Message::SetRequest { tick, owner, digest } => {
+                self.serve_tick(now, sender, tick, |tick, outbox| tick.serve_set(sender, owner, digest, outbox));
             }
-            Message::Certificate(certificate) => self.receive_certificate(now, peer, certificate),
-            Message::Equivocation(proof) => self.examine_accusation(now, (peer, *proof)),
-            Message::Checkpoint(vote) => self.receive_checkpoint_vote(now, peer, &vote),
-            Message::Heartbeat(heartbeat) => {
-                self.peers[peer].record_heartbeat(now, &heartbeat);
-                let is_busy = self.pacemaker.has_bulk_set();
-                (self.stalls).record_heartbeat(now, peer, heartbeat.sent_at, is_busy);
-                (self.throttle).record_report(
-                    peer,
-                    heartbeat.is_lagging,
-                    heartbeat.has_starved_input,
-                );
-                for result in heartbeat
-                    .results
-                    .into_iter()
-                    .take(MAX_RESULTS_PER_HEARTBEAT)
-                {
-                    self.compare_result(peer, result);
+            Message::Repair(requests) => self.handle_repair(now, sender, &requests)?,
+            Message::Finalize(vote) => self.handle_finality_vote(now, sender, vote)?,
+            Message::Checkpoint(vote) => self.handle_checkpoint_vote(now, sender, &vote)?,
+            Message::Equivocation(proof) => {
+                if self.peers[proof.first.signer].equivocation.is_none() && self.charge_signatures(now, sender, 2) {
+                    require(proof.verify(&self.identity.cluster).is_ok(), "an invalid proof")?;
+                    self.record_equivocation(*proof);
                 }
             }
-            Message::Start { nonce } => self.answer_start(now, peer, nonce),
-            Message::StartAnswer(answer) => self.receive_start_answer(now, peer, *answer),
-            Message::Request(request) => self.answer_request(now, peer, &request),
-            Message::Response(response) => self.receive_response(now, peer, response),
+            Message::StartAnswer { nonce, last_vote } => self.handle_start_answer(sender, nonce, last_vote),
+            Message::Request(request) => self.answer_request(now, sender, &request),
+            Message::Response(response) => self.handle_response(now, sender, response)?,
         }
+        Ok(())
     }
 
-    /// Records that the link to `peer` was established or lost.
-    pub fn handle_link(&mut self, _now: Micros, peer: ReplicaId, is_up: bool) {
-        // What a faulty peer sent ahead must not be held against it after its repair.
-        self.proposals
-            .remove_future_proposals(peer, self.round.view);
-        if is_up && self.peers.all.contains(peer) {
-            // The peer resends its current votes, which a forgery would keep out of their slots.
-            self.votes.remove_unverified_votes(peer, self.round.view);
-            self.peers[peer].shorten_ban();
-            self.new_links.insert(peer);
-        } else {
-            self.peers[peer].heard_at = None;
+    pub(super) fn record_violation(&mut self, now: Micros, peer: ReplicaId, violation: Violation) {
+        if self.peers[peer].violation_count.is_power_of_two() || self.peers[peer].violation_count == 0 {
+            tracing::warn!(%peer, violation, "ignoring a peer that broke the protocol");
         }
+        self.peers[peer].record_violation(now);
+        self.ticks.discard_unverified(ReplicaMask::of(peer));
     }
 
-    fn receive_set(&mut self, now: Micros, peer: ReplicaId, set: Arc<InputSet>) {
-        if set.header.signer != peer || ReplicaId::leader_of(set.view) != self.identity.replica {
-            return self.ban_peer(now, peer, &"input set with a wrong signer or leader");
-        }
-        self.collector.add_set(set, None);
+    /// Returns whether `peer` may cause `count` more verifications outside ticks.
+    fn charge_signatures(&mut self, now: Micros, peer: ReplicaId, count: usize) -> bool {
+        self.peers[peer].signature_budget.try_spend_tokens(now, count as u64)
     }
 
-    fn receive_proposal(&mut self, now: Micros, peer: ReplicaId, proposal: Arc<Proposal>) {
-        let view = proposal.batch.view;
-        tracing::trace!(view, stage = "proposal_received");
-        let is_oversized = proposal.sets.len() > REPLICA_COUNT
-            || (proposal.sets.iter()).any(|set| set.restart_nonces.len() > REPLICA_COUNT);
-        if ReplicaId::leader_of(view) != peer || is_oversized {
-            return self.ban_peer(now, peer, &"proposal with a wrong leader or too many sets");
+    /// Returns whether messages about `tick` are kept. A replica that is far behind also keeps
+    /// those of its peers' ticks, so that it can continue from the next certificate.
+    fn is_tick_expected(&self, now: Micros, tick: u64) -> bool {
+        let applied_tick = self.ledger.get_applied_tick();
+        let first_tick = applied_tick.min(self.participation.get_base().view).max(FIRST_TICK - 1) + 1;
+        if tick <= applied_tick + 2 * WINDOW_TICKS {
+            return tick >= first_tick;
         }
-        self.receive_vote(now, proposal.leader_vote(), None);
-        if view < self.round.view {
-            self.measure_view(now, view);
-        }
-        if view > self.chain.committed().view {
-            self.proposals
-                .add_proposal(proposal, self.limits.max_message_bytes);
-        }
+        let peers_tick = self.get_peers_applied_tick(now);
+        tick.saturating_add(2 * PERIOD_TICKS) > peers_tick && tick <= peers_tick.saturating_add(2 * WINDOW_TICKS)
     }
 
-    fn receive_vote(&mut self, now: Micros, vote: Vote, leader_signature: Option<Signature>) {
-        let view = vote.statement.view();
-        let newest = &mut self.peers[vote.signer].newest_vote;
-        if newest.is_none_or(|other| other.statement.view() <= view) {
-            *newest = Some(vote);
+    fn handle_set(&mut self, now: Micros, sender: ReplicaId, set: Arc<InputSet>) -> Result<(), Violation> {
+        let signature_count = (set.predecessor.as_ref()).map_or(0, |held| held.signatures.len());
+        let is_within_limits = set.inputs.bytes.len() <= self.limits.max_set_bytes
+            && set.restart_nonces.len() < REPLICA_COUNT
+            && signature_count <= REPLICA_COUNT;
+        require(is_within_limits, "an oversized set")?;
+        if self.is_tick_expected(now, set.tick) {
+            let hop = self.peers[sender].get_hop();
+            self.ticks.update_tick(set.tick).add_set(now, sender, hop, set);
         }
-        let is_in_window = view > self.agreement.finalized().view
-            && view <= self.agreement.view().saturating_add(MAX_FUTURE_VIEWS);
-        if is_in_window && let Some(accusation) = self.votes.add_vote(vote, leader_signature, false)
-        {
-            self.examine_accusation(now, accusation);
-        }
+        Ok(())
     }
 
-    fn receive_certificate(&mut self, now: Micros, peer: ReplicaId, certificate: Certificate) {
-        if certificate.signatures.len() > REPLICA_COUNT {
-            return self.ban_peer(now, peer, &"certificate with too many signatures");
-        }
-        (certificate.iter_votes()).for_each(|vote| self.examine_own_vote(now, peer, &vote));
-        if self.agreement.needs_certificate(&certificate.statement) {
-            let queue = &mut self.peers[peer].certificates;
-            if queue.len() == MAX_QUEUED_CERTIFICATES {
-                queue.drain(..MAX_QUEUED_CERTIFICATES / 2);
+    fn handle_statements(
+        &mut self,
+        now: Micros,
+        sender: ReplicaId,
+        statements: Vec<Arc<TickStatement>>,
+    ) -> Result<(), Violation> {
+        let tick = statements.first().ok_or("an empty list of statements")?.tick;
+        let is_well_formed = statements.len() <= MAX_STATEMENTS_PER_MESSAGE
+            && (statements.iter()).all(|statement| statement.tick == tick && statement.is_well_formed());
+        require(is_well_formed, "malformed statements")?;
+        let is_expected = self.is_tick_expected(now, tick);
+        for statement in statements {
+            let peer = &mut self.peers[sender];
+            match statement.claim {
+                _ if statement.signer != sender || !is_expected => {}
+                Claim::Votes { .. } => peer.last_vote = Some(statement.clone()),
+                Claim::Abstain => peer.abstained_tick = peer.abstained_tick.max(tick),
+                Claim::Echo(_) => {}
             }
-            queue.push(certificate);
+            if is_expected {
+                self.check_equivocation(now, sender, &statement)?;
+                let hop = self.peers[sender].get_hop();
+                (self.ticks.update_tick(tick)).add_statement(now, sender, hop, statement);
+            }
         }
+        Ok(())
     }
 
-    /// An accusation that does not verify is not held against `source`, because one of its votes
-    /// may be a forgery by the accused.
-    pub(super) fn examine_accusation(&mut self, now: Micros, (source, proof): Accusation) {
-        if self.suspicion.get_conviction(proof.first.signer).is_some()
-            || !self.peers[source].auxiliary_budget.try_spend_token(now)
+    fn check_equivocation(&mut self, now: Micros, sender: ReplicaId, statement: &TickStatement) -> Result<(), Violation> {
+        let tick = (self.ticks.get_tick(statement.tick)).filter(|_| self.peers[statement.signer].equivocation.is_none());
+        let Some((held, held_sender)) = tick.and_then(|tick| tick.find_conflict(statement)) else {
+            return Ok(());
+        };
+        require(statement.is_valid(&self.identity.cluster), "an invalid signature")?;
+        match held_sender.filter(|_| !held.is_valid(&self.identity.cluster)) {
+            Some(forger) => self.record_violation(now, forger, "an invalid signature"),
+            None => self.record_equivocation(EquivocationProof {
+                first: TickStatement::clone(held),
+                second: statement.clone(),
+            }),
+        }
+        require(!self.peers[sender].is_ignored(now), "an invalid signature")
+    }
+
+    fn record_equivocation(&mut self, proof: EquivocationProof) {
+        self.outbox.broadcast(Message::Equivocation(Box::new(proof.clone())));
+        let signer = proof.first.signer;
+        self.peers[signer].equivocation = Some(proof);
+    }
+
+    fn handle_heartbeat(&mut self, now: Micros, sender: ReplicaId, mut heartbeat: Heartbeat) -> Result<(), Violation> {
+        require(heartbeat.results.len() <= MAX_RESULTS_PER_HEARTBEAT, "too many results")?;
+        for result in std::mem::take(&mut heartbeat.results) {
+            self.history.compare_result(sender, result);
+        }
+        let peer = &mut self.peers[sender];
+        if let Some(nonce) = heartbeat.restart_nonce
+            && peer.repair_budget.try_spend_tokens(now, REQUEST_COST_BYTES as u64)
         {
-            return;
+            let last_vote = peer.last_vote.clone();
+            (self.outbox).send_message(ReplicaMask::of(sender), Message::StartAnswer { nonce, last_vote });
         }
-        if let Ok(replica) = EquivocationProof::verify(&proof, &self.identity.cluster) {
-            let view = proof.first.statement.view();
-            tracing::error!(%replica, view, "a replica signed two conflicting votes");
-            self.suspicion.record_conviction(proof);
-            (self.outbox).send_after_sync(self.peers.all, Message::Equivocation(Box::new(proof)));
+        peer.record_heartbeat(now, heartbeat);
+        Ok(())
+    }
+
+    /// An invalid vote is no violation: a faulty predecessor of this process may have sent it.
+    fn handle_start_answer(
+        &mut self,
+        sender: ReplicaId,
+        nonce: u64,
+        last_vote: Option<Arc<TickStatement>>,
+    ) {
+        if self.participation.get_nonce() == Some(nonce) && !self.participation.has_answered(sender) {
+            let unlogged_vote = last_vote.filter(|vote| {
+                vote.signer == self.identity.replica
+                    && matches!(vote.claim, Claim::Votes { .. })
+                    && self.participation.is_unlogged(vote)
+                    && vote.is_valid(&self.identity.cluster)
+            });
+            self.participation.record_answer(sender, unlogged_vote.map(|vote| vote.tick));
         }
     }
 
-    fn receive_checkpoint_vote(&mut self, now: Micros, peer: ReplicaId, vote: &CheckpointVote) {
-        if self.checkpoints.has_vote(vote)
-            || !self.peers[peer].auxiliary_budget.try_spend_token(now)
+    fn handle_repair(&mut self, now: Micros, sender: ReplicaId, requests: &[RepairRequest]) -> Result<(), Violation> {
+        let is_within_limits = requests.len() <= WINDOW_TICKS as usize
+            && (requests.iter()).all(|request| request.held_statements.len() <= MAX_STATEMENTS_PER_MESSAGE);
+        require(is_within_limits, "an oversized repair request")?;
+        for request in requests {
+            self.serve_tick(now, sender, request.tick, |tick, outbox| tick.serve_repair(sender, request, outbox));
+        }
+        Ok(())
+    }
+
+    /// Runs `serve` if the tick is here and `peer` is within its budget, and charges what it sends.
+    fn serve_tick(&mut self, now: Micros, peer: ReplicaId, number: u64, serve: impl FnOnce(&Tick, &mut Outbox)) {
+        let budget = &mut self.peers[peer].repair_budget;
+        if let Some(tick) = self.ticks.get_tick(number).filter(|_| budget.has_tokens(now)) {
+            let byte_count = self.outbox.measure_sent_bytes(|outbox| serve(tick, outbox));
+            budget.spend_tokens(now, (byte_count + REQUEST_COST_BYTES / 8) as u64);
+        }
+    }
+
+    fn handle_finality_vote(&mut self, now: Micros, sender: ReplicaId, vote: Vote) -> Result<(), Violation> {
+        let is_well_formed = vote.signer == sender && matches!(vote.statement, Statement::Finalize(_));
+        require(is_well_formed, "a malformed vote")?;
+        let certificates = self.history.chain.get_certificates();
+        let certified_tick = certificates.values().next_back().map_or(0, |held| held.statement.view());
+        if vote.statement.view() > certified_tick
+            && !self.finality.has_vote(sender, &vote.statement)
+            && self.charge_signatures(now, sender, 1)
         {
-            return;
+            require(vote.is_valid(&self.identity.cluster), "an invalid signature")?;
+            self.add_finality_vote(vote);
         }
-        if vote.signer != peer || !vote.is_valid(&self.identity.cluster) {
-            return self.ban_peer(now, peer, &"invalid checkpoint vote");
-        }
-        self.checkpoints.add_vote(vote);
+        Ok(())
     }
 
-    fn answer_start(&mut self, now: Micros, peer: ReplicaId, nonce: u64) {
-        self.peers[peer].restart_nonce = Some(nonce);
-        self.peers[peer].is_voting = false;
-        if self.peers[peer].auxiliary_budget.try_spend_token(now) {
-            // The peer would take a forgery from before its repair for this replica's.
-            (self.peers[peer].newest_vote).take_if(|vote| !vote.is_valid(&self.identity.cluster));
-            let answer = StartAnswer {
-                nonce,
-                certificates: self.list_highest_certificates(),
-                newest_vote: self.peers[peer].newest_vote,
-                clock_ms: self.wall_clock.read_ms(now),
-            };
-            (self.outbox).send_before_sync(
-                ReplicaMask::of(peer),
-                Message::StartAnswer(Box::new(answer)),
-            );
-            self.send_checkpoint_votes(ReplicaMask::of(peer));
+    fn handle_checkpoint_vote(&mut self, now: Micros, sender: ReplicaId, vote: &CheckpointVote) -> Result<(), Violation> {
+        require(vote.signer == sender, "another replica's checkpoint vote")?;
+        if !self.history.checkpoints.has_vote(vote) && self.charge_signatures(now, sender, 1) {
+            require(vote.is_valid(&self.identity.cluster), "an invalid signature")?;
+            self.history.checkpoints.add_vote(vote);
         }
+        Ok(())
     }
 
-    fn receive_start_answer(&mut self, now: Micros, peer: ReplicaId, answer: StartAnswer) {
-        if answer.nonce != self.restart_nonce {
-            return;
+    fn handle_certificate(&mut self, now: Micros, sender: ReplicaId, certificate: Certificate) -> Result<(), Violation> {
+        let Statement::Finalize(batch) = certificate.statement else {
+            return Err("a certificate that is no finalization");
+        };
+        let chain = &self.history.chain;
+        let is_new = (batch.height > chain.get_committed().height || batch.view > self.participation.get_base().view)
+            && !chain.get_certificates().contains_key(&batch.height);
+        if is_new && self.charge_signatures(now, sender, AGREEMENT_QUORUM) {
+            require(certificate.verify(&self.identity.cluster).is_ok(), "an invalid certificate")?;
+            self.add_certificate(certificate);
         }
-        self.peers[peer].record_clock(now, answer.clock_ms);
-        if let Some(vote) = &answer.newest_vote {
-            self.examine_own_vote(now, peer, vote);
-        }
-        for certificate in answer
-            .certificates
-            .into_iter()
-            .take(MAX_QUEUED_CERTIFICATES)
-        {
-            self.receive_certificate(now, peer, certificate);
-        }
-        if let Some(startup) = &mut self.startup {
-            startup.record_answer(peer);
-        }
+        Ok(())
     }
 
-    fn receive_response(&mut self, now: Micros, peer: ReplicaId, response: Response) {
+    fn handle_response(&mut self, now: Micros, sender: ReplicaId, response: Response) -> Result<(), Violation> {
         match response {
             Response::Certificates(certificates) => {
-                for certificate in certificates.into_iter().take(MAX_QUEUED_CERTIFICATES) {
-                    self.receive_certificate(now, peer, certificate);
-                }
+                require(certificates.len() <= MAX_CERTIFICATES_PER_RESPONSE, "too many certificates")?;
+                (certificates.into_iter()).try_for_each(|held| self.handle_certificate(now, sender, held))
             }
-            Response::Ancestors(batches) => self.receive_ancestors(now, peer, batches),
+            Response::Checkpoints(votes) => {
+                require(votes.len() <= MAX_IMAGE_COUNT, "too many checkpoint votes")?;
+                (votes.iter()).try_for_each(|vote| self.handle_checkpoint_vote(now, sender, vote))
+            }
+            Response::Ancestors(batches) => {
+                self.history.add_ancestors(batches, &mut self.outbox);
+                Ok(())
+            }
+            Response::FinalBatches { .. } => Err("a response for observers"),
             Response::Manifest { .. } | Response::Chunk { .. } => {
-                if let Some(transfer) = &mut self.transfer
-                    && !transfer.handle_response(now, peer, response)
-                {
-                    tracing::warn!(%peer, "a peer served data that the checkpoint does not cover");
-                    self.peers[peer].violation_count += 1;
-                }
+                let transfer = self.history.transfer.as_mut();
+                let is_valid = transfer.is_none_or(|transfer| transfer.handle_response(now, sender, response));
+                require(is_valid, "a false part of a snapshot")
             }
-            Response::Checkpoints(votes) => (votes.iter().rev().take(MAX_IMAGE_COUNT))
-                .for_each(|vote| self.receive_checkpoint_vote(now, peer, vote)),
-            Response::FinalBatches { .. } => {}
         }
     }
 
-    /// Each body is accepted only if a finalization, or the body before it, names its digest.
-    fn receive_ancestors(&mut self, now: Micros, peer: ReplicaId, batches: Vec<Arc<Batch>>) {
-        let mut accepted_count = 0;
-        for batch in batches {
-            if self.chain.missing().contains(&batch.id()) {
-                self.store_body(Body {
-                    batch,
-                    inputs: None,
-                });
-                accepted_count += 1;
+    /// Answers a peer within its budget. Above it, a request for a chunk gets an empty response, so
+    /// that the peer asks another at once.
+    fn answer_request(&mut self, now: Micros, sender: ReplicaId, request: &Request) {
+        let peer = &mut self.peers[sender];
+        let budgets = match request {
+            Request::FinalBatches { .. } => return,
+            Request::Certificates { .. } | Request::Checkpoints => std::slice::from_mut(&mut peer.repair_budget),
+            _ => &mut peer.bulk_budgets[..],
+        };
+        let response = if budgets.iter().all(|budget| budget.has_tokens(now)) {
+            let response = self.history.serve_request(request);
+            let cost = REQUEST_COST_BYTES + borsh::object_length(&response).unwrap_or(0);
+            (budgets.iter_mut()).for_each(|budget| budget.spend_tokens(now, cost as u64));
+            if let Response::Manifest { root, .. } | Response::Chunk { root, .. } = &response {
+                self.history.checkpoints.retain_served_image(now, root);
             }
-        }
-        if accepted_count == 0 {
-            self.fetcher.record_refusal(now, peer);
+            response
+        } else if let Request::Chunk { root, index } = *request
+            && peer.repair_budget.try_spend_tokens(now, REQUEST_COST_BYTES as u64 / 8)
+        {
+            let bytes = Vec::new();
+            Response::Chunk { root, index, bytes }
         } else {
-            self.is_fetching_ancestors = true;
-        }
+            return;
+        };
+        (self.outbox).send_message(ReplicaMask::of(sender), Message::Response(response));
     }
 }

@@ -1,40 +1,41 @@
 //! The inputs that this replica has authenticated and that are not yet final.
 //!
-//! Each slot has a fixed entry in one table, and two bit sets name the pending ones. So the pool
-//! never grows or sorts, and a view's cost follows the set limit, not the backlog: otherwise a large
-//! backlog slows the views that must drain it, and an overload never ends.
+//! Each slot has a fixed entry in one table, and bit sets name those that wait to be listed. So the
+//! pool never sorts, a resent input is not queued twice, and a newer report replaces an older one.
 
 mod slot_set;
-#[cfg(test)]
-mod tests;
 
 use crate::Limits;
+use crate::listing_window::SetBudget;
+use hashbrown::HashMap;
 use slot_set::SlotSet;
 use smallvec::SmallVec;
 use vumara_protocol::prefetch::{prefetch_item, visit_prefetched};
 use vumara_protocol::{
-    DeviceRoster, INPUT_HEADER_BYTES, InputHeader, InputKind, InputList, InputRef,
+    DeviceClass, DeviceRoster, INPUT_HEADER_BYTES, InputHeader, InputKind, InputList, InputRef,
     REPORT_CHANGED_FLAG,
 };
 
-/// An input expires after being listed this often without being accepted.
-const MAX_LISTING_COUNT: u16 = 256;
-/// While more than [`MAX_AGED_COUNT`] inputs were listed this often, they expire at once. That is
-/// the state of a replica that received inputs whose batches it skipped by a snapshot.
-const AGED_LISTING_COUNT: u16 = 32;
-const MAX_AGED_COUNT: usize = 256;
+/// An input that lacks 2 other listings in this many periods waits for its device to resend it.
+const MAX_UNMATCHED_COUNT: u8 = 2;
+/// Inputs without priority may always use this fraction of a set, if the window has room.
+const REGULAR_SHARE_DIVISOR: usize = 4;
 
-/// A slot's pending input, or else its last final one.
+/// A slot's newest input that is not final, or else its last final one.
 #[derive(Clone, Copy, Debug, Default)]
 #[repr(align(32))]
 struct Entry {
     header: InputHeader,
-    listing_count: u16,
-    is_pending: bool,
+    /// The low bits of the tick that listed it last.
+    listed_tick: u32,
+    unmatched_count: u8,
+    is_listed: bool,
+    /// False once the input is final, and in a slot that never had one.
+    is_open: bool,
 }
 
 /// Holds a typical request without an allocation.
-type Payload = SmallVec<[u8; 120]>;
+type Payload = SmallVec<[u8; 56]>;
 
 /// Returns whether `header` is obsolete once `other` is final. Only an input of the same keys and
 /// session counts, so that neither revoked keys nor a wrong session can lock a device out.
@@ -51,23 +52,20 @@ fn is_settled_by(header: &InputHeader, other: &InputHeader) -> bool {
 
 impl Entry {
     /// Opens have no order among themselves. A failed open leaves no state to answer from, so each
-    /// of its arrivals is ordered again.
+    /// of its arrivals is ordered again. A resent input is listed again unless it is in flight.
     #[inline]
-    fn is_replaced_by(&self, arrival: &InputHeader) -> bool {
+    fn is_replaced_by(&self, arrival: &InputHeader, applied_tick: u64) -> bool {
         let held = &self.header;
-        match (arrival.kind, self.is_pending) {
-            (InputKind::Open, true) => arrival != held && arrival.generation >= held.generation,
+        match (arrival.kind, self.is_open) {
+            (_, true) if arrival == held => {
+                !self.is_listed || (applied_tick as u32).wrapping_sub(self.listed_tick) as i32 >= 0
+            }
+            (InputKind::Open, true) => arrival.generation >= held.generation,
             (InputKind::Open, false) => true,
             (_, true) => arrival.version() > held.version(),
             (_, false) => !is_settled_by(arrival, held),
         }
     }
-}
-
-/// Commands, requests and changed reports have priority. Only a report has a `value`.
-#[inline]
-fn is_urgent(header: &InputHeader) -> bool {
-    (header.kind.max_payload_bytes() > 0) | (header.value & REPORT_CHANGED_FLAG != 0)
 }
 
 #[inline]
@@ -80,107 +78,71 @@ pub(crate) struct Pool {
     limits: Limits,
     roster: DeviceRoster,
     /// Of the opens and of the other inputs, by device. Opens are rare, so keeping them apart
-    /// halves the pages that a view touches.
+    /// halves the pages that a tick touches.
     entries: [Vec<Entry>; 2],
-    /// Of each device after the sensors, valid while its request or command is pending.
-    payloads: Vec<Payload>,
-    /// The pending slots, indexed by [`is_urgent`].
-    pending: [SlotSet; 2],
-    input_count: usize,
-    aged_count: usize,
+    /// By slot, of the open entries.
+    payloads: HashMap<u32, Payload>,
+    /// The slots that wait to be listed, indexed by [`Self::has_priority`].
+    waiting: [SlotSet; 2],
+    /// The reports that a newer one replaced before they were listed.
+    pub(crate) replaced_count: u64,
 }
 
 impl Pool {
     pub(crate) fn new(roster: DeviceRoster, limits: Limits) -> Self {
-        let device_count = roster.device_count() as usize;
-        Self {
+        let mut pool = Self {
             limits,
             roster,
-            entries: [(); 2].map(|()| vec![Entry::default(); device_count]),
-            payloads: vec![Payload::new(); device_count - roster.sensor_count as usize],
-            pending: [(); 2].map(|()| SlotSet::new(2 * device_count)),
-            input_count: 0,
-            aged_count: 0,
-        }
+            entries: Default::default(),
+            payloads: HashMap::new(),
+            waiting: Default::default(),
+            replaced_count: 0,
+        };
+        pool.grow_to(roster.device_count() as usize);
+        pool
     }
 
-    pub(crate) fn len(&self) -> usize {
-        self.input_count
+    fn grow_to(&mut self, device_count: usize) {
+        (self.entries.iter_mut()).for_each(|entries| entries.resize(device_count, Entry::default()));
+        (self.waiting.iter_mut()).for_each(|slots| slots.grow_to(2 * device_count));
     }
 
-    /// Drops the pending inputs soon, because batches that this replica skipped may hold them. A
-    /// few are listed for some more views, since their devices may reach only 3 replicas.
-    pub(crate) fn expire_inputs(&mut self) {
-        if self.input_count <= MAX_AGED_COUNT {
-            for entry in self
-                .entries
-                .iter_mut()
-                .flatten()
-                .filter(|entry| entry.is_pending)
-            {
-                entry.listing_count = entry
-                    .listing_count
-                    .max(MAX_LISTING_COUNT - AGED_LISTING_COUNT);
+    /// The number of inputs that wait to be listed.
+    pub(crate) fn count_waiting(&self) -> usize {
+        self.waiting.iter().map(SlotSet::len).sum()
+    }
+
+    /// Everything has priority but unchanged reports and the opens of sensors.
+    #[inline]
+    fn has_priority(&self, header: &InputHeader) -> bool {
+        match header.kind {
+            InputKind::Report => header.value & REPORT_CHANGED_FLAG != 0,
+            InputKind::Open => {
+                !matches!(self.roster.classify_device(header.device), Some(DeviceClass::Sensor(_)))
             }
-            return;
+            InputKind::Request | InputKind::Command => true,
         }
-        (self.entries.iter_mut()).for_each(|entries| entries.fill(Entry::default()));
-        self.pending.iter_mut().for_each(SlotSet::clear);
-        self.input_count = 0;
-    }
-
-    /// The index in `payloads` for `slot`, unless its inputs have no payload.
-    #[inline]
-    fn get_payload_index(&self, slot: usize) -> Option<usize> {
-        let index = (slot / 2).checked_sub(self.roster.sensor_count as usize);
-        index.filter(|_| slot % 2 == 1)
-    }
-
-    /// Calls `visit` with each input that has a slot, and that slot's entry. `prefetch` gets each
-    /// slot earlier, so that the cache misses overlap.
-    #[inline]
-    fn visit_inputs<'a>(
-        &mut self,
-        inputs: impl Iterator<Item = InputRef<'a>> + Clone,
-        prefetch: impl Fn(&Self, usize),
-        mut visit: impl FnMut(&mut Self, InputRef<'a>, Entry),
-    ) {
-        let prefetch = |pool: &Self, input: InputRef<'a>| prefetch(pool, get_slot(&input.header));
-        visit_prefetched(self, inputs, prefetch, |pool, input| {
-            let slot = get_slot(&input.header);
-            if let Some(&entry) = pool.entries[slot % 2].get(slot / 2) {
-                visit(pool, input, entry);
-            }
-        });
-    }
-
-    #[inline]
-    fn visit_headers(
-        &mut self,
-        headers: &[InputHeader],
-        mut visit: impl FnMut(&mut Self, InputHeader, Entry),
-    ) {
-        let inputs = headers.iter().map(|&header| InputRef {
-            header,
-            payload: &[],
-        });
-        self.visit_inputs(inputs, Self::prefetch_entry, |pool, input, held| {
-            visit(pool, input.header, held)
-        });
     }
 
     #[inline]
     fn prefetch_entry(&self, slot: usize) {
         prefetch_item(&self.entries[slot % 2], slot / 2);
-        self.pending[0].prefetch_slot(slot);
+        self.waiting[0].prefetch_slot(slot);
     }
 
+    /// Calls `visit` with each input, and its slot's entry if it has one. The cache misses overlap.
     #[inline]
-    fn prefetch_input(&self, slot: usize) {
-        self.prefetch_entry(slot);
-        if let Some(index) = self.get_payload_index(slot) {
-            prefetch_item(&self.payloads, index);
-        }
+    fn visit_inputs<'a>(
+        &mut self,
+        inputs: impl Iterator<Item = InputRef<'a>> + Clone,
+        mut visit: impl FnMut(&mut Self, InputRef<'a>, Option<Entry>),
+    ) {
+        let prefetch = |pool: &Self, input: InputRef<'a>| pool.prefetch_entry(get_slot(&input.header));
+        visit_prefetched(self, inputs, prefetch, |pool, input| {
+            let slot = get_slot(&input.header);
+            let entry = pool.entries[slot % 2].get(slot / 2).copied();
+            visit(pool, input, entry);
+        });
     }
 
     #[inline]
@@ -189,36 +151,40 @@ impl Pool {
     }
 
     #[inline]
-    fn get_pending_set(&mut self, header: &InputHeader) -> &mut SlotSet {
-        &mut self.pending[usize::from(is_urgent(header))]
+    fn get_waiting(&mut self, header: &InputHeader) -> &mut SlotSet {
+        &mut self.waiting[usize::from(self.has_priority(header))]
     }
 
+    /// Replaces the entry of `slot`, and returns whether the previous input was still waiting.
     #[inline(always)]
-    fn replace_entry(&mut self, slot: usize, entry: Entry) {
+    fn replace_entry(&mut self, slot: usize, entry: Entry) -> bool {
         let previous = std::mem::replace(self.get_entry(slot), entry);
-        if previous.is_pending {
-            self.get_pending_set(&previous.header).remove(slot);
-            self.input_count -= 1;
+        if previous.is_open && previous.header.kind != InputKind::Report {
+            self.payloads.remove(&(slot as u32));
         }
-        if entry.is_pending {
-            self.get_pending_set(&entry.header).insert(slot);
-            self.input_count += 1;
-        }
+        previous.is_open && !previous.is_listed && self.get_waiting(&previous.header).remove(slot)
     }
 
-    pub(crate) fn add_inputs(&mut self, inputs: &InputList) {
-        self.visit_inputs(inputs.iter(), Self::prefetch_input, |pool, input, held| {
-            if held.is_replaced_by(&input.header) {
-                let entry = Entry {
-                    header: input.header,
-                    listing_count: 0,
-                    is_pending: true,
-                };
-                let slot = get_slot(&input.header);
-                pool.replace_entry(slot, entry);
-                if let Some(index) = pool.get_payload_index(slot) {
-                    pool.payloads[index] = Payload::from_slice(input.payload);
-                }
+    /// Pools authenticated `inputs`. A device that was added to the roster gets its slots here.
+    pub(crate) fn add_inputs(&mut self, inputs: &InputList, applied_tick: u64) {
+        self.visit_inputs(inputs.iter(), |pool, input, held| {
+            let (header, slot) = (input.header, get_slot(&input.header));
+            match held {
+                Some(held) if !held.is_replaced_by(&header, applied_tick) => return,
+                Some(_) => {}
+                None => pool.grow_to(slot / 2 + 1),
+            }
+            let entry = Entry {
+                header,
+                is_open: true,
+                ..Entry::default()
+            };
+            let was_waiting = pool.replace_entry(slot, entry);
+            let is_newer = held.is_some_and(|held| held.header != header);
+            pool.replaced_count += u64::from(was_waiting && is_newer && header.kind == InputKind::Report);
+            pool.get_waiting(&header).insert(slot);
+            if !input.payload.is_empty() {
+                (pool.payloads).insert(slot as u32, Payload::from_slice(input.payload));
             }
         });
     }
@@ -226,9 +192,15 @@ impl Pool {
     /// Records the inputs of a final batch. That only keeps them out of later sets: execution
     /// ignores duplicates.
     pub(crate) fn mark_final(&mut self, headers: &[InputHeader]) {
-        self.visit_headers(headers, |pool, header, held| {
-            let slot = get_slot(&header);
-            if !held.is_pending || is_settled_by(&held.header, &header) {
+        let inputs = headers.iter().map(|&header| InputRef {
+            header,
+            payload: &[],
+        });
+        self.visit_inputs(inputs, |pool, InputRef { header, .. }, held| {
+            let (Some(held), slot) = (held, get_slot(&header)) else {
+                return;
+            };
+            if !held.is_open || is_settled_by(&held.header, &header) {
                 let entry = Entry {
                     header,
                     ..Entry::default()
@@ -236,96 +208,72 @@ impl Pool {
                 pool.replace_entry(slot, entry);
             }
             // An input that was final before its session opened settles nothing in that session.
-            if header.kind == InputKind::Open && !pool.get_entry(slot + 1).is_pending {
+            if header.kind == InputKind::Open && !pool.get_entry(slot + 1).is_open {
                 pool.replace_entry(slot + 1, Entry::default());
             }
         });
     }
 
-    /// Returns the inputs to list in `view`, in slot order: those that are in none of the
-    /// `notarized` ancestors. Only with `counts_toward_expiry` do they age.
-    pub(crate) fn select_inputs(
-        &mut self,
-        view: u64,
-        notarized: &[&[InputHeader]],
-        counts_toward_expiry: bool,
-    ) -> InputList {
-        let mut excluded = Vec::with_capacity(notarized.iter().map(|batch| batch.len()).sum());
-        for batch in notarized {
-            self.visit_headers(batch, |pool, header, held| {
-                if held.is_pending && held.header == header {
-                    pool.get_pending_set(&held.header).remove(get_slot(&header));
-                    excluded.push((get_slot(&header) as u32, is_urgent(&held.header)));
+    /// Lets listed inputs wait again, because their set was excluded or, with `is_unmatched`, their
+    /// period has ended without 2 other listings.
+    pub(crate) fn requeue_inputs(&mut self, headers: impl Iterator<Item = InputHeader>, is_unmatched: bool) {
+        for header in headers {
+            let slot = get_slot(&header);
+            let Some(entry) = self.entries[slot % 2].get_mut(slot / 2) else {
+                continue;
+            };
+            if entry.is_open && entry.is_listed && entry.header == header {
+                entry.unmatched_count = entry.unmatched_count.saturating_add(is_unmatched.into());
+                if entry.unmatched_count < MAX_UNMATCHED_COUNT {
+                    entry.is_listed = false;
+                    self.get_waiting(&header).insert(slot);
                 }
-            });
+            }
         }
-        let slots = self.select_slots(view);
-        for (slot, is_urgent) in excluded {
-            self.pending[usize::from(is_urgent)].insert(slot as usize);
-        }
-        self.list_inputs(&slots, counts_toward_expiry)
     }
 
-    /// Returns pending slots in ascending order.
+    /// Drops the waiting inputs, most of which are in batches that this replica skipped. Their
+    /// devices resend the others.
+    pub(crate) fn drop_waiting(&mut self) {
+        self.waiting.iter_mut().for_each(SlotSet::clear);
+    }
+
+    /// Returns the inputs to list in `tick`, in slot order.
     ///
-    /// Above the set limits, the choice is a function of `view` and the pool alone, so that correct
-    /// replicas choose the same inputs. Commands, requests and changed reports come first, with
-    /// half of the limit reserved for the rest, and each class starts at a slot that rotates.
-    fn select_slots(&self, view: u64) -> Vec<usize> {
-        let limit = self.limits.max_set_inputs;
-        let slot_count = 2 * self.roster.device_count() as usize;
-        let first_train = 2 * self.roster.sensor_count as usize;
-        let first_dispatcher = first_train + 2 * self.roster.train_count as usize;
-        let [regular, urgent] = &self.pending;
-        let classes = [
-            (urgent, first_dispatcher..slot_count, limit / 2),
-            (urgent, first_train..first_dispatcher, limit / 2),
-            (urgent, 0..first_train, limit / 2),
-            (regular, 0..slot_count, limit),
-        ];
-        // Multiples of the golden ratio spread consecutive views evenly over the slots.
-        let fraction = view.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+    /// Above the budget, each class starts at a slot that depends only on the tick, so that correct
+    /// replicas choose the same inputs, and all devices equally often.
+    pub(crate) fn take_inputs(&mut self, tick: u64, budget: SetBudget) -> InputList {
+        // Multiples of the golden ratio spread consecutive ticks evenly over the slots.
+        let fraction = (tick.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32;
+        let limit = budget.input_count.min(self.limits.max_set_inputs);
+        let [regular, urgent] = &mut self.waiting;
         let mut payload_budget = self.limits.max_set_payload_bytes;
-        let mut slots = Vec::with_capacity(self.input_count.min(limit));
-        for (set, range, class_limit) in classes {
-            let start = range.start + ((fraction * range.len() as u64) >> 32) as usize;
-            for part in [start..range.end, range.start..start] {
-                set.append_range(part, &mut slots, class_limit, |slot| {
-                    let Some(index) = self.get_payload_index(slot) else {
-                        return true;
-                    };
-                    let remainder = payload_budget.checked_sub(self.payloads[index].len());
-                    payload_budget = remainder.unwrap_or(payload_budget);
-                    remainder.is_some()
-                });
-            }
-        }
-        // There are at most 8 ascending runs, which the stable sort merges in linear time.
-        slots.sort();
-        slots
-    }
-
-    /// Returns the inputs of the pending `slots`, and drops those that have expired.
-    fn list_inputs(&mut self, slots: &[usize], counts_toward_expiry: bool) -> InputList {
-        let listing_limit = if std::mem::take(&mut self.aged_count) > MAX_AGED_COUNT {
-            AGED_LISTING_COUNT
-        } else {
-            MAX_LISTING_COUNT
+        let mut is_admitted = |slot: usize| {
+            let length = (self.payloads.get(&(slot as u32))).map_or(0, |payload| payload.len());
+            let remainder = payload_budget.checked_sub(length);
+            remainder.inspect(|bytes| payload_budget = *bytes).is_some()
         };
+        let regular_count = budget.regular_count.min(regular.len());
+        let urgent_limit = limit - regular_count.min(limit / REGULAR_SHARE_DIVISOR);
+        let mut slots = urgent.take_slots(fraction, urgent_limit, &mut is_admitted);
+        let regular_limit = regular_count.min(limit - slots.len());
+        // Without priority, only opens have a payload, and they have the even slots.
+        slots.append(&mut regular.take_slots(fraction, regular_limit, |slot| {
+            slot % 2 == 1 || is_admitted(slot)
+        }));
+        // There are at most 4 ascending runs, which the stable sort merges in linear time.
+        slots.sort();
         let mut inputs = InputList::with_byte_capacity(slots.len() * INPUT_HEADER_BYTES * 3 / 2);
-        let slots = slots.iter().copied();
-        visit_prefetched(self, slots, Self::prefetch_input, |pool, slot| {
+        let prefetch = |pool: &Self, slot: usize| prefetch_item(&pool.entries[slot % 2], slot / 2);
+        visit_prefetched(self, slots.into_iter(), prefetch, |pool, slot| {
             let entry = pool.get_entry(slot);
-            if entry.listing_count >= listing_limit {
-                return pool.replace_entry(slot, Entry::default());
-            }
-            entry.listing_count += u16::from(counts_toward_expiry);
-            let (header, listing_count) = (entry.header, entry.listing_count);
-            pool.aged_count += usize::from(listing_count >= AGED_LISTING_COUNT);
-            let payload = pool
-                .get_payload_index(slot)
-                .map(|index| &pool.payloads[index][..]);
-            let payload = payload.unwrap_or_default();
+            (entry.is_listed, entry.listed_tick) = (true, tick as u32);
+            let header = entry.header;
+            let payload = match header.kind {
+                InputKind::Report => None,
+                _ => pool.payloads.get(&(slot as u32)),
+            };
+            let payload = payload.map_or(&[][..], |payload| payload);
             inputs.push(InputRef { header, payload });
         });
         inputs

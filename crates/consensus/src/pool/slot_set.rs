@@ -1,25 +1,28 @@
-//! A set of pool slots that lists any range in ascending order.
+//! A set of pool slots that yields its members in ascending order.
 
-use std::ops::Range;
 use vumara_protocol::prefetch::prefetch_item;
 
 const WORD_BITS: usize = u64::BITS as usize;
 
 /// One bit per slot.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct SlotSet {
     words: Vec<u64>,
+    length: usize,
 }
 
 impl SlotSet {
-    pub(super) fn new(slot_count: usize) -> Self {
-        Self {
-            words: vec![0; slot_count.div_ceil(WORD_BITS)],
-        }
+    pub(super) fn grow_to(&mut self, slot_count: usize) {
+        self.words.resize(slot_count.div_ceil(WORD_BITS), 0);
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.length
     }
 
     pub(super) fn clear(&mut self) {
         self.words.fill(0);
+        self.length = 0;
     }
 
     #[inline]
@@ -29,36 +32,45 @@ impl SlotSet {
 
     #[inline]
     pub(super) fn insert(&mut self, slot: usize) {
-        self.words[slot / WORD_BITS] |= 1 << (slot % WORD_BITS);
+        let (word, bit) = (&mut self.words[slot / WORD_BITS], 1 << (slot % WORD_BITS));
+        self.length += usize::from(*word & bit == 0);
+        *word |= bit;
     }
 
+    /// Returns whether `slot` was a member.
     #[inline]
-    pub(super) fn remove(&mut self, slot: usize) {
-        self.words[slot / WORD_BITS] &= !(1 << (slot % WORD_BITS));
+    pub(super) fn remove(&mut self, slot: usize) -> bool {
+        let (word, bit) = (&mut self.words[slot / WORD_BITS], 1 << (slot % WORD_BITS));
+        let was_member = *word & bit != 0;
+        self.length -= usize::from(was_member);
+        *word &= !bit;
+        was_member
     }
 
-    /// Appends the members in `range` that `is_admitted` to `slots`, until it has `limit` items.
-    #[inline]
-    pub(super) fn append_range(
-        &self,
-        range: Range<usize>,
-        slots: &mut Vec<usize>,
+    /// Removes and returns up to `limit` members, in ascending order from `fraction` / 2^32 of the
+    /// slots, and wrapping around. It stops at the first that is not `is_admitted`.
+    pub(super) fn take_slots(
+        &mut self,
+        fraction: u32,
         limit: usize,
         mut is_admitted: impl FnMut(usize) -> bool,
-    ) {
-        let first_index = range.start / WORD_BITS;
-        let words = &self.words[first_index..range.end.div_ceil(WORD_BITS)];
-        for (index, mut word) in (first_index..).zip(words.iter().copied()) {
-            while word != 0 {
-                if slots.len() >= limit {
-                    return;
-                }
-                let slot = index * WORD_BITS + word.trailing_zeros() as usize;
-                word &= word - 1;
-                if range.contains(&slot) && is_admitted(slot) {
+    ) -> Vec<usize> {
+        let limit = limit.min(self.length);
+        let mut slots = Vec::with_capacity(limit);
+        let start = ((u64::from(fraction) * self.words.len() as u64) >> 32) as usize;
+        for range in [start..self.words.len(), 0..start] {
+            for (index, word) in range.clone().zip(&mut self.words[range]) {
+                while *word != 0 {
+                    let slot = index * WORD_BITS + word.trailing_zeros() as usize;
+                    if slots.len() == limit || !is_admitted(slot) {
+                        return slots;
+                    }
+                    *word &= *word - 1;
+                    self.length -= 1;
                     slots.push(slot);
                 }
             }
         }
+        slots
     }
 }

@@ -24,12 +24,12 @@ fn add_prefix(message: &[u8]) -> Vec<u8> {
 pub enum SignatureDomain {
     /// The Merkle root of a group of answers.
     AnswerRoot = 1,
-    /// An input set.
-    InputSet = 2,
-    /// A statement of the agreement.
+    /// A vote on a batch.
     Vote = 3,
     /// A checkpoint.
     Checkpoint = 4,
+    /// A claim about a tick of the agreement.
+    TickStatement = 16,
 }
 
 /// An Ed25519 signature.

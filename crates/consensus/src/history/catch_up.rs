@@ -1,0 +1,118 @@
+//! Chooses between fetching batches and fetching a snapshot, and does either.
+
+use super::History;
+use super::transfer::SnapshotTransfer;
+use crate::message::{Message, Request};
+use crate::outbox::Outbox;
+use crate::peers::Peers;
+use crate::timing::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, compute_stall_timeout};
+use crate::{Action, LogRecord, Micros};
+use std::sync::Arc;
+use vumara_protocol::{Batch, Checkpoint, MATCH_QUORUM, ReplicaId};
+
+impl History {
+    /// Logs and holds a final batch, unless it is already here.
+    pub(crate) fn add_batch(&mut self, batch: Arc<Batch>, outbox: &mut Outbox) {
+        if self.chain.add_batch(batch.clone()) {
+            outbox.append_record(batch.id().view, LogRecord::Batch(batch));
+        }
+    }
+
+    /// Takes fetched `batches`, each the parent of the one before it, as far as they are missing.
+    pub(crate) fn add_ancestors(&mut self, batches: Vec<Arc<Batch>>, outbox: &mut Outbox) {
+        for batch in batches {
+            if self.chain.is_missing(&batch.id()) {
+                self.add_batch(batch, outbox);
+            }
+        }
+    }
+
+    /// Asks for the proofs that name what this replica lacks. A peer sends each only once unasked.
+    pub(crate) fn request_proofs(&mut self, now: Micros, outbox: &mut Outbox) {
+        if outbox.is_due(now, self.proof_request_at) {
+            self.proof_request_at = now + SILENCE_TIMEOUT / 2;
+            let min_height = self.chain.get_committed().height.saturating_sub(1);
+            outbox.broadcast(Message::Request(Request::Certificates { min_height }));
+            outbox.broadcast(Message::Request(Request::Checkpoints));
+        }
+    }
+
+    /// Fetches what leads to `applied_tick`, from the `live` peers.
+    pub(crate) fn catch_up(
+        &mut self,
+        now: Micros,
+        applied_tick: u64,
+        (peers, live): (&Peers, &[ReplicaId]),
+        outbox: &mut Outbox,
+    ) {
+        let round_trip = peers.compute_quorum_round_trip(live);
+        match self.select_transfer_target(now, peers) {
+            Some(target) if target.batch.view <= applied_tick => {
+                self.choose_transfer(now, target, compute_stall_timeout(round_trip));
+            }
+            Some(_) => {}
+            None => self.transfer = None,
+        }
+        if let Some(transfer) = self.transfer.take_if(|transfer| transfer.is_complete())
+            && let Some(image) = transfer.into_image().map(Arc::new)
+        {
+            self.transfer_count += 1;
+            self.unsaved_height = Some(image.checkpoint.batch.height);
+            self.restore_state(image.clone(), outbox);
+            outbox.push_action(Action::SaveSnapshot(image));
+        }
+        if let Some(transfer) = &mut self.transfer {
+            for (peer, request) in transfer.poll_requests(now, live.iter().copied().collect()) {
+                outbox.send_message([peer].into_iter().collect(), Message::Request(request));
+            }
+            outbox.wake_at(now + HEARTBEAT_INTERVAL / 2);
+        }
+        (self.fetcher).request_batches(now, &self.chain, applied_tick, (live, round_trip), outbox);
+        if self.fetcher.is_fetching() || self.execution.alarm.is_some() || self.execution.dispatched.is_none() {
+            self.request_proofs(now, outbox);
+        }
+    }
+
+    /// Keeps a transfer that makes progress, and otherwise moves to `target`.
+    fn choose_transfer(&mut self, now: Micros, target: Checkpoint, stall_timeout: Micros) {
+        let keeps_current = self.transfer.as_ref().is_some_and(|transfer| {
+            transfer.checkpoint() == target
+                || (now < transfer.progressed_at() + stall_timeout && !transfer.is_unavailable())
+        });
+        if !keeps_current {
+            let (height, byte_count) = (target.batch.height, target.byte_count);
+            tracing::info!(height, byte_count, "fetching a snapshot");
+            self.transfer = Some(SnapshotTransfer::new(now, target));
+            self.chain.skip_to(target.batch);
+        }
+    }
+
+    /// Returns the checkpoint to restore from, if executing batches will not do.
+    fn select_transfer_target(&self, now: Micros, peers: &Peers) -> Option<Checkpoint> {
+        let retained_height = self.chain.get_retained_height();
+        if let Some(alarm) = &self.execution.alarm {
+            return self.checkpoints.replicated.filter(|checkpoint| {
+                let height = checkpoint.batch.height;
+                height >= alarm.height && height + 1 >= retained_height
+            });
+        }
+        let certified = self.checkpoints.certified?;
+        let Some(dispatched) = self.execution.dispatched else {
+            return Some(certified);
+        };
+        // Restores queue behind slow batches, and each one would then be performed in turn.
+        let is_restoring = self.execution.pending_restore_count > 0 && self.transfer.is_none();
+        if certified.batch.height <= dispatched.height || is_restoring {
+            return None;
+        }
+        let committed = self.chain.get_committed();
+        let holder_count = (peers.iter_heartbeats(now))
+            .filter(|(_, heartbeat)| heartbeat.retained_height <= committed.height + 1)
+            .count();
+        let is_far_behind = certified.batch.height > committed.height
+            && (holder_count < MATCH_QUORUM
+                || certified.batch.time_ms.abs_diff(committed.time_ms) > self.checkpoint_interval_ms);
+        let is_worthwhile = self.execution.is_restore_faster(&certified) || self.transfer.is_some();
+        (is_far_behind || is_worthwhile || dispatched.height + 1 < retained_height).then_some(certified)
+    }
+}

@@ -1,0 +1,152 @@
+//! The final batches that a replica holds, and those that it knows of and lacks.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use vumara_protocol::{Batch, BatchId, Certificate};
+
+#[derive(Debug)]
+pub(crate) struct Chain {
+    /// By height. They are consecutive up to `committed`.
+    batches: BTreeMap<u64, Arc<Batch>>,
+    /// By height, final batches above `committed` whose bodies are not here.
+    missing: BTreeMap<u64, BatchId>,
+    /// By height, verified finalizations.
+    certificates: BTreeMap<u64, Certificate>,
+    /// Stored batches of version 1, which are final only if a final batch descends from them.
+    candidates: BTreeMap<BatchId, Arc<Batch>>,
+    /// The highest batch that bodies connect to this replica's state.
+    committed: BatchId,
+    highest: BatchId,
+    byte_count: usize,
+}
+
+impl Chain {
+    pub(crate) fn new(base: BatchId) -> Self {
+        Self {
+            batches: BTreeMap::new(),
+            missing: BTreeMap::new(),
+            certificates: BTreeMap::new(),
+            candidates: BTreeMap::new(),
+            committed: base,
+            highest: base,
+            byte_count: 0,
+        }
+    }
+
+    pub(crate) fn get_committed(&self) -> BatchId {
+        self.committed
+    }
+
+    pub(crate) fn get_highest(&self) -> BatchId {
+        self.highest
+    }
+
+    pub(crate) fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    /// The lowest height from which all batches up to the committed one are here.
+    pub(crate) fn get_retained_height(&self) -> u64 {
+        let first_height = self.batches.keys().next().copied();
+        first_height.unwrap_or(u64::MAX).min(self.committed.height + 1)
+    }
+
+    pub(crate) fn get_batch(&self, height: u64) -> Option<&Arc<Batch>> {
+        self.batches.get(&height)
+    }
+
+    pub(crate) fn find_batch(&self, id: &BatchId) -> Option<&Arc<Batch>> {
+        (self.get_batch(id.height).filter(|batch| batch.id() == *id)).or(self.candidates.get(id))
+    }
+
+    pub(crate) fn get_certificates(&self) -> &BTreeMap<u64, Certificate> {
+        &self.certificates
+    }
+
+    pub(crate) fn is_missing(&self, id: &BatchId) -> bool {
+        self.missing.get(&id.height) == Some(id)
+    }
+
+    /// Iterates upwards over the known missing batches, each with the lowest height of its gap.
+    pub(crate) fn iter_gaps(&self) -> impl Iterator<Item = (BatchId, u64)> {
+        self.missing.iter().map(|(height, id)| {
+            let held_height = self.batches.range(..height).next_back().map(|entry| *entry.0);
+            let known_height = self.missing.range(..height).next_back().map(|entry| *entry.0);
+            let lower_height = held_height.max(known_height).unwrap_or(0);
+            (*id, lower_height.max(self.committed.height) + 1)
+        })
+    }
+
+    pub(crate) fn add_candidate(&mut self, batch: Arc<Batch>) {
+        self.candidates.insert(batch.id(), batch);
+    }
+
+    pub(crate) fn add_certificate(&mut self, batch: BatchId, certificate: Certificate) {
+        self.certificates.insert(batch.height, certificate);
+        self.mark_final(batch);
+    }
+
+    pub(crate) fn mark_final(&mut self, mut id: BatchId) {
+        if id.height > self.highest.height {
+            self.highest = id;
+        }
+        while id.height > self.committed.height && !self.batches.contains_key(&id.height) {
+            let Some(batch) = self.candidates.get(&id).cloned() else {
+                self.missing.insert(id.height, id);
+                return;
+            };
+            id = batch.parent();
+            self.insert_batch(batch);
+        }
+    }
+
+    /// Adds a final batch, and returns whether it is new and needed.
+    pub(crate) fn add_batch(&mut self, batch: Arc<Batch>) -> bool {
+        let (id, parent) = (batch.id(), batch.parent());
+        let extends_history = id.height + 1 == self.get_retained_height();
+        let is_new = !self.batches.contains_key(&id.height)
+            && (id.height > self.committed.height || extends_history);
+        if is_new {
+            self.insert_batch(batch);
+            self.mark_final(id);
+            self.mark_final(parent);
+        }
+        is_new
+    }
+
+    fn insert_batch(&mut self, batch: Arc<Batch>) {
+        self.missing.remove(&batch.id().height);
+        self.byte_count += batch.byte_count();
+        self.batches.insert(batch.id().height, batch);
+    }
+
+    /// Commits and returns the next batch, if it is here.
+    pub(crate) fn commit_next(&mut self) -> Option<Arc<Batch>> {
+        let batch = self.batches.get(&(self.committed.height + 1))?;
+        // Only more than 2 faults can fork the chain. This replica then stays behind the fork.
+        (batch.parent() == self.committed).then(|| {
+            self.committed = batch.id();
+            batch.clone()
+        })
+    }
+
+    /// Continues after `batch`, whose state comes from a snapshot.
+    pub(crate) fn skip_to(&mut self, batch: BatchId) {
+        if batch.height > self.committed.height {
+            self.mark_final(batch);
+            self.committed = batch;
+            self.missing = self.missing.split_off(&(batch.height + 1));
+            self.prune_through(batch.height);
+        }
+    }
+
+    pub(crate) fn prune_through(&mut self, height: u64) {
+        let height = height.min(self.committed.height);
+        while let Some(entry) = self.batches.first_entry().filter(|entry| *entry.key() <= height) {
+            self.byte_count -= entry.remove().byte_count();
+        }
+        self.candidates.retain(|id, _| id.height > height);
+        // The certificate at `height` may be the only proof that a lagging peer can get.
+        self.certificates = self.certificates.split_off(&height);
+    }
+}

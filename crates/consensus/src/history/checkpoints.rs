@@ -1,0 +1,167 @@
+//! Checkpoint votes, and the snapshots that this replica has synced and serves.
+
+use crate::Micros;
+use crate::timing::SERVING_GRACE;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use vumara_protocol::{
+    AGREEMENT_QUORUM, Checkpoint, CheckpointVote, Digest, MATCH_QUORUM, REPLICA_COUNT,
+    SnapshotImage,
+};
+
+/// A replica resends the votes of all its images, which must not displace its 4 newest.
+const MAX_VOTES_PER_REPLICA: usize = 4 + MAX_IMAGE_COUNT;
+pub(crate) const MAX_IMAGE_COUNT: usize = 3;
+
+#[derive(Debug)]
+struct HeldImage {
+    image: Arc<SnapshotImage>,
+    vote: CheckpointVote,
+    retained_until: Micros,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Checkpoints {
+    /// Per replica, its last verified votes in order of arrival, at most one per height. Keeping the
+    /// highest would let a faulty process displace the votes of its repaired successor for ever.
+    votes: [VecDeque<CheckpointVote>; REPLICA_COUNT],
+    images: BTreeMap<u64, HeldImage>,
+    /// Lower images are held only while a peer fetches them.
+    stable_height: u64,
+    /// The highest checkpoint that 3 replicas signed, so that its state is right.
+    pub(crate) certified: Option<Checkpoint>,
+    /// The highest checkpoint that 5 replicas signed, so that 3 correct ones have synced it.
+    pub(crate) replicated: Option<Checkpoint>,
+}
+
+impl Checkpoints {
+    pub(crate) fn has_vote(&self, vote: &CheckpointVote) -> bool {
+        (self.iter_votes(&vote.checkpoint)).any(|held| held.signer == vote.signer)
+    }
+
+    pub(crate) fn add_vote(&mut self, vote: &CheckpointVote) {
+        let checkpoint = vote.checkpoint;
+        let votes = &mut self.votes[vote.signer.index()];
+        votes.retain(|held| held.checkpoint.batch.height != checkpoint.batch.height);
+        votes.push_back(*vote);
+        if votes.len() > MAX_VOTES_PER_REPLICA {
+            votes.pop_front();
+        }
+        let vote_count = self.count_votes(&checkpoint);
+        for (highest, quorum) in [
+            (&mut self.certified, MATCH_QUORUM),
+            (&mut self.replicated, AGREEMENT_QUORUM),
+        ] {
+            if vote_count >= quorum
+                && highest.is_none_or(|other| other.batch.height < checkpoint.batch.height)
+            {
+                *highest = Some(checkpoint);
+            }
+        }
+    }
+
+    pub(crate) fn is_certified(&self, checkpoint: &Checkpoint) -> bool {
+        self.count_votes(checkpoint) >= MATCH_QUORUM
+    }
+
+    fn count_votes(&self, checkpoint: &Checkpoint) -> usize {
+        self.iter_votes(checkpoint).count()
+    }
+
+    pub(crate) fn iter_votes(
+        &self,
+        checkpoint: &Checkpoint,
+    ) -> impl Iterator<Item = &CheckpointVote> {
+        (self.votes.iter())
+            .flatten()
+            .filter(move |vote| vote.checkpoint == *checkpoint)
+    }
+
+    /// Stores a synced snapshot with this replica's `vote` for it.
+    pub(crate) fn add_image(&mut self, image: Arc<SnapshotImage>, vote: CheckpointVote) {
+        self.add_vote(&vote);
+        let held = HeldImage {
+            image,
+            vote,
+            retained_until: 0,
+        };
+        self.images.insert(vote.checkpoint.batch.height, held);
+        if self.images.len() > MAX_IMAGE_COUNT {
+            self.images.pop_first();
+        }
+    }
+
+    /// Drops the snapshot at the certified height if it differs from the certified one, and
+    /// returns that height.
+    pub(crate) fn take_diverged_height(&mut self) -> Option<u64> {
+        let certified = self.certified?;
+        let height = certified.batch.height;
+        if self.images.get(&height)?.vote.checkpoint == certified {
+            return None;
+        }
+        self.images.remove(&height).map(|_| height)
+    }
+
+    /// The highest snapshot of this replica that 5 replicas signed. It allows pruning.
+    pub(crate) fn find_stable(&self) -> Option<Checkpoint> {
+        (self.images.values().rev())
+            .map(|held| held.vote.checkpoint)
+            .find(|checkpoint| self.count_votes(checkpoint) >= AGREEMENT_QUORUM)
+    }
+
+    pub(crate) fn release_images(&mut self, now: Micros, stable_height: u64) {
+        self.stable_height = stable_height;
+        (self.images).retain(|height, held| *height >= stable_height || now < held.retained_until);
+    }
+
+    /// Omits images below the stable one. Such a vote can be so old that a peer would take the
+    /// newer ones to be from before a repair, and drop the newest.
+    pub(crate) fn list_own_votes(&self) -> Vec<CheckpointVote> {
+        let images = self.images.range(self.stable_height..);
+        images.map(|(_, held)| held.vote).collect()
+    }
+
+    pub(crate) fn find_image(&self, root: &Digest) -> Option<&SnapshotImage> {
+        (self.images.values().map(|held| &*held.image)).find(|image| image.checkpoint.root == *root)
+    }
+
+    pub(crate) fn retain_served_image(&mut self, now: Micros, root: &Digest) {
+        for held in self.images.values_mut() {
+            if held.vote.checkpoint.root == *root {
+                held.retained_until = now + SERVING_GRACE;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use vumara_protocol::{BatchId, ReplicaId, Signature};
+
+    #[test]
+    fn vote_of_an_image_that_is_held_only_for_serving_is_not_listed() {
+        let mut checkpoints = Checkpoints::default();
+        for height in [1, 2] {
+            let batch = BatchId {
+                height,
+                ..BatchId::default()
+            };
+            let image = Arc::new(SnapshotImage::new(batch, vec![height as u8]));
+            let checkpoint = image.checkpoint;
+            let vote = CheckpointVote {
+                checkpoint,
+                signer: ReplicaId::FIRST,
+                signature: Signature([0; 64]),
+            };
+            checkpoints.add_image(image, vote);
+            checkpoints.retain_served_image(0, &checkpoint.root);
+        }
+        let [served, stable] = checkpoints.list_own_votes()[..] else {
+            panic!("expected vote_count=2");
+        };
+        checkpoints.release_images(0, 2);
+        assert!(checkpoints.find_image(&served.checkpoint.root).is_some());
+        assert_eq!(checkpoints.list_own_votes(), [stable]);
+    }
+}

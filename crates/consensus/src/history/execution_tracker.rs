@@ -1,0 +1,86 @@
+//! The progress of execution. Ordering never waits for it, except to learn of new keys.
+
+use crate::Micros;
+use crate::timing::SILENCE_TIMEOUT;
+use vumara_protocol::{BatchId, Checkpoint};
+
+/// A restore waits for the batches that execution was given, so they take about
+/// `SILENCE_TIMEOUT` at most, within these counts.
+const OUTSTANDING_BATCH_COUNTS: (u64, u64) = (2, 64);
+/// An estimate of fetching and restoring a snapshot.
+const RESTORED_BYTES_PER_US: u64 = 10;
+const BATCH_DURATION_WEIGHT: Micros = 32;
+
+/// Why the executed state cannot be trusted.
+#[derive(Debug)]
+pub(crate) struct Alarm {
+    pub(crate) height: u64,
+    pub(crate) reason: String,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct ExecutionTracker {
+    /// The last batch or snapshot that execution was given. `None` without any state.
+    pub(crate) dispatched: Option<BatchId>,
+    pub(crate) executed: BatchId,
+    /// The height of the last snapshot that execution was given.
+    pub(crate) restored_height: u64,
+    pub(crate) pending_restore_count: u32,
+    pub(crate) alarm: Option<Alarm>,
+    pub(crate) alarm_count: u64,
+    /// When execution began its current batch, as far as ordering can tell.
+    busy_since: Micros,
+    /// A moving average of the time per batch.
+    batch_duration: Micros,
+}
+
+impl ExecutionTracker {
+    /// Returns whether execution has a state that it can continue from.
+    pub(crate) fn is_running(&self) -> bool {
+        self.dispatched.is_some() && self.pending_restore_count == 0 && self.alarm.is_none()
+    }
+
+    /// The height of the batch to dispatch next, unless execution cannot take one.
+    pub(crate) fn get_next_height(&self) -> Option<u64> {
+        let height = self.dispatched?.height + 1;
+        let (min_count, max_count) = OUTSTANDING_BATCH_COUNTS;
+        let limit = (SILENCE_TIMEOUT / self.batch_duration.max(1)).clamp(min_count, max_count);
+        (self.is_running() && height <= self.executed.height + limit).then_some(height)
+    }
+
+    pub(crate) fn record_dispatched(&mut self, now: Micros, batch: BatchId) {
+        if self.dispatched == Some(self.executed) {
+            self.busy_since = now;
+        }
+        self.dispatched = Some(batch);
+    }
+
+    pub(crate) fn record_executed(&mut self, now: Micros, batch: BatchId) {
+        // One stall, of either thread, must not look like slow execution.
+        let duration = now.saturating_sub(self.busy_since).min(SILENCE_TIMEOUT);
+        self.batch_duration =
+            (self.batch_duration * (BATCH_DURATION_WEIGHT - 1) + duration) / BATCH_DURATION_WEIGHT;
+        self.record_restored(now, batch);
+    }
+
+    pub(crate) fn record_restored(&mut self, now: Micros, batch: BatchId) {
+        self.executed = batch;
+        self.busy_since = now;
+    }
+
+    /// Returns whether executing the batches through `checkpoint` would take longer than restoring it.
+    pub(crate) fn is_restore_faster(&self, checkpoint: &Checkpoint) -> bool {
+        let dispatched_height = self.dispatched.unwrap_or(self.executed).height;
+        let batch_count = checkpoint.batch.height.saturating_sub(dispatched_height);
+        batch_count.saturating_mul(self.batch_duration)
+            > SILENCE_TIMEOUT + checkpoint.byte_count / RESTORED_BYTES_PER_US
+    }
+
+    pub(crate) fn raise_alarm(&mut self, height: u64, reason: String) {
+        if self.alarm.is_none() {
+            tracing::error!(height, reason, "no answers until the state is restored from peers");
+            self.alarm = Some(Alarm { height, reason });
+            self.alarm_count += 1;
+        }
+    }
+}

@@ -1,0 +1,256 @@
+//! From final batches to executed state: the chain, execution, checkpoints and catching up.
+
+mod catch_up;
+pub(crate) mod chain;
+mod checkpoints;
+mod execution_tracker;
+mod fetcher;
+mod results;
+pub(crate) mod serving;
+pub mod transfer;
+
+use crate::ledger::is_period_end;
+use crate::message::Message;
+use crate::outbox::{Deferred, Outbox};
+use crate::timing::{FIRST_TICK, HEARTBEAT_INTERVAL};
+use crate::{ExecutionCommand, ExecutionEvent, Limits, LogRecord, Micros, Settings};
+use chain::Chain;
+use checkpoints::Checkpoints;
+pub(crate) use checkpoints::MAX_IMAGE_COUNT;
+use execution_tracker::ExecutionTracker;
+use fetcher::Fetcher;
+pub(crate) use results::MAX_RESULTS_PER_HEARTBEAT;
+use results::ResultComparison;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use transfer::SnapshotTransfer;
+use vumara_protocol::{
+    BatchId, CheckpointVote, Identity, InputHeader, InputKind, InputRef, KEY_ACTIVATION_TICKS,
+    ReplicaId, SnapshotImage,
+};
+
+/// A checkpoint also follows each multiple of this tick, in case the wall clocks stand still.
+const MAX_CHECKPOINT_TICKS: u64 = 1 << 15;
+/// A command whose first byte is at least this may change the configuration.
+const FIRST_CHANGE_TAG: u8 = 0x80;
+
+#[derive(Debug)]
+pub(crate) struct History {
+    identity: Identity,
+    limits: Limits,
+    checkpoint_interval_ms: u64,
+    pub(crate) chain: Chain,
+    pub(crate) checkpoints: Checkpoints,
+    pub(crate) execution: ExecutionTracker,
+    pub(crate) results: ResultComparison,
+    fetcher: Fetcher,
+    pub(crate) transfer: Option<SnapshotTransfer>,
+    pub(crate) transfer_count: u64,
+    /// The height of a transferred snapshot that is not yet synced.
+    unsaved_height: Option<u64>,
+    pub(crate) stable_height: u64,
+    /// The last dispatched batch that ends a period, and the height of the last checkpoint.
+    period_end: (Option<BatchId>, u64),
+    /// The committed batches that are not yet executed and may change a replica's key.
+    pending_changes: VecDeque<BatchId>,
+    is_replying: bool,
+    pub(crate) unsent_results: VecDeque<(u64, u64)>,
+    /// When to ask peers for their certificates and checkpoint votes again.
+    proof_request_at: Micros,
+}
+
+impl History {
+    pub(crate) fn new(
+        identity: Identity,
+        settings: &Settings,
+        snapshot: Option<Arc<SnapshotImage>>,
+        outbox: &mut Outbox,
+    ) -> Self {
+        let base = (snapshot.as_ref()).map_or(identity.cluster.genesis, |image| image.checkpoint);
+        let mut history = Self {
+            limits: Limits::new(&identity.cluster.roster),
+            identity,
+            checkpoint_interval_ms: settings.checkpoint_interval_ms,
+            chain: Chain::new(base.batch),
+            checkpoints: Checkpoints::default(),
+            execution: ExecutionTracker::default(),
+            results: ResultComparison::default(),
+            fetcher: Fetcher::default(),
+            transfer: None,
+            transfer_count: 0,
+            unsaved_height: None,
+            stable_height: 0,
+            period_end: (None, 0),
+            pending_changes: VecDeque::new(),
+            is_replying: false,
+            unsent_results: VecDeque::new(),
+            proof_request_at: 0,
+        };
+        if let Some(image) = snapshot {
+            history.restore_state(image.clone(), outbox);
+            history.announce_snapshot(image, outbox);
+        }
+        history
+    }
+
+    /// Returns whether the disk, once the log is synced, holds everything up to `height`.
+    pub(crate) fn is_complete_through(&self, height: u64) -> bool {
+        self.chain.get_committed().height >= height
+            && self.execution.dispatched.is_some()
+            && self.transfer.is_none()
+            && self.unsaved_height.is_none()
+    }
+
+    /// Returns the highest tick that this replica may sign: it must know that tick's keys, and its
+    /// batches must not outgrow their limit while a checkpoint can become stable.
+    pub(crate) fn get_max_tick(&self) -> u64 {
+        let known_tick = self.pending_changes.front().copied().unwrap_or(self.chain.get_committed()).view;
+        let must_prune = self.chain.get_byte_count() > self.limits.max_retained_bytes
+            && self.period_end.1 > self.stable_height;
+        known_tick.max(FIRST_TICK) + if must_prune { 0 } else { KEY_ACTIVATION_TICKS }
+    }
+
+    /// Commits the next batch, and returns it with the headers of its inputs.
+    pub(crate) fn commit_next(&mut self) -> Option<(BatchId, Vec<InputHeader>)> {
+        let batch = self.chain.commit_next()?;
+        let mut headers = Vec::with_capacity(batch.inputs().input_count as usize);
+        let mut may_change_keys = false;
+        let visit = |input: InputRef<'_>| {
+            headers.push(input.header);
+            may_change_keys |= input.header.kind == InputKind::Command
+                && input.payload.first() >= Some(&FIRST_CHANGE_TAG);
+        };
+        if let Err(error) = batch.inputs().visit_inputs(visit) {
+            tracing::error!(height = batch.id().height, %error, "a final batch is malformed");
+        }
+        self.pending_changes.extend(may_change_keys.then_some(batch.id()));
+        Some((batch.id(), headers))
+    }
+
+    pub(crate) fn handle_execution_event(&mut self, now: Micros, event: ExecutionEvent, outbox: &mut Outbox) {
+        let execution = &mut self.execution;
+        match event {
+            ExecutionEvent::Restored(batch) => {
+                execution.pending_restore_count = execution.pending_restore_count.saturating_sub(1);
+                execution.record_restored(now, batch);
+            }
+            ExecutionEvent::Executed { batch, result } => {
+                execution.record_executed(now, batch);
+                if let Some(result) = result.filter(|_| execution.is_running()) {
+                    if self.unsent_results.len() == MAX_RESULTS_PER_HEARTBEAT {
+                        self.unsent_results.pop_front();
+                    }
+                    self.unsent_results.push_back((batch.height, result));
+                    self.compare_result(self.identity.replica, (batch.height, result));
+                }
+            }
+            ExecutionEvent::SnapshotSynced(image) => self.announce_snapshot(image, outbox),
+            ExecutionEvent::Failed { height, reason } => {
+                // A failure is reported before the restore that follows it, unless the restore failed.
+                let is_restore_failure = execution.pending_restore_count > 0
+                    && execution.dispatched.is_some_and(|batch| batch.height == height);
+                execution.pending_restore_count -= u32::from(is_restore_failure);
+                if execution.pending_restore_count == 0 {
+                    execution.raise_alarm(height + u64::from(is_restore_failure), reason);
+                }
+            }
+        }
+        let executed_height = self.execution.executed.height;
+        self.pending_changes.retain(|batch| batch.height > executed_height);
+    }
+
+    pub(crate) fn compare_result(&mut self, replica: ReplicaId, result: (u64, u64)) {
+        let outvoted = (self.results).add_result(replica, result, self.chain.get_highest().height);
+        let height = result.0;
+        if outvoted.contains(self.identity.replica) && height > self.execution.restored_height {
+            let reason = format!("the answers at height={height} differ from those of 3 peers");
+            self.execution.raise_alarm(height, reason);
+        }
+    }
+
+    /// Passes committed batches to execution, which answers once it has executed `min_reply_height`.
+    pub(crate) fn dispatch_batches(&mut self, now: Micros, min_reply_height: Option<u64>, outbox: &mut Outbox) {
+        let should_reply = self.execution.is_running()
+            && min_reply_height.is_some_and(|height| self.execution.executed.height >= height);
+        if std::mem::replace(&mut self.is_replying, should_reply) != should_reply {
+            outbox.push_command(ExecutionCommand::SetReplying(should_reply));
+        }
+        let committed_height = self.chain.get_committed().height;
+        while let Some(height) = self.execution.get_next_height().filter(|height| *height <= committed_height)
+            && let Some(batch) = self.chain.get_batch(height).cloned()
+        {
+            self.execution.record_dispatched(now, batch.id());
+            let is_checkpoint = self.record_period_end(batch.id());
+            outbox.push_command(ExecutionCommand::Execute {
+                batch,
+                is_checkpoint,
+            });
+        }
+        if self.execution.dispatched.is_some_and(|batch| batch.height < committed_height) {
+            outbox.wake_at(now + HEARTBEAT_INTERVAL / 4);
+        }
+    }
+
+    /// Returns whether a checkpoint follows `batch`. All replicas decide alike, because a snapshot
+    /// is always at the end of a period, or before the first one.
+    fn record_period_end(&mut self, batch: BatchId) -> bool {
+        if !is_period_end(batch.view) {
+            return false;
+        }
+        let get_interval = |batch: BatchId| batch.time_ms / self.checkpoint_interval_ms;
+        let is_checkpoint = self.period_end.0.replace(batch).map(get_interval) != Some(get_interval(batch))
+            || batch.view.is_multiple_of(MAX_CHECKPOINT_TICKS);
+        if is_checkpoint {
+            self.period_end.1 = batch.height;
+        }
+        is_checkpoint
+    }
+
+    fn restore_state(&mut self, image: Arc<SnapshotImage>, outbox: &mut Outbox) {
+        let batch = image.checkpoint.batch;
+        self.period_end = (Some(batch).filter(|batch| is_period_end(batch.view)), 0);
+        self.pending_changes.retain(|change| change.height > batch.height);
+        self.pending_changes.push_front(batch);
+        self.execution.dispatched = Some(batch);
+        self.execution.restored_height = batch.height;
+        self.execution.pending_restore_count += 1;
+        self.execution.alarm = None;
+        outbox.push_command(ExecutionCommand::Restore(image));
+    }
+
+    /// Signs a checkpoint. Only a synced snapshot is signed, since 5 signatures allow pruning.
+    fn announce_snapshot(&mut self, image: Arc<SnapshotImage>, outbox: &mut Outbox) {
+        let height = image.checkpoint.batch.height;
+        let is_certified = self.checkpoints.is_certified(&image.checkpoint);
+        self.unsaved_height.take_if(|unsaved| *unsaved == height);
+        let is_suspect = self.execution.alarm.is_some() || height < self.execution.restored_height;
+        if is_certified || !is_suspect {
+            let vote = CheckpointVote::sign(&self.identity, image.checkpoint);
+            self.checkpoints.add_image(image, vote);
+            outbox.broadcast(Message::Checkpoint(vote));
+        }
+    }
+
+    /// Prunes below a checkpoint that has become stable, and returns whether it did.
+    pub(crate) fn advance_checkpoints(&mut self, now: Micros, outbox: &mut Outbox) -> bool {
+        if let Some(height) = self.checkpoints.take_diverged_height() {
+            let reason = format!("the snapshot at height={height} differs from the certified one");
+            self.execution.raise_alarm(height, reason);
+        }
+        let is_new = |batch: BatchId| batch.height > self.stable_height && batch.view >= FIRST_TICK;
+        let stable = self.checkpoints.find_stable().filter(|stable| is_new(stable.batch));
+        if let Some(stable) = stable {
+            // One more interval of batches stays in memory, for peers and observers that lag a little.
+            self.chain.prune_through(self.stable_height);
+            self.stable_height = stable.batch.height;
+            let votes = self.checkpoints.iter_votes(&stable).copied().collect();
+            outbox.append_record(stable.batch.view, LogRecord::CheckpointVotes(votes));
+            outbox.defer_until_persisted(Deferred::Prune(stable.batch));
+        }
+        if self.chain.get_byte_count() > self.limits.max_retained_bytes {
+            self.chain.prune_through(self.stable_height);
+        }
+        self.checkpoints.release_images(now, self.stable_height);
+        stable.is_some()
+    }
+}

@@ -1,0 +1,57 @@
+//! Decides which inputs this replica lists in each tick, and lists them again if they did not count.
+
+use crate::ledger::AppliedTick;
+use crate::listing_window::ListingWindow;
+use crate::message::InputSet;
+use crate::pool::Pool;
+use crate::timing::MAX_TICK_INTERVAL;
+use crate::{Limits, MAX_SET_INPUTS, Micros, SECOND};
+use vumara_protocol::{DeviceRoster, PackedInputs};
+
+#[derive(Debug)]
+pub(crate) struct Lister {
+    pub(crate) pool: Pool,
+    pub(crate) window: ListingWindow,
+    listed_at: Micros,
+    /// Since when every set has left inputs waiting.
+    backlog_since: Option<Micros>,
+    pub(crate) shed_count: u64,
+}
+
+impl Lister {
+    pub(crate) fn new(roster: DeviceRoster, limits: Limits) -> Self {
+        Self {
+            pool: Pool::new(roster, limits),
+            window: ListingWindow::default(),
+            listed_at: 0,
+            backlog_since: None,
+            shed_count: 0,
+        }
+    }
+
+    pub(crate) fn is_overloaded(&self) -> bool {
+        self.backlog_since.is_some_and(|time| self.listed_at >= time + SECOND)
+    }
+
+    /// Returns the inputs of this replica's set for `tick`.
+    pub(crate) fn list_inputs(&mut self, now: Micros, tick: u64, interval: Micros) -> PackedInputs {
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.listed_at, now));
+        let budget = (self.window).compute_budget(elapsed.clamp(interval, 2 * MAX_TICK_INTERVAL));
+        let inputs = self.pool.take_inputs(tick, budget);
+        self.window.record_listed(tick, inputs.len());
+        self.backlog_since = (self.pool.count_waiting() > 0).then(|| self.backlog_since.unwrap_or(now));
+        let replaced_count = std::mem::take(&mut self.pool.replaced_count);
+        self.shed_count += if self.is_overloaded() { replaced_count } else { 0 };
+        PackedInputs::pack(inputs.iter())
+    }
+
+    /// Lets the inputs wait again that `applied` did not count. Its batch is already marked final.
+    pub(crate) fn record_applied(&mut self, own_set: Option<&InputSet>, applied: AppliedTick) {
+        if let Some(set) = own_set.filter(|set| !applied.counted_owners.contains(set.owner)) {
+            self.window.record_excluded(set.tick..=set.tick);
+            let inputs = set.inputs.unpack(MAX_SET_INPUTS).expect("this replica packed them");
+            (self.pool).requeue_inputs(inputs.iter().map(|input| input.header), false);
+        }
+        (self.pool).requeue_inputs(applied.unmatched_inputs.into_iter(), true);
+    }
+}

@@ -1,0 +1,78 @@
+//! Limits the inputs that a replica has listed and not yet executed, so that an overload waits in
+//! the pool, where requests can pass reports, and not in links, disks and execution.
+//!
+//! The window is the most inputs that were recently completed within one `TARGET_LATENCY`. Below
+//! capacity it exceeds what is in flight. At capacity it holds the latency at that target.
+
+use crate::Micros;
+use crate::timing::TARGET_LATENCY;
+use std::collections::VecDeque;
+
+/// One processor core completes this many inputs well within `TARGET_LATENCY`.
+const MIN_WINDOW: usize = 32_768;
+/// The peak is remembered for one to two times this many target latencies, which outlasts a stall.
+const PEAK_LATENCY_COUNT: u64 = 5;
+/// A set holds at most this multiple of the window's mean rate, so a backlog is not sent at once.
+const BURST_FACTOR: usize = 2;
+
+/// How many inputs the next set may hold.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SetBudget {
+    /// In all.
+    pub(crate) input_count: usize,
+    /// Of those without priority.
+    pub(crate) regular_count: usize,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct ListingWindow {
+    /// `(tick, input_count)` of this replica's sets that are not yet executed.
+    in_flight: VecDeque<(u64, usize)>,
+    in_flight_count: usize,
+    /// `(time, input_count)` of those that were executed within the target latency.
+    completed: VecDeque<(Micros, usize)>,
+    completed_count: usize,
+    /// The highest `completed_count` of the previous and the current interval.
+    peaks: [usize; 2],
+    interval_index: u64,
+}
+
+impl ListingWindow {
+    pub(crate) fn record_listed(&mut self, tick: u64, input_count: usize) {
+        self.in_flight.push_back((tick, input_count));
+        self.in_flight_count += input_count;
+    }
+
+    /// Forgets the sets of `ticks`, which did not count.
+    pub(crate) fn record_excluded(&mut self, ticks: std::ops::RangeInclusive<u64>) {
+        for (_, input_count) in (self.in_flight.iter_mut()).filter(|set| ticks.contains(&set.0)) {
+            self.in_flight_count -= std::mem::take(input_count);
+        }
+    }
+
+    pub(crate) fn complete_through(&mut self, now: Micros, tick: u64) {
+        while let Some((_, input_count)) = self.in_flight.pop_front_if(|set| set.0 <= tick) {
+            self.in_flight_count -= input_count;
+            self.completed.push_back((now, input_count));
+            self.completed_count += input_count;
+        }
+        let is_old = |set: &mut (Micros, usize)| set.0 + TARGET_LATENCY < now;
+        while let Some((_, input_count)) = self.completed.pop_front_if(is_old) {
+            self.completed_count -= input_count;
+        }
+        let interval_index = now / (PEAK_LATENCY_COUNT * TARGET_LATENCY);
+        if std::mem::replace(&mut self.interval_index, interval_index) != interval_index {
+            self.peaks = [self.peaks[1], 0];
+        }
+        self.peaks[1] = self.peaks[1].max(self.completed_count);
+    }
+
+    /// Returns the budget of a set that covers `tick_interval`.
+    pub(crate) fn compute_budget(&self, tick_interval: Micros) -> SetBudget {
+        let window = MIN_WINDOW.max(self.peaks[0]).max(self.peaks[1]);
+        SetBudget {
+            input_count: BURST_FACTOR * window * tick_interval as usize / TARGET_LATENCY as usize,
+            regular_count: window.saturating_sub(self.in_flight_count),
+        }
+    }
+}

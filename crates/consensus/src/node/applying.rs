@@ -1,0 +1,136 @@
+//! Applies decided ticks in order, and passes their batches on.
+
+use super::Node;
+use crate::ledger::is_period_end;
+use crate::outbox::Deferred;
+use crate::timing::{PERIOD_TICKS, WINDOW_TICKS, compute_repair_interval};
+use crate::{LogRecord, Micros};
+use vumara_protocol::{BatchId, Certificate, ReplicaId, Statement, Vote};
+
+/// A replica whose disk is this many effects behind stops following, so its queue stays bounded.
+const MAX_DEFERRED_COUNT: usize = 8 * WINDOW_TICKS as usize;
+/// One poll applies at most this many ticks, so that catching up does not delay its messages.
+const MAX_TICKS_PER_POLL: usize = 4;
+
+impl Node {
+    pub(super) fn apply_ticks(&mut self, now: Micros) {
+        if self.outbox.count_deferred() > MAX_DEFERRED_COUNT {
+            return;
+        }
+        if (0..MAX_TICKS_PER_POLL).all(|_| self.apply_next_tick(now)) {
+            self.outbox.wake_at(now);
+        } else {
+            self.skip_to_proven_batch(now);
+        }
+        let base_tick = self.participation.get_base().view;
+        // One more period stays, for peers that lag a little.
+        (self.ticks).prune_through(base_tick.min(self.ledger.get_applied_tick()).saturating_sub(PERIOD_TICKS));
+    }
+
+    fn apply_next_tick(&mut self, now: Micros) -> bool {
+        let (own, number) = (self.identity.replica, self.ledger.get_applied_tick() + 1);
+        let Some(tick) = self.ticks.get_tick(number) else {
+            return false;
+        };
+        let Some(sets) = tick.list_included_sets() else {
+            return false;
+        };
+        let nonce = self.participation.get_nonce();
+        let has_nonce = nonce.is_some_and(|nonce| sets.iter().any(|set| set.restart_nonces.contains(&nonce)));
+        let mut applied = self.ledger.apply_tick(&self.identity.cluster, Some(own), &sets);
+        if let Some(started_at) = tick.started_at {
+            self.clock.record_latency(now.saturating_sub(started_at));
+        }
+        self.cursors.split_tick_count += u64::from(tick.get_highest_ballot() > 2);
+        self.cursors.applied_at = now;
+        self.cursors.is_applied_tick_empty = sets.is_empty();
+        for owner in applied.counted_owners.complement().iter() {
+            self.peers[owner].excluded_set_count += 1;
+        }
+        let own_set = tick.get_own_set().cloned();
+        self.ticks.open_tick(number).append_to_log(&mut self.outbox);
+        if let Some(batch) = applied.batch.take() {
+            tracing::trace!(tick = number, stage = "applied");
+            self.history.add_batch(batch, &mut self.outbox);
+            self.commit_batches();
+        }
+        self.lister.record_applied(own_set.as_deref(), applied);
+        let tip_height = self.ledger.get_tip().map_or(0, |tip| tip.height);
+        if has_nonce && self.history.is_complete_through(tip_height) {
+            self.participation.rejoin_after(number);
+        }
+        true
+    }
+
+    /// Continues after the end of a later period, if the ticks before it are gone or overdue.
+    fn skip_to_proven_batch(&mut self, now: Micros) {
+        let certified = self.history.checkpoints.certified.map(|checkpoint| checkpoint.batch);
+        let target = self.participation.get_base().max(certified.unwrap_or_default());
+        let applied_tick = self.ledger.get_applied_tick();
+        let is_overdue = self.get_waiting_time(now) >= compute_repair_interval(self.clock.hop_bound);
+        let min_gap = if is_overdue { 0 } else { PERIOD_TICKS };
+        if is_period_end(target.view) && target.view > applied_tick + min_gap {
+            tracing::debug!(applied_tick, tick = target.view, "skipping to a proven batch");
+            self.ledger.skip_to(target);
+            self.history.chain.mark_final(target);
+            self.lister.window.record_excluded(applied_tick + 1..=target.view);
+            if target.view > applied_tick + WINDOW_TICKS {
+                self.lister.pool.drop_waiting();
+            }
+            self.cursors.applied_at = now;
+            self.outbox.wake_at(now);
+        }
+    }
+
+    /// Commits the batches that have become consecutive, and votes on each that ends a period.
+    fn commit_batches(&mut self) {
+        while let Some((batch, headers)) = self.history.commit_next() {
+            self.lister.pool.mark_final(&headers);
+            if is_period_end(batch.view) {
+                self.cursors.unsigned_batch = Some(batch);
+            }
+        }
+        let is_due = |batch: &mut BatchId| self.history.is_complete_through(batch.height);
+        if let Some(batch) = self.cursors.unsigned_batch.take_if(is_due)
+            && batch.view > self.participation.get_base().view
+        {
+            self.outbox.defer_until_persisted(Deferred::Finalize(batch));
+        }
+    }
+
+    pub(super) fn advance_history(&mut self, now: Micros, live: &[ReplicaId]) {
+        let applied_tick = self.ledger.get_applied_tick();
+        (self.history).catch_up(now, applied_tick, (&self.peers, live), &mut self.outbox);
+        self.commit_batches();
+        (self.history).dispatch_batches(now, self.cursors.min_reply_height, &mut self.outbox);
+        let execution = &self.history.execution;
+        let is_behind = execution.is_running() && Some(execution.executed) != self.ledger.get_tip();
+        let completed_tick = if is_behind { execution.executed.view } else { applied_tick };
+        self.lister.window.complete_through(now, completed_tick);
+    }
+
+    /// Counts a verified vote on the last batch of a period.
+    pub(super) fn add_finality_vote(&mut self, vote: Vote) {
+        if !self.finality.has_vote(vote.signer, &vote.statement)
+            && let Some(certificate) = self.finality.add_vote(vote)
+        {
+            self.add_certificate(certificate);
+        }
+    }
+
+    /// Records a verified finalization.
+    pub(super) fn add_certificate(&mut self, certificate: Certificate) {
+        if let Statement::Finalize(batch) = certificate.statement {
+            self.outbox.append_record(batch.view, LogRecord::Certificate(certificate.clone()));
+            self.history.chain.add_certificate(batch, certificate);
+            self.raise_base(batch);
+        }
+    }
+
+    /// Records that 5 replicas have synced everything up to `batch`.
+    pub(super) fn raise_base(&mut self, batch: BatchId) {
+        if is_period_end(batch.view) {
+            self.participation.raise_base(batch);
+        }
+    }
+}

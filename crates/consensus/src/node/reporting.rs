@@ -1,0 +1,53 @@
+//! Describes a node's state for operators.
+
+use super::Node;
+use crate::{MILLISECOND, Micros, NodeStatus, PeerStatus};
+use vumara_protocol::ReplicaId;
+
+impl Node {
+    /// Describes the ordering state at `now`.
+    pub fn get_status(&self, now: Micros) -> NodeStatus {
+        let own = self.identity.replica;
+        let get_offset_ms = |replica: ReplicaId| match replica == own {
+            true => Some(0),
+            false => Some(self.peers[replica].get_wall_clock(now)?.compute_lead_ms(self.wall_clock)),
+        };
+        let describe_peer = |replica: ReplicaId| {
+            let peer = &self.peers[replica];
+            PeerStatus {
+                replica,
+                is_live: get_offset_ms(replica).is_some(),
+                round_trip_us: peer.round_trip,
+                clock_offset_ms: get_offset_ms(replica).unwrap_or(0),
+                excluded_set_count: peer.excluded_set_count,
+                outvoted_count: self.history.results.outvoted_counts[replica.index()],
+                violation_count: peer.violation_count,
+                equivocation: peer.equivocation.clone(),
+            }
+        };
+        let mut offsets_ms: Vec<_> = ReplicaId::all().filter_map(get_offset_ms).collect();
+        offsets_ms.sort_unstable();
+        let (highest, execution) = (self.history.chain.get_highest(), &self.history.execution);
+        NodeStatus {
+            phase: self.participation.get_phase(),
+            tick: self.ledger.get_applied_tick(),
+            final_height: highest.height,
+            final_time_ms: highest.time_ms,
+            final_age_ms: now.saturating_sub(self.cursors.applied_at) / MILLISECOND,
+            executed_height: execution.executed.height,
+            stable_height: self.history.stable_height,
+            is_transferring: self.history.transfer.is_some(),
+            transfer_count: self.history.transfer_count,
+            tick_interval_us: self.clock.interval,
+            hop_bound_us: self.clock.hop_bound,
+            split_tick_count: self.cursors.split_tick_count,
+            pending_input_count: self.lister.pool.count_waiting() as u64,
+            is_overloaded: self.lister.is_overloaded(),
+            shed_input_count: self.lister.shed_count,
+            clock_offset_ms: -offsets_ms[offsets_ms.len() / 2],
+            execution_alarm: execution.alarm.as_ref().map(|alarm| alarm.reason.clone()),
+            execution_alarm_count: execution.alarm_count,
+            peers: ReplicaId::all().map(describe_peer).collect(),
+        }
+    }
+}

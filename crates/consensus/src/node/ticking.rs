@@ -1,0 +1,216 @@
+//! Starts ticks, sends this replica's sets, and steps the agreements.
+
+use super::Node;
+use crate::message::{Heartbeat, InputSet, Message};
+use crate::outbox::Deferred;
+use crate::peers::find_third_highest;
+use crate::tick::{Context, Role};
+use crate::timing::{
+    FIRST_TICK, HEARTBEAT_INTERVAL, WINDOW_TICKS, compute_repair_interval, compute_stall_timeout,
+};
+use crate::{Action, LogRecord, Micros};
+use std::sync::Arc;
+use vumara_protocol::{PackedInputs, ReplicaId, ReplicaMask, Statement, Vote};
+
+/// Ticks stay in memory until a period's certificate replaces them, so at most this many may pass
+/// without one.
+const MAX_UNCERTIFIED_TICKS: u64 = 16 * WINDOW_TICKS;
+
+impl Node {
+    /// Performs the effects whose records have become durable.
+    pub(super) fn release_persisted(&mut self) {
+        while let Some(effect) = self.outbox.take_released() {
+            match effect {
+                Deferred::Vote(vote) if self.ticks.get_tick(vote.tick).is_none() => {}
+                Deferred::Vote(vote) => (self.ticks.update_tick(vote.tick)).publish_vote(vote, &mut self.outbox),
+                Deferred::Horizon(horizon) => {
+                    self.ticks.wake_ticks(self.participation.get_durable_horizon() + 1..=horizon);
+                    self.participation.record_durable_horizon(horizon);
+                }
+                Deferred::Finalize(batch) => {
+                    let vote = Vote::sign(&self.identity, Statement::Finalize(batch));
+                    self.outbox.broadcast(Message::Finalize(vote));
+                    self.add_finality_vote(vote);
+                }
+                Deferred::Prune(batch) => self.outbox.push_action(Action::Prune(batch)),
+            }
+        }
+    }
+
+    /// Returns how long the next tick to apply has been running.
+    pub(super) fn get_waiting_time(&self, now: Micros) -> Micros {
+        let tick = self.ticks.get_tick(self.ledger.get_applied_tick() + 1);
+        (tick.and_then(|tick| tick.started_at)).map_or(0, |time| now.saturating_sub(time))
+    }
+
+    /// Returns the highest tick that a correct peer has certainly applied.
+    pub(super) fn get_peers_applied_tick(&self, now: Micros) -> u64 {
+        let ticks = (self.peers.iter_heartbeats(now)).map(|(_, heartbeat)| heartbeat.applied_tick);
+        find_third_highest(ticks).unwrap_or(0)
+    }
+
+    pub(super) fn advance_clock(&mut self, now: Micros, live: &[ReplicaId]) {
+        let applied_tick = self.ledger.get_applied_tick();
+        let last_tick = applied_tick + WINDOW_TICKS;
+        // While a needed replica abstains, no set can be notarized, so those ticks pass at once.
+        let is_blocked = self.cursors.is_applied_tick_empty
+            || self.get_waiting_time(now) >= compute_stall_timeout(self.clock.hop_bound);
+        let abstained_ticks = ReplicaId::all().map(|id| self.peers[id].abstained_tick);
+        let skipped_tick = abstained_ticks.max().filter(|_| is_blocked).unwrap_or(0);
+        let ticks = skipped_tick.clamp(applied_tick, last_tick)..=last_tick;
+        self.clock.advance(now, ticks.clone());
+        if self.outbox.is_due(now, self.cursors.heartbeat_at) {
+            (self.clock).synchronize(now, &self.peers, self.peers.compute_quorum_round_trip(live));
+            self.clock.advance(now, ticks);
+            self.send_heartbeats(now);
+        }
+        let started_tick = self.clock.get_started_tick();
+        for number in self.cursors.started_tick.max(applied_tick) + 1..=started_tick {
+            self.ticks.open_tick(number).started_at = Some(now);
+        }
+        self.cursors.started_tick = self.cursors.started_tick.max(started_tick);
+        if started_tick < last_tick {
+            self.outbox.wake_at(self.clock.get_next_listing_time());
+        }
+    }
+
+    fn send_heartbeats(&mut self, now: Micros) {
+        self.cursors.heartbeat_at = now + HEARTBEAT_INTERVAL;
+        self.outbox.wake_at(self.cursors.heartbeat_at);
+        let heartbeat = Heartbeat {
+            applied_tick: self.ledger.get_applied_tick(),
+            retained_height: self.history.chain.get_retained_height(),
+            wall_clock_ms: self.wall_clock.read_ms(now),
+            restart_nonce: self.participation.get_nonce(),
+            results: self.history.unsent_results.drain(..).collect(),
+            ..self.clock.create_heartbeat()
+        };
+        for peer in self.peers.iter_ids() {
+            let heartbeat = Heartbeat {
+                returned_at: self.peers[peer].compute_returned_at(now),
+                ..heartbeat.clone()
+            };
+            (self.outbox).send_message(ReplicaMask::of(peer), Message::Heartbeat(heartbeat));
+        }
+    }
+
+    /// Sends the sets that are due. If there are several, the inputs go into the last one, because
+    /// the peers may have stopped waiting for the others.
+    pub(super) fn send_sets(&mut self, now: Micros) {
+        let own = self.identity.replica;
+        let first_tick = (self.cursors.listed_tick.max(self.ledger.get_applied_tick()))
+            .max(self.participation.get_reserved_tick())
+            .saturating_add(1);
+        let last_tick = (self.clock.get_listing_tick()).min(self.participation.get_durable_horizon());
+        for tick in first_tick..=last_tick {
+            self.cursors.listed_tick = tick;
+            let is_sent = self.ticks.get_tick(tick).is_some_and(|tick| tick.get_own_set().is_some());
+            if is_sent || self.participation.get_role(tick) != Role::Participant {
+                continue;
+            }
+            let nonces = (self.peers.iter_heartbeats(now)).filter_map(|(_, heartbeat)| heartbeat.restart_nonce);
+            let set = Arc::new(InputSet {
+                tick,
+                owner: own,
+                wall_clock_ms: self.wall_clock.read_ms(now),
+                aged_height: self.height_ages.get_aged_height(),
+                restart_nonces: nonces.collect(),
+                predecessor: self.predecessor.clone().filter(|_| self.ledger.get_tip().is_none()),
+                inputs: match tick == last_tick {
+                    true => self.lister.list_inputs(now, tick, self.clock.interval),
+                    false => PackedInputs::default(),
+                },
+            });
+            self.outbox.broadcast(Message::Set(set.clone()));
+            self.ticks.update_tick(tick).add_set(now, own, 0, set);
+        }
+    }
+
+    pub(super) fn advance_ticks(&mut self, now: Micros, live: &[ReplicaId]) {
+        let mut context = Context {
+            now,
+            identity: &self.identity,
+            role: Role::Observer,
+            hop_bound: self.clock.hop_bound,
+            nearest_peers: live,
+            outbox: &mut self.outbox,
+            forgers: ReplicaMask::default(),
+            deadline: Micros::MAX,
+        };
+        self.ticks.advance_due_ticks(now, |number, tick| {
+            context.role = self.participation.get_role(number);
+            tick.advance(&mut context);
+            std::mem::replace(&mut context.deadline, Micros::MAX)
+        });
+        for forger in context.forgers.iter() {
+            self.record_violation(now, forger, "an invalid signature");
+        }
+    }
+
+    pub(super) fn advance_startup(&mut self, now: Micros) {
+        let applied_tick = self.ledger.get_applied_tick();
+        let tip_height = self.ledger.get_tip().map_or(0, |tip| tip.height);
+        if self.participation.get_nonce().is_some() {
+            let peers_tick = self.get_peers_applied_tick(now);
+            let is_needed = self.get_waiting_time(now) >= compute_stall_timeout(self.clock.hop_bound)
+                && applied_tick >= peers_tick
+                && self.history.is_complete_through(tip_height);
+            let plausible_tick = applied_tick.max(peers_tick).saturating_add(2 * WINDOW_TICKS);
+            if (self.participation).advance_startup(applied_tick, plausible_tick, is_needed) {
+                let reserved_tick = self.participation.get_reserved_tick();
+                self.peers[self.identity.replica].abstained_tick = reserved_tick;
+                for number in applied_tick + 1..=reserved_tick {
+                    self.ticks.open_tick(number);
+                }
+                self.ticks.wake_ticks(applied_tick + 1..=u64::MAX);
+                // A rejoin may have made it leave out ticks that the log shows to be unused.
+                self.cursors.listed_tick = self.cursors.listed_tick.min(applied_tick);
+                self.outbox.wake_at(now);
+            }
+        }
+        if self.participation.is_admitted() {
+            self.cursors.min_reply_height.get_or_insert(tip_height);
+        }
+    }
+
+    /// Asks all peers for what is missing of the ticks that are overdue.
+    pub(super) fn repair_ticks(&mut self, now: Micros, live: &[ReplicaId]) {
+        let interval = compute_repair_interval(self.clock.hop_bound);
+        if self.get_waiting_time(now) < interval || now < self.cursors.repair_at {
+            return;
+        }
+        self.cursors.repair_at = now + interval;
+        self.cursors.repair_count += 1;
+        let first_tick = self.ledger.get_applied_tick() + 1;
+        let requests = (first_tick..first_tick + WINDOW_TICKS)
+            .map_while(|number| self.ticks.get_tick(number))
+            .take_while(|tick| tick.started_at.is_some_and(|time| time + interval <= now))
+            .filter(|tick| tick.list_included_sets().is_none())
+            .map(|tick| tick.request_repair(live, self.cursors.repair_count, &mut self.outbox))
+            .collect();
+        self.outbox.broadcast(Message::Repair(requests));
+        if let Some(vote) = self.finality.get_last_vote(self.identity.replica) {
+            self.outbox.broadcast(Message::Finalize(vote));
+        }
+        self.history.request_proofs(now, &mut self.outbox);
+    }
+
+    /// Raises the horizon, with the next sync if there is one.
+    pub(super) fn extend_reservation(&mut self, now: Micros) {
+        let base_tick = self.participation.get_base().view.max(FIRST_TICK);
+        let limit = (self.ledger.get_applied_tick() + WINDOW_TICKS)
+            .min(base_tick + MAX_UNCERTIFIED_TICKS)
+            .min(self.history.get_max_tick());
+        let has_pruned = self.history.advance_checkpoints(now, &mut self.outbox);
+        if let Some(checkpoint) = self.history.checkpoints.replicated {
+            self.raise_base(checkpoint.batch);
+        }
+        let (expected_tick, has_sync) = (self.clock.get_listing_tick() + 1, self.outbox.is_persist_due());
+        let changed = self.participation.take_record(limit, expected_tick, has_sync);
+        if let Some(record) = changed.or(has_pruned.then(|| self.participation.get_record())) {
+            let retained_tick = record.horizon_tick.max(record.base.view);
+            self.outbox.append_record(retained_tick, LogRecord::Reservation(record));
+            self.outbox.defer_until_persisted(Deferred::Horizon(record.horizon_tick));
+        }
+    }
+}

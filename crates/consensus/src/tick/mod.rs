@@ -1,0 +1,275 @@
+//! One tick: its 7 sets, and the 7 agreements that include or exclude them.
+//!
+//! With T the tick's start and Δ the hop bound, a replica echoes by T+Δ, accepts notarizations
+//! until T+2Δ, and votes no in ballot 1 at T+3Δ. These are the 3 rounds of the signed-message
+//! generals algorithm for 2 traitors, so all correct replicas vote alike while messages are timely.
+//! The ballots of [`crate::agreement`] keep the result safe when they are not.
+
+mod repair;
+mod sets;
+mod statements;
+mod voting;
+
+use crate::agreement::Decision;
+use crate::message::{InputSet, Message};
+use crate::outbox::Outbox;
+use crate::{LogRecord, Micros};
+use sets::Sets;
+use smallvec::SmallVec;
+use statements::{Arrival, Statements};
+use std::sync::Arc;
+use vumara_protocol::{
+    AGREEMENT_QUORUM, Claim, Identity, REPLICA_COUNT, ReplicaId, ReplicaMask, TickStatement,
+};
+
+/// What a replica may sign about a tick.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Role {
+    /// Nothing.
+    Observer,
+    /// Only votes and an abstention, because an earlier process may have sent a set and an echo.
+    Abstainer,
+    /// Everything.
+    Participant,
+}
+
+/// What one step of a tick needs from its replica.
+pub(crate) struct Context<'a> {
+    pub(crate) now: Micros,
+    pub(crate) identity: &'a Identity,
+    pub(crate) role: Role,
+    pub(crate) hop_bound: Micros,
+    /// The peers, nearest first.
+    pub(crate) nearest_peers: &'a [ReplicaId],
+    pub(crate) outbox: &'a mut Outbox,
+    /// Collects the peers that sent invalid signatures.
+    pub(crate) forgers: ReplicaMask,
+    /// Collects the time of the tick's next timeout.
+    pub(crate) deadline: Micros,
+}
+
+impl Context<'_> {
+    /// Returns whether `time` has come, and otherwise schedules a step for it.
+    fn is_due(&mut self, time: Micros) -> bool {
+        if self.now < time {
+            self.deadline = self.deadline.min(time);
+        }
+        self.now >= time
+    }
+}
+
+/// This replica's progress in the agreement on one owner's set.
+#[derive(Debug, Default)]
+struct Progress {
+    /// Bit `b` is set if this replica has voted in ballot `b`, even if the vote is not yet durable.
+    voted_ballots: u64,
+    /// When it entered each ballot, from 2 on.
+    entered_at: SmallVec<[Micros; 2]>,
+    is_notarization_relayed: bool,
+    is_set_requested: bool,
+    /// The peers that were sent the proof of the decision.
+    informed_peers: ReplicaMask,
+}
+
+#[derive(Debug)]
+pub(crate) struct Tick {
+    number: u64,
+    own: ReplicaId,
+    /// When this replica's tick clock reached it.
+    pub(crate) started_at: Option<Micros>,
+    sets: Sets,
+    statements: Statements,
+    /// The replicas whose echo or abstention came on their own link, including this one.
+    echo_senders: ReplicaMask,
+    /// The end of the second round, which is known once 5 echoes have arrived.
+    acceptance_deadline: Option<Micros>,
+    progress: [Progress; REPLICA_COUNT],
+}
+
+impl Tick {
+    pub(crate) fn new(number: u64, own: ReplicaId) -> Self {
+        Self {
+            number,
+            own,
+            started_at: None,
+            sets: Sets::default(),
+            statements: Statements::new(),
+            echo_senders: ReplicaMask::default(),
+            acceptance_deadline: None,
+            progress: Default::default(),
+        }
+    }
+
+    /// Takes a set from `sender`, which is `hop` away.
+    pub(crate) fn add_set(&mut self, now: Micros, sender: ReplicaId, hop: Micros, set: Arc<InputSet>) {
+        let owner = set.owner;
+        if sender == owner && self.sets.record_heard(now, owner, hop) {
+            self.sets.add_direct(set);
+        } else {
+            self.add_notarized_set(set);
+        }
+    }
+
+    /// Holds `set` if it is a notarized one that is missing.
+    pub(crate) fn add_notarized_set(&mut self, set: Arc<InputSet>) {
+        if let Some(digest) = self.find_missing_set(set.owner) {
+            self.sets.add_fetched(set, Some(digest), false);
+        }
+    }
+
+    /// Takes an unverified statement from `sender`, which is `hop` away.
+    ///
+    /// After the acceptance deadline, an echo counts for an owner only if a third replica relayed
+    /// it. With a faulty owner and a faulty signer, that replica is correct and has told everyone.
+    pub(crate) fn add_statement(
+        &mut self,
+        now: Micros,
+        sender: ReplicaId,
+        hop: Micros,
+        statement: Arc<TickStatement>,
+    ) {
+        let is_direct = sender == statement.signer;
+        if is_direct && !matches!(statement.claim, Claim::Votes { .. }) {
+            self.echo_senders.insert(sender);
+        }
+        if statement.claim == Claim::Abstain {
+            if is_direct {
+                self.sets.record_heard(now, sender, hop);
+            }
+            return;
+        }
+        let timely_owners = match self.acceptance_deadline {
+            Some(deadline) if now > deadline && is_direct => ReplicaMask::default(),
+            Some(deadline) if now > deadline => ReplicaMask::of(sender).complement(),
+            _ => ReplicaMask::ALL,
+        };
+        self.statements.add_arrival(Arrival {
+            statement,
+            sender,
+            timely_owners,
+        });
+    }
+
+    /// Counts a statement that this replica's log holds.
+    pub(crate) fn add_logged_statement(&mut self, statement: Arc<TickStatement>) {
+        if statement.signer == self.own {
+            self.mark_voted(&statement.claim);
+        }
+        (self.statements).add_trusted(statement, ReplicaMask::ALL, true);
+    }
+
+    /// Holds a notarized set that this replica's log holds.
+    pub(crate) fn add_logged_set(&mut self, set: Arc<InputSet>) {
+        self.sets.add_fetched(set, None, true);
+    }
+
+    /// Returns a held statement that conflicts with `statement`, and its sender unless it is verified.
+    pub(crate) fn find_conflict(
+        &self,
+        statement: &TickStatement,
+    ) -> Option<(&Arc<TickStatement>, Option<ReplicaId>)> {
+        self.statements.find_conflict(statement)
+    }
+
+    pub(crate) fn discard_unverified(&mut self, senders: ReplicaMask) {
+        self.statements.discard_unverified(senders);
+    }
+
+    /// Does everything that the held messages and the time allow.
+    pub(crate) fn advance(&mut self, context: &mut Context<'_>) {
+        self.send_echo(context);
+        if self.acceptance_deadline.is_none() && self.echo_senders.len() >= AGREEMENT_QUORUM {
+            let start = self.sets.get_start().map_or(context.now, |(start, _)| start);
+            let earliest = context.now + context.hop_bound / 4;
+            self.acceptance_deadline = Some(earliest.max(start + 2 * context.hop_bound));
+            self.statements.request_verification();
+        }
+        let has_echo_quorum = self.acceptance_deadline.is_some();
+        let forgers = (self.statements).verify_needed(&context.identity.cluster, has_echo_quorum);
+        context.forgers = context.forgers.union(forgers);
+        self.relay_notarizations(context);
+        self.request_missing_sets(context);
+        self.cast_votes(context);
+        self.forward_decisions(context);
+    }
+
+    fn send_echo(&mut self, context: &mut Context<'_>) {
+        if self.echo_senders.contains(self.own) {
+            return;
+        }
+        let claim = match (context.role, self.sets.get_start()) {
+            (Role::Abstainer, _) => {
+                self.sets.record_heard(context.now, self.own, 0);
+                Claim::Abstain
+            }
+            (Role::Participant, Some((start, quorum_at))) => {
+                // Sets that queue on their links arrive late together, so the fifth moves the deadline.
+                let deadline = (start + context.hop_bound).max(quorum_at + context.hop_bound / 4);
+                if self.sets.get_heard() != ReplicaMask::ALL && !context.is_due(deadline) {
+                    return;
+                }
+                Claim::Echo(self.sets.take_echo(self.own))
+            }
+            _ => return,
+        };
+        let statement = Arc::new(TickStatement::sign(context.identity, self.number, claim));
+        self.echo_senders.insert(self.own);
+        (self.statements).add_trusted(statement.clone(), ReplicaMask::ALL, false);
+        (context.outbox).broadcast(Message::Statements(vec![statement]));
+    }
+
+    /// Appends the verified statements and the notarized sets that the log lacks.
+    pub(crate) fn append_to_log(&mut self, outbox: &mut Outbox) {
+        for owner in ReplicaId::all() {
+            if let Some(digest) = self.statements.get_instance(owner).get_notarized()
+                && let Some(set) = self.sets.take_unlogged(owner, digest)
+            {
+                outbox.append_record(self.number, LogRecord::Set(set));
+            }
+        }
+        let statements = self.statements.take_unlogged();
+        if !statements.is_empty() {
+            outbox.append_record(self.number, LogRecord::Statements(statements));
+        }
+    }
+
+    /// Returns the included sets, once all 7 agreements are decided and those sets are here.
+    pub(crate) fn list_included_sets(&self) -> Option<Vec<&Arc<InputSet>>> {
+        self.select_sets(|decision| decision.map(Decision::is_inclusion))
+    }
+
+    /// Like [`Self::list_included_sets`], but takes an undecided set as included if it is notarized.
+    pub(crate) fn list_likely_sets(&self) -> Option<Vec<&Arc<InputSet>>> {
+        let mut owners = ReplicaId::all();
+        self.select_sets(|decision| {
+            let instance = self.statements.get_instance(owners.next()?);
+            let has_evidence = instance.has_evidence(1) && !instance.has_evidence(2);
+            Some(decision.map_or(has_evidence, Decision::is_inclusion))
+        })
+    }
+
+    fn select_sets(
+        &self,
+        mut is_included: impl FnMut(Option<Decision>) -> Option<bool>,
+    ) -> Option<Vec<&Arc<InputSet>>> {
+        let mut sets = Vec::new();
+        for owner in ReplicaId::all() {
+            let instance = self.statements.get_instance(owner);
+            if is_included(instance.get_decision())? {
+                sets.push(self.sets.find_set(owner, instance.get_notarized()?)?);
+            }
+        }
+        Some(sets)
+    }
+
+    /// Returns this replica's set, unless an earlier process sent it.
+    pub(crate) fn get_own_set(&self) -> Option<&Arc<InputSet>> {
+        self.sets.get_direct(self.own).map(|(_, set)| set)
+    }
+
+    /// Returns the highest ballot that any of the agreements has entered.
+    pub(crate) fn get_highest_ballot(&self) -> usize {
+        let counts = self.progress.iter().map(|progress| progress.entered_at.len());
+        counts.max().unwrap_or(0) + 1
+    }
+}

@@ -1,0 +1,257 @@
+//! The statements that a replica holds about one tick.
+//!
+//! A signature is verified only when its statement can complete a quorum, so a faulty replica
+//! cannot cause much more work than a correct one.
+
+use crate::agreement::{FIRST_COORDINATED_BALLOT, Instance, NOTARIZATION_QUORUM, get_coordinator};
+use crate::message::{MAX_STATEMENTS_PER_MESSAGE, StatementId, get_statement_id};
+use std::sync::Arc;
+use vumara_protocol::{
+    AGREEMENT_QUORUM, Claim, Cluster, REPLICA_COUNT, ReplicaId, ReplicaMask, TickStatement,
+};
+
+/// A correct replica forwards one echo per correct signer, and at most 7 per faulty one.
+const MAX_UNVERIFIED_ECHOES: usize = 24;
+
+type Instances = [Instance; REPLICA_COUNT];
+
+/// A statement whose signature is known to be valid. Only these are counted and forwarded.
+#[derive(Debug)]
+struct VerifiedStatement {
+    statement: Arc<TickStatement>,
+    is_logged: bool,
+}
+
+/// A statement as a peer sent it.
+#[derive(Debug)]
+pub(crate) struct Arrival {
+    pub(crate) statement: Arc<TickStatement>,
+    pub(crate) sender: ReplicaId,
+    /// The owners for which an echo counts toward acceptance in ballot 1.
+    pub(crate) timely_owners: ReplicaMask,
+}
+
+#[derive(Debug)]
+pub(crate) struct Statements {
+    /// By owner, all verified claims.
+    instances: Instances,
+    /// By owner, the verified echoes that were timely.
+    timely_instances: Instances,
+    verified: Vec<VerifiedStatement>,
+    unverified: Vec<Arrival>,
+    has_new_candidates: bool,
+}
+
+fn record_statement(instances: &mut Instances, owners: ReplicaMask, statement: &TickStatement) {
+    for owner in owners.iter() {
+        instances[owner.index()].record_claim(statement.signer, &statement.claim);
+    }
+}
+
+fn is_echo(statement: &TickStatement) -> bool {
+    matches!(statement.claim, Claim::Echo(_))
+}
+
+/// Returns whether `statement` adds a signer that `held` lacks to a quorum that `possible` has.
+fn is_part_of_quorum(
+    statement: &TickStatement,
+    owner: ReplicaId,
+    held: &Instance,
+    possible: &Instance,
+) -> bool {
+    let signer = statement.signer;
+    let is_needed = |held: ReplicaMask, possible: ReplicaMask, quorum| {
+        held.len() < quorum && possible.len() >= quorum && !held.contains(signer)
+    };
+    match &statement.claim {
+        Claim::Echo(digests) if signer != owner => {
+            let digest = digests[owner.index()];
+            let quorum = digest.map_or(AGREEMENT_QUORUM, |_| NOTARIZATION_QUORUM);
+            is_needed(held.get_echoers(digest), possible.get_echoers(digest), quorum)
+        }
+        Claim::Votes { ballot, yes, no } if yes.union(*no).contains(owner) => {
+            let (own, all) = (held.get_tally(*ballot), possible.get_tally(*ballot));
+            let is_proposal = yes.contains(owner)
+                && (FIRST_COORDINATED_BALLOT..=possible.get_current_ballot()).contains(ballot)
+                && signer == get_coordinator(statement.tick, *ballot)
+                && !own.yes.contains(signer);
+            let is_same_value = match yes.contains(owner) {
+                true => is_needed(own.yes, all.yes, AGREEMENT_QUORUM),
+                false => is_needed(own.no, all.no, AGREEMENT_QUORUM),
+            };
+            let ends_ballot =
+                is_needed(own.yes.union(own.no), all.yes.union(all.no), AGREEMENT_QUORUM);
+            held.get_decision().is_none() && (is_proposal || is_same_value || ends_ballot)
+        }
+        _ => false,
+    }
+}
+
+impl Statements {
+    pub(crate) fn new() -> Self {
+        let mut owners = ReplicaId::all();
+        let instances: Instances =
+            std::array::from_fn(|_| Instance::new(owners.next().expect("one owner per index")));
+        Self {
+            timely_instances: instances.clone(),
+            instances,
+            verified: Vec::new(),
+            unverified: Vec::new(),
+            has_new_candidates: false,
+        }
+    }
+
+    pub(crate) fn get_instance(&self, owner: ReplicaId) -> &Instance {
+        &self.instances[owner.index()]
+    }
+
+    /// Returns whether timely echoes alone notarize the set of `owner`.
+    pub(crate) fn is_accepted(&self, owner: ReplicaId) -> bool {
+        self.timely_instances[owner.index()].get_notarized().is_some()
+    }
+
+    /// Counts a statement that this replica signed, verified or logged.
+    pub(crate) fn add_trusted(
+        &mut self,
+        statement: Arc<TickStatement>,
+        timely_owners: ReplicaMask,
+        is_logged: bool,
+    ) {
+        if is_echo(&statement) {
+            record_statement(&mut self.timely_instances, timely_owners, &statement);
+        }
+        if !self.iter_verified().any(|held| *held == statement) {
+            record_statement(&mut self.instances, ReplicaMask::ALL, &statement);
+            self.verified.push(VerifiedStatement {
+                statement,
+                is_logged,
+            });
+        }
+        self.has_new_candidates = true;
+    }
+
+    /// Holds `arrival` until it is needed. Beyond a sender's limit, its oldest one is dropped.
+    pub(crate) fn add_arrival(&mut self, arrival: Arrival) {
+        if self.iter_verified().any(|held| *held == arrival.statement) {
+            return self.add_trusted(arrival.statement, arrival.timely_owners, false);
+        }
+        self.has_new_candidates = true;
+        let is_new_echo = is_echo(&arrival.statement);
+        let (mut oldest_index, mut count) = (None, 0);
+        for (index, held) in self.unverified.iter_mut().enumerate() {
+            if held.statement == arrival.statement {
+                held.timely_owners = held.timely_owners.union(arrival.timely_owners);
+                return;
+            }
+            if held.sender == arrival.sender && is_echo(&held.statement) == is_new_echo {
+                oldest_index.get_or_insert(index);
+                count += 1;
+            }
+        }
+        let limit = match is_new_echo {
+            true => MAX_UNVERIFIED_ECHOES,
+            false => MAX_STATEMENTS_PER_MESSAGE,
+        };
+        if let Some(index) = oldest_index.filter(|_| count >= limit) {
+            self.unverified.remove(index);
+        }
+        self.unverified.push(arrival);
+    }
+
+    /// Returns a held statement that conflicts with `statement`, and its sender unless it is verified.
+    pub(crate) fn find_conflict(
+        &self,
+        statement: &TickStatement,
+    ) -> Option<(&Arc<TickStatement>, Option<ReplicaId>)> {
+        let unverified = (self.unverified.iter()).map(|held| (&held.statement, Some(held.sender)));
+        (self.iter_verified().map(|held| (held, None)).chain(unverified))
+            .find(|(held, _)| held.conflicts_with(statement))
+    }
+
+    /// Makes the next [`Self::verify_needed`] look at the held statements again.
+    pub(crate) fn request_verification(&mut self) {
+        self.has_new_candidates = true;
+    }
+
+    pub(crate) fn discard_unverified(&mut self, senders: ReplicaMask) {
+        (self.unverified).retain(|held| !senders.contains(held.sender));
+    }
+
+    /// Verifies the statements that complete quorums, and returns the senders of invalid ones.
+    /// Echoes that come straight from their signers wait for `has_echo_quorum`, to be verified at once.
+    pub(crate) fn verify_needed(&mut self, cluster: &Cluster, has_echo_quorum: bool) -> ReplicaMask {
+        let mut forgers = ReplicaMask::default();
+        while std::mem::take(&mut self.has_new_candidates) && !self.unverified.is_empty() {
+            let needed = self.take_needed(has_echo_quorum);
+            let statements: Vec<_> = needed.iter().map(|held| &*held.statement).collect();
+            let are_all_valid = TickStatement::are_all_valid(cluster, &statements);
+            for held in needed {
+                if are_all_valid || held.statement.is_valid(cluster) {
+                    self.add_trusted(held.statement, held.timely_owners, false);
+                } else {
+                    forgers.insert(held.sender);
+                }
+            }
+            self.discard_unverified(forgers);
+            self.has_new_candidates = !are_all_valid;
+        }
+        forgers
+    }
+
+    fn take_needed(&mut self, has_echo_quorum: bool) -> Vec<Arrival> {
+        let is_relayed = |held: &Arrival| held.sender != held.statement.signer;
+        let takes_echoes = has_echo_quorum || self.unverified.iter().any(is_relayed);
+        let mut held = [self.instances.clone(), self.timely_instances.clone()];
+        let mut possible = held.clone();
+        let get_owners = |arrival: &Arrival| match is_echo(&arrival.statement) {
+            true if takes_echoes => [ReplicaMask::ALL, arrival.timely_owners],
+            true => Default::default(),
+            false => [ReplicaMask::ALL, ReplicaMask::default()],
+        };
+        let record = |views: &mut [Instances; 2], arrival: &Arrival| {
+            for (instances, owners) in views.iter_mut().zip(get_owners(arrival)) {
+                record_statement(instances, owners, &arrival.statement);
+            }
+        };
+        (self.unverified.iter()).for_each(|arrival| record(&mut possible, arrival));
+        let select = |arrival: &mut Arrival| {
+            let is_needed = (get_owners(arrival).iter().enumerate()).any(|(view, owners)| {
+                owners.iter().any(|owner| {
+                    let index = owner.index();
+                    let (held, possible) = (&held[view][index], &possible[view][index]);
+                    is_part_of_quorum(&arrival.statement, owner, held, possible)
+                })
+            });
+            if is_needed {
+                record(&mut held, arrival);
+            }
+            is_needed
+        };
+        self.unverified.extract_if(.., select).collect()
+    }
+
+    pub(crate) fn iter_verified(&self) -> impl Iterator<Item = &Arc<TickStatement>> {
+        self.verified.iter().map(|held| &held.statement)
+    }
+
+    /// Iterates over the verified statements, and those that came straight from their signers.
+    pub(crate) fn iter_authentic(&self) -> impl Iterator<Item = &Arc<TickStatement>> {
+        let direct = (self.unverified.iter()).filter(|held| held.sender == held.statement.signer);
+        (self.iter_verified()).chain(direct.map(|held| &held.statement))
+    }
+
+    pub(crate) fn list_verified_ids(&self) -> Vec<StatementId> {
+        let ids = self.iter_verified().map(|held| get_statement_id(held));
+        ids.take(MAX_STATEMENTS_PER_MESSAGE).collect()
+    }
+
+    /// Returns the verified statements that the log lacks, and marks them as logged.
+    pub(crate) fn take_unlogged(&mut self) -> Vec<Arc<TickStatement>> {
+        let mut statements = Vec::new();
+        for held in self.verified.iter_mut().filter(|held| !held.is_logged) {
+            held.is_logged = true;
+            statements.push(held.statement.clone());
+        }
+        statements
+    }
+}

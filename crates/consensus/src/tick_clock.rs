@@ -1,0 +1,124 @@
+//! Keeps the replicas' ticks in step, and derives the tick interval and the hop bound.
+//!
+//! Every value that comes from peers is ranked so that it lies between those of correct replicas.
+
+use crate::message::Heartbeat;
+use crate::peers::{Peers, find_third_highest};
+use crate::timing::{MAX_HOP_BOUND, MAX_TICK_INTERVAL, TICKS_IN_FLIGHT, compute_hop_bound};
+use crate::{Micros, Settings};
+use std::ops::RangeInclusive;
+use vumara_protocol::{AGREEMENT_QUORUM, MAX_FAULTY_COUNT};
+
+/// A position counts 2^-20 ticks.
+const FRACTION_BITS: u32 = 20;
+/// The latency is averaged over about this many ticks.
+const LATENCY_WEIGHT: Micros = 8;
+
+#[derive(Debug)]
+pub(crate) struct TickClock {
+    settings: Settings,
+    position: u64,
+    updated_at: Micros,
+    /// The mean time from a tick's start until it is applied.
+    latency: Micros,
+    /// The hop bound that this replica's own links call for.
+    own_hop_bound: Micros,
+    pub(crate) interval: Micros,
+    pub(crate) hop_bound: Micros,
+    /// How early this replica sends its sets, because it is further away than the others expect.
+    lead: Micros,
+}
+
+impl TickClock {
+    pub(crate) fn new(settings: Settings, now: Micros) -> Self {
+        Self {
+            settings,
+            position: 0,
+            updated_at: now,
+            latency: 0,
+            own_hop_bound: settings.min_hop_bound_us,
+            interval: settings.min_tick_interval_us,
+            hop_bound: settings.min_hop_bound_us,
+            lead: 0,
+        }
+    }
+
+    fn to_position(&self, duration: Micros) -> u64 {
+        duration.saturating_mul(1 << FRACTION_BITS) / self.interval
+    }
+
+    /// Lets the clock run until `now`, within `ticks`.
+    pub(crate) fn advance(&mut self, now: Micros, ticks: RangeInclusive<u64>) {
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.updated_at, now));
+        self.position = (self.position.saturating_add(self.to_position(elapsed)))
+            .clamp(ticks.start() << FRACTION_BITS, ticks.end() << FRACTION_BITS);
+    }
+
+    /// Returns the highest tick that has started.
+    pub(crate) fn get_started_tick(&self) -> u64 {
+        self.position >> FRACTION_BITS
+    }
+
+    /// Returns the highest tick whose set is due.
+    pub(crate) fn get_listing_tick(&self) -> u64 {
+        (self.position + self.to_position(self.lead)) >> FRACTION_BITS
+    }
+
+    /// Returns when [`Self::get_listing_tick`] next rises.
+    pub(crate) fn get_next_listing_time(&self) -> Micros {
+        let fraction = (self.position + self.to_position(self.lead)) % (1 << FRACTION_BITS);
+        let remainder = ((1 << FRACTION_BITS) - fraction) * self.interval;
+        self.updated_at + remainder.div_ceil(1 << FRACTION_BITS) + 1
+    }
+
+    pub(crate) fn record_latency(&mut self, latency: Micros) {
+        let sample = latency.min(TICKS_IN_FLIGHT * MAX_TICK_INTERVAL);
+        self.latency = (self.latency * (LATENCY_WEIGHT - 1) + sample) / LATENCY_WEIGHT;
+    }
+
+    fn compute_own_interval(&self) -> Micros {
+        self.limit_interval(self.latency / TICKS_IN_FLIGHT)
+    }
+
+    fn limit_interval(&self, interval: Micros) -> Micros {
+        interval.clamp(self.settings.min_tick_interval_us, MAX_TICK_INTERVAL)
+    }
+
+    /// Adopts the median interval and the third highest hop bound, and moves to the midpoint of the
+    /// third highest and third lowest clocks, which halves the skew between correct replicas.
+    pub(crate) fn synchronize(&mut self, now: Micros, peers: &Peers, quorum_round_trip: Micros) {
+        let list_sorted = |own: u64, get_value: &dyn Fn(Micros, &Heartbeat) -> u64| {
+            let values = (peers.iter_heartbeats(now)).map(|(age, heartbeat)| get_value(age, heartbeat));
+            let mut values: Vec<_> = values.chain([own]).collect();
+            values.sort_unstable();
+            values
+        };
+        let positions = list_sorted(self.position, &|age, heartbeat| {
+            heartbeat.clock_position.saturating_add(self.to_position(age))
+        });
+        let intervals = list_sorted(self.compute_own_interval(), &|_, heartbeat| {
+            heartbeat.tick_interval_us.into()
+        });
+        self.own_hop_bound = compute_hop_bound(self.settings.min_hop_bound_us, quorum_round_trip);
+        let bounds = list_sorted(self.own_hop_bound, &|_, heartbeat| heartbeat.hop_bound_us.into());
+        let common_bound = find_third_highest(bounds.into_iter()).unwrap_or(self.own_hop_bound);
+        self.hop_bound = common_bound.clamp(self.own_hop_bound, MAX_HOP_BOUND);
+        self.lead = quorum_round_trip.saturating_sub(common_bound) / 2;
+        if positions.len() >= AGREEMENT_QUORUM {
+            let third_highest = positions[positions.len() - 1 - MAX_FAULTY_COUNT];
+            self.position = positions[MAX_FAULTY_COUNT].midpoint(third_highest);
+            self.interval = self.limit_interval(intervals[intervals.len() / 2]);
+        }
+    }
+
+    /// Returns a heartbeat with this clock's fields.
+    pub(crate) fn create_heartbeat(&self) -> Heartbeat {
+        Heartbeat {
+            sent_at: self.updated_at,
+            clock_position: self.position,
+            tick_interval_us: self.compute_own_interval() as u32,
+            hop_bound_us: self.own_hop_bound as u32,
+            ..Heartbeat::default()
+        }
+    }
+}

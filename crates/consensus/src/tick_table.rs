@@ -1,0 +1,87 @@
+//! The ticks that a replica holds, and the timer of each.
+
+use crate::tick::Tick;
+use crate::{LogRecord, Micros};
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use vumara_protocol::{ReplicaId, ReplicaMask};
+
+#[derive(Debug)]
+pub(crate) struct TickTable {
+    own: ReplicaId,
+    ticks: BTreeMap<u64, Box<Tick>>,
+    /// By tick, when it needs its next step. A tick that only a message can advance has no entry.
+    timers: BTreeMap<u64, Micros>,
+}
+
+impl TickTable {
+    pub(crate) fn new(own: ReplicaId) -> Self {
+        Self {
+            own,
+            ticks: BTreeMap::new(),
+            timers: BTreeMap::new(),
+        }
+    }
+
+    pub(crate) fn get_tick(&self, number: u64) -> Option<&Tick> {
+        self.ticks.get(&number).map(|tick| &**tick)
+    }
+
+    /// Returns the tick for a change, creating it if needed, and schedules its next step at once.
+    pub(crate) fn update_tick(&mut self, number: u64) -> &mut Tick {
+        self.timers.insert(number, 0);
+        self.open_tick(number)
+    }
+
+    /// Returns the tick, creating it if needed.
+    pub(crate) fn open_tick(&mut self, number: u64) -> &mut Tick {
+        (self.ticks.entry(number)).or_insert_with(|| Box::new(Tick::new(number, self.own)))
+    }
+
+    /// Schedules a step of each held tick in `numbers`, because this replica's role has changed.
+    pub(crate) fn wake_ticks(&mut self, numbers: RangeInclusive<u64>) {
+        if !numbers.is_empty() {
+            (self.timers).extend(self.ticks.range(numbers).map(|(number, _)| (*number, 0)));
+        }
+    }
+
+    /// Calls `step` for each tick that is due. It returns the time of the tick's next step.
+    pub(crate) fn advance_due_ticks(&mut self, now: Micros, mut step: impl FnMut(u64, &mut Tick) -> Micros) {
+        self.timers.retain(|number, due_at| {
+            if *due_at <= now {
+                let tick = self.ticks.get_mut(number);
+                *due_at = tick.map_or(Micros::MAX, |tick| step(*number, tick));
+            }
+            *due_at != Micros::MAX
+        });
+    }
+
+    pub(crate) fn get_deadline(&self) -> Micros {
+        self.timers.values().copied().min().unwrap_or(Micros::MAX)
+    }
+
+    pub(crate) fn discard_unverified(&mut self, senders: ReplicaMask) {
+        (self.ticks.values_mut()).for_each(|tick| tick.discard_unverified(senders));
+    }
+
+    pub(crate) fn prune_through(&mut self, number: u64) {
+        while let Some(entry) = self.ticks.first_entry().filter(|entry| *entry.key() <= number) {
+            entry.remove();
+        }
+    }
+
+    /// Restores what a trusted `record` holds about a tick above `base_tick`.
+    pub(crate) fn restore_record(&mut self, base_tick: u64, record: &LogRecord) {
+        match record {
+            LogRecord::Set(set) if set.tick > base_tick => {
+                self.update_tick(set.tick).add_logged_set(set.clone());
+            }
+            LogRecord::Statements(statements) => {
+                for statement in statements.iter().filter(|held| held.tick > base_tick) {
+                    (self.update_tick(statement.tick)).add_logged_statement(statement.clone());
+                }
+            }
+            _ => {}
+        }
+    }
+}

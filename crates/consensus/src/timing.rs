@@ -1,0 +1,75 @@
+//! Every timing constant of ordering, with its derivation. None of them affects safety, except that
+//! `WINDOW_TICKS`, `PERIOD_TICKS` and `FIRST_TICK` must be equal on all replicas.
+
+use crate::{MILLISECOND, Micros, SECOND};
+use vumara_protocol::Ballot;
+
+/// The first tick of every epoch. It is above any view of a stored batch of version 1.
+pub const FIRST_TICK: u64 = 1_000_000_000_000;
+
+/// How far a replica may sign ahead of its last applied tick. It covers the 10 ticks that are
+/// normally in flight, when their latency suddenly grows tenfold. A restart costs this many ticks.
+pub const WINDOW_TICKS: u64 = 128;
+
+/// Listings are counted within a period, whose last tick always has a batch and gets a certificate.
+/// A returning replica waits for at most this many ticks, and 5 signatures cost under 2% of a period.
+pub const PERIOD_TICKS: u64 = 64;
+
+/// The tick interval is the latency of a tick divided by this, so waiting for the next tick adds
+/// 5% to the mean wait, and a machine that is short of processor time gets fewer ticks.
+pub const TICKS_IN_FLIGHT: u64 = 10;
+
+/// The longest tick interval. The window then covers 2 s, which is twice the deadline.
+pub const MAX_TICK_INTERVAL: Micros = 16 * MILLISECOND;
+
+/// Heartbeats align the tick clocks and measure the links. The last `ROUND_TRIP_SAMPLE_COUNT` of
+/// them decide the hop bound, so it follows a change within about 100 ms.
+pub const HEARTBEAT_INTERVAL: Micros = 10 * MILLISECOND;
+/// See [`HEARTBEAT_INTERVAL`].
+pub const ROUND_TRIP_SAMPLE_COUNT: usize = 15;
+
+/// The highest hop bound. One hop of this length already uses a quarter of the deadline.
+pub const MAX_HOP_BOUND: Micros = 256 * MILLISECOND;
+
+/// A peer without a heartbeat for this long is left out of the clock and the hop bound. It exceeds
+/// the time slices and disk stalls of a busy machine, and leaves most of the deadline.
+pub const SILENCE_TIMEOUT: Micros = 150 * MILLISECOND;
+
+/// A replica lists only as many inputs as it completed in this time, so that under overload a
+/// request waits about this long. It exceeds the latency of a tick on a national network.
+pub const TARGET_LATENCY: Micros = 400 * MILLISECOND;
+
+/// A peer that sent an invalid signature is ignored for this long, which limits the verifications
+/// that it wastes to 10 batches a second, and hardly delays a repaired replica.
+pub const IGNORE_DURATION: Micros = 100 * MILLISECOND;
+
+/// A request for a batch or a chunk is repeated to another peer after this long, plus a round trip.
+/// It is the time that 256 KiB take at 40 Mbit/s.
+pub const FETCH_TIMEOUT: Micros = 50 * MILLISECOND;
+
+/// A superseded snapshot is served for this long after the last request, which is far above any
+/// pause between the requests of one transfer.
+pub const SERVING_GRACE: Micros = 2 * SECOND;
+
+/// The hop bound Δ for a median round trip of `round_trip`. A hop is half of that, and the other
+/// half covers jitter and clock skew. `minimum` covers scheduling delays.
+pub fn compute_hop_bound(minimum: Micros, round_trip: Micros) -> Micros {
+    (minimum + round_trip).min(MAX_HOP_BOUND)
+}
+
+/// How long a tick may stay incomplete before missing messages are requested. Without lost messages
+/// it is decided within 3Δ and 2 hops of at most Δ/2.
+pub fn compute_repair_interval(hop_bound: Micros) -> Micros {
+    4 * hop_bound
+}
+
+/// How long a tick may stay incomplete before a starting replica takes the cluster to need it.
+pub fn compute_stall_timeout(hop_bound: Micros) -> Micros {
+    SILENCE_TIMEOUT + compute_repair_interval(hop_bound)
+}
+
+/// How long a replica waits for evidence in `ballot`, from 2 on. Ballots 2 and 3 need one hop and
+/// the skew. Later ones have a coordinator, and their timeouts double until they exceed any delay.
+pub fn compute_ballot_timeout(hop_bound: Micros, ballot: Ballot) -> Micros {
+    hop_bound << (ballot / 2).min(20)
+}
