@@ -151,7 +151,8 @@ impl Ledger {
         }
         if ends_period {
             let is_unmatched = |listing: &&Listing| {
-                listing.owners.len() < MATCH_QUORUM && own.is_some_and(|id| listing.owners.contains(id))
+                listing.owners.len() < MATCH_QUORUM
+                    && own.is_some_and(|id| listing.owners.contains(id))
             };
             let unmatched = self.listings.iter().filter(is_unmatched);
             applied.unmatched_inputs = unmatched.map(|listing| listing.header).collect();
@@ -202,12 +203,23 @@ impl Ledger {
         inputs.into_iter().for_each(|input| encoder.push(input));
         let aged_height = select_ranked(sets, MATCH_QUORUM - 1, |set| set.aged_height);
         let (tick, inputs) = (self.applied_tick, encoder.finish());
-        Batch::with_aged_height(self.tip, tick, self.time_ms, aged_height, Vec::new(), inputs)
+        Batch::with_aged_height(
+            self.tip,
+            tick,
+            self.time_ms,
+            aged_height,
+            Vec::new(),
+            inputs,
+        )
     }
 }
 
 /// Returns the value of `sets` that has `rank` higher ones, or 0 if there are too few.
-fn select_ranked(sets: &[&Arc<InputSet>], rank: usize, get_value: impl Fn(&InputSet) -> u64) -> u64 {
+fn select_ranked(
+    sets: &[&Arc<InputSet>],
+    rank: usize,
+    get_value: impl Fn(&InputSet) -> u64,
+) -> u64 {
     let mut values: Vec<_> = sets.iter().map(|set| get_value(set)).collect();
     values.sort_unstable();
     values.into_iter().nth_back(rank).unwrap_or(0)

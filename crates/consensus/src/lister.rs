@@ -30,7 +30,8 @@ impl Lister {
     }
 
     pub(crate) fn is_overloaded(&self) -> bool {
-        self.backlog_since.is_some_and(|time| self.listed_at >= time + SECOND)
+        self.backlog_since
+            .is_some_and(|time| self.listed_at >= time + SECOND)
     }
 
     /// Returns the inputs of this replica's set for `tick`.
@@ -39,9 +40,14 @@ impl Lister {
         let budget = (self.window).compute_budget(elapsed.clamp(interval, 2 * MAX_TICK_INTERVAL));
         let inputs = self.pool.take_inputs(tick, budget);
         self.window.record_listed(tick, inputs.len());
-        self.backlog_since = (self.pool.count_waiting() > 0).then(|| self.backlog_since.unwrap_or(now));
+        self.backlog_since =
+            (self.pool.count_waiting() > 0).then(|| self.backlog_since.unwrap_or(now));
         let replaced_count = std::mem::take(&mut self.pool.replaced_count);
-        self.shed_count += if self.is_overloaded() { replaced_count } else { 0 };
+        self.shed_count += if self.is_overloaded() {
+            replaced_count
+        } else {
+            0
+        };
         PackedInputs::pack(inputs.iter())
     }
 
@@ -49,7 +55,10 @@ impl Lister {
     pub(crate) fn record_applied(&mut self, own_set: Option<&InputSet>, applied: AppliedTick) {
         if let Some(set) = own_set.filter(|set| !applied.counted_owners.contains(set.owner)) {
             self.window.record_excluded(set.tick..=set.tick);
-            let inputs = set.inputs.unpack(MAX_SET_INPUTS).expect("this replica packed them");
+            let inputs = set
+                .inputs
+                .unpack(MAX_SET_INPUTS)
+                .expect("this replica packed them");
             (self.pool).requeue_inputs(inputs.iter().map(|input| input.header), false);
         }
         (self.pool).requeue_inputs(applied.unmatched_inputs.into_iter(), true);

@@ -85,7 +85,10 @@ impl Outbox {
     }
 
     pub(crate) fn record_persisted(&mut self, sequence: u64) {
-        assert!(sequence < self.sequence, "sequence={sequence} was never requested");
+        assert!(
+            sequence < self.sequence,
+            "sequence={sequence} was never requested"
+        );
         self.persisted_sequence = self.persisted_sequence.max(sequence);
     }
 

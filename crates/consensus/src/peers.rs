@@ -82,15 +82,23 @@ impl Peer {
 
     /// Returns [`Heartbeat::returned_at`] for a heartbeat to this peer.
     pub(crate) fn compute_returned_at(&self, now: Micros) -> Micros {
-        let heartbeat = self.heartbeat.as_ref().filter(|_| self.get_heartbeat(now).is_some());
+        let heartbeat = self
+            .heartbeat
+            .as_ref()
+            .filter(|_| self.get_heartbeat(now).is_some());
         heartbeat.map_or(0, |(arrived_at, heartbeat)| {
-            heartbeat.sent_at.saturating_add(now.saturating_sub(*arrived_at))
+            heartbeat
+                .sent_at
+                .saturating_add(now.saturating_sub(*arrived_at))
         })
     }
 
     pub(crate) fn get_wall_clock(&self, now: Micros) -> Option<WallClock> {
         let (age, heartbeat) = self.get_heartbeat(now)?;
-        Some(WallClock::new(now, heartbeat.wall_clock_ms.saturating_add(age / MILLISECOND)))
+        Some(WallClock::new(
+            now,
+            heartbeat.wall_clock_ms.saturating_add(age / MILLISECOND),
+        ))
     }
 }
 
@@ -137,8 +145,13 @@ impl Peers {
     }
 
     /// Iterates over the heartbeats of the peers that are not silent, with their ages.
-    pub(crate) fn iter_heartbeats(&self, now: Micros) -> impl Iterator<Item = (Micros, &Heartbeat)> {
-        self.peers.iter().filter_map(move |peer| peer.get_heartbeat(now))
+    pub(crate) fn iter_heartbeats(
+        &self,
+        now: Micros,
+    ) -> impl Iterator<Item = (Micros, &Heartbeat)> {
+        self.peers
+            .iter()
+            .filter_map(move |peer| peer.get_heartbeat(now))
     }
 
     /// Returns the peers that are not silent, nearest first.
@@ -151,7 +164,9 @@ impl Peers {
 
     /// Returns the round trip to the fourth nearest live peer, which a quorum cannot do without.
     pub(crate) fn compute_quorum_round_trip(&self, live: &[ReplicaId]) -> Micros {
-        let peer = live.get(REPLICA_COUNT - MAX_FAULTY_COUNT - 2).or(live.last());
+        let peer = live
+            .get(REPLICA_COUNT - MAX_FAULTY_COUNT - 2)
+            .or(live.last());
         peer.map_or(0, |id| self[*id].round_trip)
     }
 }

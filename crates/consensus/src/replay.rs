@@ -25,8 +25,13 @@ pub fn replay_ticks<'a>(
     for record in records {
         match record {
             LogRecord::Set(set) => contents.entry(set.tick).or_default().1.push(set),
-            LogRecord::Statements(statements) => (statements.iter())
-                .for_each(|statement| contents.entry(statement.tick).or_default().0.push(statement)),
+            LogRecord::Statements(statements) => (statements.iter()).for_each(|statement| {
+                contents
+                    .entry(statement.tick)
+                    .or_default()
+                    .0
+                    .push(statement)
+            }),
             _ => {}
         }
     }
@@ -36,8 +41,10 @@ pub fn replay_ticks<'a>(
         let (statements, sets) = contents.remove(&number).unwrap_or_default();
         let mut tick = Tick::new(number, ReplicaId::FIRST);
         let is_valid = |held: &&Arc<TickStatement>| held.is_well_formed() && held.is_valid(cluster);
-        (statements.into_iter().filter(is_valid)).for_each(|held| tick.add_logged_statement(held.clone()));
-        sets.into_iter().for_each(|set| tick.add_notarized_set(set.clone()));
+        (statements.into_iter().filter(is_valid))
+            .for_each(|held| tick.add_logged_statement(held.clone()));
+        sets.into_iter()
+            .for_each(|set| tick.add_notarized_set(set.clone()));
         let decided_sets = tick.list_included_sets();
         let likely_sets = || tick.list_likely_sets().filter(|sets| !sets.is_empty());
         let Some(sets) = decided_sets.or_else(likely_sets) else {

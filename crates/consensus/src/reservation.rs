@@ -63,7 +63,8 @@ impl Participation {
     }
 
     pub(crate) fn get_role(&self, tick: u64) -> Role {
-        if tick <= self.record.floor_tick.max(self.record.base.view) || tick > self.durable_horizon {
+        if tick <= self.record.floor_tick.max(self.record.base.view) || tick > self.durable_horizon
+        {
             Role::Observer
         } else if tick > self.get_reserved_tick() {
             Role::Participant
@@ -78,7 +79,9 @@ impl Participation {
     pub(crate) fn get_reserved_tick(&self) -> u64 {
         match (self.is_resumed, self.rejoin_tick) {
             (true, _) => self.previous_horizon,
-            (false, rejoin_tick) => rejoin_tick.map_or(u64::MAX, |tick| tick.max(self.previous_horizon)),
+            (false, rejoin_tick) => {
+                rejoin_tick.map_or(u64::MAX, |tick| tick.max(self.previous_horizon))
+            }
         }
     }
 
@@ -134,14 +137,22 @@ impl Participation {
 
     /// Applies the start-up rule, and returns whether the replica has just resumed. No correct
     /// process has voted above `plausible_tick`, so such a vote says nothing about the disk.
-    pub(crate) fn advance_startup(&mut self, applied_tick: u64, plausible_tick: u64, is_needed: bool) -> bool {
+    pub(crate) fn advance_startup(
+        &mut self,
+        applied_tick: u64,
+        plausible_tick: u64,
+        is_needed: bool,
+    ) -> bool {
         let Some(startup) = &mut self.startup else {
             return false;
         };
         let previous = self.record;
         for unlogged_tick in &mut startup.unlogged_ticks {
             if let Some(tick) = unlogged_tick.take_if(|tick| *tick <= plausible_tick) {
-                tracing::error!(tick, "the log lacks a vote of this replica, so the disk is old");
+                tracing::error!(
+                    tick,
+                    "the log lacks a vote of this replica, so the disk is old"
+                );
                 self.record.is_history_lost = true;
             }
         }
@@ -168,7 +179,12 @@ impl Participation {
 
     /// Returns the record to make durable, with its horizon raised to `limit`, if that is due. It
     /// is free if `has_sync`, and urgent if `expected_tick` is above the horizon.
-    pub(crate) fn take_record(&mut self, limit: u64, expected_tick: u64, has_sync: bool) -> Option<Reservation> {
+    pub(crate) fn take_record(
+        &mut self,
+        limit: u64,
+        expected_tick: u64,
+        has_sync: bool,
+    ) -> Option<Reservation> {
         let horizon = self.record.horizon_tick;
         let raises = self.is_admitted()
             && limit > horizon
@@ -185,7 +201,10 @@ impl Participation {
     }
 
     pub(crate) fn record_durable_horizon(&mut self, horizon: u64) {
-        assert!(horizon >= self.durable_horizon, "horizon={horizon} was lowered");
+        assert!(
+            horizon >= self.durable_horizon,
+            "horizon={horizon} was lowered"
+        );
         self.durable_horizon = horizon;
     }
 }

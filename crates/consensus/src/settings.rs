@@ -60,10 +60,26 @@ impl Settings {
     /// Checks every field's range. The error names the field and its value.
     pub fn validate(&self) -> Result<(), String> {
         let ranges = [
-            ("min_tick_interval_us", self.min_tick_interval_us, 500..=MAX_TICK_INTERVAL),
-            ("min_hop_bound_us", self.min_hop_bound_us, MILLISECOND..=MAX_HOP_BOUND),
-            ("checkpoint_interval_ms", self.checkpoint_interval_ms, 10..=60_000),
-            ("serving_bytes_per_s", self.serving_bytes_per_s, 1 << 18..=1 << 34),
+            (
+                "min_tick_interval_us",
+                self.min_tick_interval_us,
+                500..=MAX_TICK_INTERVAL,
+            ),
+            (
+                "min_hop_bound_us",
+                self.min_hop_bound_us,
+                MILLISECOND..=MAX_HOP_BOUND,
+            ),
+            (
+                "checkpoint_interval_ms",
+                self.checkpoint_interval_ms,
+                10..=60_000,
+            ),
+            (
+                "serving_bytes_per_s",
+                self.serving_bytes_per_s,
+                1 << 18..=1 << 34,
+            ),
         ];
         match (ranges.iter()).find(|(_, value, range)| !range.contains(value)) {
             Some((name, value, range)) => Err(format!(

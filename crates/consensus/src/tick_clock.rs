@@ -88,19 +88,24 @@ impl TickClock {
     /// third highest and third lowest clocks, which halves the skew between correct replicas.
     pub(crate) fn synchronize(&mut self, now: Micros, peers: &Peers, quorum_round_trip: Micros) {
         let list_sorted = |own: u64, get_value: &dyn Fn(Micros, &Heartbeat) -> u64| {
-            let values = (peers.iter_heartbeats(now)).map(|(age, heartbeat)| get_value(age, heartbeat));
+            let values =
+                (peers.iter_heartbeats(now)).map(|(age, heartbeat)| get_value(age, heartbeat));
             let mut values: Vec<_> = values.chain([own]).collect();
             values.sort_unstable();
             values
         };
         let positions = list_sorted(self.position, &|age, heartbeat| {
-            heartbeat.clock_position.saturating_add(self.to_position(age))
+            heartbeat
+                .clock_position
+                .saturating_add(self.to_position(age))
         });
         let intervals = list_sorted(self.compute_own_interval(), &|_, heartbeat| {
             heartbeat.tick_interval_us.into()
         });
         self.own_hop_bound = compute_hop_bound(self.settings.min_hop_bound_us, quorum_round_trip);
-        let bounds = list_sorted(self.own_hop_bound, &|_, heartbeat| heartbeat.hop_bound_us.into());
+        let bounds = list_sorted(self.own_hop_bound, &|_, heartbeat| {
+            heartbeat.hop_bound_us.into()
+        });
         let common_bound = find_third_highest(bounds.into_iter()).unwrap_or(self.own_hop_bound);
         self.hop_bound = common_bound.clamp(self.own_hop_bound, MAX_HOP_BOUND);
         self.lead = quorum_round_trip.saturating_sub(common_bound) / 2;

@@ -46,7 +46,11 @@ impl TickTable {
     }
 
     /// Calls `step` for each tick that is due. It returns the time of the tick's next step.
-    pub(crate) fn advance_due_ticks(&mut self, now: Micros, mut step: impl FnMut(u64, &mut Tick) -> Micros) {
+    pub(crate) fn advance_due_ticks(
+        &mut self,
+        now: Micros,
+        mut step: impl FnMut(u64, &mut Tick) -> Micros,
+    ) {
         self.timers.retain(|number, due_at| {
             if *due_at <= now {
                 let tick = self.ticks.get_mut(number);
@@ -65,7 +69,11 @@ impl TickTable {
     }
 
     pub(crate) fn prune_through(&mut self, number: u64) {
-        while let Some(entry) = self.ticks.first_entry().filter(|entry| *entry.key() <= number) {
+        while let Some(entry) = self
+            .ticks
+            .first_entry()
+            .filter(|entry| *entry.key() <= number)
+        {
             entry.remove();
         }
     }

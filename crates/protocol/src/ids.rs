@@ -67,7 +67,19 @@ impl fmt::Display for ReplicaId {
 }
 
 /// A set of replicas: bit `i` is replica `i`. Bit 7 is ignored.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
 pub struct ReplicaMask(pub u8);
 
 impl ReplicaMask {

@@ -45,7 +45,9 @@ impl Claim {
                     no: other_no,
                 },
             ) => {
-                let contradicted = yes.intersection(*other_no).union(no.intersection(*other_yes));
+                let contradicted = yes
+                    .intersection(*other_no)
+                    .union(no.intersection(*other_yes));
                 ballot == other_ballot && !contradicted.is_empty()
             }
             _ => false,
@@ -98,7 +100,9 @@ impl TickStatement {
             return true;
         };
         let messages: Vec<_> = (statements.iter())
-            .map(|item| cluster.encode_message(SignatureDomain::TickStatement, &(tick, &item.claim)))
+            .map(|item| {
+                cluster.encode_message(SignatureDomain::TickStatement, &(tick, &item.claim))
+            })
             .collect();
         let items: Vec<_> = (statements.iter().zip(&messages))
             .map(|(item, message)| SignedMessage {

@@ -20,6 +20,7 @@ mod hooks;
 mod http;
 mod inbox;
 mod init;
+mod log_writer;
 mod metrics;
 mod ordering;
 mod peer;

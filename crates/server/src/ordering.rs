@@ -8,14 +8,13 @@ use anyhow::Result;
 use mio::{Events, Waker};
 use vumara_consensus::{Action, ExecutionCommand, ExecutionEvent, Micros, Node};
 use vumara_protocol::{InputList, REPLICA_COUNT};
-use vumara_storage::WriteAheadLog;
 
 use crate::execution::SnapshotQueue;
 use crate::follower::FollowerRequest;
 use crate::hooks::{PeerContext, PeerInterceptor};
 use crate::inbox::Inbox;
 use crate::lifecycle::Shutdown;
-use crate::metrics::Metrics;
+use crate::log_writer::{LogCommand, LogQueue};
 use crate::peer::{LinkEvent, PeerLinks};
 use crate::status::StatusBoard;
 use crate::timer::{Clock, PrecisePoll, WallClock};
@@ -35,7 +34,7 @@ pub(crate) struct EventSender {
 impl EventSender {
     pub fn send_event(&self, event: ExecutionEvent) -> Result<()> {
         if let ExecutionEvent::Executed { batch, .. } = &event {
-            tracing::trace!(view = batch.view, stage = "executed");
+            tracing::trace!(tick = batch.view, stage = "executed");
         }
         let is_routine = matches!(event, ExecutionEvent::Executed { .. });
         // The receiver is gone only during a shutdown.
@@ -56,14 +55,13 @@ pub(crate) struct OrderingThread {
     pub poll: PrecisePoll,
     pub node: Node,
     pub links: PeerLinks,
-    pub log: WriteAheadLog,
+    pub log: LogQueue,
     pub inputs: Arc<Inbox<InputList>>,
     pub commands: Sender<ExecutionCommand>,
     pub execution_events: Receiver<ExecutionEvent>,
     pub snapshots: Arc<SnapshotQueue>,
     pub follower_requests: Receiver<FollowerRequest>,
     pub status: Arc<StatusBoard>,
-    pub metrics: Arc<Metrics>,
 }
 
 impl OrderingThread {
@@ -74,7 +72,7 @@ impl OrderingThread {
     ) -> Result<()> {
         let mut interceptor = interceptor.unwrap_or_else(|| Box::new(PassThrough));
         let mut socket_events = Events::with_capacity(128);
-        let (mut link_events, mut record_bytes) = (Vec::new(), Vec::new());
+        let mut link_events = Vec::new();
         let mut inputs = InputList::default();
         let mut violation_counts = [0; REPLICA_COUNT];
         let mut deadline = Instant::now();
@@ -94,8 +92,7 @@ impl OrderingThread {
             };
             for event in link_events.drain(..) {
                 match event {
-                    LinkEvent::Up(peer) => context.node.handle_link(context.now, peer, true),
-                    LinkEvent::Down(peer) => context.node.handle_link(context.now, peer, false),
+                    LinkEvent::Up(_) | LinkEvent::Down(_) => {}
                     LinkEvent::Message(peer, message) => {
                         interceptor.intercept_incoming(&mut context, peer, message)
                     }
@@ -104,12 +101,13 @@ impl OrderingThread {
             self.execution_events
                 .try_iter()
                 .for_each(|event| context.node.handle_execution_event(context.now, event));
+            context.node.handle_persisted(self.log.get_persisted_sequence());
             self.inputs.swap_items(&mut inputs);
             context.node.add_inputs(&inputs);
             inputs.clear();
             let node_time = context.now;
             for action in self.node.poll(node_time) {
-                self.perform_action(action, node_time, &mut *interceptor, &mut record_bytes)?;
+                self.perform_action(action, node_time, &mut *interceptor);
             }
             let tick_deadline =
                 interceptor.handle_tick(&mut self.create_context(self.clock.read_micros()));
@@ -123,8 +121,6 @@ impl OrderingThread {
                 next_status = now + STATUS_INTERVAL;
                 (self.node).set_wall_clock(self.clock.read_micros(), self.wall_clock.read_ms());
                 self.publish_status(node_time, &mut violation_counts);
-                self.links
-                    .set_round_trip(self.node.compute_network_round_trip());
             }
             deadline = self.clock.limit_deadline(
                 self.links.get_deadline(now),
@@ -147,41 +143,25 @@ impl OrderingThread {
         action: Action,
         now: Micros,
         interceptor: &mut dyn PeerInterceptor,
-        record_bytes: &mut Vec<u8>,
-    ) -> Result<()> {
+    ) {
         match action {
             Action::Send {
                 recipients,
                 message,
             } => interceptor.intercept_outgoing(&mut self.create_context(now), recipients, message),
-            Action::Append { view, record } => {
-                record_bytes.clear();
-                borsh::to_writer(&mut *record_bytes, &record)?;
-                self.log.append(view, record_bytes);
-            }
-            Action::Sync => {
-                self.links.flush_links();
-                let start = Instant::now();
-                self.log.sync()?;
-                let duration = start.elapsed();
-                (self.node).record_sync(self.clock.read_micros(), duration.as_micros() as Micros);
-                tracing::trace!(stage = "log_synced");
-                self.metrics
-                    .log_sync_seconds
-                    .observe(duration.as_secs_f64());
-            }
+            Action::Append { tick, record } => self.log.push_command(LogCommand::Append(tick, record)),
+            Action::Persist(sequence) => self.log.push_command(LogCommand::Persist(sequence)),
             // The receiver is gone only during a shutdown.
             Action::Execution(command) => drop(self.commands.send(command)),
             Action::SaveSnapshot(image) => self
                 .snapshots
                 .update_work(|work| work.fetched_image = Some(image)),
             Action::Prune(batch) => {
-                self.log.prune(batch.view);
+                self.log.push_command(LogCommand::Prune(batch.view));
                 self.snapshots
                     .update_work(|work| work.stable_height = Some(batch.height));
             }
         }
-        Ok(())
     }
 
     fn publish_status(&mut self, now: Micros, violation_counts: &mut [u64; REPLICA_COUNT]) {
@@ -193,9 +173,6 @@ impl OrderingThread {
             }
             *count = peer.violation_count;
         }
-        self.metrics
-            .log_bytes
-            .set(self.log.get_retained_bytes() as i64);
         self.links.record_status(&status);
         self.status.publish_node_status(status);
     }

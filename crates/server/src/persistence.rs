@@ -38,7 +38,7 @@ pub fn read_data_directory(directory: &DataDirectory) -> Result<StoredState> {
         LogState::Intact { log, records } => {
             let decode_record = |record: vumara_storage::LogRecord| {
                 borsh::from_slice(&record.bytes).with_context(|| {
-                    format!("cannot decode an intact log record of view={}", record.view)
+                    format!("cannot decode an intact log record of tick={}", record.view)
                 })
             };
             Ok((
@@ -65,9 +65,9 @@ pub(crate) fn replace_lost_log(
     let log = directory.replace_log(
         LogOptions::default(),
         0,
-        &borsh::to_vec(&LogRecord::HISTORY_LOST)?,
+        &borsh::to_vec(&LogRecord::create_history_lost())?,
     )?;
-    Ok((log, vec![LogRecord::HISTORY_LOST]))
+    Ok((log, vec![LogRecord::create_history_lost()]))
 }
 
 pub(crate) fn save_snapshot(store: &SnapshotStore, image: &SnapshotImage) -> Result<()> {

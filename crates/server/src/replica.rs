@@ -19,6 +19,7 @@ use crate::execution::{ExecutionThread, SnapshotQueue};
 use crate::follower::{FollowerService, NodeRequester};
 use crate::inbox::Inbox;
 use crate::lifecycle::{Shutdown, ThreadGroup};
+use crate::log_writer::create_log_writer;
 use crate::metrics::Metrics;
 use crate::ordering::{EventSender, OrderingThread};
 use crate::peer::{LinkLimits, PeerEndpoint, PeerLinks, TlsContext};
@@ -230,6 +231,9 @@ fn start_threads(
         )
     })?;
 
+    let (log, log_writer) = create_log_writer(log, Arc::clone(&ordering_waker), Arc::clone(&metrics));
+    threads.spawn_thread("log", |_| log_writer.run())?;
+
     let node_requester = NodeRequester {
         requests: request_sender,
         ordering_waker,
@@ -302,7 +306,6 @@ fn start_threads(
         snapshots,
         follower_requests,
         status,
-        metrics,
     };
     threads.spawn_thread("ordering", |shutdown| {
         ordering.run(hooks.peer_interceptor, shutdown)

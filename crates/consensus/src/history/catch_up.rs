@@ -68,7 +68,10 @@ impl History {
             outbox.wake_at(now + HEARTBEAT_INTERVAL / 2);
         }
         (self.fetcher).request_batches(now, &self.chain, applied_tick, (live, round_trip), outbox);
-        if self.fetcher.is_fetching() || self.execution.alarm.is_some() || self.execution.dispatched.is_none() {
+        if self.fetcher.is_fetching()
+            || self.execution.alarm.is_some()
+            || self.execution.dispatched.is_none()
+        {
             self.request_proofs(now, outbox);
         }
     }
@@ -111,8 +114,10 @@ impl History {
             .count();
         let is_far_behind = certified.batch.height > committed.height
             && (holder_count < MATCH_QUORUM
-                || certified.batch.time_ms.abs_diff(committed.time_ms) > self.checkpoint_interval_ms);
+                || certified.batch.time_ms.abs_diff(committed.time_ms)
+                    > self.checkpoint_interval_ms);
         let is_worthwhile = self.execution.is_restore_faster(&certified) || self.transfer.is_some();
-        (is_far_behind || is_worthwhile || dispatched.height + 1 < retained_height).then_some(certified)
+        (is_far_behind || is_worthwhile || dispatched.height + 1 < retained_height)
+            .then_some(certified)
     }
 }

@@ -48,7 +48,9 @@ impl Chain {
     /// The lowest height from which all batches up to the committed one are here.
     pub(crate) fn get_retained_height(&self) -> u64 {
         let first_height = self.batches.keys().next().copied();
-        first_height.unwrap_or(u64::MAX).min(self.committed.height + 1)
+        first_height
+            .unwrap_or(u64::MAX)
+            .min(self.committed.height + 1)
     }
 
     pub(crate) fn get_batch(&self, height: u64) -> Option<&Arc<Batch>> {
@@ -70,8 +72,16 @@ impl Chain {
     /// Iterates upwards over the known missing batches, each with the lowest height of its gap.
     pub(crate) fn iter_gaps(&self) -> impl Iterator<Item = (BatchId, u64)> {
         self.missing.iter().map(|(height, id)| {
-            let held_height = self.batches.range(..height).next_back().map(|entry| *entry.0);
-            let known_height = self.missing.range(..height).next_back().map(|entry| *entry.0);
+            let held_height = self
+                .batches
+                .range(..height)
+                .next_back()
+                .map(|entry| *entry.0);
+            let known_height = self
+                .missing
+                .range(..height)
+                .next_back()
+                .map(|entry| *entry.0);
             let lower_height = held_height.max(known_height).unwrap_or(0);
             (*id, lower_height.max(self.committed.height) + 1)
         })
@@ -142,7 +152,11 @@ impl Chain {
 
     pub(crate) fn prune_through(&mut self, height: u64) {
         let height = height.min(self.committed.height);
-        while let Some(entry) = self.batches.first_entry().filter(|entry| *entry.key() <= height) {
+        while let Some(entry) = self
+            .batches
+            .first_entry()
+            .filter(|entry| *entry.key() <= height)
+        {
             self.byte_count -= entry.remove().byte_count();
         }
         self.candidates.retain(|id, _| id.height > height);

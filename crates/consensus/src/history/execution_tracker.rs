@@ -78,7 +78,11 @@ impl ExecutionTracker {
 
     pub(crate) fn raise_alarm(&mut self, height: u64, reason: String) {
         if self.alarm.is_none() {
-            tracing::error!(height, reason, "no answers until the state is restored from peers");
+            tracing::error!(
+                height,
+                reason,
+                "no answers until the state is restored from peers"
+            );
             self.alarm = Some(Alarm { height, reason });
             self.alarm_count += 1;
         }

@@ -32,11 +32,14 @@ impl Fetcher {
         outbox: &mut Outbox,
     ) {
         let previous = std::mem::take(&mut self.requests);
-        let gaps = (chain.iter_gaps()).take_while(|(batch, _)| batch.view <= max_tick && !peers.is_empty());
+        let gaps = (chain.iter_gaps())
+            .take_while(|(batch, _)| batch.view <= max_tick && !peers.is_empty());
         for (batch, min_height) in gaps.take(MAX_REQUEST_COUNT) {
-            let (mut due_at, mut attempt_count) = previous.get(&batch.height).copied().unwrap_or_default();
+            let (mut due_at, mut attempt_count) =
+                previous.get(&batch.height).copied().unwrap_or_default();
             if due_at <= now {
-                due_at = now + round_trip + (FETCH_TIMEOUT << attempt_count.min(MAX_DOUBLING_COUNT));
+                due_at =
+                    now + round_trip + (FETCH_TIMEOUT << attempt_count.min(MAX_DOUBLING_COUNT));
                 attempt_count += 1;
                 self.request_count += 1;
                 let peer = peers[self.request_count % peers.len()];

@@ -104,7 +104,12 @@ impl History {
     /// Returns the highest tick that this replica may sign: it must know that tick's keys, and its
     /// batches must not outgrow their limit while a checkpoint can become stable.
     pub(crate) fn get_max_tick(&self) -> u64 {
-        let known_tick = self.pending_changes.front().copied().unwrap_or(self.chain.get_committed()).view;
+        let known_tick = self
+            .pending_changes
+            .front()
+            .copied()
+            .unwrap_or(self.chain.get_committed())
+            .view;
         let must_prune = self.chain.get_byte_count() > self.limits.max_retained_bytes
             && self.period_end.1 > self.stable_height;
         known_tick.max(FIRST_TICK) + if must_prune { 0 } else { KEY_ACTIVATION_TICKS }
@@ -123,11 +128,17 @@ impl History {
         if let Err(error) = batch.inputs().visit_inputs(visit) {
             tracing::error!(height = batch.id().height, %error, "a final batch is malformed");
         }
-        self.pending_changes.extend(may_change_keys.then_some(batch.id()));
+        self.pending_changes
+            .extend(may_change_keys.then_some(batch.id()));
         Some((batch.id(), headers))
     }
 
-    pub(crate) fn handle_execution_event(&mut self, now: Micros, event: ExecutionEvent, outbox: &mut Outbox) {
+    pub(crate) fn handle_execution_event(
+        &mut self,
+        now: Micros,
+        event: ExecutionEvent,
+        outbox: &mut Outbox,
+    ) {
         let execution = &mut self.execution;
         match event {
             ExecutionEvent::Restored(batch) => {
@@ -148,7 +159,9 @@ impl History {
             ExecutionEvent::Failed { height, reason } => {
                 // A failure is reported before the restore that follows it, unless the restore failed.
                 let is_restore_failure = execution.pending_restore_count > 0
-                    && execution.dispatched.is_some_and(|batch| batch.height == height);
+                    && execution
+                        .dispatched
+                        .is_some_and(|batch| batch.height == height);
                 execution.pending_restore_count -= u32::from(is_restore_failure);
                 if execution.pending_restore_count == 0 {
                     execution.raise_alarm(height + u64::from(is_restore_failure), reason);
@@ -156,7 +169,8 @@ impl History {
             }
         }
         let executed_height = self.execution.executed.height;
-        self.pending_changes.retain(|batch| batch.height > executed_height);
+        self.pending_changes
+            .retain(|batch| batch.height > executed_height);
     }
 
     pub(crate) fn compare_result(&mut self, replica: ReplicaId, result: (u64, u64)) {
@@ -169,14 +183,22 @@ impl History {
     }
 
     /// Passes committed batches to execution, which answers once it has executed `min_reply_height`.
-    pub(crate) fn dispatch_batches(&mut self, now: Micros, min_reply_height: Option<u64>, outbox: &mut Outbox) {
+    pub(crate) fn dispatch_batches(
+        &mut self,
+        now: Micros,
+        min_reply_height: Option<u64>,
+        outbox: &mut Outbox,
+    ) {
         let should_reply = self.execution.is_running()
             && min_reply_height.is_some_and(|height| self.execution.executed.height >= height);
         if std::mem::replace(&mut self.is_replying, should_reply) != should_reply {
             outbox.push_command(ExecutionCommand::SetReplying(should_reply));
         }
         let committed_height = self.chain.get_committed().height;
-        while let Some(height) = self.execution.get_next_height().filter(|height| *height <= committed_height)
+        while let Some(height) = self
+            .execution
+            .get_next_height()
+            .filter(|height| *height <= committed_height)
             && let Some(batch) = self.chain.get_batch(height).cloned()
         {
             self.execution.record_dispatched(now, batch.id());
@@ -186,7 +208,11 @@ impl History {
                 is_checkpoint,
             });
         }
-        if self.execution.dispatched.is_some_and(|batch| batch.height < committed_height) {
+        if self
+            .execution
+            .dispatched
+            .is_some_and(|batch| batch.height < committed_height)
+        {
             outbox.wake_at(now + HEARTBEAT_INTERVAL / 4);
         }
     }
@@ -198,7 +224,8 @@ impl History {
             return false;
         }
         let get_interval = |batch: BatchId| batch.time_ms / self.checkpoint_interval_ms;
-        let is_checkpoint = self.period_end.0.replace(batch).map(get_interval) != Some(get_interval(batch))
+        let is_checkpoint = self.period_end.0.replace(batch).map(get_interval)
+            != Some(get_interval(batch))
             || batch.view.is_multiple_of(MAX_CHECKPOINT_TICKS);
         if is_checkpoint {
             self.period_end.1 = batch.height;
@@ -209,7 +236,8 @@ impl History {
     fn restore_state(&mut self, image: Arc<SnapshotImage>, outbox: &mut Outbox) {
         let batch = image.checkpoint.batch;
         self.period_end = (Some(batch).filter(|batch| is_period_end(batch.view)), 0);
-        self.pending_changes.retain(|change| change.height > batch.height);
+        self.pending_changes
+            .retain(|change| change.height > batch.height);
         self.pending_changes.push_front(batch);
         self.execution.dispatched = Some(batch);
         self.execution.restored_height = batch.height;
@@ -238,7 +266,10 @@ impl History {
             self.execution.raise_alarm(height, reason);
         }
         let is_new = |batch: BatchId| batch.height > self.stable_height && batch.view >= FIRST_TICK;
-        let stable = self.checkpoints.find_stable().filter(|stable| is_new(stable.batch));
+        let stable = self
+            .checkpoints
+            .find_stable()
+            .filter(|stable| is_new(stable.batch));
         if let Some(stable) = stable {
             // One more interval of batches stays in memory, for peers and observers that lag a little.
             self.chain.prune_through(self.stable_height);

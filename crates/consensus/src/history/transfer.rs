@@ -1,7 +1,7 @@
 //! Fetches a certified snapshot from several peers at once, and verifies each chunk.
 
-use crate::message::{Request, Response};
 use crate::Micros;
+use crate::message::{Request, Response};
 use crate::timing::{FETCH_TIMEOUT, HEARTBEAT_INTERVAL, SILENCE_TIMEOUT};
 use vumara_protocol::{
     CHUNK_BYTES, Checkpoint, Digest, HashDomain, REPLICA_COUNT, ReplicaId, ReplicaMask,

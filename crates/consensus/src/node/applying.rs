@@ -24,7 +24,11 @@ impl Node {
         }
         let base_tick = self.participation.get_base().view;
         // One more period stays, for peers that lag a little.
-        (self.ticks).prune_through(base_tick.min(self.ledger.get_applied_tick()).saturating_sub(PERIOD_TICKS));
+        (self.ticks).prune_through(
+            base_tick
+                .min(self.ledger.get_applied_tick())
+                .saturating_sub(PERIOD_TICKS),
+        );
     }
 
     fn apply_next_tick(&mut self, now: Micros) -> bool {
@@ -36,8 +40,11 @@ impl Node {
             return false;
         };
         let nonce = self.participation.get_nonce();
-        let has_nonce = nonce.is_some_and(|nonce| sets.iter().any(|set| set.restart_nonces.contains(&nonce)));
-        let mut applied = self.ledger.apply_tick(&self.identity.cluster, Some(own), &sets);
+        let has_nonce =
+            nonce.is_some_and(|nonce| sets.iter().any(|set| set.restart_nonces.contains(&nonce)));
+        let mut applied = self
+            .ledger
+            .apply_tick(&self.identity.cluster, Some(own), &sets);
         if let Some(started_at) = tick.started_at {
             self.clock.record_latency(now.saturating_sub(started_at));
         }
@@ -64,16 +71,30 @@ impl Node {
 
     /// Continues after the end of a later period, if the ticks before it are gone or overdue.
     fn skip_to_proven_batch(&mut self, now: Micros) {
-        let certified = self.history.checkpoints.certified.map(|checkpoint| checkpoint.batch);
-        let target = self.participation.get_base().max(certified.unwrap_or_default());
+        let certified = self
+            .history
+            .checkpoints
+            .certified
+            .map(|checkpoint| checkpoint.batch);
+        let target = self
+            .participation
+            .get_base()
+            .max(certified.unwrap_or_default());
         let applied_tick = self.ledger.get_applied_tick();
-        let is_overdue = self.get_waiting_time(now) >= compute_repair_interval(self.clock.hop_bound);
+        let is_overdue =
+            self.get_waiting_time(now) >= compute_repair_interval(self.clock.hop_bound);
         let min_gap = if is_overdue { 0 } else { PERIOD_TICKS };
         if is_period_end(target.view) && target.view > applied_tick + min_gap {
-            tracing::debug!(applied_tick, tick = target.view, "skipping to a proven batch");
+            tracing::debug!(
+                applied_tick,
+                tick = target.view,
+                "skipping to a proven batch"
+            );
             self.ledger.skip_to(target);
             self.history.chain.mark_final(target);
-            self.lister.window.record_excluded(applied_tick + 1..=target.view);
+            self.lister
+                .window
+                .record_excluded(applied_tick + 1..=target.view);
             if target.view > applied_tick + WINDOW_TICKS {
                 self.lister.pool.drop_waiting();
             }
@@ -105,7 +126,11 @@ impl Node {
         (self.history).dispatch_batches(now, self.cursors.min_reply_height, &mut self.outbox);
         let execution = &self.history.execution;
         let is_behind = execution.is_running() && Some(execution.executed) != self.ledger.get_tip();
-        let completed_tick = if is_behind { execution.executed.view } else { applied_tick };
+        let completed_tick = if is_behind {
+            execution.executed.view
+        } else {
+            applied_tick
+        };
         self.lister.window.complete_through(now, completed_tick);
     }
 
@@ -121,7 +146,8 @@ impl Node {
     /// Records a verified finalization.
     pub(super) fn add_certificate(&mut self, certificate: Certificate) {
         if let Statement::Finalize(batch) = certificate.statement {
-            self.outbox.append_record(batch.view, LogRecord::Certificate(certificate.clone()));
+            self.outbox
+                .append_record(batch.view, LogRecord::Certificate(certificate.clone()));
             self.history.chain.add_certificate(batch, certificate);
             self.raise_base(batch);
         }

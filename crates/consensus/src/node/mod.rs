@@ -98,7 +98,9 @@ impl Node {
             }
         }
         // The nonce becomes public, so the secret seed is derived from a signature of it.
-        let seed_signature = identity.signer.sign_message(&start.restart_nonce.to_le_bytes());
+        let seed_signature = identity
+            .signer
+            .sign_message(&start.restart_nonce.to_le_bytes());
         let seed = u64::from_le_bytes(seed_signature.0.as_chunks().0[4]);
         let mut node = Self {
             limits,
@@ -139,8 +141,12 @@ impl Node {
                 LogRecord::Batch(batch) => drop(chain.add_batch(batch)),
                 LogRecord::Certificate(certificate) => {
                     let view = certificate.statement.view();
-                    let is_highest = (self.predecessor.as_ref()).is_none_or(|held| held.statement.view() < view);
-                    if view < FIRST_TICK && is_highest && !matches!(certificate.statement, Statement::Nullify(_)) {
+                    let is_highest =
+                        (self.predecessor.as_ref()).is_none_or(|held| held.statement.view() < view);
+                    if view < FIRST_TICK
+                        && is_highest
+                        && !matches!(certificate.statement, Statement::Nullify(_))
+                    {
                         self.predecessor = Some(certificate.clone());
                     }
                     if let Statement::Finalize(batch) = certificate.statement {
@@ -155,7 +161,9 @@ impl Node {
 
     /// Pools `inputs`, which are authenticated and passed [`vumara_protocol::Input::validate`].
     pub fn add_inputs(&mut self, inputs: &InputList) {
-        self.lister.pool.add_inputs(inputs, self.ledger.get_applied_tick());
+        self.lister
+            .pool
+            .add_inputs(inputs, self.ledger.get_applied_tick());
     }
 
     /// Reports that everything before the [`Action::Persist`] with `sequence` is durable.
@@ -178,7 +186,8 @@ impl Node {
     pub fn poll(&mut self, now: Micros) -> Vec<Action> {
         self.outbox.clear_timers();
         // `now` may precede the arrival of this poll's messages, but not of the last one's.
-        (self.height_ages).record_final_height(now, self.ledger.get_tip().map_or(0, |tip| tip.height));
+        (self.height_ages)
+            .record_final_height(now, self.ledger.get_tip().map_or(0, |tip| tip.height));
         let live = self.peers.list_live(now);
         self.release_persisted();
         self.advance_clock(now, &live);

@@ -37,24 +37,42 @@ impl Node {
         }
     }
 
-    fn dispatch_message(&mut self, now: Micros, sender: ReplicaId, message: Message) -> Result<(), Violation> {
+    fn dispatch_message(
+        &mut self,
+        now: Micros,
+        sender: ReplicaId,
+        message: Message,
+    ) -> Result<(), Violation> {
         match message {
             Message::Set(set) => self.handle_set(now, sender, set)?,
             Message::Statements(statements) => self.handle_statements(now, sender, statements)?,
             Message::Heartbeat(heartbeat) => self.handle_heartbeat(now, sender, heartbeat)?,
-            Message::SetRequest { tick, owner, digest } => {
-                self.serve_tick(now, sender, tick, |tick, outbox| tick.serve_set(sender, owner, digest, outbox));
+            Message::SetRequest {
+                tick,
+                owner,
+                digest,
+            } => {
+                self.serve_tick(now, sender, tick, |tick, outbox| {
+                    tick.serve_set(sender, owner, digest, outbox)
+                });
             }
             Message::Repair(requests) => self.handle_repair(now, sender, &requests)?,
             Message::Finalize(vote) => self.handle_finality_vote(now, sender, vote)?,
             Message::Checkpoint(vote) => self.handle_checkpoint_vote(now, sender, &vote)?,
             Message::Equivocation(proof) => {
-                if self.peers[proof.first.signer].equivocation.is_none() && self.charge_signatures(now, sender, 2) {
-                    require(proof.verify(&self.identity.cluster).is_ok(), "an invalid proof")?;
+                if self.peers[proof.first.signer].equivocation.is_none()
+                    && self.charge_signatures(now, sender, 2)
+                {
+                    require(
+                        proof.verify(&self.identity.cluster).is_ok(),
+                        "an invalid proof",
+                    )?;
                     self.record_equivocation(*proof);
                 }
             }
-            Message::StartAnswer { nonce, last_vote } => self.handle_start_answer(sender, nonce, last_vote),
+            Message::StartAnswer { nonce, last_vote } => {
+                self.handle_start_answer(sender, nonce, last_vote)
+            }
             Message::Request(request) => self.answer_request(now, sender, &request),
             Message::Response(response) => self.handle_response(now, sender, response)?,
         }
@@ -62,7 +80,9 @@ impl Node {
     }
 
     pub(super) fn record_violation(&mut self, now: Micros, peer: ReplicaId, violation: Violation) {
-        if self.peers[peer].violation_count.is_power_of_two() || self.peers[peer].violation_count == 0 {
+        if self.peers[peer].violation_count.is_power_of_two()
+            || self.peers[peer].violation_count == 0
+        {
             tracing::warn!(%peer, violation, "ignoring a peer that broke the protocol");
         }
         self.peers[peer].record_violation(now);
@@ -71,22 +91,33 @@ impl Node {
 
     /// Returns whether `peer` may cause `count` more verifications outside ticks.
     fn charge_signatures(&mut self, now: Micros, peer: ReplicaId, count: usize) -> bool {
-        self.peers[peer].signature_budget.try_spend_tokens(now, count as u64)
+        self.peers[peer]
+            .signature_budget
+            .try_spend_tokens(now, count as u64)
     }
 
     /// Returns whether messages about `tick` are kept. A replica that is far behind also keeps
     /// those of its peers' ticks, so that it can continue from the next certificate.
     fn is_tick_expected(&self, now: Micros, tick: u64) -> bool {
         let applied_tick = self.ledger.get_applied_tick();
-        let first_tick = applied_tick.min(self.participation.get_base().view).max(FIRST_TICK - 1) + 1;
+        let first_tick = applied_tick
+            .min(self.participation.get_base().view)
+            .max(FIRST_TICK - 1)
+            + 1;
         if tick <= applied_tick + 2 * WINDOW_TICKS {
             return tick >= first_tick;
         }
         let peers_tick = self.get_peers_applied_tick(now);
-        tick.saturating_add(2 * PERIOD_TICKS) > peers_tick && tick <= peers_tick.saturating_add(2 * WINDOW_TICKS)
+        tick.saturating_add(2 * PERIOD_TICKS) > peers_tick
+            && tick <= peers_tick.saturating_add(2 * WINDOW_TICKS)
     }
 
-    fn handle_set(&mut self, now: Micros, sender: ReplicaId, set: Arc<InputSet>) -> Result<(), Violation> {
+    fn handle_set(
+        &mut self,
+        now: Micros,
+        sender: ReplicaId,
+        set: Arc<InputSet>,
+    ) -> Result<(), Violation> {
         let signature_count = (set.predecessor.as_ref()).map_or(0, |held| held.signatures.len());
         let is_within_limits = set.inputs.bytes.len() <= self.limits.max_set_bytes
             && set.restart_nonces.len() < REPLICA_COUNT
@@ -94,7 +125,9 @@ impl Node {
         require(is_within_limits, "an oversized set")?;
         if self.is_tick_expected(now, set.tick) {
             let hop = self.peers[sender].get_hop();
-            self.ticks.update_tick(set.tick).add_set(now, sender, hop, set);
+            self.ticks
+                .update_tick(set.tick)
+                .add_set(now, sender, hop, set);
         }
         Ok(())
     }
@@ -105,9 +138,13 @@ impl Node {
         sender: ReplicaId,
         statements: Vec<Arc<TickStatement>>,
     ) -> Result<(), Violation> {
-        let tick = statements.first().ok_or("an empty list of statements")?.tick;
+        let tick = statements
+            .first()
+            .ok_or("an empty list of statements")?
+            .tick;
         let is_well_formed = statements.len() <= MAX_STATEMENTS_PER_MESSAGE
-            && (statements.iter()).all(|statement| statement.tick == tick && statement.is_well_formed());
+            && (statements.iter())
+                .all(|statement| statement.tick == tick && statement.is_well_formed());
         require(is_well_formed, "malformed statements")?;
         let is_expected = self.is_tick_expected(now, tick);
         for statement in statements {
@@ -127,12 +164,21 @@ impl Node {
         Ok(())
     }
 
-    fn check_equivocation(&mut self, now: Micros, sender: ReplicaId, statement: &TickStatement) -> Result<(), Violation> {
-        let tick = (self.ticks.get_tick(statement.tick)).filter(|_| self.peers[statement.signer].equivocation.is_none());
+    fn check_equivocation(
+        &mut self,
+        now: Micros,
+        sender: ReplicaId,
+        statement: &TickStatement,
+    ) -> Result<(), Violation> {
+        let tick = (self.ticks.get_tick(statement.tick))
+            .filter(|_| self.peers[statement.signer].equivocation.is_none());
         let Some((held, held_sender)) = tick.and_then(|tick| tick.find_conflict(statement)) else {
             return Ok(());
         };
-        require(statement.is_valid(&self.identity.cluster), "an invalid signature")?;
+        require(
+            statement.is_valid(&self.identity.cluster),
+            "an invalid signature",
+        )?;
         match held_sender.filter(|_| !held.is_valid(&self.identity.cluster)) {
             Some(forger) => self.record_violation(now, forger, "an invalid signature"),
             None => self.record_equivocation(EquivocationProof {
@@ -144,22 +190,36 @@ impl Node {
     }
 
     fn record_equivocation(&mut self, proof: EquivocationProof) {
-        self.outbox.broadcast(Message::Equivocation(Box::new(proof.clone())));
+        self.outbox
+            .broadcast(Message::Equivocation(Box::new(proof.clone())));
         let signer = proof.first.signer;
         self.peers[signer].equivocation = Some(proof);
     }
 
-    fn handle_heartbeat(&mut self, now: Micros, sender: ReplicaId, mut heartbeat: Heartbeat) -> Result<(), Violation> {
-        require(heartbeat.results.len() <= MAX_RESULTS_PER_HEARTBEAT, "too many results")?;
+    fn handle_heartbeat(
+        &mut self,
+        now: Micros,
+        sender: ReplicaId,
+        mut heartbeat: Heartbeat,
+    ) -> Result<(), Violation> {
+        require(
+            heartbeat.results.len() <= MAX_RESULTS_PER_HEARTBEAT,
+            "too many results",
+        )?;
         for result in std::mem::take(&mut heartbeat.results) {
             self.history.compare_result(sender, result);
         }
         let peer = &mut self.peers[sender];
         if let Some(nonce) = heartbeat.restart_nonce
-            && peer.repair_budget.try_spend_tokens(now, REQUEST_COST_BYTES as u64)
+            && peer
+                .repair_budget
+                .try_spend_tokens(now, REQUEST_COST_BYTES as u64)
         {
             let last_vote = peer.last_vote.clone();
-            (self.outbox).send_message(ReplicaMask::of(sender), Message::StartAnswer { nonce, last_vote });
+            (self.outbox).send_message(
+                ReplicaMask::of(sender),
+                Message::StartAnswer { nonce, last_vote },
+            );
         }
         peer.record_heartbeat(now, heartbeat);
         Ok(())
@@ -172,79 +232,137 @@ impl Node {
         nonce: u64,
         last_vote: Option<Arc<TickStatement>>,
     ) {
-        if self.participation.get_nonce() == Some(nonce) && !self.participation.has_answered(sender) {
+        if self.participation.get_nonce() == Some(nonce) && !self.participation.has_answered(sender)
+        {
             let unlogged_vote = last_vote.filter(|vote| {
                 vote.signer == self.identity.replica
                     && matches!(vote.claim, Claim::Votes { .. })
                     && self.participation.is_unlogged(vote)
                     && vote.is_valid(&self.identity.cluster)
             });
-            self.participation.record_answer(sender, unlogged_vote.map(|vote| vote.tick));
+            self.participation
+                .record_answer(sender, unlogged_vote.map(|vote| vote.tick));
         }
     }
 
-    fn handle_repair(&mut self, now: Micros, sender: ReplicaId, requests: &[RepairRequest]) -> Result<(), Violation> {
+    fn handle_repair(
+        &mut self,
+        now: Micros,
+        sender: ReplicaId,
+        requests: &[RepairRequest],
+    ) -> Result<(), Violation> {
         let is_within_limits = requests.len() <= WINDOW_TICKS as usize
-            && (requests.iter()).all(|request| request.held_statements.len() <= MAX_STATEMENTS_PER_MESSAGE);
+            && (requests.iter())
+                .all(|request| request.held_statements.len() <= MAX_STATEMENTS_PER_MESSAGE);
         require(is_within_limits, "an oversized repair request")?;
         for request in requests {
-            self.serve_tick(now, sender, request.tick, |tick, outbox| tick.serve_repair(sender, request, outbox));
+            self.serve_tick(now, sender, request.tick, |tick, outbox| {
+                tick.serve_repair(sender, request, outbox)
+            });
         }
         Ok(())
     }
 
     /// Runs `serve` if the tick is here and `peer` is within its budget, and charges what it sends.
-    fn serve_tick(&mut self, now: Micros, peer: ReplicaId, number: u64, serve: impl FnOnce(&Tick, &mut Outbox)) {
+    fn serve_tick(
+        &mut self,
+        now: Micros,
+        peer: ReplicaId,
+        number: u64,
+        serve: impl FnOnce(&Tick, &mut Outbox),
+    ) {
         let budget = &mut self.peers[peer].repair_budget;
-        if let Some(tick) = self.ticks.get_tick(number).filter(|_| budget.has_tokens(now)) {
+        if let Some(tick) = self
+            .ticks
+            .get_tick(number)
+            .filter(|_| budget.has_tokens(now))
+        {
             let byte_count = self.outbox.measure_sent_bytes(|outbox| serve(tick, outbox));
             budget.spend_tokens(now, (byte_count + REQUEST_COST_BYTES / 8) as u64);
         }
     }
 
-    fn handle_finality_vote(&mut self, now: Micros, sender: ReplicaId, vote: Vote) -> Result<(), Violation> {
-        let is_well_formed = vote.signer == sender && matches!(vote.statement, Statement::Finalize(_));
+    fn handle_finality_vote(
+        &mut self,
+        now: Micros,
+        sender: ReplicaId,
+        vote: Vote,
+    ) -> Result<(), Violation> {
+        let is_well_formed =
+            vote.signer == sender && matches!(vote.statement, Statement::Finalize(_));
         require(is_well_formed, "a malformed vote")?;
         let certificates = self.history.chain.get_certificates();
-        let certified_tick = certificates.values().next_back().map_or(0, |held| held.statement.view());
+        let certified_tick = certificates
+            .values()
+            .next_back()
+            .map_or(0, |held| held.statement.view());
         if vote.statement.view() > certified_tick
             && !self.finality.has_vote(sender, &vote.statement)
             && self.charge_signatures(now, sender, 1)
         {
-            require(vote.is_valid(&self.identity.cluster), "an invalid signature")?;
+            require(
+                vote.is_valid(&self.identity.cluster),
+                "an invalid signature",
+            )?;
             self.add_finality_vote(vote);
         }
         Ok(())
     }
 
-    fn handle_checkpoint_vote(&mut self, now: Micros, sender: ReplicaId, vote: &CheckpointVote) -> Result<(), Violation> {
+    fn handle_checkpoint_vote(
+        &mut self,
+        now: Micros,
+        sender: ReplicaId,
+        vote: &CheckpointVote,
+    ) -> Result<(), Violation> {
         require(vote.signer == sender, "another replica's checkpoint vote")?;
         if !self.history.checkpoints.has_vote(vote) && self.charge_signatures(now, sender, 1) {
-            require(vote.is_valid(&self.identity.cluster), "an invalid signature")?;
+            require(
+                vote.is_valid(&self.identity.cluster),
+                "an invalid signature",
+            )?;
             self.history.checkpoints.add_vote(vote);
         }
         Ok(())
     }
 
-    fn handle_certificate(&mut self, now: Micros, sender: ReplicaId, certificate: Certificate) -> Result<(), Violation> {
+    fn handle_certificate(
+        &mut self,
+        now: Micros,
+        sender: ReplicaId,
+        certificate: Certificate,
+    ) -> Result<(), Violation> {
         let Statement::Finalize(batch) = certificate.statement else {
             return Err("a certificate that is no finalization");
         };
         let chain = &self.history.chain;
-        let is_new = (batch.height > chain.get_committed().height || batch.view > self.participation.get_base().view)
+        let is_new = (batch.height > chain.get_committed().height
+            || batch.view > self.participation.get_base().view)
             && !chain.get_certificates().contains_key(&batch.height);
         if is_new && self.charge_signatures(now, sender, AGREEMENT_QUORUM) {
-            require(certificate.verify(&self.identity.cluster).is_ok(), "an invalid certificate")?;
+            require(
+                certificate.verify(&self.identity.cluster).is_ok(),
+                "an invalid certificate",
+            )?;
             self.add_certificate(certificate);
         }
         Ok(())
     }
 
-    fn handle_response(&mut self, now: Micros, sender: ReplicaId, response: Response) -> Result<(), Violation> {
+    fn handle_response(
+        &mut self,
+        now: Micros,
+        sender: ReplicaId,
+        response: Response,
+    ) -> Result<(), Violation> {
         match response {
             Response::Certificates(certificates) => {
-                require(certificates.len() <= MAX_CERTIFICATES_PER_RESPONSE, "too many certificates")?;
-                (certificates.into_iter()).try_for_each(|held| self.handle_certificate(now, sender, held))
+                require(
+                    certificates.len() <= MAX_CERTIFICATES_PER_RESPONSE,
+                    "too many certificates",
+                )?;
+                (certificates.into_iter())
+                    .try_for_each(|held| self.handle_certificate(now, sender, held))
             }
             Response::Checkpoints(votes) => {
                 require(votes.len() <= MAX_IMAGE_COUNT, "too many checkpoint votes")?;
@@ -257,7 +375,8 @@ impl Node {
             Response::FinalBatches { .. } => Err("a response for observers"),
             Response::Manifest { .. } | Response::Chunk { .. } => {
                 let transfer = self.history.transfer.as_mut();
-                let is_valid = transfer.is_none_or(|transfer| transfer.handle_response(now, sender, response));
+                let is_valid =
+                    transfer.is_none_or(|transfer| transfer.handle_response(now, sender, response));
                 require(is_valid, "a false part of a snapshot")
             }
         }
@@ -269,7 +388,9 @@ impl Node {
         let peer = &mut self.peers[sender];
         let budgets = match request {
             Request::FinalBatches { .. } => return,
-            Request::Certificates { .. } | Request::Checkpoints => std::slice::from_mut(&mut peer.repair_budget),
+            Request::Certificates { .. } | Request::Checkpoints => {
+                std::slice::from_mut(&mut peer.repair_budget)
+            }
             _ => &mut peer.bulk_budgets[..],
         };
         let response = if budgets.iter().all(|budget| budget.has_tokens(now)) {
@@ -281,7 +402,9 @@ impl Node {
             }
             response
         } else if let Request::Chunk { root, index } = *request
-            && peer.repair_budget.try_spend_tokens(now, REQUEST_COST_BYTES as u64 / 8)
+            && peer
+                .repair_budget
+                .try_spend_tokens(now, REQUEST_COST_BYTES as u64 / 8)
         {
             let bytes = Vec::new();
             Response::Chunk { root, index, bytes }

@@ -10,7 +10,11 @@ impl Node {
         let own = self.identity.replica;
         let get_offset_ms = |replica: ReplicaId| match replica == own {
             true => Some(0),
-            false => Some(self.peers[replica].get_wall_clock(now)?.compute_lead_ms(self.wall_clock)),
+            false => Some(
+                self.peers[replica]
+                    .get_wall_clock(now)?
+                    .compute_lead_ms(self.wall_clock),
+            ),
         };
         let describe_peer = |replica: ReplicaId| {
             let peer = &self.peers[replica];

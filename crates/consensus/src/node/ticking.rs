@@ -22,9 +22,12 @@ impl Node {
         while let Some(effect) = self.outbox.take_released() {
             match effect {
                 Deferred::Vote(vote) if self.ticks.get_tick(vote.tick).is_none() => {}
-                Deferred::Vote(vote) => (self.ticks.update_tick(vote.tick)).publish_vote(vote, &mut self.outbox),
+                Deferred::Vote(vote) => {
+                    (self.ticks.update_tick(vote.tick)).publish_vote(vote, &mut self.outbox)
+                }
                 Deferred::Horizon(horizon) => {
-                    self.ticks.wake_ticks(self.participation.get_durable_horizon() + 1..=horizon);
+                    self.ticks
+                        .wake_ticks(self.participation.get_durable_horizon() + 1..=horizon);
                     self.participation.record_durable_horizon(horizon);
                 }
                 Deferred::Finalize(batch) => {
@@ -101,21 +104,29 @@ impl Node {
         let first_tick = (self.cursors.listed_tick.max(self.ledger.get_applied_tick()))
             .max(self.participation.get_reserved_tick())
             .saturating_add(1);
-        let last_tick = (self.clock.get_listing_tick()).min(self.participation.get_durable_horizon());
+        let last_tick =
+            (self.clock.get_listing_tick()).min(self.participation.get_durable_horizon());
         for tick in first_tick..=last_tick {
             self.cursors.listed_tick = tick;
-            let is_sent = self.ticks.get_tick(tick).is_some_and(|tick| tick.get_own_set().is_some());
+            let is_sent = self
+                .ticks
+                .get_tick(tick)
+                .is_some_and(|tick| tick.get_own_set().is_some());
             if is_sent || self.participation.get_role(tick) != Role::Participant {
                 continue;
             }
-            let nonces = (self.peers.iter_heartbeats(now)).filter_map(|(_, heartbeat)| heartbeat.restart_nonce);
+            let nonces = (self.peers.iter_heartbeats(now))
+                .filter_map(|(_, heartbeat)| heartbeat.restart_nonce);
             let set = Arc::new(InputSet {
                 tick,
                 owner: own,
                 wall_clock_ms: self.wall_clock.read_ms(now),
                 aged_height: self.height_ages.get_aged_height(),
                 restart_nonces: nonces.collect(),
-                predecessor: self.predecessor.clone().filter(|_| self.ledger.get_tip().is_none()),
+                predecessor: self
+                    .predecessor
+                    .clone()
+                    .filter(|_| self.ledger.get_tip().is_none()),
                 inputs: match tick == last_tick {
                     true => self.lister.list_inputs(now, tick, self.clock.interval),
                     false => PackedInputs::default(),
@@ -152,10 +163,13 @@ impl Node {
         let tip_height = self.ledger.get_tip().map_or(0, |tip| tip.height);
         if self.participation.get_nonce().is_some() {
             let peers_tick = self.get_peers_applied_tick(now);
-            let is_needed = self.get_waiting_time(now) >= compute_stall_timeout(self.clock.hop_bound)
+            let is_needed = self.get_waiting_time(now)
+                >= compute_stall_timeout(self.clock.hop_bound)
                 && applied_tick >= peers_tick
                 && self.history.is_complete_through(tip_height);
-            let plausible_tick = applied_tick.max(peers_tick).saturating_add(2 * WINDOW_TICKS);
+            let plausible_tick = applied_tick
+                .max(peers_tick)
+                .saturating_add(2 * WINDOW_TICKS);
             if (self.participation).advance_startup(applied_tick, plausible_tick, is_needed) {
                 let reserved_tick = self.participation.get_reserved_tick();
                 self.peers[self.identity.replica].abstained_tick = reserved_tick;
@@ -205,12 +219,19 @@ impl Node {
         if let Some(checkpoint) = self.history.checkpoints.replicated {
             self.raise_base(checkpoint.batch);
         }
-        let (expected_tick, has_sync) = (self.clock.get_listing_tick() + 1, self.outbox.is_persist_due());
-        let changed = self.participation.take_record(limit, expected_tick, has_sync);
+        let (expected_tick, has_sync) = (
+            self.clock.get_listing_tick() + 1,
+            self.outbox.is_persist_due(),
+        );
+        let changed = self
+            .participation
+            .take_record(limit, expected_tick, has_sync);
         if let Some(record) = changed.or(has_pruned.then(|| self.participation.get_record())) {
             let retained_tick = record.horizon_tick.max(record.base.view);
-            self.outbox.append_record(retained_tick, LogRecord::Reservation(record));
-            self.outbox.defer_until_persisted(Deferred::Horizon(record.horizon_tick));
+            self.outbox
+                .append_record(retained_tick, LogRecord::Reservation(record));
+            self.outbox
+                .defer_until_persisted(Deferred::Horizon(record.horizon_tick));
         }
     }
 }

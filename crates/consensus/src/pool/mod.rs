@@ -103,7 +103,8 @@ impl Pool {
     }
 
     fn grow_to(&mut self, device_count: usize) {
-        (self.entries.iter_mut()).for_each(|entries| entries.resize(device_count, Entry::default()));
+        (self.entries.iter_mut())
+            .for_each(|entries| entries.resize(device_count, Entry::default()));
         (self.waiting.iter_mut()).for_each(|slots| slots.grow_to(2 * device_count));
     }
 
@@ -117,9 +118,10 @@ impl Pool {
     fn has_priority(&self, header: &InputHeader) -> bool {
         match header.kind {
             InputKind::Report => header.value & REPORT_CHANGED_FLAG != 0,
-            InputKind::Open => {
-                !matches!(self.roster.classify_device(header.device), Some(DeviceClass::Sensor(_)))
-            }
+            InputKind::Open => !matches!(
+                self.roster.classify_device(header.device),
+                Some(DeviceClass::Sensor(_))
+            ),
             InputKind::Request | InputKind::Command => true,
         }
     }
@@ -137,7 +139,8 @@ impl Pool {
         inputs: impl Iterator<Item = InputRef<'a>> + Clone,
         mut visit: impl FnMut(&mut Self, InputRef<'a>, Option<Entry>),
     ) {
-        let prefetch = |pool: &Self, input: InputRef<'a>| pool.prefetch_entry(get_slot(&input.header));
+        let prefetch =
+            |pool: &Self, input: InputRef<'a>| pool.prefetch_entry(get_slot(&input.header));
         visit_prefetched(self, inputs, prefetch, |pool, input| {
             let slot = get_slot(&input.header);
             let entry = pool.entries[slot % 2].get(slot / 2).copied();
@@ -181,7 +184,8 @@ impl Pool {
             };
             let was_waiting = pool.replace_entry(slot, entry);
             let is_newer = held.is_some_and(|held| held.header != header);
-            pool.replaced_count += u64::from(was_waiting && is_newer && header.kind == InputKind::Report);
+            pool.replaced_count +=
+                u64::from(was_waiting && is_newer && header.kind == InputKind::Report);
             pool.get_waiting(&header).insert(slot);
             if !input.payload.is_empty() {
                 (pool.payloads).insert(slot as u32, Payload::from_slice(input.payload));
@@ -216,7 +220,11 @@ impl Pool {
 
     /// Lets listed inputs wait again, because their set was excluded or, with `is_unmatched`, their
     /// period has ended without 2 other listings.
-    pub(crate) fn requeue_inputs(&mut self, headers: impl Iterator<Item = InputHeader>, is_unmatched: bool) {
+    pub(crate) fn requeue_inputs(
+        &mut self,
+        headers: impl Iterator<Item = InputHeader>,
+        is_unmatched: bool,
+    ) {
         for header in headers {
             let slot = get_slot(&header);
             let Some(entry) = self.entries[slot % 2].get_mut(slot / 2) else {

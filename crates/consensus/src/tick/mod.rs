@@ -101,7 +101,13 @@ impl Tick {
     }
 
     /// Takes a set from `sender`, which is `hop` away.
-    pub(crate) fn add_set(&mut self, now: Micros, sender: ReplicaId, hop: Micros, set: Arc<InputSet>) {
+    pub(crate) fn add_set(
+        &mut self,
+        now: Micros,
+        sender: ReplicaId,
+        hop: Micros,
+        set: Arc<InputSet>,
+    ) {
         let owner = set.owner;
         if sender == owner && self.sets.record_heard(now, owner, hop) {
             self.sets.add_direct(set);
@@ -179,7 +185,10 @@ impl Tick {
     pub(crate) fn advance(&mut self, context: &mut Context<'_>) {
         self.send_echo(context);
         if self.acceptance_deadline.is_none() && self.echo_senders.len() >= AGREEMENT_QUORUM {
-            let start = self.sets.get_start().map_or(context.now, |(start, _)| start);
+            let start = self
+                .sets
+                .get_start()
+                .map_or(context.now, |(start, _)| start);
             let earliest = context.now + context.hop_bound / 4;
             self.acceptance_deadline = Some(earliest.max(start + 2 * context.hop_bound));
             self.statements.request_verification();
@@ -269,7 +278,10 @@ impl Tick {
 
     /// Returns the highest ballot that any of the agreements has entered.
     pub(crate) fn get_highest_ballot(&self) -> usize {
-        let counts = self.progress.iter().map(|progress| progress.entered_at.len());
+        let counts = self
+            .progress
+            .iter()
+            .map(|progress| progress.entered_at.len());
         counts.max().unwrap_or(0) + 1
     }
 }

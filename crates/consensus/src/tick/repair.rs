@@ -14,7 +14,10 @@ impl Tick {
         outbox: &mut Outbox,
         is_selected: impl Fn(&TickStatement) -> bool,
     ) {
-        let selected = self.statements.iter_verified().filter(|held| is_selected(held));
+        let selected = self
+            .statements
+            .iter_verified()
+            .filter(|held| is_selected(held));
         let statements: Vec<_> = selected.cloned().collect();
         for chunk in statements.chunks(MAX_STATEMENTS_PER_MESSAGE) {
             outbox.send_message(recipients, Message::Statements(chunk.to_vec()));
@@ -92,7 +95,10 @@ impl Tick {
             if let Some(digest) = self.find_missing_set(owner)
                 && !std::mem::replace(&mut self.progress[owner.index()].is_set_requested, true)
             {
-                let echoers = self.statements.get_instance(owner).get_echoers(Some(digest));
+                let echoers = self
+                    .statements
+                    .get_instance(owner)
+                    .get_echoers(Some(digest));
                 let sources = (context.nearest_peers.iter().copied())
                     .filter(|peer| echoers.contains(*peer))
                     .take(MAX_FAULTY_COUNT);
@@ -115,7 +121,8 @@ impl Tick {
         outbox: &mut Outbox,
     ) -> RepairRequest {
         for owner in ReplicaId::all() {
-            let index = (attempt + self.number as usize % 64 + owner.index()) % sources.len().max(1);
+            let index =
+                (attempt + self.number as usize % 64 + owner.index()) % sources.len().max(1);
             if let Some((digest, source)) = self.find_missing_set(owner).zip(sources.get(index)) {
                 let request = Message::SetRequest {
                     tick: self.number,
@@ -138,7 +145,12 @@ impl Tick {
     }
 
     /// Sends `peer` what it lacks according to `request`.
-    pub(crate) fn serve_repair(&self, peer: ReplicaId, request: &RepairRequest, outbox: &mut Outbox) {
+    pub(crate) fn serve_repair(
+        &self,
+        peer: ReplicaId,
+        request: &RepairRequest,
+        outbox: &mut Outbox,
+    ) {
         let recipient = ReplicaMask::of(peer);
         if let Some(set) = self.get_own_set()
             && request.unheard_owners.contains(self.own)
@@ -148,13 +160,23 @@ impl Tick {
         }
         self.send_statements(recipient, outbox, |held| match held.claim {
             Claim::Abstain => held.signer == self.own && !request.echo_senders.contains(self.own),
-            Claim::Echo(_) if held.signer == self.own && !request.echo_senders.contains(self.own) => true,
+            Claim::Echo(_)
+                if held.signer == self.own && !request.echo_senders.contains(self.own) =>
+            {
+                true
+            }
             _ => !request.held_statements.contains(&get_statement_id(held)),
         });
     }
 
     /// Sends `peer` the set of `owner` with `digest`, if it is here.
-    pub(crate) fn serve_set(&self, peer: ReplicaId, owner: ReplicaId, digest: Digest, outbox: &mut Outbox) {
+    pub(crate) fn serve_set(
+        &self,
+        peer: ReplicaId,
+        owner: ReplicaId,
+        digest: Digest,
+        outbox: &mut Outbox,
+    ) {
         if let Some(set) = self.sets.find_set(owner, digest) {
             outbox.send_message(ReplicaMask::of(peer), Message::Set(set.clone()));
         }

@@ -94,15 +94,21 @@ impl Sets {
     }
 
     /// Returns the set with `digest` if the log lacks it, and marks it as logged.
-    pub(crate) fn take_unlogged(&mut self, owner: ReplicaId, digest: Digest) -> Option<Arc<InputSet>> {
-        let candidates = [&mut self.fetched, &mut self.direct].map(|sets| sets[owner.index()].as_mut());
+    pub(crate) fn take_unlogged(
+        &mut self,
+        owner: ReplicaId,
+        digest: Digest,
+    ) -> Option<Arc<InputSet>> {
+        let candidates =
+            [&mut self.fetched, &mut self.direct].map(|sets| sets[owner.index()].as_mut());
         let held = (candidates.into_iter().flatten()).find(|held| held.digest == digest)?;
         (!std::mem::replace(&mut held.is_logged, true)).then(|| held.set.clone())
     }
 
     /// Drops the padded sets of other owners than `own`, and returns the digests to echo.
     pub(crate) fn take_echo(&mut self, own: ReplicaId) -> [Option<Digest>; REPLICA_COUNT] {
-        let measures: [(fn(&InputSet) -> usize, usize); 2] = [
+        type Measure = fn(&InputSet) -> usize;
+        let measures: [(Measure, usize); 2] = [
             (InputSet::get_input_count, SLACK_INPUT_COUNT),
             (|set| set.inputs.bytes.len(), SLACK_BYTES),
         ];

@@ -67,7 +67,11 @@ fn is_part_of_quorum(
         Claim::Echo(digests) if signer != owner => {
             let digest = digests[owner.index()];
             let quorum = digest.map_or(AGREEMENT_QUORUM, |_| NOTARIZATION_QUORUM);
-            is_needed(held.get_echoers(digest), possible.get_echoers(digest), quorum)
+            is_needed(
+                held.get_echoers(digest),
+                possible.get_echoers(digest),
+                quorum,
+            )
         }
         Claim::Votes { ballot, yes, no } if yes.union(*no).contains(owner) => {
             let (own, all) = (held.get_tally(*ballot), possible.get_tally(*ballot));
@@ -79,8 +83,11 @@ fn is_part_of_quorum(
                 true => is_needed(own.yes, all.yes, AGREEMENT_QUORUM),
                 false => is_needed(own.no, all.no, AGREEMENT_QUORUM),
             };
-            let ends_ballot =
-                is_needed(own.yes.union(own.no), all.yes.union(all.no), AGREEMENT_QUORUM);
+            let ends_ballot = is_needed(
+                own.yes.union(own.no),
+                all.yes.union(all.no),
+                AGREEMENT_QUORUM,
+            );
             held.get_decision().is_none() && (is_proposal || is_same_value || ends_ballot)
         }
         _ => false,
@@ -107,7 +114,9 @@ impl Statements {
 
     /// Returns whether timely echoes alone notarize the set of `owner`.
     pub(crate) fn is_accepted(&self, owner: ReplicaId) -> bool {
-        self.timely_instances[owner.index()].get_notarized().is_some()
+        self.timely_instances[owner.index()]
+            .get_notarized()
+            .is_some()
     }
 
     /// Counts a statement that this replica signed, verified or logged.
@@ -164,8 +173,11 @@ impl Statements {
         statement: &TickStatement,
     ) -> Option<(&Arc<TickStatement>, Option<ReplicaId>)> {
         let unverified = (self.unverified.iter()).map(|held| (&held.statement, Some(held.sender)));
-        (self.iter_verified().map(|held| (held, None)).chain(unverified))
-            .find(|(held, _)| held.conflicts_with(statement))
+        (self
+            .iter_verified()
+            .map(|held| (held, None))
+            .chain(unverified))
+        .find(|(held, _)| held.conflicts_with(statement))
     }
 
     /// Makes the next [`Self::verify_needed`] look at the held statements again.
@@ -179,7 +191,11 @@ impl Statements {
 
     /// Verifies the statements that complete quorums, and returns the senders of invalid ones.
     /// Echoes that come straight from their signers wait for `has_echo_quorum`, to be verified at once.
-    pub(crate) fn verify_needed(&mut self, cluster: &Cluster, has_echo_quorum: bool) -> ReplicaMask {
+    pub(crate) fn verify_needed(
+        &mut self,
+        cluster: &Cluster,
+        has_echo_quorum: bool,
+    ) -> ReplicaMask {
         let mut forgers = ReplicaMask::default();
         while std::mem::take(&mut self.has_new_candidates) && !self.unverified.is_empty() {
             let needed = self.take_needed(has_echo_quorum);

@@ -36,7 +36,8 @@ impl Tick {
                 let is_yes = self.is_yes_safe(context.role, owner, ballot)
                     && (decision.is_some() || self.is_yes_timely(context, owner, ballot));
                 let timeout_at = self.get_timeout(context.hop_bound, owner, ballot);
-                if is_yes || (decision.is_none() && timeout_at.is_some_and(|at| context.is_due(at))) {
+                if is_yes || (decision.is_none() && timeout_at.is_some_and(|at| context.is_due(at)))
+                {
                     votes.entry(ballot).or_default()[usize::from(is_yes)].insert(owner);
                 }
             }
@@ -63,7 +64,9 @@ impl Tick {
             if proposes_inclusion(ballot) && !yes.is_empty());
         match is_first_ballot {
             true => outbox.broadcast(Message::Statements(vec![vote])),
-            false => self.send_statements(ReplicaMask::ALL, outbox, |held| needs_echoes || is_vote(held)),
+            false => self.send_statements(ReplicaMask::ALL, outbox, |held| {
+                needs_echoes || is_vote(held)
+            }),
         }
     }
 

@@ -1,0 +1,105 @@
+//! The log thread. Ordering never waits for the disk, so a slow sync delays votes but no timer.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::Instant;
+
+use anyhow::Result;
+use mio::Waker;
+use vumara_consensus::LogRecord;
+use vumara_storage::WriteAheadLog;
+
+use crate::metrics::Metrics;
+
+/// The work of [`vumara_consensus::Action`]s of the same names.
+pub(crate) enum LogCommand {
+    Append(u64, LogRecord),
+    Persist(u64),
+    Prune(u64),
+}
+
+/// The ordering thread's end. The node bounds what is outstanding.
+pub(crate) struct LogQueue {
+    /// Appended records wait here for the next command that wakes the log thread.
+    commands: Vec<LogCommand>,
+    sender: Sender<Vec<LogCommand>>,
+    persisted_sequence: Arc<AtomicU64>,
+}
+
+impl LogQueue {
+    pub fn push_command(&mut self, command: LogCommand) {
+        let is_urgent = !matches!(command, LogCommand::Append(..));
+        self.commands.push(command);
+        if is_urgent {
+            // The receiver is gone only during a shutdown.
+            drop(self.sender.send(std::mem::take(&mut self.commands)));
+        }
+    }
+
+    pub fn get_persisted_sequence(&self) -> u64 {
+        self.persisted_sequence.load(Ordering::Acquire)
+    }
+}
+
+pub(crate) struct LogWriter {
+    log: WriteAheadLog,
+    receiver: Receiver<Vec<LogCommand>>,
+    persisted_sequence: Arc<AtomicU64>,
+    ordering_waker: Arc<Waker>,
+    metrics: Arc<Metrics>,
+}
+
+pub(crate) fn create_log_writer(
+    log: WriteAheadLog,
+    ordering_waker: Arc<Waker>,
+    metrics: Arc<Metrics>,
+) -> (LogQueue, LogWriter) {
+    let (sender, receiver) = mpsc::channel();
+    let persisted_sequence = Arc::<AtomicU64>::default();
+    let queue = LogQueue {
+        commands: Vec::new(),
+        sender,
+        persisted_sequence: Arc::clone(&persisted_sequence),
+    };
+    let writer = LogWriter {
+        log,
+        receiver,
+        persisted_sequence,
+        ordering_waker,
+        metrics,
+    };
+    (queue, writer)
+}
+
+impl LogWriter {
+    /// Serves everything that is queued with one sync, until the ordering thread has ended.
+    pub fn run(mut self) -> Result<()> {
+        let mut bytes = Vec::new();
+        while let Ok(first) = self.receiver.recv() {
+            let queued: Vec<_> = self.receiver.try_iter().collect();
+            let mut sequence = None;
+            for command in first.into_iter().chain(queued.into_iter().flatten()) {
+                match command {
+                    LogCommand::Append(tick, record) => {
+                        bytes.clear();
+                        borsh::to_writer(&mut bytes, &record)?;
+                        self.log.append(tick, &bytes);
+                    }
+                    LogCommand::Persist(requested) => sequence = Some(requested),
+                    LogCommand::Prune(tick) => self.log.prune(tick),
+                }
+            }
+            if let Some(sequence) = sequence {
+                let start = Instant::now();
+                self.log.sync()?;
+                self.persisted_sequence.store(sequence, Ordering::Release);
+                self.ordering_waker.wake()?;
+                tracing::trace!(stage = "log_synced");
+                (self.metrics.log_sync_seconds).observe(start.elapsed().as_secs_f64());
+            }
+            (self.metrics.log_bytes).set(self.log.get_retained_bytes() as i64);
+        }
+        Ok(())
+    }
+}
