@@ -175,7 +175,12 @@ fn register_status_metrics(registry: &mut Registry, status: &ReplicaStatus) {
             "Whether the replica has passed the start-up rule",
             (node.phase == Phase::Voting).into(),
         ),
-        ("view", "The current view", node.view),
+        ("tick", "The last applied tick", node.tick),
+        (
+            "overloaded",
+            "Whether inputs have waited to be listed for a whole second",
+            node.is_overloaded.into(),
+        ),
         (
             "final_height",
             "The highest final height",
@@ -193,7 +198,7 @@ fn register_status_metrics(registry: &mut Registry, status: &ReplicaStatus) {
         ),
         (
             "pending_inputs",
-            "Inputs in the pool",
+            "Inputs that wait to be listed",
             node.pending_input_count,
         ),
     ] {
@@ -206,15 +211,29 @@ fn register_status_metrics(registry: &mut Registry, status: &ReplicaStatus) {
             (node.final_age_ms + status.node_age_ms) as f64 / 1e3,
         ),
         (
-            "view_timeout_seconds",
-            "The current view timeout",
-            node.timeout_us as f64 / 1e6,
+            "hop_bound_seconds",
+            "The assumed bound on one message delay",
+            node.hop_bound_us as f64 / 1e6,
+        ),
+        (
+            "tick_interval_seconds",
+            "The time between two ticks",
+            node.tick_interval_us as f64 / 1e6,
         ),
     ] {
         registry.register(name, help, ConstGauge::new(seconds));
     }
     for (name, help, value) in [
-        ("view_timeouts", "Views that timed out", node.timeout_count),
+        (
+            "split_ticks",
+            "Ticks that needed a third ballot",
+            node.split_tick_count,
+        ),
+        (
+            "shed_inputs",
+            "Reports that a newer one replaced under overload",
+            node.shed_input_count,
+        ),
         (
             "state_transfers",
             "Snapshots restored from peers",
@@ -239,16 +258,11 @@ fn register_status_metrics(registry: &mut Registry, status: &ReplicaStatus) {
 
 fn register_peer_metrics(registry: &mut Registry, peers: &[PeerStatus]) {
     let create_labels = |peer: &PeerStatus| [("peer", peer.replica.to_string())];
-    let gauges: [PeerMetric<f64>; 4] = [
+    let gauges: [PeerMetric<f64>; 3] = [
         (
             "peer_live",
             "Whether the peer was heard from recently",
             |peer| peer.is_live.into(),
-        ),
-        (
-            "peer_skipped",
-            "Whether the peer's views are skipped",
-            |peer| peer.is_skipped.into(),
         ),
         (
             "peer_convicted",
@@ -270,7 +284,12 @@ fn register_peer_metrics(registry: &mut Registry, peers: &[PeerStatus]) {
         }
         registry.register(name, help, family);
     }
-    let counters: [PeerMetric<u64>; 2] = [
+    let counters: [PeerMetric<u64>; 3] = [
+        (
+            "peer_excluded_sets",
+            "Ticks that excluded the peer's set",
+            |peer| peer.excluded_set_count,
+        ),
         (
             "peer_outvoted",
             "Batches for which the peer's answers were outvoted",

@@ -101,7 +101,9 @@ impl OrderingThread {
             self.execution_events
                 .try_iter()
                 .for_each(|event| context.node.handle_execution_event(context.now, event));
-            context.node.handle_persisted(self.log.get_persisted_sequence());
+            context
+                .node
+                .handle_persisted(self.log.get_persisted_sequence());
             self.inputs.swap_items(&mut inputs);
             context.node.add_inputs(&inputs);
             inputs.clear();
@@ -149,7 +151,9 @@ impl OrderingThread {
                 recipients,
                 message,
             } => interceptor.intercept_outgoing(&mut self.create_context(now), recipients, message),
-            Action::Append { tick, record } => self.log.push_command(LogCommand::Append(tick, record)),
+            Action::Append { tick, record } => {
+                self.log.push_command(LogCommand::Append(tick, record))
+            }
             Action::Persist(sequence) => self.log.push_command(LogCommand::Persist(sequence)),
             // The receiver is gone only during a shutdown.
             Action::Execution(command) => drop(self.commands.send(command)),

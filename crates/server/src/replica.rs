@@ -231,7 +231,8 @@ fn start_threads(
         )
     })?;
 
-    let (log, log_writer) = create_log_writer(log, Arc::clone(&ordering_waker), Arc::clone(&metrics));
+    let (log, log_writer) =
+        create_log_writer(log, Arc::clone(&ordering_waker), Arc::clone(&metrics));
     threads.spawn_thread("log", |_| log_writer.run())?;
 
     let node_requester = NodeRequester {

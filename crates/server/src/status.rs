@@ -53,7 +53,11 @@ impl StatusBoard {
 
     pub fn publish_node_status(&self, status: NodeStatus) {
         let proofs: Vec<_> = (status.peers.iter().zip(&self.node.lock().1.peers))
-            .filter_map(|(peer, old)| peer.equivocation.filter(|_| old.equivocation.is_none()))
+            .filter_map(|(peer, old)| {
+                peer.equivocation
+                    .as_ref()
+                    .filter(|_| old.equivocation.is_none())
+            })
             .collect();
         // A proof is otherwise held only in memory, and lost when all replicas restart together.
         for proof in proofs.iter().flat_map(serde_json::to_string) {

@@ -144,7 +144,7 @@ impl ClusterSummary {
                 outvoted_count > previous.replicas[replica.index()].outvoted_count
             });
             let equivocation = observations()
-                .filter_map(|peer| peer.equivocation)
+                .filter_map(|peer| peer.equivocation.clone())
                 .find(|proof| proof.verify(&cluster) == Ok(replica));
             let status = report.as_ref().ok();
             let height = status.map(|status| status.node.executed_height);

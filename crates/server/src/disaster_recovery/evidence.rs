@@ -48,7 +48,9 @@ impl<'a> Evidence<'a> {
         let mut certificates = Vec::new();
         for record in records {
             match record {
-                LogRecord::Batch(batch) => drop(self.bodies.insert(batch.id(), batch)),
+                LogRecord::Batch(batch) | LogRecord::Version1Batch(batch) => {
+                    drop(self.bodies.insert(batch.id(), batch))
+                }
                 LogRecord::Certificate(certificate) => {
                     if let Statement::Notarize(batch) | Statement::Finalize(batch) =
                         certificate.statement
@@ -62,7 +64,7 @@ impl<'a> Evidence<'a> {
                         signers.or_default().insert(vote.signer);
                     }
                 }
-                LogRecord::Vote(_) | LogRecord::Horizon(_) => {}
+                _ => {}
             }
         }
         certificates.sort_by_key(|(batch, _)| std::cmp::Reverse(*batch));

@@ -356,7 +356,7 @@ impl PeerLinks {
         borsh::to_writer(&mut self.encode_buffer, message).expect("writing to a Vec cannot fail");
         // A peer chooses how many responses it gets, so they must not cost compression or lanes.
         let is_large = self.is_distant()
-            && matches!(message, Message::InputSet(_) | Message::Proposal(_))
+            && matches!(message, Message::Set(_))
             && self.encode_buffer.len() >= MIN_LARGE_MESSAGE_BYTES;
         let compressed = is_large
             .then(|| compress_frame(&self.encode_buffer))
