@@ -5,8 +5,12 @@
 use vumara_execution::{DeviceEndpoint, Received};
 use vumara_fuzz::fixture::{self, CLUSTER, MASTER_SECRET, ROSTER};
 use vumara_fuzz::{encode_step, iter_steps};
-use vumara_protocol::frame::{PING_FRAME, write_input_frame};
-use vumara_protocol::{Challenge, Input, InputHeader, MAX_COMMAND_BYTES, ReplicaId};
+use vumara_protocol::frame::{
+    DeviceFrame, InputGroup, PING_FRAME, sum_input_tags, write_input_frame,
+};
+use vumara_protocol::{
+    Challenge, Input, InputHeader, InputList, MAX_COMMAND_BYTES, MacTag, ReplicaId,
+};
 
 const CHALLENGE: Challenge = Challenge([3; 8]);
 
@@ -22,6 +26,17 @@ fn authenticate_input(bytes: &[u8]) -> Option<Vec<u8>> {
     Some(frame)
 }
 
+/// Corrects the tag sum of a group frame.
+fn authenticate_group(bytes: &[u8]) -> Option<Vec<u8>> {
+    let Ok(Some(DeviceFrame::InputGroup(group))) = DeviceFrame::parse(&mut &bytes[..]) else {
+        return None;
+    };
+    let (mut inputs, mut frame) = (InputList::default(), bytes.to_vec());
+    group.decode_into(&mut inputs).ok()?;
+    frame[3..19].copy_from_slice(&sum_input_tags(&inputs, &MASTER_SECRET, CHALLENGE).0);
+    Some(frame)
+}
+
 fn run_input(data: &[u8]) {
     let mut endpoint = DeviceEndpoint::new(
         CLUSTER.clone(),
@@ -33,7 +48,11 @@ fn run_input(data: &[u8]) {
     let (mut received, mut now) = (Received::default(), 0);
     for (selector, bytes) in iter_steps(data) {
         now += u64::from(selector) * 1000;
-        let frame = authenticate_input(bytes).filter(|_| selector & 1 == 1);
+        let frame = match selector % 4 {
+            1 => authenticate_input(bytes),
+            3 => authenticate_group(bytes),
+            _ => None,
+        };
         for piece in frame
             .as_deref()
             .unwrap_or(bytes)
@@ -61,10 +80,14 @@ fn list_seeds() -> Vec<Vec<u8>> {
         ]
         .concat()
     };
-    (fixture::list_rounds()
-        .iter()
-        .map(|inputs| inputs.iter().flat_map(encode_input).collect()))
-    .collect()
+    let encode_round = |inputs: &Vec<Input>| {
+        let (mut group, mut frame) = (InputGroup::default(), Vec::new());
+        (inputs.iter().cloned()).for_each(|input| group.push_input(input));
+        group.write_frame(&mut frame, MacTag::default());
+        let steps = inputs.iter().flat_map(encode_input);
+        steps.chain(encode_step(203, &frame)).collect()
+    };
+    fixture::list_rounds().iter().map(encode_round).collect()
 }
 
 libfuzzer_sys::fuzz_target!(

@@ -6,9 +6,14 @@ use vumara_client::{Action, Client, ConnectionId, Endpoint, Event};
 use vumara_execution::{Implementation, StateMachine};
 use vumara_fuzz::fixture::{self, CLUSTER, CONFIGURATION, GENESIS, derive_keys};
 use vumara_fuzz::{encode_step, encode_value, iter_steps};
-use vumara_protocol::frame::{Hello, PROTOCOL_VERSION, write_answer_frame};
+use vumara_protocol::frame::{
+    ExecutedReport, Hello, PROTOCOL_VERSION, write_acknowledgement_group_frame, write_answer_frame,
+    write_answer_group_frames,
+};
 use vumara_protocol::input_codec::EncodedInputs;
-use vumara_protocol::{Answer, Challenge, Input, ReplicaId, ReplicaMask, SignatureDomain};
+use vumara_protocol::{
+    Answer, AnswerTree, Challenge, Input, ReplicaId, ReplicaMask, SignatureDomain,
+};
 
 /// In a step's selector. The low 3 bits are the replica.
 const SIGNED_FLAG: u8 = 8;
@@ -98,6 +103,22 @@ fn sign_answer(replica: ReplicaId, answer: &Answer) -> Vec<u8> {
     frame
 }
 
+fn sign_group(replica: ReplicaId, answers: &[&Answer]) -> Vec<u8> {
+    let leaves = answers.iter().map(|answer| answer.compute_leaf());
+    let tree = AnswerTree::new(leaves.chain([Default::default()]).collect()).unwrap();
+    let signature =
+        fixture::create_identity(replica).sign_payload(SignatureDomain::AnswerRoot, &tree.root());
+    let (mut frame, padded) = (Vec::new(), [answers, &answers[..1]].concat());
+    let leaf_indexes = Vec::from_iter(0..answers.len());
+    write_answer_group_frames(
+        &mut frame,
+        (&padded, &tree),
+        &leaf_indexes,
+        (replica, &signature),
+    );
+    frame
+}
+
 fn run_input(data: &[u8]) {
     let mut driver = Driver::start();
     iter_steps(data).for_each(|step| driver.run_step(step));
@@ -116,9 +137,22 @@ fn list_seeds() -> Vec<Vec<u8>> {
         let (executed, start) = (state.execute_batch(&batch).unwrap(), seed.len());
         for (selector, replica) in (0..).zip(ReplicaId::all().take(4)) {
             for (input, acknowledgement) in executed.iter_acknowledgements() {
-                let mut frame = Vec::new();
-                acknowledgement.write_frame(&mut frame, &derive_keys(0).keys[0], 0, &input.header);
+                let (mut frame, key) = (Vec::new(), derive_keys(0).keys[replica.index()]);
+                acknowledgement.write_frame(&mut frame, &key, CLUSTER.epoch, &input.header);
+                let report = ExecutedReport {
+                    header: input.header,
+                    height: acknowledgement.height,
+                    batch_time_ms: acknowledgement.batch_time_ms,
+                };
+                if input.header.sequence > 0 {
+                    let tag = acknowledgement.compute_tag(&key, CLUSTER.epoch, &input.header);
+                    write_acknowledgement_group_frame(&mut frame, &[report; 2], tag + tag);
+                }
                 seed.extend(encode_step(selector, &frame));
+            }
+            if selector == 2 {
+                let answers = Vec::from_iter(executed.iter_answers().map(|(_, answer)| answer));
+                seed.extend(encode_step(selector, &sign_group(replica, &answers)));
             }
             for (_, answer) in executed.iter_answers() {
                 seed.extend(match selector {

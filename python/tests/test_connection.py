@@ -33,7 +33,7 @@ def measure_connection_time_ms(partition_ms, handshake_ms):
         for now_ms in range(0, partition_ms + 10_000, STEP_MS):
             connection.write_output(now_ms)
             open_sockets = {key.fileobj for key in selector.get_map().values()}
-            assert len(open_sockets) <= 2
+            assert len(open_sockets) <= 6
             if open_sockets - client_sockets:
                 client_sockets |= open_sockets
                 accepted = stack.enter_context(listener.accept()[0])
@@ -62,5 +62,6 @@ def test_slow_link_connects_at_its_first_attempt(handshake_ms):
     assert measure_connection_time_ms(0, handshake_ms) == handshake_ms
 
 
-def test_slow_link_connects_after_a_partition():
-    assert measure_connection_time_ms(10_000, handshake_ms=1_000) <= 4_500
+@pytest.mark.parametrize("partition_ms", range(10_000, 12_600, 420))
+def test_slow_link_connects_after_a_partition(partition_ms):
+    assert measure_connection_time_ms(partition_ms, handshake_ms=1_000) <= 1_700

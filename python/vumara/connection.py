@@ -1,4 +1,8 @@
-"""A non-blocking TCP connection to one replica, with pings and reconnection."""
+"""A non-blocking TCP connection to one replica, with pings and reconnection.
+
+No timeout discards what might still succeed on a slow network. A silent connection and a slow
+handshake stay open beside their replacements, and the first to deliver a byte is kept.
+"""
 
 import contextlib
 import errno
@@ -6,22 +10,39 @@ import os
 import selectors
 import socket
 from collections.abc import Callable
+from dataclasses import dataclass
 
 from .config import Cluster, DeviceKeys
 from .errors import EncodingError
 from .wire import FrameType, Input, encode_frame, parse_hello, pop_frame
 
-PING_DELAY_MS = 150
+OVERDUE_MS = 150
+"""After this time an unanswered input causes a ping, and an unanswered attempt another attempt."""
 IDLE_PING_DELAY_MS = 20_000
-RECONNECT_DELAY_MS = 100
-# A short timeout notices a healed network quickly, but would never succeed on a slow one. So one
-# overdue attempt stays open beside its replacements, and the first to receive data is used.
-HANDSHAKE_TIMEOUT_MS = 400
-OVERDUE_TIMEOUT_MS = 3_000
-MIN_PONG_TIMEOUT_MS = 400
-# This bounds the work that one replica can cause before the other six are read.
+PONG_TIMEOUT_MS = 200
+"""A connection is suspected if its pong takes this much longer than its last round trip."""
+MAX_ROUND_TRIP_MS = 1_000
+MAX_ATTEMPT_RANK = 5
+"""Attempt `n` replaces the last one with as many trailing zero bits in its number, up to this.
+
+So attempts last from 2 to 32 intervals, and some suit any handshake of up to 4.8 s.
+"""
 READ_SIZE = 16_384
+"""Bounds the work that one replica can cause before the other six are read."""
 MAX_OUTPUT_SIZE = 16 << 20
+
+
+@dataclass
+class _Stream:
+    """A socket on which bytes have arrived."""
+
+    socket: socket.socket
+    input: bytearray
+    output: bytearray
+    waiting_since_ms: int | None
+    """When the unanswered ping was sent, or the incomplete Hello began."""
+    challenge: bytes | None = None
+    is_suspected: bool = False
 
 
 class Connection:
@@ -34,129 +55,142 @@ class Connection:
         selector: selectors.BaseSelector,
         handle_frame: Callable[["Connection", int, bytes], None],
     ) -> None:
+        """`handle_frame` also gets an empty Hello when a suspected connection is used again."""
         self.replica = replica
         self.last_error: str | None = None
         self._cluster = cluster
         self._selector = selector
         self._handle_frame = handle_frame
-        self._socket: socket.socket | None = None
-        self._overdue_socket: socket.socket | None = None
-        self._overdue_since_ms = 0
-        self._challenge: bytes | None = None
-        self._input = bytearray()
-        self._output = bytearray()
-        self._pong_timeout_ms = MIN_PONG_TIMEOUT_MS
+        self._stream: _Stream | None = None
+        self._attempts: dict[int, socket.socket] = {}
+        self._attempt_count = 0
         self._connect_at_ms: int | None = None
         self._ping_at_ms = 0
-        self._waiting_since_ms: int | None = None
+        self._round_trip_ms = 0
 
     @property
     def is_ready(self) -> bool:
-        """Whether the replica has sent a valid Hello."""
-        return self._challenge is not None
+        """Whether the replica has sent a valid Hello, and is not suspected."""
+        stream = self._stream
+        return stream is not None and stream.challenge is not None and not stream.is_suspected
 
     def queue_input(self, sent: Input, keys: DeviceKeys, now_ms: int) -> None:
         """Queue `sent`, or drop it if the connection is down or full. Devices resend."""
-        if self._challenge is not None and len(self._output) < MAX_OUTPUT_SIZE:
-            self._output += sent.encode_frame(keys.keys[self.replica], self._challenge)
-            self._ping_at_ms = min(self._ping_at_ms, now_ms + PING_DELAY_MS)
+        stream = self._stream
+        if stream and stream.challenge and self.is_ready and len(stream.output) < MAX_OUTPUT_SIZE:
+            stream.output += sent.encode_frame(keys.keys[self.replica], stream.challenge)
+            self._ping_at_ms = min(self._ping_at_ms, now_ms + OVERDUE_MS)
 
     def write_output(self, now_ms: int) -> None:
         """Connect or ping if that is due, and write what the socket accepts."""
+        stream = self._stream
+        if (stream is None or stream.is_suspected) and (
+            self._connect_at_ms is None or now_ms >= self._connect_at_ms
+        ):
+            self._start_attempt(now_ms)
+        if stream is None:
+            return
+        if stream.waiting_since_ms is None and now_ms >= self._ping_at_ms:
+            stream.output += encode_frame(FrameType.PING)
+            stream.waiting_since_ms = now_ms
         try:
-            if self._socket is None:
-                if self._connect_at_ms is None or now_ms >= self._connect_at_ms:
-                    self._open_socket(now_ms)
-                return
-            if self._waiting_since_ms is None and now_ms >= self._ping_at_ms:
-                self._output += encode_frame(FrameType.PING)
-                self._waiting_since_ms = now_ms
-            if self._output:
+            if stream.output:
                 with contextlib.suppress(BlockingIOError):
-                    del self._output[: self._socket.send(self._output)]
+                    del stream.output[: stream.socket.send(stream.output)]
         except OSError as error:
-            self._record_failure(str(error), now_ms)
+            self._discard_socket(stream.socket, str(error))
 
     def read_input(self, readable: object, now_ms: int) -> None:
         """Read once from the socket `readable`, and pass each complete frame to the handler."""
-        if readable is self._overdue_socket:
-            self._close_current_socket()
-            self._socket, self._overdue_socket = self._overdue_socket, None
-            self._waiting_since_ms = self._overdue_since_ms
-        if self._socket is None or readable is not self._socket:
+        source = next((found for found in self._list_sockets() if found is readable), None)
+        if source is None:
             return
         try:
-            data = self._socket.recv(READ_SIZE)
+            data = source.recv(READ_SIZE)
             if not data:
                 raise ConnectionError("the replica closed the connection; check the device keys")
-            self._input += data
-            while frame := pop_frame(self._input):
-                self._receive_frame(*frame, now_ms)
+            stream = self._keep_socket(source, now_ms)
+            stream.input += data
+            while frame := pop_frame(stream.input):
+                self._receive_frame(stream, *frame, now_ms)
         except BlockingIOError:
             return
         except (OSError, EncodingError) as error:
-            self._record_failure(str(error), now_ms)
+            self._discard_socket(source, str(error))
 
     def check_timeout(self, now_ms: int) -> None:
-        """Close a connection whose Hello or Pong is overdue. Call this after reading."""
-        if now_ms - self._overdue_since_ms >= OVERDUE_TIMEOUT_MS:
-            self._close_overdue_socket()
-        since_ms = self._waiting_since_ms
-        timeout_ms = self._pong_timeout_ms if self.is_ready else HANDSHAKE_TIMEOUT_MS
-        if since_ms is None or now_ms - since_ms < timeout_ms:
+        """Suspect a connection whose Hello or Pong is overdue. Call this after reading."""
+        stream, timeout_ms = self._stream, PONG_TIMEOUT_MS + self._round_trip_ms
+        if stream is None or stream.waiting_since_ms is None:
             return
-        if not self.is_ready and not self._input and self._overdue_socket is None:
-            self._overdue_socket, self._socket = self._socket, None
-            self._overdue_since_ms = since_ms
-        self._record_failure(f"no frame within timeout_ms={timeout_ms}", now_ms)
+        if now_ms - stream.waiting_since_ms >= timeout_ms:
+            stream.is_suspected = True
+            self.last_error = f"no frame within timeout_ms={timeout_ms}"
 
     def close(self) -> None:
         """Close the sockets and discard their buffers."""
-        self._close_current_socket()
-        self._close_overdue_socket()
+        for closed in self._list_sockets():
+            self._discard_socket(closed, self.last_error)
 
-    def _close_socket(self, closed: socket.socket | None) -> None:
-        if closed is not None:
-            self._selector.unregister(closed)
-            closed.close()
+    def _list_sockets(self) -> list[socket.socket]:
+        return [*self._attempts.values(), *([self._stream.socket] if self._stream else [])]
 
-    def _close_overdue_socket(self) -> None:
-        self._close_socket(self._overdue_socket)
-        self._overdue_socket = None
+    def _discard_socket(self, closed: socket.socket, error: str | None) -> None:
+        if self._stream and self._stream.socket is closed:
+            self._stream = None
+        self._attempts = {rank: kept for rank, kept in self._attempts.items() if kept is not closed}
+        self._selector.unregister(closed)
+        closed.close()
+        self.last_error = error
 
-    def _close_current_socket(self) -> None:
-        self._close_socket(self._socket)
-        self._socket = self._challenge = self._waiting_since_ms = None
-        self._input.clear()
-        self._output.clear()
+    def _keep_socket(self, kept: socket.socket, now_ms: int) -> _Stream:
+        """Make `kept` the connection, and close every other socket."""
+        if self._stream is None or self._stream.socket is not kept:
+            for closed in self._list_sockets():
+                if closed is not kept:
+                    self._discard_socket(closed, self.last_error)
+            self._attempts.clear()
+            self._stream = _Stream(kept, bytearray(), bytearray(), now_ms)
+        return self._stream
 
-    def _open_socket(self, now_ms: int) -> None:
+    def _start_attempt(self, now_ms: int) -> None:
+        number = self._attempt_count | 1 << MAX_ATTEMPT_RANK
+        rank = (number & -number).bit_length() - 1
+        self._attempt_count += 1
+        self._connect_at_ms = now_ms + OVERDUE_MS
+        if rank in self._attempts:
+            self._discard_socket(self._attempts[rank], "no Hello before the attempt was replaced")
         address = self._cluster.replicas[self.replica].address
-        self._socket = socket.socket(socket.AF_INET6 if ":" in address[0] else socket.AF_INET)
-        self._selector.register(self._socket, selectors.EVENT_READ, self)
-        self._socket.setblocking(False)
-        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        self._waiting_since_ms = now_ms
-        code = self._socket.connect_ex(address)
-        if code not in (0, errno.EINPROGRESS, errno.EWOULDBLOCK):
-            raise OSError(code, os.strerror(code))
+        try:
+            attempt = socket.socket(socket.AF_INET6 if ":" in address[0] else socket.AF_INET)
+            self._selector.register(attempt, selectors.EVENT_READ, self)
+            self._attempts[rank] = attempt
+            attempt.setblocking(False)
+            attempt.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            code = attempt.connect_ex(address)
+            if code not in (0, errno.EINPROGRESS, errno.EWOULDBLOCK):
+                raise OSError(code, os.strerror(code))
+        except OSError as error:
+            self.last_error = str(error)
+            if rank in self._attempts:
+                self._discard_socket(self._attempts[rank], self.last_error)
 
-    def _receive_frame(self, frame_type: int, body: bytes, now_ms: int) -> None:
-        if self.is_ready == (frame_type == FrameType.HELLO):
+    def _receive_frame(self, stream: _Stream, frame_type: int, body: bytes, now_ms: int) -> None:
+        if (stream.challenge is None) != (frame_type == FrameType.HELLO):
             raise EncodingError(f"frame type={frame_type}: Hello must be the first frame, once")
         if frame_type == FrameType.HELLO:
-            self._challenge = parse_hello(self._cluster, self.replica, body)
-            self.last_error = None
-            self._close_overdue_socket()
-            # An overdue attempt may have spanned a partition, so it counts as one that just met
-            # its timeout.
-            handshake_ms = min(now_ms - (self._waiting_since_ms or now_ms), HANDSHAKE_TIMEOUT_MS)
-            self._pong_timeout_ms = max(MIN_PONG_TIMEOUT_MS, 4 * handshake_ms)
-        self._waiting_since_ms = None
+            stream.challenge = parse_hello(self._cluster, self.replica, body)
+        elif stream.waiting_since_ms is not None:
+            self._round_trip_ms = min(now_ms - stream.waiting_since_ms, MAX_ROUND_TRIP_MS)
+        elif self._ping_at_ms <= now_ms + OVERDUE_MS:
+            input_sent_ms = self._ping_at_ms - OVERDUE_MS
+            self._round_trip_ms = min(self._round_trip_ms, now_ms - input_sent_ms)
+        for attempt in list(self._attempts.values()):
+            self._discard_socket(attempt, None)
+        was_suspected, stream.is_suspected = stream.is_suspected, False
+        self.last_error = stream.waiting_since_ms = None
+        self._attempt_count = 0
         self._ping_at_ms = now_ms + IDLE_PING_DELAY_MS
+        if was_suspected and frame_type != FrameType.HELLO:
+            self._handle_frame(self, FrameType.HELLO, b"")
         self._handle_frame(self, frame_type, body)
-
-    def _record_failure(self, message: str, now_ms: int) -> None:
-        self._close_current_socket()
-        self.last_error = message
-        self._connect_at_ms = now_ms + RECONNECT_DELAY_MS

@@ -5,7 +5,9 @@
 use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vumara_authority::{Encoding, MAX_PATH_LENGTH, Request, SegmentId};
-use vumara_protocol::frame::{PING_FRAME, write_input_frame};
+use vumara_protocol::frame::{
+    Grouping, InputGroup, PING_FRAME, compute_input_tags, write_input_frame,
+};
 use vumara_protocol::{
     Challenge, DeviceKeys, Input, InputHeader, InputKind, MATCH_QUORUM, REPLICA_COUNT, ReplicaId,
 };
@@ -75,7 +77,26 @@ impl FaultyDevice {
         output: &mut Vec<u8>,
     ) {
         let key = self.keys.keys[replica.index()];
-        for input in self.list_inputs(step, replica) {
+        let mut inputs = self.list_inputs(step, replica);
+        // Runs of 4 steps alternate between single frames and groups.
+        if step / 4 % 2 == 1 && !inputs.is_empty() {
+            if self.fault == DeviceFault::Malformed {
+                // The tags of two copies would cancel in an exclusive or.
+                let mut forged = self.create_request(step, 0);
+                forged.header.generation += 1;
+                inputs.splice(..(step as usize % 2), [forged.clone(), forged]);
+            }
+            let mut group = InputGroup::default();
+            let tags = (inputs
+                .iter()
+                .filter(|input| input.header.generation == self.keys.generation))
+            .map(|input| compute_input_tags(input, &[(key, challenge)])[0]);
+            let tag_sum = tags.sum();
+            inputs.drain(..).for_each(|input| group.push_input(input));
+            Grouping::ALL.write_frame(output);
+            group.write_frame(output, tag_sum);
+        }
+        for input in inputs {
             write_input_frame(output, &input, &key, challenge);
         }
         match (self.fault, step % 4) {

@@ -8,9 +8,12 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use vumara_authority::{Encoding, Request, RequestRefusal, TrainReply};
-use vumara_protocol::frame::{Acknowledgement, PONG_FRAME, ReplicaFrame, write_answer_frame};
+use vumara_protocol::frame::{
+    Acknowledgement, ExecutedReport, PONG_FRAME, ReplicaFrame, write_acknowledgement_group_frame,
+    write_answer_frame, write_answer_group_frames,
+};
 use vumara_protocol::{
-    Answer, DeviceClass, DeviceId, Identity, Input, InputKind, MasterSecret, Outcome,
+    Answer, AnswerTree, DeviceClass, DeviceId, Identity, Input, InputKind, MasterSecret, Outcome,
     SignatureDomain,
 };
 
@@ -134,6 +137,14 @@ impl WrongReplies {
                 ReplicaFrame::Hello(hello) => hello.write_frame(output),
                 ReplicaFrame::Pong => output.extend_from_slice(&PONG_FRAME),
                 ReplicaFrame::Acknowledgement(..) => {}
+                ReplicaFrame::AcknowledgementGroup(frame) => {
+                    let reports = frame.decode().expect("the replica encoded this frame");
+                    self.write_false_acknowledgements(reports, output);
+                }
+                ReplicaFrame::AnswerGroup(frame) => {
+                    let group = frame.decode().expect("the replica encoded this frame");
+                    self.write_false_answers(group.answers, output);
+                }
                 ReplicaFrame::Answer(frame) => {
                     let (answer, proof) = frame.decode().expect("the replica encoded this frame");
                     let start = output.len();
@@ -153,6 +164,41 @@ impl WrongReplies {
                 }
             }
         }
+    }
+
+    /// Names another height under a valid sum, or the true one under a sum that lacks a tag.
+    fn write_false_acknowledgements(&self, mut reports: Vec<ExecutedReport>, output: &mut Vec<u8>) {
+        let is_sum_valid = self.variant != ReplyFault::InvalidSignatures;
+        (reports.iter_mut()).for_each(|report| report.height += u64::from(is_sum_valid));
+        let tags = reports.iter().skip((!is_sum_valid).into()).map(|report| {
+            let (header, epoch) = (&report.header, self.identity.cluster.epoch);
+            let key = self
+                .master_secret
+                .derive_key(header.device, header.generation);
+            report.to_acknowledgement().compute_tag(&key, epoch, header)
+        });
+        let start = output.len();
+        write_acknowledgement_group_frame(output, &reports, tags.sum());
+        self.repeat_frame(start, output);
+    }
+
+    /// Signs the group under a root of its own. With [`ReplyFault::Contents`] every answer is false.
+    fn write_false_answers(&self, mut answers: Vec<Answer>, output: &mut Vec<u8>) {
+        if self.variant == ReplyFault::Contents {
+            answers = Vec::from_iter(
+                answers
+                    .into_iter()
+                    .map(|answer| self.falsify_answer(answer)),
+            );
+        }
+        let tree = AnswerTree::new(answers.iter().map(Answer::compute_leaf).collect());
+        let tree = tree.expect("a group is not empty");
+        let mut signature = (self.identity).sign_payload(SignatureDomain::AnswerRoot, &tree.root());
+        signature.0[40] ^= u8::from(self.variant == ReplyFault::InvalidSignatures);
+        let (start, leaf_indexes) = (output.len(), Vec::from_iter(0..answers.len()));
+        let signer = (self.identity.replica, &signature);
+        write_answer_group_frames(output, (&answers, &tree), &leaf_indexes, signer);
+        self.repeat_frame(start, output);
     }
 
     fn falsify_answer(&self, mut answer: Answer) -> Answer {

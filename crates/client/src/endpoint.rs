@@ -5,6 +5,9 @@ use vumara_protocol::{ClusterId, DecodeError, ReplicaId};
 /// Microseconds on a monotonic clock with any origin. A train's clock must count suspended time.
 pub type Micros = u64;
 
+/// The open connections of one group to one replica differ in `attempt` modulo this.
+pub(crate) const SLOTS_PER_LINK: u32 = 8;
+
 /// A set of 7 connections that devices share. Groups are numbered from 0 in the order of creation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct GroupId(pub u32);
@@ -16,8 +19,7 @@ pub struct ConnectionId {
     pub group: GroupId,
     /// The other end.
     pub replica: ReplicaId,
-    /// Increases with each connection of this group to this replica. At most two are open at a
-    /// time, one with an even and one with an odd `attempt`.
+    /// Increases with each connection of this group to this replica. Several may be open at a time.
     pub attempt: u32,
 }
 
@@ -26,7 +28,7 @@ impl ConnectionId {
     pub const fn slot_index(self) -> usize {
         let link_index =
             self.group.0 as usize * vumara_protocol::REPLICA_COUNT + self.replica.index();
-        2 * link_index + self.attempt as usize % 2
+        SLOTS_PER_LINK as usize * link_index + (self.attempt % SLOTS_PER_LINK) as usize
     }
 }
 

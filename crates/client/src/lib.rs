@@ -6,15 +6,16 @@
 mod blocking;
 mod client;
 mod device_table;
-mod dialer;
 mod endpoint;
 mod event;
 mod links;
 mod monitor;
 mod permission;
+mod resends;
 mod sensor;
 mod session;
 mod signed_device;
+mod timing;
 mod transport;
 mod voter;
 

@@ -9,11 +9,10 @@ use smallvec::SmallVec;
 use vumara_protocol::{DeviceKeys, Input, InputHeader, InputKind, Outcome, ReplicaMask};
 
 use crate::links::Links;
+use crate::resends::{Priority, ResendQueues};
+use crate::timing::RESEND_TIMEOUT_US;
 use crate::{DeviceHandle, Event, GroupId, Micros, Ticket};
 
-/// The time between resends. A replica that restores its state drops its pool, and a device that
-/// reaches only 3 replicas then depends on the next resend. The sweep's budget bounds their load.
-pub(crate) const RESEND_TIMEOUT_US: Micros = 250_000;
 /// The most inputs of one device whose answers are counted: the newest and the superseded ones.
 const MAX_OUTSTANDING_COUNT: usize = 3;
 /// After this many checks for a resend without any answer, 5 s, the device probes its session.
@@ -42,8 +41,7 @@ pub enum SessionStatus {
 pub(crate) struct Outbox {
     pub(crate) links: Links,
     pub(crate) events: VecDeque<Event>,
-    /// When to check each device for a resend, in ascending order. A device is listed at most once.
-    pub(crate) resend_queue: VecDeque<(Micros, DeviceHandle)>,
+    pub(crate) resends: ResendQueues,
     pub(crate) nonces: ChaCha20Rng,
     pub(crate) probe_budget: ProbeBudget,
 }
@@ -95,8 +93,9 @@ pub(crate) struct Session<T> {
     pub(crate) status: SessionStatus,
     /// The newest input has been sent more than once.
     pub(crate) is_resent: bool,
-    is_in_resend_queue: bool,
-    resend_at_us: Micros,
+    /// By priority.
+    is_in_resend_queue: [bool; 2],
+    last_sent_us: Micros,
     number: u32,
     sequence: u32,
     /// Batch time minus the local clock.
@@ -114,8 +113,8 @@ impl<T: for<'a> From<&'a Input>> Session<T> {
             unanswered_check_count: 0,
             status: SessionStatus::Closed,
             is_resent: false,
-            is_in_resend_queue: false,
-            resend_at_us: 0,
+            is_in_resend_queue: [false; 2],
+            last_sent_us: 0,
             number: 0,
             sequence: 0,
             clock_offset_us: 0,
@@ -182,6 +181,7 @@ impl<T: for<'a> From<&'a Input>> Session<T> {
 
     #[inline]
     fn transmit_input(&mut self, now: Micros, input: Input, ticket: Ticket, outbox: &mut Outbox) {
+        let priority = Priority::of(&input.header);
         outbox
             .links
             .send_input(now, self.group, ReplicaMask::ALL, &input, &self.keys);
@@ -200,39 +200,48 @@ impl<T: for<'a> From<&'a Input>> Session<T> {
             input,
         });
         self.is_resent = false;
-        self.resend_at_us = now + RESEND_TIMEOUT_US;
-        if !std::mem::replace(&mut self.is_in_resend_queue, true) {
-            outbox
-                .resend_queue
-                .push_back((self.resend_at_us, self.handle));
+        self.last_sent_us = now;
+        if !std::mem::replace(&mut self.is_in_resend_queue[priority as usize], true) {
+            outbox.resends.push_device(now, priority, self.handle);
         }
     }
 
-    /// Resends the newest input to `replicas` if it has no certified answer.
-    pub(crate) fn resend_input(&mut self, now: Micros, replicas: ReplicaMask, outbox: &mut Outbox) {
-        if let Some(newest) = self.outstanding.last() {
-            outbox
-                .links
-                .send_input(now, self.group, replicas, &newest.input, &self.keys);
+    fn find_newest_input(&self, priority: Priority) -> Option<&Input> {
+        let newest = self.outstanding.last().map(|newest| &newest.input);
+        newest.filter(|input| Priority::of(&input.header) == priority)
+    }
+
+    /// Resends the newest input to `replicas` if it has `priority` and no certified answer.
+    pub(crate) fn resend_input(
+        &mut self,
+        now: Micros,
+        (replicas, priority): (ReplicaMask, Priority),
+        outbox: &mut Outbox,
+    ) {
+        if let Some(input) = self.find_newest_input(priority) {
+            (outbox.links).send_input(now, self.group, replicas, input, &self.keys);
         }
     }
 
-    /// Handles the device's entry in the resend queue, and returns whether it resent an input.
+    /// Handles the device's entry in a resend queue, and returns whether it resent an input.
     #[inline]
-    pub(crate) fn check_resend(&mut self, now: Micros, outbox: &mut Outbox) -> bool {
-        if self.outstanding.is_empty() {
-            self.is_in_resend_queue = false;
+    pub(crate) fn check_resend(
+        &mut self,
+        now: Micros,
+        priority: Priority,
+        outbox: &mut Outbox,
+    ) -> bool {
+        if self.find_newest_input(priority).is_none() {
+            self.is_in_resend_queue[priority as usize] = false;
             return false;
         }
-        outbox
-            .resend_queue
-            .push_back((now + RESEND_TIMEOUT_US, self.handle));
+        outbox.resends.push_device(now, priority, self.handle);
         self.unanswered_check_count = self.unanswered_check_count.saturating_add(1);
-        let is_due = now >= self.resend_at_us;
+        let timeout_us = RESEND_TIMEOUT_US.max(2 * outbox.links.get_round_trip(self.group));
+        let is_due = now >= self.last_sent_us + timeout_us;
         if is_due {
-            self.is_resent = true;
-            self.resend_at_us = now + RESEND_TIMEOUT_US;
-            self.resend_input(now, ReplicaMask::ALL, outbox);
+            (self.is_resent, self.last_sent_us) = (true, now);
+            self.resend_input(now, (ReplicaMask::ALL, priority), outbox);
             if self.unanswered_check_count >= PROBE_CHECK_COUNT
                 && self.status == SessionStatus::Open
                 && outbox.probe_budget.try_spend(now)

@@ -69,6 +69,13 @@ impl SignedDevice {
                 .any(|entry| entry.ticket != Ticket::OPEN)
     }
 
+    /// Returns whether an answer to the input with `input_digest` would be counted.
+    pub(crate) fn is_awaiting(&self, input_digest: &Digest) -> bool {
+        let tallies = self.session.outstanding.iter().map(|entry| &entry.tally);
+        let mut tallies = tallies.chain(self.session.probe.as_deref().map(|(_, tally)| tally));
+        tallies.any(|tally| tally.input_digest == *input_digest)
+    }
+
     pub(crate) fn send_payload(
         &mut self,
         now: Micros,

@@ -7,7 +7,7 @@ use std::io::ErrorKind;
 use support::*;
 use vumara_authority::{Parameters, SensorState};
 use vumara_client::{Action, Client, ConnectionError, Endpoint, Event, GroupId};
-use vumara_protocol::frame::PONG_FRAME;
+use vumara_protocol::frame::{PING_FRAME, PONG_FRAME};
 use vumara_protocol::{Answer, ClusterId, ReplicaMask};
 
 fn break_connections(mock: &mut MockCluster, index: usize) {
@@ -83,7 +83,7 @@ fn input_reaches_every_healed_replica_within_half_a_second_of_any_heal() {
 }
 
 #[test]
-fn lost_replica_is_probed_by_one_connection_at_a_time() {
+fn lost_replica_is_probed_at_one_rate_for_all_groups() {
     for behaviour in [Behaviour::Refusing, Behaviour::Silent] {
         let mut mock = MockCluster::new();
         for _ in 1..600 {
@@ -322,4 +322,66 @@ fn one_slow_handshake_does_not_lengthen_the_response_timeout() {
     client.report_state(1500 * MS, sensor, SensorState::Clear);
     times(1500..2150).for_each(|now| client.handle_timeout(now));
     assert_eq!(client.get_replica_statuses()[3].connected_count, 0);
+}
+
+/// Drives one link to replica 3, over which a handshake takes 900 ms and a pong 450 ms, for 60 s.
+/// Everything that is sent during `outage` is lost. Returns the times at which inputs were written,
+/// and the number of handshakes that the client completed.
+fn run_radio_link(outage: std::ops::Range<u64>) -> (Vec<u64>, usize) {
+    let mock = MockCluster::new();
+    let mut client = Client::new(mock.cluster.clone(), &Parameters::default(), [1; 32]);
+    let group = client.add_group(ReplicaMask::from_iter([get_replica(3)]));
+    let sensor = client.add_sensor(group, derive_keys(0, 0)).unwrap();
+    client.report_state(0, sensor, SensorState::Clear);
+    let (mut in_flight, mut silenced) = (Vec::new(), Vec::new());
+    let (mut input_times, mut used) = (Vec::new(), std::collections::BTreeSet::new());
+    for time_ms in (0..60_000).step_by(10) {
+        let arrived = in_flight.extract_if(.., |(due_ms, _, _): &mut (u64, _, Vec<u8>)| {
+            *due_ms <= time_ms
+        });
+        for (_, connection, bytes) in Vec::from_iter(arrived) {
+            client.handle_bytes(time_ms * MS, connection, &bytes);
+        }
+        client.handle_timeout(time_ms * MS);
+        while let Some(action) = client.poll_action() {
+            match action {
+                Action::Connect(connection) if !outage.contains(&time_ms) => {
+                    let hello = encode_hello(mock.cluster.id, connection);
+                    in_flight.push((time_ms + 900, connection, hello));
+                }
+                Action::Flush(connection) => {
+                    let output = client.get_output(connection).to_vec();
+                    client.consume_output(time_ms * MS, connection, output.len());
+                    used.insert(connection);
+                    if outage.contains(&time_ms) || silenced.contains(&connection) {
+                        silenced.push(connection);
+                        continue;
+                    }
+                    input_times.extend((output.len() > PING_FRAME.len()).then_some(time_ms));
+                    if output.windows(3).any(|frame| frame == PING_FRAME) {
+                        in_flight.push((time_ms + 450, connection, PONG_FRAME.to_vec()));
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+    (input_times, used.len())
+}
+
+#[test]
+fn radio_link_keeps_its_connection_and_returns_soon_after_an_outage() {
+    assert_eq!(run_radio_link(0..0).1, 1);
+    for end_ms in (45_000..47_500).step_by(130) {
+        let (input_times, connection_count) = run_radio_link(5000..end_ms);
+        let first_ms = input_times
+            .iter()
+            .find(|&&time_ms| time_ms >= end_ms)
+            .unwrap();
+        assert!(
+            first_ms - end_ms <= 1500,
+            "end_ms={end_ms} first_ms={first_ms}"
+        );
+        assert_eq!(connection_count, 2);
+    }
 }

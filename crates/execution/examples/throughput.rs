@@ -113,6 +113,7 @@ impl Benchmark {
         }
         let time_ms = self.last_batch.time_ms + self.batch_interval_ms;
         let mut received = Received {
+            is_shedding: false,
             inputs: Default::default(),
             arrivals: Vec::with_capacity(devices.len()),
         };

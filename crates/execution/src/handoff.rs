@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU64;
 use std::sync::Arc;
+use vumara_protocol::frame::Acknowledgement;
 use vumara_protocol::{Answer, AnswerTree, InputHeader, InputList, Outcome, Signature};
 
 const SLOT_BITS: u32 = 19;
@@ -52,6 +53,8 @@ pub struct Received {
     pub inputs: InputList,
     /// For the executor: one per input.
     pub arrivals: Vec<Arrival>,
+    /// The driver sets this while its queues are long, so that unchanged reports are dropped.
+    pub is_shedding: bool,
 }
 
 /// An answer to a sensor, before its tag is computed.
@@ -62,6 +65,20 @@ pub(crate) struct OutgoingAcknowledgement {
     pub(crate) session: u32,
     pub(crate) height: u64,
     pub(crate) batch_time_ms: u64,
+}
+
+impl OutgoingAcknowledgement {
+    #[inline]
+    pub(crate) fn to_acknowledgement(self) -> Acknowledgement {
+        Acknowledgement {
+            device: self.arrival.header.device,
+            sequence: self.arrival.header.sequence,
+            outcome: self.outcome,
+            session: self.session,
+            height: self.height,
+            batch_time_ms: self.batch_time_ms,
+        }
+    }
 }
 
 /// A Merkle tree over answers, and the signature on its root.
@@ -98,7 +115,7 @@ impl Outbox {
         }
     }
 
-    /// The number of frames that the outbox yields.
+    /// The number of answers and acknowledgements that the outbox yields.
     pub fn len(&self) -> usize {
         let answer_counts = self.answers.iter().map(|group| group.deliveries.len());
         self.acknowledgements.len() + answer_counts.sum::<usize>()

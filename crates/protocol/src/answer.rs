@@ -67,7 +67,7 @@ impl Answer {
 }
 
 /// Hashes two nodes in ascending order, so that a path needs no directions.
-fn combine_nodes(first: &Digest, second: &Digest) -> Digest {
+pub(crate) fn combine_nodes(first: &Digest, second: &Digest) -> Digest {
     let pair = [first.min(second).0, first.max(second).0];
     HashDomain::MERKLE_NODE.hash_bytes(pair.as_flattened())
 }
@@ -103,6 +103,22 @@ impl AnswerTree {
     pub fn iter_path(&self, leaf_index: usize) -> impl Iterator<Item = &Digest> + Clone {
         let levels = self.levels.iter().enumerate();
         levels.filter_map(move |(depth, level)| level.get((leaf_index >> depth) ^ 1))
+    }
+
+    /// Returns the siblings that the leaves at the strictly ascending `leaf_indexes` do not
+    /// determine: from the leaves upwards, and in ascending order within a level.
+    pub(crate) fn list_multi_proof(&self, leaf_indexes: &[usize]) -> Vec<&Digest> {
+        let (mut indexes, mut siblings) = (leaf_indexes.to_vec(), Vec::new());
+        for level in &self.levels {
+            for children in indexes.chunk_by(|left, right| left / 2 == right / 2) {
+                if let [index] = children {
+                    siblings.extend(level.get(index ^ 1));
+                }
+            }
+            indexes.iter_mut().for_each(|index| *index /= 2);
+            indexes.dedup();
+        }
+        siblings
     }
 }
 

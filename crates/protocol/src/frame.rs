@@ -2,12 +2,22 @@
 //!
 //! `docs/protocol.md` specifies every byte.
 
+mod acknowledgement_group;
+mod answer_group;
+mod input_group;
+
+pub use acknowledgement_group::{
+    AcknowledgementGroupFrame, ExecutedReport, write_acknowledgement_group_frame,
+};
+pub use answer_group::{AnswerGroup, AnswerGroupFrame, write_answer_group_frames};
+pub use input_group::{InputGroup, InputGroupFrame, MAX_GROUP_LENGTH};
+
 use crate::mac::compute_tags;
 use crate::reader::Reader;
 use crate::{
     Answer, AnswerProof, Challenge, ClusterId, DecodeError, DeviceId, Digest, INPUT_HEADER_BYTES,
-    Input, InputHeader, InputRef, MAX_COMMAND_BYTES, MAX_MERKLE_PATH_LENGTH, MacKey, MacTag,
-    MasterSecret, Outcome, REPLICA_COUNT, ReplicaId, Signature, TAG_BATCH_LENGTH,
+    Input, InputHeader, InputList, InputRef, MAX_COMMAND_BYTES, MAX_MERKLE_PATH_LENGTH, MacKey,
+    MacTag, MasterSecret, Outcome, REPLICA_COUNT, ReplicaId, Signature, TAG_BATCH_LENGTH,
 };
 use arrayvec::ArrayVec;
 use borsh::BorshDeserialize;
@@ -26,6 +36,10 @@ const ACKNOWLEDGEMENT_TYPE: u8 = 3;
 const ANSWER_TYPE: u8 = 4;
 const PING_TYPE: u8 = 5;
 const PONG_TYPE: u8 = 6;
+const GROUPING_TYPE: u8 = 7;
+const INPUT_GROUP_TYPE: u8 = 8;
+const ACKNOWLEDGEMENT_GROUP_TYPE: u8 = 9;
+const ANSWER_GROUP_TYPE: u8 = 10;
 
 /// A device's liveness probe, as a whole frame.
 pub const PING_FRAME: [u8; 3] = [1, 0, PING_TYPE];
@@ -98,6 +112,36 @@ impl Hello {
             challenge: Challenge(reader.read_array()?),
         })
     }
+}
+
+/// The kinds of group frame that a device accepts on a connection.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Grouping(u8);
+
+impl Grouping {
+    /// Only the holder of all the sensors' keys can check a group of acknowledgements.
+    pub const ACKNOWLEDGEMENTS: Self = Self(1);
+    /// Anyone can split a group of answers into single ones.
+    pub const ANSWERS: Self = Self(2);
+    /// Both kinds.
+    pub const ALL: Self = Self(3);
+
+    /// Returns whether all of `kinds` are accepted.
+    #[inline]
+    pub fn includes(self, kinds: Self) -> bool {
+        self.0 & kinds.0 == kinds.0
+    }
+
+    /// Appends the frame to `output`.
+    pub fn write_frame(self, output: &mut Vec<u8>) {
+        write_frame(output, GROUPING_TYPE, |body| body.push(self.0));
+    }
+}
+
+#[inline]
+fn read_outcome(reader: &mut Reader<'_>) -> Result<Outcome, DecodeError> {
+    let code = reader.read_u8()?;
+    Outcome::try_from_slice(&[code]).map_err(|_| DecodeError::invalid_field("outcome", code))
 }
 
 fn read_replica(reader: &mut Reader<'_>) -> Result<ReplicaId, DecodeError> {
@@ -187,24 +231,51 @@ impl<'a> UnverifiedInput<'a> {
         secret: &MasterSecret,
         challenge: Challenge,
     ) -> impl Iterator<Item = Option<InputRef<'a>>> {
-        let keys = secret.derive_keys(inputs.iter().map(|input| &input.header));
-        let prefix_tags = compute_tags::<TAG_BATCH_LENGTH, _>(
-            (keys.iter().zip(inputs))
-                .map(|(key, input)| (*key, encode_tag_prefix(challenge, &input.header))),
-        );
-        (inputs.iter().enumerate()).map(move |(index, input)| {
-            let Self {
-                header,
-                payload,
-                tag,
-            } = *input;
-            let expected_tag = match payload {
-                [] => prefix_tags[index],
-                _ => compute_input_tag(&keys[index], challenge, &header, payload),
-            };
-            (tag == expected_tag).then_some(InputRef { header, payload })
-        })
+        let contents: ArrayVec<_, TAG_BATCH_LENGTH> = inputs.iter().map(Self::get_input).collect();
+        let tags = compute_expected_tags(&contents, secret, challenge);
+        (inputs.iter().zip(tags)).map(|(input, tag)| (input.tag == tag).then(|| input.get_input()))
     }
+
+    /// Returns the input without checking its tag.
+    #[inline]
+    pub fn get_input(&self) -> InputRef<'a> {
+        InputRef {
+            header: self.header,
+            payload: self.payload,
+        }
+    }
+}
+
+#[inline]
+fn compute_expected_tags(
+    inputs: &[InputRef<'_>],
+    secret: &MasterSecret,
+    challenge: Challenge,
+) -> ArrayVec<MacTag, TAG_BATCH_LENGTH> {
+    let keys = secret.derive_keys(inputs.iter().map(|input| &input.header));
+    let mut tags = compute_tags(
+        (keys.iter().zip(inputs))
+            .map(|(key, input)| (*key, encode_tag_prefix(challenge, &input.header))),
+    );
+    for ((tag, key), input) in tags.iter_mut().zip(&keys).zip(inputs) {
+        if !input.payload.is_empty() {
+            *tag = compute_input_tag(key, challenge, &input.header, input.payload);
+        }
+    }
+    tags
+}
+
+/// Returns the sum of the tags of `inputs`, with keys derived from `secret`.
+pub fn sum_input_tags(inputs: &InputList, secret: &MasterSecret, challenge: Challenge) -> MacTag {
+    let mut iterator = inputs.iter();
+    let sum_chunk = |_| -> MacTag {
+        let chunk: ArrayVec<_, TAG_BATCH_LENGTH> =
+            iterator.by_ref().take(TAG_BATCH_LENGTH).collect();
+        let tags = compute_expected_tags(&chunk, secret, challenge);
+        tags.into_iter().sum()
+    };
+    let chunk_count = inputs.len().div_ceil(TAG_BATCH_LENGTH);
+    (0..chunk_count).map(sum_chunk).sum()
 }
 
 /// A frame from a device.
@@ -212,6 +283,10 @@ impl<'a> UnverifiedInput<'a> {
 pub enum DeviceFrame<'a> {
     /// An input.
     Input(UnverifiedInput<'a>),
+    /// Several inputs.
+    InputGroup(InputGroupFrame<'a>),
+    /// Replaces the connection's setting, which is initially to group nothing.
+    Grouping(Grouping),
     /// Asks for [`PONG_FRAME`].
     Ping,
 }
@@ -229,6 +304,14 @@ impl<'a> DeviceFrame<'a> {
                 payload: body.read_slice(body.0.len().saturating_sub(TAG_BYTES))?,
                 tag: MacTag(body.read_array()?),
             }),
+            INPUT_GROUP_TYPE => Self::InputGroup(InputGroupFrame {
+                tag_sum: MacTag(body.read_array()?),
+                encoding: std::mem::take(&mut body.0),
+            }),
+            GROUPING_TYPE => match body.read_u8()? {
+                kinds if kinds <= Grouping::ALL.0 => Self::Grouping(Grouping(kinds)),
+                kinds => return Err(DecodeError::invalid_field("grouping", kinds)),
+            },
             PING_TYPE => Self::Ping,
             _ => return Err(DecodeError::invalid_field("frame_type", frame_type)),
         };
@@ -274,13 +357,7 @@ impl Acknowledgement {
         Ok(Self {
             device: DeviceId(reader.read_u32()?),
             sequence: reader.read_u32()?,
-            outcome: match reader.read_u8()? {
-                0 => Outcome::Executed,
-                1 => Outcome::SessionOpened,
-                2 => Outcome::SessionMismatch,
-                3 => Outcome::KeysRevoked,
-                outcome => return Err(DecodeError::invalid_field("outcome", outcome)),
-            },
+            outcome: read_outcome(reader)?,
             session: reader.read_u32()?,
             height: reader.read_u64()?,
             batch_time_ms: reader.read_u64()?,
@@ -387,6 +464,10 @@ pub enum ReplicaFrame<'a> {
     Acknowledgement(Acknowledgement, MacTag),
     /// An answer to a train or a dispatcher.
     Answer(AnswerFrame<'a>),
+    /// Several acknowledgements.
+    AcknowledgementGroup(AcknowledgementGroupFrame<'a>),
+    /// Several answers.
+    AnswerGroup(AnswerGroupFrame<'a>),
     /// The response to [`PING_FRAME`].
     Pong,
 }
@@ -411,6 +492,11 @@ impl<'a> ReplicaFrame<'a> {
                     input_digest: Digest(body.read_array()?),
                 })));
             }
+            ACKNOWLEDGEMENT_GROUP_TYPE => Self::AcknowledgementGroup(AcknowledgementGroupFrame {
+                tag_sum: MacTag(body.read_array()?),
+                encoding: std::mem::take(&mut body.0),
+            }),
+            ANSWER_GROUP_TYPE => Self::AnswerGroup(AnswerGroupFrame(std::mem::take(&mut body.0))),
             PONG_TYPE => Self::Pong,
             _ => return Err(DecodeError::invalid_field("frame_type", frame_type)),
         };

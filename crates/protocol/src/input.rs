@@ -84,6 +84,12 @@ impl InputHeader {
         (self.generation, self.session, self.sequence)
     }
 
+    /// Returns whether the input may be shed under overload, since the next one supersedes it.
+    #[inline]
+    pub const fn is_unchanged_report(&self) -> bool {
+        matches!(self.kind, InputKind::Report) && self.value & REPORT_CHANGED_FLAG == 0
+    }
+
     /// The input's pool slot. Each device has one for opens and one for everything else.
     #[inline]
     pub const fn slot(&self) -> u64 {

@@ -147,7 +147,7 @@ fn start_threads(
         Arc::clone(&metrics),
     ));
 
-    // Room for about one input of every device, which is 2 s of traffic.
+    // Half of it holds about one input of every device, which is 2 s of traffic.
     let inbox_bytes = (cluster.roster.device_count() as usize * 48).clamp(4 << 20, 64 << 20);
     let shared = DeviceShared {
         clock,

@@ -58,6 +58,7 @@ macro_rules! with_session {
 }
 
 // Declared after the macro, which it uses.
+mod groups;
 mod traffic;
 
 /// Devices, their connections and their votes. A transport drives it through [`crate::Endpoint`], and the
@@ -91,9 +92,9 @@ impl Client {
             indexes: DeviceTable::default(),
             group_members: Vec::new(),
             outbox: Outbox {
-                links: Links::new(),
+                links: Links::default(),
                 events: VecDeque::new(),
-                resend_queue: VecDeque::new(),
+                resends: Default::default(),
                 nonces: ChaCha20Rng::from_seed(nonce_seed),
                 probe_budget: ProbeBudget::default(),
             },

@@ -1,31 +1,84 @@
 //! The client's side of [`Endpoint`]: received frames, and resends.
 
 use arrayvec::ArrayVec;
-use vumara_protocol::frame::{Acknowledgement, Hello, PROTOCOL_VERSION, ReplicaFrame};
+use vumara_protocol::frame::{Acknowledgement, AnswerFrame, Hello, PROTOCOL_VERSION, ReplicaFrame};
 use vumara_protocol::prefetch::{PREFETCH_DISTANCE, prefetch_value};
-use vumara_protocol::{DeviceClass, ReplicaId, ReplicaMask, TAG_BATCH_LENGTH};
+use vumara_protocol::{DeviceClass, DeviceId, ReplicaId, ReplicaMask, TAG_BATCH_LENGTH};
 
 use super::Client;
+use crate::resends::Priority;
 use crate::sensor::ReceivedAcknowledgement;
 use crate::session::Outbox;
+use crate::signed_device::SignedDevice;
+use crate::timing::SWEEP_INTERVAL_US;
 use crate::{Action, ConnectionError, ConnectionId, DeviceHandle, Endpoint, Micros};
-
-/// The granularity of the resend timeout.
-const RESEND_SWEEP_INTERVAL_US: Micros = 25_000;
-/// One sweep resends at most the greater of this many inputs and one per `DEVICES_PER_RESEND`
-/// devices, so that resends add at most a fifth to the load of a large, overloaded cluster.
-const MIN_RESEND_BUDGET: usize = 256;
-const DEVICES_PER_RESEND: usize = 400;
 
 /// The acknowledgements that are parsed before any of them is counted.
 type AcknowledgementRun = ArrayVec<ReceivedAcknowledgement, TAG_BATCH_LENGTH>;
 
 impl Client {
-    fn resend_on_connection(&mut self, now: Micros, connection: ConnectionId) {
-        let replicas = ReplicaMask::from_iter([connection.replica]);
-        for &device in &self.group_members[connection.group.0 as usize] {
-            with_session!(self, device, resend_input(now, replicas, &mut self.outbox));
+    fn resend_on_connection(
+        &mut self,
+        now: Micros,
+        connection: ConnectionId,
+        priorities: &[Priority],
+    ) {
+        for &priority in priorities {
+            let selection = (ReplicaMask::of(connection.replica), priority);
+            for &device in &self.group_members[connection.group.0 as usize] {
+                with_session!(self, device, resend_input(now, selection, &mut self.outbox));
+            }
         }
+    }
+
+    #[inline]
+    pub(super) fn find_sensor(&self, device: DeviceId) -> Option<usize> {
+        let class = self.cluster.roster.classify_device(device);
+        (self.indexes.get_index(device)).filter(|_| matches!(class, Some(DeviceClass::Sensor(_))))
+    }
+
+    /// Returns `Ok(None)` for a train or a dispatcher that is not in this client.
+    pub(super) fn find_signed_device(
+        &self,
+        device: DeviceId,
+    ) -> Result<Option<&SignedDevice>, ConnectionError> {
+        let devices = match self.cluster.roster.classify_device(device) {
+            Some(DeviceClass::Train(_)) => &self.trains,
+            Some(DeviceClass::Dispatcher(_)) => &self.dispatchers,
+            _ => return Err(ConnectionError::UnexpectedFrame),
+        };
+        Ok(self.indexes.get_index(device).map(|index| &devices[index]))
+    }
+
+    pub(super) fn handle_answer(
+        &mut self,
+        now: Micros,
+        connection: ConnectionId,
+        frame: &AnswerFrame<'_>,
+    ) -> Result<(), ConnectionError> {
+        let handle = (self.find_signed_device(frame.device)?).map(|device| device.session.handle);
+        let device = match handle {
+            Some(DeviceHandle::Train(handle)) => &mut self.trains[handle.0 as usize],
+            Some(DeviceHandle::Dispatcher(handle)) => &mut self.dispatchers[handle.0 as usize],
+            _ => return Ok(()),
+        };
+        device.handle_answer(
+            now,
+            (connection.replica, frame),
+            self.permission_lifetime_us,
+            &mut self.checker,
+            &mut self.outbox,
+        )?;
+        let mut result = Ok(());
+        for offender in std::mem::take(&mut self.checker.offenders).iter() {
+            let (links, error) = (&mut self.outbox.links, ConnectionError::InvalidSignature);
+            if offender == connection.replica {
+                result = Err(error);
+            } else if let Some(offending) = links.get_connection(connection.group, offender) {
+                links.replace_connection(now, offending, error);
+            }
+        }
+        result
     }
 
     /// Processes the complete frames in `bytes`, and returns the rest.
@@ -44,9 +97,7 @@ impl Client {
                     is_ready = true;
                 }
                 ReplicaFrame::Acknowledgement(acknowledgement, tag) if is_ready => {
-                    if acknowledgement.device.0 < self.cluster.roster.sensor_count
-                        && let Some(index) = self.indexes.get_index(acknowledgement.device)
-                    {
+                    if let Some(index) = self.find_sensor(acknowledgement.device) {
                         self.sensors[index].prefetch_state();
                         run.push(ReceivedAcknowledgement {
                             sensor_index: index,
@@ -59,32 +110,16 @@ impl Client {
                         self.handle_acknowledgements(now, replica, &mut run);
                     }
                 }
-                ReplicaFrame::Answer(frame) if is_ready => {
-                    let devices = match self.cluster.roster.classify_device(frame.device) {
-                        Some(DeviceClass::Train(_)) => &mut self.trains,
-                        Some(DeviceClass::Dispatcher(_)) => &mut self.dispatchers,
-                        _ => return Err(ConnectionError::UnexpectedFrame),
-                    };
-                    if let Some(index) = self.indexes.get_index(frame.device) {
-                        devices[index].handle_answer(
-                            now,
-                            (replica, &frame),
-                            self.permission_lifetime_us,
-                            &mut self.checker,
-                            &mut self.outbox,
-                        )?;
-                    }
-                    for offender in std::mem::take(&mut self.checker.offenders).iter() {
-                        let error = ConnectionError::InvalidSignature;
-                        if offender == replica {
-                            return Err(error);
-                        }
-                        let links = &mut self.outbox.links;
-                        let offending = links.get_connection(connection.group, offender);
-                        links.replace_connection(now, offending, error);
-                    }
+                ReplicaFrame::AcknowledgementGroup(frame) if is_ready => {
+                    self.handle_acknowledgement_group(now, connection, &frame)?
                 }
-                ReplicaFrame::Pong if is_ready => {}
+                ReplicaFrame::Answer(frame) if is_ready => {
+                    self.handle_answer(now, connection, &frame)?
+                }
+                ReplicaFrame::AnswerGroup(frame) if is_ready => {
+                    self.handle_answer_group(now, connection, &frame)?
+                }
+                ReplicaFrame::Pong if is_ready => self.outbox.links.record_pong(now, connection),
                 _ => return Err(ConnectionError::UnexpectedFrame),
             }
         }
@@ -162,14 +197,14 @@ impl Client {
         self.outbox
             .links
             .complete_handshake(now, connection, challenge);
-        self.resend_on_connection(now, connection);
+        self.resend_on_connection(now, connection, &Priority::ALL);
         Ok(())
     }
 }
 
 impl Endpoint for Client {
     fn poll_action(&mut self) -> Option<Action> {
-        self.outbox.links.actions.pop_front()
+        self.outbox.links.poll_action()
     }
 
     fn get_output(&self, connection: ConnectionId) -> &[u8] {
@@ -178,24 +213,27 @@ impl Endpoint for Client {
 
     fn consume_output(&mut self, now: Micros, connection: ConnectionId, byte_count: usize) {
         if self.outbox.links.consume_output(connection, byte_count) {
-            self.resend_on_connection(now, connection);
+            self.resend_on_connection(now, connection, &[Priority::Urgent]);
         }
     }
 
     fn handle_bytes(&mut self, now: Micros, connection: ConnectionId, bytes: &[u8]) {
-        let Some((mut buffer, is_ready)) = self.outbox.links.begin_read(connection) else {
+        let Some(state) = self.outbox.links.begin_read(now, connection) else {
             return;
         };
+        let mut buffer = state.partial_frame;
         let bytes = if buffer.is_empty() {
             bytes
         } else {
             buffer.extend_from_slice(bytes);
             &buffer
         };
-        let result = (self.handle_frames(now, connection, is_ready, bytes))
+        let result = (self.handle_frames(now, connection, state.is_ready, bytes))
             .and_then(|partial_frame| self.outbox.links.end_read(connection, partial_frame));
         if let Err(error) = result {
             self.handle_disconnect(now, connection, error);
+        } else if state.is_resumed {
+            self.resend_on_connection(now, connection, &Priority::ALL);
         }
     }
 
@@ -208,30 +246,27 @@ impl Endpoint for Client {
         if now < self.next_resend_sweep_us {
             return;
         }
-        self.next_resend_sweep_us = now + RESEND_SWEEP_INTERVAL_US;
-        let mut budget = MIN_RESEND_BUDGET.max(self.indexes.device_count() / DEVICES_PER_RESEND);
-        while budget > 0
-            && let Some((_, device)) = self
-                .outbox
-                .resend_queue
-                .pop_front_if(|entry| entry.0 <= now)
-        {
-            if let Some((_, DeviceHandle::Sensor(later))) =
-                self.outbox.resend_queue.get(PREFETCH_DISTANCE)
+        self.next_resend_sweep_us = now + SWEEP_INTERVAL_US;
+        for priority in Priority::ALL {
+            let mut budget = priority.get_budget(self.indexes.device_count());
+            while budget > 0
+                && let Some(device) = self.outbox.resends.pop_due(now, priority)
             {
-                prefetch_value(&self.sensors[later.0 as usize].session.outstanding);
+                if let Some(DeviceHandle::Sensor(later)) =
+                    self.outbox.resends.peek_device(priority, PREFETCH_DISTANCE)
+                {
+                    prefetch_value(&self.sensors[later.0 as usize].session.outstanding);
+                }
+                let is_resent =
+                    with_session!(self, device, check_resend(now, priority, &mut self.outbox));
+                budget -= usize::from(is_resent);
             }
-            budget -= usize::from(with_session!(
-                self,
-                device,
-                check_resend(now, &mut self.outbox)
-            ));
         }
     }
 
     fn next_deadline(&self) -> Option<Micros> {
-        let resend = self.outbox.resend_queue.front();
-        let resend = resend.map(|(check_at_us, _)| self.next_resend_sweep_us.max(*check_at_us));
+        let resend = self.outbox.resends.next_deadline();
+        let resend = resend.map(|check_at_us| self.next_resend_sweep_us.max(check_at_us));
         self.outbox
             .links
             .next_deadline()

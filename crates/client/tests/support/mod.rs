@@ -40,6 +40,8 @@ pub enum Behaviour {
     Silent,
     /// Keeps answering pings that it never read, and takes no bytes.
     NotReading,
+    /// Reads inputs, and answers no ping.
+    Backlogged,
 }
 
 struct CountingVerifier(Ed25519Verifier, Arc<AtomicUsize>);
@@ -241,7 +243,7 @@ impl MockCluster {
                 let error = ConnectionError::Io(ErrorKind::ConnectionRefused);
                 self.client.handle_disconnect(self.now, connection, error);
             }
-            Behaviour::Responsive | Behaviour::NotReading => {
+            Behaviour::Responsive | Behaviour::NotReading | Behaviour::Backlogged => {
                 self.connections
                     .insert((connection.group, index), connection);
                 self.client.handle_bytes(
@@ -261,7 +263,10 @@ impl MockCluster {
         let output = self.client.get_output(connection).to_vec();
         self.client
             .consume_output(self.now, connection, output.len());
-        if self.behaviours[index] != Behaviour::Responsive {
+        if !matches!(
+            self.behaviours[index],
+            Behaviour::Responsive | Behaviour::Backlogged
+        ) {
             // TCP would now back off, so the connection is useless even after a heal.
             self.connections.remove(&(connection.group, index));
         }
@@ -270,14 +275,34 @@ impl MockCluster {
         }
         let mut bytes = &output[..];
         while let Some(frame) = DeviceFrame::parse(&mut bytes).unwrap() {
-            if let DeviceFrame::Input(input) = frame {
-                let key = derive_keys(input.header.device.0, input.header.generation).keys[index];
-                let input = input.verify_tag(&key, get_challenge(connection)).unwrap();
+            let (secret, challenge) = (
+                MasterSecret(MacKey([index as u8; 16])),
+                get_challenge(connection),
+            );
+            let mut inputs = InputList::default();
+            match frame {
+                DeviceFrame::Input(input) => {
+                    let key = secret.derive_key(input.header.device, input.header.generation);
+                    inputs.push((&input.verify_tag(&key, challenge).unwrap()).into());
+                }
+                DeviceFrame::InputGroup(group) => {
+                    group.decode_into(&mut inputs).unwrap();
+                    assert_eq!(
+                        frame::sum_input_tags(&inputs, &secret, challenge),
+                        group.tag_sum
+                    );
+                }
+                DeviceFrame::Ping => {
+                    self.ping_counts[index] += 1;
+                    if self.behaviours[index] == Behaviour::Responsive {
+                        self.client.handle_bytes(self.now, connection, &PONG_FRAME);
+                    }
+                }
+                _ => {}
+            }
+            for input in inputs.iter() {
                 input.validate(&ROSTER).unwrap();
-                self.inputs[index].push(input);
-            } else {
-                self.ping_counts[index] += 1;
-                self.client.handle_bytes(self.now, connection, &PONG_FRAME);
+                self.inputs[index].push(input.into());
             }
         }
     }

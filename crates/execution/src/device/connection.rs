@@ -6,8 +6,14 @@ use super::senders::Sender;
 use crate::{Arrival, ConnectionId};
 use arrayvec::ArrayVec;
 use vumara_authority::{Command, Encoding, Request};
-use vumara_protocol::frame::{DeviceFrame, PONG_FRAME, UnverifiedInput};
-use vumara_protocol::{Challenge, DecodeError, DeviceId, InputError, InputKind, TAG_BATCH_LENGTH};
+use vumara_consensus::Micros;
+use vumara_protocol::frame::{
+    DeviceFrame, ExecutedReport, Grouping, InputGroupFrame, PONG_FRAME, UnverifiedInput,
+    sum_input_tags,
+};
+use vumara_protocol::{
+    Challenge, DecodeError, DeviceId, InputError, InputKind, InputRef, TAG_BATCH_LENGTH,
+};
 
 /// Why a connection must be closed.
 #[derive(Debug, thiserror::Error)]
@@ -23,6 +29,9 @@ pub enum ConnectionError {
         /// The key generation that the input names.
         generation: u16,
     },
+    /// The tag sum of a group is wrong.
+    #[error("the tag sum is not valid for a group of input_count={0}")]
+    InvalidTagSum(usize),
     /// An input's header is not allowed.
     #[error("invalid input: {0}")]
     InvalidInput(#[from] InputError),
@@ -42,6 +51,10 @@ pub(super) struct Connection {
     /// The identifier is in the endpoint's list of connections with new output.
     pub(super) is_listed: bool,
     pub(super) limiter: RateLimiter,
+    pub(super) grouping: Grouping,
+    /// Executed reports whose acknowledgements wait for `next_group_us`.
+    pub(super) held_reports: Vec<ExecutedReport>,
+    pub(super) next_group_us: Micros,
     /// The start of an incomplete frame.
     partial_frame: Vec<u8>,
     output: Vec<u8>,
@@ -57,6 +70,9 @@ impl Connection {
             first_senders: ArrayVec::new(),
             is_listed: false,
             limiter: RateLimiter::new(sampling_seed),
+            grouping: Grouping::default(),
+            held_reports: Vec::new(),
+            next_group_us: 0,
             partial_frame: Vec::new(),
             output: Vec::new(),
             sent_byte_count: 0,
@@ -105,14 +121,22 @@ impl Connection {
                 self.handle_inputs(&inputs, context)?;
                 inputs.clear();
             }
-            let Some(frame) = frame? else {
-                return Ok(bytes);
-            };
-            if matches!(frame, DeviceFrame::Ping)
-                && self.limiter.admit_ping()
-                && let Some(output) = self.reserve_output()
-            {
-                output.extend_from_slice(&PONG_FRAME);
+            match frame? {
+                None => return Ok(bytes),
+                Some(DeviceFrame::Input(_)) => {}
+                Some(DeviceFrame::InputGroup(group)) => self.handle_group(&group, context)?,
+                Some(DeviceFrame::Grouping(grouping)) => {
+                    if self.limiter.admit_ping() {
+                        self.grouping = grouping;
+                    }
+                }
+                Some(DeviceFrame::Ping) => {
+                    if self.limiter.admit_ping()
+                        && let Some(output) = self.reserve_output()
+                    {
+                        output.extend_from_slice(&PONG_FRAME);
+                    }
+                }
             }
         }
     }
@@ -122,39 +146,68 @@ impl Connection {
         inputs: &[UnverifiedInput<'_>],
         context: &mut ReceiveContext<'_>,
     ) -> Result<(), ConnectionError> {
-        let verifier = context.verifier;
-        let results = UnverifiedInput::verify_tags(inputs, &verifier.master_secret, self.challenge);
+        let secret = &context.verifier.master_secret;
+        let results = UnverifiedInput::verify_tags(inputs, secret, self.challenge);
         for (result, UnverifiedInput { header, .. }) in results.zip(inputs) {
             let (device, generation) = (header.device, header.generation);
-            let Some(input) = result else {
-                return Err(ConnectionError::InvalidTag { device, generation });
-            };
-            input.validate(&verifier.roster)?;
-            let decoded = match header.kind {
-                InputKind::Open | InputKind::Report => Ok(()),
-                InputKind::Request => Request::decode(input.payload).map(drop),
-                InputKind::Command => Command::decode(input.payload).map(drop),
-            };
-            decoded.map_err(|error| ConnectionError::InvalidPayload(device, error))?;
-            let sender = (device, generation);
-            let is_new_sender =
-                !self.first_senders.is_full() && !self.first_senders.contains(&sender);
-            if is_new_sender {
-                self.add_sender(sender, context);
-            }
-            // A suspended connection passes one input, so that a gateway that delays a device's
-            // inputs on earlier connections cannot suppress the input on its new one.
-            if !self.limiter.admit_input(header, input.payload.len()) && !is_new_sender {
-                context.statistics.dropped_input_count += 1;
-                continue;
-            }
-            context.statistics.accepted_input_count += 1;
-            context.received.arrivals.push(Arrival {
-                header: *header,
-                connection: self.id,
-            });
-            context.received.inputs.push(input);
+            let input = result.ok_or(ConnectionError::InvalidTag { device, generation })?;
+            self.accept_input(input, context)?;
         }
+        Ok(())
+    }
+
+    fn handle_group(
+        &mut self,
+        group: &InputGroupFrame<'_>,
+        context: &mut ReceiveContext<'_>,
+    ) -> Result<(), ConnectionError> {
+        let mut inputs = std::mem::take(context.group_buffer);
+        group.decode_into(&mut inputs)?;
+        let secret = &context.verifier.master_secret;
+        if sum_input_tags(&inputs, secret, self.challenge) != group.tag_sum {
+            return Err(ConnectionError::InvalidTagSum(inputs.len()));
+        }
+        (inputs.iter()).try_for_each(|input| self.accept_input(input, context))?;
+        *context.group_buffer = inputs;
+        Ok(())
+    }
+
+    /// Validates an authenticated input, and passes it on if it is within the rate limit.
+    #[inline]
+    fn accept_input(
+        &mut self,
+        input: InputRef<'_>,
+        context: &mut ReceiveContext<'_>,
+    ) -> Result<(), ConnectionError> {
+        let header = &input.header;
+        input.validate(&context.verifier.roster)?;
+        let decoded = match header.kind {
+            InputKind::Open | InputKind::Report => Ok(()),
+            InputKind::Request => Request::decode(input.payload).map(drop),
+            InputKind::Command => Command::decode(input.payload).map(drop),
+        };
+        decoded.map_err(|error| ConnectionError::InvalidPayload(header.device, error))?;
+        let sender = (header.device, header.generation);
+        let is_new_sender = !self.first_senders.is_full() && !self.first_senders.contains(&sender);
+        if is_new_sender {
+            self.add_sender(sender, context);
+        }
+        // A suspended connection passes one input, so that a gateway that delays a device's
+        // inputs on earlier connections cannot suppress the input on its new one.
+        if !self.limiter.admit_input(header, input.payload.len()) && !is_new_sender {
+            context.statistics.dropped_input_count += 1;
+            return Ok(());
+        }
+        if context.received.is_shedding && header.is_unchanged_report() {
+            context.statistics.shed_input_count += 1;
+            return Ok(());
+        }
+        context.statistics.accepted_input_count += 1;
+        context.received.arrivals.push(Arrival {
+            header: *header,
+            connection: self.id,
+        });
+        context.received.inputs.push(input);
         Ok(())
     }
 

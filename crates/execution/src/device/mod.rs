@@ -1,9 +1,11 @@
 //! The device connections of one thread.
 
+mod answers;
 mod connection;
 mod rate_limit;
 mod senders;
 
+pub use answers::ACKNOWLEDGEMENT_INTERVAL_US;
 pub use connection::ConnectionError;
 pub use rate_limit::{
     MAX_EXCESS_BYTES_PER_WINDOW, MAX_GATEWAY_EXCESS_BYTES_PER_WINDOW, MAX_INPUTS_PER_WINDOW,
@@ -11,16 +13,15 @@ pub use rate_limit::{
 };
 pub use senders::MAX_CONNECTIONS_PER_SENDER;
 
-use crate::{ConnectionId, Outbox, Received};
-use arrayvec::ArrayVec;
+use crate::{ConnectionId, Received};
 use connection::Connection;
 use senders::SenderTable;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use vumara_consensus::Micros;
-use vumara_protocol::frame::{Acknowledgement, Hello, PROTOCOL_VERSION, write_answer_frame};
+use vumara_protocol::frame::{Hello, PROTOCOL_VERSION};
 use vumara_protocol::{
-    Challenge, Cluster, DeviceRoster, HashDomain, MasterSecret, ReplicaId, TAG_BATCH_LENGTH,
+    Challenge, Cluster, DeviceRoster, HashDomain, InputList, MasterSecret, ReplicaId,
 };
 
 /// Derives the seed of a connection's rate limiter from the master secret and the challenge.
@@ -33,6 +34,8 @@ pub struct EndpointStatistics {
     pub accepted_input_count: u64,
     /// Authenticated inputs above a device's rate limit.
     pub dropped_input_count: u64,
+    /// Unchanged reports that arrived while [`Received::is_shedding`] held.
+    pub shed_input_count: u64,
     /// Connections that ended with a [`ConnectionError`].
     pub rejected_connection_count: u64,
     /// Answers and acknowledgements added to an output buffer.
@@ -53,6 +56,7 @@ struct ReceiveContext<'a> {
     verifier: &'a Verifier,
     senders: &'a mut SenderTable,
     received: &'a mut Received,
+    group_buffer: &'a mut InputList,
     statistics: &'a mut EndpointStatistics,
 }
 
@@ -83,21 +87,6 @@ impl Connections {
         }
         self.get_mut(id)
     }
-
-    /// Returns the buffer for one answer, and counts the answer as sent or dropped.
-    #[inline]
-    fn reserve_answer(
-        &mut self,
-        id: ConnectionId,
-        statistics: &mut EndpointStatistics,
-    ) -> Option<&mut Vec<u8>> {
-        let output = self.mark_writable(id).and_then(Connection::reserve_output);
-        match output {
-            Some(_) => statistics.sent_answer_count += 1,
-            None => statistics.dropped_answer_count += 1,
-        }
-        output
-    }
 }
 
 /// Turns received bytes into inputs, and answers into bytes to send.
@@ -109,6 +98,10 @@ pub struct DeviceEndpoint {
     thread_index: u8,
     verifier: Verifier,
     connections: Connections,
+    /// The connections that have held reports.
+    holding_connections: Vec<ConnectionId>,
+    /// Holds the inputs of one group until its tag sum is checked.
+    group_buffer: InputList,
     senders: SenderTable,
     statistics: EndpointStatistics,
 }
@@ -130,6 +123,8 @@ impl DeviceEndpoint {
             replica,
             thread_index,
             connections: Connections::default(),
+            holding_connections: Vec::new(),
+            group_buffer: InputList::default(),
             senders: SenderTable::default(),
             statistics: EndpointStatistics::default(),
         }
@@ -187,6 +182,7 @@ impl DeviceEndpoint {
             verifier: &self.verifier,
             senders: &mut self.senders,
             received,
+            group_buffer: &mut self.group_buffer,
             statistics: &mut self.statistics,
         };
         let result = connection.handle_bytes(bytes, &mut context);
@@ -223,47 +219,6 @@ impl DeviceEndpoint {
                 return Some(id);
             }
         }
-    }
-
-    /// Drains `outbox` into the connections' output buffers.
-    pub fn write_answers(&mut self, outbox: &mut Outbox) {
-        let (connections, statistics) = (&mut self.connections, &mut self.statistics);
-        for group in &outbox.answers {
-            let signed = &*group.signed_tree;
-            for &(id, leaf_index) in &group.deliveries {
-                if let Some(output) = connections.reserve_answer(id, statistics) {
-                    let answer = &signed.answers[leaf_index];
-                    let path = signed.tree.iter_path(leaf_index);
-                    write_answer_frame(output, answer, self.replica, &signed.signature, path);
-                }
-            }
-        }
-        for chunk in outbox.acknowledgements.chunks(TAG_BATCH_LENGTH) {
-            let inputs = chunk.iter().map(|outgoing| &outgoing.arrival.header);
-            let keys = self.verifier.master_secret.derive_keys(inputs.clone());
-            let acknowledgements: ArrayVec<_, TAG_BATCH_LENGTH> = (chunk.iter())
-                .map(|outgoing| Acknowledgement {
-                    device: outgoing.arrival.header.device,
-                    sequence: outgoing.arrival.header.sequence,
-                    outcome: outgoing.outcome,
-                    session: outgoing.session,
-                    height: outgoing.height,
-                    batch_time_ms: outgoing.batch_time_ms,
-                })
-                .collect();
-            let items = (acknowledgements.iter().zip(&keys).zip(inputs))
-                .map(|((acknowledgement, key), input)| (acknowledgement, key, input));
-            let tags = Acknowledgement::compute_tags(self.cluster.epoch, items);
-            for ((outgoing, acknowledgement), &tag) in
-                chunk.iter().zip(&acknowledgements).zip(&tags)
-            {
-                let id = outgoing.arrival.connection;
-                if let Some(output) = connections.reserve_answer(id, statistics) {
-                    acknowledgement.write_tagged_frame(output, tag);
-                }
-            }
-        }
-        outbox.clear();
     }
 
     /// Returns the next open connection that got output since it was last returned.

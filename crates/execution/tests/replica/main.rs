@@ -3,6 +3,7 @@
 mod connections;
 mod driver;
 mod failures;
+mod groups;
 mod inputs;
 mod keys;
 mod routing;

@@ -25,7 +25,7 @@ pub const TAG_BATCH_LENGTH: usize = 32;
 pub struct Challenge(pub [u8; 8]);
 
 /// A message authentication code.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct MacTag(pub [u8; 16]);
 
 impl PartialEq for MacTag {
@@ -37,6 +37,24 @@ impl PartialEq for MacTag {
 }
 
 impl Eq for MacTag {}
+
+impl std::ops::Add for MacTag {
+    type Output = Self;
+
+    /// Adds modulo 2^128. With exclusive or, two copies of a forged message would cancel.
+    #[inline]
+    fn add(self, other: Self) -> Self {
+        let sum = u128::from_le_bytes(self.0).wrapping_add(u128::from_le_bytes(other.0));
+        Self(sum.to_le_bytes())
+    }
+}
+
+impl std::iter::Sum for MacTag {
+    #[inline]
+    fn sum<I: Iterator<Item = Self>>(tags: I) -> Self {
+        tags.fold(Self::default(), std::ops::Add::add)
+    }
+}
 
 /// The key that one device shares with one replica.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

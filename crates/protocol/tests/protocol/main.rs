@@ -4,6 +4,7 @@
 mod certificates;
 mod decoders;
 mod fixtures;
+mod groups;
 mod packed_inputs;
 mod signatures;
 mod vectors;

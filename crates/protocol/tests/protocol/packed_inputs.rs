@@ -28,7 +28,7 @@ fn generate_payload() -> impl Strategy<Value = Vec<u8>> {
     ]
 }
 
-fn generate_inputs() -> impl Strategy<Value = Vec<Input>> {
+pub fn generate_inputs() -> impl Strategy<Value = Vec<Input>> {
     any::<[(u64, u8); 7]>().prop_flat_map(|shapes| {
         let fields = shapes.map(|(base, width)| generate_field(base, u32::from(width) % 65));
         let input = (fields, generate_payload()).prop_map(|(fields, payload)| {

@@ -21,7 +21,7 @@ use crate::socket::{ReadyStream, wait_for_events};
 use crate::timer::{Clock, WAKER_TOKEN};
 
 /// One read per connection per turn, so a busy connection delays the others by at most this much.
-const READ_BUFFER_BYTES: usize = 32 << 10;
+const READ_BUFFER_BYTES: usize = 16 << 10;
 const SWEEP_INTERVAL_US: Micros = 250_000;
 /// The longest time without a received byte. Devices send pings far more often.
 const IDLE_TIMEOUT_US: Micros = 60_000_000;
@@ -69,6 +69,8 @@ pub(crate) struct DeviceThread {
     received: Received,
     read_buffer: Vec<u8>,
     sent_bytes: usize,
+    /// When the endpoint's held acknowledgements are due.
+    acknowledgement_deadline: Option<Micros>,
 }
 
 impl DeviceThread {
@@ -97,6 +99,7 @@ impl DeviceThread {
             received: Received::default(),
             read_buffer: vec![0; READ_BUFFER_BYTES],
             sent_bytes: 0,
+            acknowledgement_deadline: None,
         })
     }
 
@@ -165,7 +168,9 @@ impl DeviceThread {
             _ if has_answers => 0,
             (false, _) => self.is_congested().into(),
             (true, false) => 1,
-            (true, true) => 100,
+            (true, true) => self.acknowledgement_deadline.map_or(100, |deadline| {
+                (deadline.saturating_sub(self.shared.clock.read_micros())).div_ceil(1000)
+            }),
         };
         wait_for_events(
             &mut self.poll,
@@ -192,7 +197,9 @@ impl DeviceThread {
         for (serial, stream) in deliveries.connections.drain(..) {
             self.open_connection(serial, stream, now);
         }
-        self.endpoint.write_answers(&mut deliveries.answers);
+        self.acknowledgement_deadline = self
+            .endpoint
+            .write_paced_answers(now, &mut deliveries.answers);
         while let Some(id) = self.endpoint.pop_writable() {
             self.write_output(id, now);
         }
@@ -241,11 +248,17 @@ impl DeviceThread {
     fn read_connections(&mut self, now: Micros) {
         let mut byte_count = 0;
         self.ready.start_round();
+        self.received.is_shedding =
+            self.shared.inputs.is_half_full() || self.shared.arrivals.is_half_full();
         while !self.is_congested()
             && let Some(id) = self.ready.pop_connection(byte_count)
         {
+            let decoded_length = self.received.inputs.as_bytes().len();
             match self.read_connection(id, now) {
-                Ok(length) => byte_count += length,
+                // A group frame is several times shorter than the work that it causes.
+                Ok(length) => {
+                    byte_count += length.max(self.received.inputs.as_bytes().len() - decoded_length)
+                }
                 Err(error) => self.close_connection(id, &error),
             }
             while let Some(id) = self.endpoint.pop_surplus_connection() {
@@ -253,8 +266,11 @@ impl DeviceThread {
                 self.close_connection(id, &io::Error::new(io::ErrorKind::InvalidData, reason));
             }
         }
-        let Received { inputs, arrivals } = &mut self.received;
+        let Received {
+            inputs, arrivals, ..
+        } = &mut self.received;
         if !inputs.is_empty() {
+            let byte_count = inputs.as_bytes().len();
             self.shared.metrics.input_count.inc_by(inputs.len() as u64);
             // An arrival is queued first, so that execution has it before the input can be final.
             (self.shared.arrivals).append_items(byte_count, |queued| queued.append(arrivals));

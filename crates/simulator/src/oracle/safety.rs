@@ -97,11 +97,18 @@ impl SafetyOracle {
         while let Some(frame) =
             DeviceFrame::parse(&mut frames).expect("a client writes valid frames")
         {
-            if let DeviceFrame::Input(input) = frame
-                && input.header.kind == InputKind::Open
-            {
-                self.sent_inputs.insert(Input::new(input.header, &[]));
+            let mut inputs = vumara_protocol::InputList::default();
+            match frame {
+                DeviceFrame::Input(input) => inputs.push(input.get_input()),
+                DeviceFrame::InputGroup(group) => {
+                    (group.decode_into(&mut inputs)).expect("a client writes valid groups")
+                }
+                _ => {}
             }
+            let opens = inputs
+                .iter()
+                .filter(|input| input.header.kind == InputKind::Open);
+            self.sent_inputs.extend(opens.map(Input::from));
         }
     }
 

@@ -1,0 +1,431 @@
+//! The life cycle of every connection: attempts, handshake, suspicion and replacement.
+//!
+//! A link without a usable connection keeps several candidates open: attempts of different ages,
+//! and the connection that it suspects. The first that delivers a byte is kept.
+
+mod dialer;
+mod sending;
+mod stream;
+
+use std::collections::VecDeque;
+
+use vumara_protocol::{Challenge, MATCH_QUORUM, REPLICA_COUNT, ReplicaId, ReplicaMask};
+
+use self::dialer::Dialer;
+use self::sending::{MIN_GATEWAY_DEVICE_COUNT, StagedInputs};
+use self::stream::{Liveness, Stream};
+use crate::endpoint::SLOTS_PER_LINK;
+use crate::monitor::Monitor;
+use crate::timing::*;
+use crate::{Action, ConnectionError, ConnectionId, GroupId, Micros};
+
+/// The output limit of a connection, before each device adds its share.
+const BASE_OUTPUT_LIMIT_BYTES: usize = 16 << 10;
+/// Attempt `n`, from 0, has the rank `trailing_zeros(n)`, up to this, and replaces the previous one of
+/// that rank. So attempts last 2, 4, 8 or 16 intervals, and some suit any handshake duration.
+const MAX_ATTEMPT_RANK: u32 = 4;
+/// The longest frame that a replica can send.
+const MAX_GROUP_FRAME_BYTES: usize = 2 + u16::MAX as usize;
+
+type LinkId = (GroupId, ReplicaId);
+
+/// A connection on which nothing has arrived yet.
+#[derive(Clone, Copy)]
+struct Attempt {
+    number: u32,
+    rank: u32,
+    started_us: Micros,
+}
+
+/// The connections of one group to one replica.
+#[derive(Default)]
+struct Link {
+    stream: Option<Stream>,
+    attempts: Vec<Attempt>,
+    last_attempt_number: u32,
+    /// The attempts since the link last had a usable connection.
+    dial_count: u32,
+    /// The link's entry in its dialer.
+    due_us: Option<Micros>,
+    backoff_us: Micros,
+    /// What the last ping took, or less if a response has been faster since.
+    round_trip_us: Micros,
+    /// The link is in `Links::watched`.
+    is_watched: bool,
+}
+
+#[derive(Default)]
+struct Group {
+    links: [Link; REPLICA_COUNT],
+    staged: StagedInputs,
+    device_count: usize,
+    output_limit_bytes: usize,
+    max_frame_bytes: usize,
+}
+
+/// What [`Links::begin_read`] found.
+pub(crate) struct ReadState {
+    /// The incomplete frame before the new bytes.
+    pub(crate) partial_frame: Vec<u8>,
+    /// The handshake is complete.
+    pub(crate) is_ready: bool,
+    /// The connection was suspected, so it has missed inputs.
+    pub(crate) is_resumed: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Links {
+    groups: Vec<Group>,
+    dialers: [Dialer; REPLICA_COUNT],
+    /// The links that may have a running timer.
+    watched: Vec<LinkId>,
+    /// The groups that may have staged inputs.
+    staged_groups: Vec<GroupId>,
+    next_sweep_us: Micros,
+    was_stalled: bool,
+    actions: VecDeque<Action>,
+    pub(crate) monitor: Monitor,
+}
+
+fn create_id((group, replica): LinkId, attempt: u32) -> ConnectionId {
+    ConnectionId {
+        group,
+        replica,
+        attempt,
+    }
+}
+
+#[inline]
+fn watch_link(watched: &mut Vec<LinkId>, is_watched: &mut bool, id: LinkId) {
+    if !std::mem::replace(is_watched, true) {
+        watched.push(id);
+    }
+}
+
+/// Must precede each write to the output of `stream`.
+#[inline]
+fn request_flush(actions: &mut VecDeque<Action>, stream: &Stream, id: LinkId) {
+    if stream.output.is_empty() {
+        actions.push_back(Action::Flush(create_id(id, stream.attempt)));
+    }
+}
+
+impl Links {
+    pub(crate) fn add_group(&mut self, replicas: ReplicaMask) -> GroupId {
+        let group = GroupId(self.groups.len() as u32);
+        self.groups.push(Group {
+            output_limit_bytes: BASE_OUTPUT_LIMIT_BYTES,
+            max_frame_bytes: crate::sensor::MAX_FRAME_BYTES,
+            ..Group::default()
+        });
+        for replica in replicas.iter() {
+            self.schedule_attempt((group, replica), Some(0));
+        }
+        group
+    }
+
+    /// Raises the limits of `group` for a device whose frames have at most `max_frame_bytes`.
+    pub(crate) fn reserve_device(&mut self, group: GroupId, max_frame_bytes: usize) {
+        let group = &mut self.groups[group.0 as usize];
+        group.device_count += 1;
+        group.output_limit_bytes += 2 * max_frame_bytes;
+        group.max_frame_bytes = match group.device_count {
+            MIN_GATEWAY_DEVICE_COUNT.. => MAX_GROUP_FRAME_BYTES,
+            _ => group.max_frame_bytes.max(max_frame_bytes),
+        };
+    }
+
+    fn get_link(&mut self, (group, replica): LinkId) -> &mut Link {
+        &mut self.groups[group.0 as usize].links[replica.index()]
+    }
+
+    fn find_stream(&mut self, connection: ConnectionId) -> Option<&mut Stream> {
+        let group = self.groups.get_mut(connection.group.0 as usize)?;
+        let stream = group.links[connection.replica.index()].stream.as_mut();
+        stream.filter(|stream| stream.attempt == connection.attempt)
+    }
+
+    /// Returns the established connection of `group` to `replica`.
+    pub(crate) fn get_connection(
+        &self,
+        group: GroupId,
+        replica: ReplicaId,
+    ) -> Option<ConnectionId> {
+        let stream = &self.groups[group.0 as usize].links[replica.index()].stream;
+        Some(create_id((group, replica), stream.as_ref()?.attempt))
+    }
+
+    /// Returns the third shortest round trip of `group`, which a correct replica's bounds.
+    pub(crate) fn get_round_trip(&self, group: GroupId) -> Micros {
+        let links = &self.groups[group.0 as usize].links;
+        let mut round_trips = links.each_ref().map(|link| link.round_trip_us);
+        *round_trips.select_nth_unstable(MATCH_QUORUM - 1).1
+    }
+
+    pub(crate) fn poll_action(&mut self) -> Option<Action> {
+        while let Some(group) = self.staged_groups.pop() {
+            self.write_staged_inputs(group);
+        }
+        self.actions.pop_front()
+    }
+
+    pub(crate) fn get_output(&self, connection: ConnectionId) -> &[u8] {
+        (self.groups.get(connection.group.0 as usize))
+            .and_then(|group| group.links[connection.replica.index()].stream.as_ref())
+            .filter(|stream| stream.attempt == connection.attempt)
+            .map_or(&[], Stream::get_output)
+    }
+
+    /// Returns whether the queue has drained after an overflow, so that inputs must be resent.
+    pub(crate) fn consume_output(&mut self, connection: ConnectionId, byte_count: usize) -> bool {
+        (self.find_stream(connection)).is_some_and(|stream| stream.consume_output(byte_count))
+    }
+
+    /// Notes that bytes arrived. Returns `None` if `connection` has been closed.
+    pub(crate) fn begin_read(
+        &mut self,
+        now: Micros,
+        connection: ConnectionId,
+    ) -> Option<ReadState> {
+        let id = (connection.group, connection.replica);
+        if let Some(attempt) = self.take_attempt(connection) {
+            self.close_stream(id);
+            self.stop_dialing(id);
+            let link = &mut self.groups[id.0.0 as usize].links[id.1.index()];
+            link.stream = Some(Stream::new(attempt.number, attempt.started_us, now));
+            watch_link(&mut self.watched, &mut link.is_watched, id);
+        }
+        let stream = self.find_stream(connection)?;
+        let liveness = std::mem::replace(&mut stream.liveness, Liveness::Confirmed);
+        let state = ReadState {
+            partial_frame: std::mem::take(&mut stream.partial_frame),
+            is_ready: stream.challenge.is_some(),
+            is_resumed: matches!(liveness, Liveness::Suspected { .. }),
+        };
+        let link = self.get_link(id);
+        link.round_trip_us = match liveness {
+            Liveness::Confirmed => link.round_trip_us,
+            Liveness::Awaiting { since_us } => link.round_trip_us.min(now - since_us),
+            Liveness::Pinged { since_us } | Liveness::Suspected { since_us } => {
+                MAX_ROUND_TRIP_US.min(now - since_us)
+            }
+        };
+        if state.is_resumed {
+            self.stop_dialing(id);
+            self.monitor.record_connection(now, id.1);
+        }
+        Some(state)
+    }
+
+    /// Keeps `partial_frame` for the next [`Self::begin_read`].
+    pub(crate) fn end_read(
+        &mut self,
+        connection: ConnectionId,
+        partial_frame: Vec<u8>,
+    ) -> Result<(), ConnectionError> {
+        if partial_frame.len() > self.groups[connection.group.0 as usize].max_frame_bytes {
+            return Err(ConnectionError::UnexpectedFrame);
+        }
+        if let Some(stream) = self.find_stream(connection) {
+            stream.partial_frame = partial_frame;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn complete_handshake(
+        &mut self,
+        now: Micros,
+        connection: ConnectionId,
+        challenge: Challenge,
+    ) {
+        if let Some(stream) = self.find_stream(connection) {
+            stream.challenge = Some(challenge);
+            let started_us = stream.started_us;
+            self.dialers[connection.replica.index()].record_success(now, started_us);
+            self.monitor.record_connection(now, connection.replica);
+        }
+    }
+
+    pub(crate) fn record_pong(&mut self, now: Micros, connection: ConnectionId) {
+        if let Some(stream) = self.find_stream(connection) {
+            stream.flow.record_pong(now);
+        }
+    }
+
+    /// Returns whether a group frame with `answer_count` answers is worth decoding.
+    pub(crate) fn admit_answers(&mut self, connection: ConnectionId, answer_count: usize) -> bool {
+        let device_count = self.groups[connection.group.0 as usize].device_count;
+        (self.find_stream(connection))
+            .is_some_and(|stream| stream.flow.admit_answers(answer_count, device_count))
+    }
+
+    /// Closes `connection`, and schedules its replacement.
+    pub(crate) fn replace_connection(
+        &mut self,
+        now: Micros,
+        connection: ConnectionId,
+        error: ConnectionError,
+    ) {
+        let id = (connection.group, connection.replica);
+        if let Some(attempt) = self.take_attempt(connection) {
+            self.actions.push_back(Action::Close(connection));
+            if self.get_link(id).attempts.is_empty() {
+                self.schedule_attempt(id, Some(now.max(attempt.started_us + PROBE_INTERVAL_US)));
+            }
+            return self.monitor.record_failure(id.1, false, error);
+        }
+        let Some(stream) = self.find_stream(connection) else {
+            return;
+        };
+        let was_usable = stream.get_usable_challenge().is_some();
+        let max_backoff_us = match error {
+            _ if now >= stream.opened_us + STABLE_AFTER_US => 0,
+            ConnectionError::Timeout => 0,
+            ConnectionError::Io(_) => MAX_IO_BACKOFF_US,
+            _ => MAX_BACKOFF_US,
+        };
+        self.close_stream(id);
+        let link = self.get_link(id);
+        link.backoff_us = PROBE_INTERVAL_US
+            .max(2 * link.backoff_us)
+            .min(max_backoff_us);
+        let due_us = link.due_us.unwrap_or(now + link.backoff_us);
+        self.schedule_attempt(id, Some(due_us));
+        self.monitor.record_failure(id.1, was_usable, error);
+    }
+
+    fn take_attempt(&mut self, connection: ConnectionId) -> Option<Attempt> {
+        let group = self.groups.get_mut(connection.group.0 as usize)?;
+        let attempts = &mut group.links[connection.replica.index()].attempts;
+        let index = (attempts.iter()).position(|attempt| attempt.number == connection.attempt)?;
+        Some(attempts.swap_remove(index))
+    }
+
+    fn close_stream(&mut self, id: LinkId) {
+        if let Some(stream) = self.get_link(id).stream.take() {
+            self.groups[id.0.0 as usize].staged.recipients.remove(id.1);
+            (self.actions).push_back(Action::Close(create_id(id, stream.attempt)));
+        }
+    }
+
+    /// Closes the attempts that match `predicate`, and returns whether there was one.
+    fn close_attempts(&mut self, id: LinkId, predicate: impl FnMut(&mut Attempt) -> bool) -> bool {
+        let attempts = &mut self.groups[id.0.0 as usize].links[id.1.index()].attempts;
+        let (closed, action_count) = (attempts.extract_if(.., predicate), self.actions.len());
+        (self.actions).extend(closed.map(|attempt| Action::Close(create_id(id, attempt.number))));
+        self.actions.len() > action_count
+    }
+
+    fn stop_dialing(&mut self, id: LinkId) {
+        self.close_attempts(id, |_| true);
+        self.schedule_attempt(id, None);
+        self.get_link(id).dial_count = 0;
+    }
+
+    fn schedule_attempt(&mut self, (group, replica): LinkId, due_us: Option<Micros>) {
+        let entry = &mut self.groups[group.0 as usize].links[replica.index()].due_us;
+        self.dialers[replica.index()].schedule_group(group, entry, due_us);
+    }
+
+    fn start_attempt(&mut self, now: Micros, id: LinkId) {
+        let link = self.get_link(id);
+        let rank = link.dial_count.trailing_zeros().min(MAX_ATTEMPT_RANK);
+        link.dial_count = link.dial_count.wrapping_add(1);
+        if self.close_attempts(id, |attempt| attempt.rank == rank) {
+            (self.monitor).record_failure(id.1, false, ConnectionError::Timeout);
+        }
+        let link = &mut self.groups[id.0.0 as usize].links[id.1.index()];
+        let open_numbers = (link.attempts.iter().map(|attempt| attempt.number))
+            .chain(link.stream.as_ref().map(|stream| stream.attempt));
+        let mut number = link.last_attempt_number.wrapping_add(1);
+        while (open_numbers.clone()).any(|open| open % SLOTS_PER_LINK == number % SLOTS_PER_LINK) {
+            number = number.wrapping_add(1);
+        }
+        link.last_attempt_number = number;
+        link.attempts.push(Attempt {
+            number,
+            rank,
+            started_us: now,
+        });
+        watch_link(&mut self.watched, &mut link.is_watched, id);
+        (self.actions).push_back(Action::Connect(create_id(id, number)));
+        self.schedule_attempt(id, Some(now + OVERDUE_US));
+    }
+
+    pub(crate) fn next_deadline(&self) -> Option<Micros> {
+        let sweep = (!self.watched.is_empty()).then_some(self.next_sweep_us);
+        let attempts = self.dialers.iter().filter_map(Dialer::next_deadline);
+        attempts.chain(sweep).min()
+    }
+
+    pub(crate) fn handle_timeout(&mut self, now: Micros) {
+        if now >= self.next_sweep_us {
+            // After a stall of this thread, responses may be unread and pings unwritten. So one
+            // sweep is skipped.
+            let is_stalled = !self.was_stalled && now > self.next_sweep_us + SWEEP_INTERVAL_US;
+            self.was_stalled = is_stalled;
+            self.next_sweep_us = now + SWEEP_INTERVAL_US;
+            if !is_stalled {
+                let mut watched = std::mem::take(&mut self.watched);
+                watched.retain(|&id| self.check_link(now, id));
+                self.watched = watched;
+            }
+        }
+        for replica in ReplicaId::all() {
+            while let Some((group, is_reachable)) = self.dialers[replica.index()].start_attempt(now)
+            {
+                if is_reachable {
+                    // A later attempt has overtaken the suspected connection.
+                    self.close_stream((group, replica));
+                }
+                self.start_attempt(now, (group, replica));
+            }
+        }
+    }
+
+    /// Runs the link's timers, and returns whether it must stay watched.
+    fn check_link(&mut self, now: Micros, id: LinkId) -> bool {
+        if self.close_attempts(id, |attempt| now >= attempt.started_us + CLOSE_TIMEOUT_US) {
+            (self.monitor).record_failure(id.1, false, ConnectionError::Timeout);
+        }
+        let group = &mut self.groups[id.0.0 as usize];
+        let link = &mut group.links[id.1.index()];
+        let pong_timeout_us = PONG_TIMEOUT_US
+            + link.round_trip_us
+            + group.device_count as Micros * PONG_TIMEOUT_PER_DEVICE_US;
+        let Some(stream) = &mut link.stream else {
+            link.is_watched = !link.attempts.is_empty();
+            return link.is_watched;
+        };
+        let connection = create_id(id, stream.attempt);
+        let mut needs_ping = stream.flow.poll_ping(now);
+        match stream.liveness {
+            _ if stream.challenge.is_none() => {
+                if now >= stream.opened_us + pong_timeout_us {
+                    self.replace_connection(now, connection, ConnectionError::Timeout);
+                }
+                return true;
+            }
+            Liveness::Confirmed => link.is_watched = false,
+            Liveness::Awaiting { since_us } if now >= since_us + OVERDUE_US => {
+                (stream.liveness, needs_ping) = (Liveness::Pinged { since_us: now }, true);
+            }
+            Liveness::Pinged { since_us } if now >= since_us + pong_timeout_us => {
+                stream.liveness = Liveness::Suspected { since_us };
+                self.schedule_attempt(id, Some(now));
+                (self.monitor).record_failure(id.1, true, ConnectionError::Timeout);
+                return true;
+            }
+            Liveness::Suspected { since_us } if now >= since_us + CLOSE_TIMEOUT_US => {
+                self.close_stream(id);
+                return true;
+            }
+            _ => {}
+        }
+        if needs_ping {
+            request_flush(&mut self.actions, stream, id);
+            stream.write_ping();
+        }
+        link.is_watched
+    }
+}

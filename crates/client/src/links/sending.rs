@@ -1,0 +1,100 @@
+//! Queues inputs on a group's connections: one frame each, or grouped if it has many devices.
+
+use arrayvec::ArrayVec;
+use vumara_protocol::frame::{Grouping, InputGroup, compute_input_tags};
+use vumara_protocol::{DeviceKeys, Input, MacTag, REPLICA_COUNT, ReplicaMask};
+
+use super::stream::Liveness;
+use super::{Links, watch_link};
+use crate::{GroupId, Micros};
+
+/// A group with at least this many devices uses group frames.
+pub(super) const MIN_GATEWAY_DEVICE_COUNT: usize = 8;
+
+/// The inputs of a group's next frame, which all go to the same replicas.
+#[derive(Default)]
+pub(super) struct StagedInputs {
+    inputs: InputGroup,
+    /// A connection that ends is removed, since its tag sum is void.
+    pub(super) recipients: ReplicaMask,
+    tag_sums: [MacTag; REPLICA_COUNT],
+}
+
+impl Links {
+    /// Queues `input` on each usable connection of `group` to one of `replicas`.
+    #[inline]
+    pub(crate) fn send_input(
+        &mut self,
+        now: Micros,
+        group_id: GroupId,
+        replicas: ReplicaMask,
+        input: &Input,
+        keys: &DeviceKeys,
+    ) {
+        let group = &mut self.groups[group_id.0 as usize];
+        let is_sheddable = input.header.is_unchanged_report();
+        let mut recipients = ReplicaMask::default();
+        let mut secrets = ArrayVec::<_, REPLICA_COUNT>::new();
+        for replica in replicas.iter() {
+            let link = &mut group.links[replica.index()];
+            let Some(stream) = &mut link.stream else {
+                continue;
+            };
+            let Some(challenge) = stream.get_usable_challenge() else {
+                continue;
+            };
+            if matches!(stream.liveness, Liveness::Confirmed) {
+                stream.liveness = Liveness::Awaiting { since_us: now };
+                watch_link(&mut self.watched, &mut link.is_watched, (group_id, replica));
+            }
+            stream.flow.record_input();
+            if stream.get_output().len() >= group.output_limit_bytes {
+                stream.has_overflowed = true;
+            } else if !(is_sheddable && stream.flow.is_backlogged) {
+                recipients.insert(replica);
+                secrets.push((keys.keys[replica.index()], challenge));
+            }
+        }
+        if recipients.is_empty() {
+            return;
+        }
+        if recipients != group.staged.recipients || !group.staged.inputs.has_room_for(input) {
+            self.write_staged_inputs(group_id);
+        }
+        let group = &mut self.groups[group_id.0 as usize];
+        let staged = &mut group.staged;
+        let was_empty = staged.inputs.is_empty();
+        staged.recipients = recipients;
+        staged.inputs.push_input(input.clone());
+        for (replica, &tag) in recipients.iter().zip(&compute_input_tags(input, &secrets)) {
+            staged.tag_sums[replica.index()] = staged.tag_sums[replica.index()] + tag;
+        }
+        if group.device_count < MIN_GATEWAY_DEVICE_COUNT {
+            self.write_staged_inputs(group_id);
+        } else if was_empty {
+            self.staged_groups.push(group_id);
+        }
+    }
+
+    pub(super) fn write_staged_inputs(&mut self, group_id: GroupId) {
+        let group = &mut self.groups[group_id.0 as usize];
+        let staged = &mut group.staged;
+        if staged.inputs.is_empty() {
+            return;
+        }
+        for replica in staged.recipients.iter() {
+            let Some(stream) = &mut group.links[replica.index()].stream else {
+                continue;
+            };
+            super::request_flush(&mut self.actions, stream, (group_id, replica));
+            if group.device_count >= MIN_GATEWAY_DEVICE_COUNT
+                && !std::mem::replace(&mut stream.is_grouping, true)
+            {
+                Grouping::ALL.write_frame(&mut stream.output);
+            }
+            (staged.inputs).write_frame(&mut stream.output, staged.tag_sums[replica.index()]);
+        }
+        staged.inputs.clear();
+        staged.tag_sums = Default::default();
+    }
+}

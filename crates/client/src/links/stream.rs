@@ -1,0 +1,144 @@
+//! One connection on which bytes have arrived: its buffers, liveness and flow control.
+
+use vumara_protocol::Challenge;
+use vumara_protocol::frame::{MAX_GROUP_LENGTH, PING_FRAME};
+
+use crate::Micros;
+use crate::timing::{CLOSE_TIMEOUT_US, OVERDUE_US, SWEEP_INTERVAL_US};
+
+/// A correct replica also answers the earlier inputs of a device that did not arrive here.
+const ANSWERS_PER_INPUT: usize = 4;
+
+#[derive(Clone, Copy)]
+pub(super) enum Liveness {
+    /// Bytes have arrived since the last input.
+    Confirmed,
+    /// Nothing has arrived since the input at `since_us`.
+    Awaiting { since_us: Micros },
+    /// Nothing has arrived since the ping at `since_us`.
+    Pinged { since_us: Micros },
+    /// That ping has timed out. The connection gets no input, and is being replaced.
+    Suspected { since_us: Micros },
+}
+
+pub(super) struct Stream {
+    pub(super) attempt: u32,
+    /// When the attempt was started.
+    pub(super) started_us: Micros,
+    /// When the first bytes arrived.
+    pub(super) opened_us: Micros,
+    /// `None` until the replica's first frame is complete.
+    pub(super) challenge: Option<Challenge>,
+    pub(super) liveness: Liveness,
+    pub(super) output: Vec<u8>,
+    /// The length of the prefix of `output` that has been written.
+    written_byte_count: usize,
+    pub(super) partial_frame: Vec<u8>,
+    /// An input was dropped because `output` was full.
+    pub(super) has_overflowed: bool,
+    /// The replica has been told that it may group answers.
+    pub(super) is_grouping: bool,
+    pub(super) flow: FlowControl,
+}
+
+impl Stream {
+    pub(super) fn new(attempt: u32, started_us: Micros, now: Micros) -> Self {
+        Self {
+            attempt,
+            started_us,
+            opened_us: now,
+            challenge: None,
+            liveness: Liveness::Confirmed,
+            output: Vec::new(),
+            written_byte_count: 0,
+            partial_frame: Vec::new(),
+            has_overflowed: false,
+            is_grouping: false,
+            flow: FlowControl {
+                min_round_trip_us: now - started_us,
+                ..FlowControl::default()
+            },
+        }
+    }
+
+    /// Returns the challenge if the connection takes inputs.
+    #[inline]
+    pub(super) fn get_usable_challenge(&self) -> Option<Challenge> {
+        (self.challenge).filter(|_| !matches!(self.liveness, Liveness::Suspected { .. }))
+    }
+
+    #[inline]
+    pub(super) fn get_output(&self) -> &[u8] {
+        &self.output[self.written_byte_count..]
+    }
+
+    /// Returns whether the queue has drained after an overflow, so that inputs must be resent.
+    pub(super) fn consume_output(&mut self, byte_count: usize) -> bool {
+        self.written_byte_count += byte_count;
+        if 2 * self.written_byte_count >= self.output.len() {
+            (self.output).drain(..std::mem::take(&mut self.written_byte_count));
+        }
+        self.output.is_empty() && std::mem::take(&mut self.has_overflowed)
+    }
+
+    /// Appends a ping, unless the queue is full.
+    pub(super) fn write_ping(&mut self) {
+        if !self.has_overflowed {
+            self.output.extend_from_slice(&PING_FRAME);
+        }
+    }
+}
+
+/// Bounds the queueing delay towards the replica, and the work that the replica can cause.
+///
+/// The kernels' buffers hold seconds of grouped inputs, and no priority applies within them. So a
+/// busy connection always has one ping among its inputs, whose age is the delay of that queue.
+#[derive(Default)]
+pub(super) struct FlowControl {
+    /// Unchanged reports are not sent while this holds.
+    pub(super) is_backlogged: bool,
+    /// When the oldest such ping without a pong was sent.
+    ping_sent_us: Option<Micros>,
+    next_ping_us: Micros,
+    /// The inputs since the last such ping.
+    input_count: usize,
+    min_round_trip_us: Micros,
+    /// The grouped answers that may still be decoded. One byte of a group can state 128.
+    answer_credit: usize,
+}
+
+impl FlowControl {
+    #[inline]
+    pub(super) fn record_input(&mut self) {
+        self.input_count += 1;
+        self.answer_credit = self.answer_credit.saturating_add(ANSWERS_PER_INPUT);
+    }
+
+    /// Returns whether a ping must be written now.
+    pub(super) fn poll_ping(&mut self, now: Micros) -> bool {
+        let waited_us = self.ping_sent_us.map_or(0, |sent_us| now - sent_us);
+        self.is_backlogged = waited_us > self.min_round_trip_us + OVERDUE_US;
+        let is_due = self.input_count >= MAX_GROUP_LENGTH && now >= self.next_ping_us;
+        if is_due {
+            // A replica with a full output buffer drops pongs, so the ping is repeated eventually.
+            (self.input_count, self.next_ping_us) = (0, now + CLOSE_TIMEOUT_US);
+            self.ping_sent_us.get_or_insert(now);
+        }
+        is_due
+    }
+
+    pub(super) fn record_pong(&mut self, now: Micros) {
+        if let Some(sent_us) = self.ping_sent_us.take() {
+            self.min_round_trip_us = self.min_round_trip_us.min(now - sent_us);
+            (self.is_backlogged, self.next_ping_us) = (false, sent_us + SWEEP_INTERVAL_US);
+        }
+    }
+
+    /// Returns whether a group of `answer_count` answers for `device_count` devices may be decoded.
+    pub(super) fn admit_answers(&mut self, answer_count: usize, device_count: usize) -> bool {
+        let max_credit = ANSWERS_PER_INPUT * device_count + MAX_GROUP_LENGTH;
+        let credit = (self.answer_credit.min(max_credit)).checked_sub(answer_count);
+        self.answer_credit = credit.unwrap_or(0);
+        credit.is_some()
+    }
+}

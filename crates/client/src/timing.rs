@@ -1,0 +1,42 @@
+//! Every timeout and interval of the client. `journal/radio.md` has the measurements.
+//!
+//! No timeout discards work that might still succeed: a silent connection and a slow handshake stay
+//! open beside their replacements. So the timeouts can suit a fast network and be harmless on radio.
+
+use crate::Micros;
+
+/// The granularity of all timers.
+pub(crate) const SWEEP_INTERVAL_US: Micros = 20_000;
+
+/// A response is overdue after this time. A connection that is silent for so long after an input is
+/// pinged, one whose ping queues for so long gets no unchanged reports, and a connection attempt
+/// that takes so long is joined by another.
+pub(crate) const OVERDUE_US: Micros = 150_000;
+/// A connection is suspected if its pong takes this much longer than its last round trip.
+pub(crate) const PONG_TIMEOUT_US: Micros = 200_000;
+/// Each device lengthens its group's pong timeout by this much, since the ping queues behind their
+/// inputs.
+pub(crate) const PONG_TIMEOUT_PER_DEVICE_US: Micros = 15;
+/// Bounds the estimate of a round trip, which a partition would inflate.
+pub(crate) const MAX_ROUND_TRIP_US: Micros = 1_000_000;
+/// A suspected connection or a connection attempt is closed after this time.
+pub(crate) const CLOSE_TIMEOUT_US: Micros = 3_000_000;
+
+/// The interval between two attempts on a replica that is not known to be reachable.
+pub(crate) const PROBE_INTERVAL_US: Micros = 25_000;
+/// The mean interval between two attempts on a reachable replica.
+pub(crate) const DIAL_INTERVAL_US: Micros = 125;
+/// A connection that the replica ends or misuses within this time is replaced with backoff, which
+/// doubles from [`PROBE_INTERVAL_US`].
+pub(crate) const STABLE_AFTER_US: Micros = 1_000_000;
+/// The longest backoff from a replica that breaks the protocol.
+pub(crate) const MAX_BACKOFF_US: Micros = 1_600_000;
+/// The longest backoff from one that only ends connections, as a restarting correct replica does.
+pub(crate) const MAX_IO_BACKOFF_US: Micros = 400_000;
+
+/// The time between resends, unless two round trips take longer. A replica that restores its state
+/// drops its pool, and a device that reaches only 3 replicas then depends on the next resend.
+pub(crate) const RESEND_TIMEOUT_US: Micros = 250_000;
+/// A client resends at most one unchanged report per this time and device, which adds a fifth to the
+/// load of an overloaded cluster. Its other inputs have the same budget again.
+pub(crate) const RESEND_BUDGET_PERIOD_US: Micros = 10_000_000;
