@@ -68,8 +68,8 @@ fn verify_proof(config: &ClusterConfig, path: &Path) -> Result<()> {
     let replica = proof.verify(&config.to_cluster())?;
     Ok(writeln!(
         io::stdout(),
-        "Valid: replica {replica} signed conflicting votes in view {}.",
-        proof.first.statement.view()
+        "Valid: replica {replica} signed conflicting statements in tick {}.",
+        proof.first.tick
     )?)
 }
 
@@ -133,8 +133,8 @@ fn write_table(output: &mut impl Write, summary: &ClusterSummary) -> Result<()> 
             ));
         }
         if let Some(proof) = &replica.equivocation {
-            let (view, proof) = (proof.first.statement.view(), serde_json::to_string(proof)?);
-            notes.push(format!("Replica {} signed conflicting votes in view {view}. Proof, for --verify-proof:\n{proof}", replica.replica));
+            let (tick, proof) = (proof.first.tick, serde_json::to_string(proof)?);
+            notes.push(format!("Replica {} signed conflicting statements in tick {tick}. Proof, for --verify-proof:\n{proof}", replica.replica));
         }
     }
     writeln!(

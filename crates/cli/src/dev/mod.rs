@@ -65,7 +65,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             .roster
             .sensor_count
             .div_ceil(CONNECTION_SETS_PER_CLASS),
-        send_interval_us: Some(cluster.view_interval_us / 2),
+        send_interval_us: Some(cluster.tick_interval_us / 2),
         ..LoadConfig::new(
             directory.get_cluster_file(),
             directory.get_provisioning_file(),

@@ -24,8 +24,8 @@ const BLOCKS_PER_TRAIN: u32 = 15;
 const MIN_BLOCK_COUNT: u32 = 64;
 /// Identifiers for trying out a client beside the simulated trains.
 const SPARE_TRAIN_COUNT: u32 = 16;
-/// Every view costs signatures and syncs, and all 7 replicas share this machine.
-const VIEW_INTERVAL_US: u64 = 10_000;
+/// Every tick costs signatures and syncs, and all 7 replicas share this machine.
+const TICK_INTERVAL_US: u64 = 10_000;
 
 /// What must stay the same for the simulated trains to resume where they stand.
 #[derive(Serialize, Deserialize)]
@@ -40,7 +40,7 @@ pub struct LocalCluster {
     pub config: ClusterConfig,
     pub is_new: bool,
     pub train_count: u32,
-    pub view_interval_us: u64,
+    pub tick_interval_us: u64,
     _ports: PortReservations,
     _lock: File,
 }
@@ -70,9 +70,9 @@ impl LocalCluster {
         }
         let first_replica = directory.get_replica_file(ReplicaId::FIRST);
         Ok(Self {
-            view_interval_us: ReplicaConfig::load(&first_replica)?
+            tick_interval_us: ReplicaConfig::load(&first_replica)?
                 .consensus
-                .view_interval_us,
+                .min_tick_interval_us,
             directory,
             config,
             is_new,
@@ -134,7 +134,7 @@ fn create_cluster(
     let config = initialize_cluster(&directory.0, &options)?;
     for replica in ReplicaId::all() {
         ReplicaConfig::edit_file(directory, replica, |config| {
-            config.consensus.view_interval_us = VIEW_INTERVAL_US;
+            config.consensus.min_tick_interval_us = TICK_INTERVAL_US;
             // Seven archives share this disk.
             config.archive.max_mib = Some(128);
         })?;
