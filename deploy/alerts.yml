@@ -1,71 +1,188 @@
-# Prometheus alert rules for one cluster, scraped as job "vumara". docs/operations.md gives the
-# response to each. A faulty replica can report any value under any labels except `instance`, so the
-# rules count instances, not values or series, and a claim about a peer needs 3 of them.
+# Prometheus alert rules. docs/operations.md gives the response to each, and prometheus.yml the
+# jobs and the `cluster` label that they expect.
+#
+# A faulty replica can export any series with any labels, except that Prometheus sets `job`,
+# `cluster` and `instance`. So each rule selects its job and aggregates all other labels away, and
+# a claim about the cluster or a peer counts instances instead of series or values.
 groups:
-  - name: vumara
+  - name: vumara-replicas
     rules:
       - alert: VumaraQuorumLost
-        expr: (count(count by (instance) (vumara_ready == 1)) or vector(0)) < 5
+        expr: >-
+          (count by (cluster) (count by (cluster, instance) (vumara_ready{job="vumara"} == 1))
+          or 0 * count by (cluster) (up{job="vumara"})) < 5
         labels: {severity: critical}
         annotations:
           summary: Only {{ $value }} replicas are ready. Trains may get no answers.
       - alert: VumaraNoFaultMargin
-        expr: count(count by (instance) (vumara_ready == 1)) == 5
+        expr: >-
+          max by (cluster) (vumara_observer_fault_margin{job="vumara-observer"}) <= 0
+          or count by (cluster) (count by (cluster, instance) (vumara_ready{job="vumara"} == 1)) == 5
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: Exactly 5 replicas are ready. One more failure stops the service.
+          summary: One more failure stops the service.
       - alert: VumaraReplicaDown
-        expr: up{job="vumara"} == 0 or vumara_ready != 1
+        expr: >-
+          count by (cluster, instance) (up{job="vumara"})
+          unless count by (cluster, instance) (vumara_ready{job="vumara"} == 1)
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is unreachable or not ready."
-      - alert: VumaraReplicaConvicted
-        expr: count by (peer) (vumara_peer_convicted == 1)
+      - alert: VumaraReplicaIsolated
+        expr: >-
+          count by (cluster, peer) (count by (cluster, peer, instance) (vumara_peer_live{job="vumara", peer=~"[0-6]"} == 0)) >= 3
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Replica {{ $labels.peer }} is not heard by 3 others, whatever it reports itself.
+      - alert: VumaraPeerLinkDown
+        expr: >-
+          count by (cluster, instance, peer) (vumara_peer_live{job="vumara", peer=~"[0-6]"} == 0)
+          unless on (cluster, peer)
+          count by (cluster, peer) (count by (cluster, peer, instance) (vumara_peer_live{job="vumara", peer=~"[0-6]"} == 0)) >= 3
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has no link to replica {{ $labels.peer }}."
+      - alert: VumaraNoDeviceServed
+        expr: >-
+          (count by (cluster) (count by (cluster, instance) (rate(vumara_inputs_total{job="vumara"}[1m]) > 0))
+          or 0 * count by (cluster) (up{job="vumara"})) < 3
+          or (count by (cluster) (count by (cluster, instance) (rate(vumara_device_sent_bytes_total{job="vumara"}[1m]) > 0))
+          or 0 * count by (cluster) (up{job="vumara"})) < 3
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Fewer than 3 replicas receive inputs or send answers.
+      - alert: VumaraOverloaded
+        expr: >-
+          count by (cluster) (count by (cluster, instance) (vumara_overloaded{job="vumara"} == 1
+          or increase(vumara_shed_inputs_total{job="vumara"}[1m]) > 0))
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} replicas have more inputs than they can order."
+      - alert: VumaraClockOffset
+        expr: count by (cluster, instance) (abs(vumara_clock_offset_seconds{job="vumara"}) > 1)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The wall clock of {{ $labels.instance }} differs from the others' by over 1 s.
+      - alert: VumaraReplicaEquivocated
+        expr: >-
+          count by (cluster, peer) (count by (cluster, peer, instance) (vumara_peer_convicted{job="vumara", peer=~"[0-6]"} == 1))
         labels: {severity: critical}
         annotations:
           summary: Replica {{ $labels.peer }} is reported to have signed conflicting votes. `vumara status` verifies the proof.
       - alert: VumaraReplicaOutvoted
-        expr: count by (peer) (count by (peer, instance) (increase(vumara_peer_outvoted_total[5m]) > 0)) >= 3
+        expr: >-
+          count by (cluster, peer) (count by (cluster, peer, instance) (increase(vumara_peer_outvoted_total{job="vumara", peer=~"[0-6]"}[5m]) > 0)) >= 3
         labels: {severity: critical}
         annotations:
           summary: Replica {{ $labels.peer }} computed answers that differ from the majority's.
+      - alert: VumaraInvalidMessages
+        expr: >-
+          count by (cluster, peer) (count by (cluster, peer, instance) (increase(vumara_peer_violations_total{job="vumara", peer=~"[0-6]"}[5m]) > 0)) >= 3
+        labels: {severity: warning}
+        annotations:
+          summary: Replica {{ $labels.peer }} sends messages that no correct replica sends.
       - alert: VumaraExecutionFailed
-        expr: increase(vumara_execution_failures_total[10m]) > 0
+        expr: count by (cluster, instance) (increase(vumara_execution_failures_total{job="vumara"}[10m]) > 0)
         labels: {severity: critical}
         annotations:
           summary: The implementation on {{ $labels.instance }} was vetoed, panicked or diverged.
       - alert: VumaraHistoryLost
-        expr: vumara_alarm{alarm="history_lost"} == 1
+        expr: count by (cluster, instance) (vumara_alarm{job="vumara", alarm="history_lost"} == 1)
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} lost its log, and cannot rejoin until 5 others finalize a batch."
-      - alert: VumaraInvalidMessages
-        expr: count by (peer) (count by (peer, instance) (increase(vumara_peer_violations_total[5m]) > 0)) >= 3
-        labels: {severity: warning}
-        annotations:
-          summary: Replica {{ $labels.peer }} sends messages that no correct replica sends.
-      - alert: VumaraLeaderSkipped
-        expr: count by (peer) (count by (peer, instance) (avg_over_time(vumara_peer_skipped[5m]) > 0.5)) >= 3
-        labels: {severity: warning}
-        annotations:
-          summary: Replica {{ $labels.peer }} is too slow or silent to lead.
       - alert: VumaraCheckpointsStalled
-        expr: changes(vumara_stable_height[5m]) == 0 and vumara_ready == 1
+        expr: >-
+          count by (cluster, instance) (changes(vumara_stable_height{job="vumara"}[5m]) == 0)
+          and count by (cluster, instance) (vumara_ready{job="vumara"} == 1)
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has no new stable checkpoint, so its log cannot be pruned."
       - alert: VumaraSlowDisk
-        expr: histogram_quantile(0.99, rate(vumara_log_sync_seconds_bucket[5m])) > 0.02
+        expr: >-
+          sum by (cluster, instance) (rate(vumara_log_sync_seconds_bucket{job="vumara", le="0.02"}[5m]))
+          < 0.99 * sum by (cluster, instance) (rate(vumara_log_sync_seconds_count{job="vumara"}[5m]))
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: Log syncs on {{ $labels.instance }} take over 20 ms.
+          summary: Over 1% of the log syncs on {{ $labels.instance }} take over 20 ms.
       - alert: VumaraConnectionLimit
-        expr: increase(vumara_device_refusals_total[5m]) > 0
+        expr: count by (cluster, instance) (increase(vumara_device_refusals_total{job="vumara"}[5m]) > 0)
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refuses device connections."
+      - alert: VumaraArchiveFailed
+        expr: count by (cluster, instance) (vumara_alarm{job="vumara", alarm="archive_failed"} == 1)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps no batches for observers."
+      - alert: VumaraLogLinesDropped
+        expr: count by (cluster, instance) (increase(vumara_dropped_log_lines_total{job="vumara"}[5m]) > 0)
+        labels: {severity: warning}
+        annotations:
+          summary: Nothing reads the standard error of {{ $labels.instance }}.
+  - name: vumara-observers
+    rules:
+      - alert: VumaraObserverDown
+        expr: >-
+          up{job="vumara-observer"} == 0
+          or count by (cluster) (up{job="vumara"}) unless count by (cluster) (up{job="vumara-observer"})
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: An observer is unreachable, or the cluster has none.
+      - alert: VumaraAuditStalled
+        expr: changes(vumara_observer_height{job="vumara-observer"}[1m]) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The audit log of {{ $labels.instance }} does not grow.
+      - alert: VumaraAuditFork
+        expr: vumara_observer_forked{job="vumara-observer"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has evidence of two certified histories."
+      - alert: VumaraAuditGap
+        expr: >-
+          vumara_observer_gaps{job="vumara-observer"} > min_over_time(vumara_observer_gaps{job="vumara-observer"}[1d])
+          or vumara_observer_gaps{job="vumara-observer"} > 0 unless vumara_observer_gaps{job="vumara-observer"} offset 1d
+        labels: {severity: critical}
+        annotations:
+          summary: The audit log of {{ $labels.instance }} has a new gap.
+      - alert: VumaraAuditSpaceLow
+        expr: vumara_observer_space_low{job="vumara-observer"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot keep its audit log up to the age limit."
+      - alert: VumaraBatchTimeWrong
+        expr: vumara_observer_labels_disputed{job="vumara-observer"} == 1
+        labels: {severity: warning}
+        annotations:
+          summary: Batch times disagree with the clock of {{ $labels.instance }}.
+      - alert: VumaraSensorsSilent
+        expr: >-
+          max by (cluster) (vumara_observer_sensors{job="vumara-observer"})
+          - max by (cluster) (vumara_observer_active_sensors{job="vumara-observer"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} sensors have no recent report, so their blocks cannot be granted."
+      - alert: VumaraDevicesUnserved
+        expr: >-
+          max by (cluster) (vumara_observer_active_sensors{job="vumara-observer"})
+          < 0.9 * max by (cluster) (max_over_time(vumara_observer_active_sensors{job="vumara-observer"}[10m]))
+          or max by (cluster) (vumara_observer_active_trains{job="vumara-observer"})
+          < 0.9 * max by (cluster) (max_over_time(vumara_observer_active_trains{job="vumara-observer"}[2m]))
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Over 10% of the sensors or trains are no longer served.

@@ -2,8 +2,6 @@
 
 #![no_main]
 
-use std::time::Duration;
-
 use vumara_authority::BlockId;
 use vumara_execution::Implementation;
 use vumara_fuzz::fixture::{self, GENESIS};
@@ -17,10 +15,6 @@ use vumara_protocol::{Batch, Statement};
 
 /// The heights of the snapshots of the two segments.
 const START_HEIGHTS: [u64; 2] = [0, 2];
-const RETENTION: Retention = Retention {
-    max_bytes: u64::MAX,
-    max_age: Duration::MAX,
-};
 
 /// Returns the number of batches that a replay verified. A step appends a record with a valid
 /// checksum to a segment, or else its bytes unchanged.
@@ -51,7 +45,7 @@ fn replay_steps(data: &[u8]) -> Option<u64> {
         let _ = log.find_holder(BlockId(1), None);
         log.export_events(Interval::ALL, EventFilter::default(), |_| Ok(()))
     });
-    let _ = LogWriter::open(directory.path(), &config, RETENTION);
+    let _ = LogWriter::open(directory.path(), &config, Retention::UNLIMITED);
     let summary = summary.ok()?;
     // The fuzzer cannot sign, so only batches of the seed may verify.
     assert!(summary.last_batch.height <= 5, "{summary:?}");
@@ -85,11 +79,10 @@ fn list_seeds() -> Vec<Vec<u8>> {
             },
             previous_end: (index > 0).then(|| runs[0].finalization.clone()),
         };
-        for record in [
-            &encode_value(&header),
-            &image.bytes,
-            &encode_value(&runs[index]),
-        ] {
+        let mut run = Vec::new();
+        vumara_service::encode_run(&mut run, &runs[index].batches, &runs[index].finalization)
+            .unwrap();
+        for record in [&encode_value(&header), &image.bytes, &run] {
             seed.extend(encode_step(index as u8, record));
         }
     }

@@ -27,6 +27,7 @@ fn run_recovery(data: &[u8]) -> String {
     let options = RecoveryOptions {
         survivors: vec![path.to_owned()],
         epoch: None,
+        audit_tail: None,
         accepts_data_loss: true,
     };
     recover_cluster(&config, &options, path)

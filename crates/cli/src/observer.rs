@@ -16,6 +16,8 @@ use crate::arguments::ClusterArgument;
 pub const DEFAULT_ADDRESS: SocketAddr =
     SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 7480);
 const SECONDS_PER_DAY: u64 = 86_400;
+/// Several scrapes, so that the alert precedes the first early deletion.
+const MIN_ALARM_DURATION: Duration = Duration::from_secs(60);
 
 /// The arguments that `observer` and `audit` share.
 #[derive(clap::Args)]
@@ -55,9 +57,9 @@ pub struct Arguments {
     /// A DNS name under which browsers may reach the dashboard. Repeatable
     #[arg(long, value_name = "NAME")]
     allowed_host: Vec<String>,
-    /// Delete the oldest segments while the log is larger than this
-    #[arg(long, value_name = "MIB", default_value_t = 32_768, value_parser = clap::value_parser!(u32).range(1..))]
-    max_log_mib: u32,
+    /// Raise an alarm at 75% of this size, and delete segments above it even before their age limit [default: no limit]
+    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..))]
+    max_log_mib: Option<u32>,
     /// Delete segments that are older than this
     #[arg(long, value_name = "DAYS", default_value_t = 90, value_parser = clap::value_parser!(u32).range(1..))]
     max_log_age_days: u32,
@@ -83,7 +85,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
             .context("an observer needs a key from `vumara keys issue --observer`")?,
         log_directory,
         retention: Retention {
-            max_bytes: u64::from(arguments.max_log_mib) << 20,
+            max_bytes: arguments
+                .max_log_mib
+                .map_or(u64::MAX, |mib| u64::from(mib) << 20),
+            min_alarm_duration: MIN_ALARM_DURATION,
             max_age: Duration::from_secs(u64::from(arguments.max_log_age_days) * SECONDS_PER_DAY),
         },
         implementation: arguments.log.implementation,

@@ -1,11 +1,14 @@
 //! `vumara recover`
 
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
+use vumara_config::ClusterConfig;
+use vumara_execution::Implementation;
+use vumara_observer::audit::AuditLog;
 use vumara_protocol::MATCH_QUORUM;
-use vumara_server::{RecoveryOptions, RecoveryReport, recover_cluster};
+use vumara_server::{AuditTail, RecoveryOptions, RecoveryReport, recover_cluster};
 
 use crate::arguments::ClusterArgument;
 
@@ -14,8 +17,11 @@ pub struct Arguments {
     #[command(flatten)]
     cluster: ClusterArgument,
     /// The data directories of stopped replicas, including damaged ones. They are only read
-    #[arg(value_name = "DATA_DIRECTORY", required = true)]
+    #[arg(value_name = "DATA_DIRECTORY", required_unless_present = "audit_log")]
     survivors: Vec<PathBuf>,
+    /// An observer's audit log, which may be newer than every survivor. It is only read
+    #[arg(long, value_name = "PATH")]
+    audit_log: Option<PathBuf>,
     /// The directory to create, with the new cluster file, genesis and data directories
     #[arg(long, value_name = "DIRECTORY")]
     output: PathBuf,
@@ -28,17 +34,41 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
+    let config = arguments.cluster.load_config()?;
+    let has_survivors = !arguments.survivors.is_empty();
     let options = RecoveryOptions {
+        audit_tail: (arguments
+            .audit_log
+            .map(|path| read_audit_tail(&path, &config, has_survivors)))
+        .transpose()?,
         survivors: arguments.survivors,
         epoch: arguments.epoch,
         accepts_data_loss: arguments.accept_data_loss,
     };
-    let report = recover_cluster(
-        &arguments.cluster.load_config()?,
-        &options,
-        &arguments.output,
-    )?;
-    Ok(write_report(&mut io::stdout().lock(), &report)?)
+    let report = recover_cluster(&config, &options, &arguments.output)?;
+    let output = &mut io::stdout().lock();
+    if let Some(tail) = &options.audit_tail {
+        writeln!(
+            output,
+            "The audit log ends at height {}.\n",
+            tail.get_last_batch().height
+        )?;
+    }
+    Ok(write_report(output, &report)?)
+}
+
+fn read_audit_tail(path: &Path, config: &ClusterConfig, has_survivors: bool) -> Result<AuditTail> {
+    // Reading executes nothing, so any implementation will do.
+    let log = AuditLog::open(path, config, Implementation::list_all().remove(0))?;
+    match &log.fork {
+        Some(fork) if has_survivors => {
+            bail!("{fork}: recover from either the audit log or the data directories")
+        }
+        Some(fork) => eprintln!("warning: {fork}: the answers of the other history are lost"),
+        None => {}
+    }
+    let (snapshot, batches) = log.read_tail()?;
+    Ok(AuditTail { snapshot, batches })
 }
 
 fn write_report(output: &mut impl Write, report: &RecoveryReport) -> io::Result<()> {

@@ -4,28 +4,16 @@ mod support;
 
 use std::fs;
 use std::net::TcpStream;
-use std::process::{Command, Stdio};
 
 use serde_json::Value;
-use support::{
-    BINARY, GRANTED_PATH, LocalCluster, TIMEOUT, assert_refused, run_vumara, wait_until,
-};
+use support::{GRANTED_PATH, LocalCluster, TIMEOUT, assert_refused, run_vumara, wait_until};
 use vumara_authority::{Layout, Request};
 use vumara_config::{ClusterConfig, ObserverKeys, Visibility, write_toml};
 use vumara_execution::Implementation;
-use vumara_launcher::{ChildProcess, Signal};
+use vumara_launcher::Signal;
 use vumara_protocol::{Answer, AnswerCertificate, ReplicaId, SigningKey};
 use vumara_service::Alarm;
 use vumara_service::follower::FollowerClient;
-
-fn start_observer(cluster: &LocalCluster) -> ChildProcess {
-    let mut command = Command::new(BINARY);
-    command
-        .args(["observer", "--listen=127.0.0.1:0", "--cluster"])
-        .arg(&cluster.directory.0)
-        .stdout(Stdio::null());
-    ChildProcess::spawn(command, &cluster.directory.0.join("observer.log"), &[]).unwrap()
-}
 
 fn run_audit(cluster: &LocalCluster, arguments: &[&str]) -> std::process::Output {
     run_vumara(
@@ -46,14 +34,6 @@ fn collect_lines<T: serde::de::DeserializeOwned>(
         .collect()
 }
 
-fn wait_for_height(cluster: &LocalCluster, height: u64) {
-    wait_until("the audit log reaches the height", || {
-        let output = run_audit(cluster, &["verify", "--json"]);
-        let summary: Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
-        summary["last_batch"]["height"].as_u64() >= Some(height)
-    });
-}
-
 /// Alternately releases and requests the last 2 blocks of the granted path, and ends with the release.
 fn collect_certificates(cluster: &LocalCluster) -> Vec<AnswerCertificate> {
     cluster.grant_path();
@@ -71,15 +51,15 @@ fn collect_certificates(cluster: &LocalCluster) -> Vec<AnswerCertificate> {
 #[test]
 fn every_implementation_replays_the_answers_that_the_train_received() {
     let mut cluster = LocalCluster::create();
-    let observer = start_observer(&cluster);
+    let observer = cluster.start_observer();
     cluster.start_replicas(0..7);
     let mut certificates = collect_certificates(&cluster);
-    wait_for_height(&cluster, certificates[5].answer.height);
+    cluster.wait_for_audit_height(certificates[5].answer.height);
     drop(observer);
     cluster.stop_replica(0, Signal::KILL);
     certificates.extend(collect_certificates(&cluster));
-    let mut observer = start_observer(&cluster);
-    wait_for_height(&cluster, certificates[11].answer.height + 1);
+    let mut observer = cluster.start_observer();
+    cluster.wait_for_audit_height(certificates[11].answer.height + 1);
     observer.send_signal(Signal::TERM);
     wait_until("the observer exits", || observer.poll_exit().is_some());
     assert!(observer.poll_exit().unwrap().success());
@@ -116,6 +96,10 @@ fn every_implementation_replays_the_answers_that_the_train_received() {
     }
     let events: Vec<Value> = collect_lines(&cluster, &["export", "--train=0", "--from", &held_ms]);
     assert!(events.iter().any(|event| event["released"][0] == *name));
+    assert_refused(
+        &run_audit(&cluster, &["export", "--to=2200-01-01T00:00:00Z"]),
+        &["incomplete", "ends with height"],
+    );
     assert_refused(
         &run_audit(&cluster, &["export", "--train=2"]),
         &["train_count=2"],
@@ -166,8 +150,8 @@ fn every_implementation_replays_the_answers_that_the_train_received() {
 
 /// Runs an observer, stops it until every replica has pruned its next batch, and runs it again.
 fn interrupt_observer(cluster: &LocalCluster) {
-    let observer = start_observer(cluster);
-    wait_for_height(cluster, 1);
+    let observer = cluster.start_observer();
+    cluster.wait_for_audit_height(1);
     drop(observer);
     let summary: Vec<Value> = collect_lines(cluster, &["verify", "--json", "--allow-gaps"]);
     let mut height = summary[0]["last_batch"]["height"].as_u64().unwrap();
@@ -183,8 +167,8 @@ fn interrupt_observer(cluster: &LocalCluster) {
             .node
             .final_height;
     }
-    let _observer = start_observer(cluster);
-    wait_for_height(cluster, height);
+    let _observer = cluster.start_observer();
+    cluster.wait_for_audit_height(height);
 }
 
 #[test]
@@ -215,7 +199,17 @@ fn ordering_continues_without_an_archive_and_the_gap_is_reported() {
     interrupt_observer(&cluster);
     assert_refused(&run_audit(&cluster, &["verify"]), &["lacks heights"]);
     let summary: Vec<Value> = collect_lines(&cluster, &["verify", "--json", "--allow-gaps"]);
-    assert!(summary[0]["gaps"][0]["first_height"].is_u64());
+    let gap = &summary[0]["gaps"][0];
+    let bounds = [
+        format!("--from-height={}", gap["first_height"]),
+        format!("--to-height={}", gap["last_height"]),
+    ];
+    for command in ["export", "replay"] {
+        assert_refused(
+            &run_audit(&cluster, &[command, &bounds[0], &bounds[1]]),
+            &["lacks heights"],
+        );
+    }
 }
 
 #[test]
@@ -269,7 +263,7 @@ fn only_issued_keys_are_admitted_and_keyless_connections_lock_nobody_out() {
 #[test]
 fn an_edited_public_key_is_refused_and_public_files_are_separate_copies() {
     let cluster = LocalCluster::create();
-    let observer = start_observer(&cluster);
+    let observer = cluster.start_observer();
     wait_until("the observer has opened its log", || {
         cluster
             .directory

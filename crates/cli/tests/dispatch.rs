@@ -147,7 +147,12 @@ fn restrictions_apply_and_survive_a_restart_of_all_replicas() {
 
     let list = assert_output(&cluster, "list", 0, "39: stop of train 0");
     assert_eq!(list.matches("by dispatcher").count(), 34);
-    assert_output(&cluster, "show-restriction 2", 0, "in force\n  B1\n  B2\n");
+    assert_output(
+        &cluster,
+        "show-restriction 2",
+        0,
+        "after the order\n  B1\n  B2\n",
+    );
     assert_output(&cluster, "show-train 0", 0, "Holds, rear first  B0 B1 B2\n");
     let block = &query_results(&cluster, "show-block B2")[0];
     assert_eq!(block["block_names"], json!({"2": "B2"}));
@@ -303,4 +308,47 @@ fn invalid_arguments_are_refused_before_connecting() {
     ] {
         assert_refused(&run_dispatch(&cluster, line), &[expected]);
     }
+}
+
+#[test]
+fn only_clear_track_is_in_force_and_a_stop_states_its_delay() {
+    let cluster = LocalCluster::start();
+    assert_output(
+        &cluster,
+        "close --id 1 B1",
+        0,
+        "NOT PROTECTED: block B1 has no valid report",
+    );
+    let keys = vumara_config::read_device_keys(
+        &cluster.directory.get_sensor_key_file(),
+        cluster.config.cluster_id,
+    )
+    .unwrap();
+    let mut sensors =
+        vumara_client::SensorClient::new(&cluster.create_service_config(), keys).unwrap();
+    for (state, expected) in [
+        (
+            vumara_authority::SensorState::Occupied,
+            "NOT PROTECTED: block B1 is occupied",
+        ),
+        (vumara_authority::SensorState::Clear, ", in force"),
+    ] {
+        wait_until(expected, || {
+            sensors
+                .set_state(vumara_authority::BlockId(1), state)
+                .unwrap();
+            sensors
+                .run_for(std::time::Duration::from_millis(10))
+                .unwrap();
+            sensors.wait_until_acknowledged(support::TIMEOUT).unwrap();
+            assert_output(&cluster, "show-restriction 1", 0, "").contains(expected)
+        });
+    }
+    assert_output(&cluster, "list", 0, "NOT CHECKED");
+    assert_eq!(
+        query_results(&cluster, "close B2")[0]["track"]["state"],
+        "unknown"
+    );
+    let text = assert_output(&cluster, "stop-all", 0, "may go on for 20 s");
+    assert!(!text.contains("in force"), "{text}");
 }

@@ -369,3 +369,62 @@ fn a_running_train_reopens_a_session_that_the_cluster_has_lost() {
     let outcome = train.send_request(&request, TIMEOUT).unwrap().reply.outcome;
     assert_eq!(outcome, Outcome::Refused(RequestRefusal::NotRegistered));
 }
+
+/// Runs the `sh` block of the manual's recovery procedure that contains `text`, with `N` set.
+fn run_documented_commands(cluster: &LocalCluster, text: &str, replica_index: usize) {
+    let manual = include_str!("../../../docs/operations.md");
+    let mut blocks =
+        (manual.split("```sh\n").skip(1)).map(|rest| rest.split("```").next().unwrap());
+    let script = blocks.find(|block| block.contains(text)).unwrap();
+    let output = std::process::Command::new("sh")
+        .args([
+            "-ec",
+            &format!("vumara() {{ \"$BINARY\" \"$@\"; }}\n{script}"),
+        ])
+        .env("BINARY", support::BINARY)
+        .env("N", replica_index.to_string())
+        .current_dir(&cluster.directory.0)
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{script}: {output:?}");
+}
+
+#[test]
+fn an_audit_log_that_is_newer_than_every_disk_is_recovered_by_the_documented_commands() {
+    let mut cluster = LocalCluster::start();
+    let _observer = cluster.start_observer();
+    for index in [5, 6] {
+        cluster.stop_replica(index, Signal::KILL);
+    }
+    cluster.grant_path();
+    let request = Request::Move {
+        path: GRANTED_PATH.into(),
+        marks: 0b111,
+    };
+    let granted = cluster
+        .connect_train()
+        .send_request(&request, TIMEOUT)
+        .unwrap();
+    cluster.wait_for_audit_height(granted.certificate.answer.height);
+    for index in 0..5 {
+        cluster.stop_replica(index, Signal::KILL);
+        fs::remove_dir_all(cluster.get_replica_path(index, "data")).unwrap();
+    }
+    let output = run_recover(&cluster, &[], &["--audit-log=audit", "--output=log-only"]);
+    assert!(output.status.success(), "{output:?}");
+
+    run_documented_commands(&cluster, "vumara recover", 0);
+    (0..7).for_each(|index| run_documented_commands(&cluster, "mv replica-$N", index));
+    run_documented_commands(&cluster, "mkdir epoch-0", 0);
+    cluster.config = ClusterConfig::load(&cluster.directory.0).unwrap();
+    cluster.start_replicas(0..7);
+    let train = vumara_authority::TrainId(0);
+    let CommandReply::Train { record, .. } =
+        send_command(&cluster, 0, &Command::ShowTrain { train })
+    else {
+        panic!("expected a train record");
+    };
+    assert_eq!(record.path, GRANTED_PATH);
+    cluster.wait_for_audit_height(cluster.config.genesis.batch.height + 1);
+    run_documented_commands(&cluster, "lift 4000000002", 0);
+}

@@ -245,7 +245,18 @@ fn every_metric_in_the_alert_rules_exists() {
     let metrics = fetch_page(&cluster, 0, "/metrics");
     let words = include_str!("../../../deploy/alerts.yml")
         .split(|character: char| !character.is_alphanumeric() && character != '_');
-    let names: Vec<_> = words.filter(|word| word.starts_with("vumara_")).collect();
+    let other_metrics = [
+        "vumara_observer_",
+        "vumara_overloaded",
+        "vumara_shed_inputs_total",
+    ];
+    let names: Vec<_> = words
+        .filter(|word| {
+            word.starts_with("vumara_")
+                && !other_metrics.iter().any(|prefix| word.starts_with(prefix))
+        })
+        .collect();
+    assert!(metrics.contains(r#"vumara_log_sync_seconds_bucket{le="0.02"}"#));
     assert!(!names.is_empty());
     for name in names {
         assert!(

@@ -16,6 +16,7 @@ mod dashboard;
 mod evidence;
 mod follower;
 pub mod log;
+mod metrics;
 mod process;
 mod time;
 

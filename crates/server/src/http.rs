@@ -9,6 +9,7 @@ use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::{Method, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
+use vumara_service::OPEN_METRICS;
 
 use crate::metrics::Metrics;
 use crate::status::StatusBoard;
@@ -20,7 +21,6 @@ const MAX_HEADER_BYTES: usize = 16 << 10;
 /// `/livez` fails once the ordering thread has been blocked for this long.
 const MAX_NODE_AGE_MS: u64 = 10_000;
 const PLAIN_TEXT: &str = "text/plain; charset=utf-8";
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 pub(crate) async fn serve_http(
     stream: TcpStream,

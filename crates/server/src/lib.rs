@@ -36,7 +36,9 @@ mod timer;
 
 pub use archive::ArchiveSettings;
 pub use config::{DeviceSettings, ListenAddresses, ReplicaConfig};
-pub use disaster_recovery::{RecoveryOptions, RecoveryReport, SurvivorReport, recover_cluster};
+pub use disaster_recovery::{
+    AuditTail, RecoveryOptions, RecoveryReport, SurvivorReport, recover_cluster,
+};
 pub use hooks::{DeviceContext, DeviceInterceptor, Hooks, PeerContext, PeerInterceptor};
 pub use init::{InitOptions, assign_implementations, initialize_cluster};
 pub use persistence::{StoredState, get_storage_identity, read_data_directory};

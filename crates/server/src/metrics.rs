@@ -49,7 +49,8 @@ impl Default for Metrics {
             log_bytes: Gauge::default(),
             archive_bytes: Gauge::default(),
             archive_failed: Gauge::default(),
-            log_sync_seconds: create_histogram(0.000_125),
+            // One bound is the 20 ms of the alert for a slow disk.
+            log_sync_seconds: create_histogram(0.02 / 128.0),
             execution_seconds: create_histogram(0.000_025),
             snapshot_seconds: create_histogram(0.004),
         }
@@ -204,6 +205,11 @@ fn register_status_metrics(registry: &mut Registry, status: &ReplicaStatus) {
             "final_age_seconds",
             "Time since a batch became final",
             (node.final_age_ms + status.node_age_ms) as f64 / 1e3,
+        ),
+        (
+            "clock_offset_seconds",
+            "How far the wall clock is ahead of the other replicas' median",
+            node.clock_offset_ms as f64 / 1e3,
         ),
         (
             "view_timeout_seconds",

@@ -14,6 +14,8 @@ use crate::metrics::Metrics;
 
 /// The deadline that the service promises to trains.
 const MAX_FINAL_AGE_MS: u64 = 1_000;
+/// Half of the tolerance beyond which observers dispute batch times.
+const MAX_CLOCK_OFFSET_MS: u64 = 1_000;
 /// A link that is redialled or merely slow is silent for less.
 const PEER_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -84,6 +86,7 @@ impl StatusBoard {
             Alarm::ExecutionFailed => node.execution_alarm.is_some(),
             Alarm::PeerLinkDown => !disconnected_peers.is_empty(),
             Alarm::ArchiveFailed => self.metrics.archive_failed.get() != 0,
+            Alarm::ClockOffset => node.clock_offset_ms.unsigned_abs() > MAX_CLOCK_OFFSET_MS,
             Alarm::ConnectionLimit => device_connection_count >= self.max_connection_count as u64,
         };
         let is_replying =

@@ -112,3 +112,29 @@ fn broken_links_reduce_the_margin_and_a_liar_excludes_only_itself() {
     let summary = summarize_reports(&cluster, &reports, None);
     assert_eq!((summary.healthy_count, summary.fault_margin), (7, 0));
 }
+
+#[test]
+fn a_clock_offset_in_either_direction_raises_an_alarm() {
+    let cluster = TestCluster::create();
+    let ReplicaStatus {
+        replica, mut node, ..
+    } = create_reports(&cluster).remove(0);
+    let board = StatusBoard::new(
+        cluster.config.clone(),
+        replica,
+        1,
+        node.clone(),
+        Arc::default(),
+    );
+    for (offset_ms, expected) in [(1_000, false), (1_001, true), (-5_000, true)] {
+        node.clock_offset_ms = offset_ms;
+        board.publish_node_status(node.clone());
+        assert_eq!(
+            board
+                .get_status()
+                .alarms
+                .contains(&crate::Alarm::ClockOffset),
+            expected
+        );
+    }
+}

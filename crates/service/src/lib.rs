@@ -17,3 +17,6 @@ pub use run_codec::{decode_run, encode_run};
 pub use status::{Alarm, ReplicaStatus, fetch_status};
 pub use summary::{ClusterSummary, ReplicaSummary};
 pub use system::{disable_core_dumps, read_available_bytes};
+
+/// The content type of `/metrics`.
+pub const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";

@@ -26,17 +26,20 @@ pub enum Alarm {
     PeerLinkDown,
     /// The replica cannot write the archive, from which observers fill gaps.
     ArchiveFailed,
+    /// The replica's wall clock is over 1 s from the median of the live replicas'.
+    ClockOffset,
 }
 
 impl Alarm {
     /// Every alarm.
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::NoQuorum,
         Self::HistoryLost,
         Self::ExecutionFailed,
         Self::ConnectionLimit,
         Self::PeerLinkDown,
         Self::ArchiveFailed,
+        Self::ClockOffset,
     ];
 
     /// Returns the name in JSON, metrics and logs.
@@ -48,6 +51,7 @@ impl Alarm {
             Self::ConnectionLimit => "connection_limit",
             Self::PeerLinkDown => "peer_link_down",
             Self::ArchiveFailed => "archive_failed",
+            Self::ClockOffset => "clock_offset",
         }
     }
 }

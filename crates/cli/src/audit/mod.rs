@@ -6,18 +6,16 @@ use std::fs;
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use vumara_authority::{BlockId, TrainId};
 use vumara_config::ClusterConfig;
-use vumara_observer::audit::{
-    AuditLog, EventFilter, Interval, ReplaySummary, Step, describe_answer,
-};
+use vumara_observer::audit::{AuditLog, EventFilter, Interval, Step, describe_answer};
 use vumara_observer::parse_time;
 use vumara_protocol::AnswerCertificate;
 
 use crate::arguments::ClusterArgument;
 use crate::observer::LogArguments;
-use output::{describe_batch, write_holder, write_json, write_summary};
+use output::{write_holder, write_json, write_summary};
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
@@ -49,6 +47,9 @@ pub enum Arguments {
         /// RFC 3339 with an offset, or Unix milliseconds [default: the end of the log]
         #[arg(long, value_name = "TIME", value_parser = parse_time)]
         at: Option<u64>,
+        /// After the batch at this height, whatever the clocks were
+        #[arg(long, value_name = "N", conflicts_with = "at")]
+        height: Option<u64>,
         /// Print JSON
         #[arg(long)]
         json: bool,
@@ -86,6 +87,15 @@ pub struct IntervalArguments {
     /// The latest batch time
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     to: Option<u64>,
+    /// The lowest height
+    #[arg(long, value_name = "N", conflicts_with_all = ["from", "to"])]
+    from_height: Option<u64>,
+    /// The greatest height
+    #[arg(long, value_name = "N", conflicts_with_all = ["from", "to"])]
+    to_height: Option<u64>,
+    /// Succeed even if the log does not cover the whole interval
+    #[arg(long)]
+    allow_gaps: bool,
 }
 
 impl IntervalArguments {
@@ -93,32 +103,26 @@ impl IntervalArguments {
         Interval {
             from_ms: self.from.unwrap_or(Interval::ALL.from_ms),
             to_ms: self.to.unwrap_or(Interval::ALL.to_ms),
+            from_height: self.from_height.unwrap_or(Interval::ALL.from_height),
+            to_height: self.to_height.unwrap_or(Interval::ALL.to_height),
         }
     }
+}
 
-    /// Warns about each part of the interval that the output does not cover.
-    fn print_warnings(&self, summary: &ReplaySummary) {
-        let (first_batch, last_batch) = (summary.first_batch, summary.last_batch);
-        if (self.from.or(self.to)).is_some_and(|time_ms| time_ms <= first_batch.time_ms) {
-            eprintln!(
-                "warning: the log starts after {}",
-                describe_batch(first_batch)
-            );
-        }
-        for gap in summary
-            .gaps
-            .iter()
-            .filter(|gap| gap.to_time_ms >= self.to_interval().from_ms)
-        {
-            eprintln!("warning: the log lacks {gap}");
-        }
-        if self.from.or(self.to).is_some() && !summary.has_later_batch {
-            eprintln!(
-                "warning: the output ends with {}",
-                describe_batch(last_batch)
-            );
-        }
+/// Fails unless the output that was written is a complete answer from the only history.
+fn check_completeness(log: &AuditLog, omissions: &[String], allows_gaps: bool) -> Result<()> {
+    if let Some(fork) = &log.fork {
+        bail!("{fork}");
     }
+    ensure!(
+        allows_gaps || omissions.is_empty(),
+        "the output is authentic but incomplete: {}",
+        omissions.join("; ")
+    );
+    omissions
+        .iter()
+        .for_each(|omission| eprintln!("warning: {omission}"));
+    Ok(())
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -129,16 +133,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
             allow_gaps,
             json,
         } => {
-            let summary = open_log(&log)?.replay(Interval::ALL, |_| Ok(()))?;
+            let (implementation, log) = (log.implementation.name(), open_log(&log)?);
+            let summary = log.replay(Interval::ALL, |_| Ok(()))?;
             match json {
                 true => write_json(output, &summary)?,
-                false => write_summary(output, &summary, log.implementation.name())?,
+                false => write_summary(output, &summary, implementation)?,
             }
-            ensure!(
-                allow_gaps || summary.gaps.is_empty(),
-                "the log is authentic, but lacks {}",
-                summary.gaps[0]
-            );
+            check_completeness(&log, &summary.omissions, allow_gaps)?;
         }
         Arguments::VerifyCertificate { cluster, file } => {
             verify_certificates(output, &cluster.load_config()?, &file)
@@ -148,14 +149,20 @@ pub fn run(arguments: Arguments) -> Result<()> {
             log,
             block,
             at,
+            height,
             json,
         } => {
             let log = open_log(&log)?;
-            let report = log.find_holder(find_block(&log, &block)?, at)?;
+            let block = find_block(&log, &block)?;
+            let report = match height {
+                Some(height) => log.find_holder_at_height(block, height),
+                None => log.find_holder(block, at),
+            }?;
             match json {
                 true => write_json(output, &report)?,
                 false => write_holder(output, &report)?,
             }
+            check_completeness(&log, &[], false)?;
         }
         Arguments::Export {
             log,
@@ -180,17 +187,17 @@ pub fn run(arguments: Arguments) -> Result<()> {
             let summary = log.export_events(interval.to_interval(), filter, |event| {
                 write_json(output, event)
             })?;
-            interval.print_warnings(&summary);
+            check_completeness(&log, &summary.omissions, interval.allow_gaps)?;
         }
         Arguments::Replay { log, interval } => {
-            let times = interval.to_interval();
-            let summary = open_log(&log)?.replay(times, |step| match step {
-                Step::Executed(executed) if times.contains(executed.batch.time_ms) => {
+            let (log, bounds) = (open_log(&log)?, interval.to_interval());
+            let summary = log.replay(bounds, |step| match step {
+                Step::Executed(executed) if log.is_within(executed.batch.into(), bounds) => {
                     (executed.iter_answers()).try_for_each(|(_, answer)| write_json(output, answer))
                 }
                 _ => Ok(()),
             })?;
-            interval.print_warnings(&summary);
+            check_completeness(&log, &summary.omissions, interval.allow_gaps)?;
         }
     }
     Ok(output.flush()?)

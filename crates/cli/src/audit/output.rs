@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 use serde::Serialize;
-use vumara_authority::{BlockRecord, Request, Restriction};
+use vumara_authority::{BlockRecord, Command, Request, Restriction};
 use vumara_observer::audit::{Event, EventDetail, HolderReport, ReplaySummary};
 use vumara_observer::format_time;
 use vumara_protocol::BatchId;
@@ -14,7 +14,7 @@ pub fn write_json(output: &mut impl Write, value: &impl Serialize) -> Result<()>
     Ok(writeln!(output)?)
 }
 
-pub fn describe_batch(batch: BatchId) -> String {
+fn describe_batch(batch: BatchId) -> String {
     match batch.height {
         0 => "genesis".to_owned(),
         height => format!("height {height} ({})", format_time(batch.time_ms)),
@@ -39,6 +39,9 @@ pub fn write_summary(
     )?;
     for gap in &summary.gaps {
         writeln!(output, "Gap: {gap}")?;
+    }
+    for range in &summary.disputed_labels {
+        writeln!(output, "Disputed times: {range}")?;
     }
     if let byte_count @ 1.. = summary.incomplete_byte_count {
         writeln!(
@@ -71,6 +74,16 @@ fn describe_event(event: &Event) -> String {
         EventDetail::Request { train, .. } | EventDetail::Session { train, .. } => {
             format!("train {} requested a path", train.0)
         }
+        EventDetail::Command {
+            dispatcher,
+            command: Command::PermitOnSight { train, .. },
+            ..
+        } => {
+            format!(
+                "dispatcher {} permitted train {} on sight",
+                dispatcher.0, train.0
+            )
+        }
         EventDetail::Command { dispatcher, .. } => {
             format!("dispatcher {} confirmed the holder's removal", dispatcher.0)
         }
@@ -79,8 +92,13 @@ fn describe_event(event: &Event) -> String {
     let effects: String = (effects.filter(|(_, names)| !names.is_empty()))
         .map(|(effect, names)| format!("; {effect} {names:?}"))
         .collect();
+    let dispute = if event.is_time_disputed {
+        ", by wrong clocks"
+    } else {
+        ""
+    };
     format!(
-        "height {} ({}): {action}{effects}",
+        "height {} ({}{dispute}): {action}{effects}",
         event.height, event.time
     )
 }
@@ -89,7 +107,10 @@ pub fn write_holder(output: &mut impl Write, report: &HolderReport) -> io::Resul
     let holder = report
         .holder
         .map_or("no train".to_owned(), |train| format!("train {}", train.0));
-    let batch = describe_batch(report.batch);
+    let batch = match report.is_time_disputed {
+        true => format!("height {}, when the clocks were wrong", report.batch.height),
+        false => describe_batch(report.batch),
+    };
     writeln!(
         output,
         "Block {:?} was held by {holder} at {batch}.",
@@ -115,14 +136,18 @@ pub fn write_holder(output: &mut impl Write, report: &HolderReport) -> io::Resul
         )?;
     }
     let events = [
-        ("Last release:", &report.release),
-        ("Before grant:", &report.report),
-        ("Grant:", &report.grant),
+        ("Last release:", report.release.as_slice()),
+        ("Before grant:", report.report.as_slice()),
+        ("Permit:", &report.permit),
+        ("Grant:", report.grant.as_slice()),
     ];
-    for (label, event) in events {
-        if let Some(event) = event {
+    for (label, events) in events {
+        for event in events {
             writeln!(output, "  {label:<13} {}", describe_event(event))?;
         }
+    }
+    if report.is_on_sight {
+        writeln!(output, "  The grant was on sight, without a valid report.")?;
     }
     if report.holder.is_some() && report.grant.is_none() {
         let start = describe_batch(report.searched_from);

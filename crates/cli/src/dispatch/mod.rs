@@ -1,6 +1,7 @@
 //! `vumara dispatch`
 
 mod action;
+mod closure;
 mod output;
 mod selection;
 mod session;
@@ -112,7 +113,14 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     // Output follows the last command, so that a closed pipe cannot leave an area half stopped.
     let mut session = Session::new(client, timeout);
     let failure = session.execute_plan(&plan).err();
-    let exchanges = session.into_exchanges();
+    let exchanges = session.take_exchanges();
+    let track_states: Vec<_> = (exchanges.iter())
+        .map(|exchange| {
+            failure
+                .is_none()
+                .then(|| closure::check_closure(&mut session, exchange))?
+        })
+        .collect();
     let status = (exchanges.iter())
         .map(|exchange| Status::from_reply(&exchange.reply))
         .chain(failure.as_ref().map(|_| Status::Unknown))
@@ -121,6 +129,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         status,
         plan: &plan,
         exchanges: &exchanges,
+        track_states: &track_states,
+        permission_lifetime_ms: config.parameters.permission_lifetime_ms,
         layout: layout.as_deref(),
     };
     let text = match arguments.json {

@@ -11,6 +11,7 @@ use vumara_observer::audit::get_restricted_blocks;
 
 use super::Status;
 use super::action::Plan;
+use super::closure::TrackState;
 use super::session::Exchange;
 
 /// A confirmation names this many blocks. `show-restriction` names all.
@@ -20,35 +21,45 @@ pub struct Report<'a> {
     pub status: Status,
     pub plan: &'a Plan,
     pub exchanges: &'a [Exchange],
+    /// One per exchange.
+    pub track_states: &'a [Option<TrackState>],
+    pub permission_lifetime_ms: u64,
     /// Present if a command or reply can name a block.
     pub layout: Option<&'a Layout>,
 }
 
 impl Report<'_> {
     pub fn format_json(&self) -> serde_json::Result<String> {
-        let results = self.exchanges.iter().map(|exchange| {
-            let block_names: BTreeMap<_, _> = (self.list_blocks(exchange).into_iter())
-                .map(|block| (block.0, self.get_block_name(block)))
-                .collect();
-            let mut result = json!({
-                "command": exchange.command,
-                "reply": exchange.reply,
-                "height": exchange.certificate.answer.height,
-                "batch_time_ms": exchange.certificate.answer.batch_time_ms,
-                "block_names": block_names,
-            });
-            if let CommandReply::Train { record, .. } = &exchange.reply {
-                result["held_blocks"] = json!(self.list_held_blocks(record));
-            }
-            result
-        });
+        let results =
+            self.exchanges
+                .iter()
+                .zip(self.track_states)
+                .map(|(exchange, track_state)| {
+                    let block_names: BTreeMap<_, _> = (self.list_blocks(exchange).into_iter())
+                        .map(|block| (block.0, self.get_block_name(block)))
+                        .collect();
+                    let mut result = json!({
+                        "command": exchange.command,
+                        "reply": exchange.reply,
+                        "height": exchange.certificate.answer.height,
+                        "batch_time_ms": exchange.certificate.answer.batch_time_ms,
+                        "block_names": block_names,
+                    });
+                    if let Some(track_state) = track_state {
+                        result["track"] = json!(track_state);
+                    }
+                    if let CommandReply::Train { record, .. } = &exchange.reply {
+                        result["held_blocks"] = json!(self.list_held_blocks(record));
+                    }
+                    result
+                });
         let document = json!({"status": self.status, "results": results.collect::<Vec<_>>()});
         Ok(serde_json::to_string_pretty(&document)? + "\n")
     }
 
     pub fn format_text(&self) -> String {
-        let mut lines: Vec<_> = (self.exchanges.iter())
-            .flat_map(|exchange| self.describe_exchange(exchange))
+        let mut lines: Vec<_> = (self.exchanges.iter().zip(self.track_states))
+            .flat_map(|(exchange, track_state)| self.describe_exchange(exchange, *track_state))
             .collect();
         match self.plan {
             Plan::List if lines.is_empty() && self.status == Status::Applied => {
@@ -69,7 +80,10 @@ impl Report<'_> {
                 "Certified by replicas {signers:?} at height {height}."
             ));
         }
-        lines.into_iter().map(|line| line + "\n").collect()
+        lines
+            .into_iter()
+            .map(|line| format!("{}\n", vumara_layout::escape_invisible(&line)))
+            .collect()
     }
 
     fn summarize_parts(&self, part_count: usize) -> Vec<String> {
@@ -92,7 +106,11 @@ impl Report<'_> {
         lines
     }
 
-    fn describe_exchange(&self, exchange: &Exchange) -> Vec<String> {
+    fn describe_exchange(
+        &self,
+        exchange: &Exchange,
+        track_state: Option<TrackState>,
+    ) -> Vec<String> {
         let command = self.describe_command(&exchange.command);
         match &exchange.reply {
             CommandReply::Refused(CommandRefusal::BlockNotUnknown { block }) => vec![format!(
@@ -117,7 +135,10 @@ impl Report<'_> {
                     .to_owned(),
             ],
             CommandReply::Imposed(summary) => {
-                let mut lines = vec![format!("Imposed {}", describe_summary(summary))];
+                let mut lines = vec![format!(
+                    "Imposed {}",
+                    self.describe_summary(summary, track_state)
+                )];
                 let blocks = self.list_blocks(exchange);
                 if !blocks.is_empty() {
                     let (named, others) = blocks.split_at(blocks.len().min(MAX_NAMED_BLOCK_COUNT));
@@ -129,16 +150,17 @@ impl Report<'_> {
                 }
                 lines
             }
-            CommandReply::Restrictions { entries, .. } => {
-                entries.iter().map(describe_summary).collect()
-            }
+            CommandReply::Restrictions { entries, .. } => entries
+                .iter()
+                .map(|summary| self.describe_summary(summary, None))
+                .collect(),
             CommandReply::Restriction {
                 summary,
                 restriction,
             } => {
                 let names = (get_restricted_blocks(restriction).iter())
                     .map(|&block| format!("  {}", self.get_block_name(block)));
-                [describe_summary(summary)]
+                [self.describe_summary(summary, track_state)]
                     .into_iter()
                     .chain(names)
                     .collect()
@@ -184,6 +206,49 @@ impl Report<'_> {
                 ]
             }
         }
+    }
+
+    fn describe_summary(
+        &self,
+        summary: &RestrictionSummary,
+        track_state: Option<TrackState>,
+    ) -> String {
+        let blocks = match summary.block_count {
+            1 => "1 block".to_owned(),
+            count => format!("{count} blocks"),
+        };
+        let effect = match summary.kind {
+            RestrictionKind::Closure => format!("closure of {blocks}"),
+            RestrictionKind::StopBlocks => format!("stop on {blocks}"),
+            RestrictionKind::StopTrain { train } => format!("stop of train {}", train.0),
+            RestrictionKind::StopAll => "stop of all trains".to_owned(),
+            RestrictionKind::SpeedLimit { speed_kmh } => format!("{speed_kmh} km/h on {blocks}"),
+        };
+        let state = match (summary.kind, track_state) {
+            _ if !summary.is_in_force => {
+                "NOT YET IN FORCE: a train still holds one of its blocks".to_owned()
+            }
+            (_, Some(TrackState::Clear)) => "in force".to_owned(),
+            (_, Some(TrackState::Occupied { block })) => format!(
+                "NOT PROTECTED: block {} is occupied",
+                self.quote_names(&[block])
+            ),
+            (_, Some(TrackState::Unknown { block })) => format!(
+                "NOT PROTECTED: block {} has no valid report",
+                self.quote_names(&[block])
+            ),
+            (RestrictionKind::Closure, _) => {
+                "NOT CHECKED: `show-restriction` tells whether its blocks are clear".to_owned()
+            }
+            _ => format!(
+                "ordered: a train without contact may go on for {} s after the order",
+                self.permission_lifetime_ms.div_ceil(1000)
+            ),
+        };
+        format!(
+            "{}: {effect}, by dispatcher {}, {state}",
+            summary.id.0, summary.owner.0
+        )
     }
 
     /// Returns the arguments that send `command`, for every command that needs two dispatchers.
@@ -277,28 +342,6 @@ impl Report<'_> {
         self.layout
             .expect("the layout is loaded for every action that names a block")
     }
-}
-
-fn describe_summary(summary: &RestrictionSummary) -> String {
-    let blocks = match summary.block_count {
-        1 => "1 block".to_owned(),
-        count => format!("{count} blocks"),
-    };
-    let effect = match summary.kind {
-        RestrictionKind::Closure => format!("closure of {blocks}"),
-        RestrictionKind::StopBlocks => format!("stop on {blocks}"),
-        RestrictionKind::StopTrain { train } => format!("stop of train {}", train.0),
-        RestrictionKind::StopAll => "stop of all trains".to_owned(),
-        RestrictionKind::SpeedLimit { speed_kmh } => format!("{speed_kmh} km/h on {blocks}"),
-    };
-    let state = match summary.is_in_force {
-        true => "in force",
-        false => "NOT YET IN FORCE: a train still holds one of its blocks",
-    };
-    format!(
-        "{}: {effect}, by dispatcher {}, {state}",
-        summary.id.0, summary.owner.0
-    )
 }
 
 fn format_field(label: &str, value: Option<String>) -> String {

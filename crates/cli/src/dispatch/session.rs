@@ -36,8 +36,13 @@ impl Session {
     }
 
     /// The replies that were certified, also if a later command failed.
-    pub fn into_exchanges(self) -> Vec<Exchange> {
-        self.exchanges
+    pub fn take_exchanges(&mut self) -> Vec<Exchange> {
+        std::mem::take(&mut self.exchanges)
+    }
+
+    /// Sends a command whose reply is not a result of the plan.
+    pub fn send_query(&mut self, command: &Command) -> Result<CommandReply, ClientError> {
+        Ok(self.client.send_command(command, self.timeout)?.reply)
     }
 
     pub fn execute_plan(&mut self, plan: &Plan) -> Result<(), ClientError> {

@@ -146,6 +146,27 @@ impl LocalCluster {
             Some(ChildProcess::spawn(command, &self.get_replica_path(index, "log"), &[]).unwrap());
     }
 
+    pub fn start_observer(&self) -> ChildProcess {
+        let mut command = Command::new(BINARY);
+        command
+            .args(["observer", "--listen=127.0.0.1:0", "--cluster"])
+            .arg(&self.directory.0)
+            .stdout(std::process::Stdio::null());
+        ChildProcess::spawn(command, &self.directory.0.join("observer.log"), &[]).unwrap()
+    }
+
+    pub fn wait_for_audit_height(&self, height: u64) {
+        wait_until("the audit log reaches the height", || {
+            let output = run_vumara(
+                &self.directory.0,
+                ["audit", "verify", "--json", "--cluster=."],
+            );
+            let summary: serde_json::Value =
+                serde_json::from_slice(&output.stdout).unwrap_or_default();
+            summary["last_batch"]["height"].as_u64() >= Some(height)
+        });
+    }
+
     /// Starts the replicas, and waits until they are ready.
     pub fn start_replicas(&mut self, indexes: impl IntoIterator<Item = usize> + Clone) {
         indexes
@@ -183,7 +204,7 @@ impl LocalCluster {
         });
     }
 
-    fn create_service_config(&self) -> ServiceConfig {
+    pub fn create_service_config(&self) -> ServiceConfig {
         ServiceConfig {
             cluster: self.config.to_cluster(),
             parameters: self.config.parameters,

@@ -14,6 +14,7 @@ use vumara_protocol::{
 
 use super::{AuditLog, Interval, ReplaySummary, Step};
 use crate::format_time;
+use crate::log::{Label, LabelRecord};
 
 /// One executed input.
 #[derive(Clone, Debug, Serialize)]
@@ -24,6 +25,9 @@ pub struct Event {
     pub time: String,
     /// The batch time, in Unix milliseconds.
     pub time_ms: u64,
+    /// Whether the clocks were wrong, so that the batch time is not the true time.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_time_disputed: bool,
     /// The input and its reply.
     #[serde(flatten)]
     pub detail: EventDetail,
@@ -84,6 +88,7 @@ pub struct EventFilter {
 /// Follows a replay, to tell what each input changed.
 pub(super) struct EventDecoder<'a> {
     layout: &'a Layout,
+    labels: &'a LabelRecord,
     roster: DeviceRoster,
     filter: EventFilter,
     held_blocks: Vec<Vec<BlockId>>,
@@ -94,6 +99,7 @@ impl<'a> EventDecoder<'a> {
     pub fn new(log: &'a AuditLog, filter: EventFilter) -> Self {
         Self {
             layout: &log.configuration.layout,
+            labels: &log.labels,
             roster: log.config.roster,
             filter,
             held_blocks: Vec::new(),
@@ -128,6 +134,9 @@ impl<'a> EventDecoder<'a> {
                     events.extend(self.decode_answer(executed.batch, input, answer)?);
                 }
             }
+        }
+        for event in &mut events {
+            event.is_time_disputed = self.labels.find_dispute(event.height).is_some();
         }
         Ok(events)
     }
@@ -251,6 +260,7 @@ fn create_event(batch: BatchId, detail: EventDetail) -> Event {
         height: batch.height,
         time: format_time(batch.time_ms),
         time_ms: batch.time_ms,
+        is_time_disputed: false,
         detail,
         granted: Vec::new(),
         released: Vec::new(),
@@ -345,7 +355,15 @@ impl AuditLog {
         let mut decoder = EventDecoder::new(self, filter);
         self.replay(interval, |step| {
             (decoder.decode_step(step)?.iter())
-                .filter(|event| interval.contains(event.time_ms))
+                .filter(|event| {
+                    self.is_within(
+                        Label {
+                            height: event.height,
+                            time_ms: event.time_ms,
+                        },
+                        interval,
+                    )
+                })
                 .try_for_each(&mut visit)
         })
     }

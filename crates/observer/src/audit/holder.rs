@@ -1,13 +1,15 @@
 //! Who held a block at a time, and why.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use serde::Serialize;
-use vumara_authority::{BlockId, BlockRecord, RestrictionRecord, TrainId};
+use vumara_authority::{
+    BlockId, BlockRecord, Command, CommandReply, Layout, RestrictionRecord, TrainId,
+};
 use vumara_execution::StateMachine;
 use vumara_protocol::BatchId;
 
 use super::events::{EventDecoder, get_restricted_blocks};
-use super::{AuditLog, Event, EventDetail, EventFilter, ReplaySummary};
+use super::{AuditLog, Event, EventDetail, EventFilter, Interval, ReplaySummary};
 use crate::format_time;
 
 /// The state of a block after a batch, and the inputs that led to it.
@@ -25,47 +27,89 @@ pub struct HolderReport {
     pub restrictions: Vec<RestrictionRecord>,
     /// The request by which `holder` got the block. Absent if that was before `searched_from`.
     pub grant: Option<Event>,
-    /// The sensor's last report before `grant`.
+    /// The sensor's last report before `grant`, unless that was on sight.
     pub report: Option<Event>,
+    /// Whether `grant` rested on a permit instead of a report.
+    pub is_on_sight: bool,
+    /// The two dispatchers' commands that gave that permit, as far as they follow `searched_from`.
+    pub permit: Vec<Event>,
+    /// Whether the clocks were wrong, so that the time of `batch` is not the true time.
+    pub is_time_disputed: bool,
     /// The block's last release, if it was after `searched_from`.
     pub release: Option<Event>,
     /// The batch of the oldest snapshot from which the log was searched.
     pub searched_from: BatchId,
 }
 
-/// The last events of each kind in one part of the log.
-#[derive(Default)]
-struct Causes {
-    grant: Option<Event>,
-    /// The last report before `grant`.
-    report: Option<Event>,
-    last_report: Option<Event>,
-    release: Option<Event>,
-}
-
 impl AuditLog {
     /// Reports on `block` at `time_ms`, or at the end of the log. Fails if the log does not cover
     /// that time.
     pub fn find_holder(&self, block: BlockId, time_ms: Option<u64>) -> Result<HolderReport> {
-        let limit_ms = time_ms.unwrap_or(u64::MAX);
-        let older_count =
-            (self.segments).partition_point(|(_, start)| start.batch.time_ms <= limit_ms);
+        let Some(time_ms) = time_ms else {
+            return self.find_last_holder(block, Interval::ALL, "the end");
+        };
+        let position = format!("time={}", format_time(time_ms));
+        for range in &self.labels.disputed {
+            let (earliest_ms, latest_ms) = range.get_time_bounds();
+            ensure!(
+                !(earliest_ms..latest_ms).contains(&time_ms),
+                "{position} names no batch: {range}, so ask for a height"
+            );
+        }
+        self.find_last_holder(
+            block,
+            Interval {
+                to_ms: time_ms,
+                ..Interval::ALL
+            },
+            &position,
+        )
+    }
+
+    /// Reports on `block` after the batch at `height`. Fails if the log lacks that batch.
+    pub fn find_holder_at_height(&self, block: BlockId, height: u64) -> Result<HolderReport> {
+        self.find_last_holder(
+            block,
+            Interval {
+                to_height: height,
+                ..Interval::ALL
+            },
+            &format!("height={height}"),
+        )
+    }
+
+    /// Reports on `block` at the end of `interval`, which errors call `position`.
+    fn find_last_holder(
+        &self,
+        block: BlockId,
+        interval: Interval,
+        position: &str,
+    ) -> Result<HolderReport> {
+        let is_included = |batch: BatchId| !self.is_after(batch.into(), interval);
+        let older_count = (self.segments).partition_point(|(_, start)| is_included(start.batch));
         let Some(mut index) = older_count.checked_sub(1) else {
-            let start = format_time(self.segments[0].1.batch.time_ms);
+            let start = self.segments[0].1.batch;
             bail!(
-                "time={} is before the log's start={start}",
-                format_time(limit_ms)
+                "{position} is before the log's start={} at height={}",
+                format_time(start.time_ms),
+                start.height
             );
         };
-        let (causes, (summary, state)) =
-            self.collect_causes(index, block, |batch| batch.time_ms <= limit_ms)?;
-        if let Some(time_ms) = time_ms.filter(|_| !summary.has_later_batch) {
-            let time = format_time(time_ms);
+        let (causes, (summary, state)) = self.collect_causes(index, block, is_included)?;
+        let end = summary.last_batch;
+        if interval == Interval::ALL {
+            ensure!(
+                !summary.lacks_newest_segment,
+                "the log lacks the segments after height {}",
+                end.height
+            );
+        } else if !summary.has_later_batch && end.height != interval.to_height {
             match summary.gaps.last() {
-                Some(gap) => bail!("time={time} is in a gap of the log: {gap}"),
+                Some(gap) => bail!("{position} is in a gap of the log: {gap}"),
                 None => bail!(
-                    "time={time} is not before the log's end={}",
-                    format_time(summary.last_batch.time_ms)
+                    "{position} is not before the log's end={} at height={}",
+                    format_time(end.time_ms),
+                    end.height
                 ),
             }
         }
@@ -86,14 +130,18 @@ impl AuditLog {
                 .collect(),
             grant: None,
             report: None,
+            is_on_sight: false,
+            permit: Vec::new(),
+            is_time_disputed: self.labels.find_dispute(end.height).is_some(),
             release: None,
             searched_from: summary.first_batch,
         };
-        report.add_earlier_causes(causes);
-        while report.holder.is_some()
-            && (report.grant.is_none() || report.report.is_none())
-            && index > 0
-        {
+        report.add_earlier_causes(block, causes);
+        let is_explained = |report: &HolderReport| match report.is_granted_on_sight(layout, block) {
+            true => report.permit.len() == 2,
+            false => report.holder.is_none() || report.report.is_some(),
+        };
+        while !is_explained(&report) && index > 0 {
             index -= 1;
             let end = report.searched_from;
             let (causes, (summary, _)) =
@@ -107,7 +155,12 @@ impl AuditLog {
                 break;
             }
             report.searched_from = summary.first_batch;
-            report.add_earlier_causes(causes);
+            report.add_earlier_causes(block, causes);
+        }
+        report.is_on_sight = report.is_granted_on_sight(layout, block);
+        match report.is_on_sight {
+            true => report.report = None,
+            false => report.permit.clear(),
         }
         Ok(report)
     }
@@ -117,24 +170,15 @@ impl AuditLog {
         first_index: usize,
         block: BlockId,
         is_included: impl Fn(BatchId) -> bool,
-    ) -> Result<(Causes, (ReplaySummary, StateMachine))> {
-        let name = self.configuration.layout.block_name(block).to_owned();
+    ) -> Result<(Vec<Event>, (ReplaySummary, StateMachine))> {
         let filter = EventFilter {
             block: Some(block),
             ..EventFilter::default()
         };
         let mut decoder = EventDecoder::new(self, filter);
-        let mut causes = Causes::default();
+        let mut causes = Vec::new();
         let replay = self.replay_from(first_index, is_included, |step| {
-            for event in decoder.decode_step(step)? {
-                if matches!(event.detail, EventDetail::Report { .. }) {
-                    causes.last_report = Some(event);
-                } else if event.granted.contains(&name) {
-                    (causes.grant, causes.report) = (Some(event), causes.last_report.clone());
-                } else if event.released.contains(&name) {
-                    causes.release = Some(event);
-                }
-            }
+            causes.extend(decoder.decode_step(step)?);
             Ok(())
         })?;
         Ok((causes, replay))
@@ -142,15 +186,61 @@ impl AuditLog {
 }
 
 impl HolderReport {
-    fn add_earlier_causes(&mut self, causes: Causes) {
-        self.release = self.release.take().or(causes.release);
-        if self.holder.is_none() {
-            return;
+    /// Adds `events`, which precede all that were added before.
+    fn add_earlier_causes(&mut self, block: BlockId, events: Vec<Event>) {
+        for event in events.into_iter().rev() {
+            if event.released.contains(&self.block_name) && self.release.is_none() {
+                self.release = Some(event.clone());
+            }
+            let Some(holder) = self.holder else { continue };
+            match &event.detail {
+                _ if self.grant.is_none() => {
+                    self.grant = event.granted.contains(&self.block_name).then_some(event)
+                }
+                EventDetail::Report { .. } => _ = self.report.get_or_insert(event),
+                EventDetail::Command {
+                    command: command @ Command::PermitOnSight { train, blocks },
+                    dispatcher,
+                    reply,
+                } if *train == holder && blocks.contains(&block) => {
+                    let is_cause = match self.permit.as_slice() {
+                        [] => *reply == CommandReply::Applied,
+                        [
+                            Event {
+                                detail:
+                                    EventDetail::Command {
+                                        command: confirmed,
+                                        dispatcher: confirmer,
+                                        ..
+                                    },
+                                ..
+                            },
+                        ] => {
+                            matches!(reply, CommandReply::AwaitingConfirmation { .. })
+                                && command == confirmed
+                                && dispatcher != confirmer
+                        }
+                        _ => false,
+                    };
+                    if is_cause {
+                        self.permit.insert(0, event);
+                    }
+                }
+                _ => {}
+            }
         }
-        match (&self.grant, &causes.grant) {
-            (None, Some(_)) => (self.grant, self.report) = (causes.grant, causes.report),
-            (Some(_), _) => self.report = causes.last_report,
-            (None, None) => {}
-        }
+    }
+
+    /// Returns whether `grant` gave `block` under an on-sight permit.
+    fn is_granted_on_sight(&self, layout: &Layout, block: BlockId) -> bool {
+        let Some(Event {
+            detail: EventDetail::Request { reply, .. },
+            ..
+        }) = &self.grant
+        else {
+            return false;
+        };
+        (reply.authority.iter())
+            .any(|held| held.is_on_sight && layout.segment_block(held.segment) == block)
     }
 }

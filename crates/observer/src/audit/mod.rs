@@ -2,43 +2,27 @@
 
 mod events;
 mod holder;
+mod interval;
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use vumara_authority::Configuration;
 use vumara_config::ClusterConfig;
 use vumara_execution::{ExecutedBatch, Implementation, StateMachine};
-use vumara_protocol::{BatchId, Checkpoint};
+use vumara_protocol::{Batch, BatchId, Checkpoint, SnapshotImage};
 
 pub use events::{Event, EventDetail, EventFilter, describe_answer, get_restricted_blocks};
 pub use holder::HolderReport;
+pub use interval::Interval;
 
 use crate::format_time;
-use crate::log::{Gap, SegmentFile, SegmentHeader, SegmentReader, list_segments};
-
-/// A closed interval of batch time.
-#[derive(Clone, Copy, Debug)]
-pub struct Interval {
-    /// The earliest batch time.
-    pub from_ms: u64,
-    /// The latest batch time.
-    pub to_ms: u64,
-}
-
-impl Interval {
-    /// The whole log.
-    pub const ALL: Self = Self {
-        from_ms: 0,
-        to_ms: u64::MAX,
-    };
-
-    /// Returns whether `time_ms` is in the interval.
-    pub fn contains(self, time_ms: u64) -> bool {
-        (self.from_ms..=self.to_ms).contains(&time_ms)
-    }
-}
+use crate::log::{
+    DisputedRange, ForkEvidence, Gap, LABEL_TOLERANCE_MS, LabelRecord, SegmentFile, SegmentHeader,
+    SegmentReader, list_segments,
+};
 
 /// What a replay passes to its caller.
 pub enum Step<'a> {
@@ -67,6 +51,12 @@ pub struct ReplaySummary {
     pub matched_checkpoint_count: usize,
     /// The batches that the observer missed.
     pub gaps: Vec<Gap>,
+    /// Whether the last segment had a successor that is not in the directory.
+    pub lacks_newest_segment: bool,
+    /// The batches whose labels cannot be trusted, in the whole epoch.
+    pub disputed_labels: Vec<DisputedRange>,
+    /// Each reason for which the replay does not cover the requested interval.
+    pub omissions: Vec<String>,
     /// The bytes of a record at the end of the log that is being written, or was during a crash.
     pub incomplete_byte_count: u64,
     /// Files of damaged bytes that an observer cut from a segment when it started.
@@ -77,7 +67,11 @@ pub struct ReplaySummary {
 
 /// The segments of one epoch.
 pub struct AuditLog {
+    path: PathBuf,
     config: ClusterConfig,
+    labels: LabelRecord,
+    /// Describes the verified evidence that the epoch has a second history.
+    pub fork: Option<String>,
     /// The track and the rules' parameters.
     pub configuration: Configuration,
     implementation: Implementation,
@@ -106,7 +100,11 @@ impl AuditLog {
             let checkpoint = SegmentHeader::read(&file)?.0.start.checkpoint;
             Ok((file, checkpoint))
         };
+        let directory = files[0].path.with_file_name("");
         Ok(Self {
+            path: path.to_owned(),
+            labels: LabelRecord::load(&directory, config.epoch)?,
+            fork: ForkEvidence::describe_saved(&directory, &config.to_cluster())?,
             config: config.clone(),
             configuration: config.to_authority_configuration(config.load_layout()?),
             implementation,
@@ -124,18 +122,83 @@ impl AuditLog {
         interval: Interval,
         visit: impl FnMut(Step<'_>) -> Result<()>,
     ) -> Result<ReplaySummary> {
-        ensure!(
-            interval.from_ms <= interval.to_ms,
-            "from={} must not be after to={}",
-            format_time(interval.from_ms),
-            format_time(interval.to_ms)
+        interval.validate()?;
+        let older_count = (self.segments)
+            .partition_point(|(_, start)| self.is_before(start.batch.into(), interval));
+        let is_included = |batch: BatchId| !self.is_after(batch.into(), interval);
+        let (mut summary, _) =
+            self.replay_from(older_count.saturating_sub(1), is_included, visit)?;
+        summary.omissions = self.list_omissions(interval, &summary);
+        Ok(summary)
+    }
+
+    /// Returns the newest certified snapshot, and the final batches after it.
+    pub fn read_tail(&self) -> Result<(SnapshotImage, Vec<Arc<Batch>>)> {
+        let (newest, _) = self.segments.last().expect("a log has a segment");
+        let (reader, image) = SegmentReader::open(newest, &self.config)?;
+        // The previous segment can reach further, until the newest has repeated its end.
+        let is_ahead = reader
+            .header
+            .get_previous_end()
+            .is_some_and(|end| end.height > newest.height);
+        let previous = self.segments.iter().nth_back(1).filter(|_| is_ahead);
+        let previous = previous
+            .map(|(file, _)| SegmentReader::open(file, &self.config))
+            .transpose()?;
+        let (mut batches, mut last_batch) = (Vec::new(), image.checkpoint.batch);
+        for mut reader in previous
+            .map(|(reader, _)| reader)
+            .into_iter()
+            .chain([reader])
+        {
+            while let Some(run) = reader.read_run()? {
+                for batch in run.batches {
+                    if batch.parent() == last_batch {
+                        last_batch = batch.id();
+                        batches.push(batch);
+                    }
+                }
+            }
+        }
+        Ok((image, batches))
+    }
+
+    /// Checks that `reader`, which was read to its end, was not truncated. Returns whether its
+    /// successor is missing from the log's directory.
+    fn check_last_segment(&self, reader: &SegmentReader) -> Result<bool> {
+        let (extent, length) = (
+            reader.records.extent.unwrap_or_default(),
+            reader.records.offset(),
         );
-        let older_count =
-            (self.segments).partition_point(|(_, start)| start.batch.time_ms < interval.from_ms);
-        let is_included = |batch: BatchId| batch.time_ms <= interval.to_ms;
-        Ok(self
-            .replay_from(older_count.saturating_sub(1), is_included, visit)?
-            .0)
+        ensure!(
+            length >= extent.synced_length,
+            "{} was truncated: its records end at offset={length}, but synced_length={}",
+            reader.file.path.display(),
+            extent.synced_length
+        );
+        // A running observer may have created the successor since the log was opened.
+        let is_successor = |file: &SegmentFile| {
+            file.epoch == reader.file.epoch && file.height > reader.file.height
+        };
+        Ok(extent.has_successor
+            && self.path.is_dir()
+            && !list_segments(&self.path)?.iter().any(is_successor))
+    }
+
+    /// Fails if the label of `batch` steps back where the observer recorded no dispute.
+    fn check_label(&self, batch: &Batch) -> Result<()> {
+        let (parent, id) = (batch.parent(), batch.id());
+        ensure!(
+            parent.time_ms.saturating_sub(id.time_ms) <= LABEL_TOLERANCE_MS
+                || [parent, id]
+                    .iter()
+                    .any(|batch| self.labels.find_dispute(batch.height).is_some()),
+            "the batch time steps back from {} to {} at height={}, which the epoch's .labels file must record: copy it with the segments",
+            format_time(parent.time_ms),
+            format_time(id.time_ms),
+            id.height
+        );
+        Ok(())
     }
 
     /// Replays from the segment at `first_index` up to the first batch that is not included.
@@ -154,6 +217,7 @@ impl AuditLog {
         let mut summary = ReplaySummary {
             first_batch: state.last_batch(),
             other_epoch_segment_count: self.other_epoch_segment_count,
+            disputed_labels: self.labels.disputed.clone(),
             ..ReplaySummary::default()
         };
         summary.has_later_batch = 'segments: loop {
@@ -174,6 +238,7 @@ impl AuditLog {
                     if !is_included(batch.id()) {
                         break 'segments true;
                     }
+                    self.check_label(batch)?;
                     let executed = state
                         .execute_batch(batch)
                         .with_context(|| self.describe_failure(batch.id()))?;
@@ -190,6 +255,7 @@ impl AuditLog {
             }
             summary.incomplete_byte_count = reader.records.remaining_bytes();
             let Some((next_file, _)) = next_segment else {
+                summary.lacks_newest_segment = self.check_last_segment(&reader)?;
                 break false;
             };
             let (next_reader, image) = SegmentReader::open(next_file, &self.config)?;

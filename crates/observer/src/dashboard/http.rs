@@ -167,6 +167,19 @@ fn route_request(dashboard: &Dashboard, request: &Request<Incoming>) -> Result<C
         "/api/geometry" => Some((BINARY, dashboard.geometry.clone())),
         "/api/block-names" => Some((JSON, dashboard.block_names.clone())),
         "/api/stations" => Some((JSON, dashboard.stations.clone())),
+        "/metrics" => {
+            let fault_margin = dashboard
+                .summary
+                .lock()
+                .as_ref()
+                .map(|summary| summary.fault_margin);
+            let text = crate::metrics::encode_metrics(
+                &dashboard.config,
+                &dashboard.follower.lock(),
+                fault_margin,
+            );
+            Some((vumara_service::OPEN_METRICS, text.into()))
+        }
         "/readyz" => match dashboard.get_age_ms() {
             Some(0..=STALE_AGE_MS) => Some((TEXT, "ok\n".into())),
             age_ms => {

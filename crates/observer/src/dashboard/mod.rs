@@ -90,7 +90,7 @@ impl Dashboard {
 
     fn describe_state(&self) -> Value {
         let age_ms = self.get_age_ms();
-        let FollowerStatus { log, sources } = self.follower.lock().clone();
+        let FollowerStatus { log, sources, .. } = self.follower.lock().clone();
         let summary = self.summary.lock().clone();
         let replicas = summary.iter().flat_map(|summary| &summary.replicas);
         let replicas: Vec<_> = (replicas.zip(sources))
@@ -110,7 +110,7 @@ impl Dashboard {
                 })
             })
             .collect();
-        let error = self.view.lock().error.clone();
+        let error = log.fork.clone().or_else(|| self.view.lock().error.clone());
         json!({
             "cluster_id": self.config.cluster_id,
             "epoch": self.config.epoch,
@@ -124,6 +124,8 @@ impl Dashboard {
             "audit": {
                 "first_batch": log.first_batch,
                 "byte_count": log.byte_count,
+                "is_space_low": log.is_space_low,
+                "are_labels_disputed": log.are_labels_disputed,
                 "gap_count": log.gaps.len(),
                 "gaps": log.gaps[log.gaps.len().saturating_sub(MAX_LISTED_GAP_COUNT)..],
             },

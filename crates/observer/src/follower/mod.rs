@@ -1,5 +1,6 @@
 //! Extends the audit log from the replicas in turn, and verifies everything that they send.
 
+mod activity;
 mod snapshots;
 mod sources;
 
@@ -12,13 +13,15 @@ use parking_lot::Mutex;
 use vumara_config::{ClusterConfig, ObserverKeys};
 use vumara_consensus::message::{Request, Response};
 use vumara_protocol::{
-    Batch, Certificate, Cluster, MATCH_QUORUM, REPLICA_COUNT, ReplicaId, ReplicaMask,
+    Batch, BatchId, Certificate, Cluster, MATCH_QUORUM, REPLICA_COUNT, ReplicaId, ReplicaMask,
 };
 use vumara_service::Shutdown;
 use vumara_service::follower::BACKLOG_BYTES;
 
-use crate::FinalRun;
-use crate::log::{LogPosition, LogWriter};
+use crate::log::{ForkEvidence, ForkProof, LogPosition, LogWriter, Receipt};
+use crate::time::read_unix_time_ms;
+use crate::{CertifiedCheckpoint, FinalRun};
+use activity::{ActiveDevices, ActivityCounter};
 use snapshots::SnapshotFetcher;
 pub use sources::SourceStatus;
 use sources::Sources;
@@ -31,6 +34,8 @@ const MIN_REQUESTS_BEFORE_GAP: usize = 3 * REPLICA_COUNT;
 /// What the follower publishes to the other threads.
 #[derive(Clone, Debug, Default)]
 pub struct FollowerStatus {
+    pub height: u64,
+    pub devices: ActiveDevices,
     pub log: LogPosition,
     pub sources: Vec<SourceStatus>,
 }
@@ -40,6 +45,9 @@ pub struct Follower {
     log: LogWriter,
     sources: Sources,
     snapshots: SnapshotFetcher,
+    activity: ActivityCounter,
+    /// The last checkpoint that was compared with the log.
+    compared_batch: Option<BatchId>,
     last_asked: ReplicaId,
     request_due_at: Instant,
     /// How many more responses prompt a request at once. Short ones from 2 replicas do not end it.
@@ -56,6 +64,8 @@ impl Follower {
             log,
             sources: Sources::start(config, keys).context("cannot start the source threads")?,
             snapshots: SnapshotFetcher::new(),
+            activity: ActivityCounter::new(config),
+            compared_batch: None,
             last_asked: ReplicaId::FIRST,
             request_due_at: Instant::now(),
             backlog_count: 0,
@@ -68,33 +78,97 @@ impl Follower {
     pub fn run(mut self, status: &Mutex<FollowerStatus>, shutdown: &Shutdown) -> Result<()> {
         while !shutdown.is_requested() {
             *status.lock() = FollowerStatus {
+                height: self.log.last_batch().height,
                 log: self.log.position().clone(),
                 sources: self.sources.list_statuses(),
+                devices: self.activity.count_devices(Instant::now()),
             };
-            if Instant::now() >= self.request_due_at {
-                self.request_batches();
+            if self.log.position().fork.is_some() {
+                std::thread::sleep(POLL_INTERVAL);
+            } else if let Some(evidence) = self.extend_log()? {
+                self.log.record_fork(&evidence)?;
             }
-            if let Some(heights) = self.get_needed_snapshot_heights()
-                && let Some((start, image)) =
-                    self.snapshots.poll_snapshot(&mut self.sources, heights)
-            {
-                self.log.start_segment(start, &image)?;
-                self.record_progress();
-                self.request_batches();
-            }
-            if let Some((replica, response)) = self.sources.receive_response(self.request_due_at) {
-                match self.verify_response(replica, response) {
-                    Ok(Some(run)) => {
-                        self.log.append_run(&run)?;
-                        self.record_progress();
-                    }
-                    Ok(None) => {}
-                    Err(error) => self.sources.reject_response(replica, &error),
-                }
-            }
-            self.log.run_maintenance()?;
         }
         self.log.sync()
+    }
+
+    /// Sends the requests that are due and handles one response. Returns any evidence of a fork.
+    fn extend_log(&mut self) -> Result<Option<ForkEvidence>> {
+        self.log.run_maintenance()?;
+        if self.request_count >= MIN_REQUESTS_BEFORE_GAP {
+            // Replicas whose disks were rolled back have no next batch, but their checkpoints differ.
+            self.snapshots.request_votes(&mut self.sources);
+            let start = self
+                .snapshots
+                .find_certified(&(0..=self.log.last_batch().height));
+            if let Some(evidence) = start.and_then(|start| self.compare_checkpoint(&start)) {
+                return Ok(Some(evidence));
+            }
+        }
+        if Instant::now() >= self.request_due_at {
+            self.request_batches();
+        }
+        if let Some(heights) = self.get_needed_snapshot_heights()
+            && let Some((start, image)) = self.snapshots.poll_snapshot(&mut self.sources, heights)
+        {
+            if let Some(evidence) = self.compare_checkpoint(&start) {
+                return Ok(Some(evidence));
+            }
+            self.log.start_segment(start, &image)?;
+            self.record_progress();
+            self.request_batches();
+        }
+        let Some((replica, response)) = self.sources.receive_response(self.request_due_at) else {
+            return Ok(None);
+        };
+        match self.verify_response(replica, response) {
+            Ok(Some(run)) if run.batches[0].parent() != self.log.last_batch() => {
+                return Ok(Some(ForkEvidence {
+                    recorded: self.log.last_batch(),
+                    conflicting: ForkProof::Run(run),
+                }));
+            }
+            Ok(Some(run)) => self.append_run(&run)?,
+            Ok(None) => {}
+            Err(error) => self.sources.reject_response(replica, &error),
+        }
+        Ok(None)
+    }
+
+    fn append_run(&mut self, run: &FinalRun) -> Result<()> {
+        let receipt = Receipt {
+            unix_time_ms: read_unix_time_ms(),
+            instant: Instant::now(),
+            is_backlog: self.backlog_count > 0,
+        };
+        self.log.record_receipt(run, receipt)?;
+        self.log.append_run(run)?;
+        self.activity.record_run(run, receipt.instant);
+        self.record_progress();
+        Ok(())
+    }
+
+    /// Returns evidence if the log has another batch at the height of `start`.
+    fn compare_checkpoint(&mut self, start: &CertifiedCheckpoint) -> Option<ForkEvidence> {
+        let batch = start.checkpoint.batch;
+        if batch.height > self.log.last_batch().height
+            || self.compared_batch.replace(batch) == Some(batch)
+        {
+            return None;
+        }
+        // A damaged old segment must not stop the recording of new batches.
+        let recorded = (self.log.find_batch(batch.height))
+            .inspect_err(|error| {
+                tracing::error!(
+                    error = format!("{error:#}"),
+                    "cannot compare a checkpoint with the log"
+                )
+            })
+            .ok()??;
+        (recorded != batch).then(|| ForkEvidence {
+            recorded,
+            conflicting: ForkProof::Checkpoint(start.clone()),
+        })
     }
 
     fn record_progress(&mut self) {
@@ -124,7 +198,7 @@ impl Follower {
         Some(self.log.get_full_segment_height()? + 1..=last_height)
     }
 
-    /// Returns the run that extends the log, if any. Fails if no correct replica sends `response`.
+    /// Returns the final run at the next height, if any. Fails if no correct replica sends `response`.
     fn verify_response(
         &mut self,
         replica: ReplicaId,
@@ -170,7 +244,7 @@ impl Follower {
             batches: batches.split_off(next_index),
             finalization: finalization.context("the batches have no finalization")?,
         };
-        run.verify(&self.cluster, last_batch)?;
+        run.verify(&self.cluster, run.batches[0].parent())?;
         Ok(Some(run))
     }
 }

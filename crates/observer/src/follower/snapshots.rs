@@ -54,12 +54,7 @@ impl SnapshotFetcher {
             self.votes = Default::default();
         }
         if self.transfer.is_none() {
-            if Instant::now() >= self.votes_due_at {
-                self.votes_due_at = Instant::now() + VOTE_POLL_INTERVAL;
-                for replica in sources.list_idle().iter() {
-                    sources.send_request(replica, Request::Checkpoints);
-                }
-            }
+            self.request_votes(sources);
             let start = self.find_certified(&heights)?;
             self.votes = Default::default();
             let transfer = SnapshotTransfer::new(now, start.checkpoint);
@@ -73,6 +68,16 @@ impl SnapshotFetcher {
             .transfer
             .take_if(|(_, transfer)| transfer.is_complete())?;
         Some((start, transfer.into_image()?))
+    }
+
+    /// Asks every idle replica for its checkpoints, unless it did so recently.
+    pub fn request_votes(&mut self, sources: &mut Sources) {
+        if Instant::now() >= self.votes_due_at {
+            self.votes_due_at = Instant::now() + VOTE_POLL_INTERVAL;
+            for replica in sources.list_idle().iter() {
+                sources.send_request(replica, Request::Checkpoints);
+            }
+        }
     }
 
     /// Fails if no correct replica sends `response`.
@@ -101,7 +106,8 @@ impl SnapshotFetcher {
         Ok(())
     }
 
-    fn find_certified(&self, heights: &RangeInclusive<u64>) -> Option<CertifiedCheckpoint> {
+    /// Returns the highest checkpoint within `heights` that the received votes certify.
+    pub fn find_certified(&self, heights: &RangeInclusive<u64>) -> Option<CertifiedCheckpoint> {
         let collect_signatures = |candidate: &CheckpointVote| CertifiedCheckpoint {
             checkpoint: candidate.checkpoint,
             signatures: (self.votes.iter())

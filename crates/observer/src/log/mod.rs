@@ -1,6 +1,9 @@
 //! The audit log: a directory of self-contained segments. `docs/audit.md` specifies the format.
 
+mod fork;
+mod labels;
 pub mod record;
+mod retention;
 mod segment;
 mod writer;
 
@@ -12,8 +15,11 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use vumara_protocol::BatchId;
 
+pub use fork::{ForkEvidence, ForkProof};
+pub use labels::{DisputedRange, LABEL_TOLERANCE_MS, Label, LabelRecord, Receipt};
+pub use retention::Retention;
 pub use segment::{SegmentHeader, SegmentReader};
-pub use writer::{LogPosition, LogWriter, Retention};
+pub use writer::{LogPosition, LogWriter};
 
 use crate::format_time;
 
@@ -75,7 +81,16 @@ pub fn list_segments(path: &Path) -> Result<Vec<SegmentFile>> {
     Ok(files)
 }
 
-/// Final batches that the log lacks, because the replicas had pruned them.
+fn read_optional_file(path: &Path) -> Result<Option<Vec<u8>>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
+        result => result
+            .map(Some)
+            .with_context(|| format!("cannot read {}", path.display())),
+    }
+}
+
+/// Final batches that the log lacks, because no replica had them any more.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Gap {
     /// The first missing height.

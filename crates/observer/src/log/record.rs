@@ -4,22 +4,63 @@
 
 use std::fs::File;
 use std::io::{self, BufReader, Read, Write};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use vumara_protocol::HashDomain;
 
 const MAGIC: &[u8; 8] = b"VUMARAAL";
-const FORMAT_VERSION: u32 = 1;
-const PREAMBLE_BYTES: usize = 12;
+const FORMAT_VERSION: u32 = 2;
+/// The magic and the version, which are the whole preamble of version 1.
+const EXTENT_OFFSET: u64 = 12;
+const EXTENT_BYTES: u64 = 16;
 /// The length, and its complement. Without that, a changed length would look like an interrupted write.
 const PREFIX_BYTES: usize = 8;
 const CHECKSUM_BYTES: usize = 8;
 const CHECKSUM_DOMAIN: HashDomain = HashDomain::new("vumara audit record");
 
+/// What a segment states about its own end, so that the newest one cannot be truncated unnoticed.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Extent {
+    /// The file had at least this many durable bytes.
+    pub synced_length: u64,
+    /// Whether a later segment of the epoch was created.
+    pub has_successor: bool,
+}
+
+impl Extent {
+    fn encode(self) -> [[u8; 8]; 2] {
+        let word = self.synced_length << 1 | u64::from(self.has_successor);
+        [word, !word].map(u64::to_le_bytes)
+    }
+
+    fn read(input: &mut impl Read) -> io::Result<Self> {
+        let mut words = [[0; 8]; 2];
+        input.read_exact(words.as_flattened_mut())?;
+        let [word, complement] = words.map(u64::from_le_bytes);
+        if word != !complement {
+            return Err(create_damage_error(format!(
+                "synced_length={} differs from its copy",
+                word >> 1
+            )));
+        }
+        Ok(Self {
+            synced_length: word >> 1,
+            has_successor: word & 1 == 1,
+        })
+    }
+
+    /// Replaces the extent of the segment `file`. It lies within one sector.
+    pub fn overwrite(self, file: &File) -> io::Result<()> {
+        file.write_all_at(self.encode().as_flattened(), EXTENT_OFFSET)
+    }
+}
+
 /// Writes the start of a segment.
 pub fn write_preamble(output: &mut impl Write) -> io::Result<()> {
     output.write_all(MAGIC)?;
-    output.write_all(&FORMAT_VERSION.to_le_bytes())
+    output.write_all(&FORMAT_VERSION.to_le_bytes())?;
+    output.write_all(Extent::default().encode().as_flattened())
 }
 
 /// Writes one record.
@@ -36,6 +77,8 @@ fn create_damage_error(message: String) -> io::Error {
 
 /// Reads a segment's records. Damage is an error of the kind [`io::ErrorKind::InvalidData`].
 pub struct RecordReader {
+    /// Absent in version 1.
+    pub extent: Option<Extent>,
     input: BufReader<File>,
     offset: u64,
     /// The length of the record at `offset`, if its prefix has been consumed.
@@ -47,9 +90,8 @@ impl RecordReader {
     /// Opens a segment, to be read up to its current length.
     pub fn open(path: &Path) -> io::Result<Self> {
         let file = File::open(path)?;
-        let limit = file.metadata()?.len();
         let mut input = BufReader::with_capacity(1 << 16, file);
-        let mut preamble = [0; PREAMBLE_BYTES];
+        let mut preamble = [0; EXTENT_OFFSET as usize];
         input.read_exact(&mut preamble)?;
         let [magic @ .., _, _, _, _] = preamble;
         let [_, _, _, _, _, _, _, _, version @ ..] = preamble;
@@ -57,14 +99,21 @@ impl RecordReader {
         if &magic != MAGIC {
             return Err(create_damage_error("this is not an audit segment".into()));
         }
-        if version != FORMAT_VERSION {
+        if !(1..=FORMAT_VERSION).contains(&version) {
             return Err(io::Error::other(format!(
-                "format_version={version}, expected {FORMAT_VERSION}"
+                "format_version={version}, expected 1 to {FORMAT_VERSION}"
             )));
         }
+        let extent = (version > 1)
+            .then(|| Extent::read(&mut input))
+            .transpose()?;
+        // The length is read after the extent, so a concurrent writer cannot make it the shorter.
+        let offset = EXTENT_OFFSET + extent.map_or(0, |_| EXTENT_BYTES);
+        let limit = input.get_ref().metadata()?.len().max(offset);
         Ok(Self {
+            extent,
             input,
-            offset: PREAMBLE_BYTES as u64,
+            offset,
             pending_length: None,
             limit,
         })

@@ -83,6 +83,18 @@ impl SegmentHeader {
     }
 }
 
+/// Decodes a run that `records` returned, without verifying it.
+pub(super) fn decode_record(records: &RecordReader, payload: &[u8]) -> Result<FinalRun> {
+    if records.extent.is_none() {
+        return Ok(borsh::from_slice(payload)?);
+    }
+    let (batches, finalization) = vumara_service::decode_run(payload)?;
+    Ok(FinalRun {
+        batches,
+        finalization,
+    })
+}
+
 /// Reads a segment, and returns only what it has verified against the cluster's public keys.
 pub struct SegmentReader {
     /// The segment.
@@ -133,7 +145,7 @@ impl SegmentReader {
             let Some(payload) = self.records.read_record()? else {
                 return Ok(None);
             };
-            let run: FinalRun = borsh::from_slice(&payload)?;
+            let run = decode_record(&self.records, &payload)?;
             self.last_batch = run.verify(&self.cluster, self.last_batch)?;
             Ok(Some(run))
         };

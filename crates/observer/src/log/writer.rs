@@ -10,12 +10,18 @@ use vumara_config::ClusterConfig;
 use vumara_protocol::{BatchId, Certificate, SnapshotImage};
 use vumara_storage::{FileSystem, LockGuard, OsFileSystem};
 
-use super::record::{write_preamble, write_record};
-use super::{Gap, SegmentFile, SegmentHeader, list_segments};
+use super::labels::LabelMonitor;
+use super::record::{Extent, write_preamble, write_record};
+use super::retention::Pruner;
+use super::segment::decode_record;
+use super::{
+    ForkEvidence, Gap, Label, LabelRecord, Receipt, Retention, SegmentFile, SegmentHeader,
+    list_segments,
+};
 use crate::evidence::get_finalized_batch;
 use crate::{CertifiedCheckpoint, FinalRun};
 
-/// Replicas retain batches for at least one checkpoint interval, so unsynced ones can be refetched.
+/// Unsynced batches are fetched again.
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 const RETENTION_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 /// Retention deletes whole segments, so each is a small part of the limits.
@@ -24,15 +30,6 @@ const MIN_SEGMENT_COUNT: u32 = 16;
 const MAX_SEGMENT_BYTES: u64 = 128 << 20;
 const MAX_SEGMENT_DURATION: Duration = Duration::from_secs(300);
 const TEMPORARY_FILE: &str = "segment.tmp";
-
-/// The oldest segments are deleted when either limit is exceeded. The newest is always kept.
-#[derive(Clone, Copy, Debug)]
-pub struct Retention {
-    /// The total size of the segments.
-    pub max_bytes: u64,
-    /// The time since a segment was last written.
-    pub max_age: Duration,
-}
 
 /// The extent of the log.
 #[derive(Clone, Debug, Default)]
@@ -45,6 +42,12 @@ pub struct LogPosition {
     pub byte_count: u64,
     /// The gaps between the retained segments of the current epoch.
     pub gaps: Vec<Gap>,
+    /// Describes the evidence of a fork in the current epoch.
+    pub fork: Option<String>,
+    /// Whether the log is near its size limit, or near the end of its disk.
+    pub is_space_low: bool,
+    /// Whether the newest labels cannot be trusted.
+    pub are_labels_disputed: bool,
 }
 
 struct OpenSegment {
@@ -54,13 +57,35 @@ struct OpenSegment {
     snapshot_end: u64,
     length: u64,
     last_finalization: Option<Certificate>,
+    /// A resumed segment of version 1 is completed in that format.
+    is_version_1: bool,
+}
+
+impl OpenSegment {
+    /// The extent follows the data, and becomes durable with the next sync.
+    fn sync(&self, has_successor: bool) -> Result<()> {
+        let extent = Extent {
+            synced_length: self.length,
+            has_successor,
+        };
+        (self.output.sync_data())
+            .and_then(|()| {
+                if self.is_version_1 {
+                    Ok(())
+                } else {
+                    extent.overwrite(&self.output)
+                }
+            })
+            .with_context(|| format!("cannot sync {}", self.file.path.display()))
+    }
 }
 
 /// The only writer of a log directory. The caller verifies what it passes.
 pub struct LogWriter {
     directory: PathBuf,
     config: ClusterConfig,
-    retention: Retention,
+    pruner: Pruner,
+    labels: LabelMonitor,
     segment: Option<OpenSegment>,
     last_batch: BatchId,
     position: LogPosition,
@@ -84,7 +109,11 @@ impl LogWriter {
         let mut writer = Self {
             directory: directory.to_owned(),
             config: config.clone(),
-            retention,
+            pruner: Pruner {
+                retention,
+                alarm_since: None,
+            },
+            labels: LabelMonitor::new(LabelRecord::default(), Label::default()),
             segment: None,
             last_batch: config.genesis.batch,
             position: LogPosition::default(),
@@ -96,6 +125,12 @@ impl LogWriter {
             (writer.resume_segment(file)).with_context(|| format!("cannot continue {name}"))?;
         }
         config.pin_public_keys(directory)?;
+        writer.labels = LabelMonitor::new(
+            LabelRecord::load(directory, config.epoch)?,
+            writer.last_batch.into(),
+        );
+        writer.position.are_labels_disputed = writer.labels.record.is_dispute_open();
+        writer.load_fork()?;
         writer.apply_retention()?;
         Ok(writer)
     }
@@ -113,15 +148,16 @@ impl LogWriter {
     /// Returns the height of the newest segment's snapshot if that segment is full.
     pub fn get_full_segment_height(&self) -> Option<u64> {
         let segment = self.segment.as_ref()?;
-        let max_bytes = self.retention.max_bytes / u64::from(MIN_SEGMENT_COUNT);
-        let max_duration = MAX_SEGMENT_DURATION.min(self.retention.max_age / MIN_SEGMENT_COUNT);
+        let max_bytes = self.pruner.retention.max_bytes / u64::from(MIN_SEGMENT_COUNT);
+        let max_duration =
+            MAX_SEGMENT_DURATION.min(self.pruner.retention.max_age / MIN_SEGMENT_COUNT);
         let duration_ms = self
             .last_batch
             .time_ms
-            .saturating_sub(segment.start_batch.time_ms);
+            .abs_diff(segment.start_batch.time_ms);
         let is_old = Duration::from_millis(duration_ms) >= max_duration;
         let is_large = segment.length - segment.snapshot_end >= max_bytes.min(MAX_SEGMENT_BYTES);
-        (is_old || is_large).then_some(segment.file.height)
+        (is_old || is_large || segment.is_version_1).then_some(segment.file.height)
     }
 
     /// Appends a `run` that extends [`Self::last_batch`].
@@ -136,7 +172,12 @@ impl LogWriter {
         }
         let segment = self.segment.as_mut().expect("a segment was started");
         let mut bytes = Vec::new();
-        write_record(&mut bytes, &borsh::to_vec(run)?)?;
+        let mut payload = Vec::new();
+        match segment.is_version_1 {
+            true => borsh::to_writer(&mut payload, run),
+            false => vumara_service::encode_run(&mut payload, &run.batches, &run.finalization),
+        }?;
+        write_record(&mut bytes, &payload)?;
         (segment.output.write_all(&bytes))
             .with_context(|| format!("cannot write {}", segment.file.path.display()))?;
         segment.length += bytes.len() as u64;
@@ -167,25 +208,21 @@ impl LogWriter {
             previous_end: (self.segment.as_ref())
                 .and_then(|segment| segment.last_finalization.clone()),
         };
-        let create_file = || -> io::Result<_> {
-            let temporary_path = self.directory.join(TEMPORARY_FILE);
-            let mut output = BufWriter::new(File::create(&temporary_path)?);
-            write_preamble(&mut output)?;
-            write_record(&mut output, &borsh::to_vec(&header)?)?;
-            write_record(&mut output, &image.bytes)?;
-            let mut output = output.into_inner()?;
-            output.sync_all()?;
-            fs::rename(&temporary_path, &file.path)?;
-            OsFileSystem.sync_directory(&self.directory)?;
-            Ok((output.stream_position()?, output))
-        };
-        let (length, output) =
-            create_file().with_context(|| format!("cannot create {}", file.path.display()))?;
+        self.check_labels([start_batch.into()].into_iter(), None)?;
+        let mut output = self.replace_file(&file.path, |output| {
+            write_preamble(output)?;
+            write_record(output, &borsh::to_vec(&header)?)?;
+            write_record(output, &image.bytes)
+        })?;
+        let length = output.stream_position()?;
+        if let Some(previous) = &self.segment {
+            previous.sync(true)?;
+        }
         if let (Some(_), Some(gap)) = (
             &self.segment,
             Gap::find_between(self.last_batch, start_batch),
         ) {
-            tracing::error!(%gap, "the audit log has a gap: the replicas have pruned these batches");
+            tracing::error!(%gap, "the audit log has a gap: no replica has these batches");
         }
         tracing::info!(file = %file.path.display(), "started a segment");
         self.last_batch = start_batch;
@@ -196,6 +233,7 @@ impl LogWriter {
             snapshot_end: length,
             length,
             last_finalization: None,
+            is_version_1: false,
         });
         self.apply_retention()
     }
@@ -217,13 +255,99 @@ impl LogWriter {
     /// Makes every appended run durable.
     pub fn sync(&mut self) -> Result<()> {
         self.unsynced_since = None;
-        self.segment.as_ref().map_or(Ok(()), |segment| {
-            (segment.output.sync_data())
-                .with_context(|| format!("cannot sync {}", segment.file.path.display()))
-        })
+        (self.segment.as_ref()).map_or(Ok(()), |segment| segment.sync(false))
     }
 
-    /// Checks only checksums, because the replicas prune the next batches within seconds.
+    /// Returns the recorded batch at `height`, which it reads from the disk.
+    pub fn find_batch(&self, height: u64) -> Result<Option<BatchId>> {
+        let mut files = list_segments(&self.directory)?.into_iter();
+        let Some(file) =
+            files.rfind(|file| file.epoch == self.config.epoch && file.height <= height)
+        else {
+            return Ok(None);
+        };
+        let (header, mut records) = SegmentHeader::read(&file)?;
+        if file.height == height {
+            return Ok(Some(header.start_batch()));
+        }
+        records.read_record()?;
+        while let Some(payload) = records.read_record()? {
+            let run = decode_record(&records, &payload)?;
+            if let Some(batch) = run.batches.iter().find(|batch| batch.id().height == height) {
+                return Ok(Some(batch.id()));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Saves `evidence`. The epoch's log must not be extended afterwards.
+    pub fn record_fork(&mut self, evidence: &ForkEvidence) -> Result<()> {
+        self.sync()?;
+        let path = ForkEvidence::get_path(&self.directory, self.config.epoch);
+        self.replace_file(&path, |output| borsh::to_writer(output, evidence))?;
+        self.load_fork()
+    }
+
+    fn load_fork(&mut self) -> Result<()> {
+        self.position.fork =
+            ForkEvidence::describe_saved(&self.directory, &self.config.to_cluster())?;
+        if let Some(fork) = &self.position.fork {
+            tracing::error!(fork, "the observer follows no history until the next epoch");
+        }
+        Ok(())
+    }
+
+    /// Judges the labels of the next run, which must precede [`Self::append_run`].
+    pub fn record_receipt(&mut self, run: &FinalRun, receipt: Receipt) -> Result<()> {
+        self.check_labels(
+            run.batches.iter().map(|batch| batch.id().into()),
+            Some(receipt),
+        )
+    }
+
+    fn check_labels(
+        &mut self,
+        labels: impl Iterator<Item = Label>,
+        receipt: Option<Receipt>,
+    ) -> Result<()> {
+        let previous = self.labels.record.clone();
+        self.labels.check_labels(labels, receipt);
+        let record = &self.labels.record;
+        if *record != previous {
+            let path = LabelRecord::get_path(&self.directory, self.config.epoch);
+            self.replace_file(&path, |output| Ok(serde_json::to_writer(output, record)?))?;
+        }
+        if let Some(range) = record
+            .disputed
+            .last()
+            .filter(|_| record.disputed != previous.disputed)
+        {
+            tracing::warn!(%range, "batch times are disputed");
+        }
+        self.position.are_labels_disputed = record.is_dispute_open();
+        Ok(())
+    }
+
+    /// Creates or replaces `path` atomically and durably.
+    fn replace_file(
+        &self,
+        path: &Path,
+        write_content: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>,
+    ) -> Result<File> {
+        let create_file = || -> io::Result<_> {
+            let temporary_path = self.directory.join(TEMPORARY_FILE);
+            let mut output = BufWriter::new(File::create(&temporary_path)?);
+            write_content(&mut output)?;
+            let output = output.into_inner()?;
+            output.sync_all()?;
+            fs::rename(&temporary_path, path)?;
+            OsFileSystem.sync_directory(&self.directory)?;
+            Ok(output)
+        };
+        create_file().with_context(|| format!("cannot create {}", path.display()))
+    }
+
+    /// Checks only checksums, because every reader verifies the signatures.
     fn resume_segment(&mut self, file: SegmentFile) -> Result<()> {
         let (header, mut records) = SegmentHeader::read(&file)?;
         header.check_cluster_id(&self.config)?;
@@ -239,10 +363,7 @@ impl LogWriter {
             format!("{path} has a damaged snapshot: move it out of the directory")
         })?;
         let snapshot_end = records.offset();
-        let mut output = OpenOptions::new()
-            .read(true)
-            .append(true)
-            .open(&file.path)?;
+        let mut output = OpenOptions::new().read(true).write(true).open(&file.path)?;
         let mut last_payload = None;
         loop {
             match records.read_record() {
@@ -265,9 +386,21 @@ impl LogWriter {
                 Err(error) => return Err(error).with_context(|| format!("cannot read {path}")),
             }
         }
-        output.set_len(records.offset())?;
+        let (length, is_current_epoch) = (records.offset(), file.epoch == self.config.epoch);
+        if let Some(extent) = records
+            .extent
+            .filter(|extent| extent.synced_length > length || extent.has_successor)
+        {
+            tracing::error!(%path, length, ?extent, "the end of the audit log was removed");
+            // What is fetched again replaces it, and the rest becomes a gap.
+            if is_current_epoch {
+                Extent::default().overwrite(&output)?;
+            }
+        }
+        output.set_len(length)?;
+        output.seek(SeekFrom::Start(length))?;
         output.sync_all()?;
-        if file.epoch < self.config.epoch {
+        if !is_current_epoch {
             tracing::warn!(
                 previous_epoch = file.epoch,
                 epoch = self.config.epoch,
@@ -275,7 +408,7 @@ impl LogWriter {
             );
             return Ok(());
         }
-        let last_run = last_payload.map(|payload| borsh::from_slice::<FinalRun>(&payload));
+        let last_run = last_payload.map(|payload| decode_record(&records, &payload));
         let last_finalization = last_run.transpose()?.map(|run| run.finalization);
         self.last_batch =
             (last_finalization.as_ref()).map_or(Ok(header.start_batch()), get_finalized_batch)?;
@@ -284,45 +417,22 @@ impl LogWriter {
             output,
             start_batch: header.start_batch(),
             snapshot_end,
-            length: records.offset(),
+            length,
+            is_version_1: records.extent.is_none(),
             last_finalization,
         });
         Ok(())
     }
 
-    /// Deletes the oldest segments while a limit is exceeded, and recomputes the position.
+    /// Applies the retention limits, and recomputes the position.
     fn apply_retention(&mut self) -> Result<()> {
         self.retention_checked_at = Instant::now();
-        let mut files = Vec::new();
-        for file in list_segments(&self.directory)? {
-            // An operator may move old segments to an archive at any time.
-            files.extend(fs::metadata(&file.path).map(|metadata| (file, metadata)));
-        }
-        let mut byte_count: u64 = files.iter().map(|(_, metadata)| metadata.len()).sum();
-        let mut retained = files.as_slice();
-        while let [(file, metadata), newer @ ..] = retained
-            && !newer.is_empty()
-            && (byte_count > self.retention.max_bytes
-                || metadata
-                    .modified()?
-                    .elapsed()
-                    .is_ok_and(|age| age > self.retention.max_age))
-        {
-            for path in [&file.path, &file.get_discarded_path()] {
-                match fs::remove_file(path) {
-                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                    result => {
-                        result.with_context(|| format!("cannot delete {}", path.display()))?
-                    }
-                }
-            }
-            tracing::info!(file = %file.path.display(), "deleted a segment beyond the retention limits");
-            byte_count -= metadata.len();
-            retained = newer;
-        }
+        let (retained, byte_count) = self
+            .pruner
+            .delete_segments(&self.directory, self.last_batch.time_ms)?;
         let headers: Vec<_> = (retained.iter())
-            .filter(|(file, _)| file.epoch == self.config.epoch)
-            .filter_map(|(file, _)| Some(SegmentHeader::read(file).ok()?.0))
+            .filter(|file| file.epoch == self.config.epoch)
+            .filter_map(|file| Some(SegmentHeader::read(file).ok()?.0))
             .collect();
         let gaps = headers.array_windows().filter_map(|[previous, next]| {
             let last_batch = next.get_previous_end().unwrap_or(previous.start_batch());
@@ -333,6 +443,8 @@ impl LogWriter {
             first_batch: headers.first().map(SegmentHeader::start_batch),
             byte_count,
             gaps: gaps.collect(),
+            is_space_low: self.pruner.alarm_since.is_some(),
+            ..std::mem::take(&mut self.position)
         };
         Ok(())
     }

@@ -109,6 +109,7 @@ fn exports_by_train_block_and_interval() {
             let interval = Interval {
                 from_ms: get_time_ms(first),
                 to_ms: get_time_ms(last),
+                ..Interval::ALL
             };
             let (mut heights, mut report_count) = (Vec::new(), 0);
             let visit = |event: &Event| {
@@ -151,4 +152,23 @@ fn parses_times_only_with_an_offset() {
     }
     assert_error(parse_time("2023-11-14T22:13:20"), "with an offset");
     assert_eq!(format_time(u64::MAX), u64::MAX.to_string());
+}
+
+#[test]
+fn explains_an_on_sight_grant_by_its_permit_and_not_by_an_expired_report() {
+    let mut chain = Chain::create();
+    chain.build_batches(get_time_ms, crate::chain::list_on_sight_inputs);
+    chain.write_log(&[(0, 15), (15, 18), (18, 30)]);
+    let report = chain
+        .open_log()
+        .unwrap()
+        .find_holder(BlockId(2), None)
+        .unwrap();
+    assert_eq!(report.grant.unwrap().height, 20);
+    assert!(report.is_on_sight && report.report.is_none());
+    let permit = report.permit.iter().map(|event| match event.detail {
+        EventDetail::Command { dispatcher, .. } => (event.height, dispatcher.0),
+        _ => panic!("event={event:?} is no command"),
+    });
+    assert_eq!(Vec::from_iter(permit), [(15, 0), (16, 1)]);
 }

@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tempfile::TempDir;
 use vumara_authority::{
@@ -24,32 +23,32 @@ use vumara_protocol::{
 use vumara_server::{InitOptions, initialize_cluster};
 
 pub const LAST_HEIGHT: u64 = 30;
-pub const UNLIMITED: Retention = Retention {
-    max_bytes: u64::MAX,
-    max_age: Duration::MAX,
-};
+pub const UNLIMITED: Retention = Retention::UNLIMITED;
 const BLOCK_COUNT: u32 = 8;
 
 pub fn get_time_ms(height: u64) -> u64 {
     1_700_000_000_000 + height * 1_000
 }
 
+fn create_input(height: u64, device: u32, kind: InputKind, value: u8, payload: &[u8]) -> Input {
+    let is_open = kind == InputKind::Open;
+    let header = InputHeader {
+        device: DeviceId(device),
+        generation: 0,
+        kind,
+        value,
+        session: (!is_open).into(),
+        sequence: if is_open { 0 } else { height as u32 },
+        timestamp_ms: get_time_ms(height),
+    };
+    Input::new(header, payload)
+}
+
 /// Trains 0 and 1 stand in blocks 0 and 7. Train 0 holds block 2 from height 5 to 22, and train 1
 /// from height 26. The block is closed from height 14 to 24.
-fn list_inputs(height: u64) -> Vec<Input> {
-    let create_input = |device, kind, value, payload: &[u8]| {
-        let is_open = kind == InputKind::Open;
-        let header = InputHeader {
-            device: DeviceId(device),
-            generation: 0,
-            kind,
-            value,
-            session: (!is_open).into(),
-            sequence: if is_open { 0 } else { height as u32 },
-            timestamp_ms: get_time_ms(height),
-        };
-        Input::new(header, payload)
-    };
+pub fn list_inputs(height: u64) -> Vec<Input> {
+    let create_input =
+        |device, kind, value, payload: &[u8]| create_input(height, device, kind, value, payload);
     if height == 1 {
         return (0..BLOCK_COUNT + 3)
             .map(|device| create_input(device, InputKind::Open, 0, &[]))
@@ -99,6 +98,50 @@ fn list_inputs(height: u64) -> Vec<Input> {
         .collect()
 }
 
+/// As [`list_inputs`], but the sensor of block 2 is silent from height 3. Dispatchers 0 and 1 permit
+/// train 0 on sight at heights 15 and 16, and it gets the block at height 20.
+pub fn list_on_sight_inputs(height: u64) -> Vec<Input> {
+    let [train, first, second] = [0, 2, 3].map(|offset| BLOCK_COUNT + offset);
+    let permit = Command::PermitOnSight {
+        train: vumara_authority::TrainId(0),
+        blocks: vec![BlockId(2)],
+    };
+    let request = Request::Move {
+        path: [0, 2, 4].map(SegmentId).into(),
+        marks: u64::MAX,
+    };
+    let mut inputs = list_inputs(height);
+    inputs.retain(|input| {
+        height < 3 || (input.header.device.0 != 2 && (height == 3 || input.header.device.0 < train))
+    });
+    inputs.extend(match height {
+        1 => Some(create_input(height, second, InputKind::Open, 0, &[])),
+        15 => Some(create_input(
+            height,
+            first,
+            InputKind::Command,
+            0,
+            &permit.encode(),
+        )),
+        16 => Some(create_input(
+            height,
+            second,
+            InputKind::Command,
+            0,
+            &permit.encode(),
+        )),
+        20 => Some(create_input(
+            height,
+            train,
+            InputKind::Request,
+            0,
+            &request.encode(),
+        )),
+        _ => None,
+    });
+    inputs
+}
+
 pub struct Chain {
     pub config: ClusterConfig,
     pub identities: Vec<Identity>,
@@ -141,7 +184,18 @@ impl Chain {
             _directory: directory,
         };
         chain.set_epoch(0);
-        let config = &chain.config;
+        chain.build_batches(get_time_ms, list_inputs);
+        chain
+    }
+
+    /// Replaces all batches and their snapshots.
+    pub fn build_batches(
+        &mut self,
+        get_time_ms: impl Fn(u64) -> u64,
+        list_inputs: impl Fn(u64) -> Vec<Input>,
+    ) {
+        self.batches.clear();
+        let config = &self.config;
         let configuration = config.to_authority_configuration(config.load_layout().unwrap());
         let genesis = config.load_genesis().unwrap();
         let mut state =
@@ -156,12 +210,10 @@ impl Chain {
                 inputs,
             );
             state.execute_batch(&batch).unwrap();
-            chain.batches.push(Arc::new(batch));
-            chain
-                .images
+            self.batches.push(Arc::new(batch));
+            self.images
                 .insert(height, state.begin_checkpoint().unwrap().run().unwrap());
         }
-        chain
     }
 
     /// Rewrites the cluster file, and signs everything in `epoch` from now on.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde_json::json;
 
-use crate::chain::LAST_HEIGHT;
+use crate::chain::{LAST_HEIGHT, get_time_ms, list_inputs};
 use crate::mock::Behaviour::*;
 use crate::mock::{Observer, start_replicas};
 
@@ -148,4 +148,56 @@ fn serves_only_reads_under_allowed_host_names() {
         assert!(response.contains("content-security-policy: default-src 'none'"));
     }
     observer.stop();
+}
+
+#[test]
+fn saves_the_evidence_of_a_fork_and_follows_no_second_history() {
+    // The other history is ahead of the log, or has only a checkpoint within it.
+    for final_height in [LAST_HEIGHT, 12] {
+        let script = start_replicas([Correct; 7]);
+        script.write().final_height = 20;
+        let observer = Observer::start(&script);
+        observer.wait_for_height(20);
+        let metrics = observer.send_request("GET /metrics", "localhost");
+        assert!(metrics.contains("vumara_observer_forked 0\n"), "{metrics}");
+        observer.wait_for_state(|_| {
+            observer
+                .send_request("GET /metrics", "localhost")
+                .contains("active_sensors 8\n")
+        });
+        let words = include_str!("../../../../deploy/alerts.yml")
+            .split(|character: char| !character.is_alphanumeric() && character != '_');
+        for name in words.filter(|word| word.starts_with("vumara_observer_")) {
+            observer.wait_for_state(|_| {
+                observer
+                    .send_request("GET /metrics", "localhost")
+                    .contains(&format!("\n{name} "))
+            });
+        }
+        observer.stop();
+        let recorded = script.read().chain.batches[19].id();
+        script.write().chain.build_batches(
+            |height| get_time_ms(height) + u64::from(height > 5),
+            list_inputs,
+        );
+        script.write().final_height = final_height;
+        // The alarm survives a restart.
+        for _ in 0..2 {
+            let observer = Observer::start(&script);
+            observer.wait_for_state(|state| {
+                state["error"]
+                    .as_str()
+                    .is_some_and(|error| error.contains("forked"))
+            });
+            assert!(
+                observer
+                    .send_request("GET /metrics", "localhost")
+                    .contains("vumara_observer_forked 1\n")
+            );
+            observer.stop();
+        }
+        let chain = &script.read().chain;
+        assert!(chain.open_log().unwrap().fork.unwrap().contains(".fork"));
+        assert_eq!(chain.verify_log().unwrap().last_batch, recorded);
+    }
 }

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
+use vumara_observer::audit::{AuditLog, Interval};
 use vumara_observer::log::record::{RecordReader, write_preamble, write_record};
 use vumara_observer::log::{LogWriter, Retention, list_segments};
 
@@ -150,8 +151,13 @@ fn deletes_the_oldest_segments_by_size_and_by_age() {
     let summary = chain.verify_log().unwrap();
     assert_eq!((summary.first_batch.height, summary.batch_count), (10, 20));
 
-    let max_age = Duration::from_secs(3_600);
-    for (age, first_index) in [(max_age / 2, 1), (max_age * 2, 2)] {
+    let hour = Duration::from_secs(3_600);
+    // By the labels, the second segment is 10 s old.
+    for (age, max_age, first_index) in [
+        (Duration::ZERO, Duration::from_secs(9), 1),
+        (hour * 2, hour, 1),
+        (hour, Duration::from_secs(9), 2),
+    ] {
         for path in &paths[1..] {
             File::open(path)
                 .unwrap()
@@ -202,8 +208,84 @@ fn refuses_a_second_writer_another_cluster_an_older_epoch_and_another_format() {
     assert_error(open_writer(&old_config), "has the older epoch=0");
     let path = &list_paths(&chain)[0];
     let mut bytes = fs::read(path).unwrap();
-    bytes[8] = 2;
+    bytes[8] = 3;
     fs::write(path, &bytes).unwrap();
-    assert_error(open_writer(&chain.config), "format_version=2, expected 1");
+    assert_error(
+        open_writer(&chain.config),
+        "format_version=3, expected 1 to 2",
+    );
     assert_eq!(fs::read(path).unwrap(), bytes);
+}
+
+#[test]
+fn detects_a_truncated_or_removed_newest_segment() {
+    let chain = Chain::create();
+    chain.write_log(&[(0, 12), (10, 30)]).sync().unwrap();
+    let paths = list_paths(&chain);
+    let bytes = fs::read(&paths[1]).unwrap();
+    fs::write(&paths[1], &bytes[..bytes.len() / 2]).unwrap();
+    assert_error(chain.verify_log(), "was truncated");
+    fs::remove_file(&paths[1]).unwrap();
+    assert_eq!(
+        chain.verify_log().unwrap().omissions,
+        ["the log lacks the segments after height 12"]
+    );
+    // An observer fetches the missing batches again.
+    chain.append_batches(&mut chain.open_writer(UNLIMITED), 30);
+    let summary = chain.verify_log().unwrap();
+    assert_eq!((summary.batch_count, summary.omissions.len()), (30, 0));
+}
+
+#[test]
+fn raises_an_alarm_before_the_size_limit_deletes_anything() {
+    let chain = Chain::create();
+    let byte_count = chain.write_log(&[(0, 12), (10, 30)]).position().byte_count;
+    for (max_bytes, is_space_low) in [(byte_count * 2, false), (byte_count + 1, true), (1, true)] {
+        let retention = Retention {
+            max_bytes,
+            min_alarm_duration: Duration::from_secs(3_600),
+            ..UNLIMITED
+        };
+        assert_eq!(
+            chain.open_writer(retention).position().is_space_low,
+            is_space_low
+        );
+        assert_eq!(list_paths(&chain).len(), 2);
+    }
+}
+
+#[test]
+fn a_log_of_format_version_1_verifies_and_is_resumed() {
+    let fixture = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/format-1");
+    let config = vumara_config::ClusterConfig::load(&fixture).unwrap();
+    let copy = tempfile::tempdir().unwrap();
+    for file in list_segments(&fixture.join("audit")).unwrap() {
+        fs::copy(&file.path, copy.path().join(file.path.file_name().unwrap())).unwrap();
+    }
+    // The last run is cut off and appended again, which must give the same bytes.
+    let newest = list_segments(copy.path()).unwrap().pop().unwrap();
+    let (mut reader, _) = vumara_observer::log::SegmentReader::open(&newest, &config).unwrap();
+    let last_run = std::iter::from_fn(|| reader.read_run().unwrap())
+        .last()
+        .unwrap();
+    let bytes = fs::read(&newest.path).unwrap();
+    fs::write(&newest.path, &bytes[..bytes.len() - 1]).unwrap();
+    let mut writer = LogWriter::open(copy.path(), &config, UNLIMITED).unwrap();
+    writer.append_run(&last_run).unwrap();
+    writer.sync().unwrap();
+    assert_eq!(fs::read(&newest.path).unwrap(), bytes);
+    for implementation in vumara_execution::Implementation::list_all() {
+        let log = AuditLog::open(copy.path(), &config, implementation).unwrap();
+        let summary = log.replay(Interval::ALL, |_| Ok(())).unwrap();
+        assert_eq!(
+            (
+                summary.batch_count,
+                summary.answer_count,
+                summary.matched_checkpoint_count
+            ),
+            (21, 5, 1)
+        );
+        let report = log.find_holder(vumara_authority::BlockId(3), None).unwrap();
+        assert_eq!(report.restrictions[0].id.0, 7);
+    }
 }

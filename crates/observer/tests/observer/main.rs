@@ -3,5 +3,6 @@
 mod audit;
 mod chain;
 mod follower;
+mod labels;
 mod log;
 mod mock;

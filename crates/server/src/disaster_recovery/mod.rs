@@ -1,6 +1,7 @@
 //! Begins a new epoch from the data directories that survived the loss of 3 or more disks.
 //! `docs/operations.md` has the procedure and its limits.
 
+mod audit_log;
 mod evidence;
 mod genesis;
 #[cfg(test)]
@@ -17,6 +18,7 @@ use vumara_execution::Implementation;
 use vumara_protocol::{BatchId, SnapshotImage};
 use vumara_storage::Salvage;
 
+pub use self::audit_log::AuditTail;
 use self::evidence::Evidence;
 use crate::init::{create_cluster_directory, write_epoch_files};
 use crate::persistence::decode_snapshot;
@@ -26,6 +28,8 @@ use crate::persistence::decode_snapshot;
 pub struct RecoveryOptions {
     /// Data directories of the old epoch, intact or damaged. They are only read.
     pub survivors: Vec<PathBuf>,
+    /// The end of an audit log of the old epoch, which may be newer than every survivor.
+    pub audit_tail: Option<AuditTail>,
     /// Above every epoch that has ever run. By default one more than the old one.
     pub epoch: Option<u32>,
     /// Whether to continue from an earlier batch if the survivors prove that a batch was notarized,
@@ -80,21 +84,29 @@ pub fn recover_cluster(
     let mut evidence = Evidence::new(&verifying_cluster);
     let (survivors, mut snapshots) = read_survivors(&options.survivors, &mut evidence)?;
     ensure!(
-        (survivors.iter())
-            .any(|survivor| survivor.highest_batch.is_some() || survivor.snapshot_height.is_some()),
+        options.audit_tail.is_some()
+            || (survivors.iter())
+                .any(|survivor| survivor.highest_batch.is_some()
+                    || survivor.snapshot_height.is_some()),
         "none of survivors={:?} holds a certificate of cluster_id={} epoch={old_epoch}: \
          expected the replicas' data directories, and the cluster file that they last ran with",
         options.survivors,
         old_cluster.cluster_id
     );
+    if let Some(tail) = &options.audit_tail {
+        audit_log::add_final_state(&configuration, tail, &mut snapshots)?;
+    }
     // Only survivors that never pruned their logs need the old genesis.
     match old_cluster.load_genesis() {
         Ok(image) => drop(snapshots.insert(image.checkpoint.batch, image)),
         Err(error) if snapshots.is_empty() => return Err(error.into()),
         Err(_) => {}
     }
-    let chain = (evidence.find_chain(&snapshots.keys().copied().collect())?)
-        .context("no survivor holds a certified snapshot")?;
+    let chain = evidence.find_chain(&snapshots.keys().copied().collect())?;
+    let chain = match &options.audit_tail {
+        Some(tail) => audit_log::choose_chain(chain, tail)?,
+        None => chain.context("no survivor holds a certified snapshot")?,
+    };
     let tip = chain.get_tip();
     let lost_batch = evidence.find_highest(|batch| *batch > tip);
     if let Some(lost) = lost_batch {

@@ -171,6 +171,7 @@ impl Fixture {
         let options = RecoveryOptions {
             survivors: survivors.iter().copied().cloned().collect(),
             epoch: None,
+            audit_tail: None,
             accepts_data_loss,
         };
         let output_directory = self.cluster.directory.0.join("recovered");

@@ -1,0 +1,62 @@
+//! Counts the devices that the cluster serves, from verified batches instead of replicas' reports.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use vumara_config::ClusterConfig;
+use vumara_protocol::{DeviceClass, DeviceId, DeviceRoster};
+
+use crate::FinalRun;
+
+const COUNT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The devices with an input in a batch that arrived within the age limit of a report.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ActiveDevices {
+    pub sensor_count: u64,
+    pub train_count: u64,
+}
+
+pub struct ActivityCounter {
+    roster: DeviceRoster,
+    window: Duration,
+    seen_at: HashMap<DeviceId, Instant>,
+    counted: (Instant, ActiveDevices),
+}
+
+impl ActivityCounter {
+    pub fn new(config: &ClusterConfig) -> Self {
+        Self {
+            roster: config.roster,
+            window: Duration::from_millis(config.parameters.report_max_age_ms),
+            seen_at: HashMap::new(),
+            counted: (Instant::now(), ActiveDevices::default()),
+        }
+    }
+
+    pub fn record_run(&mut self, run: &FinalRun, now: Instant) {
+        for batch in &run.batches {
+            // Execution reports a batch that cannot be decoded.
+            _ = batch
+                .inputs()
+                .visit_inputs(|input| _ = self.seen_at.insert(input.header.device, now));
+        }
+    }
+
+    pub fn count_devices(&mut self, now: Instant) -> ActiveDevices {
+        if now >= self.counted.0 + COUNT_INTERVAL {
+            self.seen_at
+                .retain(|_, seen_at| now < *seen_at + self.window);
+            let mut active = ActiveDevices::default();
+            for &device in self.seen_at.keys() {
+                match self.roster.classify_device(device) {
+                    Some(DeviceClass::Sensor(_)) => active.sensor_count += 1,
+                    Some(DeviceClass::Train(_)) => active.train_count += 1,
+                    _ => {}
+                }
+            }
+            self.counted = (now, active);
+        }
+        self.counted.1
+    }
+}

@@ -1,0 +1,106 @@
+//! Deletes old segments, and raises an alarm before one is deleted below its age limit.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+use std::{fs, io};
+
+use anyhow::{Context, Result};
+use vumara_service::read_available_bytes;
+
+use super::{SegmentFile, SegmentHeader, list_segments};
+
+/// The alarm is raised when the log exceeds this part of its size limit, or of its disk's space.
+const ALARM_PERCENTAGE: u64 = 75;
+
+/// The oldest segments are deleted when either limit is exceeded. The newest is always kept.
+#[derive(Clone, Copy, Debug)]
+pub struct Retention {
+    /// The total size of the segments.
+    pub max_bytes: u64,
+    /// The time since a segment was last written.
+    pub max_age: Duration,
+    /// How long the alarm must have been raised before `max_bytes` deletes anything.
+    pub min_alarm_duration: Duration,
+}
+
+impl Retention {
+    /// Deletes nothing.
+    pub const UNLIMITED: Self = Self {
+        max_bytes: u64::MAX,
+        max_age: Duration::MAX,
+        min_alarm_duration: Duration::ZERO,
+    };
+}
+
+pub(super) struct Pruner {
+    pub retention: Retention,
+    /// Since when the space has been low.
+    pub alarm_since: Option<Instant>,
+}
+
+impl Pruner {
+    /// Returns the remaining segments and their total size. `newest_time_ms` is the newest label.
+    pub fn delete_segments(
+        &mut self,
+        directory: &Path,
+        newest_time_ms: u64,
+    ) -> Result<(Vec<SegmentFile>, u64)> {
+        let Retention {
+            max_bytes,
+            max_age,
+            min_alarm_duration,
+        } = self.retention;
+        let mut files = Vec::new();
+        for file in list_segments(directory)? {
+            // An operator may move old segments elsewhere at any time.
+            files.extend(fs::metadata(&file.path).map(|metadata| (file, metadata)));
+        }
+        let mut byte_count: u64 = files.iter().map(|(_, metadata)| metadata.len()).sum();
+        let capacity_bytes =
+            max_bytes.min(byte_count.saturating_add(read_available_bytes(directory)?));
+        if byte_count <= capacity_bytes / 100 * ALARM_PERCENTAGE {
+            self.alarm_since = None;
+        } else if self.alarm_since.is_none() {
+            self.alarm_since = Some(Instant::now());
+            tracing::error!(
+                byte_count,
+                capacity_bytes,
+                "the audit log is running out of space, and cannot keep segments up to their age limit"
+            );
+        }
+        let may_delete_early = self
+            .alarm_since
+            .is_some_and(|since| since.elapsed() >= min_alarm_duration);
+        // The observer's clock and the labels must agree, so that one wrong clock deletes nothing.
+        let is_expired = |metadata: &fs::Metadata, next: &SegmentFile| {
+            metadata
+                .modified()
+                .is_ok_and(|time| time.elapsed().is_ok_and(|age| age > max_age))
+                && SegmentHeader::read(next).is_ok_and(|(header, _)| {
+                    Duration::from_millis(
+                        newest_time_ms.saturating_sub(header.start_batch().time_ms),
+                    ) > max_age
+                })
+        };
+        let mut retained = files.as_slice();
+        while let [(file, metadata), (next, _), ..] = retained
+            && ((may_delete_early && byte_count > max_bytes) || is_expired(metadata, next))
+        {
+            for path in [&file.path, &file.get_discarded_path()] {
+                match fs::remove_file(path) {
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                    result => {
+                        result.with_context(|| format!("cannot delete {}", path.display()))?
+                    }
+                }
+            }
+            tracing::info!(file = %file.path.display(), "deleted a segment beyond the retention limits");
+            byte_count -= metadata.len();
+            retained = &retained[1..];
+        }
+        Ok((
+            retained.iter().map(|(file, _)| file.clone()).collect(),
+            byte_count,
+        ))
+    }
+}

@@ -1,0 +1,79 @@
+//! The observer's `/metrics`. They derive from verified data, so no replica can falsify them.
+
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+use vumara_config::ClusterConfig;
+
+use crate::follower::FollowerStatus;
+
+/// Returns the OpenMetrics text.
+pub fn encode_metrics(
+    config: &ClusterConfig,
+    status: &FollowerStatus,
+    fault_margin: Option<i32>,
+) -> String {
+    let mut registry = Registry::with_prefix("vumara_observer");
+    let log = &status.log;
+    let failing_sources = status
+        .sources
+        .iter()
+        .filter(|source| source.error.is_some());
+    let gauges: [(&str, &str, u64); _] = [
+        ("height", "The last height in the audit log", status.height),
+        ("log_bytes", "The size of the audit log", log.byte_count),
+        (
+            "gaps",
+            "Gaps between the retained segments",
+            log.gaps.len() as u64,
+        ),
+        (
+            "forked",
+            "Whether the replicas certified a conflicting history",
+            log.fork.is_some().into(),
+        ),
+        (
+            "space_low",
+            "Whether the log is near its size limit or the end of its disk",
+            log.is_space_low.into(),
+        ),
+        (
+            "labels_disputed",
+            "Whether batch times disagree with the observer's clock",
+            log.are_labels_disputed.into(),
+        ),
+        (
+            "failing_sources",
+            "Replicas whose last response failed or was invalid",
+            failing_sources.count() as u64,
+        ),
+        (
+            "sensors",
+            "Sensors in the roster",
+            config.roster.sensor_count.into(),
+        ),
+        (
+            "active_sensors",
+            "Sensors with a final input within report_max_age_ms",
+            status.devices.sensor_count,
+        ),
+        (
+            "active_trains",
+            "Trains with a final input within report_max_age_ms",
+            status.devices.train_count,
+        ),
+    ];
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    if let Some(margin) = fault_margin {
+        registry.register(
+            "fault_margin",
+            "As in `vumara status`",
+            ConstGauge::new(i64::from(margin)),
+        );
+    }
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry)
+        .expect("writing to a String cannot fail");
+    text
+}

@@ -1,0 +1,97 @@
+//! Joins the ends of audit logs with what the survivors prove. No I/O.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use vumara_authority::Configuration;
+use vumara_execution::Implementation;
+use vumara_protocol::{Batch, BatchId, SnapshotImage};
+
+use super::evidence::Chain;
+use super::genesis::execute_chain;
+
+/// The end of an audit log, which the caller has verified.
+#[derive(Clone, Debug)]
+pub struct AuditTail {
+    /// A certified snapshot.
+    pub snapshot: SnapshotImage,
+    /// The consecutive final batches after it.
+    pub batches: Vec<Arc<Batch>>,
+}
+
+impl AuditTail {
+    /// The last final batch.
+    pub fn get_last_batch(&self) -> BatchId {
+        (self.batches.last()).map_or(self.snapshot.checkpoint.batch, |batch| batch.id())
+    }
+}
+
+/// Adds the state at the end of `tail` to `snapshots`, so that survivors' batches can extend it.
+pub(super) fn add_final_state(
+    configuration: &Configuration,
+    tail: &AuditTail,
+    snapshots: &mut BTreeMap<BatchId, SnapshotImage>,
+) -> Result<()> {
+    let chain = Chain {
+        base: tail.snapshot.checkpoint.batch,
+        batches: tail.batches.clone(),
+    };
+    let image = execute_chain(
+        configuration,
+        &Implementation::list_all(),
+        &tail.snapshot,
+        &chain,
+    )?;
+    snapshots.insert(tail.get_last_batch(), image);
+    Ok(())
+}
+
+/// Returns the survivors' chain if it continues beyond the audit log, and otherwise the log's end.
+pub(super) fn choose_chain(survivor_chain: Option<Chain>, tail: &AuditTail) -> Result<Chain> {
+    let end = tail.get_last_batch();
+    let Some(chain) = survivor_chain.filter(|chain| chain.get_tip() > end) else {
+        return Ok(Chain {
+            base: end,
+            batches: Vec::new(),
+        });
+    };
+    // A chain through `end` would have started there, because that state is a base.
+    ensure!(
+        chain.base == end || chain.base.height > end.height,
+        "the audit log and the survivors hold conflicting histories: final batch={end:?} is no \
+         ancestor of batch={:?}. Recover from only one of them",
+        chain.get_tip()
+    );
+    Ok(chain)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_later_history_wins_unless_they_conflict() {
+        let create_child =
+            |parent, view| Arc::new(Batch::new(parent, view, 0, Vec::new(), Default::default()));
+        let root = BatchId::default();
+        let recorded = create_child(root, 2);
+        let end = recorded.id();
+        let tail = AuditTail {
+            snapshot: SnapshotImage::new(root, vec![0]),
+            batches: vec![recorded],
+        };
+        let choose_tip = |base, view| {
+            let chain = Chain {
+                base,
+                batches: vec![create_child(base, view)],
+            };
+            choose_chain(Some(chain), &tail)
+                .ok()
+                .map(|chain| chain.get_tip())
+        };
+        assert_eq!(choose_tip(root, 1), Some(end));
+        assert_eq!(choose_tip(end, 3), Some(create_child(end, 3).id()));
+        assert_eq!(choose_tip(root, 3), None);
+    }
+}

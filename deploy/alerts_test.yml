@@ -1,0 +1,223 @@
+# promtool test rules deploy/alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: a healthy cluster raises nothing
+    interval: 15s
+    input_series:
+      - {series: 'up{job="vumara", cluster="a", instance="r0"}', values: 1x40}
+      - {series: 'vumara_ready{job="vumara", cluster="a", instance="r0"}', values: 1x40}
+      - {series: 'vumara_ready{job="vumara", cluster="a", instance="r1"}', values: 1x40}
+      - {series: 'vumara_ready{job="vumara", cluster="a", instance="r2"}', values: 1x40}
+      - {series: 'vumara_ready{job="vumara", cluster="a", instance="r3"}', values: 1x40}
+      - {series: 'vumara_ready{job="vumara", cluster="a", instance="r4"}', values: 1x40}
+      - {series: 'vumara_ready{job="vumara", cluster="a", instance="r5"}', values: 1x40}
+      - {series: 'vumara_ready{job="vumara", cluster="a", instance="r6"}', values: 1x40}
+      - {series: 'vumara_inputs_total{job="vumara", cluster="a", instance="r0"}', values: 0+100x40}
+      - {series: 'vumara_inputs_total{job="vumara", cluster="a", instance="r1"}', values: 0+100x40}
+      - {series: 'vumara_inputs_total{job="vumara", cluster="a", instance="r2"}', values: 0+100x40}
+      - {series: 'vumara_device_sent_bytes_total{job="vumara", cluster="a", instance="r0"}', values: 0+100x40}
+      - {series: 'vumara_device_sent_bytes_total{job="vumara", cluster="a", instance="r1"}', values: 0+100x40}
+      - {series: 'vumara_device_sent_bytes_total{job="vumara", cluster="a", instance="r2"}', values: 0+100x40}
+      - {series: 'vumara_stable_height{job="vumara", cluster="a", instance="r0"}', values: 0+100x40}
+      - {series: 'vumara_peer_live{job="vumara", cluster="a", instance="r0", peer="1"}', values: 1x40}
+      - {series: 'vumara_clock_offset_seconds{job="vumara", cluster="a", instance="r0"}', values: 0.5x40}
+      - {series: 'vumara_shed_inputs_total{job="vumara", cluster="a", instance="r0"}', values: 1x40}
+      - {series: 'vumara_log_sync_seconds_bucket{job="vumara", cluster="a", instance="r0", le="0.02"}', values: 0+100x40}
+      - {series: 'vumara_log_sync_seconds_count{job="vumara", cluster="a", instance="r0"}', values: 0+100x40}
+      - {series: 'up{job="vumara-observer", cluster="a", instance="o"}', values: 1x40}
+      - {series: 'vumara_observer_height{job="vumara-observer", cluster="a", instance="o"}', values: 0+100x40}
+      - {series: 'vumara_observer_fault_margin{job="vumara-observer", cluster="a", instance="o"}', values: 2x40}
+      - {series: 'vumara_observer_gaps{job="vumara-observer", cluster="a", instance="o"}', values: 0x40}
+      - {series: 'vumara_observer_forked{job="vumara-observer", cluster="a", instance="o"}', values: 0x40}
+      - {series: 'vumara_observer_space_low{job="vumara-observer", cluster="a", instance="o"}', values: 0x40}
+      - {series: 'vumara_observer_labels_disputed{job="vumara-observer", cluster="a", instance="o"}', values: 0x40}
+      - {series: 'vumara_observer_sensors{job="vumara-observer", cluster="a", instance="o"}', values: 100x40}
+      - {series: 'vumara_observer_active_sensors{job="vumara-observer", cluster="a", instance="o"}', values: 100x40}
+      - {series: 'vumara_observer_active_trains{job="vumara-observer", cluster="a", instance="o"}', values: 100x40}
+    promql_expr_test:
+      - expr: count by (alertname, cluster, instance, peer) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples: []
+  - name: neither another cluster nor repeated series hide a lost quorum
+    interval: 15s
+    input_series:
+      - {series: 'up{job="vumara", cluster="a", instance="r6"}', values: 1x40}
+      - {series: 'vumara_ready{job="vumara", cluster="a", instance="r0"}', values: 1x40}
+      - {series: 'vumara_ready{job="vumara", cluster="a", instance="r1"}', values: 1x40}
+      - {series: 'vumara_ready{job="vumara", cluster="a", instance="r2"}', values: 1x40}
+      - {series: 'vumara_ready{job="vumara", cluster="a", instance="r3"}', values: 1x40}
+      - {series: 'vumara_ready{job="vumara", cluster="a", instance="r0", copy="1"}', values: 1x40}
+      - {series: 'vumara_ready{job="vumara", cluster="a", instance="r0", copy="2"}', values: 1x40}
+      - {series: 'up{job="vumara", cluster="b", instance="r0"}', values: 1x40}
+      - {series: 'vumara_ready{job="vumara", cluster="b", instance="r0"}', values: 1x40}
+      - {series: 'vumara_ready{job="vumara", cluster="b", instance="r1"}', values: 1x40}
+      - {series: 'vumara_ready{job="vumara", cluster="b", instance="r2"}', values: 1x40}
+      - {series: 'vumara_ready{job="vumara", cluster="b", instance="r3"}', values: 1x40}
+      - {series: 'vumara_ready{job="vumara", cluster="b", instance="r4"}', values: 1x40}
+    promql_expr_test:
+      - expr: count by (alertname, cluster, instance, peer) (ALERTS{alertstate="firing", alertname=~"Vumara(QuorumLost|NoFaultMargin|ReplicaDown)"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="VumaraQuorumLost", cluster="a"}', value: 1}
+          - {labels: '{alertname="VumaraNoFaultMargin", cluster="b"}', value: 1}
+          - {labels: '{alertname="VumaraReplicaDown", cluster="a", instance="r6"}', value: 1}
+  - name: a cluster that exports nothing
+    interval: 15s
+    input_series:
+      - {series: 'up{job="vumara", cluster="a", instance="r0"}', values: 0x40}
+    promql_expr_test:
+      - expr: count by (alertname, cluster, instance, peer) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="VumaraQuorumLost", cluster="a"}', value: 1}
+          - {labels: '{alertname="VumaraNoDeviceServed", cluster="a"}', value: 1}
+          - {labels: '{alertname="VumaraObserverDown", cluster="a"}', value: 1}
+          - {labels: '{alertname="VumaraReplicaDown", cluster="a", instance="r0"}', value: 1}
+  - name: a replica that exports severity labels breaks no rule
+    interval: 15s
+    input_series:
+      - {series: 'vumara_alarm{job="vumara", cluster="a", instance="r0", alarm="history_lost"}', values: 1x40}
+      - {series: 'vumara_alarm{job="vumara", cluster="a", instance="r0", alarm="archive_failed"}', values: 1x40}
+      - {series: 'vumara_execution_failures_total{job="vumara", cluster="a", instance="r0"}', values: 0+100x40}
+      - {series: 'vumara_device_refusals_total{job="vumara", cluster="a", instance="r0"}', values: 0+100x40}
+      - {series: 'vumara_dropped_log_lines_total{job="vumara", cluster="a", instance="r0"}', values: 0+100x40}
+      - {series: 'vumara_stable_height{job="vumara", cluster="a", instance="r0"}', values: 1x40}
+      - {series: 'vumara_clock_offset_seconds{job="vumara", cluster="a", instance="r0"}', values: -5x40}
+      - {series: 'vumara_ready{job="vumara", cluster="a", instance="r0"}', values: 1x40}
+      - {series: 'vumara_alarm{job="vumara", cluster="a", instance="r1", severity="x", alarm="history_lost"}', values: 1x40}
+      - {series: 'vumara_alarm{job="vumara", cluster="a", instance="r1", severity="y", alarm="history_lost"}', values: 1x40}
+      - {series: 'vumara_alarm{job="vumara", cluster="a", instance="r1", severity="x", alarm="archive_failed"}', values: 1x40}
+      - {series: 'vumara_alarm{job="vumara", cluster="a", instance="r1", severity="y", alarm="archive_failed"}', values: 1x40}
+      - {series: 'vumara_execution_failures_total{job="vumara", cluster="a", instance="r1", severity="x"}', values: 0+100x40}
+      - {series: 'vumara_execution_failures_total{job="vumara", cluster="a", instance="r1", severity="y"}', values: 0+100x40}
+      - {series: 'vumara_device_refusals_total{job="vumara", cluster="a", instance="r1", severity="x"}', values: 0+100x40}
+      - {series: 'vumara_device_refusals_total{job="vumara", cluster="a", instance="r1", severity="y"}', values: 0+100x40}
+      - {series: 'vumara_dropped_log_lines_total{job="vumara", cluster="a", instance="r1", severity="x"}', values: 0+100x40}
+      - {series: 'vumara_dropped_log_lines_total{job="vumara", cluster="a", instance="r1", severity="y"}', values: 0+100x40}
+      - {series: 'vumara_stable_height{job="vumara", cluster="a", instance="r1", severity="x"}', values: 1x40}
+      - {series: 'vumara_stable_height{job="vumara", cluster="a", instance="r1", severity="y"}', values: 1x40}
+      - {series: 'vumara_clock_offset_seconds{job="vumara", cluster="a", instance="r1", severity="x"}', values: -5x40}
+      - {series: 'vumara_clock_offset_seconds{job="vumara", cluster="a", instance="r1", severity="y"}', values: -5x40}
+      - {series: 'vumara_ready{job="vumara", cluster="a", instance="r1", severity="x"}', values: 1x40}
+      - {series: 'vumara_ready{job="vumara", cluster="a", instance="r1", severity="y"}', values: 1x40}
+    promql_expr_test:
+      - expr: count by (alertname, cluster, instance, peer) (ALERTS{alertstate="firing", alertname=~"Vumara(HistoryLost|ArchiveFailed|ExecutionFailed|ConnectionLimit|LogLinesDropped|CheckpointsStalled|ClockOffset)"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="VumaraHistoryLost", cluster="a", instance="r0"}', value: 1}
+          - {labels: '{alertname="VumaraHistoryLost", cluster="a", instance="r1"}', value: 1}
+          - {labels: '{alertname="VumaraArchiveFailed", cluster="a", instance="r0"}', value: 1}
+          - {labels: '{alertname="VumaraArchiveFailed", cluster="a", instance="r1"}', value: 1}
+          - {labels: '{alertname="VumaraExecutionFailed", cluster="a", instance="r0"}', value: 1}
+          - {labels: '{alertname="VumaraExecutionFailed", cluster="a", instance="r1"}', value: 1}
+          - {labels: '{alertname="VumaraConnectionLimit", cluster="a", instance="r0"}', value: 1}
+          - {labels: '{alertname="VumaraConnectionLimit", cluster="a", instance="r1"}', value: 1}
+          - {labels: '{alertname="VumaraLogLinesDropped", cluster="a", instance="r0"}', value: 1}
+          - {labels: '{alertname="VumaraLogLinesDropped", cluster="a", instance="r1"}', value: 1}
+          - {labels: '{alertname="VumaraCheckpointsStalled", cluster="a", instance="r0"}', value: 1}
+          - {labels: '{alertname="VumaraCheckpointsStalled", cluster="a", instance="r1"}', value: 1}
+          - {labels: '{alertname="VumaraClockOffset", cluster="a", instance="r0"}', value: 1}
+          - {labels: '{alertname="VumaraClockOffset", cluster="a", instance="r1"}', value: 1}
+  - name: two liars cannot pretend that devices are served
+    interval: 15s
+    input_series:
+      - {series: 'up{job="vumara", cluster="a", instance="r0"}', values: 1x40}
+      - {series: 'vumara_inputs_total{job="vumara", cluster="a", instance="r0"}', values: 0+100x40}
+      - {series: 'vumara_inputs_total{job="vumara", cluster="a", instance="r1"}', values: 0+100x40}
+      - {series: 'vumara_inputs_total{job="vumara", cluster="a", instance="r2"}', values: 0+100x40}
+      - {series: 'vumara_device_sent_bytes_total{job="vumara", cluster="a", instance="r0"}', values: 0+100x40}
+      - {series: 'vumara_device_sent_bytes_total{job="vumara", cluster="a", instance="r1"}', values: 0+100x40}
+      - {series: 'vumara_device_sent_bytes_total{job="vumara", cluster="a", instance="r0", copy="1"}', values: 0+100x40}
+      - {series: 'vumara_observer_active_sensors{job="vumara", cluster="a", instance="r0"}', values: 100x40}
+      - {series: 'vumara_observer_sensors{job="vumara-observer", cluster="a", instance="o"}', values: 100x40}
+      - {series: 'vumara_observer_active_sensors{job="vumara-observer", cluster="a", instance="o"}', values: 100x20 80x20}
+    promql_expr_test:
+      - expr: count by (alertname, cluster, instance, peer) (ALERTS{alertstate="firing", alertname=~"Vumara(NoDeviceServed|SensorsSilent|DevicesUnserved)"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="VumaraNoDeviceServed", cluster="a"}', value: 1}
+          - {labels: '{alertname="VumaraSensorsSilent", cluster="a"}', value: 1}
+          - {labels: '{alertname="VumaraDevicesUnserved", cluster="a"}', value: 1}
+  - name: trains that are no longer served
+    interval: 15s
+    input_series:
+      - {series: 'vumara_observer_active_trains{job="vumara-observer", cluster="a", instance="o"}', values: 100x32 50x8}
+    promql_expr_test:
+      - expr: count by (alertname, cluster, instance, peer) (ALERTS{alertstate="firing", alertname=~"Vumara(DevicesUnserved)"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="VumaraDevicesUnserved", cluster="a"}', value: 1}
+  - name: broken links, and a replica that only claims to work
+    interval: 15s
+    input_series:
+      - {series: 'vumara_peer_live{job="vumara", cluster="a", instance="r0", peer="5"}', values: 0x40}
+      - {series: 'vumara_peer_live{job="vumara", cluster="a", instance="r1", peer="5"}', values: 0x40}
+      - {series: 'vumara_peer_live{job="vumara", cluster="a", instance="r0", peer="6"}', values: 0x40}
+      - {series: 'vumara_peer_live{job="vumara", cluster="a", instance="r1", peer="6"}', values: 0x40}
+      - {series: 'vumara_peer_live{job="vumara", cluster="a", instance="r2", peer="6"}', values: 0x40}
+      - {series: 'vumara_observer_fault_margin{job="vumara-observer", cluster="a", instance="o"}', values: 0x40}
+    promql_expr_test:
+      - expr: count by (alertname, cluster, instance, peer) (ALERTS{alertstate="firing", alertname=~"Vumara(PeerLinkDown|ReplicaIsolated|NoFaultMargin)"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="VumaraPeerLinkDown", cluster="a", instance="r0", peer="5"}', value: 1}
+          - {labels: '{alertname="VumaraPeerLinkDown", cluster="a", instance="r1", peer="5"}', value: 1}
+          - {labels: '{alertname="VumaraReplicaIsolated", cluster="a", peer="6"}', value: 1}
+          - {labels: '{alertname="VumaraNoFaultMargin", cluster="a"}', value: 1}
+  - name: a claim about a peer needs 3 replicas or a proof
+    interval: 15s
+    input_series:
+      - {series: 'vumara_peer_outvoted_total{job="vumara", cluster="a", instance="r0", peer="6"}', values: 0+100x40}
+      - {series: 'vumara_peer_outvoted_total{job="vumara", cluster="a", instance="r1", peer="6"}', values: 0+100x40}
+      - {series: 'vumara_peer_outvoted_total{job="vumara", cluster="a", instance="r2", peer="6"}', values: 0+100x40}
+      - {series: 'vumara_peer_outvoted_total{job="vumara", cluster="a", instance="r0", peer="5"}', values: 0+100x40}
+      - {series: 'vumara_peer_outvoted_total{job="vumara", cluster="a", instance="r1", peer="5"}', values: 0+100x40}
+      - {series: 'vumara_peer_outvoted_total{job="vumara", cluster="a", instance="r0", peer="5", copy="1"}', values: 0+100x40}
+      - {series: 'vumara_peer_violations_total{job="vumara", cluster="a", instance="r0", peer="6"}', values: 0+100x40}
+      - {series: 'vumara_peer_violations_total{job="vumara", cluster="a", instance="r1", peer="6"}', values: 0+100x40}
+      - {series: 'vumara_peer_violations_total{job="vumara", cluster="a", instance="r2", peer="6"}', values: 0+100x40}
+      - {series: 'vumara_peer_violations_total{job="vumara", cluster="a", instance="r0", peer="5"}', values: 0+100x40}
+      - {series: 'vumara_peer_violations_total{job="vumara", cluster="a", instance="r1", peer="5"}', values: 0+100x40}
+      - {series: 'vumara_peer_violations_total{job="vumara", cluster="a", instance="r0", peer="5", copy="1"}', values: 0+100x40}
+      - {series: 'vumara_peer_convicted{job="vumara", cluster="a", instance="r0", peer="4"}', values: 1x40}
+    promql_expr_test:
+      - expr: count by (alertname, cluster, instance, peer) (ALERTS{alertstate="firing", alertname=~"Vumara(ReplicaOutvoted|InvalidMessages|ReplicaEquivocated)"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="VumaraReplicaOutvoted", cluster="a", peer="6"}', value: 1}
+          - {labels: '{alertname="VumaraInvalidMessages", cluster="a", peer="6"}', value: 1}
+          - {labels: '{alertname="VumaraReplicaEquivocated", cluster="a", peer="4"}', value: 1}
+  - name: overload and a slow disk
+    interval: 15s
+    input_series:
+      - {series: 'vumara_overloaded{job="vumara", cluster="a", instance="r0"}', values: 1x40}
+      - {series: 'vumara_shed_inputs_total{job="vumara", cluster="b", instance="r0"}', values: 0+100x40}
+      - {series: 'vumara_log_sync_seconds_bucket{job="vumara", cluster="a", instance="r0", le="0.02"}', values: 0+98x40}
+      - {series: 'vumara_log_sync_seconds_count{job="vumara", cluster="a", instance="r0"}', values: 0+100x40}
+    promql_expr_test:
+      - expr: count by (alertname, cluster, instance, peer) (ALERTS{alertstate="firing", alertname=~"Vumara(Overloaded|SlowDisk)"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="VumaraOverloaded", cluster="a"}', value: 1}
+          - {labels: '{alertname="VumaraOverloaded", cluster="b"}', value: 1}
+          - {labels: '{alertname="VumaraSlowDisk", cluster="a", instance="r0"}', value: 1}
+  - name: the faults that an observer finds
+    interval: 15s
+    input_series:
+      - {series: 'up{job="vumara-observer", cluster="a", instance="o"}', values: 1x20 0x20}
+      - {series: 'vumara_observer_height{job="vumara-observer", cluster="a", instance="o"}', values: 1x40}
+      - {series: 'vumara_observer_gaps{job="vumara-observer", cluster="a", instance="o"}', values: 1x40}
+      - {series: 'vumara_observer_forked{job="vumara-observer", cluster="a", instance="o"}', values: 1x40}
+      - {series: 'vumara_observer_space_low{job="vumara-observer", cluster="a", instance="o"}', values: 1x40}
+      - {series: 'vumara_observer_labels_disputed{job="vumara-observer", cluster="a", instance="o"}', values: 1x40}
+    promql_expr_test:
+      - expr: count by (alertname, cluster, instance, peer) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="VumaraObserverDown", cluster="a", instance="o"}', value: 1}
+          - {labels: '{alertname="VumaraAuditStalled", cluster="a", instance="o"}', value: 1}
+          - {labels: '{alertname="VumaraAuditFork", cluster="a", instance="o"}', value: 1}
+          - {labels: '{alertname="VumaraAuditGap", cluster="a", instance="o"}', value: 1}
+          - {labels: '{alertname="VumaraAuditSpaceLow", cluster="a", instance="o"}', value: 1}
+          - {labels: '{alertname="VumaraBatchTimeWrong", cluster="a", instance="o"}', value: 1}

@@ -1,0 +1,18 @@
+# An example for one cluster. Add a target group with another `cluster` label for each further one.
+# Keep `honor_labels` off: it would let a replica export series in another's name.
+global:
+  scrape_interval: 10s
+  evaluation_interval: 10s
+rule_files: [alerts.yml]
+scrape_configs:
+  - job_name: vumara
+    # A faulty replica that exceeds a limit counts as down, and cannot exhaust Prometheus.
+    sample_limit: 2000
+    body_size_limit: 1MB
+    static_configs:
+      - labels: {cluster: production}
+        targets: [10.1.0.1:7403, 10.1.0.2:7403, 10.2.0.1:7403, 10.2.0.2:7403, 10.3.0.1:7403, 10.3.0.2:7403, 10.4.0.1:7403]
+  - job_name: vumara-observer
+    static_configs:
+      - labels: {cluster: production}
+        targets: [10.1.0.9:7480, 10.3.0.9:7480]
