@@ -178,9 +178,9 @@ fn an_invalid_file_is_refused_with_its_name_field_and_value() {
         ),
         (
             "replica.toml",
-            "view_interval_us = 20000",
-            "view_interval_us = 999999",
-            "consensus.view_interval_us=999999",
+            "min_tick_interval_us = 10000",
+            "min_tick_interval_us = 999999",
+            "consensus.min_tick_interval_us=999999",
         ),
         (
             "replica.toml",

@@ -12,7 +12,7 @@ use vumara_config::read_device_keys;
 use vumara_consensus::message::{Request, Response};
 use vumara_launcher::Signal;
 use vumara_protocol::frame::{PING_FRAME, PONG_FRAME, ReplicaFrame, write_input_frame};
-use vumara_protocol::{Input, InputHeader, Statement, Vote};
+use vumara_protocol::{Claim, Digest, Input, InputHeader, Statement, TickStatement};
 use vumara_service::follower::FollowerClient;
 use vumara_service::{Alarm, ClusterSummary};
 
@@ -245,7 +245,18 @@ fn every_metric_in_the_alert_rules_exists() {
     let metrics = fetch_page(&cluster, 0, "/metrics");
     let words = include_str!("../../../deploy/alerts.yml")
         .split(|character: char| !character.is_alphanumeric() && character != '_');
-    let names: Vec<_> = words.filter(|word| word.starts_with("vumara_")).collect();
+    let other_metrics = [
+        "vumara_observer_",
+        "vumara_overloaded",
+        "vumara_shed_inputs_total",
+    ];
+    let names: Vec<_> = words
+        .filter(|word| {
+            word.starts_with("vumara_")
+                && !other_metrics.iter().any(|prefix| word.starts_with(prefix))
+        })
+        .collect();
+    assert!(metrics.contains(r#"vumara_log_sync_seconds_bucket{le="0.02"}"#));
     assert!(!names.is_empty());
     for name in names {
         assert!(
@@ -337,9 +348,9 @@ fn only_conflicting_votes_of_one_replica_are_a_proof() {
         replica: support::create_id(2),
         signer,
     };
-    let verify_proof = |nullified_view| {
-        let first = Vote::sign(&identity, Statement::Finalize(Default::default()));
-        let second = Vote::sign(&identity, Statement::Nullify(nullified_view));
+    let verify_proof = |tick| {
+        let first = TickStatement::sign(&identity, 0, Claim::Echo([None; 7]));
+        let second = TickStatement::sign(&identity, tick, Claim::Echo([Some(Digest::default()); 7]));
         fs::write(
             cluster.directory.0.join("proof.json"),
             serde_json::json!({"first": first, "second": second}).to_string(),

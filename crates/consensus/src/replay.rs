@@ -1,7 +1,7 @@
 //! Derives batches from the logs of surviving replicas, for disaster recovery.
 
 use crate::LogRecord;
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, is_period_end};
 use crate::message::InputSet;
 use crate::tick::Tick;
 use crate::timing::FIRST_TICK;
@@ -34,6 +34,9 @@ pub fn replay_ticks<'a>(
             }),
             _ => {}
         }
+    }
+    if base.view >= FIRST_TICK && !is_period_end(base.view) {
+        return Vec::new();
     }
     let mut ledger = Ledger::new(base, 0);
     let mut batches = Vec::new();

@@ -49,7 +49,8 @@ impl Default for Metrics {
             log_bytes: Gauge::default(),
             archive_bytes: Gauge::default(),
             archive_failed: Gauge::default(),
-            log_sync_seconds: create_histogram(0.000_125),
+            // One bound is the 20 ms of the alert for a slow disk.
+            log_sync_seconds: create_histogram(0.02 / 128.0),
             execution_seconds: create_histogram(0.000_025),
             snapshot_seconds: create_histogram(0.004),
         }
@@ -219,6 +220,11 @@ fn register_status_metrics(registry: &mut Registry, status: &ReplicaStatus) {
             "tick_interval_seconds",
             "The time between two ticks",
             node.tick_interval_us as f64 / 1e6,
+        ),
+        (
+            "clock_offset_seconds",
+            "How far the wall clock is ahead of the other replicas' median",
+            node.clock_offset_ms as f64 / 1e3,
         ),
     ] {
         registry.register(name, help, ConstGauge::new(seconds));

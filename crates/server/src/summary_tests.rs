@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use vumara_consensus::{Node, Settings, StartState};
-use vumara_protocol::{Identity, Statement, Vote};
+use vumara_protocol::{Claim, Digest, Identity, TickStatement};
 
 use crate::status::StatusBoard;
 use crate::test_cluster::TestCluster;
@@ -57,8 +57,8 @@ fn summarize_reports(
 fn create_proof(cluster: &TestCluster, index: usize) -> EquivocationProof {
     let identity = create_identity(cluster, ReplicaId::new(index).unwrap());
     EquivocationProof {
-        first: Vote::sign(&identity, Statement::Finalize(Default::default())),
-        second: Vote::sign(&identity, Statement::Nullify(0)),
+        first: TickStatement::sign(&identity, 1, Claim::Echo([None; 7])),
+        second: TickStatement::sign(&identity, 1, Claim::Echo([Some(Digest::default()); 7])),
     }
 }
 
@@ -111,4 +111,30 @@ fn broken_links_reduce_the_margin_and_a_liar_excludes_only_itself() {
     }
     let summary = summarize_reports(&cluster, &reports, None);
     assert_eq!((summary.healthy_count, summary.fault_margin), (7, 0));
+}
+
+#[test]
+fn a_clock_offset_in_either_direction_raises_an_alarm() {
+    let cluster = TestCluster::create();
+    let ReplicaStatus {
+        replica, mut node, ..
+    } = create_reports(&cluster).remove(0);
+    let board = StatusBoard::new(
+        cluster.config.clone(),
+        replica,
+        1,
+        node.clone(),
+        Arc::default(),
+    );
+    for (offset_ms, expected) in [(1_000, false), (1_001, true), (-5_000, true)] {
+        node.clock_offset_ms = offset_ms;
+        board.publish_node_status(node.clone());
+        assert_eq!(
+            board
+                .get_status()
+                .alarms
+                .contains(&crate::Alarm::ClockOffset),
+            expected
+        );
+    }
 }

@@ -21,7 +21,7 @@ pub enum StorageError {
         found: Identity,
         expected: Identity,
     },
-    #[error("{} has format_version={found}, expected {FORMAT_VERSION}", path.display())]
+    #[error("{} has format_version={found}, expected 1 to {FORMAT_VERSION}", path.display())]
     UnsupportedVersion { path: PathBuf, found: u32 },
     #[error("data directory {} is not empty", path.display())]
     NotEmpty { path: PathBuf },

@@ -109,7 +109,7 @@ impl LocalCluster {
         let directory = ClusterDirectory(temporary.path().to_owned());
         for replica in ReplicaId::all() {
             vumara_server::ReplicaConfig::edit_file(&directory, replica, |config| {
-                config.consensus.view_interval_us = 20_000;
+                config.consensus.min_tick_interval_us = 10_000;
                 config.consensus.checkpoint_interval_ms = 500;
                 config.devices.thread_count = Some(2);
                 config.devices.max_connection_count = 40;
@@ -144,6 +144,27 @@ impl LocalCluster {
         );
         self.processes[index] =
             Some(ChildProcess::spawn(command, &self.get_replica_path(index, "log"), &[]).unwrap());
+    }
+
+    pub fn start_observer(&self) -> ChildProcess {
+        let mut command = Command::new(BINARY);
+        command
+            .args(["observer", "--listen=127.0.0.1:0", "--cluster"])
+            .arg(&self.directory.0)
+            .stdout(std::process::Stdio::null());
+        ChildProcess::spawn(command, &self.directory.0.join("observer.log"), &[]).unwrap()
+    }
+
+    pub fn wait_for_audit_height(&self, height: u64) {
+        wait_until("the audit log reaches the height", || {
+            let output = run_vumara(
+                &self.directory.0,
+                ["audit", "verify", "--json", "--cluster=."],
+            );
+            let summary: serde_json::Value =
+                serde_json::from_slice(&output.stdout).unwrap_or_default();
+            summary["last_batch"]["height"].as_u64() >= Some(height)
+        });
     }
 
     /// Starts the replicas, and waits until they are ready.
@@ -183,7 +204,7 @@ impl LocalCluster {
         });
     }
 
-    fn create_service_config(&self) -> ServiceConfig {
+    pub fn create_service_config(&self) -> ServiceConfig {
         ServiceConfig {
             cluster: self.config.to_cluster(),
             parameters: self.config.parameters,

@@ -6,7 +6,7 @@ use vumara_protocol::CertificateError::{
 };
 use vumara_protocol::{
     AnswerCertificate, AnswerProof, AnswerTree, BatchId, CHUNK_BYTES, Certificate, CheckpointVote,
-    Digest, EquivocationProof, Outcome, RootCache, SignatureDomain, SnapshotImage, Statement, Vote,
+    Claim, Digest, EquivocationProof, ReplicaMask, TickStatement, Outcome, RootCache, SignatureDomain, SnapshotImage, Statement, Vote,
 };
 
 fn build_tree(leaf_count: usize) -> Option<AnswerTree> {
@@ -81,7 +81,7 @@ fn answer_certificate_covers_every_field_and_its_context() {
     for cluster in list_foreign_clusters() {
         assert_eq!(certificate.verify(&cluster), Err(InvalidSignature));
     }
-    let misused = certify_answer(&[0, 1, 2], SignatureDomain::InputSet);
+    let misused = certify_answer(&[0, 1, 2], SignatureDomain::TickStatement);
     assert_eq!(misused.verify(&create_cluster()), Err(InvalidSignature));
 }
 
@@ -142,35 +142,36 @@ fn notarization_proves_no_other_statement() {
 }
 
 #[test]
-fn equivocation_proof_convicts_only_on_conflicting_votes_of_one_signer() {
-    use Statement::{Finalize, Notarize, Nullify};
-    let other = BatchId {
-        digest: Digest([0; 32]),
-        ..BATCH_ID
+fn equivocation_proof_needs_conflicting_claims_of_one_signer_and_tick() {
+    let echo = |byte: Option<u8>| Claim::Echo([byte.map(|byte| Digest([byte; 32])); 7]);
+    let vote = |ballot, yes, no| Claim::Votes {
+        ballot,
+        yes: ReplicaMask(yes),
+        no: ReplicaMask(no),
     };
-    let later = BatchId { view: 10, ..other };
-    let (cluster, convicted) = (create_cluster(), Ok(get_replica(2)));
-    let sign = |signer, statement| Vote::sign(&create_identity(signer), statement);
+    let (cluster, proven) = (create_cluster(), Ok(get_replica(2)));
+    let sign = |signer, tick, claim| TickStatement::sign(&create_identity(signer), tick, claim);
     for (first, second, expected) in [
-        (Notarize(BATCH_ID), Notarize(other), convicted.clone()),
-        (Finalize(BATCH_ID), Finalize(other), convicted.clone()),
-        (Finalize(BATCH_ID), Nullify(9), convicted),
-        (Notarize(BATCH_ID), Notarize(BATCH_ID), Err(NoConflict)),
-        (Notarize(BATCH_ID), Notarize(later), Err(NoConflict)),
-        (Notarize(BATCH_ID), Finalize(other), Err(NoConflict)),
-        (Notarize(BATCH_ID), Nullify(9), Err(NoConflict)),
-        (Finalize(BATCH_ID), Nullify(10), Err(NoConflict)),
+        (echo(Some(1)), echo(Some(2)), proven.clone()),
+        (echo(Some(1)), echo(None), proven.clone()),
+        (vote(1, 0b11, 0), vote(1, 0, 0b10), proven),
+        (echo(Some(1)), echo(Some(1)), Err(NoConflict)),
+        (echo(Some(1)), Claim::Abstain, Err(NoConflict)),
+        (vote(1, 0b01, 0), vote(1, 0, 0b10), Err(NoConflict)),
+        (vote(1, 0b01, 0), vote(2, 0, 0b01), Err(NoConflict)),
     ] {
-        for [first, second] in [[first, second], [second, first]] {
-            let (first, second) = (sign(2, first), sign(2, second));
+        let statements = [first, second].map(|claim| sign(2, 9, claim));
+        for [first, second] in [[0, 1], [1, 0]].map(|pair| pair.map(|index| statements[index].clone())) {
             let proof = EquivocationProof { first, second };
             assert_eq!(proof.verify(&cluster), expected, "{proof:?}");
         }
     }
-    let (first, second) = (sign(2, Notarize(BATCH_ID)), sign(3, Notarize(other)));
+    let (first, second) = (sign(2, 9, echo(None)), sign(2, 10, echo(Some(1))));
     let mut proof = EquivocationProof { first, second };
     assert_eq!(proof.verify(&cluster), Err(NoConflict));
-    proof.second.signer = first.signer;
+    proof.second = sign(3, 9, echo(Some(1)));
+    assert_eq!(proof.verify(&cluster), Err(NoConflict));
+    proof.second.signer = proof.first.signer;
     assert_eq!(proof.verify(&cluster), Err(InvalidSignature));
 }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use vumara_consensus::LogRecord;
+use vumara_consensus::{LogRecord, replay_ticks};
 use vumara_protocol::{
     Batch, BatchId, Certificate, Checkpoint, Cluster, MATCH_QUORUM, ReplicaMask, Statement,
 };
@@ -16,6 +16,8 @@ pub(super) struct Evidence<'a> {
     bodies: BTreeMap<BatchId, Arc<Batch>>,
     /// Per survivor, its unverified notarizations and finalizations, highest view first.
     certificates: Vec<Vec<(BatchId, Certificate)>>,
+    /// The unverified sets and statements, from which the batches after a certificate follow.
+    tick_records: Vec<LogRecord>,
     /// The verified signers.
     checkpoint_signers: HashMap<Checkpoint, ReplicaMask>,
 }
@@ -39,6 +41,7 @@ impl<'a> Evidence<'a> {
             cluster,
             bodies: BTreeMap::new(),
             certificates: Vec::new(),
+            tick_records: Vec::new(),
             checkpoint_signers: HashMap::new(),
         }
     }
@@ -64,6 +67,7 @@ impl<'a> Evidence<'a> {
                         signers.or_default().insert(vote.signer);
                     }
                 }
+                LogRecord::Set(_) | LogRecord::Statements(_) => self.tick_records.push(record),
                 _ => {}
             }
         }
@@ -115,6 +119,15 @@ impl<'a> Evidence<'a> {
         let chain = Chain { base, batches };
         self.check_finalizations(&chain)?;
         Ok(Some(chain))
+    }
+
+    /// Extends `chain` by the batches of the ticks that the survivors logged after its tip.
+    pub fn extend_chain(&self, chain: &mut Chain) {
+        for batch in replay_ticks(self.cluster, chain.get_tip(), self.tick_records.iter()) {
+            if batch.parent() == chain.get_tip() {
+                chain.batches.push(batch);
+            }
+        }
     }
 
     /// Refuses to choose between histories, which exist only after more than 2 faults.

@@ -171,6 +171,7 @@ impl Fixture {
         let options = RecoveryOptions {
             survivors: survivors.iter().copied().cloned().collect(),
             epoch: None,
+            audit_tail: None,
             accepts_data_loss,
         };
         let output_directory = self.cluster.directory.0.join("recovered");
@@ -309,7 +310,7 @@ fn the_highest_view_wins_over_a_longer_abandoned_branch() {
 fn a_gap_is_refused_unless_another_survivor_fills_it_or_the_loss_is_accepted() {
     let fixture = Fixture::create();
     let first = fixture.write_survivor("first", &fixture.list_records([1, 2, 3, 5, 6]), &[]);
-    fixture.assert_refused(&[&first], "height=6 of view=60 is notarized");
+    fixture.assert_refused(&[&first], "height=6 of tick=60 is certified");
     let report = fixture.assert_closures(&[&first], true, &[2, 3]);
     assert_eq!(report.lost_batch, Some(fixture.get_id(6)));
     let second = fixture.write_survivor("second", &fixture.list_records([4]), &[]);
@@ -326,7 +327,7 @@ fn a_certified_checkpoint_without_its_snapshot_is_a_gap() {
     ));
     snapshot.bytes[40] ^= 1;
     let survivor = fixture.write_survivor("survivor", &records, &[&snapshot]);
-    fixture.assert_refused(&[&survivor], "height=4 of view=40 is notarized");
+    fixture.assert_refused(&[&survivor], "height=4 of tick=40 is certified");
 }
 
 #[test]
