@@ -245,16 +245,8 @@ fn every_metric_in_the_alert_rules_exists() {
     let metrics = fetch_page(&cluster, 0, "/metrics");
     let words = include_str!("../../../deploy/alerts.yml")
         .split(|character: char| !character.is_alphanumeric() && character != '_');
-    let other_metrics = [
-        "vumara_observer_",
-        "vumara_overloaded",
-        "vumara_shed_inputs_total",
-    ];
     let names: Vec<_> = words
-        .filter(|word| {
-            word.starts_with("vumara_")
-                && !other_metrics.iter().any(|prefix| word.starts_with(prefix))
-        })
+        .filter(|word| word.starts_with("vumara_") && !word.starts_with("vumara_observer_"))
         .collect();
     assert!(metrics.contains(r#"vumara_log_sync_seconds_bucket{le="0.02"}"#));
     assert!(!names.is_empty());
@@ -350,7 +342,8 @@ fn only_conflicting_votes_of_one_replica_are_a_proof() {
     };
     let verify_proof = |tick| {
         let first = TickStatement::sign(&identity, 0, Claim::Echo([None; 7]));
-        let second = TickStatement::sign(&identity, tick, Claim::Echo([Some(Digest::default()); 7]));
+        let second =
+            TickStatement::sign(&identity, tick, Claim::Echo([Some(Digest::default()); 7]));
         fs::write(
             cluster.directory.0.join("proof.json"),
             serde_json::json!({"first": first, "second": second}).to_string(),

@@ -57,13 +57,18 @@ fn record_fixture(fixture: &Path) {
 }
 
 #[test]
-fn the_fixture_of_the_current_format_version_is_restored_by_every_implementation() {
-    let fixture = Path::new(env!("CARGO_MANIFEST_DIR"))
-        .join(format!("tests/fixtures/format-{FORMAT_VERSION}"));
+fn the_fixture_of_each_format_version_is_restored_by_every_implementation() {
+    let get_path = |version: u32| {
+        Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/format-{version}"))
+    };
     if std::env::var_os("VUMARA_RECORD_FIXTURE").is_some() {
-        record_fixture(&fixture);
+        record_fixture(&get_path(FORMAT_VERSION));
     }
-    let config = ClusterConfig::load(&fixture).unwrap();
+    (1..=FORMAT_VERSION).for_each(|version| check_fixture(&get_path(version)));
+}
+
+fn check_fixture(fixture: &Path) {
+    let config = ClusterConfig::load(fixture).unwrap();
     let copy = tempfile::tempdir().unwrap();
     copy_directory(&fixture.join("data"), copy.path());
     let directory = DataDirectory::open(
@@ -79,11 +84,17 @@ fn the_fixture_of_the_current_format_version_is_restored_by_every_implementation
     let (mut batches, mut vote_count, mut certificate_count) = (Vec::new(), 0, 0);
     for record in records {
         match record {
-            LogRecord::Vote(vote) => vote_count += usize::from(vote.is_valid(&cluster)),
+            LogRecord::Version1Vote(vote) => vote_count += usize::from(vote.is_valid(&cluster)),
+            LogRecord::Statements(statements) => {
+                vote_count += statements
+                    .iter()
+                    .filter(|held| held.is_valid(&cluster))
+                    .count()
+            }
             LogRecord::Certificate(certificate) => {
                 certificate_count += usize::from(certificate.verify(&cluster).is_ok())
             }
-            LogRecord::Batch(batch) => batches.push(batch),
+            LogRecord::Batch(batch) | LogRecord::Version1Batch(batch) => batches.push(batch),
             _ => {}
         }
     }

@@ -20,6 +20,8 @@ mod replay;
 mod reservation;
 mod settings;
 mod status;
+#[cfg(test)]
+mod test_support;
 mod tick;
 mod tick_clock;
 mod tick_table;

@@ -76,3 +76,49 @@ impl ListingWindow {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{MILLISECOND, SECOND};
+
+    /// Lists as much as the window allows into a queue that serves `capacity` inputs per tick, and
+    /// returns the inputs per tick and the highest latency of the last second.
+    fn run_overloaded(capacity: usize) -> (usize, Micros) {
+        const INTERVAL: Micros = 10 * MILLISECOND;
+        let (mut window, mut queue) = (ListingWindow::default(), VecDeque::new());
+        let (mut credit, mut served_count, mut max_latency) = (0, 0, 0);
+        for tick in 1..=1_000 {
+            let budget = window.compute_budget(INTERVAL);
+            let input_count = budget.input_count.min(budget.regular_count);
+            window.record_listed(tick, input_count);
+            queue.push_back((tick, input_count));
+            credit += capacity;
+            while let Some((served_tick, count)) = queue.pop_front_if(|set| set.1 <= credit) {
+                credit -= count;
+                window.complete_through(tick * INTERVAL, served_tick);
+                if tick > 900 {
+                    served_count += count;
+                    max_latency = max_latency.max((tick - served_tick) * INTERVAL);
+                }
+            }
+            credit = if queue.is_empty() { 0 } else { credit };
+        }
+        (served_count / (SECOND / INTERVAL) as usize, max_latency)
+    }
+
+    #[test]
+    fn overload_reaches_any_capacity_at_the_target_latency() {
+        for capacity in [1_000, 5_000, 40_000] {
+            let (throughput, latency) = run_overloaded(capacity);
+            assert!(
+                throughput.abs_diff(capacity) < capacity / 20,
+                "throughput={throughput}"
+            );
+            assert!(
+                latency < TARGET_LATENCY * 11 / 10,
+                "capacity={capacity} latency={latency}"
+            );
+        }
+    }
+}

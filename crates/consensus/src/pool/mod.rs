@@ -4,6 +4,8 @@
 //! pool never sorts, a resent input is not queued twice, and a newer report replaces an older one.
 
 mod slot_set;
+#[cfg(test)]
+mod tests;
 
 use crate::Limits;
 use crate::listing_window::SetBudget;

@@ -5,8 +5,9 @@ use vumara_protocol::CertificateError::{
     DuplicateSigner, InvalidSignature, NoConflict, TooFewSigners,
 };
 use vumara_protocol::{
-    AnswerCertificate, AnswerProof, AnswerTree, BatchId, CHUNK_BYTES, Certificate, CheckpointVote,
-    Claim, Digest, EquivocationProof, ReplicaMask, TickStatement, Outcome, RootCache, SignatureDomain, SnapshotImage, Statement, Vote,
+    AnswerCertificate, AnswerProof, AnswerTree, CHUNK_BYTES, Certificate, CheckpointVote, Claim,
+    Digest, EquivocationProof, Outcome, ReplicaMask, RootCache, SignatureDomain, SnapshotImage,
+    Statement, TickStatement, Vote,
 };
 
 fn build_tree(leaf_count: usize) -> Option<AnswerTree> {
@@ -161,7 +162,9 @@ fn equivocation_proof_needs_conflicting_claims_of_one_signer_and_tick() {
         (vote(1, 0b01, 0), vote(2, 0, 0b01), Err(NoConflict)),
     ] {
         let statements = [first, second].map(|claim| sign(2, 9, claim));
-        for [first, second] in [[0, 1], [1, 0]].map(|pair| pair.map(|index| statements[index].clone())) {
+        for [first, second] in
+            [[0, 1], [1, 0]].map(|pair| pair.map(|index| statements[index].clone()))
+        {
             let proof = EquivocationProof { first, second };
             assert_eq!(proof.verify(&cluster), expected, "{proof:?}");
         }

@@ -238,3 +238,6 @@ fn find_predecessor(cluster: &Cluster, sets: &[&Arc<InputSet>]) -> BatchId {
     });
     batches.max().unwrap_or(cluster.genesis.batch)
 }
+
+#[cfg(test)]
+mod tests;

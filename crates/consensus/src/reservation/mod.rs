@@ -208,3 +208,6 @@ impl Participation {
         self.durable_horizon = horizon;
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,151 @@
+use super::*;
+use crate::test_support::{create_identities, create_input, create_report, get_replica};
+use vumara_protocol::{Certificate, Input, InputKind, PackedInputs, Vote};
+
+fn create_set(owner: usize, inputs: &[Input]) -> InputSet {
+    InputSet {
+        tick: 0,
+        owner: get_replica(owner),
+        wall_clock_ms: 0,
+        aged_height: 0,
+        restart_nonces: Vec::new(),
+        predecessor: None,
+        inputs: PackedInputs::pack(inputs.iter().map(InputRef::from)),
+    }
+}
+
+fn apply_sets(ledger: &mut Ledger, sets: impl IntoIterator<Item = InputSet>) -> AppliedTick {
+    let sets: Vec<_> = sets.into_iter().map(Arc::new).collect();
+    let cluster = &create_identities()[0].cluster;
+    ledger.apply_tick(cluster, Some(get_replica(0)), &Vec::from_iter(&sets))
+}
+
+/// Returns the inputs of the batch, after `owners` have each listed `inputs`.
+fn list_inputs(ledger: &mut Ledger, owners: &[usize], inputs: &[Input]) -> Option<Vec<Input>> {
+    let applied = apply_sets(
+        ledger,
+        owners.iter().map(|owner| create_set(*owner, inputs)),
+    );
+    applied.batch.map(|batch| batch.inputs().decode().unwrap())
+}
+
+fn create_ledger(seed: u64) -> Ledger {
+    let tip = BatchId {
+        view: FIRST_TICK,
+        ..BatchId::default()
+    };
+    Ledger::new(tip, seed)
+}
+
+#[test]
+fn input_enters_one_batch_when_a_third_owner_has_listed_it() {
+    let (mut ledger, inputs) = (create_ledger(1), [create_report(1, 1)]);
+    assert_eq!(list_inputs(&mut ledger, &[5, 6], &inputs), None);
+    assert_eq!(list_inputs(&mut ledger, &[5, 6], &inputs), None);
+    assert_eq!(
+        list_inputs(&mut ledger, &[0], &inputs),
+        Some(inputs.to_vec())
+    );
+    assert_eq!(list_inputs(&mut ledger, &[1, 2, 3, 4], &inputs), None);
+}
+
+#[test]
+fn listings_with_another_payload_do_not_add_up() {
+    let header = create_input(100, InputKind::Request, 1, 1).header;
+    let mut ledger = create_ledger(1);
+    assert_eq!(
+        list_inputs(&mut ledger, &[5, 6], &[Input::new(header, b"forged")]),
+        None
+    );
+    assert_eq!(
+        list_inputs(&mut ledger, &[0, 1], &[Input::new(header, b"honest")]),
+        None
+    );
+}
+
+#[test]
+fn batch_holds_the_newest_input_of_a_slot_whatever_the_seed() {
+    let batches = [1, 2].map(|seed| {
+        let sets = (0..6).map(|owner| {
+            let inputs =
+                Vec::from_iter((0..50).map(|device| create_report(device, 1 + owner as u32 / 3)));
+            create_set(owner, &inputs)
+        });
+        apply_sets(&mut create_ledger(seed), sets).batch.unwrap()
+    });
+    assert_eq!(batches[0], batches[1]);
+    let expected = Vec::from_iter((0..50).map(|device| create_report(device, 2)));
+    assert_eq!(batches[0].inputs().decode().unwrap(), expected);
+}
+
+#[test]
+fn period_ends_with_a_batch_from_which_another_ledger_continues_alike() {
+    let (mut ledger, inputs) = (create_ledger(1), [create_report(1, 1)]);
+    for _ in 1..PERIOD_TICKS {
+        assert_eq!(list_inputs(&mut ledger, &[0, 1], &inputs), None);
+    }
+    let applied = apply_sets(&mut ledger, []);
+    assert_eq!(applied.unmatched_inputs, [inputs[0].header]);
+    let mut other = Ledger::new(applied.batch.unwrap().id(), 2);
+    for ledger in [&mut ledger, &mut other] {
+        assert_eq!(list_inputs(ledger, &[2], &inputs), None);
+        assert_eq!(list_inputs(ledger, &[3, 4], &inputs), Some(inputs.to_vec()));
+    }
+    assert_eq!(ledger.get_tip(), other.get_tip());
+}
+
+#[test]
+fn two_owners_choose_neither_the_time_nor_the_aged_height() {
+    for lie in [0, u64::MAX] {
+        let sets = [lie, lie, 10, 11, 12]
+            .into_iter()
+            .enumerate()
+            .map(|(owner, value)| InputSet {
+                wall_clock_ms: value,
+                aged_height: value,
+                ..create_set(owner, &[create_report(1, 1)])
+            });
+        let batch = apply_sets(&mut create_ledger(1), sets).batch.unwrap();
+        assert!(
+            (10..=12).contains(&batch.id().time_ms) && (10..=12).contains(&batch.aged_height())
+        );
+    }
+}
+
+#[test]
+fn malformed_set_counts_as_empty() {
+    let inputs = [create_report(1, 1)];
+    let mut sets = Vec::from_iter((0..3).map(|owner| create_set(owner, &inputs)));
+    sets[2].inputs.bytes.push(0xff);
+    assert_eq!(apply_sets(&mut create_ledger(1), sets).batch, None);
+}
+
+#[test]
+fn first_batch_extends_the_highest_valid_certificate_of_version_1() {
+    let identities = create_identities();
+    let create_id = |view| BatchId {
+        view,
+        height: 3,
+        ..BatchId::default()
+    };
+    let create_sets = |count: usize| {
+        let certificates = [(7, 5), (9, 5), (99, 4), (8, 5), (1, 5)].map(|(view, signer_count)| {
+            let statement = Statement::Notarize(create_id(view));
+            let votes = identities[..signer_count]
+                .iter()
+                .map(|identity| Vote::sign(identity, statement));
+            Certificate {
+                statement,
+                signatures: votes.map(|vote| (vote.signer, vote.signature)).collect(),
+            }
+        });
+        (certificates.into_iter().take(count).enumerate()).map(|(owner, certificate)| InputSet {
+            predecessor: Some(certificate),
+            ..create_set(owner, &[])
+        })
+    };
+    let mut ledger = Ledger::new(BatchId::default(), 1);
+    assert_eq!(apply_sets(&mut ledger, create_sets(4)).batch, None);
+    let batch = apply_sets(&mut ledger, create_sets(5)).batch.unwrap();
+    assert_eq!((batch.parent(), batch.id().height), (create_id(9), 4));
+}
