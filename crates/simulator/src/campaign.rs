@@ -20,9 +20,9 @@ pub struct Summary {
     pub failed_seeds: Vec<u64>,
     /// Per check, the seeds in which it failed.
     pub failure_counts: BTreeMap<Check, u64>,
-    /// The fewest views under faults in one seed.
-    pub min_faulty_view_count: Option<u64>,
-    faulty_view_count: u64,
+    /// The fewest ticks under faults in one seed.
+    pub min_faulty_tick_count: Option<u64>,
+    faulty_tick_count: u64,
     duration_us: Micros,
     input_count: u64,
     max_wait_us: Micros,
@@ -47,13 +47,13 @@ impl Summary {
         for violation in &report.violations {
             *self.failure_counts.entry(violation.check).or_default() += 1;
         }
-        let view_count = report.faulty_view_count;
-        self.min_faulty_view_count = Some(
-            self.min_faulty_view_count
+        let tick_count = report.faulty_tick_count;
+        self.min_faulty_tick_count = Some(
+            self.min_faulty_tick_count
                 .unwrap_or(u64::MAX)
-                .min(view_count),
+                .min(tick_count),
         );
-        self.faulty_view_count += view_count;
+        self.faulty_tick_count += tick_count;
         self.duration_us += report.duration_us;
         self.input_count += report.input_count;
         self.max_wait_us = self.max_wait_us.max(report.max_wait_us);
@@ -103,12 +103,12 @@ impl fmt::Display for Summary {
         }
         writeln!(
             formatter,
-            "virtual_s={} input_count={} faulty_view_count={} min_faulty_view_count={} \
+            "virtual_s={} input_count={} faulty_tick_count={} min_faulty_tick_count={} \
              max_wait_us={} max_recovery_us={}",
             self.duration_us / SECOND,
             self.input_count,
-            self.faulty_view_count,
-            self.min_faulty_view_count.unwrap_or(0),
+            self.faulty_tick_count,
+            self.min_faulty_tick_count.unwrap_or(0),
             self.max_wait_us,
             self.max_recovery_us,
         )?;

@@ -62,8 +62,7 @@ impl Config {
             seed,
             has_twins: faulty_count > 0 && choose(&[0, 0, 1]) == 1,
             settings: Settings {
-                view_interval_us: choose(&[Settings::default().view_interval_us, 8_000, 15_000]),
-                early_set_round_trip_ms: choose(&[1_000, 0]),
+                min_tick_interval_us: choose(&[2_000, 4_000, 8_000, 16_000]),
                 checkpoint_interval_ms: choose(&[50, 200, 200, 500, 2_000]),
                 ..Settings::default()
             },

@@ -40,7 +40,7 @@ impl World {
         }
     }
 
-    /// The delay differs between replicas, so that an input reaches them in different views.
+    /// The delay differs between replicas, so that an input reaches them in different ticks.
     fn compute_device_arrival(&mut self, socket: Socket) -> Option<Micros> {
         let replica = socket.connection.replica;
         if self.faults.is_isolated(socket.client_index, replica) {

@@ -5,7 +5,7 @@ use strum::EnumIter;
 use vumara_adversary::peer::PeerFault;
 use vumara_adversary::{Defect, ReplyFault};
 use vumara_consensus::message::Message;
-use vumara_protocol::{REPLICA_COUNT, ReplicaId, ReplicaMask, Statement};
+use vumara_protocol::{Claim, REPLICA_COUNT, ReplicaId, ReplicaMask};
 
 /// A replica whose syncs or batches take at most this long still counts toward the deadline's 5.
 pub(crate) const MAX_TOLERATED_SLOWNESS_US: Micros = 20 * MILLISECOND;
@@ -86,21 +86,21 @@ impl std::fmt::Debug for LinkSet {
 
 /// A class of peer messages.
 #[derive(Clone, Copy, Debug, EnumIter, PartialEq, Eq)]
-#[allow(
-    missing_docs,
-    reason = "the variants mirror those of Message and Statement"
-)]
+#[allow(missing_docs, reason = "the variants mirror those of Message")]
 pub enum MessageKind {
-    InputSet,
-    Proposal,
-    Notarize,
+    Set,
+    /// The sender's echo or abstention, alone.
+    Echo,
+    /// One vote, alone.
+    Vote,
+    /// Several statements.
+    Relay,
     Finalize,
-    Nullify,
-    Certificate,
     Checkpoint,
     Heartbeat,
-    /// `Start` and `StartAnswer`.
-    Start,
+    StartAnswer,
+    /// `Repair` and `SetRequest`.
+    Repair,
     /// Requests, responses and equivocation proofs.
     Data,
 }
@@ -109,17 +109,17 @@ impl MessageKind {
     /// The class of `message`.
     pub fn of(message: &Message) -> Self {
         match message {
-            Message::InputSet(_) => Self::InputSet,
-            Message::Proposal(_) => Self::Proposal,
-            Message::Vote(vote) => match vote.statement {
-                Statement::Notarize(_) => Self::Notarize,
-                Statement::Finalize(_) => Self::Finalize,
-                Statement::Nullify(_) => Self::Nullify,
+            Message::Set(_) => Self::Set,
+            Message::Statements(statements) => match &statements[..] {
+                [statement] if matches!(statement.claim, Claim::Votes { .. }) => Self::Vote,
+                [_] => Self::Echo,
+                _ => Self::Relay,
             },
-            Message::Certificate(_) => Self::Certificate,
+            Message::Finalize(_) => Self::Finalize,
             Message::Checkpoint(_) => Self::Checkpoint,
             Message::Heartbeat(_) => Self::Heartbeat,
-            Message::Start { .. } | Message::StartAnswer(_) => Self::Start,
+            Message::StartAnswer { .. } => Self::StartAnswer,
+            Message::Repair(_) | Message::SetRequest { .. } => Self::Repair,
             _ => Self::Data,
         }
     }

@@ -16,7 +16,7 @@ pub(crate) struct Injections {
 impl Simulation {
     /// Activates `fault`.
     pub fn begin_fault(&mut self, fault: Fault) -> FaultId {
-        self.count_faulty_views();
+        self.count_faulty_ticks();
         self.injections.next_id += 1;
         let id = FaultId(self.injections.next_id);
         tracing::info!(time_us = self.world.now, ?id, ?fault, "begin");
@@ -59,7 +59,7 @@ impl Simulation {
 
     /// Deactivates a fault, and restarts the replicas that no other fault keeps stopped.
     pub fn end_fault(&mut self, id: FaultId) {
-        self.count_faulty_views();
+        self.count_faulty_ticks();
         tracing::info!(time_us = self.world.now, ?id, "end");
         let ended: Vec<_> = self
             .world

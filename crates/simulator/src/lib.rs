@@ -27,7 +27,7 @@ pub use config::Config;
 pub use fault::{Behaviour, Damage, Fault, FaultId, Healing, LinkSet, MessageKind, Stop};
 pub use network::Delivery;
 pub use report::{Check, Effect, Report, Violation};
-pub use schedule::{MIN_FAULTY_VIEW_COUNT, run_seed};
+pub use schedule::{MIN_FAULTY_TICK_COUNT, run_seed};
 pub use simulation::Simulation;
 pub use vumara_consensus::Micros;
 

@@ -6,16 +6,13 @@ use crate::{Effect, Fault, Random};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use std::sync::Arc;
-use vumara_adversary::peer::split_proposal;
-use vumara_consensus::Limits;
-use vumara_consensus::input_voting::{DecodedSet, MergedSets};
-use vumara_consensus::message::{
-    Heartbeat, InputSet, Message, Proposal, Request, Response, VoteMessage,
-};
+use vumara_consensus::MAX_SET_INPUTS;
+use vumara_consensus::message::{Heartbeat, InputSet, Message, Request, Response};
 use vumara_protocol::input_codec::EncodedInputs;
 use vumara_protocol::{
-    AGREEMENT_QUORUM, Batch, BatchId, Certificate, CheckpointVote, DeviceId, Identity, Input,
-    InputHeader, InputKind, ReplicaId, ReplicaMask, Statement, Vote,
+    AGREEMENT_QUORUM, Batch, BatchId, Certificate, CheckpointVote, Claim, DeviceId, Digest,
+    Identity, Input, InputHeader, InputKind, InputList, PackedInputs, ReplicaId, ReplicaMask,
+    Statement, TickStatement, Vote,
 };
 
 const MAX_OBSERVED_COUNT: usize = 256;
@@ -24,9 +21,8 @@ const MAX_OBSERVED_COUNT: usize = 256;
 pub(crate) struct Mutator {
     identities: Vec<Identity>,
     faulty: ReplicaMask,
-    limits: Limits,
-    /// Certificates, both old and recent.
-    observed: Vec<Certificate>,
+    /// Statements, both old and recent.
+    observed: Vec<Arc<TickStatement>>,
     observed_count: usize,
 }
 
@@ -77,35 +73,74 @@ fn mutate_batch_id(mut batch: BatchId, random: &mut Random) -> BatchId {
     batch
 }
 
-fn mutate_statement(statement: Statement, random: &mut Random) -> Statement {
-    match (statement, random.random_range(0..3)) {
-        (Statement::Nullify(view), _) => Statement::Nullify(mutate_number(view, random)),
-        (_, 0) => Statement::Nullify(statement.view()),
-        (Statement::Notarize(batch), 1) => Statement::Finalize(batch),
-        (Statement::Finalize(batch), 1) => Statement::Notarize(batch),
-        (Statement::Notarize(batch), _) => Statement::Notarize(mutate_batch_id(batch, random)),
-        (Statement::Finalize(batch), _) => Statement::Finalize(mutate_batch_id(batch, random)),
+fn draw_mask(random: &mut Random) -> ReplicaMask {
+    ReplicaMask(random.random::<u8>() & ReplicaMask::ALL.0)
+}
+
+fn mutate_claim(claim: &Claim, random: &mut Random) -> Claim {
+    match *claim {
+        Claim::Echo(_) if random.random_ratio(1, 8) => Claim::Abstain,
+        Claim::Echo(mut digests) => {
+            for owner in draw_mask(random).iter() {
+                digests[owner.index()] = random.random_ratio(1, 4).then_some(Digest([1; 32]));
+            }
+            Claim::Echo(digests)
+        }
+        Claim::Votes { ballot, .. } if random.random() => {
+            let yes = draw_mask(random);
+            let no = yes.complement();
+            Claim::Votes { ballot, yes, no }
+        }
+        _ => {
+            let (ballot, yes) = (random.random_range(1..=6), draw_mask(random));
+            let no = draw_mask(random).difference(yes);
+            Claim::Votes { ballot, yes, no }
+        }
     }
 }
 
 fn mutate_heartbeat(mut heartbeat: Heartbeat, random: &mut Random) -> Heartbeat {
-    (heartbeat.is_lagging, heartbeat.has_starved_input) = (true, true);
-    match random.random_range(0..5) {
-        0 => {
-            heartbeat.suspected = ReplicaId::all()
-                .choose_multiple(random, 2)
-                .into_iter()
-                .collect()
-        }
-        1 => heartbeat.is_voting ^= true,
-        2 => heartbeat.final_view = mutate_number(heartbeat.final_view, random),
-        3 => (heartbeat.echo, heartbeat.sent_at) = (1, mutate_number(heartbeat.sent_at, random)),
-        _ => heartbeat
-            .results
-            .iter_mut()
-            .for_each(|(_, result)| *result ^= 1),
+    match random.random_range(0..9) {
+        0 => heartbeat.clock_position = mutate_number(heartbeat.clock_position >> 20, random) << 20,
+        1 => heartbeat.tick_interval_us = mutate_number(0, random) as u32,
+        2 => heartbeat.hop_bound_us = mutate_number(0, random) as u32,
+        3 => heartbeat.applied_tick = mutate_number(heartbeat.applied_tick, random),
+        4 => heartbeat.retained_height = mutate_number(heartbeat.retained_height, random),
+        5 => heartbeat.returned_at = mutate_number(heartbeat.returned_at, random),
+        6 => heartbeat.sent_at = mutate_number(heartbeat.sent_at, random),
+        7 => heartbeat.restart_nonce = Some(random.random()),
+        _ => (heartbeat.results.iter_mut()).for_each(|(_, result)| *result ^= 1),
     }
     heartbeat
+}
+
+fn mutate_set(mut set: InputSet, random: &mut Random) -> InputSet {
+    match random.random_range(0..9) {
+        0 => set.inputs = PackedInputs::default(),
+        1 => set.wall_clock_ms = mutate_number(set.wall_clock_ms, random),
+        2 => set.aged_height = mutate_number(set.aged_height, random),
+        3 => set.tick = mutate_number(set.tick, random),
+        4 => set.inputs.bytes.push(random.random()),
+        5 => {
+            let owner = ReplicaId::all().choose(random);
+            (set.tick, set.owner) = (set.tick.saturating_add(2), owner.unwrap_or(set.owner));
+        }
+        _ => {
+            let forged = forge_report(set.tick);
+            let mut inputs = set
+                .inputs
+                .unpack(MAX_SET_INPUTS)
+                .unwrap_or_default()
+                .to_vec();
+            inputs.retain(|input| input.header.slot() != forged.header.slot());
+            inputs.push(forged);
+            inputs.sort_by_key(|input| input.header.slot());
+            let mut list = InputList::default();
+            inputs.iter().for_each(|input| list.push(input.into()));
+            set.inputs = PackedInputs::pack(list.iter());
+        }
+    }
+    set
 }
 
 fn mutate_response(mut response: Response, random: &mut Random) -> Response {
@@ -135,10 +170,10 @@ fn mutate_response(mut response: Response, random: &mut Random) -> Response {
     response
 }
 
-/// A `Clear` report that no sensor sent. It depends only on `view`, so the faulty replicas agree on it.
-fn forge_report(view: u64) -> Input {
+/// A `Clear` report that no sensor sent. It depends only on `tick`, so the faulty replicas agree on it.
+fn forge_report(tick: u64) -> Input {
     let header = InputHeader {
-        device: DeviceId((view % 8) as u32),
+        device: DeviceId((tick % 8) as u32),
         kind: InputKind::Report,
         session: 1,
         sequence: u32::MAX - 1,
@@ -155,7 +190,6 @@ impl Mutator {
                 .map(|replica| deployment.get_identity(replica))
                 .collect(),
             faulty,
-            limits: Limits::new(&deployment.cluster.roster),
             observed: Vec::new(),
             observed_count: 0,
         }
@@ -167,27 +201,28 @@ impl Mutator {
             .find(|identity| identity.replica == replica)
     }
 
-    /// Keeps a sample of the certificates that faulty replicas receive. The first half of the
+    /// Keeps a sample of the statements that faulty replicas receive. The first half of the
     /// list is never replaced.
     pub(crate) fn observe_message(&mut self, recipient: ReplicaId, message: &Message) {
-        const SAMPLING_INTERVAL: usize = 5;
+        const SAMPLING_INTERVAL: usize = 37;
         const KEPT_COUNT: usize = MAX_OBSERVED_COUNT / 2;
         if self.faulty.contains(recipient)
-            && let Message::Certificate(certificate) = message
+            && let Message::Statements(statements) = message
+            && let Some(statement) = statements.last()
         {
             self.observed_count += 1;
             if !self.observed_count.is_multiple_of(SAMPLING_INTERVAL) {
                 return;
             }
             if self.observed.len() < MAX_OBSERVED_COUNT {
-                self.observed.push(certificate.clone());
+                self.observed.push(statement.clone());
             } else {
-                self.observed[KEPT_COUNT + self.observed_count % KEPT_COUNT] = certificate.clone();
+                self.observed[KEPT_COUNT + self.observed_count % KEPT_COUNT] = statement.clone();
             }
         }
     }
 
-    /// An invalid message gets its sender ignored for 1 s, so most mutants are valid ones.
+    /// An invalid message gets its sender ignored for a while, so most mutants are valid ones.
     fn create_mutant(
         &self,
         identity: &Identity,
@@ -197,35 +232,36 @@ impl Mutator {
     ) -> Option<Message> {
         let may_be_invalid = random.random_ratio(1, 16);
         Some(match message {
-            Message::InputSet(set) => {
-                Message::InputSet(Arc::new(self.mutate_set(identity, set, random)?.encode()))
+            Message::Set(set) => Message::Set(Arc::new(mutate_set(InputSet::clone(set), random))),
+            Message::Statements(_) if random.random_ratio(1, 8) => {
+                Message::Statements(vec![self.observed.choose(random)?.clone()])
             }
-            Message::Proposal(proposal) => Message::Proposal(Arc::new(self.mutate_proposal(
-                identity,
-                proposal,
-                may_be_invalid,
-                random,
-            )?)),
-            Message::Vote(vote) => {
-                let statement = mutate_statement(vote.statement, random);
-                let leader = self.find_identity(ReplicaId::leader_of(statement.view()));
-                Message::Vote(VoteMessage {
-                    statement: if may_be_invalid {
-                        vote.statement
-                    } else {
-                        statement
-                    },
-                    signature: Vote::sign(identity, statement).signature,
-                    leader_signature: Some(
-                        Vote::sign(leader.unwrap_or(identity), statement).signature,
-                    ),
-                    ..*vote
-                })
+            Message::Statements(statements) => {
+                let genuine = statements.choose(random)?;
+                let tick = match random.random_ratio(1, 8) {
+                    true => mutate_number(genuine.tick, random),
+                    false => genuine.tick,
+                };
+                let signer = self.identities.choose(random)?;
+                let mut mutant =
+                    TickStatement::sign(signer, tick, mutate_claim(&genuine.claim, random));
+                if may_be_invalid {
+                    mutant.signer = ReplicaId::all().choose(random)?;
+                }
+                Message::Statements(vec![Arc::new(mutant)])
             }
-            Message::Certificate(certificate) if may_be_invalid => {
-                Message::Certificate(self.forge_certificate(certificate, random))
+            Message::Finalize(Vote {
+                statement: Statement::Finalize(batch),
+                ..
+            }) => {
+                let statement = Statement::Finalize(mutate_batch_id(*batch, random));
+                match may_be_invalid {
+                    true => Message::Response(Response::Certificates(vec![
+                        self.forge_certificate(statement, random),
+                    ])),
+                    false => Message::Finalize(Vote::sign(identity, statement)),
+                }
             }
-            Message::Certificate(_) => Message::Certificate(self.observed.choose(random)?.clone()),
             Message::Checkpoint(vote) => {
                 let mut checkpoint = vote.checkpoint;
                 match random.random_range(0..3) {
@@ -236,21 +272,17 @@ impl Mutator {
                 Message::Checkpoint(CheckpointVote::sign(identity, checkpoint))
             }
             Message::Heartbeat(heartbeat) => match random.random_range(0..16) {
-                0 => Message::Start {
-                    nonce: random.random(),
-                },
-                1 => Message::Request(Request::Certificates {
-                    first_view: mutate_number(heartbeat.final_view, random),
-                    last_view: mutate_number(heartbeat.final_view, random),
+                0 => Message::Request(Request::Certificates {
+                    min_height: mutate_number(heartbeat.retained_height, random),
                 }),
                 _ => Message::Heartbeat(mutate_heartbeat(heartbeat.clone(), random)),
             },
-            Message::StartAnswer(answer) => {
-                let mut answer = answer.clone();
-                answer.certificates = self.observed.choose_multiple(random, 2).cloned().collect();
-                let votes = answer.certificates.iter().flat_map(Certificate::iter_votes);
-                answer.newest_vote = votes.filter(|vote| vote.signer == recipient).last();
-                Message::StartAnswer(answer)
+            Message::StartAnswer { nonce, .. } => {
+                let statements = self.observed.iter().filter(|held| held.signer == recipient);
+                Message::StartAnswer {
+                    nonce: *nonce,
+                    last_vote: statements.choose(random).cloned(),
+                }
             }
             Message::Request(Request::Ancestors { batch, min_height }) => {
                 Message::Request(Request::Ancestors {
@@ -265,102 +297,24 @@ impl Mutator {
         })
     }
 
-    /// Signs another statement with the faulty keys only, repeated or beside others' old signatures.
-    fn forge_certificate(&self, genuine: &Certificate, random: &mut Random) -> Certificate {
-        let statement = mutate_statement(genuine.statement, random);
-        let sign =
-            |identity: &Identity| (identity.replica, Vote::sign(identity, statement).signature);
-        let mut signatures: Vec<_> = self.identities.iter().map(sign).collect();
-        match random.random_range(0..3) {
-            0 => {}
-            1 => {
-                signatures = signatures
-                    .into_iter()
-                    .cycle()
-                    .take(AGREEMENT_QUORUM)
-                    .collect()
-            }
-            _ => signatures.extend(
-                genuine
-                    .signatures
-                    .iter()
-                    .filter(|entry| !self.faulty.contains(entry.0)),
-            ),
-        }
+    /// Signs `statement` with the faulty keys only, which may repeat or stand for other signers.
+    fn forge_certificate(&self, statement: Statement, random: &mut Random) -> Certificate {
+        let count = *[self.identities.len(), AGREEMENT_QUORUM]
+            .choose(random)
+            .unwrap_or(&0);
+        let renames_signers = random.random();
+        let signers = self.identities.iter().cycle().zip(ReplicaId::all());
+        let signatures = signers.take(count).map(|(identity, other)| {
+            let signer = if renames_signers {
+                other
+            } else {
+                identity.replica
+            };
+            (signer, Vote::sign(identity, statement).signature)
+        });
         Certificate {
             statement,
-            signatures,
+            signatures: signatures.collect(),
         }
-    }
-
-    fn mutate_set(
-        &self,
-        identity: &Identity,
-        set: &InputSet,
-        random: &mut Random,
-    ) -> Option<DecodedSet> {
-        let DecodedSet {
-            mut view,
-            mut header,
-            inputs,
-            ..
-        } = DecodedSet::decode(&identity.cluster, &self.limits, set).ok()?;
-        let mut inputs = inputs.to_vec();
-        match random.random_range(0..7) {
-            0 => inputs.clear(),
-            1 => header.clock_ms = mutate_number(header.clock_ms, random),
-            2 => header.restart_nonces = vec![view],
-            3 => view = view.saturating_add(7),
-            _ => {
-                let forged = forge_report(view);
-                inputs.retain(|input| input.header.slot() != forged.header.slot());
-                inputs.push(forged);
-                inputs.sort_by_key(|input| input.header.slot());
-            }
-        }
-        Some(DecodedSet::sign(
-            identity,
-            view,
-            header.clock_ms,
-            header.restart_nonces,
-            inputs,
-        ))
-    }
-
-    /// Rebuilds the proposal from other sets or on another parent.
-    fn mutate_proposal(
-        &self,
-        identity: &Identity,
-        proposal: &Proposal,
-        may_be_invalid: bool,
-        random: &mut Random,
-    ) -> Option<Proposal> {
-        let view = proposal.batch.view;
-        let mut sets = Vec::new();
-        for set in split_proposal(proposal)? {
-            let mutant = self
-                .find_identity(set.header.signer)
-                .and_then(|signer| self.mutate_set(signer, &set, random));
-            sets.push(match mutant.filter(|mutant| mutant.view == view) {
-                Some(mutant) => mutant,
-                None => DecodedSet::decode(&identity.cluster, &self.limits, &set).ok()?,
-            });
-        }
-        if sets.len() > AGREEMENT_QUORUM || (may_be_invalid && random.random()) {
-            sets.remove(random.random_range(0..sets.len()));
-        }
-        let mut parent = proposal.parent;
-        if may_be_invalid {
-            parent = match self
-                .observed
-                .choose(random)
-                .map(|certificate| certificate.statement)
-            {
-                Some(Statement::Notarize(batch)) if random.random() => batch,
-                _ => mutate_batch_id(parent, random),
-            };
-        }
-        let merged = MergedSets::merge(&sets.iter().collect::<Vec<_>>());
-        Some(merged.create_proposal(identity, parent, view).0)
     }
 }

@@ -11,7 +11,6 @@ use vumara_protocol::{ReplicaId, ReplicaMask};
 const LOCAL_DELAY_US: Micros = 100;
 /// The server dials a missing peer this often.
 const DIAL_INTERVAL_US: Micros = 75 * MILLISECOND;
-const PENALTY_US: Micros = 500 * MILLISECOND;
 
 /// What a test's filter does with one message.
 #[derive(Clone, Debug)]
@@ -28,11 +27,6 @@ pub enum Delivery {
 
 pub(crate) type Filter = Box<dyn FnMut(ReplicaId, ReplicaId, &Message) -> Delivery>;
 
-pub(crate) enum PeerEvent {
-    Message(ReplicaId, Rc<Message>),
-    Link(ReplicaId, bool),
-}
-
 #[derive(Clone, Copy, Default)]
 struct Link {
     established_at: Micros,
@@ -41,7 +35,7 @@ struct Link {
 
 #[derive(Default)]
 pub(crate) struct Network {
-    pub(crate) mailboxes: [Mailbox<PeerEvent>; HOST_COUNT],
+    pub(crate) mailboxes: [Mailbox<(ReplicaId, Rc<Message>)>; HOST_COUNT],
     pub(crate) filter: Option<Filter>,
     /// The replicas whose timeliness `filter` affects.
     pub(crate) filtered_replicas: ReplicaMask,
@@ -86,21 +80,20 @@ impl World {
         }
     }
 
-    /// Without a split, a second process hears everything and may only ask for data, so that it
-    /// is up to date when a split begins.
+    /// Without a split, a second process hears everything and sends no sets or statements, so
+    /// that it is up to date when a split begins.
     fn is_twin_link_open(&mut self, sender: HostId, recipient: HostId, message: &Message) -> bool {
         if !self.has_twin(sender.replica) && !self.has_twin(recipient.replica) {
             return true;
         }
         let Some((side, _)) = self.faults.get_twin_split() else {
-            return !sender.is_twin
-                || matches!(message, Message::Start { .. } | Message::Request(_));
+            return !sender.is_twin || !matches!(message, Message::Set(_) | Message::Statements(_));
         };
         let is_on_side = |host: HostId| {
             host.is_twin || (!self.has_twin(host.replica) && side.contains(host.replica))
         };
         let is_open = is_on_side(sender) == is_on_side(recipient);
-        if is_open && sender.is_twin && matches!(message, Message::Vote(_)) {
+        if is_open && sender.is_twin && matches!(message, Message::Statements(_)) {
             self.count_effect(Effect::Twins);
         }
         is_open
@@ -175,12 +168,9 @@ impl World {
         if copy_count == 2 {
             self.report.count_effects(Effect::Duplication, 1);
             let delay_us = self.random.random_range(0..5 * MILLISECOND);
-            mailbox.push_item(
-                arrival + delay_us,
-                PeerEvent::Message(from, message.clone()),
-            );
+            mailbox.push_item(arrival + delay_us, (from, message.clone()));
         }
-        mailbox.push_item(arrival, PeerEvent::Message(from, message));
+        mailbox.push_item(arrival, (from, message));
     }
 
     fn draw_link_delay(&mut self, sender: ReplicaId, recipient: ReplicaId) -> Micros {
@@ -193,41 +183,16 @@ impl World {
         delay_us + self.random.random_range(0..=self.config.jitter_us)
     }
 
-    /// Establishes a new connection between two running hosts, and tells both.
+    /// Establishes a new connection between two running hosts.
     pub(crate) fn connect_hosts(&mut self, first: HostId, second: HostId) {
-        self.connect_hosts_after(first, second, 0);
-    }
-
-    fn connect_hosts_after(&mut self, first: HostId, second: HostId, delay_us: Micros) {
         if !self.is_running[first.index()] || !self.is_running[second.index()] {
             return;
         }
         let handshake_us = 4 * self.draw_link_delay(first.replica, second.replica);
-        let time =
-            self.now + delay_us + self.random.random_range(0..DIAL_INTERVAL_US) + handshake_us;
+        let time = self.now + self.random.random_range(0..DIAL_INTERVAL_US) + handshake_us;
         for (host, peer) in [(first, second), (second, first)] {
             self.network.links[host.index()][peer.index()].established_at = time;
-            self.network.mailboxes[host.index()]
-                .push_item(time, PeerEvent::Link(peer.replica, true));
         }
-    }
-
-    /// Does what the server of `peer` does when `host` sends bytes that are not a message.
-    pub(crate) fn penalize_host(&mut self, host: HostId, peer: ReplicaId) {
-        let peer = HostId::primary(peer);
-        let link = self.network.links[host.index()][peer.index()];
-        if self.is_running[peer.index()] && self.now >= link.established_at {
-            self.reset_link(peer, host);
-            self.reset_link(host, peer);
-            self.connect_hosts_after(host, peer, PENALTY_US);
-        }
-    }
-
-    /// Tells `host` that its connection to `peer` was reset, after the messages in transit.
-    pub(crate) fn reset_link(&mut self, host: HostId, peer: HostId) {
-        let time = (self.now + self.draw_link_delay(peer.replica, host.replica))
-            .max(self.network.links[peer.index()][host.index()].last_arrival);
-        self.network.mailboxes[host.index()].push_item(time, PeerEvent::Link(peer.replica, false));
     }
 
     /// Sends the messages that the partition `id` held back.

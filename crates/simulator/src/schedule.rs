@@ -13,8 +13,8 @@ use vumara_adversary::peer::{FloodFault, Lateness, Lie, PeerFault, SetFault};
 use vumara_adversary::{Defect, ReplyFault};
 use vumara_protocol::{MATCH_QUORUM, MAX_FAULTY_COUNT, REPLICA_COUNT, ReplicaId, ReplicaMask};
 
-/// A schedule goes on until this many views have ended under faults.
-pub const MIN_FAULTY_VIEW_COUNT: u64 = 100;
+/// A schedule goes on until this many ticks have ended under faults.
+pub const MIN_FAULTY_TICK_COUNT: u64 = 100;
 const FLOOD_BYTES_PER_S: u64 = 100_000;
 const MAX_DURATION_US: Micros = 120 * SECOND;
 /// A new cluster begins to vote after this long.
@@ -93,11 +93,11 @@ impl Scheduler {
         self.begin_lasting_faults();
         while self.simulation.report().violations.is_empty()
             && (self.simulation.now() < min_duration_us
-                || self.simulation.report().faulty_view_count < MIN_FAULTY_VIEW_COUNT)
+                || self.simulation.report().faulty_tick_count < MIN_FAULTY_TICK_COUNT)
         {
             if self.simulation.now() > MAX_DURATION_US {
                 let message =
-                    format!("fewer than {MIN_FAULTY_VIEW_COUNT} views ended under faults");
+                    format!("fewer than {MIN_FAULTY_TICK_COUNT} ticks ended under faults");
                 self.simulation
                     .world
                     .add_violation(Check::Progress, message);
@@ -106,7 +106,7 @@ impl Scheduler {
                 let event = self.choose(&kinds);
                 self.inject_event(event);
             } else if self.expiries.is_empty() {
-                // The faults so far allowed too few views, so add one that leaves a quorum.
+                // The faults so far allowed too few ticks, so add one that leaves a quorum.
                 let event = self.choose(&[Event::Duplication, Event::Reordering]);
                 self.inject_event(event);
             }

@@ -7,6 +7,7 @@ use crate::world::{HostId, World};
 use crate::{CLIENT_COUNT, Check, Config, Delivery, MILLISECOND, Micros, Report, SECOND};
 use std::rc::Rc;
 use vumara_consensus::message::Message;
+use vumara_consensus::timing::FIRST_TICK;
 use vumara_consensus::{NodeStatus, Phase};
 use vumara_protocol::{Answer, BatchId, Identity, ReplicaId, ReplicaMask};
 
@@ -25,7 +26,7 @@ pub struct Simulation {
     pub(crate) fleet: Fleet,
     pub(crate) injections: Injections,
     next_check_at: Micros,
-    counted_view: u64,
+    counted_tick: u64,
     instant_step_count: u32,
 }
 
@@ -40,7 +41,7 @@ impl Simulation {
             world,
             injections: Injections::default(),
             next_check_at: 0,
-            counted_view: 0,
+            counted_tick: 0,
             instant_step_count: 0,
         };
         simulation.reconcile_hosts();
@@ -179,28 +180,27 @@ impl Simulation {
                 world
                     .liveness
                     .record_replying(world.now, host.id.replica, height);
+                world.record_voting(host.id.replica);
             }
         }
         world.update_connectivity();
         self.fleet.check_waits(world);
-        self.count_faulty_views();
+        self.count_faulty_ticks();
         tracing::debug!(time_us = self.world.now, "{}", self.describe_replicas());
     }
 
-    /// Lists each replica's view, final height, executed height, timeout in milliseconds and suspects.
+    /// Lists each replica's applied tick, executed height, tick interval and hop bound.
     fn describe_replicas(&self) -> String {
         let describe_status = |status: NodeStatus| {
-            let suspects: String = (status.peers.iter().filter(|peer| peer.is_suspected))
-                .map(|peer| peer.replica.to_string())
-                .collect();
-            let prefix = if status.phase == Phase::Voting {
-                "v"
-            } else {
-                "starting:v"
+            let prefix = match status.phase {
+                Phase::Voting => "",
+                Phase::Starting => "starting:",
+                Phase::HistoryLost => "lost:",
             };
-            let (view, timeout_ms) = (status.view, status.timeout_us / MILLISECOND);
-            let (final_height, executed_height) = (status.final_height, status.executed_height);
-            format!("{prefix}{view} f{final_height} e{executed_height} t{timeout_ms} s{suspects}")
+            let (tick, height) = (status.tick + 1 - FIRST_TICK, status.executed_height);
+            let [interval_ms, hop_bound_ms] =
+                [status.tick_interval_us, status.hop_bound_us].map(|us| us / MILLISECOND);
+            format!("{prefix}t{tick} e{height} i{interval_ms} d{hop_bound_ms}")
         };
         let descriptions: Vec<_> = ReplicaId::all()
             .map(|replica| {
@@ -211,11 +211,11 @@ impl Simulation {
         descriptions.join(" | ")
     }
 
-    pub(crate) fn count_faulty_views(&mut self) {
-        let view = self.world.safety.highest_view;
-        let view_count = view - std::mem::replace(&mut self.counted_view, view);
+    pub(crate) fn count_faulty_ticks(&mut self) {
+        let tick = self.get_final_batch().view.saturating_sub(FIRST_TICK);
+        let tick_count = tick - std::mem::replace(&mut self.counted_tick, tick);
         if !self.world.faults.0.is_empty() {
-            self.world.report.faulty_view_count += view_count;
+            self.world.report.faulty_tick_count += tick_count;
         }
     }
 
@@ -252,7 +252,7 @@ impl Simulation {
             );
             self.world.add_violation(Check::CatchUp, message);
         }
-        self.count_faulty_views();
+        self.count_faulty_ticks();
         let Self {
             mut world,
             hosts,

@@ -5,7 +5,7 @@ use crate::device_network::DeviceNetwork;
 use crate::fault::ActiveFaults;
 use crate::mutation::Mutator;
 use crate::network::Network;
-use crate::oracle::{LivenessOracle, SafetyOracle};
+use crate::oracle::{LivenessOracle, SafetyOracle, SigningOracle};
 use crate::{Behaviour, Check, Config, Effect, FaultId, MILLISECOND, Micros, Random, Report};
 use rand::{Rng, SeedableRng};
 use std::sync::Arc;
@@ -59,6 +59,7 @@ pub(crate) struct World {
     pub(crate) device_network: DeviceNetwork,
     pub(crate) mutator: Mutator,
     pub(crate) safety: SafetyOracle,
+    pub(crate) signing: SigningOracle,
     pub(crate) liveness: LivenessOracle,
     pub(crate) report: Report,
 }
@@ -82,6 +83,7 @@ impl World {
             device_network: DeviceNetwork::default(),
             mutator: Mutator::new(&deployment, config.faulty),
             safety: SafetyOracle::new(config.faulty),
+            signing: SigningOracle::default(),
             liveness: LivenessOracle::default(),
             report: Report::new(config.seed),
             deployment,

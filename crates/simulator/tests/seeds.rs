@@ -1,6 +1,6 @@
 //! The fixed quick subset of the seeds.
 
-use vumara_simulator::{MIN_FAULTY_VIEW_COUNT, run_campaign, run_seed};
+use vumara_simulator::{MIN_FAULTY_TICK_COUNT, run_campaign, run_seed};
 
 #[test]
 fn quick_subset_passes_and_covers_every_effect() {
@@ -11,7 +11,7 @@ fn quick_subset_passes_and_covers_every_effect() {
     });
     assert_eq!(summary.failed_seeds, [0u64; 0]);
     assert_eq!(summary.list_uncovered_effects(), []);
-    assert!(summary.min_faulty_view_count >= Some(MIN_FAULTY_VIEW_COUNT));
+    assert!(summary.min_faulty_tick_count >= Some(MIN_FAULTY_TICK_COUNT));
 }
 
 #[test]

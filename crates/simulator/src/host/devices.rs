@@ -113,6 +113,9 @@ impl Process {
                     if !false_answers.is_empty() {
                         world.send_to_client(host, socket, Segment::Bytes(false_answers));
                     }
+                    if !world.config.faulty.contains(host.replica) {
+                        (world.safety.received_inputs).extend(received.inputs.to_vec());
+                    }
                     self.ordering.inputs.append(&mut received.inputs);
                     self.execution
                         .post_arrivals(world.now, &mut received.arrivals);

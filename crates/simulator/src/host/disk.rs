@@ -5,7 +5,7 @@ use std::sync::Arc;
 use vumara_consensus::LogRecord;
 use vumara_protocol::{BatchId, SnapshotImage};
 
-/// Records with the views that pruning compares.
+/// Records with the ticks that pruning compares.
 pub(crate) type Records = Vec<(u64, LogRecord)>;
 
 #[derive(Clone, Default)]
@@ -23,18 +23,19 @@ impl Disk {
         self.log.iter().map(|(_, record)| record.clone()).collect()
     }
 
-    pub(crate) fn has_body(&self, id: &BatchId) -> bool {
-        (self.log.iter().rev())
-            .any(|(_, record)| matches!(record, LogRecord::Batch(batch) if batch.id() == *id))
+    pub(crate) fn has_batch(&self, id: &BatchId) -> bool {
+        self.snapshots.range(id.height..).next().is_some()
+            || (self.log.iter().rev())
+                .any(|(_, record)| matches!(record, LogRecord::Batch(batch) if batch.id() == *id))
     }
 
-    /// Deletes the leading records below `view`. Real storage deletes whole segments, so less.
-    pub(crate) fn prune_log(&mut self, view: u64) {
-        while self.log.pop_front_if(|(other, _)| *other < view).is_some() {}
+    /// Deletes the leading records below `tick`. Real storage deletes whole segments, so less.
+    pub(crate) fn prune_log(&mut self, tick: u64) {
+        while self.log.pop_front_if(|(other, _)| *other < tick).is_some() {}
     }
 
     /// Replaces the log as the server does when it finds it missing or corrupt.
     pub(crate) fn lose_log(&mut self) {
-        self.log = [(0, LogRecord::HISTORY_LOST)].into();
+        self.log = [(0, LogRecord::create_history_lost())].into();
     }
 }

@@ -4,6 +4,7 @@ mod byzantine;
 mod devices;
 mod disk;
 mod execution;
+mod log;
 mod operation_limit;
 mod ordering;
 mod snapshots;
@@ -14,6 +15,7 @@ use byzantine::{Byzantine, DefectSwitches};
 use devices::DeviceThread;
 pub(crate) use disk::Disk;
 use execution::ExecutionThread;
+use log::LogThread;
 use operation_limit::OperationLimit;
 use ordering::OrderingThread;
 use rand::Rng;
@@ -33,6 +35,7 @@ pub(crate) enum Halt {
 struct Process {
     started_at: Micros,
     ordering: OrderingThread,
+    log: LogThread,
     execution: ExecutionThread,
     snapshots: SnapshotThread,
     devices: DeviceThread,
@@ -116,7 +119,7 @@ impl Host {
             wall_clock_ms: (world.read_true_time_ms())
                 .saturating_add_signed(step_ms.unwrap_or(0) + skew_ms),
         };
-        world.safety.record_start(replica, &start.records);
+        world.signing.record_start(replica, &start);
         let identity = deployment.get_identity(replica);
         let implementations = Implementation::list_all();
         let implementation = implementations[replica.index() % implementations.len()].clone();
@@ -143,6 +146,7 @@ impl Host {
                 implementation,
                 1,
             )),
+            log: LogThread::default(),
             snapshots: SnapshotThread::default(),
             operation_limit: OperationLimit::default(),
             byzantine: (world.config.faulty.contains(replica))
@@ -173,16 +177,11 @@ impl Host {
         world.network.mailboxes[self.id.index()].clear();
         world.device_network.host_mailboxes[self.id.index()].clear();
         process
-            .ordering
-            .abandon_writes(self.id, &mut self.disk, world);
+            .log
+            .abandon_writes(self.id, stop, &mut self.disk, world);
         process.snapshots.abandon_writes(&mut self.disk, world);
         if stop == Stop::Kill {
             process.devices.reset_connections(self.id, world);
-            for peer in world.hosts.clone() {
-                if peer.replica != self.id.replica && world.is_running[peer.index()] {
-                    world.reset_link(peer, self.id);
-                }
-            }
         }
         true
     }
@@ -227,6 +226,7 @@ impl Host {
         };
         (process.compute_ordering_deadline(self.id, world))
             .min(process.execution.next_deadline())
+            .min(process.log.next_deadline())
             .min(process.snapshots.next_deadline())
             .min(world.device_network.host_mailboxes[self.id.index()].next_arrival())
     }
@@ -251,6 +251,7 @@ impl Host {
         if process.snapshots.next_deadline() <= world.now {
             process.run_snapshots(self.id, &mut self.disk, world)?;
         }
+        process.run_log(self.id, &mut self.disk, world)?;
         if process.compute_ordering_deadline(self.id, world) <= world.now {
             process.run_ordering(
                 self.id,

@@ -1,12 +1,9 @@
 //! The ordering thread: polls the `Node`, and performs its actions strictly in order.
 
-use super::disk::Records;
-use super::{Disk, Halt, Process, begin_write};
-use crate::network::PeerEvent;
+use super::{Disk, Halt, Process};
 use crate::world::{HostId, World};
 use crate::{Effect, Micros, NEVER};
 use rand::Rng;
-use std::collections::VecDeque;
 use std::rc::Rc;
 use vumara_adversary::peer::Transmission;
 use vumara_consensus::{Action, ExecutionEvent, Node};
@@ -22,9 +19,6 @@ pub(super) struct OrderingThread {
     events: Vec<ExecutionEvent>,
     woken_at: Micros,
     polled_at: Micros,
-    actions: VecDeque<Action>,
-    unsynced: Records,
-    sync_ends_at: Option<Micros>,
 }
 
 impl OrderingThread {
@@ -35,48 +29,31 @@ impl OrderingThread {
             events: Vec::new(),
             woken_at: NEVER,
             polled_at: 0,
-            actions: VecDeque::new(),
-            unsynced: Vec::new(),
-            sync_ends_at: None,
         }
     }
 
     pub(super) fn post_event(&mut self, now: Micros, event: ExecutionEvent) {
         if !matches!(event, ExecutionEvent::Executed { .. }) {
-            self.woken_at = self.woken_at.min(now);
+            self.wake(now);
         }
         self.events.push(event);
     }
 
-    /// Unsynced records are lost, except for any prefix of a write that was in progress.
-    pub(super) fn abandon_writes(mut self, host: HostId, disk: &mut Disk, world: &mut World) {
-        let max_count = self.sync_ends_at.map_or(0, |_| self.unsynced.len());
-        let lost = self
-            .unsynced
-            .split_off(world.random.random_range(0..=max_count));
-        (world.report).count_effects(Effect::UnsyncedRecordLoss, lost.len() as u64);
-        self.complete_write(host, disk, world);
-    }
-
-    fn complete_write(&mut self, host: HostId, disk: &mut Disk, world: &mut World) {
-        for (_, record) in &self.unsynced {
-            world.check_synced_record(host.replica, record);
-        }
-        disk.append_records(std::mem::take(&mut self.unsynced));
+    pub(super) fn wake(&mut self, now: Micros) {
+        self.woken_at = self.woken_at.min(now);
     }
 }
 
 impl Process {
     pub(super) fn compute_ordering_deadline(&self, host: HostId, world: &World) -> Micros {
         let thread = &self.ordering;
-        thread.sync_ends_at.unwrap_or_else(|| {
-            let adversary_deadline = (self.byzantine.as_ref())
-                .map_or(NEVER, |byzantine| byzantine.adversary.next_deadline());
-            let arrival = world.network.mailboxes[host.index()].next_arrival();
-            (arrival.min(thread.woken_at).saturating_add(WAKE_LATENCY_US))
-                .min(self.to_world_time(thread.node.next_deadline().min(adversary_deadline)))
-                .max(thread.polled_at + WAKE_LATENCY_US)
-        })
+
+        let adversary_deadline = (self.byzantine.as_ref())
+            .map_or(NEVER, |byzantine| byzantine.adversary.next_deadline());
+        let arrival = world.network.mailboxes[host.index()].next_arrival();
+        (arrival.min(thread.woken_at).saturating_add(WAKE_LATENCY_US))
+            .min(self.to_world_time(thread.node.next_deadline().min(adversary_deadline)))
+            .max(thread.polled_at + WAKE_LATENCY_US)
     }
 
     pub(super) fn run_ordering(
@@ -86,14 +63,8 @@ impl Process {
         remaining_action_count: &mut Option<u32>,
         world: &mut World,
     ) -> Result<(), Halt> {
-        if self.ordering.sync_ends_at.take().is_some() {
-            self.ordering.complete_write(host, disk, world);
-        } else {
-            self.poll_node(host, world);
-        }
-        while self.ordering.sync_ends_at.is_none()
-            && let Some(mut action) = self.ordering.actions.pop_front()
-        {
+        let mut actions = self.poll_node(host, world).into_iter();
+        while let Some(mut action) = actions.next() {
             let is_last = *remaining_action_count == Some(1);
             *remaining_action_count = remaining_action_count.map(|count| count - 1);
             if is_last && let Action::Send { recipients, .. } = &mut action {
@@ -101,7 +72,7 @@ impl Process {
             }
             self.perform_action(host, disk, action, world)?;
             if is_last {
-                let is_interrupted = !self.ordering.actions.is_empty();
+                let is_interrupted = actions.len() > 0;
                 (world.report).count_effects(Effect::CrashBetweenActions, is_interrupted.into());
                 return Err(Halt::CrashDue);
             }
@@ -118,34 +89,29 @@ impl Process {
         for (recipients, transmission) in byzantine.adversary.poll(now, &self.ordering.node) {
             match transmission {
                 Transmission::Message(message) => world.send_message(host, recipients, message),
-                Transmission::Bytes(_) => recipients
-                    .iter()
-                    .for_each(|peer| world.penalize_host(host, peer)),
+                // The transport drops what it cannot decode.
+                Transmission::Bytes(_) => {}
             }
         }
     }
 
-    fn poll_node(&mut self, host: HostId, world: &mut World) {
+    fn poll_node(&mut self, host: HostId, world: &mut World) -> Vec<Action> {
         let now = self.read_clock(world);
         let thread = &mut self.ordering;
-        while let Some(event) = world.network.mailboxes[host.index()].pop_arrived(world.now) {
-            match event {
-                PeerEvent::Link(peer, is_up) => thread.node.handle_link(now, peer, is_up),
-                PeerEvent::Message(peer, message) => {
-                    world.mutator.observe_message(host.replica, &message);
-                    let message = Rc::unwrap_or_clone(message);
-                    match &mut self.byzantine {
-                        Some(byzantine) => byzantine.adversary.handle_incoming(
-                            now,
-                            &mut thread.node,
-                            peer,
-                            message,
-                        ),
-                        None => thread.node.handle_message(now, peer, message),
-                    }
+        let mailbox_index = host.index();
+        while let Some((peer, message)) =
+            world.network.mailboxes[mailbox_index].pop_arrived(world.now)
+        {
+            world.mutator.observe_message(host.replica, &message);
+            let message = Rc::unwrap_or_clone(message);
+            match &mut self.byzantine {
+                Some(byzantine) => {
+                    (byzantine.adversary).handle_incoming(now, &mut thread.node, peer, message)
                 }
+                None => thread.node.handle_message(now, peer, message),
             }
         }
+        thread.node.handle_persisted(self.log.persisted_sequence);
         for event in thread.events.drain(..) {
             thread.node.handle_execution_event(now, event);
         }
@@ -153,8 +119,8 @@ impl Process {
             thread.node.add_inputs(&thread.inputs);
             thread.inputs.clear();
         }
-        thread.actions = thread.node.poll(now).into();
         (thread.woken_at, thread.polled_at) = (NEVER, world.now);
+        thread.node.poll(now)
     }
 
     fn perform_action(
@@ -169,7 +135,7 @@ impl Process {
                 recipients,
                 message,
             } => {
-                world.check_notarized_body(host.replica, &message, disk);
+                world.check_finality_vote(host.replica, &message, disk);
                 let now = self.read_clock(world);
                 match &mut self.byzantine {
                     Some(byzantine) => byzantine.adversary.handle_outgoing(
@@ -181,14 +147,10 @@ impl Process {
                     None => world.send_message(host, recipients, message),
                 }
             }
-            Action::Append { view, record } => self.ordering.unsynced.push((view, record)),
-            Action::Sync => {
-                let end = begin_write(host, world, world.config.sync_us)?
-                    .max(self.operation_limit.begin_sync(host, world));
-                self.ordering.sync_ends_at = Some(end);
-                let duration = end - world.now;
-                let ended_at = self.read_clock(world) + duration;
-                self.ordering.node.record_sync(ended_at, duration);
+            Action::Append { tick, record } => self.log.unsynced.push((tick, record)),
+            Action::Persist(sequence) => {
+                self.log.requested_sequence = Some(sequence);
+                self.run_log(host, disk, world)?;
             }
             Action::Execution(command) => {
                 world.check_command(host.replica, &command);

@@ -3,6 +3,9 @@
 mod divergence;
 mod liveness;
 mod safety;
+mod signing;
+mod statements;
 
 pub(crate) use liveness::LivenessOracle;
 pub(crate) use safety::SafetyOracle;
+pub(crate) use signing::SigningOracle;

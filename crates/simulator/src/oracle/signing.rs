@@ -1,0 +1,215 @@
+//! When a correct replica may sign: only what is durable or reserved, and after a restart only what
+//! no earlier process can have signed.
+
+use super::statements::{Failure, SentStatements};
+use crate::host::Disk;
+use crate::world::World;
+use crate::{Check, Damage, Effect};
+use std::collections::{BTreeMap, HashSet};
+use vumara_consensus::agreement::FIRST_COORDINATED_BALLOT;
+use vumara_consensus::message::{InputSet, Message};
+use vumara_consensus::timing::WINDOW_TICKS;
+use vumara_consensus::{LogRecord, Reservation, StartState};
+use vumara_protocol::{Claim, REPLICA_COUNT, ReplicaId, Statement, TickStatement};
+
+#[derive(Default)]
+struct Signer {
+    /// The signatures of the votes that have reached its disk.
+    durable_votes: HashSet<[u8; 64]>,
+    /// The last one on its disk.
+    reservation: Reservation,
+    nonce: u64,
+    /// Whether the process has neither rejoined nor resumed.
+    is_starting: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct SigningOracle {
+    signers: [Signer; REPLICA_COUNT],
+    sent: SentStatements,
+    /// By restart nonce, the lowest tick of a set that holds it.
+    nonce_ticks: BTreeMap<u64, u64>,
+}
+
+impl SigningOracle {
+    pub(crate) fn record_start(&mut self, replica: ReplicaId, start: &StartState) {
+        let signer = &mut self.signers[replica.index()];
+        (signer.nonce, signer.is_starting) = (start.restart_nonce, true);
+        signer.reservation = (start.records.iter().rev())
+            .find_map(|record| match record {
+                LogRecord::Reservation(reservation) => Some(*reservation),
+                _ => None,
+            })
+            .unwrap_or_default();
+    }
+}
+
+impl World {
+    fn record_result(&mut self, result: Result<(), Failure>) {
+        if let Err((check, message)) = result {
+            self.add_violation(check, message);
+        }
+    }
+
+    pub(crate) fn check_synced_record(&mut self, replica: ReplicaId, record: &LogRecord) {
+        if !self.is_correct(replica) {
+            return;
+        }
+        match record {
+            LogRecord::Statements(statements) => {
+                for statement in statements.iter().filter(|held| held.signer == replica) {
+                    let votes = &mut self.signing.signers[replica.index()].durable_votes;
+                    if matches!(statement.claim, Claim::Votes { .. })
+                        && votes.insert(statement.signature.0)
+                    {
+                        self.check_start_rule(replica, statement.tick);
+                    }
+                }
+            }
+            LogRecord::Certificate(certificate) => {
+                if let Statement::Finalize(batch) = certificate.statement {
+                    self.check_final_batch(replica, batch);
+                }
+            }
+            LogRecord::Batch(batch) => self.check_final_batch(replica, batch.id()),
+            LogRecord::Reservation(reservation) => self.check_reservation(replica, *reservation),
+            _ => {}
+        }
+    }
+
+    fn check_reservation(&mut self, replica: ReplicaId, reservation: Reservation) {
+        let held = &mut self.signing.signers[replica.index()].reservation;
+        let previous = std::mem::replace(held, reservation);
+        if reservation.horizon_tick < previous.horizon_tick
+            || reservation.floor_tick < previous.floor_tick
+        {
+            let message = format!("replica={replica} lowered {previous:?} to {reservation:?}");
+            self.add_violation(Check::VoteDurability, message);
+        }
+        if reservation.is_history_lost && !previous.is_history_lost {
+            if *self.safety.get_damage(replica) == Some(Damage::Rollback) {
+                return self.count_effect(Effect::OldDiskExposed);
+            }
+            let message = format!("replica={replica} takes its intact log to be old");
+            self.add_violation(Check::FalseAccusation, message);
+        }
+    }
+
+    /// Records that `replica` has passed the start-up rule, and so has recovered from any damage.
+    pub(crate) fn record_voting(&mut self, replica: ReplicaId) {
+        let signer = &mut self.signing.signers[replica.index()];
+        let is_recoverable = !signer.reservation.is_history_lost;
+        let nonce_tick = self.signing.nonce_ticks.get(&signer.nonce);
+        let base_tick = signer.reservation.base.view;
+        if is_recoverable
+            && nonce_tick.is_some_and(|tick| base_tick >= tick + WINDOW_TICKS)
+            && std::mem::take(&mut signer.is_starting)
+        {
+            *self.safety.get_damage(replica) = None;
+            self.count_effect(Effect::RejoinByNonce);
+        }
+    }
+
+    /// A process that signs within one window of its nonce has resumed from its log.
+    fn check_start_rule(&mut self, replica: ReplicaId, tick: u64) {
+        let signer = &mut self.signing.signers[replica.index()];
+        let nonce_tick = self.signing.nonce_ticks.get(&signer.nonce);
+        if nonce_tick.is_some_and(|nonce_tick| tick > nonce_tick + WINDOW_TICKS)
+            || !std::mem::take(&mut signer.is_starting)
+        {
+            return;
+        }
+        self.count_effect(Effect::ResumeFromLog);
+        match *self.safety.get_damage(replica) {
+            Some(Damage::Rollback) => {
+                tracing::warn!(%replica, "an old disk that no peer exposed counts as a fault");
+                self.safety.faulty.insert(replica);
+            }
+            Some(Damage::CorruptSnapshot) => *self.safety.get_damage(replica) = None,
+            _ => {}
+        }
+    }
+
+    /// Checks what the node of `sender` emits, and learns the nonces in anyone's sets.
+    pub(crate) fn check_sent_message(&mut self, sender: ReplicaId, message: &Message) {
+        match message {
+            Message::Set(set) => {
+                let is_undecided = set.tick > self.safety.get_final_batch().view;
+                for nonce in set.restart_nonces.iter().filter(|_| is_undecided) {
+                    let tick = self.signing.nonce_ticks.entry(*nonce).or_insert(set.tick);
+                    *tick = set.tick.min(*tick);
+                }
+                if set.owner == sender && self.is_correct(sender) {
+                    self.check_set(set);
+                }
+            }
+            Message::Statements(statements) if self.is_correct(sender) => {
+                (statements.iter().filter(|held| held.signer == sender))
+                    .for_each(|statement| self.check_statement(statement));
+            }
+            _ => {}
+        }
+    }
+
+    fn check_horizon(&mut self, replica: ReplicaId, tick: u64) {
+        self.check_start_rule(replica, tick);
+        let horizon = (self.signing.signers[replica.index()].reservation).horizon_tick;
+        if tick > horizon {
+            let message = format!("replica={replica} signed tick={tick} above horizon={horizon}");
+            self.add_violation(Check::VoteDurability, message);
+        }
+    }
+
+    fn check_set(&mut self, set: &InputSet) {
+        let (tick, owner, digest) = (set.tick, set.owner, set.compute_digest());
+        if self.signing.sent.get_set(tick, owner) != Some(digest) {
+            self.check_horizon(owner, tick);
+            let result = self.signing.sent.add_set(tick, owner, digest);
+            if self.is_correct(owner) {
+                self.record_result(result);
+            }
+        }
+    }
+
+    fn check_statement(&mut self, statement: &TickStatement) {
+        let (tick, signer, claim) = (statement.tick, statement.signer, &statement.claim);
+        if self.signing.sent.has_claim(tick, signer, claim) {
+            return;
+        }
+        let durable_votes = &self.signing.signers[signer.index()].durable_votes;
+        match *claim {
+            Claim::Votes { .. } if !durable_votes.contains(&statement.signature.0) => {
+                let message = format!("replica={signer} sent {claim:?} of tick={tick} unsynced");
+                self.add_violation(Check::VoteDurability, message);
+            }
+            Claim::Votes { ballot, .. } => (self.report).count_effects(
+                Effect::CoordinatedBallot,
+                (ballot >= FIRST_COORDINATED_BALLOT).into(),
+            ),
+            _ => self.check_horizon(signer, tick),
+        }
+        if self.is_correct(signer) {
+            let result = (self.signing.sent).add_claim(self.safety.faulty, tick, signer, claim);
+            self.record_result(result);
+        }
+    }
+
+    /// Checks that `replica` could serve the batch that it states to be final.
+    pub(crate) fn check_finality_vote(
+        &mut self,
+        replica: ReplicaId,
+        message: &Message,
+        disk: &Disk,
+    ) {
+        if let Message::Finalize(vote) = message
+            && let Statement::Finalize(batch) = vote.statement
+            && self.is_correct(replica)
+        {
+            self.check_final_batch(replica, batch);
+            if !disk.has_batch(&batch) {
+                let message = format!("replica={replica} finalized {batch:?} without it on disk");
+                self.add_violation(Check::VoteDurability, message);
+            }
+        }
+    }
+}
