@@ -5,12 +5,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 use vumara_protocol::input_codec::EncodedInputs;
 use vumara_protocol::{
-    Batch, BatchId, Certificate, Checkpoint, CheckpointVote, Digest, EquivocationProof, ReplicaId,
-    ReplicaMask, Signature, Statement, Vote,
+    Batch, BatchId, Certificate, Checkpoint, CheckpointVote, Digest, EquivocationProof, Priority,
+    ReplicaId, ReplicaMask, Signature, Statement, Vote,
 };
 
 /// The version of this encoding. Links refuse a peer that uses another.
-pub const PEER_PROTOCOL_VERSION: u16 = 2;
+pub const PEER_PROTOCOL_VERSION: u16 = 3;
 
 /// A message from one replica to another.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -43,6 +43,16 @@ pub enum Message {
 }
 
 impl Message {
+    /// Returns how urgently a link sends this message.
+    pub fn get_priority(&self) -> Priority {
+        match self {
+            Self::InputSet(_) | Self::Proposal(_) => Priority::Set,
+            Self::Response(Response::Certificates(_) | Response::Ancestors(_)) => Priority::Set,
+            Self::Response(_) => Priority::Bulk,
+            _ => Priority::Vote,
+        }
+    }
+
     /// Returns the number of batches that the encoded message claims to hold. Decoding hashes
     /// each batch, so a receiver limits this first.
     pub fn count_encoded_batches(encoded: &[u8]) -> u32 {

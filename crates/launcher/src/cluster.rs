@@ -27,26 +27,28 @@ pub fn reserve_cluster_addresses(
     let mut cluster = ClusterConfig::load(&directory.get_cluster_file())?;
     let listeners = cluster.replicas.iter_mut().flat_map(|entry| {
         let addresses = &mut entry.addresses;
-        [
-            &mut addresses.peer,
+        let tcp_addresses = [
             &mut addresses.device,
             &mut addresses.follower,
             &mut addresses.http,
-        ]
+        ];
+        let reserve_udp: fn(&mut _, _) -> _ = PortReservations::try_reserve_peer;
+        std::iter::once((&mut addresses.peer, reserve_udp))
+            .chain(tcp_addresses.map(|address| (address, PortReservations::try_reserve as _)))
     });
     let mut taken_addresses = Vec::new();
-    for address in listeners {
+    for (address, try_reserve) in listeners {
         ensure!(
             address.ip().is_loopback(),
             "{}: address={address} is not a loopback address, so this is not a local cluster",
             directory.get_cluster_file().display()
         );
-        if !ports.try_reserve(*address) {
-            taken_addresses.push(address);
+        if !try_reserve(ports, *address) {
+            taken_addresses.push((address, try_reserve));
         }
     }
-    for address in taken_addresses {
-        *address = ports.reserve_address()?;
+    for (address, try_reserve) in taken_addresses {
+        *address = ports.find_address(try_reserve)?;
     }
     let replica_directories =
         ReplicaId::all().map(|replica| directory.get_replica_directory(replica));

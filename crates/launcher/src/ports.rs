@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::ops::Range;
 
 use anyhow::{Context, Result};
@@ -10,37 +10,55 @@ use rustix::net::{AddressFamily, SocketFlags, SocketType, sockopt};
 use vumara_config::ReplicaAddresses;
 use vumara_protocol::REPLICA_COUNT;
 
-/// Reserved TCP ports, released on drop.
+/// Reserved ports, released on drop.
 ///
 /// Two things could take a port while its replica is down. The kernel could assign it to an
 /// outgoing connection, so ports come from below the ephemeral range. Another launcher could choose
-/// it, so each holds the UDP port of the same number as a machine-wide lock.
+/// it, so each holds the other protocol's port of the same number as a machine-wide lock.
 #[derive(Debug, Default)]
 pub struct PortReservations {
-    locks: Vec<UdpSocket>,
+    udp_locks: Vec<UdpSocket>,
+    tcp_locks: Vec<TcpListener>,
+}
+
+/// Returns the UDP socket of `address` if both protocols' ports are free. TCP is probed first, so
+/// that this never occupies the UDP port of a replica that is restarting.
+fn lock_address(address: SocketAddr) -> io::Result<UdpSocket> {
+    probe_port(address).and_then(|()| UdpSocket::bind(address))
 }
 
 impl PortReservations {
-    /// Reserves `address`, and returns whether it was free.
+    /// Reserves `address` for TCP, and returns whether it was free.
     pub fn try_reserve(&mut self, address: SocketAddr) -> bool {
-        let Ok(lock) = UdpSocket::bind(address) else {
-            return false;
-        };
-        let is_free = probe_port(address).is_ok();
-        if is_free {
-            self.locks.push(lock);
-        }
-        is_free
+        (lock_address(address).map(|lock| self.udp_locks.push(lock))).is_ok()
     }
 
-    /// Reserves any free loopback port.
+    /// Reserves `address` for UDP, and returns whether it was free.
+    pub fn try_reserve_peer(&mut self, address: SocketAddr) -> bool {
+        let lock = lock_address(address).and_then(|_udp_lock| TcpListener::bind(address));
+        lock.map(|lock| self.tcp_locks.push(lock)).is_ok()
+    }
+
+    /// Reserves any free loopback port for TCP.
     pub fn reserve_address(&mut self) -> Result<SocketAddr> {
+        self.find_address(Self::try_reserve)
+    }
+
+    /// Reserves any free loopback port for UDP.
+    pub fn reserve_peer_address(&mut self) -> Result<SocketAddr> {
+        self.find_address(Self::try_reserve_peer)
+    }
+
+    pub(crate) fn find_address(
+        &mut self,
+        try_reserve: fn(&mut Self, SocketAddr) -> bool,
+    ) -> Result<SocketAddr> {
         let range = get_candidate_range();
         let first_port = rand::random_range(range.clone());
         (first_port..range.end)
             .chain(range.start..first_port)
             .map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)))
-            .find(|&address| self.try_reserve(address))
+            .find(|&address| try_reserve(self, address))
             .with_context(|| format!("no loopback port is free in port_range={range:?}"))
     }
 
@@ -48,7 +66,7 @@ impl PortReservations {
     pub fn reserve_replica_addresses(&mut self) -> Result<[ReplicaAddresses; REPLICA_COUNT]> {
         let reserve_replica = |_| {
             Ok(ReplicaAddresses {
-                peer: self.reserve_address()?,
+                peer: self.reserve_peer_address()?,
                 device: self.reserve_address()?,
                 follower: self.reserve_address()?,
                 http: self.reserve_address()?,

@@ -1,7 +1,8 @@
 //! Port reservations and child processes.
 
-use std::net::TcpListener;
+use std::net::{TcpListener, UdpSocket};
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use vumara_launcher::{ChildProcess, PortReservations, Signal};
 
@@ -13,6 +14,19 @@ fn reserved_port_is_refused_to_others_but_free_for_a_listener() {
     let _listener = TcpListener::bind(address).unwrap();
     drop(first);
     assert!(!PortReservations::default().try_reserve(address));
+}
+
+#[test]
+fn reserved_peer_port_is_refused_to_others_but_free_for_udp() {
+    let mut first = PortReservations::default();
+    let address = first.reserve_peer_address().unwrap();
+    assert!(!PortReservations::default().try_reserve(address));
+    assert!(!PortReservations::default().try_reserve_peer(address));
+    // A child of another test can hold the released UDP lock until its `exec`.
+    let deadline = Instant::now() + Duration::from_secs(30);
+    while let Err(error) = UdpSocket::bind(address) {
+        assert!(Instant::now() < deadline, "{error}");
+    }
 }
 
 #[test]

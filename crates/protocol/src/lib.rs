@@ -16,6 +16,7 @@ mod input_list;
 mod mac;
 mod packed_inputs;
 pub mod prefetch;
+mod priority;
 mod reader;
 mod roster;
 mod signature;
@@ -39,6 +40,7 @@ pub use input::{
 pub use input_list::{InputList, InputRecord, InputRecords};
 pub use mac::{Challenge, DeviceKeys, MacKey, MacTag, MasterSecret, TAG_BATCH_LENGTH};
 pub use packed_inputs::PackedInputs;
+pub use priority::Priority;
 pub use reader::DecodeError;
 pub use roster::{DeviceClass, DeviceRoster};
 pub use signature::{

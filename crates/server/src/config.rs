@@ -36,8 +36,7 @@ pub struct ReplicaConfig {
     /// Overrides the cluster file's addresses for binding, as needed behind NAT.
     #[serde(default, skip_serializing_if = "is_default")]
     pub listen: ListenAddresses,
-    /// By replica index, overrides the address at which this replica dials a peer. It dials only
-    /// the peers with a higher index.
+    /// By replica index, overrides the address at which this replica dials a peer.
     #[serde(default, skip_serializing_if = "is_default")]
     pub dial_addresses: BTreeMap<ReplicaId, SocketAddr>,
     /// The timing of the agreement.

@@ -43,7 +43,7 @@ impl PeerContext<'_> {
         self.links.send_message(recipients, message);
     }
 
-    /// Writes `bytes` into the TLS streams as they are: see [`crate::framing::write_frame`].
+    /// Sends `bytes` in place of an encoded message.
     pub fn send_bytes(&mut self, recipients: ReplicaMask, bytes: &[u8]) {
         self.links.send_bytes(recipients, bytes);
     }

@@ -6,7 +6,7 @@
 //! | `execution` | Executes final batches and signs answers |
 //! | `snapshot` | Exports, writes and deletes snapshots |
 //! | `device-N` | Authenticates inputs and writes answers |
-//! | `acceptor`, `connector` | Set up device and peer connections |
+//! | `acceptor` | Accepts device connections |
 //! | `archive` | Copies final batches to disk, for observers |
 //! | `service` | HTTP and followers |
 
@@ -41,6 +41,7 @@ pub use disaster_recovery::{
 };
 pub use hooks::{DeviceContext, DeviceInterceptor, Hooks, PeerContext, PeerInterceptor};
 pub use init::{InitOptions, assign_implementations, initialize_cluster};
+pub use peer::{LinkUpdate, PeerLinks};
 pub use persistence::{StoredState, get_storage_identity, read_data_directory};
 pub use replica::run_replica;
 use vumara_service::lifecycle;

@@ -93,7 +93,7 @@ impl Metrics {
             ),
             (
                 "peer_penalties",
-                "Peer links closed for invalid messages or a flood",
+                "Protocol violations that were charged to a peer",
                 &self.peer_penalty_count,
             ),
             (

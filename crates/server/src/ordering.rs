@@ -21,7 +21,7 @@ use crate::status::StatusBoard;
 use crate::timer::{Clock, PrecisePoll, WallClock};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(20);
-/// A peer with this many new violations in one status interval is disconnected: each can cost a
+/// A peer with this many new violations in one status interval is penalized: each can cost a
 /// signature verification.
 const MAX_VIOLATIONS_PER_INTERVAL: u64 = 32;
 
@@ -123,8 +123,6 @@ impl OrderingThread {
                 next_status = now + STATUS_INTERVAL;
                 (self.node).set_wall_clock(self.clock.read_micros(), self.wall_clock.read_ms());
                 self.publish_status(node_time, &mut violation_counts);
-                self.links
-                    .set_round_trip(self.node.compute_network_round_trip());
             }
             deadline = self.clock.limit_deadline(
                 self.links.get_deadline(now),
@@ -196,7 +194,6 @@ impl OrderingThread {
         self.metrics
             .log_bytes
             .set(self.log.get_retained_bytes() as i64);
-        self.links.record_status(&status);
         self.status.publish_node_status(status);
     }
 }

@@ -21,7 +21,7 @@ use crate::inbox::Inbox;
 use crate::lifecycle::{Shutdown, ThreadGroup};
 use crate::metrics::Metrics;
 use crate::ordering::{EventSender, OrderingThread};
-use crate::peer::{LinkLimits, PeerEndpoint, PeerLinks, TlsContext};
+use crate::peer::{PeerEndpoint, PeerLinks};
 use crate::persistence::{
     choose_start_snapshot, get_storage_identity, read_data_directory, replace_lost_log,
 };
@@ -115,7 +115,6 @@ fn start_threads(
         let address = configured.unwrap_or(published);
         bind_listener(address).with_context(|| format!("cannot listen on {name} address {address}"))
     };
-    let peer_listener = bind("peer", config.listen.peer, entry.addresses.peer)?;
     let device_listener = bind("device", config.listen.device, entry.addresses.device)?;
     let follower_listener = bind("follower", config.listen.follower, entry.addresses.follower)?;
     let http_listener = bind("http", config.listen.http, entry.addresses.http)?;
@@ -196,19 +195,14 @@ fn start_threads(
             .unwrap_or(&cluster.get_replica(peer).addresses.peer)
     };
     let endpoint = PeerEndpoint {
+        cluster,
         replica,
-        listener: peer_listener,
-        tls: TlsContext::new(cluster, replica, keys.signing_seed)?,
+        signing_seed: keys.signing_seed,
+        listen_address: config.listen.peer.unwrap_or(entry.addresses.peer),
         dial_addresses: std::array::from_fn(get_dial_address),
-        limits: LinkLimits::new(Limits::new(&cluster.roster).max_message_bytes),
+        max_message_bytes: Limits::new(&cluster.roster).max_message_bytes,
     };
-    let (links, connector) = PeerLinks::new(
-        endpoint,
-        poll.poll.registry(),
-        Arc::clone(&ordering_waker),
-        Arc::clone(&metrics),
-    )?;
-    threads.spawn_thread("connector", |shutdown| Ok(connector.run(shutdown)?))?;
+    let links = PeerLinks::new(endpoint, poll.poll.registry(), Arc::clone(&metrics))?;
 
     // The node bounds the outstanding commands, and thereby the events. Each follower has one request.
     let (command_sender, commands) = mpsc::channel();

@@ -1,27 +1,24 @@
-//! An emulated network between the replicas: delay, a rate limit and silent partitions.
+//! An emulated network between the replicas: delay, loss, a rate limit and silent partitions.
 //!
 //! Each ordered pair of replicas that needs any of these gets a listener, which the first replica
 //! dials instead of the second. Other pairs connect directly.
 
-mod connection;
-mod pipe;
+mod forwarder;
+mod link;
 #[cfg(test)]
 mod tests;
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use vumara_protocol::{REPLICA_COUNT, ReplicaId, ReplicaMask};
 
+pub use self::forwarder::{Route, start_forwarder};
 use crate::scenario::{Fault, FaultKind, Network};
-
-/// Each connection has a thread, so a flooding replica must not open them without bound.
-const MAX_CONNECTIONS_PER_LISTENER: usize = 128;
 
 /// A set of ordered pairs of replicas.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -68,21 +65,20 @@ impl LinkSet {
     }
 }
 
-/// What all connections share.
+/// What all links share.
 struct Shared {
     network: Network,
     blocked_links: AtomicU64,
     is_stopped: AtomicBool,
-    /// The transmissions that a partition dropped, by source and destination.
+    /// The datagrams that a partition dropped, by source and destination.
     drop_counts: [[AtomicU64; REPLICA_COUNT]; REPLICA_COUNT],
     /// When each replica's outgoing and incoming line is next idle, under `replica_mbit_s`.
     line_idle_times: Mutex<[[Instant; 2]; REPLICA_COUNT]>,
 }
 
-/// The listeners and their connections, which end on drop.
+/// The forwarding threads, which end on drop.
 pub struct Proxy {
     shared: Arc<Shared>,
-    listener_addresses: Vec<SocketAddr>,
 }
 
 impl Proxy {
@@ -95,12 +91,11 @@ impl Proxy {
                 drop_counts: Default::default(),
                 line_idle_times: Mutex::new([[Instant::now(); 2]; REPLICA_COUNT]),
             }),
-            listener_addresses: Vec::new(),
         }
     }
 
     /// Returns the address that `dialer` must dial to reach `acceptor` at `target`. That is
-    /// `target` itself if the pair has no delay or rate limit and is not in `partitioned_links`.
+    /// `target` itself if the pair is not impaired and is not in `partitioned_links`.
     pub fn add_route(
         &mut self,
         dialer: ReplicaId,
@@ -108,27 +103,18 @@ impl Proxy {
         target: SocketAddr,
         partitioned_links: LinkSet,
     ) -> Result<SocketAddr> {
-        let network = &self.shared.network;
-        let is_emulated = network.replica_mbit_s.is_some()
-            || network.get_round_trip_ms(dialer, acceptor) > 0.0
+        let is_emulated = self.shared.network.is_impaired(dialer, acceptor)
             || partitioned_links.separates(dialer, acceptor);
         if dialer == acceptor || !is_emulated {
             return Ok(target);
         }
-        let listener =
-            TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).context("cannot open a proxy listener")?;
-        let address = listener.local_addr()?;
-        let route = Arc::new(connection::Route {
+        let link = link::Link {
             shared: Arc::clone(&self.shared),
             dialer,
             acceptor,
             target,
-        });
-        thread::Builder::new()
-            .name("proxy-listener".into())
-            .spawn(move || accept_connections(&listener, &route))?;
-        self.listener_addresses.push(address);
-        Ok(address)
+        };
+        start_forwarder(link).context("cannot open a proxy listener")
     }
 
     /// Replaces the set of links on which traffic is dropped.
@@ -136,7 +122,7 @@ impl Proxy {
         self.shared.blocked_links.store(links.0, Ordering::Relaxed);
     }
 
-    /// Returns the transmissions dropped on `links` so far.
+    /// Returns the datagrams dropped on `links` so far.
     pub fn count_drops(&self, links: LinkSet) -> u64 {
         ReplicaId::all()
             .flat_map(|source| ReplicaId::all().map(move |destination| (source, destination)))
@@ -151,24 +137,5 @@ impl Proxy {
 impl Drop for Proxy {
     fn drop(&mut self) {
         self.shared.is_stopped.store(true, Ordering::Relaxed);
-        for address in &self.listener_addresses {
-            // Wakes the listener's thread. A failure only leaves that thread blocked.
-            let _ = TcpStream::connect_timeout(address, Duration::from_millis(100));
-        }
-    }
-}
-
-fn accept_connections(listener: &TcpListener, route: &Arc<connection::Route>) {
-    for stream in listener.incoming().flatten() {
-        if route.shared.is_stopped.load(Ordering::Relaxed) {
-            return;
-        }
-        if Arc::strong_count(route) <= MAX_CONNECTIONS_PER_LISTENER {
-            let route = Arc::clone(route);
-            // Any failure closes the connection, and the replica dials again.
-            let _ = thread::Builder::new()
-                .name("proxy".into())
-                .spawn(move || connection::forward_connection(&route, &stream));
-        }
     }
 }

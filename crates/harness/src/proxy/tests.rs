@@ -1,15 +1,15 @@
-use std::io::{ErrorKind, Read, Write};
+use std::net::UdpSocket;
+use std::time::Duration;
 
 use super::*;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
-/// Long enough for a loopback delivery. A slow machine can only make the test pass wrongly.
-const NO_DATA_TIMEOUT: Duration = Duration::from_millis(150);
 
+/// The sockets of replicas 0 and 1, each connected to the proxy.
 struct Fixture {
     proxy: Proxy,
-    listener: TcpListener,
-    address: SocketAddr,
+    dialer: UdpSocket,
+    acceptor: UdpSocket,
 }
 
 fn get_replica(index: usize) -> ReplicaId {
@@ -22,51 +22,43 @@ fn isolate_dialer(is_one_way: bool) -> LinkSet {
 
 impl Fixture {
     fn new(network: Network) -> Self {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let mut proxy = Proxy::new(network);
-        let target = listener.local_addr().unwrap();
-        let address = proxy
-            .add_route(
-                get_replica(0),
-                get_replica(1),
-                target,
-                isolate_dialer(false),
-            )
+        let [dialer, acceptor] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+        let (mut proxy, target) = (Proxy::new(network), acceptor.local_addr().unwrap());
+        let address = proxy.add_route(
+            get_replica(0),
+            get_replica(1),
+            target,
+            isolate_dialer(false),
+        );
+        dialer.connect(address.unwrap()).unwrap();
+        dialer.send(b"hello").unwrap();
+        acceptor
+            .connect(expect_datagram(&acceptor, b"hello"))
             .unwrap();
         Self {
             proxy,
-            listener,
-            address,
+            dialer,
+            acceptor,
         }
     }
-
-    fn dial(&self) -> TcpStream {
-        let mut dialer = TcpStream::connect(self.address).unwrap();
-        dialer.write_all(b"hello").unwrap();
-        dialer
-    }
-
-    fn connect(&self) -> (TcpStream, TcpStream) {
-        let dialer = self.dial();
-        let mut acceptor = self.listener.accept().unwrap().0;
-        expect_bytes(&mut acceptor, b"hello");
-        (dialer, acceptor)
-    }
 }
 
-fn expect_bytes(stream: &mut TcpStream, expected: &[u8]) {
-    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
-    let mut bytes = vec![0; expected.len()];
-    stream.read_exact(&mut bytes).unwrap();
-    assert!(bytes == expected);
+/// Returns its source.
+fn expect_datagram(socket: &UdpSocket, expected: &[u8]) -> SocketAddr {
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let mut bytes = [0; 2_000];
+    let (length, source) = socket.recv_from(&mut bytes).unwrap();
+    assert_eq!(&bytes[..length], expected);
+    source
 }
 
-fn expect_no_data(stream: &mut TcpStream) {
-    stream.set_read_timeout(Some(NO_DATA_TIMEOUT)).unwrap();
-    assert_eq!(
-        stream.read(&mut [0]).unwrap_err().kind(),
-        ErrorKind::WouldBlock
-    );
+fn create_link(proxy: &Proxy, acceptor_index: usize) -> link::Link {
+    link::Link {
+        shared: Arc::clone(&proxy.shared),
+        dialer: get_replica(0),
+        acceptor: get_replica(acceptor_index),
+        target: "127.0.0.1:1".parse().unwrap(),
+    }
 }
 
 #[test]
@@ -92,65 +84,67 @@ fn pairs_without_emulation_connect_directly() {
 }
 
 #[test]
-fn round_trip_takes_at_least_the_site_delay() {
+fn a_distant_link_has_a_delay_and_an_ordinary_mtu() {
     let fixture = Fixture::new(Network {
         site_round_trip_ms: 40.0,
         ..Network::default()
     });
-    let (mut dialer, mut acceptor) = fixture.connect();
     let start = Instant::now();
-    dialer.write_all(b"ping").unwrap();
-    expect_bytes(&mut acceptor, b"ping");
-    acceptor.write_all(b"pong").unwrap();
-    drop(acceptor);
-    expect_bytes(&mut dialer, b"pong");
+    fixture.dialer.send(&[0; 1_473]).unwrap();
+    fixture.dialer.send(&[1; 1_472]).unwrap();
+    expect_datagram(&fixture.acceptor, &[1; 1_472]);
+    fixture.acceptor.send(b"reply").unwrap();
+    expect_datagram(&fixture.dialer, b"reply");
     assert!(start.elapsed() >= Duration::from_millis(40));
-    assert_eq!(dialer.read(&mut [0]).unwrap(), 0);
 }
 
 #[test]
-fn connections_of_one_replica_share_its_rate_limit() {
-    let fixture = Fixture::new(Network {
-        replica_mbit_s: Some(80.0),
+fn links_of_one_replica_share_its_rate_limit_and_queue() {
+    let proxy = Proxy::new(Network {
+        replica_mbit_s: Some(8.0),
         ..Network::default()
     });
-    let bytes: Vec<u8> = (0..1_000_000).map(|index| (index % 251) as u8).collect();
-    let connections = [fixture.connect(), fixture.connect()];
-    let start = Instant::now();
-    thread::scope(|scope| {
-        for (mut dialer, mut acceptor) in connections {
-            let bytes = &bytes;
-            scope.spawn(move || dialer.write_all(bytes).unwrap());
-            scope.spawn(move || expect_bytes(&mut acceptor, bytes));
-        }
+    let now = Instant::now();
+    let delays_ms: Vec<_> = (0..200)
+        .filter_map(|index| create_link(&proxy, 1 + index % 2).schedule_datagram(now, false, 972))
+        .map(|time| (time - now).as_millis())
+        .collect();
+    assert_eq!(delays_ms, Vec::from_iter(1..=101));
+}
+
+#[test]
+fn only_links_between_sites_lose_datagrams() {
+    let proxy = Proxy::new(Network {
+        sites: vec![vec![get_replica(0), get_replica(1)]],
+        site_loss_percent: 10.0,
+        ..Network::default()
     });
-    assert!(start.elapsed() >= Duration::from_millis(200));
+    let count_losses = |mut link: link::Link| {
+        (0..10_000)
+            .filter(|_| link.schedule_datagram(Instant::now(), true, 100).is_none())
+            .count()
+    };
+    assert_eq!(count_losses(create_link(&proxy, 1)), 0);
+    assert!((750..1_250).contains(&count_losses(create_link(&proxy, 2))));
 }
 
 #[test]
 fn one_way_partition_drops_one_direction_until_it_heals() {
-    let fixture = Fixture::new(Network::default());
-    let (mut dialer, mut acceptor) = fixture.connect();
-    fixture.proxy.set_blocked_links(isolate_dialer(true));
-    dialer.write_all(b"dropped").unwrap();
-    acceptor.write_all(b"delivered").unwrap();
-    expect_bytes(&mut dialer, b"delivered");
-    while fixture.proxy.count_drops(isolate_dialer(true)) == 0 {
-        expect_no_data(&mut acceptor);
+    let Fixture {
+        proxy,
+        dialer,
+        acceptor,
+    } = Fixture::new(Network::default());
+    proxy.set_blocked_links(isolate_dialer(true));
+    dialer.send(b"dropped").unwrap();
+    acceptor.send(b"delivered").unwrap();
+    expect_datagram(&dialer, b"delivered");
+    let deadline = Instant::now() + TIMEOUT;
+    while proxy.count_drops(isolate_dialer(true)) == 0 {
+        assert!(Instant::now() < deadline, "timeout");
+        std::thread::yield_now();
     }
-    expect_no_data(&mut acceptor);
-    fixture.proxy.set_blocked_links(LinkSet::default());
-    expect_bytes(&mut acceptor, b"dropped");
-}
-
-#[test]
-fn partition_hides_a_closed_connection_and_a_refusal() {
-    let fixture = Fixture::new(Network::default());
-    let (mut established, acceptor) = fixture.connect();
-    fixture.proxy.set_blocked_links(isolate_dialer(false));
-    drop(acceptor);
-    let mut attempt = fixture.dial();
-    drop(fixture.listener);
-    expect_no_data(&mut established);
-    expect_no_data(&mut attempt);
+    proxy.set_blocked_links(LinkSet::default());
+    dialer.send(b"healed").unwrap();
+    expect_datagram(&acceptor, b"healed");
 }

@@ -194,7 +194,7 @@ impl TestCluster {
         (replica, is_twin): (ReplicaId, bool),
         partitioned_links: LinkSet,
     ) -> Result<BTreeMap<ReplicaId, SocketAddr>> {
-        let peers = ReplicaId::all().filter(|&peer| peer > replica);
+        let peers = ReplicaId::all().filter(|&peer| peer != replica);
         peers
             .map(|peer| {
                 let target = self

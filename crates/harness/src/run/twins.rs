@@ -81,7 +81,7 @@ impl Twins {
         binary: &Path,
         ports: &mut PortReservations,
     ) -> Result<()> {
-        let peer_address = ports.reserve_address()?;
+        let peer_address = ports.reserve_peer_address()?;
         config.listen = ListenAddresses {
             peer: Some(peer_address),
             device: Some(ports.reserve_address()?),

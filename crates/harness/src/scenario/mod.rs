@@ -128,15 +128,26 @@ impl Default for Connections {
 pub struct Network {
     pub sites: Vec<Vec<ReplicaId>>,
     pub site_round_trip_ms: f64,
+    pub site_loss_percent: f64,
     pub device_round_trip_ms: f64,
     pub replica_mbit_s: Option<f64>,
 }
 
 impl Network {
-    /// Returns the added round trip between two replicas. Without `sites`, each is its own site.
+    /// Without `sites`, each replica is its own site.
+    pub fn is_same_site(&self, first: ReplicaId, second: ReplicaId) -> bool {
+        (self.sites.iter()).any(|site| site.contains(&first) && site.contains(&second))
+    }
+
+    /// Returns whether two replicas have any delay, loss or rate limit between them.
+    pub fn is_impaired(&self, first: ReplicaId, second: ReplicaId) -> bool {
+        let has_site_limits = self.site_round_trip_ms > 0.0 || self.site_loss_percent > 0.0;
+        self.replica_mbit_s.is_some() || (has_site_limits && !self.is_same_site(first, second))
+    }
+
+    /// Returns the added round trip between two replicas.
     pub fn get_round_trip_ms(&self, first: ReplicaId, second: ReplicaId) -> f64 {
-        let has_both = |site: &Vec<ReplicaId>| site.contains(&first) && site.contains(&second);
-        if self.sites.iter().any(has_both) {
+        if self.is_same_site(first, second) {
             0.0
         } else {
             self.site_round_trip_ms
@@ -309,6 +320,11 @@ impl Scenario {
         ] {
             check_range(name, delay_ms, 0.0..=1_000.0)?;
         }
+        check_range(
+            "network.site_loss_percent",
+            network.site_loss_percent,
+            0.0..=50.0,
+        )?;
         let rate = network.replica_mbit_s;
         check_option("network.replica_mbit_s", rate, 0.1..=1_000_000.0)?;
         let listed = check_distinct("network.sites", &network.sites.concat())?;

@@ -1,0 +1,46 @@
+//! The sockets that a [`Transport`](crate::Transport) needs.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+
+use vumara_protocol::ReplicaId;
+
+/// A received UDP datagram.
+#[derive(Clone, Copy, Debug)]
+pub struct Datagram<'a> {
+    /// The sender's address.
+    pub source: SocketAddr,
+    /// The local address that it was sent to, if known.
+    pub local_ip: Option<IpAddr>,
+    /// The payload.
+    pub bytes: &'a [u8],
+}
+
+/// One listener for handshakes, and one socket per connection. Each socket has its own receive
+/// buffer, so a flood on one neither delays nor displaces the datagrams of another.
+pub trait Network {
+    /// Exchanges datagrams with one remote address, until it is dropped.
+    type Socket;
+
+    /// Opens a socket on a new port.
+    fn dial_peer(&mut self, peer: ReplicaId, remote: SocketAddr) -> io::Result<Self::Socket>;
+
+    /// Opens a socket on the listener's port, which takes over the datagrams from `remote`.
+    fn accept_peer(
+        &mut self,
+        peer: ReplicaId,
+        remote: SocketAddr,
+        local_ip: Option<IpAddr>,
+    ) -> io::Result<Self::Socket>;
+
+    /// Sends `bytes` as datagrams of `segment_bytes`. A failure is packet loss.
+    fn send_datagrams(&mut self, socket: &Self::Socket, bytes: &[u8], segment_bytes: usize);
+
+    /// Reads a few datagrams from `socket`, or from the listener if it is `None`. Returns whether
+    /// more may be waiting.
+    fn receive_datagrams(
+        &mut self,
+        socket: Option<&Self::Socket>,
+        deliver: impl FnMut(Datagram<'_>),
+    ) -> bool;
+}

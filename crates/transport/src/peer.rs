@@ -1,0 +1,296 @@
+//! One peer's connections: which one carries the link, and when to dial another.
+//!
+//! Both replicas of a pair dial whenever their link is down, so a restarted replica waits for
+//! nobody's timer. A connection ends only if a newer one replaces it, or if QUIC ends it.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use vumara_protocol::ReplicaId;
+
+use crate::budget::{Budget, HANDSHAKE_NS};
+use crate::connection::Connection;
+use crate::credentials::{DialId, PeerKeys};
+use crate::link::{Link, MIN_FRAME_BYTES};
+use crate::{Datagram, Event, Network};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+const MIN_REDIAL_INTERVAL: Duration = Duration::from_millis(50);
+/// After this much work for one peer, the caller and the other peers get their turn.
+const MAX_WORK_PER_CALL_NS: i64 = 500_000;
+
+pub(crate) struct Session<S> {
+    pub connection: Connection<S>,
+    pub link: Link,
+    /// When the handshake completed.
+    established_at: Instant,
+}
+
+pub(crate) struct Peer<S> {
+    own_id: ReplicaId,
+    pub id: ReplicaId,
+    pub keys: PeerKeys,
+    address: SocketAddr,
+    max_message_bytes: usize,
+    pub budget: Budget,
+    /// The session that sends, and the two whose handshake is incomplete.
+    pub active: Option<Session<S>>,
+    accepted: Option<Session<S>>,
+    dialed: Option<Session<S>>,
+    accepted_id: DialId,
+    next_dial_at: Instant,
+    /// What the caller was last told.
+    is_up: bool,
+}
+
+impl<S> Peer<S> {
+    pub fn new(
+        now: Instant,
+        (own_id, id): (ReplicaId, ReplicaId),
+        keys: PeerKeys,
+        address: SocketAddr,
+        max_message_bytes: usize,
+    ) -> Self {
+        Self {
+            own_id,
+            id,
+            keys,
+            address,
+            max_message_bytes,
+            budget: Budget::new(now),
+            active: None,
+            accepted: None,
+            dialed: None,
+            accepted_id: DialId::default(),
+            next_dial_at: now,
+            is_up: false,
+        }
+    }
+
+    fn iter_sessions(&self) -> impl Iterator<Item = &Session<S>> {
+        [&self.accepted, &self.dialed, &self.active]
+            .into_iter()
+            .flatten()
+    }
+
+    fn iter_sessions_mut(&mut self) -> impl Iterator<Item = &mut Session<S>> {
+        [&mut self.accepted, &mut self.dialed, &mut self.active]
+            .into_iter()
+            .flatten()
+    }
+
+    pub fn has_remote(&self, remote: SocketAddr) -> bool {
+        (self.iter_sessions()).any(|session| session.connection.quic.remote_address() == remote)
+    }
+
+    pub fn mark_readable(&mut self) {
+        (self.iter_sessions_mut()).for_each(|session| session.connection.is_readable = true);
+    }
+
+    pub fn set_identity(&mut self, keys: PeerKeys, address: SocketAddr) {
+        if (keys.dial_key, address) != (self.keys.dial_key, self.address) {
+            (self.active, self.accepted, self.dialed) = (None, None, None);
+            (self.keys, self.address) = (keys, address);
+        }
+    }
+
+    pub fn set_max_message_bytes(&mut self, max_message_bytes: usize) {
+        self.max_message_bytes = max_message_bytes;
+        (self.iter_sessions_mut())
+            .for_each(|session| session.link.max_message_bytes = max_message_bytes);
+    }
+
+    fn create_session(&self, now: Instant, result: Result<Connection<S>>) -> Option<Session<S>> {
+        let connection = result
+            .inspect_err(
+                |error| tracing::debug!(peer = %self.id, %error, "cannot start a handshake"),
+            )
+            .ok()?;
+        Some(Session {
+            connection,
+            link: Link::new(now, Duration::ZERO, self.max_message_bytes),
+            established_at: now,
+        })
+    }
+
+    pub fn accept_connection(
+        &mut self,
+        now: Instant,
+        network: &mut impl Network<Socket = S>,
+        id: DialId,
+        first: Datagram<'_>,
+    ) {
+        self.budget.refill_balance(now);
+        if id == self.accepted_id || self.budget.is_overdrawn() {
+            return;
+        }
+        self.budget.charge_work(HANDSHAKE_NS);
+        let result = (network.accept_peer(self.id, first.source, first.local_ip))
+            .map_err(Into::into)
+            .and_then(|socket| Connection::accept(now, socket, &self.keys, first));
+        if let Some(session) = self.create_session(now, result) {
+            (self.accepted, self.accepted_id) = (Some(session), id);
+        }
+    }
+
+    /// Reads the sockets as far as the budget allows. The kernel drops what then overflows them.
+    pub fn receive_events(
+        &mut self,
+        now: Instant,
+        network: &mut impl Network<Socket = S>,
+        handle_event: &mut impl FnMut(Event<'_>) -> Duration,
+    ) {
+        self.budget.refill_balance(now);
+        let min_balance_ns = (self.budget.get_balance_ns() - MAX_WORK_PER_CALL_NS).max(0);
+        for is_dialed in [false, true] {
+            self.advance_handshake(now, network, is_dialed, handle_event);
+        }
+        let id = self.id;
+        while let Some(Session {
+            connection, link, ..
+        }) = &mut self.active
+            && connection.is_readable
+            && self.budget.get_balance_ns() > min_balance_ns
+        {
+            connection.receive_frames(now, network, &mut self.budget, |frame, budget| {
+                link.handle_frame(now, &frame, budget, |bytes| {
+                    handle_event(Event::Message(id, bytes))
+                });
+            });
+        }
+        if let Some(Err(error)) = self
+            .active
+            .as_mut()
+            .map(|session| session.connection.check_state())
+        {
+            tracing::debug!(peer = %id, %error, "the connection has ended");
+            self.active = None;
+        }
+        let is_up = (self.active.as_mut()).is_some_and(|session| session.link.check_liveness(now));
+        self.report_state(is_up, handle_event);
+    }
+
+    fn report_state(&mut self, is_up: bool, handle_event: &mut impl FnMut(Event<'_>) -> Duration) {
+        match (std::mem::replace(&mut self.is_up, is_up), is_up) {
+            (false, true) => {
+                self.dialed = None;
+                handle_event(Event::Up(self.id));
+            }
+            (true, false) => drop(handle_event(Event::Down(self.id))),
+            _ => {}
+        }
+    }
+
+    fn advance_handshake(
+        &mut self,
+        now: Instant,
+        network: &mut impl Network<Socket = S>,
+        is_dialed: bool,
+        handle_event: &mut impl FnMut(Event<'_>) -> Duration,
+    ) {
+        let slot = if is_dialed {
+            &mut self.dialed
+        } else {
+            &mut self.accepted
+        };
+        let Some(Session { connection, .. }) = slot else {
+            return;
+        };
+        // They follow the peer's last handshake packet, and must reach the caller after `Up`.
+        let mut frames = Vec::new();
+        if connection.is_readable && self.budget.get_balance_ns() > 0 {
+            connection.receive_frames(now, network, &mut self.budget, |frame, _| {
+                frames.push(frame)
+            });
+        }
+        if let Err(error) = connection.check_state() {
+            tracing::debug!(peer = %self.id, %error, "the handshake has failed");
+            *slot = None;
+        } else if !connection.is_established() {
+            slot.take_if(|session| now >= session.connection.started_at + HANDSHAKE_TIMEOUT);
+        } else if let Some(mut session) = slot.take()
+            && (is_dialed || !self.has_crossed_dial(&session.connection))
+        {
+            if is_dialed {
+                self.budget.charge_work(HANDSHAKE_NS);
+            }
+            self.report_state(false, handle_event);
+            self.report_state(true, handle_event);
+            session.established_at = now;
+            session.link = Link::new(now, session.connection.quic.rtt(), self.max_message_bytes);
+            for frame in frames {
+                if !self.budget.is_overdrawn() {
+                    let deliver = |bytes: &[u8]| handle_event(Event::Message(self.id, bytes));
+                    session
+                        .link
+                        .handle_frame(now, &frame, &mut self.budget, deliver);
+                }
+            }
+            self.active = Some(session);
+        }
+    }
+
+    /// If both replicas complete their dial at once, both keep that of the lower index.
+    fn has_crossed_dial(&self, accepted: &Connection<S>) -> bool {
+        self.own_id < self.id
+            && self.active.as_ref().is_some_and(|active| {
+                active.connection.quic.side().is_client()
+                    && accepted.started_at <= active.established_at + accepted.quic.rtt() / 2
+            })
+    }
+
+    fn is_dial_needed(&self) -> bool {
+        !self.is_up && self.dialed.is_none()
+    }
+
+    /// Dials if needed, and sends what is due. Returns the number of bytes sent.
+    pub fn flush_sessions(
+        &mut self,
+        now: Instant,
+        network: &mut impl Network<Socket = S>,
+        buffer: &mut Vec<u8>,
+    ) -> usize {
+        if self.is_dial_needed() && now >= self.next_dial_at {
+            self.next_dial_at = now + MIN_REDIAL_INTERVAL;
+            let result = (network.dial_peer(self.id, self.address))
+                .map_err(Into::into)
+                .and_then(|socket| {
+                    Connection::dial(now, socket, (&self.keys, self.own_id), self.address)
+                });
+            self.dialed = self.create_session(now, result);
+        }
+        if let Some(Session {
+            connection, link, ..
+        }) = &mut self.active
+            && now >= link.get_deadline()
+        {
+            let mut datagrams = connection.quic.datagrams();
+            let max_frame_bytes = datagrams.max_size().unwrap_or(0).max(MIN_FRAME_BYTES);
+            link.poll_frames(now, max_frame_bytes, |frame| {
+                connection.deadline = now;
+                // A frame that the peer or a smaller MTU does not allow counts as lost.
+                let _ = datagrams.send(frame, true);
+            });
+        }
+        (self.iter_sessions_mut())
+            .filter(|session| now >= session.connection.deadline)
+            .map(|session| session.connection.flush_packets(now, network, buffer))
+            .sum()
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        let is_readable = (self.iter_sessions()).any(|session| session.connection.is_readable);
+        (self
+            .iter_sessions()
+            .map(|session| session.connection.deadline))
+        .chain(
+            self.active
+                .as_ref()
+                .map(|session| session.link.get_deadline()),
+        )
+        .chain(is_readable.then(|| self.budget.get_resume_time()))
+        .chain(self.is_dial_needed().then_some(self.next_dial_at))
+        .min()
+    }
+}

@@ -1,0 +1,129 @@
+//! What a faulty peer or an outsider can cost.
+
+use bytes::Bytes;
+
+use super::*;
+
+const NEAR: Conditions = Conditions {
+    round_trip: Duration::from_millis(1),
+    bottleneck: None,
+    ..DISTANT
+};
+
+fn get_connection(world: &mut World, index: usize, peer: usize) -> &mut quinn_proto::Connection {
+    let mut peers = world.get_replica(index).peers.iter_mut();
+    let peer = peers
+        .find(|candidate| candidate.id == get_id(peer))
+        .unwrap();
+    &mut peer.active.as_mut().unwrap().connection.quic
+}
+
+/// Replica 2 floods replica 0 for 1 s. Checks that replica 1 is not delayed, and that replica 2 is
+/// served again after a restart. Returns what replica 0 has decrypted of the flood.
+fn run_flood(mut send_flood: impl FnMut(&mut World)) -> quinn_proto::ConnectionStats {
+    let mut world = World::connect(3, NEAR);
+    let start = world.read_clock();
+    for _ in 0..1_000 {
+        send_flood(&mut world);
+        world.send_message((1, 0), Vote, 200);
+        world.send_message((2, 0), Set, 8);
+        world.run_for(ms(1));
+    }
+    assert_below(world.find_delay(Vote, start, 1.0), ms(1));
+    let statistics = get_connection(&mut world, 0, 2).stats();
+    world.start_replica(&create_credentials(2));
+    world.run_for(ms(100));
+    let repair_time = world.read_clock();
+    world.run_ticks(&[(2, 0)], 400, ms(100));
+    assert_below(world.find_delay(Set, repair_time, 1.0), ms(1));
+    statistics
+}
+
+#[test]
+fn a_flood_of_short_messages_is_throttled() {
+    let statistics = run_flood(|world| (0..100).for_each(|_| world.send_message((2, 0), Set, 8)));
+    assert_below(5_000, statistics.frame_rx.datagram);
+    assert_below(statistics.frame_rx.datagram, 16_000);
+}
+
+/// Few bytes, but each frame costs a step of the decoder and holds no message.
+#[test]
+fn a_flood_of_empty_frames_is_throttled() {
+    let statistics = run_flood(|world| {
+        let mut datagrams = get_connection(world, 2, 0).datagrams();
+        (0..3_750).for_each(|_| datagrams.send(Bytes::new(), true).unwrap());
+    });
+    assert_below(statistics.udp_rx.bytes, 750_000);
+}
+
+#[test]
+fn a_flood_of_bytes_that_do_not_decrypt_is_throttled() {
+    let statistics = run_flood(|world| {
+        let source = get_connection(world, 0, 2).remote_address();
+        let destination = get_connection(world, 2, 0).remote_address();
+        (0..20).for_each(|_| {
+            world
+                .wire
+                .borrow_mut()
+                .send_packet(source, destination, &[0x40; 1_400])
+        });
+    });
+    assert_below(statistics.udp_rx.bytes, 3_700_000);
+}
+
+#[test]
+fn a_flood_of_handshakes_is_throttled() {
+    let mut world = World::connect(
+        2,
+        Conditions {
+            round_trip: Duration::ZERO,
+            ..NEAR
+        },
+    );
+    for _ in 0..500 {
+        world.start_replica(&create_credentials(1));
+        world.run_for(ms(1));
+    }
+    let link_count = (world.link_events.iter())
+        .filter(|&&event| event == (0, 1, true))
+        .count();
+    assert_below(10, link_count);
+    assert_below(link_count, 90);
+}
+
+#[test]
+fn a_flooded_listener_delays_neither_a_link_nor_a_restart() {
+    let mut world = World::connect(2, NEAR);
+    let start = world.read_clock();
+    // A long header with the connection ID of a dial by replica 1.
+    let mut datagram = [1; 1_200];
+    datagram[..6].copy_from_slice(&[0xc0, 0, 0, 0, 1, 20]);
+    for step in 0..500 {
+        for _ in 0..300 {
+            world
+                .wire
+                .borrow_mut()
+                .send_packet(get_address(9), get_address(0), &datagram);
+        }
+        match step {
+            200 => world.start_replica(&create_credentials(2)),
+            _ => world.send_message((1, 0), Vote, 200),
+        }
+        world.run_for(ms(1));
+    }
+    assert_below(world.find_delay(Vote, start, 1.0), ms(1));
+    assert!(world.get_replica(0).get_link_status(get_id(2)).is_some());
+}
+
+#[test]
+fn work_that_the_caller_reports_is_charged() {
+    let mut world = World::connect(2, NEAR);
+    let start = world.read_clock();
+    world
+        .get_replica(0)
+        .charge_peer(get_id(1), Duration::from_secs(10));
+    world.send_message((1, 0), Vote, 200);
+    world.run_for(ms(100));
+    assert_below(ms(40), world.find_delay(Vote, start, 1.0));
+    assert_below(world.find_delay(Vote, start, 1.0), ms(66));
+}

@@ -1,0 +1,208 @@
+//! The links of one replica to all others.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use bytes::Bytes;
+use vumara_protocol::{Priority, PublicKey, REPLICA_COUNT, ReplicaId, ReplicaMask};
+
+use crate::budget::{Budget, DATAGRAM_NS};
+use crate::credentials::{PeerKeys, parse_dial_id};
+use crate::peer::Peer;
+use crate::{Credentials, Datagram, LinkStatus, Network};
+
+/// After this much work for the listener, the caller and the peers get their turn.
+const MAX_LISTENER_WORK_PER_CALL_NS: i64 = 500_000;
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
+/// What [`Transport::receive_events`] reports.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event<'a> {
+    /// The peer can be reached. Earlier messages to it may have been lost.
+    Up(ReplicaId),
+    /// The peer does not respond, or its connection is being replaced.
+    Down(ReplicaId),
+    /// A whole message. None is delivered twice.
+    Message(ReplicaId, &'a [u8]),
+}
+
+/// Call [`Self::receive_events`] and then [`Self::flush_links`] after [`Self::mark_readable`], and
+/// at [`Self::get_deadline`].
+pub struct Transport<N: Network> {
+    network: N,
+    credentials: Credentials,
+    /// Each replica starts at its successor, so that no peer is always served last.
+    pub(crate) peers: Vec<Peer<N::Socket>>,
+    is_listener_readable: bool,
+    /// Shared by all senders that have no connection.
+    listener_budget: Budget,
+    next_warning_at: Instant,
+    buffer: Vec<u8>,
+}
+
+impl<N: Network> Transport<N> {
+    /// Creates the links, which refuse messages above `max_message_bytes`.
+    pub fn new(
+        now: Instant,
+        network: N,
+        credentials: &Credentials,
+        dial_addresses: [SocketAddr; REPLICA_COUNT],
+        max_message_bytes: usize,
+    ) -> Result<Self> {
+        let own_id = credentials.replica;
+        let create_peer = |id: ReplicaId| {
+            let (keys, address) = (PeerKeys::new(credentials, id)?, dial_addresses[id.index()]);
+            Ok(Peer::new(
+                now,
+                (own_id, id),
+                keys,
+                address,
+                max_message_bytes,
+            ))
+        };
+        let ids = ReplicaId::all().cycle().skip(own_id.index() + 1);
+        Ok(Self {
+            network,
+            credentials: credentials.clone(),
+            peers: ids
+                .take(REPLICA_COUNT - 1)
+                .map(create_peer)
+                .collect::<Result<_>>()?,
+            is_listener_readable: true,
+            listener_budget: Budget::new(now),
+            next_warning_at: now,
+            buffer: Vec::new(),
+        })
+    }
+
+    /// Takes a peer's key and dial address. If either is new, its connections end.
+    pub fn set_peer(
+        &mut self,
+        id: ReplicaId,
+        public_key: PublicKey,
+        address: SocketAddr,
+    ) -> Result<()> {
+        self.credentials.public_keys[id.index()] = public_key;
+        let keys = PeerKeys::new(&self.credentials, id)?;
+        if let Some(peer) = self.find_peer(id) {
+            peer.set_identity(keys, address);
+        }
+        Ok(())
+    }
+
+    /// Changes the limit for messages that have not started to arrive.
+    pub fn set_max_message_bytes(&mut self, max_message_bytes: usize) {
+        (self.peers.iter_mut()).for_each(|peer| peer.set_max_message_bytes(max_message_bytes));
+    }
+
+    fn find_peer(&mut self, id: ReplicaId) -> Option<&mut Peer<N::Socket>> {
+        self.peers.iter_mut().find(|peer| peer.id == id)
+    }
+
+    /// Records that a socket of `peer`, or the listener if it is `None`, has new datagrams.
+    pub fn mark_readable(&mut self, peer: Option<ReplicaId>) {
+        match peer.and_then(|id| self.find_peer(id)) {
+            Some(peer) => peer.mark_readable(),
+            None => self.is_listener_readable = true,
+        }
+    }
+
+    /// Reads the sockets. For a message, `handle_event` returns the work to charge to its sender
+    /// beyond that of an ordinary message of its size.
+    pub fn receive_events(
+        &mut self,
+        now: Instant,
+        mut handle_event: impl FnMut(Event<'_>) -> Duration,
+    ) {
+        for peer in &mut self.peers {
+            peer.receive_events(now, &mut self.network, &mut handle_event);
+        }
+        if self.is_listener_readable {
+            self.accept_connections(now);
+        }
+    }
+
+    fn accept_connections(&mut self, now: Instant) {
+        let budget = &mut self.listener_budget;
+        budget.refill_balance(now);
+        let min_balance_ns = (budget.get_balance_ns() - MAX_LISTENER_WORK_PER_CALL_NS).max(0);
+        // After a pause of this process many dials wait, of which only the last can be current.
+        let mut dials: [_; REPLICA_COUNT] = Default::default();
+        while self.is_listener_readable && budget.get_balance_ns() > min_balance_ns {
+            self.is_listener_readable = self.network.receive_datagrams(None, |datagram| {
+                budget.charge_work(DATAGRAM_NS + datagram.bytes.len() as u64 / 4);
+                let Some((dialer, id)) = parse_dial_id(datagram.bytes) else {
+                    return;
+                };
+                let source = datagram.source;
+                if (self.peers.iter()).any(|peer| peer.id == dialer && peer.keys.verify_dial_id(&id)) {
+                    dials[dialer.index()] = Some((id, source, datagram.local_ip, datagram.bytes.to_vec()));
+                } else if now >= self.next_warning_at {
+                    self.next_warning_at = now + WARNING_INTERVAL;
+                    tracing::warn!(
+                        %source, claimed_peer = %dialer,
+                        "refused a peer with another key, cluster_id, epoch or peer protocol version"
+                    );
+                }
+            });
+        }
+        for (dialer, dial) in ReplicaId::all().zip(dials) {
+            // A second socket for one remote address would take the datagrams of the first.
+            if let Some((id, source, local_ip, bytes)) = dial
+                && !self.peers.iter().any(|peer| peer.has_remote(source))
+                && let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == dialer)
+            {
+                let first = Datagram {
+                    source,
+                    local_ip,
+                    bytes: &bytes,
+                };
+                peer.accept_connection(now, &mut self.network, id, first);
+            }
+        }
+    }
+
+    /// Charges `peer` for work that its messages have caused, such as failed verifications.
+    pub fn charge_peer(&mut self, peer: ReplicaId, work: Duration) {
+        if let Some(peer) = self.find_peer(peer) {
+            peer.budget.charge_work(work.as_nanos() as u64);
+        }
+    }
+
+    /// Queues `message` for those of `recipients` that have a connection.
+    pub fn send_message(
+        &mut self,
+        now: Instant,
+        recipients: ReplicaMask,
+        priority: Priority,
+        message: &Bytes,
+    ) {
+        for peer in (self.peers.iter_mut()).filter(|peer| recipients.contains(peer.id)) {
+            if let Some(session) = &mut peer.active {
+                session.link.queue_message(now, priority, message.clone());
+            }
+        }
+    }
+
+    /// Sends what congestion control allows, and returns the number of bytes.
+    pub fn flush_links(&mut self, now: Instant) -> usize {
+        (self.peers.iter_mut())
+            .map(|peer| peer.flush_sessions(now, &mut self.network, &mut self.buffer))
+            .sum()
+    }
+
+    /// Returns when the next timer expires, which may be in the past.
+    pub fn get_deadline(&self) -> Instant {
+        (self.peers.iter().filter_map(Peer::get_deadline))
+            .chain((self.is_listener_readable).then(|| self.listener_budget.get_resume_time()))
+            .min()
+            .expect("a peer has a connection or a time to dial")
+    }
+
+    /// Returns the state of the link to `peer`, or `None` if it is down.
+    pub fn get_link_status(&self, peer: ReplicaId) -> Option<LinkStatus> {
+        let peer = self.peers.iter().find(|candidate| candidate.id == peer)?;
+        peer.active.as_ref()?.link.get_status()
+    }
+}

@@ -1,0 +1,169 @@
+//! The operating system's UDP sockets, with segmentation offload.
+
+use std::io::{self, IoSliceMut};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::os::fd::AsRawFd;
+
+use mio::unix::SourceFd;
+use mio::{Interest, Registry, Token};
+use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
+use socket2::{Domain, Socket, Type};
+use vumara_protocol::{REPLICA_COUNT, ReplicaId};
+
+use crate::{Datagram, Network};
+
+/// The kernel lowers this to `net.core.rmem_max` and `net.core.wmem_max`.
+const SOCKET_BUFFER_BYTES: usize = 4 << 20;
+const READ_BUFFER_COUNT: usize = 8;
+/// Holds any datagram, or the datagrams that receive offload has joined.
+const READ_BUFFER_BYTES: usize = 64 << 10;
+
+/// A socket that is registered for read events.
+pub struct UdpSocket {
+    socket: Socket,
+    state: UdpSocketState,
+    remote: SocketAddr,
+}
+
+impl UdpSocket {
+    fn register(
+        socket: Socket,
+        remote: SocketAddr,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<Self> {
+        let state = UdpSocketState::new((&socket).into())?;
+        socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+        socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
+        registry.register(
+            &mut SourceFd(&socket.as_raw_fd()),
+            token,
+            Interest::READABLE,
+        )?;
+        Ok(Self {
+            socket,
+            state,
+            remote,
+        })
+    }
+}
+
+/// The [`Network`] of a replica process. It uses the tokens from 0 to `REPLICA_COUNT`.
+pub struct UdpNetwork {
+    listener: UdpSocket,
+    address: SocketAddr,
+    registry: Registry,
+    buffers: Vec<u8>,
+}
+
+impl UdpNetwork {
+    /// Listens on `address`.
+    pub fn bind(address: SocketAddr, registry: &Registry) -> io::Result<Self> {
+        let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+        socket.bind(&address.into())?;
+        // Set only after `bind`, so that a second replica on this address still fails.
+        socket.set_reuse_port(true)?;
+        let address = socket.local_addr()?.as_socket().unwrap_or(address);
+        Ok(Self {
+            listener: UdpSocket::register(socket, address, registry, Token(REPLICA_COUNT))?,
+            address,
+            registry: registry.try_clone()?,
+            buffers: vec![0; READ_BUFFER_COUNT * READ_BUFFER_BYTES],
+        })
+    }
+
+    /// Returns the listener's address.
+    pub fn get_address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Returns the peer whose sockets have `token`, or `None` for the listener.
+    pub fn find_peer(token: Token) -> Option<ReplicaId> {
+        ReplicaId::new(token.0)
+    }
+
+    fn connect_socket(
+        &self,
+        peer: ReplicaId,
+        local: SocketAddr,
+        remote: SocketAddr,
+    ) -> io::Result<UdpSocket> {
+        let socket = Socket::new(Domain::for_address(local), Type::DGRAM, None)?;
+        socket.set_reuse_port(local.port() != 0)?;
+        socket.bind(&local.into())?;
+        socket.connect(&remote.into())?;
+        UdpSocket::register(socket, remote, &self.registry, Token(peer.index()))
+    }
+}
+
+impl Network for UdpNetwork {
+    type Socket = UdpSocket;
+
+    fn dial_peer(&mut self, peer: ReplicaId, remote: SocketAddr) -> io::Result<UdpSocket> {
+        let local_ip: IpAddr = match remote {
+            SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+            SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+        };
+        self.connect_socket(peer, (local_ip, 0).into(), remote)
+    }
+
+    fn accept_peer(
+        &mut self,
+        peer: ReplicaId,
+        remote: SocketAddr,
+        local_ip: Option<IpAddr>,
+    ) -> io::Result<UdpSocket> {
+        // On a host with several addresses, the reply must come from the one that was dialed.
+        let mut local = self.address;
+        match (local_ip, local) {
+            (Some(IpAddr::V4(ip)), SocketAddr::V6(_)) => local.set_ip(ip.to_ipv6_mapped().into()),
+            (Some(ip), _) => local.set_ip(ip),
+            (None, _) => {}
+        }
+        self.connect_socket(peer, local, remote)
+    }
+
+    fn send_datagrams(&mut self, socket: &UdpSocket, bytes: &[u8], segment_bytes: usize) {
+        for contents in bytes.chunks(segment_bytes * socket.state.max_gso_segments()) {
+            let transmit = Transmit {
+                destination: socket.remote,
+                ecn: None,
+                contents,
+                segment_size: Some(segment_bytes),
+                src_ip: None,
+            };
+            if let Err(error) = socket.state.try_send((&socket.socket).into(), &transmit) {
+                tracing::trace!(remote = %socket.remote, %error, "cannot send a datagram");
+            }
+        }
+    }
+
+    fn receive_datagrams(
+        &mut self,
+        socket: Option<&UdpSocket>,
+        mut deliver: impl FnMut(Datagram<'_>),
+    ) -> bool {
+        let UdpSocket { socket, state, .. } = socket.unwrap_or(&self.listener);
+        let mut chunks = self.buffers.chunks_mut(READ_BUFFER_BYTES);
+        let mut buffers: [_; READ_BUFFER_COUNT] =
+            std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
+        let mut metadata = [RecvMeta::default(); READ_BUFFER_COUNT];
+        let count = match state.recv(socket.into(), &mut buffers, &mut metadata) {
+            Ok(count) => count,
+            // An ICMP error is unauthenticated and so ignored, but datagrams may wait behind it.
+            Err(error) => return error.kind() != io::ErrorKind::WouldBlock,
+        };
+        for (buffer, metadata) in buffers.iter().zip(&metadata[..count]) {
+            let empty_datagram = (metadata.len == 0).then_some(&[][..]);
+            let segments = buffer[..metadata.len].chunks(metadata.stride.max(1));
+            for bytes in segments.chain(empty_datagram) {
+                deliver(Datagram {
+                    source: metadata.addr,
+                    local_ip: metadata.dst_ip,
+                    bytes,
+                });
+            }
+        }
+        count == READ_BUFFER_COUNT.min(quinn_udp::BATCH_SIZE)
+    }
+}
