@@ -40,7 +40,7 @@ KINDS = {
     "flood": ["far_future", "requests", "oversized", "invalid_signatures", "malformed"],
     "duplicate_identity": [],
 }
-# Just below the rates at which a flooding peer is disconnected.
+# Within a peer's budget.
 TOLERATED_FLOOD_BYTES_PER_S = {"far_future": 4 << 20, "requests": 4 << 20, "oversized": 1 << 20}
 LIES = ["throttled", "altered", "stale", "oversized"]
 DEFECTS = ["double_grant", "wrong_refusal", "panic", "lost_reports"]

@@ -118,11 +118,14 @@ fn invalid_frames_cost_only_the_connection_of_their_sender() {
     let forged_open = [[41, 0, 2].as_slice(), &[0; 40]].concat();
     for addresses in cluster.config.replicas.iter().map(|entry| entry.addresses) {
         let mut valid_stream = connect_stream(addresses.device);
-        let cases: [(SocketAddr, &[u8]); 7] = [
+        let outsider = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        for datagram in [&[][..], &[0x40; 100], &[0xc0; 1_200]] {
+            outsider.send_to(datagram, addresses.peer).unwrap();
+        }
+        let cases: [(SocketAddr, &[u8]); 6] = [
             (addresses.device, &[0xff; 8]),
             (addresses.device, &[1, 0, 99]),
             (addresses.device, &forged_open),
-            (addresses.peer, b"GET / HTTP/1.1\r\n\r\n"),
             (addresses.follower, &[0xff; 8]),
             (addresses.follower, &[1, 0, 0, 0, 99]),
             (addresses.http, &[0xff; 64]),
