@@ -52,3 +52,20 @@ so each load machine checks its own history. Only agreement between shares needs
 
 Binding port 0 and closing it races with other runs, and while a replica is down, one of the outgoing connections could take its port.
 Ports come from below the ephemeral range, and the UDP port of the same number is held as a lock that the kernel releases on any exit.
+
+## First runs of `machine`
+
+Nine 8-core virtual machines, a 1,500-byte MTU, round trips of 10 to 50 ms between four sites, up to 0.2% loss, 64 connection sets, leader-based
+ordering. Single runs of 15 s. The waits are the longest of requests, then of reports.
+
+| Load | `send_interval_us` | Faults | Build | Waits, ms |
+|---|---|---|---|---|
+| 1x | default (0) | 1 liar, 1 crash, 1 wrong clock | development | 9,702 / 15,913 |
+| 1x | default (0) | 1 liar, 1 crash | first release | 7,521 / 15,579 |
+| 1x | 20,000 | a site paused for 5 s | development | 334 / 412 |
+| 1x | 20,000 | the same, one load machine | first release | 342 / 518 |
+| 5x | 20,000 | the same | development | 1,624 / 2,479 |
+
+The first two rows measured the test network. Below 1,000 inputs a second per connection set the generator sends each input in its own
+packet, and a load machine sent about 50,000 packets a second through its tunnel: device links that were idle at 11 ms showed 100 ms and
+retransmitted a third of their bytes. The send interval is part of every wait.

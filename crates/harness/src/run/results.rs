@@ -9,7 +9,7 @@ use crate::report::{
     FaultReport, OccurrenceReport, ReplicaReport, Report, RestartReport, convert_to_ms,
     convert_to_s,
 };
-use crate::scenario::{Fault, Occurrence, Scenario};
+use crate::scenario::{Fault, Occurrence, Scenario, find_excess_byzantine};
 
 pub fn build_report(
     scenario: &Scenario,
@@ -30,6 +30,12 @@ pub fn build_report(
             true => report.warnings.push(message),
             false => report.invalidate(message),
         }
+    }
+    if let Some(replicas) = find_excess_byzantine(scenario, &cluster.occurrences) {
+        report.warnings.push(format!(
+            "replicas={:?} lied without a restart in between, so the run may exceed the fault limit",
+            Vec::from_iter(replicas.iter().map(ReplicaId::index))
+        ));
     }
     for (index, fault) in scenario.faults.iter().enumerate() {
         let mut fault_report = FaultReport {

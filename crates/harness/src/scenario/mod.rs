@@ -23,7 +23,7 @@ use vumara_server::DeviceSettings;
 
 pub use behaviour::Behaviour;
 pub use fault::{Fault, FaultKind};
-pub use schedule::{Occurrence, expand_faults, find_affected_replicas};
+pub use schedule::{Occurrence, expand_faults, find_affected_replicas, find_excess_byzantine};
 
 const MAX_DURATION_S: f64 = 86_400.0;
 pub const SENSORS_PER_TRAIN: u32 = 15;

@@ -4,7 +4,7 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vumara_config::ReplicaEntry;
-use vumara_protocol::{ReplicaId, ReplicaMask};
+use vumara_protocol::{MATCH_QUORUM, REPLICA_COUNT, ReplicaId, ReplicaMask};
 
 use super::{Fault, FaultKind, Scenario};
 
@@ -99,4 +99,34 @@ pub fn find_affected_replicas(
         .filter(|occurrence| predicate(&scenario.faults[occurrence.fault_index]))
         .flat_map(|occurrence| occurrence.replicas.iter())
         .collect()
+}
+
+/// Returns the first replicas that exceed the fault limit together. A Byzantine replica counts
+/// until it restarts as a correct one, because only then can a device discard its earlier votes.
+pub fn find_excess_byzantine(
+    scenario: &Scenario,
+    occurrences: &[Occurrence],
+) -> Option<ReplicaMask> {
+    let get_kind = |occurrence: &Occurrence| scenario.faults[occurrence.fault_index].kind;
+    let get_end_s = |occurrence: &Occurrence| occurrence.end_s.unwrap_or(f64::INFINITY);
+    // By replica, when its last Byzantine fault ends, and when it is stopped for the repair.
+    let mut intervals_s = [(f64::INFINITY, 0.0_f64); REPLICA_COUNT];
+    for occurrence in occurrences {
+        for replica in occurrence.replicas.iter() {
+            let (end_s, repair_s) = &mut intervals_s[replica.index()];
+            if get_kind(occurrence).is_byzantine() {
+                let previous_end_s = if repair_s.is_infinite() { *end_s } else { 0.0 };
+                (*end_s, *repair_s) = (get_end_s(occurrence).max(previous_end_s), f64::INFINITY);
+            } else if get_kind(occurrence).stops_process() && get_end_s(occurrence) >= *end_s {
+                *repair_s = occurrence.start_s.min(*repair_s);
+            }
+        }
+        let faulty: ReplicaMask = ReplicaId::all()
+            .filter(|replica| intervals_s[replica.index()].1 > occurrence.start_s)
+            .collect();
+        if faulty.len() >= MATCH_QUORUM {
+            return Some(faulty);
+        }
+    }
+    None
 }

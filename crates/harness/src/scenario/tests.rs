@@ -162,3 +162,21 @@ fn implementation_bug_affects_every_replica_of_the_implementation() {
         ReplicaMask(0b010_0010)
     );
 }
+
+#[test]
+fn a_former_liar_counts_towards_the_fault_limit_until_it_restarts() {
+    let find_excess = |crash_at_s: f64| {
+        let scenario: Scenario = toml::from_str(&format!(
+            "faults = [
+                {{ kind = 'wrong_replies', replicas = [0, 1], at_s = 1, duration_s = 1 }},
+                {{ kind = 'wrong_replies', replicas = [2], at_s = 2.05, duration_s = 1 }},
+                {{ kind = 'crash', replicas = [0], at_s = {crash_at_s}, duration_s = 0.01 }},
+            ]"
+        ))
+        .unwrap();
+        find_excess_byzantine(&scenario, &expand_faults(&scenario, &[]))
+    };
+    assert_eq!(find_excess(1.5), Some(ReplicaMask(0b111)));
+    assert_eq!(find_excess(2.0), None);
+    assert_eq!(find_excess(2.1), Some(ReplicaMask(0b111)));
+}
