@@ -4,7 +4,7 @@ use std::io::{self, BufWriter, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::file::{BUFFER_BYTES, MAX_VERSION};
+use crate::format::{BUFFER_BYTES, MAX_VERSION};
 use crate::{BlockId, FormatError, Layout, LayoutBuilder, LayoutError, Point, Route};
 
 /// The first bytes of the binary form.

@@ -6,13 +6,9 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use crate::binary::{BINARY_MAGIC, decode_binary};
+use crate::format::BUFFER_BYTES;
 use crate::json::{decode_json, stream_json, write_json};
 use crate::{FileError, FormatError, Layout};
-
-/// The newest version of both forms.
-pub(crate) const MAX_VERSION: u32 = 2;
-/// The size of file buffers.
-pub(crate) const BUFFER_BYTES: usize = 1 << 16;
 
 impl Layout {
     /// Decodes the JSON or the binary form, whichever `bytes` holds.

@@ -22,6 +22,7 @@ mod builder;
 mod change;
 mod error;
 mod file;
+mod format;
 mod generator;
 mod ids;
 mod json;

@@ -8,7 +8,8 @@ use std::time::Duration;
 use vumara_client::{Micros, read_monotonic_us};
 use vumara_config::ClusterConfig;
 
-use crate::member::{Assignment, Command, Member, Response, read_message, write_message};
+use crate::control::{Command, Response};
+use crate::member::{Assignment, Member, read_message, write_message};
 use crate::setup::{Setup, Sizing, raise_open_file_limit};
 use crate::{LoadConfig, LoadError, LoadResult, Progress};
 

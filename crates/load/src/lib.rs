@@ -4,6 +4,7 @@
 //! microseconds of [`vumara_client::read_monotonic_us`]. `docs/load-generator.md` is the manual.
 
 mod config;
+mod control;
 mod dispatcher;
 mod error;
 mod fleet;

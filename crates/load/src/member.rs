@@ -1,4 +1,4 @@
-//! The threads or child processes of a load generator, and the messages that control them.
+//! The threads or child processes of a load generator.
 
 use std::io::{self, BufRead, BufReader, Write};
 use std::process::{self, Child, ChildStdout, Stdio};
@@ -8,11 +8,11 @@ use std::thread::{self, JoinHandle};
 use crossbeam_channel::{Receiver, Sender};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use vumara_client::Micros;
 
+use crate::control::{Command, Response};
 use crate::setup::{IndexedRegion, Setup, Sizing};
 use crate::worker::Worker;
-use crate::{LoadConfig, LoadError, LoadResult, Progress};
+use crate::{LoadConfig, LoadError};
 
 /// The first line that a child process reads.
 #[derive(Serialize, Deserialize)]
@@ -20,27 +20,6 @@ pub(crate) struct Assignment {
     pub(crate) config: LoadConfig,
     pub(crate) sizing: Sizing,
     pub(crate) process_index: usize,
-}
-
-/// Each command gets one [`Response`], as does the start of a member.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) enum Command {
-    GetProgress,
-    BeginMeasurement {
-        start_us: Micros,
-    },
-    Finish {
-        end_us: Micros,
-        drain_deadline_us: Micros,
-    },
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Response {
-    Done,
-    Progress(Progress),
-    Finished(Box<LoadResult>),
-    Failed(String),
 }
 
 /// Dropping a member stops it and waits for it.

@@ -6,8 +6,8 @@ use crossbeam_channel::{Receiver, Sender, TryRecvError};
 use vumara_client::{Micros, Transport, read_monotonic_us};
 
 use crate::LoadError;
+use crate::control::{Command, Response};
 use crate::fleet::Fleet;
-use crate::member::{Command, Response};
 use crate::network::EmulatedNetwork;
 use crate::setup::{IndexedRegion, Setup};
 

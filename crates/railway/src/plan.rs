@@ -8,8 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use vumara_layout::{BlockId, Layout};
 
 use crate::RailwayError;
-use crate::region::group_circuits;
-use crate::route::{Circuit, compute_min_berth_length_m, list_passages};
+use crate::route::{Circuit, compute_min_berth_length_m, group_circuits, list_passages};
 use crate::route_search::search_routes;
 
 /// Below this density, routes are left empty, so that trains still meet each other.

@@ -156,3 +156,29 @@ impl Circuit {
         self.berth_count - 1
     }
 }
+
+/// Groups circuits that share blocks, directly or through other circuits.
+pub(crate) fn group_circuits(circuits: Vec<Circuit>, block_count: u32) -> Vec<Vec<Circuit>> {
+    fn find_root(parents: &mut [u32], mut index: u32) -> u32 {
+        while parents[index as usize] != index {
+            parents[index as usize] = parents[parents[index as usize] as usize];
+            index = parents[index as usize];
+        }
+        index
+    }
+    let mut parents: Vec<u32> = (0..circuits.len() as u32).collect();
+    let mut first_circuits = vec![None; block_count as usize];
+    for (index, circuit) in (0..).zip(&circuits) {
+        for step in circuit.steps.iter().filter(|step| !step.is_berth) {
+            let other = *first_circuits[step.block.index()].get_or_insert(index);
+            let roots = [other, index].map(|index| find_root(&mut parents, index));
+            parents[roots[0].max(roots[1]) as usize] = roots[0].min(roots[1]);
+        }
+    }
+    let mut groups: Vec<Vec<Circuit>> = circuits.iter().map(|_| Vec::new()).collect();
+    for (index, circuit) in (0..).zip(circuits) {
+        groups[find_root(&mut parents, index) as usize].push(circuit);
+    }
+    groups.retain(|group| !group.is_empty());
+    groups
+}

@@ -1,47 +1,18 @@
-use std::fmt;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-
-use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::envelope::{TEMPORARY_SUFFIX, Volume};
 use crate::error::{IoContext, ReadError};
 use crate::pacer::SyncPacer;
 use crate::{
-    FileSystem, LockGuard, LogOptions, LogRecord, SnapshotStore, StorageError, WriteAheadLog, log,
-    snapshot,
+    FileSystem, Identity, LockGuard, LogOptions, LogRecord, SnapshotStore, StorageError,
+    WriteAheadLog, log, snapshot,
 };
 
 const METADATA_NAME: &str = "metadata";
 /// The metadata must be readable under any identity, to name the owner of a foreign directory.
 const METADATA_SEED: u64 = 0;
-
-/// The owner of a data directory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Identity {
-    /// The cluster's identifier.
-    pub cluster_id: [u8; 16],
-    /// The cluster's epoch.
-    pub epoch: u32,
-    /// The replica's index in the cluster.
-    pub replica_index: u8,
-}
-
-impl fmt::Display for Identity {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self {
-            cluster_id,
-            epoch,
-            replica_index,
-        } = self;
-        write!(
-            formatter,
-            "cluster_id={} epoch={epoch} replica_index={replica_index}",
-            hex::encode(cluster_id)
-        )
-    }
-}
 
 /// What [`DataDirectory::open_log`] found.
 #[allow(clippy::large_enum_variant, reason = "one value exists per start")]

@@ -8,10 +8,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 use crate::error::{IoContext, ReadError};
 use crate::pacer::SyncPacer;
-use crate::{File, FileSystem, Identity, LockGuard, StorageError};
-
-/// The version of every format in a data directory.
-pub const FORMAT_VERSION: u32 = 1;
+use crate::{FORMAT_VERSION, File, FileSystem, Identity, LockGuard, StorageError};
 
 pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
 

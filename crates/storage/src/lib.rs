@@ -8,15 +8,16 @@ mod directory;
 mod envelope;
 mod error;
 mod file_system;
+mod identity;
 mod log;
 mod pacer;
 mod salvage;
 mod snapshot;
 
-pub use directory::{DataDirectory, Identity, LogLoss, LogState};
-pub use envelope::FORMAT_VERSION;
+pub use directory::{DataDirectory, LogLoss, LogState};
 pub use error::StorageError;
 pub use file_system::{File, FileSystem, LockGuard, OsFileSystem};
+pub use identity::{FORMAT_VERSION, Identity};
 pub use log::{LogOptions, LogRecord, SECTOR_BYTES, WriteAheadLog};
 pub use salvage::Salvage;
 pub use snapshot::{SnapshotStore, StoredSnapshot};

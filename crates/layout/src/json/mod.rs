@@ -11,7 +11,7 @@ use std::marker::PhantomData;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::file::MAX_VERSION;
+use crate::format::MAX_VERSION;
 use crate::{FormatError, Layout, LayoutError};
 pub(crate) use stream::stream_json;
 pub(crate) use writer::write_json;

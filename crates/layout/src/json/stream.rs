@@ -12,7 +12,7 @@ use serde::{Deserialize, Deserializer};
 
 use super::converter::Converter;
 use super::{FORMAT_NAME, is_supported_version};
-use crate::file::BUFFER_BYTES;
+use crate::format::BUFFER_BYTES;
 use crate::{FormatError, Layout, LayoutError};
 
 /// Less than in a generated layout, so that a capacity derived from it suffices.

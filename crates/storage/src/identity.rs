@@ -1,0 +1,34 @@
+//! What a data directory must match to be opened: its format and its owner.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// The version of every format in a data directory.
+pub const FORMAT_VERSION: u32 = 1;
+
+/// The owner of a data directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Identity {
+    /// The cluster's identifier.
+    pub cluster_id: [u8; 16],
+    /// The cluster's epoch.
+    pub epoch: u32,
+    /// The replica's index in the cluster.
+    pub replica_index: u8,
+}
+
+impl fmt::Display for Identity {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self {
+            cluster_id,
+            epoch,
+            replica_index,
+        } = self;
+        write!(
+            formatter,
+            "cluster_id={} epoch={epoch} replica_index={replica_index}",
+            hex::encode(cluster_id)
+        )
+    }
+}
