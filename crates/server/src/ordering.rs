@@ -20,7 +20,7 @@ use crate::status::StatusBoard;
 use crate::timer::{Clock, PrecisePoll, WallClock};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(20);
-/// A peer with this many new violations in one status interval is disconnected: each can cost a
+/// A peer with this many new violations in one status interval is penalized: each can cost a
 /// signature verification.
 const MAX_VIOLATIONS_PER_INTERVAL: u64 = 32;
 
@@ -177,7 +177,6 @@ impl OrderingThread {
             }
             *count = peer.violation_count;
         }
-        self.links.record_status(&status);
         self.status.publish_node_status(status);
     }
 }

@@ -8,11 +8,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 use crate::error::{IoContext, ReadError};
 use crate::pacer::SyncPacer;
-use crate::{File, FileSystem, Identity, LockGuard, StorageError};
-
-/// The version of every format in a data directory. Version 2 only added kinds of log records, so
-/// the files of version 1 are read as they are.
-pub const FORMAT_VERSION: u32 = 2;
+use crate::{FORMAT_VERSION, File, FileSystem, Identity, LockGuard, StorageError};
 
 pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
 
@@ -154,7 +150,7 @@ impl Volume {
             return Err(ReadError::Corrupt(format!("{name} has a wrong checksum")));
         }
         let found = u32::from_le_bytes(*content.last_chunk().expect("the trailer holds a version"));
-        if !(1..=FORMAT_VERSION).contains(&found) {
+        if found != FORMAT_VERSION {
             return Err(StorageError::UnsupportedVersion {
                 path: file.path,
                 found,
