@@ -41,6 +41,8 @@ pub(super) struct Effect {
     pub due_at: Micros,
     pub recipients: ReplicaMask,
     pub transmission: Transmission,
+    /// Whether the later behaviours are bypassed.
+    pub is_final: bool,
 }
 
 pub(super) struct Context<'a> {
@@ -62,6 +64,17 @@ impl Context<'_> {
             due_at: due_at.max(self.now),
             recipients,
             transmission: Transmission::Message(message),
+            is_final: false,
+        });
+    }
+
+    /// Sends `message` without letting another behaviour of this replica drop or replace it.
+    pub fn inject_message(&mut self, recipients: ReplicaMask, message: Message) {
+        self.effects.push(Effect {
+            due_at: self.now,
+            recipients,
+            transmission: Transmission::Message(message),
+            is_final: true,
         });
     }
 
@@ -70,6 +83,7 @@ impl Context<'_> {
             due_at: self.now,
             recipients,
             transmission: Transmission::Bytes(bytes),
+            is_final: true,
         });
     }
 

@@ -9,12 +9,13 @@ use std::sync::Arc;
 use rand::{Rng, RngCore};
 use vumara_consensus::Micros;
 use vumara_consensus::message::{
-    Heartbeat, InputSet, Message, Proposal, Request, Response, SetHeader, VoteMessage,
+    Heartbeat, InputSet, MAX_STATEMENTS_PER_MESSAGE, Message, RepairRequest, Request, Response,
 };
+use vumara_consensus::timing::{PERIOD_TICKS, WINDOW_TICKS};
 use vumara_protocol::input_codec::EncodedInputs;
 use vumara_protocol::{
-    Batch, BatchId, Certificate, Digest, EquivocationProof, REPLICA_COUNT, ReplicaId, ReplicaMask,
-    Signature, Statement, Vote,
+    Batch, BatchId, Certificate, Checkpoint, CheckpointVote, Claim, Digest, EquivocationProof,
+    MAX_BALLOT, PackedInputs, ReplicaId, ReplicaMask, Signature, Statement, TickStatement, Vote,
 };
 
 use super::MILLISECOND;
@@ -35,14 +36,14 @@ const MAX_BATCHES_PER_MESSAGE: usize = 4_096;
 /// What the flood consists of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FloodFault {
-    /// Small messages for future views, false accusations, heartbeats and start-up requests.
+    /// Small messages of every kind, for near and far ticks, that never get their sender ignored.
     FarFuture,
     /// Requests for the largest responses.
     Requests,
     /// Messages of the largest valid size. Those that hold thousands of empty batches are the
     /// costliest to decode, because each batch is hashed.
     Oversized,
-    /// Votes and certificates that are needed now, with invalid signatures.
+    /// Echoes, votes and certificates that are needed now, with invalid signatures.
     InvalidSignatures,
     /// Random bytes, and lengths over the frame limit.
     Malformed,
@@ -69,91 +70,110 @@ pub(super) struct Flood {
     signature: Option<Signature>,
 }
 
-fn create_batch_id(context: &mut Context<'_>, view: u64) -> BatchId {
+fn create_batch_id(context: &mut Context<'_>, tick: u64) -> BatchId {
     BatchId {
-        view,
-        height: view,
+        view: tick.next_multiple_of(PERIOD_TICKS),
+        height: tick,
         time_ms: u64::MAX,
         digest: Digest(context.random.random()),
     }
 }
 
-/// Returns the first view after `view` that `leader` leads.
-fn find_led_view(view: u64, leader: ReplicaId) -> u64 {
-    (view / REPLICA_COUNT as u64 + 1) * REPLICA_COUNT as u64 + leader.index() as u64
+fn select_correct_replica(context: &mut Context<'_>) -> ReplicaId {
+    let victims = (context.knowledge).select_victims(context.random.random_range(0..5), 1);
+    (victims.iter().next()).unwrap_or(context.knowledge.identity.replica)
 }
 
-fn create_vote(statement: Statement, signature: Signature) -> Message {
-    Message::Vote(VoteMessage {
-        statement,
-        signature,
-        leader_signature: Some(signature),
-        suspected: Default::default(),
-    })
+/// Returns a tick whose messages a correct replica keeps.
+fn select_near_tick(context: &mut Context<'_>) -> u64 {
+    (context.knowledge.tick + context.random.random_range(0..2 * WINDOW_TICKS)).saturating_sub(16)
 }
 
-fn create_proposal(
+/// These votes are kept and compared, but complete no quorum, so `signature` is never verified.
+fn create_idle_votes(
     context: &mut Context<'_>,
-    distance: u64,
+    tick: u64,
     signature: Signature,
-    byte_count: usize,
+    count: usize,
 ) -> Message {
-    let knowledge = context.knowledge;
-    let view = find_led_view(knowledge.view + distance, knowledge.identity.replica);
-    Message::Proposal(Arc::new(Proposal {
-        batch: create_batch_id(context, view),
-        signature,
-        parent: BatchId::default(),
-        sets: Vec::new(),
-        inputs: EncodedInputs {
-            input_count: u32::MAX,
+    let create_vote = |_| {
+        Arc::new(TickStatement {
+            tick,
+            signer: context.knowledge.identity.replica,
+            claim: Claim::Votes {
+                ballot: context.random.random_range(16..=MAX_BALLOT),
+                yes: ReplicaMask::default(),
+                no: ReplicaMask(context.random.random_range(1..=ReplicaMask::ALL.0)),
+            },
+            signature,
+        })
+    };
+    Message::Statements((0..count).map(create_vote).collect())
+}
+
+fn create_set(context: &Context<'_>, tick: u64, byte_count: usize) -> Message {
+    Message::Set(Arc::new(InputSet {
+        tick,
+        owner: context.knowledge.identity.replica,
+        wall_clock_ms: u64::MAX,
+        aged_height: u64::MAX,
+        restart_nonces: vec![tick],
+        predecessor: None,
+        inputs: PackedInputs {
             bytes: vec![0; byte_count],
         },
-        masks: Vec::new(),
     }))
 }
 
 fn create_future_message(context: &mut Context<'_>, signature: Signature) -> Message {
-    let distance = 200 << context.random.random_range(0..50);
-    let view = context.knowledge.view + distance + context.random.random_range(0..50);
-    let batch = create_batch_id(context, view);
-    match context.random.random_range(0..6) {
-        0 => create_vote(Statement::Notarize(batch), signature),
-        1 => create_vote(Statement::Nullify(u64::MAX), signature),
-        2 => create_proposal(context, distance, signature, 0),
-        3 => Message::Start { nonce: view },
-        4 => Message::Heartbeat(Heartbeat {
-            wall_clock_ms: u64::MAX,
-            suspected: context.knowledge.select_victims(2),
-            is_voting: true,
-            is_lagging: true,
-            has_starved_input: true,
-            final_view: 0,
+    let identity = &context.knowledge.identity;
+    let tick = match context.random.random() {
+        true => select_near_tick(context),
+        false => context.knowledge.tick + (256 << context.random.random_range(0..50)),
+    };
+    let batch = create_batch_id(context, tick);
+    // Valid signatures are rare, but still exceed what a correct replica verifies for one peer.
+    match context.random.random_range(0..64) {
+        0 => Message::Finalize(Vote::sign(identity, Statement::Finalize(batch))),
+        1 => {
+            let checkpoint = Checkpoint {
+                batch,
+                root: batch.digest,
+                byte_count: u64::MAX,
+            };
+            Message::Checkpoint(CheckpointVote::sign(identity, checkpoint))
+        }
+        2 => context.knowledge.sign_claim(tick, Claim::Abstain),
+        3 => Message::StartAnswer {
+            nonce: tick,
+            last_vote: None,
+        },
+        4..16 => create_set(context, tick, 0),
+        16..32 => Message::Heartbeat(Heartbeat {
             sent_at: u64::MAX,
-            echo: 1,
-            results: (0..64)
-                .map(|index| (context.knowledge.view + index * 16, view))
+            returned_at: 1,
+            clock_position: tick.saturating_mul(1 << 20),
+            tick_interval_us: u32::MAX,
+            hop_bound_us: u32::MAX,
+            applied_tick: tick,
+            retained_height: 0,
+            wall_clock_ms: u64::MAX,
+            restart_nonce: Some(tick),
+            results: (0..48)
+                .map(|index| (context.knowledge.final_height + index * 16, tick))
                 .collect(),
         }),
-        _ => {
-            let victim = context.knowledge.select_victims(1).iter().next();
-            let [first, second] =
-                [Statement::Finalize(batch), Statement::Nullify(view)].map(|statement| Vote {
-                    statement,
-                    signer: victim.unwrap_or(ReplicaId::leader_of(view)),
-                    signature,
-                });
-            Message::Equivocation(Box::new(EquivocationProof { first, second }))
-        }
+        _ => create_idle_votes(context, tick, signature, 12),
     }
 }
 
-fn create_request(context: &mut Context<'_>, final_height: u64) -> Request {
+fn create_request(context: &mut Context<'_>) -> Message {
+    let last_tick = context.knowledge.tick;
     let checkpoint = match context.node.serve_request(&Request::Checkpoints) {
         Response::Checkpoints(votes) => votes.first().map(|vote| vote.checkpoint),
         _ => None,
     };
-    match (checkpoint, context.random.random_range(0..4)) {
+    Message::Request(match (checkpoint, context.random.random_range(0..7)) {
         (Some(checkpoint), 0) => Request::Chunk {
             root: checkpoint.root,
             index: 0,
@@ -162,69 +182,83 @@ fn create_request(context: &mut Context<'_>, final_height: u64) -> Request {
             batch: checkpoint.batch,
             min_height: 0,
         },
-        (_, 2) => Request::Certificates {
-            first_view: 0,
-            last_view: u64::MAX,
-        },
-        _ => Request::FinalBatches {
-            first_height: final_height.saturating_sub(1_000),
-        },
-    }
+        (Some(checkpoint), 2) => Request::Manifest(checkpoint),
+        (_, 3) => Request::Certificates { min_height: 0 },
+        (_, 4) => Request::Checkpoints,
+        (_, 5) => {
+            return Message::SetRequest {
+                tick: last_tick,
+                owner: select_correct_replica(context),
+                digest: Digest::default(),
+            };
+        }
+        _ => {
+            let create_repair = |tick| RepairRequest {
+                tick,
+                unheard_owners: ReplicaMask::ALL,
+                echo_senders: ReplicaMask::default(),
+                held_statements: Vec::new(),
+            };
+            let ticks = last_tick.saturating_sub(PERIOD_TICKS)..=last_tick;
+            return Message::Repair(ticks.map(create_repair).collect());
+        }
+    })
 }
 
-/// Sends `byte_count` bytes to each correct replica.
-fn send_large_message(context: &mut Context<'_>, signature: Signature, byte_count: usize) {
-    let knowledge = context.knowledge;
-    let correct = knowledge.list_correct();
-    match context.random.random_range(0..8) {
+/// Returns a message of the largest valid size, or of about `max_bytes` if that is less.
+fn create_large_message(
+    context: &mut Context<'_>,
+    signature: Signature,
+    max_bytes: usize,
+) -> Message {
+    let (limits, tick) = (context.knowledge.limits, select_near_tick(context));
+    match context.random.random_range(0..16) {
         0 => {
-            let proposal = create_proposal(context, 1_000, signature, byte_count);
-            context.send_message(correct, proposal);
-        }
-        1 => {
-            for leader in correct.iter() {
-                let set = InputSet {
-                    view: find_led_view(knowledge.view + 1_000, leader),
-                    header: SetHeader {
-                        signer: knowledge.identity.replica,
-                        clock_ms: 0,
-                        aged_height: 0,
-                        restart_nonces: vec![0; byte_count / 8],
-                        signature,
-                    },
-                    inputs: EncodedInputs::default(),
-                };
-                context.send_message(ReplicaMask::of(leader), Message::InputSet(Arc::new(set)));
-            }
-        }
-        kind => {
             let batch = Batch::new(BatchId::default(), 1, 0, vec![], EncodedInputs::default());
-            // One message with too many batches ends the link, so most stay within the limit.
-            let batch_count = byte_count / EMPTY_BATCH_BYTES;
-            let group_length = if kind == 2 {
-                batch_count
-            } else {
-                batch_count.min(MAX_BATCHES_PER_MESSAGE)
-            };
-            let batches: Vec<_> = repeat_n(Arc::new(batch), group_length).collect();
-            for _ in 0..batch_count / group_length {
-                context.send_message(
-                    correct,
-                    Message::Response(Response::Ancestors(batches.clone())),
-                );
-            }
+            let batch_count = (max_bytes / EMPTY_BATCH_BYTES).min(MAX_BATCHES_PER_MESSAGE);
+            let batches = repeat_n(Arc::new(batch), batch_count).collect();
+            Message::Response(Response::Ancestors(batches))
         }
+        1 => create_set(context, tick, limits.max_set_bytes.min(max_bytes)),
+        _ => create_idle_votes(context, tick, signature, MAX_STATEMENTS_PER_MESSAGE),
     }
 }
 
 fn create_forgery(context: &mut Context<'_>, signature: Signature) -> Message {
-    let view = context.knowledge.view + context.random.random_range(1..8);
-    match context.random.random() {
-        true => create_vote(Statement::Nullify(view), signature),
-        false => Message::Certificate(Certificate {
-            statement: Statement::Finalize(create_batch_id(context, view)),
-            signatures: ReplicaId::all().map(|signer| (signer, signature)).collect(),
+    let tick = context.knowledge.tick + context.random.random_range(0..4);
+    let statement = Statement::Finalize(create_batch_id(context, tick + PERIOD_TICKS));
+    let (victim, digest) = (select_correct_replica(context), context.random.random());
+    let forge = |signer, claim| TickStatement {
+        tick,
+        signer,
+        claim,
+        signature,
+    };
+    let forge_all = |claim: Claim| {
+        let statements = ReplicaId::all().map(|signer| Arc::new(forge(signer, claim.clone())));
+        Message::Statements(statements.collect())
+    };
+    let [absent, present] = [None, Some(Digest(digest))].map(|digest| Claim::Echo([digest; _]));
+    match context.random.random_range(0..5) {
+        0 => forge_all(absent),
+        1 => forge_all(Claim::Votes {
+            ballot: 1,
+            yes: ReplicaMask::ALL,
+            no: ReplicaMask::default(),
         }),
+        2 => Message::Equivocation(Box::new(EquivocationProof {
+            first: forge(victim, absent),
+            second: forge(victim, present),
+        })),
+        3 => Message::Finalize(Vote {
+            statement,
+            signer: context.knowledge.identity.replica,
+            signature,
+        }),
+        _ => Message::Response(Response::Certificates(vec![Certificate {
+            statement,
+            signatures: ReplicaId::all().map(|signer| (signer, signature)).collect(),
+        }])),
     }
 }
 
@@ -258,35 +292,29 @@ impl Behaviour for Flood {
         let variant = (self.variant)
             .unwrap_or(FloodFault::VARIANTS[phase as usize % FloodFault::VARIANTS.len()].1);
         let signature = *(self.signature).get_or_insert_with(|| {
-            Vote::sign(&knowledge.identity, Statement::Nullify(0)).signature
+            Vote::sign(&knowledge.identity, Statement::Finalize(BatchId::default())).signature
         });
         let correct = knowledge.list_correct();
-        let final_height = context.node.get_status(now).final_height;
         self.spent_until = self.spent_until.max(now.saturating_sub(2 * TICK_INTERVAL));
         while self.spent_until < now {
             let mut byte_count = MIN_MESSAGE_BYTES;
-            match variant {
-                FloodFault::FarFuture => {
-                    let message = create_future_message(context, signature);
-                    context.send_message(correct, message);
-                }
-                FloodFault::Requests => {
-                    let request = create_request(context, final_height);
-                    context.send_message(correct, Message::Request(request));
-                }
+            let message = match variant {
+                FloodFault::FarFuture => Some(create_future_message(context, signature)),
+                FloodFault::Requests => Some(create_request(context)),
                 FloodFault::Oversized => {
-                    let max_bytes = knowledge.limits.max_message_bytes as u64 - MIN_MESSAGE_BYTES;
-                    byte_count = max_bytes.min(self.bytes_per_s / 4).max(byte_count);
-                    send_large_message(context, signature, byte_count as usize);
+                    let max_bytes = (self.bytes_per_s / 4).max(MIN_MESSAGE_BYTES) as usize;
+                    Some(create_large_message(context, signature, max_bytes))
                 }
-                FloodFault::InvalidSignatures => {
-                    let message = create_forgery(context, signature);
-                    context.send_message(correct, message);
-                }
+                FloodFault::InvalidSignatures => Some(create_forgery(context, signature)),
                 FloodFault::Malformed => {
                     let bytes = create_malformed_bytes(context);
                     context.send_bytes(correct, bytes);
+                    None
                 }
+            };
+            if let Some(message) = message {
+                byte_count = byte_count.max(borsh::object_length(&message).unwrap_or(0) as u64);
+                context.inject_message(correct, message);
             }
             context.record_effect();
             self.spent_until += (byte_count * 1_000_000).div_ceil(self.bytes_per_s);

@@ -1,30 +1,22 @@
 //! What a faulty replica knows: the colluders' keys, and what the traffic has shown.
 
-use std::collections::{BTreeMap, VecDeque};
-
-use vumara_consensus::message::{Message, VoteMessage};
-use vumara_consensus::{Limits, Micros};
-use vumara_protocol::{
-    AGREEMENT_QUORUM, Certificate, Identity, REPLICA_COUNT, ReplicaId, ReplicaMask, Signature,
-    Statement, Vote,
-};
-
-const RETAINED_STATEMENT_COUNT: usize = 256;
-const RETAINED_DURATION_COUNT: usize = 15;
+use vumara_consensus::message::Message;
+use vumara_consensus::timing::HEARTBEAT_INTERVAL;
+use vumara_consensus::{Limits, Micros, Node};
+use vumara_protocol::{Claim, Identity, REPLICA_COUNT, ReplicaMask, TickStatement};
 
 pub(super) struct Knowledge {
     pub identity: Identity,
     pub limits: Limits,
     pub active_colluders: ReplicaMask,
     colluders: Vec<Identity>,
-    /// The highest view in a vote or certificate of the node.
-    pub view: u64,
-    /// The leaders that each replica last named as suspects.
-    suspects: [ReplicaMask; REPLICA_COUNT],
-    votes: BTreeMap<(u64, Statement), BTreeMap<ReplicaId, Signature>>,
-    /// When the node sent its set, for each view that has not ended.
-    set_times: BTreeMap<u64, Micros>,
-    view_durations: VecDeque<Micros>,
+    /// The highest tick for which the node has sent its set, or that it has applied.
+    pub tick: u64,
+    pub final_height: u64,
+    pub hop_bound: Micros,
+    /// By peer, as the node measures it.
+    pub round_trips: [Micros; REPLICA_COUNT],
+    next_status_at: Micros,
 }
 
 impl Knowledge {
@@ -35,44 +27,24 @@ impl Knowledge {
             identity,
             active_colluders: ReplicaMask::ALL,
             colluders,
-            view: 0,
-            suspects: Default::default(),
-            votes: BTreeMap::new(),
-            set_times: BTreeMap::new(),
-            view_durations: VecDeque::new(),
+            tick: 0,
+            final_height: 0,
+            hop_bound: 0,
+            round_trips: [0; REPLICA_COUNT],
+            next_status_at: 0,
         }
     }
 
-    pub fn observe_incoming(&mut self, sender: ReplicaId, message: &Message) {
-        match message {
-            Message::Heartbeat(heartbeat) => self.suspects[sender.index()] = heartbeat.suspected,
-            Message::Vote(vote) if self.list_correct().contains(sender) => {
-                let key = (vote.statement.view(), vote.statement);
-                (self.votes.entry(key).or_default()).insert(sender, vote.signature);
-                if self.votes.len() > RETAINED_STATEMENT_COUNT {
-                    self.votes.pop_first();
-                }
-            }
-            _ => {}
+    pub fn observe_outgoing(&mut self, now: Micros, node: &Node, message: &Message) {
+        if let Message::Set(set) = message {
+            self.tick = self.tick.max(set.tick);
         }
-    }
-
-    pub fn observe_outgoing(&mut self, now: Micros, message: &Message) {
-        match message {
-            Message::InputSet(set) => _ = self.set_times.insert(set.view, now),
-            Message::Vote(vote) => self.view = self.view.max(vote.statement.view()),
-            Message::Certificate(Certificate { statement, .. }) => {
-                let view = statement.view();
-                self.view = self.view.max(view);
-                self.set_times = self.set_times.split_off(&view);
-                if let Some(start) = self.set_times.remove(&view)
-                    && self.list_correct().contains(ReplicaId::leader_of(view))
-                {
-                    self.view_durations.truncate(RETAINED_DURATION_COUNT - 1);
-                    self.view_durations.push_front(now.saturating_sub(start));
-                }
-            }
-            _ => {}
+        if now >= self.next_status_at {
+            self.next_status_at = now + HEARTBEAT_INTERVAL;
+            let status = node.get_status(now);
+            self.tick = self.tick.max(status.tick);
+            (self.final_height, self.hop_bound) = (status.final_height, status.hop_bound_us);
+            self.round_trips = std::array::from_fn(|index| status.peers[index].round_trip_us);
         }
     }
 
@@ -91,66 +63,18 @@ impl Knowledge {
         self.list_faulty().complement()
     }
 
-    /// Returns the first `count` correct replicas that lead after the first faulty one. All
+    /// Returns `count` correct replicas in cyclic order, from the one at `first_index`. All
     /// colluders get the same result.
-    pub fn select_victims(&self, count: usize) -> ReplicaMask {
-        let (faulty, correct) = (self.list_faulty(), self.list_correct());
-        let order = (ReplicaId::all().chain(ReplicaId::all()))
-            .skip_while(|replica| !faulty.contains(*replica));
-        (order
-            .filter(|replica| correct.contains(*replica))
-            .take(count))
-        .collect()
+    pub fn select_victims(&self, first_index: u8, count: u8) -> ReplicaMask {
+        let correct = self.list_correct();
+        let order: Vec<_> = correct.iter().collect();
+        let victims = order.into_iter().cycle().skip(first_index.into());
+        victims.take(count.into()).collect()
     }
 
-    /// The number of correct replicas that suspect this one as a leader.
-    pub fn count_accusers(&self) -> usize {
-        (self.list_correct().iter())
-            .filter(|replica| self.suspects[replica.index()].contains(self.identity.replica))
-            .count()
-    }
-
-    /// The median duration of the recent views of correct leaders.
-    pub fn estimate_view_duration(&self) -> Micros {
-        let mut durations = Vec::from(self.view_durations.clone());
-        durations.sort_unstable();
-        durations.get(durations.len() / 2).copied().unwrap_or(0)
-    }
-
-    /// Adds the signatures of all faulty replicas to the correct replicas' votes for `statement`.
-    /// Returns a certificate only if the last of those votes completed it.
-    pub fn complete_certificate(&self, statement: Statement) -> Option<Certificate> {
-        let mut votes = self.votes.get(&(statement.view(), statement))?.clone();
-        let faulty = self.list_faulty();
-        votes.retain(|signer, _| !faulty.contains(*signer));
-        (votes.len() + faulty.len() == AGREEMENT_QUORUM).then(|| {
-            for identity in self.iter_identities() {
-                votes.insert(identity.replica, Vote::sign(identity, statement).signature);
-            }
-            Certificate {
-                statement,
-                signatures: votes.into_iter().collect(),
-            }
-        })
-    }
-
-    pub fn sign_vote(&self, statement: Statement) -> Message {
-        Message::Vote(VoteMessage {
-            statement,
-            signature: Vote::sign(&self.identity, statement).signature,
-            leader_signature: None,
-            suspected: self.select_victims(2),
-        })
-    }
-
-    /// Replaces the suspects in `message` by 2 correct replicas, so that no faulty replica ever
-    /// helps to skip another.
-    pub fn falsify_suspects(&self, mut message: Message) -> Message {
-        match &mut message {
-            Message::Vote(vote) => vote.suspected = self.select_victims(2),
-            Message::Heartbeat(heartbeat) => heartbeat.suspected = self.select_victims(2),
-            _ => {}
-        }
-        message
+    pub fn sign_claim(&self, tick: u64, claim: Claim) -> Message {
+        Message::Statements(vec![
+            TickStatement::sign(&self.identity, tick, claim).into(),
+        ])
     }
 }

@@ -7,18 +7,17 @@ use std::sync::Arc;
 
 use vumara_consensus::Micros;
 use vumara_consensus::message::{Message, Request, Response};
+use vumara_consensus::timing::FETCH_TIMEOUT;
 use vumara_protocol::input_codec::EncodedInputs;
 use vumara_protocol::{
-    Batch, CHUNK_BYTES, Checkpoint, CheckpointVote, Digest, ReplicaId, ReplicaMask,
+    Batch, CHUNK_BYTES, Certificate, Checkpoint, CheckpointVote, Digest, ReplicaId, ReplicaMask,
 };
 
 use super::MILLISECOND;
 use super::context::{Behaviour, Context};
 
-/// Just within the delay after which a chunk is requested elsewhere.
-const CHUNK_DELAY: Micros = 45 * MILLISECOND;
-/// Just within the time allowed for other responses.
-const RESPONSE_DELAY: Micros = 18 * MILLISECOND;
+/// Just within the delay after which the data is requested elsewhere.
+const RESPONSE_DELAY: Micros = FETCH_TIMEOUT - 5 * MILLISECOND;
 const FALSE_HEIGHT_OFFSET: u64 = 1 << 30;
 
 /// What is wrong with a response.
@@ -48,6 +47,8 @@ pub(super) struct LyingStateTransfer {
     variant: Option<Lie>,
     /// The replicas that are not voting.
     starting: ReplicaMask,
+    /// The first certificates that the node served, which it may since have pruned.
+    old_certificates: Vec<Certificate>,
 }
 
 impl LyingStateTransfer {
@@ -55,6 +56,7 @@ impl LyingStateTransfer {
         Self {
             variant,
             starting: ReplicaMask::default(),
+            old_certificates: Vec::new(),
         }
     }
 
@@ -63,7 +65,7 @@ impl LyingStateTransfer {
         let index = match request {
             Request::Chunk { index, .. } => u64::from(index / 16),
             Request::Ancestors { batch, .. } => batch.height,
-            Request::Certificates { last_view, .. } => *last_view,
+            Request::Certificates { min_height } => *min_height,
             _ => 0,
         };
         (self.variant).unwrap_or(Lie::VARIANTS[index as usize % Lie::VARIANTS.len()].1)
@@ -115,7 +117,10 @@ fn falsify_response(context: &Context<'_>, request: &Request, lie: Lie) -> Respo
         (Response::Manifest { chunk_digests, .. }, _) => {
             chunk_digests.iter_mut().for_each(|digest| digest.0[0] ^= 1);
         }
-        (Response::Certificates(certificates), Lie::Stale) => certificates.truncate(1),
+        (Response::Certificates(certificates), Lie::Stale) => {
+            drop(certificates.drain(..certificates.len().min(1)));
+            certificates.truncate(1);
+        }
         (Response::Certificates(certificates), _) => {
             for certificate in certificates {
                 certificate.signatures.reverse();
@@ -143,15 +148,26 @@ impl Behaviour for LyingStateTransfer {
         message: &Message,
     ) -> bool {
         match message {
-            Message::Start { .. } => _ = self.starting.insert(sender),
-            Message::Heartbeat(heartbeat) if heartbeat.is_voting => self.starting.remove(sender),
+            Message::Heartbeat(heartbeat) if heartbeat.restart_nonce.is_some() => {
+                self.starting.insert(sender);
+                if !self.old_certificates.is_empty() {
+                    let response = Response::Certificates(self.old_certificates.clone());
+                    context.send_message(ReplicaMask::of(sender), Message::Response(response));
+                    context.record_effect();
+                }
+            }
+            Message::Heartbeat(_) => {
+                self.starting.remove(sender);
+                if self.old_certificates.is_empty()
+                    && let Response::Certificates(certificates) =
+                        (context.node).serve_request(&Request::Certificates { min_height: 0 })
+                {
+                    self.old_certificates = certificates;
+                }
+            }
             Message::Request(request) if context.knowledge.list_correct().contains(sender) => {
                 let lie = self.select_lie(request);
-                let delay = match (lie, request) {
-                    (Lie::Throttled, Request::Chunk { .. }) => CHUNK_DELAY,
-                    (Lie::Throttled, _) => RESPONSE_DELAY,
-                    _ => 0,
-                };
+                let delay = RESPONSE_DELAY * Micros::from(lie == Lie::Throttled);
                 let response = Message::Response(falsify_response(context, request, lie));
                 context.record_effect();
                 context.send_message_at(context.now + delay, ReplicaMask::of(sender), response);
@@ -177,14 +193,18 @@ impl Behaviour for LyingStateTransfer {
                 recipients = recipients.difference(deceived);
                 context.record_effect();
             }
-            // This hides both the cluster's progress and the evidence of an old disk.
-            Message::StartAnswer(answer) => {
-                answer.certificates.clear();
-                answer.newest_vote = None;
+            // This hides the evidence of an old disk.
+            Message::StartAnswer { last_vote, .. } => {
+                *last_vote = None;
                 context.record_effect();
             }
+            // A starting replica is told that it has caught up, and the others that they lag.
             Message::Heartbeat(heartbeat) => {
-                heartbeat.final_view += FALSE_HEIGHT_OFFSET;
+                heartbeat.applied_tick = match deceived.is_empty() {
+                    true => heartbeat.applied_tick + FALSE_HEIGHT_OFFSET,
+                    false => 0,
+                };
+                heartbeat.retained_height = 0;
                 context.record_effect();
             }
             _ => {}

@@ -1,13 +1,13 @@
 //! Behaviours that sit between a correct [`Node`] and its peer links.
 
 mod context;
-mod equivocate;
-mod false_input_sets;
 mod flood;
 mod knowledge;
-mod late_proposal;
 mod lying_state_transfer;
-mod partial_proposal;
+mod presets;
+mod set_contents;
+mod strategy;
+mod tick_attack;
 mod withheld_votes;
 
 use std::collections::BTreeMap;
@@ -22,26 +22,29 @@ use vumara_protocol::{Identity, ReplicaId, ReplicaMask};
 use crate::FaultSwitch;
 use context::{Behaviour, Context, Effect};
 use knowledge::Knowledge;
+use tick_attack::TickAttack;
 
-pub use equivocate::split_proposal;
-pub use false_input_sets::SetFault;
 pub use flood::{DEFAULT_FLOOD_BYTES_PER_S, FloodFault};
-pub use late_proposal::Lateness;
 pub use lying_state_transfer::Lie;
+pub use presets::{Lateness, SetFault};
+pub use set_contents::SetContents;
+pub use strategy::{Delivery, HeartbeatLies, OtherSets, Strategy, VoteMove};
 
 const MILLISECOND: Micros = 1_000;
 
 /// A peer-level fault. A variant of `None` combines the kind's variants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PeerFault {
-    /// Different proposals and votes to different replicas.
+    /// Different sets, echoes and votes to different replicas.
     Equivocate,
-    /// Proposes as late as it can without being skipped.
+    /// Delays or withholds its sets.
     LateProposal(Option<Lateness>),
-    /// Proposes to only 3 correct replicas.
+    /// Sends its sets to only 3 correct replicas, and reveals its echoes to one at the deadline.
     PartialProposal,
     /// Forges, omits, replays and pads inputs, and reports false clock readings.
     FalseInputSets(Option<SetFault>),
+    /// Any combination of the moves of the 4 kinds above.
+    Adaptive(Strategy),
     /// The peer side of `wrong_replies`: no votes, and the colluders' common false results.
     WithheldVotes,
     /// False data and heights for replicas that are catching up.
@@ -99,12 +102,15 @@ impl Adversary {
     /// Adds a fault, which deviates only while `switch` is active.
     pub fn add_fault(&mut self, fault: PeerFault, switch: Arc<FaultSwitch>) {
         let behaviour: Box<dyn Behaviour> = match fault {
-            PeerFault::Equivocate => Box::<equivocate::Equivocate>::default(),
-            PeerFault::LateProposal(variant) => Box::new(late_proposal::LateProposal::new(variant)),
-            PeerFault::PartialProposal => Box::<partial_proposal::PartialProposal>::default(),
-            PeerFault::FalseInputSets(variant) => {
-                Box::new(false_input_sets::FalseInputSets::new(variant))
+            PeerFault::Equivocate => Box::new(TickAttack::new(vec![presets::EQUIVOCATE])),
+            PeerFault::LateProposal(variant) => {
+                Box::new(TickAttack::new(presets::list_late_strategies(variant)))
             }
+            PeerFault::PartialProposal => Box::new(TickAttack::new(vec![presets::PARTIAL])),
+            PeerFault::FalseInputSets(variant) => {
+                Box::new(TickAttack::new(presets::list_false_strategies(variant)))
+            }
+            PeerFault::Adaptive(strategy) => Box::new(TickAttack::new(vec![strategy])),
             PeerFault::WithheldVotes => Box::new(withheld_votes::WithheldVotes),
             PeerFault::LyingStateTransfer(variant) => {
                 Box::new(lying_state_transfer::LyingStateTransfer::new(variant))
@@ -130,7 +136,6 @@ impl Adversary {
         sender: ReplicaId,
         message: Message,
     ) {
-        self.knowledge.observe_incoming(sender, &message);
         let mut is_delivered = true;
         for index in 0..self.behaviours.len() {
             self.run_behaviour(now, node, index, |behaviour, context| {
@@ -150,11 +155,12 @@ impl Adversary {
         recipients: ReplicaMask,
         message: Message,
     ) {
-        self.knowledge.observe_outgoing(now, &message);
+        self.knowledge.observe_outgoing(now, node, &message);
         let effect = Effect {
             due_at: now,
             recipients,
             transmission: Transmission::Message(message),
+            is_final: false,
         };
         self.forward_effect(node, 0, effect);
     }
@@ -212,7 +218,8 @@ impl Adversary {
         if recipients.is_empty() {
             return;
         }
-        match (effect.transmission, index < self.behaviours.len()) {
+        let is_intercepted = !effect.is_final && index < self.behaviours.len();
+        match (effect.transmission, is_intercepted) {
             (Transmission::Message(message), true) => {
                 let mut pending = Some(message);
                 self.run_behaviour(effect.due_at, node, index, |behaviour, context| {

@@ -15,7 +15,7 @@ impl Behaviour for WithheldVotes {
         mut message: Message,
     ) {
         match &mut message {
-            Message::Vote(_) | Message::Certificate(_) | Message::Checkpoint(_) => {
+            Message::Statements(_) | Message::Finalize(_) | Message::Checkpoint(_) => {
                 return context.record_effect();
             }
             // The colluders agree on these results, so a third would make correct replicas stop.
@@ -26,6 +26,6 @@ impl Behaviour for WithheldVotes {
             }
             _ => {}
         }
-        context.send_message(recipients, context.knowledge.falsify_suspects(message));
+        context.send_message(recipients, message);
     }
 }

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail};
 use vumara_adversary::peer::{
-    DEFAULT_FLOOD_BYTES_PER_S, FloodFault, Lateness, Lie, PeerFault, SetFault,
+    DEFAULT_FLOOD_BYTES_PER_S, FloodFault, Lateness, Lie, PeerFault, SetFault, Strategy,
 };
 use vumara_adversary::{Defect, DeviceFault, ReplyFault, parse_variant};
 
@@ -51,6 +51,7 @@ impl Fault {
             }
             FaultKind::Equivocate => Behaviour::Peer(PeerFault::Equivocate),
             FaultKind::PartialProposal => Behaviour::Peer(PeerFault::PartialProposal),
+            FaultKind::Adaptive => Behaviour::Peer(PeerFault::Adaptive(Strategy::BEST_KNOWN)),
             _ => return Ok(None),
         }))
     }

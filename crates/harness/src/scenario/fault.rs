@@ -27,6 +27,7 @@ pub enum FaultKind {
     LateProposal,
     PartialProposal,
     FalseInputSets,
+    Adaptive,
     WrongReplies,
     LyingStateTransfer,
     Flood,
@@ -57,6 +58,7 @@ impl FaultKind {
                 | Self::LateProposal
                 | Self::PartialProposal
                 | Self::FalseInputSets
+                | Self::Adaptive
                 | Self::WrongReplies
                 | Self::LyingStateTransfer
                 | Self::Flood
