@@ -36,6 +36,7 @@ KINDS = {
     "equivocate": [],
     "late_proposal": ["maximum", "tolerated", "withheld"],
     "partial_proposal": [],
+    "adaptive": [],
     "false_input_sets": ["stall", "forge", "omit", "replay", "pad"],
     "flood": ["far_future", "requests", "oversized", "invalid_signatures", "malformed"],
     "duplicate_identity": [],
@@ -88,7 +89,7 @@ def generate_network_cases(network: str) -> Iterator[Case]:
         yield build_case("devices", kind, [pair, devices])
         for variant in KINDS[kind]:
             yield build_case("variant", f"{kind}:{variant}", [pair | {"variant": variant}])
-    stacked = [kind for kind in kinds if kind not in ("duplicate_identity", "equivocate")]
+    stacked = [kind for kind in kinds if kind not in ("duplicate_identity", "adaptive")]
     yield build_case("mixed", "stacked", [build_fault(kind, [5, 6]) for kind in stacked])
 
     conditions: dict[str, dict[str, dict[str, Any]]] = {

@@ -7,27 +7,15 @@ use std::process::Command;
 use serde_json::Value;
 use support::{Workspace, assert_service, format_fault, get_product_binary, run_scenario};
 
-/// Returns the duration of a run with faults of `kinds`, and the timing of each fault.
-///
-/// A replica may be skipped as leader for 2 s after one slow view, and for 4 s after a second.
-/// A fault that acts only in its own views must outlast both, or it may have no effect.
-fn choose_timing(kinds: &[&str]) -> (f64, String) {
-    const LEADER_FAULTS: [&str; 3] = ["equivocate", "late_proposal", "partial_proposal"];
-    let has_leader_fault = kinds.iter().any(|kind| LEADER_FAULTS.contains(kind));
-    let duration_s = if has_leader_fault { 10.0 } else { 2.5 };
-    (
-        duration_s + 1.5,
-        format!("at_s = 0.5; duration_s = {duration_s}"),
-    )
-}
+const DURATION_S: f64 = 4.0;
+const TIMING: &str = "at_s = 0.5; duration_s = 2.5";
 
 /// Runs the faults that `faults` describe as kind, replicas and further options.
 fn run_faults(faults: &[(&str, &str, &str)]) -> Value {
-    let (duration_s, timing) = choose_timing(&Vec::from_iter(faults.iter().map(|fault| fault.0)));
     let tables = faults.iter().map(|(kind, replicas, options)| {
-        format_fault(kind, replicas, &format!("{timing};{options}"))
+        format_fault(kind, replicas, &format!("{TIMING};{options}"))
     });
-    run_scenario(duration_s, &tables.collect::<Vec<_>>())
+    run_scenario(DURATION_S, &tables.collect::<Vec<_>>())
 }
 
 /// Asserts that the faults had an effect, and that correct service continued without an outage.
@@ -65,9 +53,8 @@ fn true_answers_with_costly_signatures_are_tolerated() {
 }
 
 #[test]
-fn an_equivocating_leader_is_convicted_by_a_proof_that_verifies_offline() {
-    let (duration_s, timing) = choose_timing(&["equivocate"]);
-    let workspace = Workspace::new(duration_s, &format_fault("equivocate", "0, 1", &timing));
+fn an_equivocating_replica_is_convicted_by_a_proof_that_verifies_offline() {
+    let workspace = Workspace::new(DURATION_S, &format_fault("equivocate", "0, 1", TIMING));
     let mut command = workspace.build_run_command();
     command.arg("--keep");
     let report = workspace.collect_report(command);
@@ -98,26 +85,36 @@ fn an_equivocating_leader_is_convicted_by_a_proof_that_verifies_offline() {
 }
 
 #[test]
-fn a_convicted_replica_that_never_proposes_has_no_effect_by_equivocating() {
+fn a_replica_that_sends_no_sets_has_no_effect_by_equivocating() {
     let report = run_scenario(
-        12.0,
+        DURATION_S,
         &[
-            format_fault("equivocate", "0, 1", "duration_s = 10"),
-            format_fault("equivocate", "0, 1", "at_s = 10.5"),
+            format_fault("equivocate", "0", "duration_s = 1"),
+            format_fault("equivocate", "0", "at_s = 2.5; duration_s = 0.5"),
+            format_fault("partition", "0", "at_s = 1.5; duration_s = 2"),
         ],
     );
     assert_eq!(
         support::list_invalid_reasons(&report),
-        ["faults[1] (kind=equivocate) had no effect at start_s=10.500"]
+        ["faults[1] (kind=equivocate) had no effect at start_s=2.500"]
     );
 }
 
 #[test]
 fn late_proposals_are_tolerated() {
-    assert_tolerated(&[
+    let report = assert_tolerated(&[
         ("late_proposal", "0", ""),
-        ("late_proposal", "1", "variant = 'withheld'"),
+        ("late_proposal", "1", "variant = 'maximum'"),
     ]);
+    // The fault lasts about 150 ticks.
+    for peer in &get_node_status(&report, 4)["peers"].as_array().unwrap()[..2] {
+        assert!(peer["excluded_set_count"].as_u64().unwrap() >= 30, "{peer}");
+    }
+}
+
+#[test]
+fn the_best_known_strategy_is_tolerated() {
+    assert_tolerated(&[("adaptive", "3, 6", "")]);
 }
 
 #[test]

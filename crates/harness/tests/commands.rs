@@ -167,7 +167,7 @@ fn start_cluster(
     let directory = ClusterDirectory(path.to_owned());
     let start_replica = |replica: ReplicaId| {
         vumara_server::ReplicaConfig::edit_file(&directory, replica, |config| {
-            config.consensus.view_interval_us = 20_000
+            config.consensus.min_tick_interval_us = 16_000
         })
         .unwrap();
         let command = match replica.index() {

@@ -40,7 +40,7 @@ fn assert_disk_recovery(kind: &str) {
 }
 
 #[test]
-fn two_leaders_crash_and_return() {
+fn two_replicas_crash_and_return() {
     let report = run_scenario(4.0, &[format_fault("crash", "0, 1", ONE_SECOND_TIMING)]);
     assert_service(&report);
     assert_no_outage(&report);

@@ -107,8 +107,8 @@ fn errors_name_the_file_the_field_and_the_value() {
             "omits replica=6",
         ),
         (
-            "[replicas.consensus]\nmin_timeout_ms = 1".to_owned(),
-            "consensus.min_timeout_ms=1",
+            "[replicas.consensus]\nmin_hop_bound_us = 1".to_owned(),
+            "consensus.min_hop_bound_us=1",
         ),
         (
             "[[faults]]\nkind = \"fire\"".to_owned(),

@@ -22,7 +22,7 @@ motion_speedup = 50
 dispatcher_interval_ms = 100
 steps = [{ at_s = 0, factor = 4 }]
 [replicas.consensus]
-view_interval_us = 20000
+min_tick_interval_us = 16000
 checkpoint_interval_ms = 500
 ";
 

@@ -65,7 +65,9 @@ impl Behaviour {
         match self {
             Self::Peer(PeerFault::Equivocate) => Effect::Equivocate,
             Self::Peer(PeerFault::LateProposal(_)) => Effect::LateProposal,
-            Self::Peer(PeerFault::PartialProposal) => Effect::PartialProposal,
+            Self::Peer(PeerFault::PartialProposal | PeerFault::Adaptive(_)) => {
+                Effect::PartialProposal
+            }
             Self::Peer(PeerFault::FalseInputSets(_)) => Effect::FalseInputSets,
             Self::Peer(PeerFault::WithheldVotes) => Effect::WithheldVotes,
             Self::Peer(PeerFault::LyingStateTransfer(_)) => Effect::LyingStateTransfer,
