@@ -51,8 +51,10 @@ pub enum Message {
     StartAnswer {
         /// That nonce.
         nonce: u64,
-        /// The last votes that the sender received from the starting replica.
+        /// The last new votes that the sender received from the starting replica.
         last_vote: Option<Arc<TickStatement>>,
+        /// Its echo of the highest tick.
+        last_echo: Option<Arc<TickStatement>>,
     },
     /// Asks for data that the sender lacks.
     Request(Request),

@@ -9,8 +9,8 @@ use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 use vumara_protocol::{
-    DeviceRoster, EquivocationProof, MAX_FAULTY_COUNT, REPLICA_COUNT, ReplicaId, ReplicaMask,
-    TickStatement,
+    Claim, DeviceRoster, EquivocationProof, MAX_FAULTY_COUNT, REPLICA_COUNT, ReplicaId,
+    ReplicaMask, TickStatement,
 };
 
 /// Signatures outside ticks. A correct peer sends about 10 a second, and 64 certificates at once
@@ -34,12 +34,15 @@ pub(crate) struct Peer {
     ignored_until: Micros,
     pub(crate) violation_count: u64,
     pub(crate) excluded_set_count: u64,
-    /// Unverified. It lets the peer find out after a restart that its disk is old.
+    /// Both unverified. They let the peer find out after a restart that its disk is old.
     pub(crate) last_vote: Option<Arc<TickStatement>>,
+    pub(crate) last_echo: Option<Arc<TickStatement>>,
     /// The tick of its last abstention.
     pub(crate) abstained_tick: u64,
     pub(crate) equivocation: Option<EquivocationProof>,
     pub(crate) signature_budget: TokenBucket,
+    /// Bounds the memory that its sets take.
+    pub(crate) set_budget: TokenBucket,
     pub(crate) repair_budget: TokenBucket,
     /// The peak rate and the sustained rate.
     pub(crate) bulk_budgets: [TokenBucket; 2],
@@ -54,6 +57,20 @@ impl Peer {
     pub(crate) fn record_violation(&mut self, now: Micros) {
         self.violation_count += 1;
         self.ignored_until = now + IGNORE_DURATION;
+    }
+
+    /// Records a statement of this peer that was not held before.
+    pub(crate) fn record_statement(&mut self, statement: &Arc<TickStatement>) {
+        match statement.claim {
+            Claim::Votes { .. } => self.last_vote = Some(statement.clone()),
+            Claim::Abstain => self.abstained_tick = self.abstained_tick.max(statement.tick),
+            Claim::Echo(_)
+                if self
+                    .last_echo
+                    .as_ref()
+                    .is_some_and(|held| held.tick > statement.tick) => {}
+            Claim::Echo(_) => self.last_echo = Some(statement.clone()),
+        }
     }
 
     pub(crate) fn record_heartbeat(&mut self, now: Micros, heartbeat: Heartbeat) {
@@ -120,6 +137,7 @@ impl Peers {
         let scale_rate = |rate: u64| (u64::from(roster.device_count()) * rate).max(MIN_BYTES_PER_S);
         let sustained_rate = scale_rate(BULK_BYTES_PER_DEVICE_PER_S);
         let peak_rate = (PEAK_RATE_FACTOR * sustained_rate).min(settings.serving_bytes_per_s);
+        let peak_set_rate = 4 * scale_rate(REPAIR_BYTES_PER_DEVICE_PER_S);
         let peers = std::array::from_fn(|_| Peer {
             heartbeat: None,
             round_trips: VecDeque::new(),
@@ -128,9 +146,11 @@ impl Peers {
             violation_count: 0,
             excluded_set_count: 0,
             last_vote: None,
+            last_echo: None,
             abstained_tick: 0,
             equivocation: None,
             signature_budget: TokenBucket::new(SIGNATURES_PER_S, SECOND / 10),
+            set_budget: TokenBucket::new(peak_set_rate, SECOND),
             repair_budget: TokenBucket::new(scale_rate(REPAIR_BYTES_PER_DEVICE_PER_S), SECOND),
             bulk_budgets: [
                 TokenBucket::new(peak_rate, SECOND / 50),

@@ -18,7 +18,7 @@ use crate::tick_clock::TickClock;
 use crate::tick_table::TickTable;
 use crate::timing::FIRST_TICK;
 use crate::{Action, ExecutionEvent, Limits, LogRecord, Micros, Reservation, Settings, StartState};
-use vumara_protocol::{BatchId, Certificate, Claim, Identity, InputList, Statement};
+use vumara_protocol::{BatchId, Certificate, Identity, InputList, Statement};
 
 /// How far the replica has come with each of its recurring tasks.
 #[derive(Debug, Default)]
@@ -90,11 +90,11 @@ impl Node {
         });
         let mut peers = Peers::new(own, &settings, &roster);
         let mut own_votes = Vec::new();
-        for vote in statements.filter(|held| matches!(held.claim, Claim::Votes { .. })) {
-            if vote.signer != own {
-                peers[vote.signer].last_vote = Some(vote.clone());
-            } else if vote.tick > reservation.base.view {
-                own_votes.push(vote.signature);
+        for statement in statements {
+            if statement.signer != own {
+                peers[statement.signer].record_statement(statement);
+            } else if statement.tick > reservation.base.view {
+                own_votes.push(statement.signature);
             }
         }
         // The nonce becomes public, so the secret seed is derived from a signature of it.

@@ -12,8 +12,8 @@ use crate::tick::Tick;
 use crate::timing::{FIRST_TICK, PERIOD_TICKS, WINDOW_TICKS};
 use std::sync::Arc;
 use vumara_protocol::{
-    AGREEMENT_QUORUM, Certificate, CheckpointVote, Claim, EquivocationProof, REPLICA_COUNT,
-    ReplicaId, ReplicaMask, Statement, TickStatement, Vote,
+    AGREEMENT_QUORUM, Certificate, CheckpointVote, EquivocationProof, REPLICA_COUNT, ReplicaId,
+    ReplicaMask, Statement, TickStatement, Vote,
 };
 
 /// What a request costs of a peer's budget, besides its response.
@@ -70,9 +70,11 @@ impl Node {
                     self.record_equivocation(*proof);
                 }
             }
-            Message::StartAnswer { nonce, last_vote } => {
-                self.handle_start_answer(sender, nonce, last_vote)
-            }
+            Message::StartAnswer {
+                nonce,
+                last_vote,
+                last_echo,
+            } => self.handle_start_answer(sender, nonce, [last_vote, last_echo]),
             Message::Request(request) => self.answer_request(now, sender, &request),
             Message::Response(response) => self.handle_response(now, sender, response)?,
         }
@@ -123,7 +125,12 @@ impl Node {
             && set.restart_nonces.len() < REPLICA_COUNT
             && signature_count <= REPLICA_COUNT;
         require(is_within_limits, "an oversized set")?;
-        if self.is_tick_expected(now, set.tick) {
+        let byte_count = set.inputs.bytes.len() as u64;
+        if self.is_tick_expected(now, set.tick)
+            && self.peers[sender]
+                .set_budget
+                .try_spend_tokens(now, byte_count)
+        {
             let hop = self.peers[sender].get_hop();
             self.ticks
                 .update_tick(set.tick)
@@ -146,20 +153,16 @@ impl Node {
             && (statements.iter())
                 .all(|statement| statement.tick == tick && statement.is_well_formed());
         require(is_well_formed, "malformed statements")?;
-        let is_expected = self.is_tick_expected(now, tick);
+        if !self.is_tick_expected(now, tick) {
+            return Ok(());
+        }
         for statement in statements {
-            let peer = &mut self.peers[sender];
-            match statement.claim {
-                _ if statement.signer != sender || !is_expected => {}
-                Claim::Votes { .. } => peer.last_vote = Some(statement.clone()),
-                Claim::Abstain => peer.abstained_tick = peer.abstained_tick.max(tick),
-                Claim::Echo(_) => {}
+            self.check_equivocation(now, sender, &statement)?;
+            let (peer, tick) = (&mut self.peers[sender], self.ticks.update_tick(tick));
+            if statement.signer == sender && !tick.has_statement(&statement) {
+                peer.record_statement(&statement);
             }
-            if is_expected {
-                self.check_equivocation(now, sender, &statement)?;
-                let hop = self.peers[sender].get_hop();
-                (self.ticks.update_tick(tick)).add_statement(now, sender, hop, statement);
-            }
+            tick.add_statement(now, sender, peer.get_hop(), statement);
         }
         Ok(())
     }
@@ -215,33 +218,36 @@ impl Node {
                 .repair_budget
                 .try_spend_tokens(now, REQUEST_COST_BYTES as u64)
         {
-            let last_vote = peer.last_vote.clone();
+            let (last_vote, last_echo) = (peer.last_vote.clone(), peer.last_echo.clone());
             (self.outbox).send_message(
                 ReplicaMask::of(sender),
-                Message::StartAnswer { nonce, last_vote },
+                Message::StartAnswer {
+                    nonce,
+                    last_vote,
+                    last_echo,
+                },
             );
         }
         peer.record_heartbeat(now, heartbeat);
         Ok(())
     }
 
-    /// An invalid vote is no violation: a faulty predecessor of this process may have sent it.
+    /// An invalid statement is no violation: a faulty predecessor of this process may have sent it.
     fn handle_start_answer(
         &mut self,
         sender: ReplicaId,
         nonce: u64,
-        last_vote: Option<Arc<TickStatement>>,
+        statements: [Option<Arc<TickStatement>>; 2],
     ) {
         if self.participation.get_nonce() == Some(nonce) && !self.participation.has_answered(sender)
         {
-            let unlogged_vote = last_vote.filter(|vote| {
-                vote.signer == self.identity.replica
-                    && matches!(vote.claim, Claim::Votes { .. })
-                    && self.participation.is_unlogged(vote)
-                    && vote.is_valid(&self.identity.cluster)
+            let unlogged = statements.into_iter().flatten().filter(|statement| {
+                statement.signer == self.identity.replica
+                    && self.participation.is_unlogged(statement)
+                    && statement.is_valid(&self.identity.cluster)
             });
-            self.participation
-                .record_answer(sender, unlogged_vote.map(|vote| vote.tick));
+            let unlogged_tick = unlogged.map(|statement| statement.tick).min();
+            self.participation.record_answer(sender, unlogged_tick);
         }
     }
 

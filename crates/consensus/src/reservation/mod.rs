@@ -6,7 +6,7 @@
 //!
 //! 1. **Rejoin.** Its fresh nonce is in a set that tick `m` includes. No earlier process had applied
 //!    `m`, so none signed above `m + WINDOW_TICKS`, and this one participates from there.
-//! 2. **Resume.** The cluster is stalled, 4 peers have shown its last vote, and the log has those.
+//! 2. **Resume.** The cluster is stalled, 4 peers have shown its last statements, and the log covers those.
 //!    It then trusts the log: it abstains up to the logged horizon, and votes as the log allows.
 
 use crate::tick::Role;
@@ -14,7 +14,8 @@ use crate::timing::WINDOW_TICKS;
 use crate::{Phase, Reservation};
 use std::collections::BTreeSet;
 use vumara_protocol::{
-    AGREEMENT_QUORUM, BatchId, REPLICA_COUNT, ReplicaId, ReplicaMask, Signature, TickStatement,
+    AGREEMENT_QUORUM, BatchId, Claim, REPLICA_COUNT, ReplicaId, ReplicaMask, Signature,
+    TickStatement,
 };
 
 /// A horizon that only moves is synced after this many ticks, unless a set waits for it.
@@ -29,6 +30,12 @@ struct Startup {
     answered_peers: ReplicaMask,
     /// By peer, the tick of a vote that it showed and the log lacks.
     unlogged_ticks: [Option<u64>; REPLICA_COUNT],
+}
+
+impl Startup {
+    fn has_answer_quorum(&self) -> bool {
+        self.answered_peers.len() >= AGREEMENT_QUORUM - 1
+    }
 }
 
 #[derive(Debug)]
@@ -110,12 +117,18 @@ impl Participation {
         self.durable_horizon
     }
 
-    /// Returns whether `vote`, if it is this replica's, would show that the log is old.
-    pub(crate) fn is_unlogged(&self, vote: &TickStatement) -> bool {
-        vote.tick > self.record.floor_tick.max(self.record.base.view)
-            && vote.tick <= self.rejoin_tick.unwrap_or(u64::MAX)
-            && (self.startup.as_ref())
-                .is_some_and(|startup| !startup.logged_votes.contains(&vote.signature.0))
+    /// Returns whether `statement`, if it is this replica's, would show that the log is old.
+    pub(crate) fn is_unlogged(&self, statement: &TickStatement) -> bool {
+        let is_logged = match (&statement.claim, &self.startup) {
+            (_, None) => true,
+            (Claim::Votes { .. }, Some(startup)) => {
+                startup.logged_votes.contains(&statement.signature.0)
+            }
+            _ => statement.tick <= self.previous_horizon,
+        };
+        !is_logged
+            && statement.tick > self.record.floor_tick.max(self.record.base.view)
+            && statement.tick <= self.rejoin_tick.unwrap_or(u64::MAX)
     }
 
     /// Records the answer of `peer`, with the tick of a valid vote that [`Self::is_unlogged`].
@@ -130,9 +143,16 @@ impl Participation {
         (self.startup.as_ref()).is_none_or(|startup| startup.answered_peers.contains(peer))
     }
 
-    /// Records that `tick` includes the nonce.
+    /// Records that `tick` includes the nonce. It counts once 4 peers have answered, because this
+    /// process's votes will replace those that show an old disk.
     pub(crate) fn rejoin_after(&mut self, tick: u64) {
-        self.rejoin_tick.get_or_insert(tick + WINDOW_TICKS);
+        if self
+            .startup
+            .as_ref()
+            .is_some_and(Startup::has_answer_quorum)
+        {
+            self.rejoin_tick.get_or_insert(tick + WINDOW_TICKS);
+        }
     }
 
     /// Applies the start-up rule, and returns whether the replica has just resumed. No correct
@@ -161,9 +181,7 @@ impl Participation {
             self.record.floor_tick = self.record.floor_tick.max(rejoin_tick);
         }
         self.has_unlogged_change |= self.record != previous;
-        self.is_resumed = is_needed
-            && !self.record.is_history_lost
-            && startup.answered_peers.len() >= AGREEMENT_QUORUM - 1;
+        self.is_resumed = is_needed && !self.record.is_history_lost && startup.has_answer_quorum();
         if self.is_resumed || applied_tick >= self.get_reserved_tick() {
             tracing::info!(applied_tick, is_resumed = self.is_resumed, "voting");
             self.startup = None;

@@ -19,7 +19,7 @@ use smallvec::SmallVec;
 use statements::{Arrival, Statements};
 use std::sync::Arc;
 use vumara_protocol::{
-    AGREEMENT_QUORUM, Claim, Identity, REPLICA_COUNT, ReplicaId, ReplicaMask, TickStatement,
+    AGREEMENT_QUORUM, Claim, Digest, Identity, REPLICA_COUNT, ReplicaId, ReplicaMask, TickStatement,
 };
 
 /// What a replica may sign about a tick.
@@ -66,7 +66,7 @@ struct Progress {
     /// When it entered each ballot, from 2 on.
     entered_at: SmallVec<[Micros; 2]>,
     is_notarization_relayed: bool,
-    is_set_requested: bool,
+    requested_digest: Option<Digest>,
     /// The peers that were sent the proof of the decision.
     informed_peers: ReplicaMask,
 }
@@ -116,9 +116,20 @@ impl Tick {
         }
     }
 
-    /// Holds `set` if it is a notarized one that is missing.
+    /// Holds `set` if it is a notarized one that is missing, or one that was requested.
     pub(crate) fn add_notarized_set(&mut self, set: Arc<InputSet>) {
-        if let Some(digest) = self.find_missing_set(set.owner) {
+        let requested = self.progress[set.owner.index()].requested_digest;
+        let is_missing = |digest: &Digest| {
+            self.statements
+                .get_instance(set.owner)
+                .get_notarized()
+                .is_none()
+                && self.sets.find_set(set.owner, *digest).is_none()
+        };
+        if let Some(digest) = self
+            .find_missing_set(set.owner)
+            .or(requested.filter(is_missing))
+        {
             self.sets.add_fetched(set, Some(digest), false);
         }
     }
@@ -175,6 +186,12 @@ impl Tick {
         statement: &TickStatement,
     ) -> Option<(&Arc<TickStatement>, Option<ReplicaId>)> {
         self.statements.find_conflict(statement)
+    }
+
+    pub(crate) fn has_statement(&self, statement: &TickStatement) -> bool {
+        self.statements
+            .iter_authentic()
+            .any(|held| **held == *statement)
     }
 
     pub(crate) fn discard_unverified(&mut self, senders: ReplicaMask) {

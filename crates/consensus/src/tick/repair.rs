@@ -4,7 +4,9 @@ use super::{Context, Tick};
 use crate::agreement::Decision;
 use crate::message::{MAX_STATEMENTS_PER_MESSAGE, Message, RepairRequest, get_statement_id};
 use crate::outbox::Outbox;
-use vumara_protocol::{Claim, Digest, MAX_FAULTY_COUNT, ReplicaId, ReplicaMask, TickStatement};
+use vumara_protocol::{
+    Claim, Digest, MATCH_QUORUM, MAX_FAULTY_COUNT, ReplicaId, ReplicaMask, TickStatement,
+};
 
 impl Tick {
     /// Sends the verified statements that `is_selected` accepts.
@@ -44,8 +46,9 @@ impl Tick {
             }
         }
         if must_relay {
-            let is_echo = |held: &TickStatement| matches!(held.claim, Claim::Echo(_));
-            self.send_statements(ReplicaMask::ALL, context.outbox, is_echo);
+            // The peers count what is relayed as timely, so a late echo must not be among it.
+            let is_timely = |held: &TickStatement| self.statements.is_timely_echo(held);
+            self.send_statements(ReplicaMask::ALL, context.outbox, is_timely);
         }
     }
 
@@ -85,31 +88,69 @@ impl Tick {
         })
     }
 
-    /// Asks the 2 nearest echoers for a notarized set that has not come from its owner in time. If
-    /// the owner is faulty, one of them is correct, and otherwise the set is on its way.
+    /// Asks for a set that has not come from its owner in time, once 3 others have echoed it. A
+    /// faulty owner's set needs 3 correct echoes, so it arrives before the end of ballot 1. One of
+    /// the 2 nearest echoers is correct then, and a correct owner's set is on its way.
     pub(super) fn request_missing_sets(&mut self, context: &mut Context<'_>) {
         if !self.echo_senders.contains(self.own) {
             return;
         }
         for owner in ReplicaId::all() {
-            if let Some(digest) = self.find_missing_set(owner)
-                && !std::mem::replace(&mut self.progress[owner.index()].is_set_requested, true)
+            let decision = self.statements.get_instance(owner).get_decision();
+            let own_digest = self.sets.get_direct(owner).map(|(digest, _)| digest);
+            let echoes = self
+                .statements
+                .iter_authentic()
+                .filter_map(|held| match &held.claim {
+                    Claim::Echo(echo)
+                        if held.signer != owner && echo[owner.index()] != own_digest =>
+                    {
+                        Some((held.signer, echo[owner.index()]?))
+                    }
+                    _ => None,
+                });
+            let find_echoers = |digest: Digest| -> ReplicaMask {
+                let equal = echoes.clone().filter(|echo| echo.1 == digest);
+                equal.map(|(signer, _)| signer).collect()
+            };
+            let mut digests = echoes.clone().map(|(_, digest)| digest);
+            let candidate = (self.find_missing_set(owner))
+                .or_else(|| digests.find(|digest| find_echoers(*digest).len() >= MATCH_QUORUM));
+            let is_needed = |digest: &Digest| {
+                decision.is_none_or(Decision::is_inclusion)
+                    && self.sets.find_set(owner, *digest).is_none()
+            };
+            if let Some(digest) = candidate.filter(is_needed)
+                && self.progress[owner.index()]
+                    .requested_digest
+                    .replace(digest)
+                    != Some(digest)
             {
-                let echoers = self
-                    .statements
-                    .get_instance(owner)
-                    .get_echoers(Some(digest));
+                let echoers = find_echoers(digest);
                 let sources = (context.nearest_peers.iter().copied())
                     .filter(|peer| echoers.contains(*peer))
                     .take(MAX_FAULTY_COUNT);
-                let request = Message::SetRequest {
-                    tick: self.number,
-                    owner,
-                    digest,
-                };
-                context.outbox.send_message(sources.collect(), request);
+                self.request_set(sources.collect(), owner, digest, context.outbox);
             }
         }
+    }
+
+    fn request_set(
+        &self,
+        sources: ReplicaMask,
+        owner: ReplicaId,
+        digest: Digest,
+        outbox: &mut Outbox,
+    ) {
+        let tick = self.number;
+        outbox.send_message(
+            sources,
+            Message::SetRequest {
+                tick,
+                owner,
+                digest,
+            },
+        );
     }
 
     /// Describes what this replica holds, and asks one of `sources` for each missing set. The
@@ -124,12 +165,7 @@ impl Tick {
             let index =
                 (attempt + self.number as usize % 64 + owner.index()) % sources.len().max(1);
             if let Some((digest, source)) = self.find_missing_set(owner).zip(sources.get(index)) {
-                let request = Message::SetRequest {
-                    tick: self.number,
-                    owner,
-                    digest,
-                };
-                outbox.send_message(ReplicaMask::of(*source), request);
+                self.request_set(ReplicaMask::of(*source), owner, digest, outbox);
             }
         }
         let awaits_sets = !self.echo_senders.contains(self.own) && self.sets.get_start().is_none();

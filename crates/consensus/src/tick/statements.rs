@@ -19,6 +19,8 @@ type Instances = [Instance; REPLICA_COUNT];
 #[derive(Debug)]
 struct VerifiedStatement {
     statement: Arc<TickStatement>,
+    /// Whether it arrived before the acceptance deadline.
+    is_timely: bool,
     is_logged: bool,
 }
 
@@ -119,6 +121,14 @@ impl Statements {
             .is_some()
     }
 
+    pub(crate) fn is_timely_echo(&self, statement: &TickStatement) -> bool {
+        is_echo(statement)
+            && self
+                .verified
+                .iter()
+                .any(|held| held.is_timely && *held.statement == *statement)
+    }
+
     /// Counts a statement that this replica signed, verified or logged.
     pub(crate) fn add_trusted(
         &mut self,
@@ -133,6 +143,7 @@ impl Statements {
             record_statement(&mut self.instances, ReplicaMask::ALL, &statement);
             self.verified.push(VerifiedStatement {
                 statement,
+                is_timely: timely_owners == ReplicaMask::ALL,
                 is_logged,
             });
         }
@@ -148,7 +159,7 @@ impl Statements {
         let is_new_echo = is_echo(&arrival.statement);
         let (mut oldest_index, mut count) = (None, 0);
         for (index, held) in self.unverified.iter_mut().enumerate() {
-            if held.statement == arrival.statement {
+            if held.sender == arrival.sender && held.statement == arrival.statement {
                 held.timely_owners = held.timely_owners.union(arrival.timely_owners);
                 return;
             }
@@ -246,12 +257,12 @@ impl Statements {
         self.unverified.extract_if(.., select).collect()
     }
 
-    pub(crate) fn iter_verified(&self) -> impl Iterator<Item = &Arc<TickStatement>> {
+    pub(crate) fn iter_verified(&self) -> impl Iterator<Item = &Arc<TickStatement>> + Clone {
         self.verified.iter().map(|held| &held.statement)
     }
 
     /// Iterates over the verified statements, and those that came straight from their signers.
-    pub(crate) fn iter_authentic(&self) -> impl Iterator<Item = &Arc<TickStatement>> {
+    pub(crate) fn iter_authentic(&self) -> impl Iterator<Item = &Arc<TickStatement>> + Clone {
         let direct = (self.unverified.iter()).filter(|held| held.sender == held.statement.signer);
         (self.iter_verified()).chain(direct.map(|held| &held.statement))
     }

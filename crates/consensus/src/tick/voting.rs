@@ -33,7 +33,7 @@ impl Tick {
             }
             let voted_ballots = progress.voted_ballots;
             for ballot in ballots.filter(|ballot| voted_ballots >> ballot & 1 == 0) {
-                let is_yes = self.is_yes_safe(context.role, owner, ballot)
+                let is_yes = self.is_yes_safe(owner, ballot)
                     && (decision.is_some() || self.is_yes_timely(context, owner, ballot));
                 let timeout_at = self.get_timeout(context.hop_bound, owner, ballot);
                 if is_yes || (decision.is_none() && timeout_at.is_some_and(|at| context.is_due(at)))
@@ -78,12 +78,12 @@ impl Tick {
         }
     }
 
-    /// A quorum of yes votes shares a correct replica with the first notarization, which logs the
-    /// set before it votes. After a restart that replica may have lost the set, so it must hold it.
-    fn is_yes_safe(&self, role: Role, owner: ReplicaId, ballot: Ballot) -> bool {
-        let may_lack_set = role == Role::Participant || !proposes_inclusion(ballot);
-        self.statements.get_instance(owner).has_evidence(ballot)
-            && (may_lack_set || self.find_missing_set(owner).is_none())
+    /// A vote to include is logged with the set, so a decided set is on 3 correct disks, and a
+    /// correct replica whose vote prevents a rejection can always supply it.
+    fn is_yes_safe(&self, owner: ReplicaId, ballot: Ballot) -> bool {
+        let instance = self.statements.get_instance(owner);
+        let set = (instance.get_notarized()).and_then(|digest| self.sets.find_set(owner, digest));
+        instance.has_evidence(ballot) && (set.is_some() || !proposes_inclusion(ballot))
     }
 
     fn is_yes_timely(&self, context: &Context<'_>, owner: ReplicaId, ballot: Ballot) -> bool {
