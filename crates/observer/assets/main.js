@@ -139,7 +139,7 @@ function updateAge() {
 
   let cause = "The observer receives no new batches, or is behind.";
   if (isDisconnected) cause = "The observer does not respond.";
-  else if (state.error) cause = `The observer cannot execute: ${state.error}`;
+  else if (state.error) cause = `The observer cannot continue: ${state.error}`;
   else if (margin < 0) cause = "The cluster has no quorum, or the observer cannot reach it.";
   if (state.railway) {
     updateBadge("age", isStale ? "critical" : "good", isStale ? `Stale · ${formatDuration(ageMs)} old` : `Live · ${(ageMs / 1000).toFixed(1)} s old`);

@@ -113,6 +113,10 @@ export function updateCluster(state) {
   updatePanel("audit",
     createHeading("Audit log", audit.gap_count ? `Gaps: ${audit.gap_count}` : "No gaps", audit.gap_count ? "critical" : "muted"),
     createElement("p", "muted", audit.first_batch ? `${formatCount(Math.ceil(audit.byte_count / 2 ** 20))} MiB since ${start}` : "Empty"),
+    ...[
+      audit.is_space_low && "The log is running out of space",
+      audit.are_labels_disputed && "Batch times disagree with the observer's clock",
+    ].filter(Boolean).map((alarm) => createElement("p", "critical", alarm)),
     ...audit.gaps.slice(-3).map((gap) =>
       createElement("p", "critical", `${formatCount(gap.last_height - gap.first_height + 1)} batches missing up to ${formatTime(gap.to_time_ms)}`)),
     createElement("p", "muted", `Cluster ${state.cluster_id.slice(0, 8)}, epoch ${state.epoch}, height ${formatCount(state.railway?.height ?? 0)}`));
