@@ -272,6 +272,16 @@ fn an_edited_public_key_is_refused_and_public_files_are_separate_copies() {
             .exists()
     });
     drop(observer);
+    // Damage is repaired, and the keys are then pinned again.
+    let data_directory = cluster.get_replica_path(0, "data");
+    let pin_path = data_directory.join("public-keys-0.toml");
+    let original = fs::read(&pin_path).unwrap();
+    for index in 0..original.len() {
+        let mut damaged = original.clone();
+        damaged[index] ^= 1;
+        fs::write(&pin_path, damaged).unwrap();
+        cluster.config.pin_public_keys(&data_directory).unwrap();
+    }
     let mut edited = cluster.config.clone();
     edited.replicas[3].public_key = SigningKey::from_seed([3; 32]).public_key();
     for path in [

@@ -2,18 +2,36 @@
 //! verify under no single file.
 
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use vumara_protocol::{PublicKey, REPLICA_COUNT};
+use vumara_protocol::{Digest, HashDomain, PublicKey, REPLICA_COUNT};
 
-use crate::{ClusterConfig, ConfigError, FormatVersion, Visibility, read_toml, write_toml};
+use crate::{ClusterConfig, ConfigError, FormatVersion, Visibility, write_toml};
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct PinnedKeys {
     format_version: FormatVersion,
     public_keys: [PublicKey; REPLICA_COUNT],
+    /// Tells a damaged file from an edited cluster file.
+    checksum: Digest,
+}
+
+fn compute_checksum(public_keys: &[PublicKey; REPLICA_COUNT]) -> Digest {
+    HashDomain::new("vumara pinned keys").hash_bytes(public_keys.map(|key| key.0).as_flattened())
+}
+
+/// A damaged file counts as missing, so that a replica recovers from it as from a lost disk.
+fn read_pinned_keys(path: &Path) -> Result<Option<PinnedKeys>, ConfigError> {
+    match fs::read(path) {
+        Ok(bytes) => Ok(toml::from_slice::<PinnedKeys>(&bytes)
+            .ok()
+            .filter(|pinned| pinned.checksum == compute_checksum(&pinned.public_keys))),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(ConfigError::new(path, error)),
+    }
 }
 
 impl ClusterConfig {
@@ -22,7 +40,7 @@ impl ClusterConfig {
     pub fn pin_public_keys(&self, directory: &Path) -> Result<(), ConfigError> {
         let path = directory.join(format!("public-keys-{}.toml", self.epoch));
         let public_keys = self.get_public_keys();
-        if !path.exists() {
+        let Some(pinned) = read_pinned_keys(&path)? else {
             let temporary_path = path.with_extension("new");
             // Only an interrupted call leaves this file.
             _ = fs::remove_file(&temporary_path);
@@ -32,13 +50,13 @@ impl ClusterConfig {
                 &PinnedKeys {
                     format_version: FormatVersion,
                     public_keys,
+                    checksum: compute_checksum(&public_keys),
                 },
             )?;
             return (fs::rename(&temporary_path, &path))
                 .and_then(|()| File::open(directory)?.sync_all())
                 .map_err(|error| ConfigError::new(&path, error));
-        }
-        let pinned: PinnedKeys = read_toml(&path, Visibility::Public)?;
+        };
         let Some(index) =
             (0..REPLICA_COUNT).find(|&index| pinned.public_keys[index] != public_keys[index])
         else {
