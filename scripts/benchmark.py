@@ -45,6 +45,14 @@ def format_faults(fault: str, duration_s: float) -> str:
     return f'[[faults]]\nkind = "{fault}"\nreplicas = [0, 1]\n{start}{end}' if fault else ""
 
 
+def format_ordering(replica: dict[str, Any]) -> list[str]:
+    node = (replica["last_status"] or {}).get("node", {})
+    if "split_tick_count" not in node:
+        return []
+    excluded_count = sum(peer["excluded_set_count"] for peer in node["peers"][2:])
+    return [f"split={node['split_tick_count']}", f"excluded={excluded_count}"]
+
+
 def summarize_report(report: dict[str, Any]) -> str:
     requests, reports, replicas = report["requests"], report["reports"], report["replicas"]
     cpu_s = max(replica["cpu_s"] for replica in replicas[2:])
@@ -57,6 +65,7 @@ def summarize_report(report: dict[str, Any]) -> str:
             f"cores={cpu_s / report['duration_s']:.2f}",
             f"us={cpu_s * 1e6 / (requests['offered'] + reports['offered']):.2f}",
             f"MiB={max(replica['peak_rss_bytes'] for replica in replicas) >> 20}",
+            *format_ordering(replicas[-1]),
             *([f"catch_up={max(catch_ups_ms):.0f}"] if catch_ups_ms else []),
             *(["VIOLATION"] if report["violations"] else []),
             *(f"INVALID({reason[:32]})" for reason in report["invalid_reasons"][:1]),

@@ -280,6 +280,7 @@ impl Mutator {
             Message::StartAnswer { nonce, .. } => {
                 let statements = self.observed.iter().filter(|held| held.signer == recipient);
                 Message::StartAnswer {
+                    last_echo: None,
                     nonce: *nonce,
                     last_vote: statements.choose(random).cloned(),
                 }
