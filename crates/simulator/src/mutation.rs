@@ -281,7 +281,8 @@ impl Mutator {
                 let statements = self.observed.iter().filter(|held| held.signer == recipient);
                 Message::StartAnswer {
                     nonce: *nonce,
-                    last_vote: statements.choose(random).cloned(),
+                    last_vote: statements.clone().choose(random).cloned(),
+                    last_echo: statements.choose(random).cloned(),
                 }
             }
             Message::Request(Request::Ancestors { batch, min_height }) => {
