@@ -19,7 +19,8 @@ use smallvec::SmallVec;
 use statements::{Arrival, Statements};
 use std::sync::Arc;
 use vumara_protocol::{
-    AGREEMENT_QUORUM, Claim, Digest, Identity, REPLICA_COUNT, ReplicaId, ReplicaMask, TickStatement,
+    AGREEMENT_QUORUM, Ballot, Claim, Digest, Identity, REPLICA_COUNT, ReplicaId, ReplicaMask,
+    TickStatement,
 };
 
 /// What a replica may sign about a tick.
@@ -67,6 +68,8 @@ struct Progress {
     entered_at: SmallVec<[Micros; 2]>,
     is_notarization_relayed: bool,
     requested_digest: Option<Digest>,
+    /// The last ballot in which it asked the yes voters for the set.
+    set_request_ballot: Ballot,
     /// The peers that were sent the proof of the decision.
     informed_peers: ReplicaMask,
 }
@@ -215,6 +218,7 @@ impl Tick {
         context.forgers = context.forgers.union(forgers);
         self.relay_notarizations(context);
         self.request_missing_sets(context);
+        self.request_logged_sets(context);
         self.cast_votes(context);
         self.forward_decisions(context);
     }

@@ -153,6 +153,30 @@ impl Tick {
         );
     }
 
+    /// After ballot 1, asks the 3 nearest replicas that voted to include a missing set, once per
+    /// ballot. They have logged it, while its echoers may have lost it in a restart.
+    pub(super) fn request_logged_sets(&mut self, context: &mut Context<'_>) {
+        for owner in ReplicaId::all() {
+            let instance = self.statements.get_instance(owner);
+            let ballot = instance.get_current_ballot();
+            if ballot > 1
+                && instance.get_decision().is_none()
+                && let Some(digest) = self.find_missing_set(owner)
+                && std::mem::replace(&mut self.progress[owner.index()].set_request_ballot, ballot)
+                    < ballot
+            {
+                let tallies = (1..=ballot)
+                    .step_by(2)
+                    .map(|ballot| instance.get_tally(ballot));
+                let holders: ReplicaMask = tallies.flat_map(|tally| tally.yes.iter()).collect();
+                let sources = (context.nearest_peers.iter().copied())
+                    .filter(|peer| holders.contains(*peer))
+                    .take(MATCH_QUORUM);
+                self.request_set(sources.collect(), owner, digest, context.outbox);
+            }
+        }
+    }
+
     /// Describes what this replica holds, and asks one of `sources` for each missing set. The
     /// choice rotates with `attempt`.
     pub(crate) fn request_repair(
@@ -195,7 +219,12 @@ impl Tick {
             outbox.send_message(recipient, Message::Set(set.clone()));
         }
         self.send_statements(recipient, outbox, |held| match held.claim {
-            Claim::Abstain => held.signer == self.own && !request.echo_senders.contains(self.own),
+            Claim::Abstain => {
+                let awaited = request
+                    .unheard_owners
+                    .union(request.echo_senders.complement());
+                held.signer == self.own && awaited.contains(self.own)
+            }
             Claim::Echo(_)
                 if held.signer == self.own && !request.echo_senders.contains(self.own) =>
             {
