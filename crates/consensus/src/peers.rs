@@ -2,7 +2,9 @@
 
 use crate::clocks::WallClock;
 use crate::message::Heartbeat;
-use crate::timing::{IGNORE_DURATION, MAX_HOP_BOUND, ROUND_TRIP_SAMPLE_COUNT, SILENCE_TIMEOUT};
+use crate::timing::{
+    HEARTBEAT_INTERVAL, IGNORE_DURATION, MAX_HOP_BOUND, ROUND_TRIP_SAMPLE_COUNT, SILENCE_TIMEOUT,
+};
 use crate::token_bucket::TokenBucket;
 use crate::{MILLISECOND, Micros, SECOND, Settings};
 use std::collections::VecDeque;
@@ -75,7 +77,12 @@ impl Peer {
 
     pub(crate) fn record_heartbeat(&mut self, now: Micros, heartbeat: Heartbeat) {
         if (1..=now).contains(&heartbeat.returned_at) {
-            if self.round_trips.len() == ROUND_TRIP_SAMPLE_COUNT {
+            // A backlog that arrives at once gives one sample, because it shows a delay that has ended.
+            let is_in_burst = (self.heartbeat.as_ref())
+                .is_some_and(|(arrived_at, _)| now < arrived_at + HEARTBEAT_INTERVAL / 8);
+            if is_in_burst {
+                self.round_trips.pop_back();
+            } else if self.round_trips.len() == ROUND_TRIP_SAMPLE_COUNT {
                 self.round_trips.pop_front();
             }
             (self.round_trips).push_back((now - heartbeat.returned_at).min(2 * MAX_HOP_BOUND));

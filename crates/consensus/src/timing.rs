@@ -69,7 +69,13 @@ pub fn compute_stall_timeout(hop_bound: Micros) -> Micros {
 }
 
 /// How long a replica waits for evidence in `ballot`, from 2 on. Ballots 2 and 3 need one hop and
-/// the skew. Later ones have a coordinator, and their timeouts double until they exceed any delay.
+/// the skew. Later ones have a coordinator, and so need two hops. One of the first 3 coordinators is
+/// correct, and after them the timeouts double until they exceed any delay.
 pub fn compute_ballot_timeout(hop_bound: Micros, ballot: Ballot) -> Micros {
-    hop_bound << (ballot / 2).min(20)
+    let exponent = match ballot / 2 {
+        0 | 1 => 1,
+        2..=4 => 2,
+        pair_index => (pair_index - 2).min(20),
+    };
+    hop_bound << exponent
 }

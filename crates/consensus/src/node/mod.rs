@@ -35,7 +35,7 @@ struct Cursors {
     /// Whether the last applied tick counted no set.
     is_applied_tick_empty: bool,
     heartbeat_at: Micros,
-    repair_at: Micros,
+    repaired_at: Micros,
     repair_count: usize,
     split_tick_count: u64,
 }

@@ -190,10 +190,10 @@ impl Node {
     /// Asks all peers for what is missing of the ticks that are overdue.
     pub(super) fn repair_ticks(&mut self, now: Micros, live: &[ReplicaId]) {
         let interval = compute_repair_interval(self.clock.hop_bound);
-        if self.get_waiting_time(now) < interval || now < self.cursors.repair_at {
+        if self.get_waiting_time(now) < interval || now < self.cursors.repaired_at + interval {
             return;
         }
-        self.cursors.repair_at = now + interval;
+        self.cursors.repaired_at = now;
         self.cursors.repair_count += 1;
         let first_tick = self.ledger.get_applied_tick() + 1;
         let requests = (first_tick..first_tick + WINDOW_TICKS)
