@@ -21,6 +21,7 @@ impl Signer for HashKey {
     fn sign_message(&self, message: &[u8]) -> Signature {
         let mut bytes = [0; 64];
         bytes[..32].copy_from_slice(blake3::keyed_hash(&self.0, message).as_bytes());
+        bytes.copy_within(..32, 32);
         Signature(bytes)
     }
 }

@@ -282,7 +282,8 @@ impl Mutator {
                 Message::StartAnswer {
                     last_echo: None,
                     nonce: *nonce,
-                    last_vote: statements.choose(random).cloned(),
+                    last_vote: statements.clone().choose(random).cloned(),
+                    last_echo: statements.choose(random).cloned(),
                 }
             }
             Message::Request(Request::Ancestors { batch, min_height }) => {

@@ -9,7 +9,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use strum::{EnumIter, IntoEnumIterator};
-use vumara_adversary::peer::{FloodFault, Lateness, Lie, PeerFault, SetFault};
+use vumara_adversary::peer::{FloodFault, Lateness, Lie, PeerFault, SetFault, Strategy};
 use vumara_adversary::{Defect, ReplyFault};
 use vumara_protocol::{MATCH_QUORUM, MAX_FAULTY_COUNT, REPLICA_COUNT, ReplicaId, ReplicaMask};
 
@@ -225,7 +225,7 @@ impl Scheduler {
     }
 
     fn draw_byzantine_fault(&mut self) -> Fault {
-        let behaviour = match self.random.random_range(0..9) {
+        let behaviour = match self.random.random_range(0..12) {
             0 => Behaviour::Peer(PeerFault::Equivocate),
             1 => Behaviour::Peer(PeerFault::LateProposal(
                 self.draw_variant(Lateness::VARIANTS),
@@ -240,6 +240,12 @@ impl Scheduler {
                 bytes_per_s: FLOOD_BYTES_PER_S,
             }),
             6 => Behaviour::Replies(self.choose(ReplyFault::VARIANTS).1),
+            7..10 => {
+                let mutate = |strategy: Strategy, _| strategy.mutate(&mut self.random);
+                Behaviour::Peer(PeerFault::Adaptive(
+                    (0..10).fold(Strategy::BEST_KNOWN, mutate),
+                ))
+            }
             _ => Behaviour::Peer(PeerFault::LyingStateTransfer(
                 self.draw_variant(Lie::VARIANTS),
             )),

@@ -65,13 +65,12 @@ impl Behaviour {
         match self {
             Self::Peer(PeerFault::Equivocate) => Effect::Equivocate,
             Self::Peer(PeerFault::LateProposal(_)) => Effect::LateProposal,
-            Self::Peer(PeerFault::PartialProposal | PeerFault::Adaptive(_)) => {
-                Effect::PartialProposal
-            }
+            Self::Peer(PeerFault::PartialProposal) => Effect::PartialProposal,
             Self::Peer(PeerFault::FalseInputSets(_)) => Effect::FalseInputSets,
             Self::Peer(PeerFault::WithheldVotes) => Effect::WithheldVotes,
             Self::Peer(PeerFault::LyingStateTransfer(_)) => Effect::LyingStateTransfer,
             Self::Peer(PeerFault::Flood { .. }) => Effect::Flood,
+            Self::Peer(PeerFault::Adaptive(_)) => Effect::Adaptive,
             Self::Replies(_) => Effect::WrongReplies,
         }
     }

@@ -87,27 +87,29 @@ impl World {
             self.add_violation(Check::VoteDurability, message);
         }
         if reservation.is_history_lost && !previous.is_history_lost {
-            if *self.safety.get_damage(replica) == Some(Damage::Rollback) {
+            if let Some(damage @ Damage::Rollback) = self.safety.get_damage(replica) {
+                *damage = Damage::CorruptLog;
                 return self.count_effect(Effect::OldDiskExposed);
             }
             let message = format!("replica={replica} takes its intact log to be old");
             self.add_violation(Check::FalseAccusation, message);
         }
+        self.check_recovery(replica);
     }
 
-    /// Records that `replica` has passed the start-up rule, and so has recovered from any damage.
-    pub(crate) fn record_voting(&mut self, replica: ReplicaId) {
+    /// Ends the damage of `replica` once its log is complete for every tick that it may still need.
+    fn check_recovery(&mut self, replica: ReplicaId) {
         let signer = &mut self.signing.signers[replica.index()];
-        let is_recoverable = !signer.reservation.is_history_lost;
-        let nonce_tick = self.signing.nonce_ticks.get(&signer.nonce);
-        let base_tick = signer.reservation.base.view;
-        if is_recoverable
-            && nonce_tick.is_some_and(|tick| base_tick >= tick + WINDOW_TICKS)
-            && std::mem::take(&mut signer.is_starting)
-        {
-            *self.safety.get_damage(replica) = None;
-            self.count_effect(Effect::RejoinByNonce);
+        let (reservation, base_tick) = (signer.reservation, signer.reservation.base.view);
+        if reservation.is_history_lost || base_tick < reservation.floor_tick {
+            return;
         }
+        let nonce_tick = self.signing.nonce_ticks.get(&signer.nonce);
+        let has_rejoined = nonce_tick.is_some_and(|tick| base_tick >= tick + WINDOW_TICKS)
+            && std::mem::take(&mut signer.is_starting);
+        (self.safety.get_damage(replica))
+            .take_if(|damage| has_rejoined || matches!(damage, Damage::Wipe | Damage::CorruptLog));
+        (self.report).count_effects(Effect::RejoinByNonce, has_rejoined.into());
     }
 
     /// A process that signs within one window of its nonce has resumed from its log.
