@@ -20,6 +20,10 @@ The options below were compared by reasoning. Only the chosen ones were built.
 A batch's parent is 56 of the 92 bytes of an empty batch, and follows from the previous batch. Archive and audit records omit it, which
 at 500 batches a second saves 2.4 GB a day by arithmetic.
 
+With `vumara dev` (4,000 trains, 60,000 sensors, about 70 batches a second, a development build on a busy machine, one run), the
+archive and the audit log each grew by 0.27 MB/s over 50 s, which is 1 GB an hour against a default budget of 2.2 GiB. A new observer
+that started after 70 s fetched the 21 MB since genesis within about 1 s. A gap of a whole hour was not run.
+
 ## Authentication
 
 Observer keys derive from the master secrets as device keys do, so an existing cluster issues them without touching its replicas. TLS
