@@ -280,7 +280,6 @@ impl Mutator {
             Message::StartAnswer { nonce, .. } => {
                 let statements = self.observed.iter().filter(|held| held.signer == recipient);
                 Message::StartAnswer {
-                    last_echo: None,
                     nonce: *nonce,
                     last_vote: statements.clone().choose(random).cloned(),
                     last_echo: statements.choose(random).cloned(),
