@@ -17,7 +17,7 @@ mod outbox;
 mod peers;
 mod pool;
 mod replay;
-mod reservation;
+pub mod reservation;
 mod settings;
 mod status;
 #[cfg(test)]
@@ -36,6 +36,7 @@ pub use node::Node;
 pub use replay::replay_ticks;
 pub use settings::{Limits, MAX_SET_INPUTS, Settings};
 pub use status::{NodeStatus, PeerStatus, Phase};
+pub use tick::Role;
 
 const MILLISECOND: Micros = 1_000;
 const SECOND: Micros = 1_000_000;

@@ -3,31 +3,35 @@
 use std::process::ExitCode;
 use std::time::Instant;
 
-use clap::Parser;
-use vumara_model_check::{AgreementModel, Bounds};
+use clap::{Parser, Subcommand};
+use vumara_model_check::{InstanceModel, RestartModel, check_model};
+
+#[derive(Subcommand)]
+enum Check {
+    /// The agreement on one set, among 5 correct and 2 Byzantine replicas
+    Instance(InstanceModel),
+    /// What one replica signs across restarts and disk faults
+    Restart(RestartModel),
+}
 
 #[derive(Parser)]
 struct Arguments {
-    #[command(flatten)]
-    bounds: Bounds,
+    #[command(subcommand)]
+    check: Check,
     /// The threads that visit states
-    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..))]
+    #[arg(long, global = true, default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..))]
     thread_count: u8,
 }
 
 fn main() -> ExitCode {
-    let Arguments {
-        bounds,
-        thread_count,
-    } = Arguments::parse();
-    let started = Instant::now();
-    let result = AgreementModel::check_bounds(bounds, thread_count.into());
-    println!(
-        "{bounds:?}: cluster_state_count={} replica_state_count={} elapsed={:.1?}",
-        result.cluster_state_count,
-        result.replica_state_count,
-        started.elapsed()
-    );
+    let arguments = Arguments::parse();
+    let started_at = Instant::now();
+    let result = match arguments.check {
+        Check::Instance(model) => check_model(model, arguments.thread_count.into()),
+        Check::Restart(model) => check_model(model, arguments.thread_count.into()),
+    };
+    let (state_count, elapsed) = (result.state_count, started_at.elapsed());
+    println!("state_count={state_count} elapsed={elapsed:.1?}");
     for (property, steps) in &result.counterexamples {
         println!("violated: {property}\n  {}", steps.join("\n  "));
     }

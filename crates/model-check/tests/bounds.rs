@@ -1,95 +1,114 @@
-//! The small bounds, and the seeded defects.
+//! The bounds that fit into a test run, and each seeded defect.
 
+use std::fmt::Debug;
+use std::hash::Hash;
+
+use stateright::{Checker, HasDiscoveries, Model};
 use vumara_model_check::{
-    AgreementModel, Bounds, CONFLICTING_FINAL_BATCHES, CheckResult, Defect, Faults,
+    CheckResult, DiskFaults, InstanceDefect, InstanceModel, Owner, RestartDefect, RestartModel,
+    check_model,
 };
 
-fn check_bounds(view_count: u8, faults: Faults, defect: Option<Defect>) -> CheckResult {
-    let bounds = Bounds {
-        view_count,
+const THREAD_COUNT: usize = 2;
+const AGREEMENT: &str = "all decisions agree";
+const UNIQUENESS: &str = "at most one set is notarized";
+const DURABILITY: &str = "an included set is notarized and on a correct disk";
+const PROGRESS: &str = "the correct replicas alone can decide";
+
+fn create_restart_model(faults: DiskFaults, defect: Option<RestartDefect>) -> RestartModel {
+    RestartModel {
+        tick_count: 3,
+        window_ticks: 1,
         faults,
-        disk_failure_count: 1,
         defect,
-    };
-    AgreementModel::check_bounds(bounds, 1)
+    }
 }
 
-#[track_caller]
-fn assert_safe(view_count: u8, faults: Faults) {
-    let result = check_bounds(view_count, faults, None);
+fn assert_passed(result: CheckResult) {
     assert!(
         result.counterexamples.is_empty() && result.unreached.is_empty(),
         "{result:#?}"
     );
 }
 
-#[track_caller]
-fn assert_violated(faults: Faults, defect: Option<Defect>, property: &str) {
-    let result = check_bounds(2, faults, defect);
-    assert!(result.counterexamples.contains_key(property), "{result:#?}");
+/// A defect may violate other properties first, so the search continues until `property` fails.
+fn assert_violated<M>(model: M, property: &'static str)
+where
+    M: Model + Copy + Debug + Send + Sync + 'static,
+    M::State: Hash + Send + Sync + Clone + PartialEq,
+    M::Action: Clone + PartialEq,
+{
+    let checker = model
+        .checker()
+        .finish_when(HasDiscoveries::AnyOf([property].into()));
+    let path = checker.spawn_bfs().join().discovery(property);
+    assert!(path.is_some(), "property={property:?} holds in {model:?}");
 }
 
 #[test]
-fn three_views_are_safe_with_any_number_of_crashes() {
-    assert_safe(3, Faults::Crashes);
+fn an_instance_is_safe_and_never_stuck() {
+    for owner in [Owner::Correct, Owner::Faulty] {
+        let model = InstanceModel {
+            ballot_count: 3,
+            owner,
+            defect: None,
+        };
+        assert_passed(check_model(model, THREAD_COUNT));
+    }
 }
 
 #[test]
-fn two_views_are_safe_with_lost_logs() {
-    assert_safe(2, Faults::LostLogs);
+fn each_defect_of_agreement_is_found() {
+    use InstanceDefect::*;
+    for (defect, ballot_count, owner, expected) in [
+        (QuorumOfFour, 2, Owner::Faulty, AGREEMENT),
+        (ThreeEchoes, 2, Owner::Faulty, UNIQUENESS),
+        (FourAbsentEchoes, 2, Owner::Correct, AGREEMENT),
+        (YesWithoutRejection, 2, Owner::Faulty, AGREEMENT),
+        (YesAfterOneRejection, 4, Owner::Correct, AGREEMENT),
+        (YesWithoutNotarization, 2, Owner::Faulty, DURABILITY),
+        (YesWithoutSet, 2, Owner::Faulty, PROGRESS),
+        (SetNotLogged, 2, Owner::Faulty, DURABILITY),
+        (VoteBeforeSync, 2, Owner::Correct, AGREEMENT),
+        (EchoAfterRestart, 2, Owner::Faulty, UNIQUENESS),
+    ] {
+        let defect = Some(defect);
+        assert_violated(
+            InstanceModel {
+                ballot_count,
+                owner,
+                defect,
+            },
+            expected,
+        );
+    }
 }
 
 #[test]
-fn two_views_are_safe_with_old_logs_that_a_peer_exposes() {
-    assert_safe(2, Faults::OldLogs);
+fn no_restart_or_exposed_disk_fault_makes_a_replica_sign_twice() {
+    for faults in [DiskFaults::None, DiskFaults::Lost, DiskFaults::Old] {
+        assert_passed(check_model(
+            create_restart_model(faults, None),
+            THREAD_COUNT,
+        ));
+    }
 }
 
 #[test]
-fn an_old_log_that_no_peer_exposes_is_a_third_fault() {
-    assert_violated(Faults::UnexposedOldLogs, None, CONFLICTING_FINAL_BATCHES);
-}
-
-#[test]
-fn a_quorum_of_4_is_found() {
-    assert_violated(
-        Faults::None,
-        Some(Defect::QuorumOfFour),
-        CONFLICTING_FINAL_BATCHES,
-    );
-}
-
-#[test]
-fn finalize_after_nullify_is_found() {
-    assert_violated(
-        Faults::None,
-        Some(Defect::FinalizeAfterNullify),
-        CONFLICTING_FINAL_BATCHES,
-    );
-}
-
-#[test]
-fn a_vote_sent_before_its_sync_is_found() {
-    assert_violated(
-        Faults::Crashes,
-        Some(Defect::VoteBeforeSync),
-        CONFLICTING_FINAL_BATCHES,
-    );
-}
-
-#[test]
-fn voting_at_once_after_a_lost_log_is_found() {
-    assert_violated(
-        Faults::LostLogs,
-        Some(Defect::VoteAfterLostLog),
-        CONFLICTING_FINAL_BATCHES,
-    );
-}
-
-#[test]
-fn a_stale_nonce_is_found() {
-    assert_violated(
-        Faults::LostLogs,
-        Some(Defect::StaleNonce),
-        "a finalized view is not nullified",
-    );
+fn each_defect_of_the_start_up_rule_is_found() {
+    use RestartDefect::*;
+    for (defect, faults) in [
+        (Some(EchoAboveHorizon), DiskFaults::None),
+        (Some(HorizonAboveWindow), DiskFaults::Lost),
+        (Some(EarlyRejoin), DiskFaults::Lost),
+        (Some(StaleNonce), DiskFaults::Lost),
+        (Some(LostLogAsEmpty), DiskFaults::Lost),
+        (Some(NoEchoInAnswer), DiskFaults::Old),
+        (None, DiskFaults::UnexposedOld),
+    ] {
+        assert_violated(
+            create_restart_model(faults, defect),
+            "nothing is signed twice",
+        );
+    }
 }

@@ -22,7 +22,7 @@ use vumara_protocol::{
 const HORIZON_STEP_TICKS: u64 = WINDOW_TICKS / 8;
 
 /// What a process collects until it no longer depends on its earlier ones.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Startup {
     nonce: u64,
     /// The signatures of the votes in the log.
@@ -33,13 +33,17 @@ struct Startup {
 }
 
 impl Startup {
+    /// An unlogged statement far ahead is from a faulty predecessor, or shows a much older disk.
+    /// Only catching up tells which, so until then its answer does not count.
     fn has_answer_quorum(&self) -> bool {
-        self.answered_peers.len() >= AGREEMENT_QUORUM - 1
+        let is_settled = |peer: &ReplicaId| self.unlogged_ticks[peer.index()].is_none();
+        self.answered_peers.iter().filter(is_settled).count() >= AGREEMENT_QUORUM - 1
     }
 }
 
-#[derive(Debug)]
-pub(crate) struct Participation {
+/// One process's progress under the start-up rule.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Participation {
     /// As last appended to the log, or about to be.
     record: Reservation,
     has_unlogged_change: bool,
@@ -53,7 +57,8 @@ pub(crate) struct Participation {
 }
 
 impl Participation {
-    pub(crate) fn new(record: Reservation, nonce: u64, logged_votes: &[Signature]) -> Self {
+    /// Starts from the log's last `record`, and the signatures of its own statements.
+    pub fn new(record: Reservation, nonce: u64, logged_votes: &[Signature]) -> Self {
         Self {
             record,
             has_unlogged_change: false,
@@ -69,7 +74,8 @@ impl Participation {
         }
     }
 
-    pub(crate) fn get_role(&self, tick: u64) -> Role {
+    /// Returns what the process may sign about `tick`.
+    pub fn get_role(&self, tick: u64) -> Role {
         if tick <= self.record.floor_tick.max(self.record.base.view) || tick > self.durable_horizon
         {
             Role::Observer
@@ -118,7 +124,7 @@ impl Participation {
     }
 
     /// Returns whether `statement`, if it is this replica's, would show that the log is old.
-    pub(crate) fn is_unlogged(&self, statement: &TickStatement) -> bool {
+    pub fn is_unlogged(&self, statement: &TickStatement) -> bool {
         let is_logged = match (&statement.claim, &self.startup) {
             (_, None) => true,
             (Claim::Votes { .. }, Some(startup)) => {
@@ -132,7 +138,7 @@ impl Participation {
     }
 
     /// Records the answer of `peer`, with the tick of a valid vote that [`Self::is_unlogged`].
-    pub(crate) fn record_answer(&mut self, peer: ReplicaId, unlogged_tick: Option<u64>) {
+    pub fn record_answer(&mut self, peer: ReplicaId, unlogged_tick: Option<u64>) {
         if let Some(startup) = &mut self.startup {
             startup.answered_peers.insert(peer);
             startup.unlogged_ticks[peer.index()] = unlogged_tick;
@@ -145,7 +151,7 @@ impl Participation {
 
     /// Records that `tick` includes the nonce. It counts once 4 peers have answered, because this
     /// process's votes will replace those that show an old disk.
-    pub(crate) fn rejoin_after(&mut self, tick: u64) {
+    pub fn rejoin_after(&mut self, tick: u64) {
         if self
             .startup
             .as_ref()
@@ -155,9 +161,9 @@ impl Participation {
         }
     }
 
-    /// Applies the start-up rule, and returns whether the replica has just resumed. No correct
-    /// process has voted above `plausible_tick`, so such a vote says nothing about the disk.
-    pub(crate) fn advance_startup(
+    /// Applies the start-up rule, and returns whether the replica has just resumed. A statement
+    /// above `plausible_tick` is not yet taken as evidence of an old disk.
+    pub fn advance_startup(
         &mut self,
         applied_tick: u64,
         plausible_tick: u64,
@@ -197,7 +203,7 @@ impl Participation {
 
     /// Returns the record to make durable, with its horizon raised to `limit`, if that is due. It
     /// is free if `has_sync`, and urgent if `expected_tick` is above the horizon.
-    pub(crate) fn take_record(
+    pub fn take_record(
         &mut self,
         limit: u64,
         expected_tick: u64,
@@ -218,7 +224,8 @@ impl Participation {
         self.record
     }
 
-    pub(crate) fn record_durable_horizon(&mut self, horizon: u64) {
+    /// Records that a record with `horizon` is synced.
+    pub fn record_durable_horizon(&mut self, horizon: u64) {
         assert!(
             horizon >= self.durable_horizon,
             "horizon={horizon} was lowered"

@@ -40,7 +40,8 @@ fn process_resumes_only_when_it_is_needed_and_4_peers_found_nothing_unlogged() {
         (4, None, false, false),
         (3, None, true, false),
         (6, Some(150), true, false),
-        (4, Some(9_999), true, true),
+        (4, Some(9_999), true, false),
+        (5, Some(9_999), true, true),
     ] {
         let mut participation = start_process(LOGGED, answer_count, unlogged_tick);
         assert_eq!(participation.advance_startup(100, 400, is_needed), expected);

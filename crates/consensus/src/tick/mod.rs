@@ -25,7 +25,7 @@ use vumara_protocol::{
 
 /// What a replica may sign about a tick.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Role {
+pub enum Role {
     /// Nothing.
     Observer,
     /// Only votes and an abstention, because an earlier process may have sent a set and an echo.
