@@ -18,7 +18,7 @@ ANSWER_HEADER = struct.Struct("<I32sBIQQI")
 
 
 def hash_input(fields: tuple[int, ...], payload: bytes) -> bytes:
-    """`fields` are the device, generation, kind, value, session, sequence and timestamp."""
+    """`fields` are those of the input's header, in order."""
     return blake3(INPUT_HEADER.pack(*fields) + payload, key=INPUT_KEY).digest()
 
 

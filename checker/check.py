@@ -51,7 +51,7 @@ def check_history(
         ),
     )
 
-    holdings, detections = Holdings(order, effects, report), DetectionClaims()
+    holdings, detections = Holdings(effects, report), DetectionClaims()
     for device, own_operations in groupby(operations, lambda operation: operation.device):
         if device < header.first_dispatcher:
             checker = TrainChecker(

@@ -8,7 +8,10 @@ from .encoding import CLEAR, OCCUPIED, UNKNOWN
 from .model import INFINITY, MAX_HEIGHT, RANK_BITS, Integers, Kind, Mask, Operation, Report
 from .order import Order
 
-COLUMN_COUNT = 8
+COLUMN_COUNT = 9
+CLEAR_AFTER_OCCUPIED = 3
+# The most by which the logical time of the rules can outrun real time.
+MAX_LOGICAL_LEAD_MS = 2000
 # Bounds the memory of the temporary columns.
 SLICE_ROW_COUNT = 1 << 20
 DETECTION_NAMES = ("Clear", "Occupied", "Unknown")
@@ -25,18 +28,17 @@ class DetectionClaims:
         self.add_dated_claim(operation, block, allowed, 0, INFINITY)
 
     def add_dated_claim(
-        self, operation: Operation, block: int, allowed: int, min_date_ms: int, max_date_ms: int
+        self, operation: Operation, block: int, allowed: int, min_height: int, max_height: int
     ) -> None:
-        """A clear report fits only if its date is within the inclusive bounds."""
-        height, time_ms = operation.earliest >> RANK_BITS, operation.batch_time_ms
-        if operation.kind:
-            judged_ms = max(operation.timestamp_ms, time_ms)
-        else:
-            # A session opening precedes the reports of its batch.
-            height, judged_ms = height - 1, time_ms
-        self.rows.extend(
-            (operation.device, block, height, time_ms, judged_ms, allowed, min_date_ms, max_date_ms)
-        )
+        """A clear report fits only if its reference height is within the inclusive bounds."""
+        # Two phases per batch: its requests, and the opens that precede the next batch's reports.
+        is_open = operation.kind == Kind.OPEN
+        phase = 2 * (operation.earliest >> RANK_BITS) - is_open
+        fresh_height = INFINITY if is_open else operation.reference_height
+        self.rows.extend((
+            operation.device, block, phase, fresh_height, operation.sent_from_us,
+            operation.decided_by_us, allowed, min_height, max_height,
+        ))  # fmt: skip
 
     def __len__(self) -> int:
         return len(self.rows) // COLUMN_COUNT
@@ -53,9 +55,11 @@ class SensorReports:
         # Sentinels at both ends belong to no block.
         self.block = np.pad(inputs.device[rows], 1, constant_values=-1)
         self.state = np.pad(inputs.value[rows] & 3, 1)
-        self.timestamp_ms = np.pad(inputs.timestamp_ms[rows], 1)
+        self.reference_height = np.pad(inputs.reference_height[rows], 1)
         self.height = np.pad(order.earliest_height[rows], 1)
-        self.min_time_ms = order.get_minimum_time(self.height)
+        uncertainty_us = order.history.clock_uncertainty_us[inputs.stream[rows]]
+        self.sent_by_us = np.pad(inputs.sent_us[rows] + uncertainty_us, 1)
+        self.dated_from_us = order.get_earliest_decision(self.reference_height + 1)
         self.is_acknowledged = np.pad(order.answer_row[rows] >= 0, 1, constant_values=True)
         self.acknowledged_rows = np.flatnonzero(self.is_acknowledged[:-1])
         keys = self.block * (MAX_HEIGHT + 1) + self.height
@@ -64,25 +68,30 @@ class SensorReports:
 
     def match_reports(self, rows: Integers, claims: Integers) -> Mask:
         """Returns whether each claim holds if the report in `rows` is the stored one."""
-        _, block, _, time_ms, judged_ms, allowed, min_date_ms, max_date_ms = claims
-        exists = self.block[rows] == block
-        is_occupied = exists & (self.state[rows] == OCCUPIED)
-        says_clear = exists & (self.state[rows] == CLEAR)
-        timestamp_ms, min_time_ms = self.timestamp_ms[rows], self.min_time_ms[rows]
-        max_time_ms = np.where(self.is_acknowledged[rows], min_time_ms, time_ms)
-        earliest_date_ms = np.minimum(timestamp_ms, min_time_ms)
-        latest_date_ms = np.minimum(timestamp_ms, max_time_ms)
-        fresh_date_ms = judged_ms - self.header.report_max_age_ms
-        lowest_date_ms = np.maximum(np.maximum(earliest_date_ms, fresh_date_ms), min_date_ms)
+        _, block, phase, fresh_height, sent_us, decided_us, allowed, min_height, max_height = claims
+        header, state, reference_height = self.header, self.state[rows], self.reference_height[rows]
+        exists, is_acknowledged = self.block[rows] == block, self.is_acknowledged[rows]
+        is_later_phase = phase > 2 * self.height[rows]
+        has_both_states = state == CLEAR_AFTER_OCCUPIED
+        is_occupied = exists & (
+            (state == OCCUPIED) | (has_both_states & ~(is_acknowledged & is_later_phase))
+        )
+        says_clear = exists & ((state == CLEAR) | (has_both_states & is_later_phase))
+        latest_height = np.where(is_acknowledged, self.height[rows], phase // 2)
         may_be_clear = (
             says_clear
-            & (timestamp_ms <= max_time_ms + self.header.report_max_lead_ms)
-            & (lowest_date_ms <= np.minimum(latest_date_ms, max_date_ms))
+            & (np.maximum(fresh_height, min_height) <= reference_height)
+            & (reference_height <= np.minimum(latest_height - 1, max_height))
+            # The promise in real time, which holds whatever the heights say.
+            & (sent_us - self.sent_by_us[rows] <= 1000 * header.report_max_age_ms)
         )
-        may_be_unknown = ~is_occupied & (
-            ~says_clear
-            | (timestamp_ms > min_time_ms + self.header.report_max_lead_ms)
-            | (earliest_date_ms < fresh_date_ms)
+        expiry_ms = max(
+            header.report_max_age_ms - MAX_LOGICAL_LEAD_MS, 2 * header.report_interval_ms
+        )
+        may_have_expired = decided_us - self.dated_from_us[rows] > 1000 * expiry_ms
+        is_unproven = (reference_height < fresh_height) | (reference_height >= self.height[rows])
+        may_be_unknown = (
+            ~exists | (state == UNKNOWN) | (says_clear & (is_unproven | may_have_expired))
         )
         detections = may_be_clear << CLEAR | is_occupied << OCCUPIED | may_be_unknown << UNKNOWN
         is_match: Mask = detections & allowed != 0
@@ -90,7 +99,7 @@ class SensorReports:
 
     def find_contradictions(self, claims: Integers) -> Integers:
         """Returns the claims that fit neither the newest acknowledged report nor a later one."""
-        block, height = claims[1], claims[2]
+        block, height = claims[1], claims[2] // 2
         indexes = np.searchsorted(
             self.acknowledged_keys, block * (MAX_HEIGHT + 1) + height, "right"
         )
@@ -115,13 +124,15 @@ def check_freshness(order: Order, detections: DetectionClaims, report: Report) -
     claims = np.frombuffer(detections.rows, np.int64).reshape(-1, COLUMN_COUNT)
 
     def describe_claim(row: int) -> str:
-        device, block, height, _, judged_ms, allowed, min_date_ms, max_date_ms = claims[row]
+        device, block, phase, fresh_height, sent_us, _, allowed, min_height, max_height = claims[
+            row
+        ]
         names = [name for bit, name in enumerate(DETECTION_NAMES) if allowed >> bit & 1]
-        is_dated = min_date_ms > 0 or max_date_ms < INFINITY
-        dates = f" with a date in {min_date_ms}..={max_date_ms}" if is_dated else ""
+        is_dated = min_height > 0 or max_height < INFINITY
+        dates = f" with a reference height in {min_height}..={max_height}" if is_dated else ""
         return (
-            f"device={device}: no report up to height={height} makes block={block} "
-            f"{' or '.join(names)}{dates} at judged_ms={judged_ms}"
+            f"device={device}: no report up to height={phase // 2} makes block={block} "
+            f"{' or '.join(names)}{dates} for reference_height={fresh_height} sent_us={sent_us}"
         )
 
     for start in range(0, len(claims), SLICE_ROW_COUNT):

@@ -1,6 +1,6 @@
 """Who held each block and when. Checks exclusion, and the obstacles that answers state or deny."""
 
-from bisect import bisect_left, bisect_right
+from bisect import bisect_left
 from collections import defaultdict
 from itertools import pairwise
 from typing import NamedTuple
@@ -9,7 +9,6 @@ from .commands import CommandEffects, check_lowest_value
 from .encoding import CLEAR, OCCUPIED, UNKNOWN, Variant
 from .freshness import DetectionClaims
 from .model import INFINITY, RANK_BITS, Operation, Report
-from .order import Order
 
 
 class Holding(NamedTuple):
@@ -30,17 +29,12 @@ class ObstacleClaim(NamedTuple):
 
 
 class Holdings:
-    def __init__(self, order: Order, effects: CommandEffects, report: Report) -> None:
+    def __init__(self, effects: CommandEffects, report: Report) -> None:
         self.effects = effects
         self.report = report
-        self.heights: list[int] = order.heights.tolist()
-        self.batch_times_ms: list[int] = order.batch_times_ms.tolist()
         self.certain: dict[int, list[Holding]] = defaultdict(list)
         self.possible: dict[int, list[Holding]] = defaultdict(list)
         self.claims: list[ObstacleClaim] = []
-
-    def get_minimum_time(self, position: int) -> int:
-        return self.batch_times_ms[bisect_right(self.heights, position >> RANK_BITS) - 1]
 
     def check_exclusion(self) -> None:
         for block, holdings in self.certain.items():
@@ -78,14 +72,14 @@ class Holdings:
             elif name == "Unknown":
                 detections.add_claim(operation, block, 1 << UNKNOWN)
             elif name == "AwaitingClear":
-                release_ms = self.find_latest_release_time(block, position)
-                detections.add_dated_claim(operation, block, 1 << CLEAR, 0, release_ms)
+                release_height = self.find_latest_release_height(block, position)
+                detections.add_dated_claim(operation, block, 1 << CLEAR, 0, release_height - 1)
             elif name is None:
                 train = operation.device - self.effects.header.sensor_count
                 has_permit = self.effects.is_permit_possible(train, block, position)
                 allowed = 1 << CLEAR | has_permit << UNKNOWN
-                min_date_ms = self.get_minimum_time(previous.end) + 1 if previous else 0
-                detections.add_dated_claim(operation, block, allowed, min_date_ms, INFINITY)
+                min_height = previous.end >> RANK_BITS if previous else 0
+                detections.add_dated_claim(operation, block, allowed, min_height, INFINITY)
 
     def check_holder(self, operation: Operation, block: int, holder: int) -> None:
         position = operation.earliest
@@ -96,8 +90,7 @@ class Holdings:
             message = f"train={holder} did not hold block={block}"
             self.report.add_violation("justification", f"{operation.describe()}: {message}")
 
-    def find_latest_release_time(self, block: int, position: int) -> int:
-        """Returns an upper bound of the block's last release time, or -1 if it had no holder."""
+    def find_latest_release_height(self, block: int, position: int) -> int:
+        """Returns an upper bound of the block's last release height, or 0 if it had no holder."""
         ends = [end for start, end, _ in self.possible.get(block, ()) if start < position]
-        # Every finite end is an answer's position, whose time is exact.
-        return self.get_minimum_time(min(max(ends), position)) if ends else -1
+        return min(max(ends), position) >> RANK_BITS if ends else 0

@@ -24,7 +24,7 @@ Promise = Literal[
 # A position in the total order is `height << RANK_BITS | rank within the batch`.
 RANK_BITS = 28
 MAX_HEIGHT = (1 << 34) - 1
-# Greater than every position and every real time. Untrusted timestamps saturate here.
+# Greater than every position and every real time. Untrusted reference heights saturate here.
 INFINITY = 1 << 62
 MAX_LISTED_VIOLATION_COUNT = 20
 
@@ -45,6 +45,7 @@ class Outcome(IntEnum):
     SESSION_OPENED = 1
     SESSION_MISMATCH = 2
     KEYS_REVOKED = 3
+    LAYOUT_MISMATCH = 4
 
 
 @dataclass
@@ -57,7 +58,8 @@ class Header:
     train_count: int
     dispatcher_count: int
     report_max_age_ms: int
-    report_max_lead_ms: int
+    report_interval_ms: int
+    permission_lifetime_ms: int
     deadline_us: int | None
     excluded_intervals: list[tuple[int, int]]
     stream_count: int
@@ -85,14 +87,16 @@ class Operation(NamedTuple):
     kind: int
     session: int
     sequence: int
-    timestamp_ms: int
+    reference_height: int
     payload: bytes
     # None if the input is unanswered.
     decision: bytes | None
     # The window of positions at which it may have executed. An answer makes them equal.
     earliest: int
     latest: int
-    batch_time_ms: int
+    # Real times: it was not sent before the first, and its answer was decided by the second.
+    sent_from_us: int
+    decided_by_us: int
 
     def describe(self) -> str:
         return (

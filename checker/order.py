@@ -32,13 +32,14 @@ class Order:
     latest_height: Integers
     # When the first answer to the input arrived, failed opens included, or INFINITY.
     received_us: Integers
-    # The heights that answers name, ascending from 0, and their batch times.
+    # The heights that answers name, ascending from 0, and the bounds of their decision times.
     heights: Integers
-    batch_times_ms: Integers
+    decided_from_us: Integers
+    decided_by_us: Integers
 
-    def get_minimum_time(self, heights: Integers) -> Integers:
-        """Returns a lower bound of each batch time, exact where an answer names the height."""
-        return self.batch_times_ms[np.searchsorted(self.heights, heights, "right") - 1]
+    def get_earliest_decision(self, heights: Integers) -> Integers:
+        """Returns a real time before which each of `heights` was not decided."""
+        return self.decided_from_us[np.searchsorted(self.heights, heights, "right") - 1]
 
     def describe_input(self, row: int) -> str:
         return describe_input(self.history.inputs, row)
@@ -51,25 +52,29 @@ class Order:
         decision_indexes = np.append(history.answers.decision_index, -1)[self.answer_row[rows]]
         columns = [
             inputs.device[rows], inputs.kind[rows], inputs.session[rows], inputs.sequence[rows],
-            inputs.timestamp_ms[rows], inputs.payload_index[rows], decision_indexes,
+            inputs.reference_height[rows], inputs.payload_index[rows], decision_indexes,
             self.earliest_height[rows], self.latest_height[rows],
-            self.get_minimum_time(self.earliest_height[rows]),
+            inputs.sent_us[rows] - history.clock_uncertainty_us[inputs.stream[rows]],
+            np.append(self.decided_by_us, INFINITY)[
+                np.searchsorted(self.heights, self.latest_height[rows])
+            ],
         ]  # fmt: skip
         compute_rank = history.header.compute_rank
         for row in zip(*(column.tolist() for column in columns), strict=True):
-            device, kind, session, sequence, timestamp_ms = row[:5]
-            payload_index, decision_index, earliest, latest, time_ms = row[5:]
+            device, kind, session, sequence, reference_height = row[:5]
+            payload_index, decision_index, earliest, latest, sent_from_us, decided_by_us = row[5:]
             yield Operation(
                 device,
                 kind,
                 session,
                 sequence,
-                timestamp_ms,
+                reference_height,
                 history.payloads[payload_index],
                 history.decisions[decision_index] if decision_index >= 0 else None,
                 earliest << RANK_BITS | compute_rank(device, kind, earliest),
                 latest << RANK_BITS | compute_rank(device, kind, latest),
-                time_ms,
+                sent_from_us,
+                decided_by_us,
             )
 
 
@@ -128,7 +133,7 @@ def match_answers(history: History, report: Report) -> Integers:
     return input_rows[is_known]
 
 
-def collect_batch_times(answers: Answers, report: Report) -> tuple[Integers, Integers]:
+def collect_heights(answers: Answers, report: Report) -> Integers:
     heights = np.unique(np.append(answers.height, 0))
     indexes = np.searchsorted(heights, answers.height)
     times_ms = np.zeros_like(heights)
@@ -138,23 +143,22 @@ def collect_batch_times(answers: Answers, report: Report) -> tuple[Integers, Int
         np.unique(indexes[times_ms[indexes] != answers.batch_time_ms]),
         lambda index: f"height={heights[index]} has more than one batch time",
     )
-    report.add_violations(
-        "order",
-        np.flatnonzero(np.diff(times_ms) < 0) + 1,
-        lambda index: f"height={heights[index]} lowers batch_time_ms to {times_ms[index]}",
-    )
-    return heights, times_ms
+    return heights
 
 
-def compute_seen_heights(history: History, heights: Integers) -> Integers:
-    """Returns, per input, the highest height that a client had certainly seen before its send."""
+def bound_decision_times(
+    history: History, input_rows: Integers, heights: Integers
+) -> tuple[Integers, Integers]:
+    """A batch is decided after its inputs and all lower ones are sent, and before any answer from
+    it or a higher batch arrives."""
     inputs, answers, uncertainty_us = history.inputs, history.answers, history.clock_uncertainty_us
-    first_seen_us = np.full(len(heights), INFINITY)
-    first_seen_us[0] = -INFINITY
-    received_us = answers.received_us + uncertainty_us[answers.stream]
-    np.minimum.at(first_seen_us, np.searchsorted(heights, answers.height), received_us)
-    reached_us = np.minimum.accumulate(first_seen_us[::-1])[::-1]
-    return heights[np.searchsorted(reached_us, inputs.sent_us - uncertainty_us[inputs.stream]) - 1]
+    indexes = np.searchsorted(heights, answers.height)
+    from_us, by_us = np.full(len(heights), -INFINITY // 2), np.full(len(heights), INFINITY)
+    by_us[0] = -INFINITY
+    sent_us = inputs.sent_us[input_rows] - uncertainty_us[inputs.stream[input_rows]]
+    np.maximum.at(from_us, indexes, sent_us)
+    np.minimum.at(by_us, indexes, answers.received_us + uncertainty_us[answers.stream])
+    return np.maximum.accumulate(from_us), np.minimum.accumulate(by_us[::-1])[::-1]
 
 
 def check_answers(
@@ -221,8 +225,11 @@ def check_sessions(history: History, has_effect: Mask, report: Report) -> None:
 def build_order(history: History, report: Report) -> Order:
     input_rows = match_answers(history, report)
     inputs, answers = history.inputs, history.answers
-    heights, batch_times_ms = collect_batch_times(answers, report)
-    seen_heights = compute_seen_heights(history, heights)
+    heights = collect_heights(answers, report)
+    decided_from_us, decided_by_us = bound_decision_times(history, input_rows, heights)
+    # Per input, the highest height that a client had certainly seen before its send.
+    sent_us = inputs.sent_us - history.clock_uncertainty_us[inputs.stream]
+    seen_heights = heights[np.searchsorted(decided_by_us, sent_us) - 1]
     has_effect = check_answers(history, input_rows, seen_heights, report)
     check_sessions(history, has_effect, report)
 
@@ -246,4 +253,6 @@ def build_order(history: History, report: Report) -> Order:
     next_height = np.minimum(compute_suffix_minimum(inputs.device, height), MAX_HEIGHT)
     earliest = np.where(answer_row >= 0, height, seen_heights + 1)
     latest = np.where(answer_row >= 0, height, next_height - 1)
-    return Order(history, answer_row, earliest, latest, received_us, heights, batch_times_ms)
+    return Order(
+        history, answer_row, earliest, latest, received_us, heights, decided_from_us, decided_by_us
+    )

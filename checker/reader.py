@@ -31,7 +31,7 @@ class Inputs(NamedTuple):
     nonce: Integers
     kind: Integers
     value: Integers
-    timestamp_ms: Integers
+    reference_height: Integers
     scheduled_us: Integers
     sent_us: Integers
     # An index into History.payloads, or -1 for a sensor.
@@ -86,18 +86,19 @@ class Chunk:
     def add_input(self, header: Header, line: dict[str, Any]) -> None:
         device, generation, kind = line["device"], line["generation"], KINDS[line["kind"]]
         value, session, sequence = line["value"], line["session"], line["sequence"]
-        timestamp_ms = line["timestamp_ms"]
+        reference_height = line["reference_height"]
         payload_number = 0
         if device >= header.sensor_count:
             payload = bytes.fromhex(line["payload"])
-            fields = (device, generation, kind, value, session, sequence, timestamp_ms)
+            fields = (device, generation, kind, value, session, sequence, reference_height)
             self.payloads.append(payload)
             self.payload_digests.append(hash_input(fields, payload))
             payload_number = len(self.payloads)
-        nonce = 0 if kind else timestamp_ms
+        nonce = 0 if kind else reference_height
         self.inputs.extend((
-            device, generation, session, sequence, nonce, kind, value, min(timestamp_ms, INFINITY),
-            line["scheduled_us"], line["sent_us"], payload_number, len(self.streams),
+            device, generation, session, sequence, nonce, kind, value,
+            min(reference_height, INFINITY), line["scheduled_us"], line["sent_us"], payload_number,
+            len(self.streams),
         ))  # fmt: skip
 
     def add_acknowledgement(self, header: Header, line: dict[str, Any]) -> None:
@@ -141,7 +142,7 @@ def read_header(file: BinaryIO, has_unregistered_trains: bool) -> Header:
         ]
     for name, supported_value in [
         ("type", "header"),
-        ("version", 1),
+        ("version", 2),
         ("starts_at_genesis", True),
         ("unrecorded_devices", []),
         ("recovery_count", 0),
@@ -158,7 +159,8 @@ def read_header(file: BinaryIO, has_unregistered_trains: bool) -> Header:
         train_count=line["roster"]["train_count"],
         dispatcher_count=line["roster"]["dispatcher_count"],
         report_max_age_ms=line["parameters"]["report_max_age_ms"],
-        report_max_lead_ms=line["parameters"]["report_max_lead_ms"],
+        report_interval_ms=line["parameters"]["report_interval_ms"],
+        permission_lifetime_ms=line["parameters"]["permission_lifetime_ms"],
         deadline_us=line["deadline_us"],
         excluded_intervals=[(each["start"], each["end"]) for each in line["excluded_intervals"]],
         stream_count=line["stream_count"],

@@ -97,6 +97,7 @@ class TrainChecker:
             self.add_violation("rules", operation, "the request of a removed train was accepted")
         else:
             self.check_acceptance(operation, outcome, path)
+            self.check_permission_lapses(operation)
         removals = self.effects.removals.get(self.train, ())
         check_lowest_value(removals, is_removed or None, "is_removed", operation, self.report)
         check_lowest_value(self.stops, stop_order, "stop_order", operation, self.report)
@@ -108,6 +109,18 @@ class TrainChecker:
             if starts.keys() != blocks:
                 self.release_blocks(starts, blocks, position)
                 starts.update(dict.fromkeys(blocks - starts.keys(), position))
+
+    def check_permission_lapses(self, renewal: Operation) -> None:
+        """Checks in real time that no removal completes while `renewal` lets the train move."""
+        lapses_us = renewal.sent_from_us + 1000 * self.header.permission_lifetime_ms
+        for completion in self.completions:
+            if (
+                completion.decision is not None
+                and completion.earliest > renewal.earliest
+                and completion.decided_by_us < lapses_us
+            ):
+                message = f"it may move until time_us={lapses_us}, after {completion.describe()}"
+                self.add_violation("exclusion", renewal, f"{message} has removed it")
 
     def check_held_blocks(self, operation: Operation, authority: Iterable[Variant]) -> None:
         effects, report = self.effects, self.report

@@ -14,7 +14,7 @@ FIRST_DISPATCHER = BLOCK_COUNT + TRAIN_COUNT
 CLUSTER_ID = bytes([0xC1] * 16)
 SIGNING_KEYS = [SigningKey(bytes([index + 1] * 32)) for index in range(7)]
 KINDS = ["open", "report", "request", "command"]
-OUTCOMES = ["executed", "session_opened", "session_mismatch", "keys_revoked"]
+OUTCOMES = ["executed", "session_opened", "session_mismatch", "keys_revoked", "layout_mismatch"]
 CLEAR, OCCUPIED, UNKNOWN = range(3)
 BATCH_INTERVAL_US = 10_000
 
@@ -72,10 +72,12 @@ class HistoryBuilder:
     def send_input(self, device: int, kind: str, value: int = 0, payload: bytes = b"") -> Line:
         self.sequences[device] = 0 if kind == "open" else self.sequences[device] + 1
         self.now_us += 1
+        # Unless a test says otherwise, every report is fresh by its height.
+        reference_height = {"open": self.now_us, "report": self.height}.get(kind, 1)
         line = {
             "type": "input", "device": device, "generation": 0, "kind": kind, "value": value,
             "session": self.sessions.get(device, 0), "sequence": self.sequences[device],
-            "timestamp_ms": self.now_us // 1000, "payload": payload.hex(),
+            "reference_height": reference_height, "payload": payload.hex(),
             "scheduled_us": self.now_us, "sent_us": self.now_us,
         }  # fmt: skip
         self.lines.append(line)
@@ -95,7 +97,7 @@ class HistoryBuilder:
         if sent["device"] < BLOCK_COUNT:
             line = {
                 "type": "acknowledgement", "generation": 0, "input_session": sent["session"],
-                "sequence": sent["sequence"], "nonce": sent["timestamp_ms"] * is_open, **answer,
+                "sequence": sent["sequence"], "nonce": sent["reference_height"] * is_open, **answer,
             }  # fmt: skip
         else:
             line = self.sign_answer(sent, answer, decision)
@@ -106,7 +108,7 @@ class HistoryBuilder:
     def sign_answer(self, sent: Line, answer: Line, decision: bytes) -> Line:
         header = struct.pack(
             "<IHBBIIQ", sent["device"], 0, KINDS.index(sent["kind"]), sent["value"],
-            sent["session"], sent["sequence"], sent["timestamp_ms"],
+            sent["session"], sent["sequence"], sent["reference_height"],
         )  # fmt: skip
         digest = hash_labeled("vumara input", header + bytes.fromhex(sent["payload"]))
         contents = struct.pack(
@@ -159,13 +161,16 @@ class HistoryBuilder:
 
     def write_history(self, path: Path) -> Path:
         header = {
-            "type": "header", "version": 1, "cluster_id": CLUSTER_ID.hex(), "epoch": 0,
+            "type": "header", "version": 2, "cluster_id": CLUSTER_ID.hex(), "epoch": 0,
             "public_keys": [bytes(key.verify_key).hex() for key in SIGNING_KEYS],
             "roster": {
                 "sensor_count": BLOCK_COUNT, "train_count": TRAIN_COUNT,
                 "dispatcher_count": DISPATCHER_COUNT,
             },
-            "parameters": {"report_max_age_ms": 6000, "report_max_lead_ms": 1000},
+            "parameters": {
+                "report_max_age_ms": 8000, "report_interval_ms": 2000,
+                "permission_lifetime_ms": 20_000,
+            },
             "starts_at_genesis": True, "unrecorded_devices": [], "deadline_us": None,
             "excluded_intervals": [], "recovery_count": 0, "stream_count": 1,
             **self.header_overrides,

@@ -83,7 +83,9 @@ def alter_signed_height(history: HistoryBuilder, is_faulty: bool) -> None:
 @expect_violation("certificate")
 def answer_unsent_request(history: HistoryBuilder, is_faulty: bool) -> None:
     sent = history.send_move(0, [0])
-    history.answer_input(sent | {"timestamp_ms": sent["timestamp_ms"] + is_faulty}, STANDING)
+    history.answer_input(
+        sent | {"reference_height": sent["reference_height"] + is_faulty}, STANDING
+    )
 
 
 @expect_violation("certificate")
@@ -121,12 +123,6 @@ def fork_one_height(history: HistoryBuilder, is_faulty: bool) -> None:
 
 
 @expect_violation("order")
-def lower_batch_time(history: HistoryBuilder, is_faulty: bool) -> None:
-    time_ms = history.report_state(5, CLEAR)["batch_time_ms"]
-    history.report_state(6, CLEAR, batch_time_ms=time_ms - is_faulty)
-
-
-@expect_violation("order")
 def execute_superseded_input(history: HistoryBuilder, is_faulty: bool) -> None:
     requests = [history.send_move(0, [0]), history.send_move(0, [0])]
     for sent in reversed(requests) if is_faulty else requests:
@@ -155,10 +151,21 @@ def grant_before_unanswered_release(history: HistoryBuilder, is_faulty: bool) ->
 @expect_violation("exclusion")
 def grant_before_removal_completes(history: HistoryBuilder, is_faulty: bool) -> None:
     history.confirm_command(b"\x04" + encode_u32(1))
+    history.now_us += 20_000_000
     if not is_faulty:
         history.confirm_command(b"\x05" + encode_u32(1))
-    history.now_us += 5000
+    history.report_state(1, CLEAR)
     history.request_move(0, [0, 1, 2], clear_second_rear(history))
+
+
+@expect_violation("exclusion")
+def remove_train_that_may_still_move(history: HistoryBuilder, is_faulty: bool) -> None:
+    lapses_us = history.now_us + 1 + 20_000_000
+    history.request_move(0, [0], STANDING)
+    history.confirm_command(BEGIN_REMOVAL)
+    # Each of the two commands takes 10,001 us.
+    history.now_us = lapses_us - 20_002 - is_faulty
+    history.confirm_command(b"\x05" + encode_u32(0))
 
 
 @expect_violation("justification")
@@ -175,7 +182,7 @@ def ignore_order_within_batch(history: HistoryBuilder, is_faulty: bool) -> None:
 @expect_violation("durability")
 def lose_grant(history: HistoryBuilder, is_faulty: bool) -> None:
     history.request_move(0, [0, 1], EXTENDED)
-    front = [] if is_faulty else [encode_held_block(1, CLEAR)]
+    front = [] if is_faulty else [encode_held_block(1, UNKNOWN)]
     history.open_session(BLOCK_COUNT, encode_reply(DESCRIBED, REAR, *front))
 
 
@@ -276,16 +283,33 @@ def use_superseded_report(history: HistoryBuilder, is_faulty: bool) -> None:
 @expect_violation("freshness")
 def grant_on_expired_report(history: HistoryBuilder, is_faulty: bool) -> None:
     history.report_state(1, CLEAR)
-    # The report's date is two batches of 10 ms before the request executes.
-    history.now_us += (5980 + is_faulty) * 1000
+    # The heights agree with the answer. The report was sent 10,001 us before the request.
+    history.now_us += 8_000_000 - 10_001 + is_faulty
     history.request_move(0, [0, 1], EXTENDED)
+
+
+@expect_violation("freshness")
+def grant_on_report_below_reference_height(history: HistoryBuilder, is_faulty: bool) -> None:
+    height = history.report_state(1, CLEAR)["height"]
+    sent = history.send_move(0, [0, 1])
+    sent["reference_height"] = height - 1 + is_faulty
+    history.answer_input(sent, EXTENDED)
 
 
 @expect_violation("freshness")
 def grant_on_postdated_report(history: HistoryBuilder, is_faulty: bool) -> None:
     sent = history.send_input(1, "report", CLEAR)
-    sent["timestamp_ms"] += 1010 + is_faulty
+    sent["reference_height"] += is_faulty
     history.answer_input(sent)
+    history.request_move(0, [0, 1], EXTENDED)
+
+
+@expect_violation("freshness")
+def hide_occupation_from_its_batch(history: HistoryBuilder, is_faulty: bool) -> None:
+    sent = history.send_move(0, [0, 1])
+    acknowledgement = history.report_state(1, 7)
+    batch = {name: acknowledgement[name] for name in ("height", "batch_time_ms")}
+    history.answer_input(sent, EXTENDED if is_faulty else encode_blocked_reply(b"\x02"), **batch)
     history.request_move(0, [0, 1], EXTENDED)
 
 

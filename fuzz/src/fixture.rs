@@ -129,7 +129,7 @@ pub fn list_rounds() -> Vec<Vec<Input>> {
     let create_input = |sequence: u32, device: u32| {
         let index = sequence as usize;
         let (kind, payload) = match (sequence, device) {
-            (0, _) => (InputKind::Open, Vec::new()),
+            (0, _) => (InputKind::Open, vumara_protocol::get_layout_tag(&CONFIGURATION.layout.digest()).to_vec()),
             (_, 0..4) => (InputKind::Report, Vec::new()),
             (_, 4..6) => (
                 InputKind::Request,
@@ -147,7 +147,7 @@ pub fn list_rounds() -> Vec<Vec<Input>> {
             value: u8::from(kind == InputKind::Report && device == 0),
             session: sequence.min(1),
             sequence,
-            timestamp_ms: 1000 * u64::from(sequence),
+            reference_height: u64::from(sequence),
         };
         Input::new(header, &payload)
     };

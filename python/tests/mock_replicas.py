@@ -8,7 +8,8 @@ from nacl.signing import SigningKey
 from vumara import Cluster, DeviceKeys
 from vumara.config import Replica
 from vumara.crypto import compute_hash, compute_mac
-from vumara.device import Device
+from vumara.device import Device, DeviceContext
+from vumara.heights import CertifiedHeights
 from vumara.wire import FrameType, Input, InputKind, SessionOutcome
 
 BATCH_TIME_MS = 1_700_000_000_000
@@ -20,8 +21,10 @@ CLUSTER = Cluster(
     train_count=2,
     dispatcher_count=2,
     report_interval_ms=2_000,
+    report_max_age_ms=8_000,
     permission_lifetime_ms=20_000,
     replicas=tuple(Replica(bytes(key.verify_key), ("127.0.0.1", 0)) for key in SIGNING_KEYS),
+    layout_digest=bytes(range(32)),
 )
 
 
@@ -31,6 +34,10 @@ class ManualClock:
 
     def __call__(self) -> int:
         return self.now_ms
+
+
+def create_context(clock) -> DeviceContext:
+    return DeviceContext(CLUSTER, clock, CertifiedHeights(CLUSTER), CLUSTER.layout_digest)
 
 
 def derive_keys(device: int) -> DeviceKeys:

@@ -11,6 +11,7 @@ from local_cluster import REPOSITORY, TIMEOUT_S, LocalCluster
 from vumara import (
     ConfigError,
     KeysRevokedError,
+    LayoutMismatchError,
     SensorState,
     commands,
     load_cluster,
@@ -32,7 +33,6 @@ LAYOUT = {
 # The largest values, so that nothing expires on a slow machine.
 PARAMETERS = """
 report_max_age_ms = 60000
-report_max_lead_ms = 60000
 permission_lifetime_ms = 3600000
 removal_wait_ms = 7200000
 confirmation_window_ms = 3600000
@@ -65,7 +65,7 @@ def register_train(client):
 
 
 def request_path(client, train, path):
-    train.send_move(path)
+    train.send_move(path, range(len(path)))
     client.wait_for_answers(train, timeout_s=TIMEOUT_S)
     return [block.segment for block in train.get_permitted_path([0])]
 
@@ -89,6 +89,19 @@ def test_grant_survives_a_restart_of_all_replicas_and_of_the_train(cluster, clie
         assert restarted.reply.outcome == movement.Described()
         assert [block.segment for block in restarted.reply.authority] == [0, 2, 4]
         assert restarted.get_permitted_path([0]) == ()
+
+
+def test_train_with_another_layout_or_none_gets_no_session(cluster, client, tmp_path):
+    (tmp_path / "other").mkdir()
+    other = LocalCluster(tmp_path / "other", {**LAYOUT, "blocks": LAYOUT["blocks"][::-1]})
+    train = client.add_train(0, other.directory / "layout.bin")
+    train.send_registration([0])
+    with pytest.raises(LayoutMismatchError, match="layout of device=6"):
+        client.wait_for_answers(train, timeout_s=TIMEOUT_S)
+    assert train.reply is None
+    (cluster.directory / "layout.bin").unlink()
+    with pytest.raises(ConfigError, match=r"layout\.bin"):
+        client.add_train(1)
 
 
 def test_documented_example(cluster):

@@ -13,7 +13,7 @@ from vumara.wire import HELLO, FrameType, encode_frame
 
 STEP_MS = 20
 HELLO_FRAME = encode_frame(
-    FrameType.HELLO, HELLO.pack(1, CLUSTER.cluster_id, CLUSTER.epoch, 0, bytes(8))
+    FrameType.HELLO, HELLO.pack(2, CLUSTER.cluster_id, CLUSTER.epoch, 0, bytes(8))
 )
 
 
@@ -27,7 +27,7 @@ def measure_connection_time_ms(partition_ms, handshake_ms):
         selector = stack.enter_context(selectors.DefaultSelector())
         replica = dataclasses.replace(CLUSTER.replicas[0], address=listener.getsockname())
         cluster = dataclasses.replace(CLUSTER, replicas=(replica,))
-        connection = Connection(cluster, 0, selector, lambda *_: None)
+        connection = Connection(cluster, 0, selector, lambda *_: None, lambda _: None)
         stack.callback(connection.close)
         client_sockets, server_sockets_by_time = set(), {}
         for now_ms in range(0, partition_ms + 10_000, STEP_MS):

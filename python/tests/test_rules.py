@@ -1,13 +1,14 @@
 """Sessions and the client's obligations: rules 1, 2, 11 and 12."""
 
 import dataclasses
+import sys
+import time
 
 import pytest
 from mock_replicas import (
-    BATCH_TIME_MS,
-    CLUSTER,
     ManualClock,
     certify_input,
+    create_context,
     derive_keys,
     get_pending_input,
     send_votes,
@@ -15,6 +16,7 @@ from mock_replicas import (
 
 from vumara import (
     CommandPendingError,
+    ConfigError,
     Dispatcher,
     EncodingError,
     Sensor,
@@ -24,6 +26,8 @@ from vumara import (
     device,
 )
 from vumara.borsh import encode_value
+from vumara.client import read_monotonic_ms
+from vumara.heights import NO_HEIGHT
 from vumara.movement import (
     Accepted,
     Described,
@@ -37,6 +41,7 @@ from vumara.movement import (
 from vumara.wire import InputKind, SessionOutcome
 
 ACCEPTED = Accepted(PathEnd())
+CLEAR_AFTER_OCCUPIED = 7
 PATH = [0, 2, 4, 6]
 
 
@@ -61,7 +66,7 @@ def clock():
 
 @pytest.fixture
 def sensor(clock):
-    sensor = Sensor(CLUSTER, derive_keys(0), clock)
+    sensor = Sensor(create_context(clock), derive_keys(0))
     clock.now_ms += 300
     certify_input(sensor)
     return sensor
@@ -69,7 +74,7 @@ def sensor(clock):
 
 @pytest.fixture
 def train(clock):
-    train = Train(CLUSTER, derive_keys(4), clock)
+    train = Train(create_context(clock), derive_keys(4))
     clock.now_ms += 300
     certify_input(train, encode_reply(Described()))
     train.send_move(PATH)
@@ -77,17 +82,17 @@ def train(clock):
 
 
 def test_session_mismatch_causes_a_new_open(clock):
-    sensor = Sensor(CLUSTER, derive_keys(0), clock)
+    sensor = Sensor(create_context(clock), derive_keys(0))
     sensor.report_state(SensorState.CLEAR)
     first_open = get_pending_input(sensor)
     certify_input(sensor, outcome=SessionOutcome.SESSION_MISMATCH, session=7)
     second_open = get_pending_input(sensor)
     assert (second_open.kind, second_open.session) == (InputKind.OPEN, 7)
-    assert second_open.timestamp_ms != first_open.timestamp_ms
+    assert second_open.reference_height != first_open.reference_height
     clock.now_ms += 100
     certify_input(sensor)
     report = get_pending_input(sensor)
-    assert (report.session, report.sequence, report.timestamp_ms) == (8, 1, BATCH_TIME_MS - 100)
+    assert (report.session, report.sequence, report.reference_height) == (8, 1, 1)
 
 
 def test_session_is_reopened_before_the_sequence_overflows(train, monkeypatch):
@@ -141,9 +146,9 @@ def test_newer_reports_delay_no_probe_and_occupancy_survives_the_reopening(senso
         clock.now_ms += 2_000
     outcome = SessionOutcome.SESSION_MISMATCH
     certify_input(sensor, sent=sensor.poll_probe(), outcome=outcome, session=0)
-    certify_input(sensor)
+    certify_input(sensor, height=9)
     report = get_pending_input(sensor)
-    assert (report.value, report.timestamp_ms) == (SensorState.OCCUPIED | 4, BATCH_TIME_MS - 4_000)
+    assert (report.value, report.reference_height) == (CLEAR_AFTER_OCCUPIED, 1)
 
 
 def test_same_input_is_resent_after_250_ms_and_then_every_500_ms(train, clock):
@@ -157,19 +162,23 @@ def test_same_input_is_resent_after_250_ms_and_then_every_500_ms(train, clock):
     assert send_times_ms == [0, 250, 750, 1_250]
 
 
-def test_unacknowledged_occupancy_is_never_superseded(sensor, clock):
+def test_clear_is_sent_at_once_and_states_an_unacknowledged_occupancy(sensor):
     sensor.report_state(SensorState.OCCUPIED)
-    occupied = get_pending_input(sensor)
-    sensor.report_state(SensorState.DISTURBED)
     sensor.report_state(SensorState.CLEAR)
-    assert get_pending_input(sensor) == occupied
+    assert get_pending_input(sensor).value == CLEAR_AFTER_OCCUPIED
     sensor.reopen_session()
     certify_input(sensor)
-    assert get_pending_input(sensor).value == SensorState.OCCUPIED | 4
-    clock.now_ms += 700
+    assert get_pending_input(sensor).value == CLEAR_AFTER_OCCUPIED
     certify_input(sensor)
-    clear = get_pending_input(sensor)
-    assert (clear.value, clear.timestamp_ms) == (SensorState.CLEAR | 4, BATCH_TIME_MS - 700)
+    assert (sensor.acknowledged_state, sensor.is_idle) == (SensorState.CLEAR, True)
+
+
+def test_disturbance_waits_for_an_unacknowledged_occupancy(sensor):
+    for state in (SensorState.OCCUPIED, SensorState.CLEAR, SensorState.DISTURBED):
+        sensor.report_state(state)
+    assert get_pending_input(sensor).value == SensorState.OCCUPIED | 4
+    certify_input(sensor)
+    assert get_pending_input(sensor).value == SensorState.DISTURBED | 4
 
 
 def test_unchanged_state_is_reported_once_per_interval_and_only_if_observed(sensor, clock):
@@ -183,14 +192,57 @@ def test_unchanged_state_is_reported_once_per_interval_and_only_if_observed(sens
     assert sensor.poll_transmission().value == SensorState.CLEAR
 
 
-def test_sensor_counts_time_from_the_certification(sensor, clock):
-    clock.now_ms += 40
+@pytest.mark.parametrize(("delay_ms", "expected"), [(999, 7), (1_000, None)])
+def test_clear_with_a_stale_height_is_repeated_while_it_is_current(
+    sensor, clock, delay_ms, expected
+):
+    clock.now_ms += 2_000
     sensor.report_state(SensorState.CLEAR)
-    assert get_pending_input(sensor).timestamp_ms == BATCH_TIME_MS + 40
+    assert get_pending_input(sensor).reference_height == 1
+    clock.now_ms += delay_ms
+    certify_input(sensor, height=7)
+    assert (sensor.pending and sensor.pending.input.reference_height) == expected
 
 
-def test_train_counts_time_from_the_first_transmission(train):
-    assert get_pending_input(train).timestamp_ms == BATCH_TIME_MS + 300
+def test_request_refers_to_the_oldest_input_that_was_first_sent_within_7_s(train, clock):
+    clock.now_ms += 3_000
+    certify_input(train, encode_reply(), height=5)
+    for delay_ms, expected in [(3_699, 1), (1, 5), (299, 5), (1, NO_HEIGHT)]:
+        clock.now_ms += delay_ms
+        train.send_move(PATH)
+        assert get_pending_input(train).reference_height == expected
+
+
+def test_idle_train_probes_for_a_reference_height(train, clock):
+    certify_input(train, encode_reply(), height=2)
+    assert train.poll_probe() is None
+    clock.now_ms += 60_000
+    probe, outcome = train.poll_probe(), SessionOutcome.SESSION_MISMATCH
+    assert train.poll_probe() is None
+    certify_input(train, sent=probe, outcome=outcome, session=1, height=30)
+    train.send_move(PATH)
+    assert get_pending_input(train).reference_height == 30
+
+
+def test_layout_mismatch_ends_the_permission(train, clock):
+    certify_input(train, encode_reply())
+    train.reopen_session()
+    assert get_pending_input(train).payload == bytes(range(8))
+    certify_input(train, outcome=SessionOutcome.LAYOUT_MISMATCH)
+    assert (train.has_layout_mismatch, get_permitted_segments(train)) == (True, [])
+
+
+def test_extension_ends_only_at_the_end_of_the_path_by_default(train):
+    assert get_pending_input(train).payload[-8:] == (0b1000).to_bytes(8, "little")
+
+
+def test_default_clock_counts_suspension_or_is_refused(monkeypatch):
+    monkeypatch.setattr(time, "clock_gettime_ns", lambda clock_id: clock_id * 1_000_000)
+    monkeypatch.setattr(sys, "platform", "darwin")
+    assert read_monotonic_ms() == time.CLOCK_MONOTONIC
+    monkeypatch.setattr(sys, "platform", "freebsd14")
+    with pytest.raises(ConfigError, match="counts suspension"):
+        read_monotonic_ms()
 
 
 def test_session_opening_is_no_permission(train):
@@ -263,7 +315,7 @@ def test_invalid_request_is_refused_locally_and_changes_nothing(train):
 
 
 def test_dispatcher_sends_one_command_at_a_time(clock):
-    dispatcher = Dispatcher(CLUSTER, derive_keys(6), clock)
+    dispatcher = Dispatcher(create_context(clock), derive_keys(6))
     dispatcher.send_command(commands.Lift(1))
     with pytest.raises(CommandPendingError):
         dispatcher.send_command(commands.Lift(2))

@@ -21,10 +21,10 @@ from vumara.wire import (
 
 DOCUMENTS = Path(__file__).parents[2] / "docs"
 CHALLENGE = bytes(range(8))
-OPEN = Input(1, 0, InputKind.OPEN, 0, 0, 0, 0x1122334455667788)
-REPORT = Input(1, 0, InputKind.REPORT, 5, 1, 1, BATCH_TIME_MS + 1)
+OPEN = Input(1, 0, InputKind.OPEN, 0, 0, 0, 0x1122334455667788, bytes.fromhex("b92b87261f2ad2a3"))
+REPORT = Input(1, 0, InputKind.REPORT, 5, 1, 1, 1)
 REGISTRATION = encode_value(movement.Request, movement.Register((2,)))
-REQUEST = Input(4, 0, InputKind.REQUEST, 0, 1, 1, BATCH_TIME_MS + 1, REGISTRATION)
+REQUEST = Input(4, 0, InputKind.REQUEST, 0, 1, 1, 1, REGISTRATION)
 
 
 def read_vectors(document: str) -> dict[str, bytes]:

@@ -10,6 +10,7 @@ from mock_replicas import (
     CLUSTER,
     ManualClock,
     certify_input,
+    create_context,
     derive_keys,
     get_pending_input,
     send_votes,
@@ -29,8 +30,8 @@ WRONG_DECISION = encode_value(commands.CommandReply, commands.Applied())
 @pytest.fixture(params=["acknowledgements", "signed answers"])
 def device(request):
     if request.param == "acknowledgements":
-        return Sensor(CLUSTER, derive_keys(0), ManualClock())
-    return Dispatcher(CLUSTER, derive_keys(DISPATCHER_DEVICE), ManualClock())
+        return Sensor(create_context(ManualClock()), derive_keys(0))
+    return Dispatcher(create_context(ManualClock()), derive_keys(DISPATCHER_DEVICE))
 
 
 def test_two_fast_repeating_liars_are_outvoted(device):
@@ -51,7 +52,7 @@ def test_liars_cannot_vote_for_other_replicas(device):
 
 
 def test_answers_of_another_epoch_or_input_do_not_count(device):
-    other_input = dataclasses.replace(get_pending_input(device), timestamp_ms=1)
+    other_input = dataclasses.replace(get_pending_input(device), reference_height=1)
     send_votes(device, range(7), epoch=2)
     send_votes(device, range(7), sent=other_input)
     assert device.certificate is None
@@ -83,7 +84,7 @@ def test_random_frames_certify_nothing(device):
 
 
 def test_certificate_needs_three_distinct_signers():
-    dispatcher = Dispatcher(CLUSTER, derive_keys(DISPATCHER_DEVICE), ManualClock())
+    dispatcher = Dispatcher(create_context(ManualClock()), derive_keys(DISPATCHER_DEVICE))
     certify_input(dispatcher)
     certificate = dispatcher.certificate
     assert certificate.verify_proofs(CLUSTER)
@@ -97,7 +98,7 @@ class ReplicaHandler(socketserver.StreamRequestHandler):
     def handle(self):
         replica, behaviour = self.server.replica, self.server.behaviour
         self.server.connection_count += 1
-        hello = HELLO.pack(1, CLUSTER.cluster_id, CLUSTER.epoch, replica, bytes(8))
+        hello = HELLO.pack(2, CLUSTER.cluster_id, CLUSTER.epoch, replica, bytes(8))
         self.wfile.write(encode_frame(FrameType.HELLO, hello))
         while frame := self.rfile.read(int.from_bytes(self.rfile.read(2), "little")):
             if behaviour == "silent" or (
@@ -110,7 +111,8 @@ class ReplicaHandler(socketserver.StreamRequestHandler):
             device, generation, kind, *fields = INPUT_HEADER.unpack_from(frame, 1)
             sent = Input(device, generation, InputKind(kind), *fields, frame[25:-16])
             decision = WRONG_DECISION if behaviour == "lying" else CORRECT_DECISION
-            answer = encode_frame(*sign_answer(replica, sent, decision if sent.payload else b""))
+            is_open = sent.kind is InputKind.OPEN
+            answer = encode_frame(*sign_answer(replica, sent, b"" if is_open else decision))
             if behaviour == "malformed":
                 answer = encode_frame(FrameType.ANSWER, answer[3:20]) + bytes(2)
             self.wfile.write(answer * (20 if behaviour == "lying" else 1))

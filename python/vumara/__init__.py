@@ -2,9 +2,16 @@
 
 from . import commands, movement
 from .client import Client
-from .config import Cluster, DeviceKeys, load_cluster, load_device_keys
+from .config import Cluster, DeviceKeys, load_cluster, load_device_keys, read_layout_digest
 from .dispatcher import Dispatcher
-from .errors import CommandPendingError, ConfigError, EncodingError, KeysRevokedError, VumaraError
+from .errors import (
+    CommandPendingError,
+    ConfigError,
+    EncodingError,
+    KeysRevokedError,
+    LayoutMismatchError,
+    VumaraError,
+)
 from .sensor import Sensor, SensorState
 from .train import Train
 from .voter import Certificate
@@ -19,6 +26,7 @@ __all__ = [
     "Dispatcher",
     "EncodingError",
     "KeysRevokedError",
+    "LayoutMismatchError",
     "Sensor",
     "SensorState",
     "Train",
@@ -27,4 +35,5 @@ __all__ = [
     "load_cluster",
     "load_device_keys",
     "movement",
+    "read_layout_digest",
 ]

@@ -1,31 +1,42 @@
 """Connects any number of devices to the 7 replicas, on the caller's thread."""
 
+import os
 import selectors
+import sys
 import time
 from collections.abc import Callable, Mapping
 from typing import Self, TypeVar
 
-from .commands import Command, CommandReply
-from .config import Cluster, DeviceKeys
+from .commands import BlockDetails, Command, CommandReply
+from .config import Cluster, DeviceKeys, read_layout_digest
 from .connection import Connection
-from .device import Clock, Device
+from .device import Clock, Device, DeviceContext
 from .dispatcher import Dispatcher
-from .errors import ConfigError, KeysRevokedError
+from .errors import ConfigError, KeysRevokedError, LayoutMismatchError
+from .heights import CertifiedHeights
+from .movement import Detection
 from .sensor import Sensor
 from .train import Train
 from .wire import FrameType
 
 MAX_POLL_TIMEOUT_S = 0.02
 DEFAULT_TIMEOUT_S = 10.0
+QUERY_RETRY_INTERVAL_S = 0.2
+# By `sys.platform`. On macOS, `time.monotonic` stops during sleep and `CLOCK_MONOTONIC` does not.
+SUSPENSION_CLOCK_NAMES = {"linux": "CLOCK_BOOTTIME", "darwin": "CLOCK_MONOTONIC"}
 
 _DeviceT = TypeVar("_DeviceT", bound=Device)
 
 
 def read_monotonic_ms() -> int:
-    """Read a monotonic clock. On Linux it counts suspension too, so that a permission lapses."""
-    if hasattr(time, "CLOCK_BOOTTIME"):
-        return time.clock_gettime_ns(time.CLOCK_BOOTTIME) // 1_000_000
-    return time.monotonic_ns() // 1_000_000
+    """Read a monotonic clock that counts suspension, so that a permission lapses during sleep."""
+    name = SUSPENSION_CLOCK_NAMES.get(sys.platform)
+    if name is None:
+        raise ConfigError(
+            f"platform={sys.platform!r} has no known monotonic clock that counts suspension:"
+            " pass one to Client as clock"
+        )
+    return time.clock_gettime_ns(getattr(time, name)) // 1_000_000
 
 
 class Client:
@@ -37,10 +48,11 @@ class Client:
         self.cluster = cluster
         self._keys = keys
         self._clock = clock
+        self._heights = CertifiedHeights(cluster)
         self._devices: dict[int, Device] = {}
         self._selector = selectors.DefaultSelector()
         self._connections = [
-            Connection(cluster, replica, self._selector, self._handle_frame)
+            Connection(cluster, replica, self._selector, self._handle_frame, self._discard_votes)
             for replica in range(len(cluster.replicas))
         ]
 
@@ -60,9 +72,19 @@ class Client:
         """Start the sensor of `block`."""
         return self._add_device(Sensor, self.cluster.get_sensor_device(block), block)
 
-    def add_train(self, train: int) -> Train:
-        """Start the train with the index `train`."""
-        return self._add_device(Train, self.cluster.get_train_device(train), train)
+    def add_train(self, train: int, layout: str | os.PathLike[str] | bytes | None = None) -> Train:
+        """Start the train with the index `train`.
+
+        `layout` is the binary layout file from which it takes its paths, or that layout's digest.
+        The default is `layout.bin` beside the cluster file. A train whose layout is not the
+        cluster's gets no session.
+        """
+        device = self.cluster.get_train_device(train)
+        source = self.cluster.layout_file if layout is None else layout
+        if source is None:
+            raise ConfigError(f"train {train} must state its layout: pass layout to add_train")
+        digest = source if isinstance(source, bytes) else read_layout_digest(source)
+        return self._add_device(Train, device, train, digest)
 
     def add_dispatcher(self, dispatcher: int) -> Dispatcher:
         """Start the dispatcher with the index `dispatcher`."""
@@ -111,25 +133,55 @@ class Client:
                 raise KeysRevokedError(
                     f"generation={keys.generation} of device={keys.device} is not the current one"
                 )
+            if device.has_layout_mismatch:
+                raise LayoutMismatchError(
+                    f"the layout of device={device.keys.device} differs from the cluster's:"
+                    " install the cluster's layout file"
+                )
 
     def execute_command(
         self, dispatcher: Dispatcher, command: Command, timeout_s: float = DEFAULT_TIMEOUT_S
     ) -> CommandReply:
-        """Send `command` and return its certified reply. After a timeout it may still execute."""
-        dispatcher.send_command(command)
-        self.wait_for_answers(dispatcher, timeout_s=timeout_s)
-        assert dispatcher.reply is not None
-        return dispatcher.reply
+        """Send `command` and return its certified reply. After a timeout it may still execute.
 
-    def _add_device(self, device_type: type[_DeviceT], device_id: int, index: int) -> _DeviceT:
+        In a client's first seconds, a block that is shown as unknown is queried again until its
+        sensor has had time to report.
+        """
+        deadline = time.monotonic() + timeout_s - QUERY_RETRY_INTERVAL_S
+        while True:
+            is_warming_up = self._heights.is_warming_up(self._clock())
+            dispatcher.send_command(command)
+            self.wait_for_answers(dispatcher, timeout_s=timeout_s)
+            reply = dispatcher.reply
+            assert reply is not None
+            is_unknown = isinstance(reply, BlockDetails) and reply.detection is Detection.UNKNOWN
+            if not (is_unknown and is_warming_up and time.monotonic() < deadline):
+                return reply
+            retry_at = time.monotonic() + QUERY_RETRY_INTERVAL_S
+            while time.monotonic() < retry_at:
+                self.poll(MAX_POLL_TIMEOUT_S)
+
+    def _add_device(
+        self,
+        device_type: type[_DeviceT],
+        device_id: int,
+        index: int,
+        layout_digest: bytes | None = None,
+    ) -> _DeviceT:
         name = f"{device_type.__name__.lower()} {index} (device={device_id})"
         if device_id not in self._keys:
             raise ConfigError(f"keys has no entry for {name}")
         if device_id in self._devices:
             raise ConfigError(f"{name} was already added")
-        device = device_type(self.cluster, self._keys[device_id], self._clock)
+        digest = self.cluster.layout_digest if layout_digest is None else layout_digest
+        context = DeviceContext(self.cluster, self._clock, self._heights, digest)
+        device = device_type(context, self._keys[device_id])
         self._devices[device_id] = device
         return device
+
+    def _discard_votes(self, replica: int) -> None:
+        for device in self._devices.values():
+            device.discard_votes(replica)
 
     def _handle_frame(self, connection: Connection, frame_type: int, body: bytes) -> None:
         if frame_type == FrameType.HELLO:

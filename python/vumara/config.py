@@ -1,4 +1,4 @@
-"""The cluster file and device key files."""
+"""The cluster file, the layout's digest and device key files."""
 
 import contextlib
 import json
@@ -9,10 +9,13 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+from blake3 import blake3
+
 from .errors import ConfigError
 
 REPLICA_COUNT = 7
 FORMAT_VERSION = 1
+LAYOUT_MAGIC = b"VUMARALY"
 
 
 @dataclass(frozen=True)
@@ -33,8 +36,13 @@ class Cluster:
     train_count: int
     dispatcher_count: int
     report_interval_ms: int
+    report_max_age_ms: int
     permission_lifetime_ms: int
     replicas: tuple[Replica, ...]
+    layout_digest: bytes
+    """The layout that sensors and dispatchers state. A train states its own."""
+    layout_file: Path | None = None
+    """Where `vumara init` puts the layout: beside the cluster file. It may not exist."""
 
     def get_sensor_device(self, block: int) -> int:
         """Return the device identifier of the sensor of `block`."""
@@ -86,9 +94,23 @@ def load_cluster(path: str | os.PathLike[str]) -> Cluster:
             train_count=_get_integer(table["roster"], "train_count"),
             dispatcher_count=_get_integer(table["roster"], "dispatcher_count"),
             report_interval_ms=_get_integer(table["parameters"], "report_interval_ms"),
+            report_max_age_ms=_get_integer(table["parameters"], "report_max_age_ms"),
             permission_lifetime_ms=_get_integer(table["parameters"], "permission_lifetime_ms"),
             replicas=replicas,
+            layout_digest=_parse_hex("layout_digest", table["layout_digest"], 32),
+            layout_file=file.absolute().with_name("layout.bin"),
         )
+
+
+def read_layout_digest(path: str | os.PathLike[str]) -> bytes:
+    """Return the digest of the binary layout file `path`, checked against its contents."""
+    with _locate_errors(f"layout={path}"):
+        contents = Path(path).read_bytes()
+        if not contents.startswith(LAYOUT_MAGIC):
+            raise ValueError("expected the binary form, which `vumara layout import` writes")
+        if blake3(contents[:-32]).digest() != contents[-32:]:
+            raise ValueError("the contents do not match the digest at the end of the file")
+        return contents[-32:]
 
 
 def load_device_keys(path: str | os.PathLike[str], cluster: Cluster) -> dict[int, DeviceKeys]:

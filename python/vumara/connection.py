@@ -54,6 +54,7 @@ class Connection:
         replica: int,
         selector: selectors.BaseSelector,
         handle_frame: Callable[["Connection", int, bytes], None],
+        handle_loss: Callable[[int], None],
     ) -> None:
         """`handle_frame` also gets an empty Hello when a suspected connection is used again."""
         self.replica = replica
@@ -61,6 +62,7 @@ class Connection:
         self._cluster = cluster
         self._selector = selector
         self._handle_frame = handle_frame
+        self._handle_loss = handle_loss
         self._stream: _Stream | None = None
         self._attempts: dict[int, socket.socket] = {}
         self._attempt_count = 0
@@ -138,6 +140,7 @@ class Connection:
     def _discard_socket(self, closed: socket.socket, error: str | None) -> None:
         if self._stream and self._stream.socket is closed:
             self._stream = None
+            self._handle_loss(self.replica)
         self._attempts = {rank: kept for rank, kept in self._attempts.items() if kept is not closed}
         self._selector.unregister(closed)
         closed.close()

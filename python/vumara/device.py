@@ -1,4 +1,4 @@
-"""What all devices share: sessions, timestamps and resending. This module performs no I/O."""
+"""What all devices share: sessions and resending. This module performs no I/O."""
 
 import secrets
 from abc import ABC, abstractmethod
@@ -8,8 +8,9 @@ from typing import ClassVar
 
 from .config import Cluster, DeviceKeys
 from .errors import EncodingError
+from .heights import CertifiedHeights
 from .voter import Certificate, Voter
-from .wire import Answer, FrameType, Input, InputKind, SessionOutcome
+from .wire import LAYOUT_TAG_SIZE, Answer, FrameType, Input, InputKind, SessionOutcome
 
 FIRST_RESEND_DELAY_MS = 250
 RESEND_INTERVAL_MS = 500
@@ -33,10 +34,13 @@ class PendingInput:
 
 
 @dataclass(frozen=True)
-class _Intent:
-    value: int
-    payload: bytes
-    observed_ms: int
+class DeviceContext:
+    """What a client gives a device."""
+
+    cluster: Cluster
+    clock: Clock
+    heights: CertifiedHeights
+    layout_digest: bytes
 
 
 class Device(ABC):
@@ -44,21 +48,24 @@ class Device(ABC):
 
     _INPUT_KIND: ClassVar[InputKind]
 
-    def __init__(self, cluster: Cluster, keys: DeviceKeys, clock: Clock) -> None:
-        self.cluster = cluster
+    def __init__(self, context: DeviceContext, keys: DeviceKeys) -> None:
+        self.cluster = context.cluster
         self.keys = keys
         self.is_open = False
         self.is_revoked = False
+        self.has_layout_mismatch = False
         self.certificate: Certificate | None = None
         """The newest certified answer."""
         self.pending: PendingInput | None = None
-        self._clock = clock
+        self._clock = context.clock
+        self._heights = context.heights
+        self._layout_tag = context.layout_digest[:LAYOUT_TAG_SIZE]
         self._session = 0
         self._sequence = 0
-        self._time_offset_ms = 0
-        self._deferred: _Intent | None = None
-        self._sent_intent: _Intent | None = None
-        self._probe_voter: Voter | None = None
+        # The newest payload, and whether it waits for the session to open.
+        self._payload = b""
+        self._is_deferred = False
+        self._probe: PendingInput | None = None
         self._probe_at_ms = 0
         self._send_open()
 
@@ -72,7 +79,7 @@ class Device(ABC):
 
         The abandoned input may have executed, but cannot execute once the new session is open.
         """
-        self._deferred = None
+        self._is_deferred = False
         self._send_open()
 
     def poll_transmission(self) -> Input | None:
@@ -85,31 +92,40 @@ class Device(ABC):
         return pending.input
 
     def poll_probe(self) -> Input | None:
-        """Return a probe to send to all replicas, once inputs have had no answer for an interval.
+        """Return a probe to send to all replicas, if one is due.
 
         Replicas ignore the inputs of a lost session, which looks like an outage. An open would
         reveal the loss too, but two processes of one device would then fence each other forever.
+        An idle train or dispatcher also probes, to have a reference height for its next input.
         """
-        now_ms, keys = self._clock(), self.keys
-        if self.pending is None or not self.is_open or now_ms < self._probe_at_ms:
+        now_ms, is_sensor = self._clock(), self._INPUT_KIND is InputKind.REPORT
+        if not self.is_open:
+            return None
+        if self.pending is None:
+            if is_sensor or not self._heights.claim_refresh(now_ms):
+                return None
+        elif now_ms < self._probe_at_ms:
             return None
         self._probe_at_ms = now_ms + PROBE_INTERVAL_MS
-        nonce = secrets.randbits(64)
-        probe = Input(keys.device, keys.generation, InputKind.OPEN, 0, PROBE_SESSION, 0, nonce, b"")
-        self._probe_voter = Voter(self.cluster, keys, probe)
-        return probe
+        self._probe = self._create_open(PROBE_SESSION)
+        return self._probe.input
 
     def handle_frame(self, replica: int, frame_type: int, body: bytes) -> None:
         """Count a frame from `replica`. Raises `EncodingError` if it is malformed."""
-        pending, probe_voter = self.pending, self._probe_voter
-        if pending is None:
-            return
-        if certificate := self._count_frame(pending.voter, replica, frame_type, body):
-            self._handle_certificate(pending, certificate)
-        elif probe_voter and (
-            certificate := self._count_frame(probe_voter, replica, frame_type, body)
-        ):
-            self._handle_probe_answer(certificate.answer)
+        for sent in filter(None, (self.pending, self._probe)):
+            if certificate := self._count_frame(sent.voter, replica, frame_type, body):
+                answer = certificate.answer
+                self._heights.record_answer(self._clock(), sent.first_sent_ms, answer.height)
+                if sent is self.pending:
+                    self._handle_certificate(sent, certificate)
+                else:
+                    self._handle_probe_answer(answer)
+                return
+
+    def discard_votes(self, replica: int) -> None:
+        """Forget the votes of `replica`, whose connection has ended."""
+        for sent in filter(None, (self.pending, self._probe)):
+            sent.voter.discard_votes(replica)
 
     @abstractmethod
     def _handle_answer(self, answered: PendingInput, decision: bytes) -> None:
@@ -127,42 +143,40 @@ class Device(ABC):
 
     def _handle_probe_answer(self, answer: Answer) -> None:
         """Reopen and repeat the pending input, unless the session is current or was taken over."""
-        self._probe_voter = None
+        self._probe = None
         if answer.outcome == SessionOutcome.SESSION_MISMATCH and answer.session >= self._session:
             return
         self._session = answer.session
-        self._deferred = self._sent_intent
+        self._is_deferred |= self.pending is not None
         self._send_open()
 
     def _handle_certificate(self, answered: PendingInput, certificate: Certificate) -> None:
         answer = certificate.answer
-        self.pending = self._probe_voter = None
+        self.pending = self._probe = None
         self.certificate = certificate
         self._session = answer.session
-        # Rule 2: a report errs towards an older date, and any other input towards a later one.
-        is_sensor = self._INPUT_KIND is InputKind.REPORT
-        reference_ms = self._clock() if is_sensor else answered.first_sent_ms
-        self._time_offset_ms = answer.batch_time_ms - reference_ms
         if answer.outcome == SessionOutcome.SESSION_MISMATCH:
             self._send_open()
         elif answer.outcome == SessionOutcome.KEYS_REVOKED:
             self.is_revoked = True
+        elif answer.outcome == SessionOutcome.LAYOUT_MISMATCH:
+            self.has_layout_mismatch = True
         else:
             if answer.outcome == SessionOutcome.SESSION_OPENED:
                 self.is_open = True
             self._handle_answer(answered, answer.decision)
             self._send_deferred()
 
-    def _submit_input(self, value: int, payload: bytes, observed_ms: int) -> None:
+    def _submit_input(self, payload: bytes) -> None:
         """Supersede the pending input, at once or as soon as the session is open."""
         limit = MAX_PAYLOAD_SIZES[self._INPUT_KIND]
         if len(payload) > limit:
             raise EncodingError(f"payload of {len(payload)} bytes exceeds the limit of {limit}")
-        self._deferred = _Intent(value, payload, observed_ms)
+        self._payload, self._is_deferred = payload, True
         self._send_deferred()
 
     def _send_deferred(self) -> None:
-        if self._deferred is None or not self.is_open:
+        if not self._is_deferred or not self.is_open:
             return
         # Otherwise the sequence continues across sessions. A new session can have the number of a
         # lost one, whose delayed inputs would suppress all new ones up to their own sequence.
@@ -170,35 +184,29 @@ class Device(ABC):
             self._sequence = 0
             self._send_open()
             return
-        intent, self._deferred = self._deferred, None
-        self._sent_intent = intent
+        self._is_deferred = False
         self._sequence += 1
+        now_ms = self._clock()
         if self.pending is None:
-            self._probe_at_ms = self._clock() + PROBE_INTERVAL_MS
-        # A report is dated when it was observed, and any other input when it is sent.
-        is_sensor = self._INPUT_KIND is InputKind.REPORT
-        time_ms = (intent.observed_ms if is_sensor else self._clock()) + self._time_offset_ms
-        self._set_pending(
-            self._INPUT_KIND, intent.value, self._sequence, max(time_ms, 0), intent.payload
-        )
+            self._probe_at_ms = now_ms + PROBE_INTERVAL_MS
+        value, reference_height = self._prepare_header(now_ms)
+        device, generation, kind = self.keys.device, self.keys.generation, self._INPUT_KIND
+        fields = (value, self._session, self._sequence, reference_height, self._payload)
+        self.pending = self._create_pending(Input(device, generation, kind, *fields), now_ms)
+
+    def _prepare_header(self, now_ms: int) -> tuple[int, int]:
+        """Return `value` and `reference_height` of the input that is first sent at `now_ms`."""
+        return 0, self._heights.find_oldest_height(now_ms)
 
     def _send_open(self) -> None:
         self.is_open = False
-        self._probe_voter = None
-        self._set_pending(InputKind.OPEN, 0, 0, secrets.randbits(64), b"")
+        self._probe = None
+        self.pending = self._create_open(self._session)
 
-    def _set_pending(
-        self, kind: InputKind, value: int, sequence: int, timestamp_ms: int, payload: bytes
-    ) -> None:
-        keys, now_ms = self.keys, self._clock()
-        sent = Input(
-            keys.device,
-            keys.generation,
-            kind,
-            value,
-            self._session,
-            sequence,
-            timestamp_ms,
-            payload,
-        )
-        self.pending = PendingInput(sent, Voter(self.cluster, keys, sent), now_ms, now_ms)
+    def _create_open(self, session: int) -> PendingInput:
+        device, generation, nonce = self.keys.device, self.keys.generation, secrets.randbits(64)
+        sent = Input(device, generation, InputKind.OPEN, 0, session, 0, nonce, self._layout_tag)
+        return self._create_pending(sent, self._clock())
+
+    def _create_pending(self, sent: Input, now_ms: int) -> PendingInput:
+        return PendingInput(sent, Voter(self.cluster, self.keys, sent), now_ms, now_ms)

@@ -2,8 +2,8 @@
 
 from .borsh import decode_value, encode_value
 from .commands import Command, CommandReply
-from .config import Cluster, DeviceKeys
-from .device import Clock, Device, PendingInput
+from .config import DeviceKeys
+from .device import Device, DeviceContext, PendingInput
 from .errors import CommandPendingError
 from .wire import InputKind
 
@@ -13,8 +13,8 @@ class Dispatcher(Device):
 
     _INPUT_KIND = InputKind.COMMAND
 
-    def __init__(self, cluster: Cluster, keys: DeviceKeys, clock: Clock) -> None:
-        super().__init__(cluster, keys, clock)
+    def __init__(self, context: DeviceContext, keys: DeviceKeys) -> None:
+        super().__init__(context, keys)
         self.reply: CommandReply | None = None
         """The certified reply to the newest command, or `None` until it arrives."""
         self._pending_command: Command | None = None
@@ -23,7 +23,7 @@ class Dispatcher(Device):
         """Send `command`, once the previous one has a reply or `reopen_session` abandoned it."""
         if self._pending_command is not None:
             raise CommandPendingError(f"command={self._pending_command!r} has no reply yet")
-        self._submit_input(0, encode_value(Command, command, "command"), self._clock())
+        self._submit_input(encode_value(Command, command, "command"))
         self._pending_command = command
         self.reply = None
 

@@ -6,7 +6,7 @@ class VumaraError(Exception):
 
 
 class ConfigError(VumaraError):
-    """A cluster file or key file is invalid."""
+    """A cluster, layout or key file is invalid."""
 
 
 class EncodingError(VumaraError):
@@ -15,6 +15,10 @@ class EncodingError(VumaraError):
 
 class KeysRevokedError(VumaraError):
     """Three replicas certified that the key generation of a device is not the current one."""
+
+
+class LayoutMismatchError(VumaraError):
+    """Three replicas certified that the layout of a device is not the cluster's."""
 
 
 class CommandPendingError(VumaraError):

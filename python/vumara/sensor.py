@@ -1,11 +1,13 @@
 """A trackside sensor: rules 1 and 2."""
 
+from dataclasses import dataclass
 from enum import IntEnum
 
-from .config import Cluster, DeviceKeys
-from .device import Clock, Device, PendingInput
+from .config import DeviceKeys
+from .device import Device, DeviceContext, PendingInput
 from .wire import InputKind
 
+CLEAR_AFTER_OCCUPIED = 3
 CHANGED_FLAG = 4
 
 
@@ -17,56 +19,86 @@ class SensorState(IntEnum):
     DISTURBED = 2
 
 
+@dataclass(frozen=True)
+class _Observation:
+    state: SensorState
+    observed_ms: int
+    reference_height: int
+
+
 class Sensor(Device):
     """Reports the state of one block."""
 
     _INPUT_KIND = InputKind.REPORT
 
-    def __init__(self, cluster: Cluster, keys: DeviceKeys, clock: Clock) -> None:
-        super().__init__(cluster, keys, clock)
+    def __init__(self, context: DeviceContext, keys: DeviceKeys) -> None:
+        super().__init__(context, keys)
         self.acknowledged_state: SensorState | None = None
         """The state in the newest certified report."""
-        self._observation: tuple[SensorState, int] | None = None
-        self._last_report: tuple[SensorState, int] | None = None
+        self._observation: _Observation | None = None
+        # The newest observation that was passed on for sending.
+        self._reported: _Observation | None = None
         self._is_occupancy_unacknowledged = False
+        self._is_repeat_due = False
 
     def report_state(self, state: SensorState) -> None:
         """Record an observation. Call this on each change, and several times per report interval.
 
-        A change is sent at once, and an unchanged state once per `report_interval_ms`. No
-        observation is ever repeated with a newer date, so the block becomes unknown if the calls
-        stop.
+        A change is sent at once, and an unchanged state once per `report_interval_ms`. The block
+        becomes unknown if the calls stop.
         """
-        self._observation = SensorState(state), self._clock()
+        observation = _Observation(SensorState(state), self._clock(), self._heights.newest_height)
+        self._observation = observation
+        self._is_occupancy_unacknowledged |= (
+            observation.state is SensorState.OCCUPIED and self._is_due(observation)
+        )
         self._send_observation()
 
     def reopen_session(self) -> None:
-        """Open a new session, and send an unacknowledged report again."""
+        """Open a new session, and send the last report again."""
         super().reopen_session()
-        if self._last_report is not None:
-            self._send_report(*self._last_report)
+        self._is_deferred = self._reported is not None
+
+    def _is_due(self, observation: _Observation) -> bool:
+        reported = self._reported
+        return (
+            reported is None
+            or observation.state is not reported.state
+            or observation.observed_ms - reported.observed_ms >= self.cluster.report_interval_ms
+        )
+
+    def _is_current(self, observation: _Observation) -> bool:
+        """Return whether a height that is known now may still date `observation`."""
+        return self._clock() < observation.observed_ms + self._heights.observation_lifetime_ms
 
     def _send_observation(self) -> None:
-        if self._observation is None:
+        observation = self._observation
+        if observation is None or not self._is_due(observation):
             return
-        state, observed_ms = self._observation
-        if self._is_occupancy_unacknowledged:
-            # Rule 1. A disturbance waits too, because a clear report could supersede it.
-            return
-        if self._last_report is not None:
-            last_state, last_ms = self._last_report
-            if state is last_state and observed_ms - last_ms < self.cluster.report_interval_ms:
+        if observation.state is SensorState.DISTURBED and self._is_occupancy_unacknowledged:
+            # Rule 1: only a clear report can state an occupation along with itself.
+            observation = _Observation(SensorState.OCCUPIED, observation.observed_ms, 0)
+            if not self._is_due(observation):
                 return
-        self._send_report(state, observed_ms)
+        self._reported = observation
+        self._submit_input(b"")
 
-    def _send_report(self, state: SensorState, observed_ms: int) -> None:
-        self._last_report = state, observed_ms
-        self._is_occupancy_unacknowledged = state is SensorState.OCCUPIED
-        flag = 0 if state is self.acknowledged_state else CHANGED_FLAG
-        self._submit_input(state | flag, b"", observed_ms)
+    def _prepare_header(self, now_ms: int) -> tuple[int, int]:
+        observation, heights = self._reported, self._heights
+        assert observation is not None
+        is_clear = observation.state is SensorState.CLEAR
+        self._is_repeat_due = is_clear and heights.is_newest_stale(now_ms)
+        if is_clear and self._is_occupancy_unacknowledged:
+            value = CLEAR_AFTER_OCCUPIED | CHANGED_FLAG
+        else:
+            is_changed = observation.state is not self.acknowledged_state
+            value = observation.state | CHANGED_FLAG * is_changed
+        is_current = self._is_current(observation)
+        return value, heights.newest_height if is_current else observation.reference_height
 
     def _handle_answer(self, answered: PendingInput, decision: bytes) -> None:
-        if answered.input.kind is InputKind.REPORT:
-            self.acknowledged_state = SensorState(answered.input.value & ~CHANGED_FLAG)
+        if answered.input.kind is InputKind.REPORT and self._reported is not None:
+            self.acknowledged_state = self._reported.state
             self._is_occupancy_unacknowledged = False
+            self._is_deferred = self._is_repeat_due and self._is_current(self._reported)
             self._send_observation()

@@ -4,8 +4,8 @@ from collections.abc import Collection, Iterable, Sequence
 from itertools import takewhile
 
 from .borsh import decode_value, encode_value
-from .config import Cluster, DeviceKeys
-from .device import Clock, Device, PendingInput
+from .config import DeviceKeys
+from .device import Device, DeviceContext, PendingInput
 from .errors import EncodingError
 from .movement import Accepted, Detection, HeldBlock, Move, Register, Request, TrainReply
 from .wire import InputKind
@@ -16,8 +16,8 @@ class Train(Device):
 
     _INPUT_KIND = InputKind.REQUEST
 
-    def __init__(self, cluster: Cluster, keys: DeviceKeys, clock: Clock) -> None:
-        super().__init__(cluster, keys, clock)
+    def __init__(self, context: DeviceContext, keys: DeviceKeys) -> None:
+        super().__init__(context, keys)
         self.reply: TrainReply | None = None
         """The newest certified reply. Only `get_permitted_path` is a permission to move."""
         self._usable_blocks: tuple[HeldBlock, ...] = ()
@@ -30,9 +30,10 @@ class Train(Device):
     def send_move(self, path: Sequence[int], marked_indexes: Iterable[int] | None = None) -> None:
         """Ask for `path`, rear first, and release every other block. An empty path deregisters.
 
-        An extension ends only at one of `marked_indexes`, which are all indexes by default.
+        An extension ends only at one of `marked_indexes`, where a waiting train must block no
+        other. The default is the last index, so the train never waits part of the way.
         """
-        indexes = set(range(len(path)) if marked_indexes is None else marked_indexes)
+        indexes = set(range(len(path))[-1:] if marked_indexes is None else marked_indexes)
         if unknown_indexes := indexes.difference(range(len(path))):
             raise EncodingError(
                 f"marked_indexes={sorted(unknown_indexes)} are not in a path of length {len(path)}"
@@ -47,7 +48,9 @@ class Train(Device):
         cycle, because the permission lapses.
         """
         reply, end_ms = self.reply, self._permission_end_ms
-        if reply is None or end_ms is None or self._clock() >= end_ms or self.is_revoked:
+        if reply is None or end_ms is None or self._clock() >= end_ms:
+            return ()
+        if self.is_revoked or self.has_layout_mismatch:
             return ()
         if reply.is_removed or reply.stop_order is not None:
             return ()
@@ -63,7 +66,7 @@ class Train(Device):
         return entered + tuple(takewhile(_is_enterable, ahead))
 
     def _send_request(self, request: Request) -> None:
-        self._submit_input(0, encode_value(Request, request), self._clock())
+        self._submit_input(encode_value(Request, request))
         self._retain_blocks(request.path)
 
     def _retain_blocks(self, path: Sequence[int]) -> None:

@@ -55,6 +55,10 @@ class Voter:
             return None
         return self._add_vote(replica, answer, proof)
 
+    def discard_votes(self, replica: int) -> None:
+        """Forget the votes of `replica`, which may have been repaired since it sent them."""
+        self._votes[replica].clear()
+
     def _has_voted(self, replica: int, answer: Answer) -> bool:
         return any(contents == answer.contents for contents, _ in self._votes[replica])
 

@@ -10,7 +10,8 @@ from .config import Cluster
 from .crypto import compute_hash, compute_mac, verify_signature
 from .errors import EncodingError
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
+LAYOUT_TAG_SIZE = 8
 MAX_MERKLE_PATH_LENGTH = 32
 HELLO = struct.Struct("<H16sIB8s")
 INPUT_HEADER = struct.Struct("<IHBBIIQ")
@@ -46,6 +47,7 @@ class SessionOutcome(IntEnum):
     SESSION_OPENED = 1
     SESSION_MISMATCH = 2
     KEYS_REVOKED = 3
+    LAYOUT_MISMATCH = 4
 
 
 def encode_frame(frame_type: FrameType, body: bytes = b"") -> bytes:
@@ -83,7 +85,7 @@ def parse_hello(cluster: Cluster, replica: int, body: bytes) -> bytes:
 
 @dataclass(frozen=True)
 class Input:
-    """What a device sends to all replicas. In an open, `timestamp_ms` is the nonce."""
+    """What a device sends to all replicas. In an open, `reference_height` is the nonce."""
 
     device: int
     generation: int
@@ -91,7 +93,7 @@ class Input:
     value: int
     session: int
     sequence: int
-    timestamp_ms: int
+    reference_height: int
     payload: bytes = b""
 
     @cached_property
@@ -104,7 +106,7 @@ class Input:
             self.value,
             self.session,
             self.sequence,
-            self.timestamp_ms,
+            self.reference_height,
         )
 
     @cached_property

@@ -9,7 +9,8 @@ use vumara_protocol::frame::{
     Grouping, InputGroup, PING_FRAME, compute_input_tags, write_input_frame,
 };
 use vumara_protocol::{
-    Challenge, DeviceKeys, Input, InputHeader, InputKind, MATCH_QUORUM, REPLICA_COUNT, ReplicaId,
+    Challenge, DeviceKeys, Input, InputHeader, InputKind, LayoutTag, MATCH_QUORUM, REPLICA_COUNT,
+    ReplicaId, get_layout_tag,
 };
 
 /// At one step per 10 ms, this exceeds the rate limit of 64 inputs per 100 ms.
@@ -50,6 +51,7 @@ impl DeviceFault {
 /// One faulty train.
 pub struct FaultyDevice {
     keys: DeviceKeys,
+    layout_tag: LayoutTag,
     fault: DeviceFault,
     random: ChaCha8Rng,
 }
@@ -59,11 +61,12 @@ impl FaultyDevice {
     pub const OPENING_STEP_COUNT: u32 = 3;
 
     /// Creates the train that has `keys`.
-    pub fn new(keys: DeviceKeys, fault: DeviceFault, seed: u64) -> Self {
+    pub fn new(keys: DeviceKeys, layout_digest: &[u8; 32], fault: DeviceFault, seed: u64) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         random.set_stream(keys.device.0.into());
         Self {
             keys,
+            layout_tag: get_layout_tag(layout_digest),
             fault,
             random,
         }
@@ -152,10 +155,10 @@ impl FaultyDevice {
             device: self.keys.device,
             generation: self.keys.generation,
             session,
-            timestamp_ms: nonce,
+            reference_height: nonce,
             ..InputHeader::default()
         };
-        Input::new(header, &[])
+        Input::new(header, &self.layout_tag)
     }
 
     fn create_request(&self, sequence: u32, path_offset: usize) -> Input {

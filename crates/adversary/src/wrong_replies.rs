@@ -94,8 +94,8 @@ impl WrongReplies {
                 sequence: header.sequence,
                 outcome: [Outcome::Executed, Outcome::SessionOpened][usize::from(is_open)],
                 session: header.session.saturating_add(is_open.into()),
-                height: header.timestamp_ms,
-                batch_time_ms: header.timestamp_ms,
+                height: header.reference_height,
+                batch_time_ms: header.reference_height,
             };
             let cluster = &self.identity.cluster;
             let start = output.len();

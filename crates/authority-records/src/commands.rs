@@ -40,7 +40,7 @@ pub fn plan_command(
     timestamp_ms: u64,
     command: &Command,
 ) -> Plan {
-    let mut transition = plan_effect(state, sender, command)?;
+    let mut transition = plan_effect(state, sender, timestamp_ms, command)?;
     if !needs_two_dispatchers(state, sender, command) {
         return Ok(transition);
     }
@@ -103,7 +103,7 @@ fn plan_proposal(
 }
 
 /// Runs the command's own checks, and computes what it does if it takes effect.
-fn plan_effect(state: &State, sender: DispatcherId, command: &Command) -> Plan {
+fn plan_effect(state: &State, sender: DispatcherId, timestamp_ms: u64, command: &Command) -> Plan {
     match *command {
         Command::Impose {
             id,
@@ -143,7 +143,11 @@ fn plan_effect(state: &State, sender: DispatcherId, command: &Command) -> Plan {
         }
         Command::ShowBlock { block } => {
             validate_blocks(state, &[block], 1)?;
-            plan_reply(describe_block(state, block))
+            plan_reply(describe_block(
+                state,
+                block,
+                timestamp_ms.max(state.time_ms),
+            ))
         }
     }
 }

@@ -29,7 +29,7 @@ impl Database {
         // This also covers a `Lift` by the owner, which deletes the other dispatchers' proposals.
         self.proposes.delete_command(command);
         self.apply_effect(sender, command);
-        self.select_command_reply(command)
+        self.select_command_reply(timestamp_ms, command)
     }
 
     fn needs_confirmation(&self, sender: DispatcherId, command: &Command) -> bool {
@@ -202,7 +202,11 @@ impl Database {
     }
 
     /// Returns the reply to `command`, from the state after its effect.
-    fn select_command_reply(&self, command: &Command) -> Result<CommandReply, Refusal> {
+    fn select_command_reply(
+        &self,
+        timestamp_ms: u64,
+        command: &Command,
+    ) -> Result<CommandReply, Refusal> {
         Ok(match *command {
             Command::Impose { id, .. } => {
                 CommandReply::Imposed(self.select_summary(self.get_restriction(id)?))
@@ -230,7 +234,7 @@ impl Database {
             },
             Command::ShowBlock { block } => CommandReply::Block {
                 holder: self.held_by.get(block).copied(),
-                detection: self.select_detection(block, self.time_ms),
+                detection: self.select_detection(block, self.time_ms.max(timestamp_ms)),
                 closure: self.select_closure(block),
                 speed_limit_kmh: self.select_speed_limit(block),
                 is_stopped: self.is_stopped(block),

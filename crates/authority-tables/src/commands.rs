@@ -33,7 +33,7 @@ impl Tables {
             }
             self.proposals.delete_by_command(command);
         }
-        self.perform_command(sender, command)
+        self.perform_command(sender, timestamp_ms, command)
     }
 
     fn propose_command(
@@ -120,6 +120,7 @@ impl Tables {
     fn perform_command(
         &mut self,
         sender: DispatcherId,
+        timestamp_ms: u64,
         command: &Command,
     ) -> Result<CommandReply, CommandRefusal> {
         match *command {
@@ -172,7 +173,7 @@ impl Tables {
                     remaining_wait_ms: self.compute_remaining_wait_ms(train),
                 });
             }
-            Command::ShowBlock { block } => return Ok(self.describe_block(block)),
+            Command::ShowBlock { block } => return Ok(self.describe_block(block, timestamp_ms)),
         }
         Ok(CommandReply::Applied)
     }
@@ -335,11 +336,13 @@ impl Tables {
         CommandReply::Restrictions { entries, next_id }
     }
 
-    fn describe_block(&self, block: BlockId) -> CommandReply {
+    fn describe_block(&self, block: BlockId, timestamp_ms: u64) -> CommandReply {
         let effect = self.restrictions.get_effect(block);
         CommandReply::Block {
             holder: self.trains.get_holder(block),
-            detection: self.blocks.get_detection(block, self.batch_time_ms),
+            detection: self
+                .blocks
+                .get_detection(block, timestamp_ms.max(self.batch_time_ms)),
             closure: effect.closure,
             speed_limit_kmh: effect.speed_limit_kmh,
             is_stopped: effect.is_stopped,

@@ -73,7 +73,8 @@ pub type Constructor = fn(&Configuration, &Snapshot) -> Box<dyn Authority>;
 /// A deterministic movement-authority state machine.
 ///
 /// For each batch the caller calls [`begin_batch`](Self::begin_batch) and then the other methods:
-/// session descriptions, reports, commands and requests, in that order. The caller guarantees that
+/// session descriptions, reports, commands, requests and again reports, in that order. Every time
+/// is a logical time that execution derives from heights. The caller guarantees that
 /// the sender of every input (`Report::block`, `dispatcher`, `train`) exists. Everything else,
 /// including timestamps and the identifiers inside a request or command, is untrusted.
 pub trait Authority: Send {

@@ -11,15 +11,17 @@ use serde::{Deserialize, Serialize};
 pub struct Parameters {
     /// How often a sensor repeats an unchanged report. Only devices use it.
     pub report_interval_ms: u64,
-    /// The greatest age at which a clear report still counts.
+    /// The greatest real age, when a request is first sent, at which a clear report still counts.
     pub report_max_age_ms: u64,
-    /// A clear report that is further ahead of the batch time is stored as disturbed.
+    /// A clear report that is further ahead of the batch time is stored as disturbed. Its value
+    /// matters only to stored batches of version 1.
     pub report_max_lead_ms: u64,
     /// How long an accepted request permits a train to move. Only devices use it.
     pub permission_lifetime_ms: u64,
-    /// The counted time between the two steps of a removal.
+    /// The least real time between the two steps of a removal.
     pub removal_wait_ms: u64,
-    /// The most that one batch adds to the counted time.
+    /// The most that one batch adds to the counted time. Its value matters only to stored batches
+    /// of version 1.
     pub max_batch_step_ms: u64,
     /// How long a proposal waits for a second dispatcher.
     pub confirmation_window_ms: u64,
@@ -33,7 +35,7 @@ impl Default for Parameters {
     fn default() -> Self {
         Self {
             report_interval_ms: 2_000,
-            report_max_age_ms: 6_000,
+            report_max_age_ms: 8_000,
             report_max_lead_ms: 1_000,
             permission_lifetime_ms: 20_000,
             removal_wait_ms: 120_000,

@@ -8,6 +8,7 @@ fn build_configuration() -> Configuration {
     Configuration {
         layout: Arc::new(Layout::straight_line(100)),
         parameters: Parameters {
+            report_max_age_ms: 6_000,
             max_restrictions_per_dispatcher: 2,
             max_proposals_per_dispatcher: 1,
             ..Parameters::default()

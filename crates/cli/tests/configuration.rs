@@ -208,9 +208,9 @@ fn an_invalid_file_is_refused_with_its_name_field_and_value() {
         ),
         (
             "cluster.toml",
-            "report_max_age_ms = 6000",
-            "report_max_age_ms = 6001",
-            "report_max_age_ms: 6001",
+            "report_max_age_ms = 8000",
+            "report_max_age_ms = 8001",
+            "report_max_age_ms: 8001",
         ),
         (
             "cluster.toml",

@@ -341,7 +341,16 @@ fn only_clear_track_is_in_force_and_a_stop_states_its_delay() {
                 .run_for(std::time::Duration::from_millis(10))
                 .unwrap();
             sensors.wait_until_acknowledged(support::TIMEOUT).unwrap();
-            assert_output(&cluster, "show-restriction 1", 0, "").contains(expected)
+            // A new process relies only on reports that follow its first answer.
+            std::thread::scope(|scope| {
+                let query = scope.spawn(|| assert_output(&cluster, "show-restriction 1", 0, ""));
+                while !query.is_finished() {
+                    sensors
+                        .run_for(std::time::Duration::from_millis(10))
+                        .unwrap();
+                }
+                query.join().unwrap().contains(expected)
+            })
         });
     }
     assert_output(&cluster, "list", 0, "NOT CHECKED");

@@ -207,8 +207,12 @@ fn saved_grants_and_closures_survive_4_lost_disks_and_trains_stop_until_2_dispat
     wait_until(
         "a train with the old cluster file is told of epoch=1",
         || {
-            let result =
-                TrainClient::connect(&old_service, keys[1].clone(), Duration::from_millis(300));
+            let result = TrainClient::connect(
+                &old_service,
+                &cluster.config.load_layout().unwrap(),
+                keys[1].clone(),
+                Duration::from_millis(300),
+            );
             result
                 .err()
                 .expect("the old epoch must get no answer")

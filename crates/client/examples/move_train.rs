@@ -26,14 +26,16 @@ fn main() -> Result<(), Box<dyn Error>> {
         .find_map(|first| Some(vec![first, layout.successors(first).next()?]))
         .ok_or("the layout has no two connected blocks")?;
 
+    let mut train_keys = read_device_keys(&directory.get_train_key_file(), cluster.cluster_id)?;
+    let mut train = TrainClient::connect(&service, &layout, train_keys.swap_remove(0), TIMEOUT)?;
+
+    // A train relies only on reports that follow its first answer.
     let sensor_keys = read_device_keys(&directory.get_sensor_key_file(), cluster.cluster_id)?;
     let mut sensors = SensorClient::new(&service, sensor_keys)?;
     sensors.set_state(layout.segment_block(path[0]), SensorState::Occupied)?;
     sensors.set_state(layout.segment_block(path[1]), SensorState::Clear)?;
     sensors.wait_until_acknowledged(TIMEOUT)?;
 
-    let mut train_keys = read_device_keys(&directory.get_train_key_file(), cluster.cluster_id)?;
-    let mut train = TrainClient::connect(&service, train_keys.swap_remove(0), TIMEOUT)?;
     for request in [
         Request::Register {
             path: path[..1].to_vec(),

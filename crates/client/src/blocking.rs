@@ -2,15 +2,15 @@
 //!
 //! They have no background thread: connections are served only during a call.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use vumara_authority::{
-    BlockId, Command, CommandReply, DecodeError, Encoding, HeldBlock, Parameters, Request,
-    SegmentId, SensorState, TrainReply,
+    BlockId, Command, CommandReply, DecodeError, Detection, Encoding, HeldBlock, Layout,
+    Parameters, Request, SegmentId, SensorState, TrainReply,
 };
 use vumara_config::ClusterConfig;
 use vumara_protocol::{
@@ -22,6 +22,9 @@ use crate::{
     SessionStatus, Ticket, TrainHandle, Transport, UsageError, read_monotonic_us,
 };
 
+/// The time between the queries of a dispatcher whose client is warming up.
+const QUERY_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
 /// What a device must know about a cluster. All of it is in the public cluster file.
 #[derive(Clone, Debug)]
 pub struct ServiceConfig {
@@ -29,6 +32,8 @@ pub struct ServiceConfig {
     pub cluster: Arc<Cluster>,
     /// The report interval and the permission lifetime.
     pub parameters: Parameters,
+    /// The layout that sensors and dispatchers state. A train states its own.
+    pub layout_digest: [u8; 32],
     /// The replicas' device listeners.
     pub addresses: [SocketAddr; REPLICA_COUNT],
 }
@@ -38,6 +43,7 @@ impl From<&ClusterConfig> for ServiceConfig {
         Self {
             cluster: config.to_cluster(),
             parameters: config.parameters,
+            layout_digest: config.layout_digest.0,
             addresses: config.get_device_addresses(),
         }
     }
@@ -60,6 +66,11 @@ pub enum ClientError {
     /// The device needs keys of the cluster's current generation for it.
     #[error("the keys of device={0} are revoked, or of a generation that has not been issued")]
     KeysRevoked(DeviceId),
+    /// The device numbers blocks and segments differently from the cluster.
+    #[error(
+        "the layout of device={0} differs from the cluster's: install the cluster's layout file"
+    )]
+    LayoutMismatch(DeviceId),
     /// The [`SensorClient`] has no keys for this block.
     #[error("block={} has no sensor in this client", .0.0)]
     UnknownBlock(BlockId),
@@ -69,6 +80,15 @@ pub enum ClientError {
     /// The operating system refused a poll or a timer.
     #[error("the transport failed: {0}")]
     Io(#[from] io::Error),
+}
+
+/// Fails if a session in `status` can send nothing further.
+fn check_session(device: DeviceId, status: SessionStatus) -> Result<(), ClientError> {
+    match status {
+        SessionStatus::KeysRevoked => Err(ClientError::KeysRevoked(device)),
+        SessionStatus::LayoutMismatch => Err(ClientError::LayoutMismatch(device)),
+        _ => Ok(()),
+    }
 }
 
 fn describe_replicas(replicas: &[ReplicaStatus; REPLICA_COUNT]) -> String {
@@ -97,8 +117,8 @@ struct Driver {
     client: Client,
     group: GroupId,
     transport: Transport,
-    /// Set once the keys of the only device are certified as revoked. It sends nothing after that.
-    revoked_device: Option<DeviceId>,
+    /// The only train or dispatcher, once it has opened a session.
+    device: Option<(DeviceId, DeviceHandle)>,
 }
 
 fn compute_deadline(timeout: Duration) -> Micros {
@@ -106,14 +126,19 @@ fn compute_deadline(timeout: Duration) -> Micros {
 }
 
 impl Driver {
-    fn new(config: &ServiceConfig) -> io::Result<Self> {
-        let mut client = Client::new(config.cluster.clone(), &config.parameters, rand::random());
+    fn new(config: &ServiceConfig, layout_digest: &[u8; 32]) -> io::Result<Self> {
+        let mut client = Client::new(
+            config.cluster.clone(),
+            &config.parameters,
+            layout_digest,
+            rand::random(),
+        );
         let group = client.add_group(ReplicaMask::ALL);
         Ok(Self {
             client,
             group,
             transport: Transport::new(config.addresses)?,
-            revoked_device: None,
+            device: None,
         })
     }
 
@@ -122,36 +147,32 @@ impl Driver {
         ClientError::Timeout { timeout, replicas }
     }
 
+    fn check_device(&self) -> Result<(), ClientError> {
+        (self.device).map_or(Ok(()), |(id, handle)| {
+            check_session(id, self.client.get_session_status(handle))
+        })
+    }
+
     /// Waits for the answer to `expected_ticket` of the only device. A retried open is skipped.
     fn wait_for_certificate(
         &mut self,
         expected_ticket: Ticket,
         timeout: Duration,
     ) -> Result<AnswerCertificate, ClientError> {
-        if let Some(device) = self.revoked_device {
-            return Err(ClientError::KeysRevoked(device));
-        }
         let deadline = compute_deadline(timeout);
         loop {
+            self.check_device()?;
             self.transport.run_once(&mut self.client, deadline)?;
             while let Some(event) = self.client.poll_event() {
-                let Event::Answered {
+                if let Event::Answered {
                     ticket,
                     certificate,
                     ..
                 } = event
-                else {
-                    continue;
-                };
-                match certificate.answer.outcome {
-                    Outcome::KeysRevoked => {
-                        let device = self.revoked_device.insert(certificate.answer.device);
-                        return Err(ClientError::KeysRevoked(*device));
-                    }
-                    Outcome::Executed | Outcome::SessionOpened if ticket == expected_ticket => {
-                        return Ok(*certificate);
-                    }
-                    _ => {}
+                    && ticket == expected_ticket
+                    && let Outcome::Executed | Outcome::SessionOpened = certificate.answer.outcome
+                {
+                    return Ok(*certificate);
                 }
             }
             if read_monotonic_us() >= deadline {
@@ -160,7 +181,13 @@ impl Driver {
         }
     }
 
-    fn open_session(&mut self, device: DeviceHandle, timeout: Duration) -> Result<(), ClientError> {
+    fn open_session(
+        &mut self,
+        id: DeviceId,
+        device: DeviceHandle,
+        timeout: Duration,
+    ) -> Result<(), ClientError> {
+        self.device = Some((id, device));
         self.client.open_session(read_monotonic_us(), device);
         self.wait_for_certificate(Ticket::OPEN, timeout).map(drop)
     }
@@ -185,15 +212,17 @@ pub struct TrainClient {
 }
 
 impl TrainClient {
-    /// Opens a session, which fences every earlier client of this train.
+    /// Opens a session, which fences every earlier client of this train. `layout` is the one from
+    /// which the train takes its paths.
     pub fn connect(
         config: &ServiceConfig,
+        layout: &Layout,
         keys: DeviceKeys,
         timeout: Duration,
     ) -> Result<Self, ClientError> {
-        let mut driver = Driver::new(config)?;
+        let (mut driver, id) = (Driver::new(config, &layout.digest())?, keys.device);
         let train = driver.client.add_train(driver.group, keys)?;
-        driver.open_session(DeviceHandle::Train(train), timeout)?;
+        driver.open_session(id, DeviceHandle::Train(train), timeout)?;
         Ok(Self { driver, train })
     }
 
@@ -208,6 +237,17 @@ impl TrainClient {
             .client
             .send_request(read_monotonic_us(), self.train, request)?;
         self.driver.wait_for_reply(ticket, timeout)
+    }
+
+    /// Serves the connections for `duration`. A train that requests less often than every
+    /// `report_max_age_ms` / 2 must wait with this, or it cannot prove any report fresh.
+    pub fn run_for(&mut self, duration: Duration) -> Result<(), ClientError> {
+        let (driver, deadline) = (&mut self.driver, compute_deadline(duration));
+        while read_monotonic_us() < deadline {
+            driver.transport.run_once(&mut driver.client, deadline)?;
+            while driver.client.poll_event().is_some() {}
+        }
+        driver.check_device()
     }
 
     /// Returns the last certified reply. After [`Self::connect`] it tells what the train holds.
@@ -238,9 +278,9 @@ impl DispatcherClient {
         keys: DeviceKeys,
         timeout: Duration,
     ) -> Result<Self, ClientError> {
-        let mut driver = Driver::new(config)?;
+        let (mut driver, id) = (Driver::new(config, &config.layout_digest)?, keys.device);
         let dispatcher = driver.client.add_dispatcher(driver.group, keys)?;
-        driver.open_session(DeviceHandle::Dispatcher(dispatcher), timeout)?;
+        driver.open_session(id, DeviceHandle::Dispatcher(dispatcher), timeout)?;
         Ok(Self {
             driver,
             dispatcher,
@@ -250,17 +290,32 @@ impl DispatcherClient {
 
     /// Sends `command` and waits for its reply. After a timeout the command may still take effect,
     /// and no other can be sent until [`Self::resume_command`] has returned its reply.
+    ///
+    /// While the client [is warming up](Client::is_warming_up), a block that is shown as `Unknown`
+    /// is queried again until its sensor has had time to report, or until `timeout`.
     pub fn send_command(
         &mut self,
         command: &Command,
         timeout: Duration,
     ) -> Result<Certified<CommandReply>, ClientError> {
-        let now = read_monotonic_us();
-        let ticket = self
-            .driver
-            .client
-            .send_command(now, self.dispatcher, command)?;
-        self.wait_for_reply(ticket, timeout)
+        let deadline = compute_deadline(timeout.saturating_sub(QUERY_RETRY_INTERVAL));
+        loop {
+            let (now, client) = (read_monotonic_us(), &mut self.driver.client);
+            let is_warming_up = client.is_warming_up(now);
+            let ticket = client.send_command(now, self.dispatcher, command)?;
+            let answer = self.wait_for_reply(ticket, timeout)?;
+            let is_unknown = matches!(
+                answer.reply,
+                CommandReply::Block {
+                    detection: Detection::Unknown,
+                    ..
+                }
+            );
+            if !is_unknown || !is_warming_up || read_monotonic_us() >= deadline {
+                return Ok(answer);
+            }
+            std::thread::sleep(QUERY_RETRY_INTERVAL);
+        }
     }
 
     /// Continues to wait for the command that timed out. Returns `None` if there is none.
@@ -284,20 +339,15 @@ impl DispatcherClient {
     }
 }
 
-struct SensorEntry {
-    state: Option<SensorState>,
-    /// The report that last changed `state`, until it is acknowledged.
-    unacknowledged_ticket: Option<Ticket>,
-}
-
 /// Sensors that share one set of connections. Each repeats its state every `report_interval_ms`,
 /// provided that the application keeps calling [`Self::run_for`].
 pub struct SensorClient {
     driver: Driver,
     report_interval_us: Micros,
     handles: BTreeMap<BlockId, SensorHandle>,
-    entries: Vec<SensorEntry>,
-    unacknowledged_count: usize,
+    states: Vec<Option<SensorState>>,
+    /// The sensors whose state has changed, until they have no outstanding report.
+    unacknowledged: BTreeSet<SensorHandle>,
     /// When each sensor that has a state repeats it, in ascending order.
     repetitions: VecDeque<(Micros, SensorHandle)>,
 }
@@ -308,24 +358,20 @@ impl SensorClient {
         config: &ServiceConfig,
         keys: impl IntoIterator<Item = DeviceKeys>,
     ) -> Result<Self, ClientError> {
-        let mut driver = Driver::new(config)?;
-        let (mut handles, mut entries) = (BTreeMap::new(), Vec::new());
+        let mut driver = Driver::new(config, &config.layout_digest)?;
+        let mut handles = BTreeMap::new();
         for keys in keys {
             handles.insert(
                 BlockId(keys.device.0),
                 driver.client.add_sensor(driver.group, keys)?,
             );
-            entries.push(SensorEntry {
-                state: None,
-                unacknowledged_ticket: None,
-            });
         }
         Ok(Self {
             driver,
             report_interval_us: config.parameters.report_interval_ms * 1000,
+            states: vec![None; handles.len()],
             handles,
-            entries,
-            unacknowledged_count: 0,
+            unacknowledged: BTreeSet::new(),
             repetitions: VecDeque::new(),
         })
     }
@@ -337,19 +383,19 @@ impl SensorClient {
             .get(&block)
             .ok_or(ClientError::UnknownBlock(block))?;
         let client = &mut self.driver.client;
-        if client.get_session_status(DeviceHandle::Sensor(sensor)) == SessionStatus::KeysRevoked {
-            return Err(ClientError::KeysRevoked(DeviceId(block.0)));
-        }
-        let (now, entry) = (read_monotonic_us(), &mut self.entries[sensor.0 as usize]);
-        if entry.state.is_none() {
+        check_session(
+            DeviceId(block.0),
+            client.get_session_status(DeviceHandle::Sensor(sensor)),
+        )?;
+        let now = read_monotonic_us();
+        let previous_state = self.states[sensor.0 as usize].replace(state);
+        if previous_state.is_none() {
             self.repetitions
                 .push_back((now + self.report_interval_us, sensor));
         }
-        if entry.state.replace(state) != Some(state) {
-            let replaced = entry
-                .unacknowledged_ticket
-                .replace(client.report_state(now, sensor, state));
-            self.unacknowledged_count += usize::from(replaced.is_none());
+        if previous_state != Some(state) {
+            client.report_state(now, sensor, state);
+            self.unacknowledged.insert(sensor);
         }
         Ok(())
     }
@@ -357,7 +403,7 @@ impl SensorClient {
     /// Waits until 3 replicas have acknowledged every state that has been set.
     pub fn wait_until_acknowledged(&mut self, timeout: Duration) -> Result<(), ClientError> {
         let deadline = compute_deadline(timeout);
-        while self.unacknowledged_count > 0 {
+        while !self.unacknowledged.is_empty() {
             if read_monotonic_us() >= deadline {
                 return Err(self.driver.create_timeout_error(timeout));
             }
@@ -380,7 +426,7 @@ impl SensorClient {
     fn run_once(&mut self, deadline: Micros) -> Result<(), ClientError> {
         let (now, client) = (read_monotonic_us(), &mut self.driver.client);
         while let Some((_, sensor)) = self.repetitions.pop_front_if(|entry| entry.0 <= now) {
-            if let Some(state) = self.entries[sensor.0 as usize].state {
+            if let Some(state) = self.states[sensor.0 as usize] {
                 client.report_state(now, sensor, state);
             }
             self.repetitions
@@ -395,18 +441,16 @@ impl SensorClient {
         while let Some(event) = client.poll_event() {
             if let Event::Acknowledged {
                 sensor,
-                ticket,
                 acknowledgement,
                 ..
             } = event
             {
-                let is_revoked = acknowledgement.outcome == Outcome::KeysRevoked;
-                if is_revoked {
-                    result = Err(ClientError::KeysRevoked(acknowledgement.device));
+                let device = DeviceHandle::Sensor(sensor);
+                let status = client.get_session_status(device);
+                result = result.and(check_session(acknowledgement.device, status));
+                if !client.has_outstanding_input(device) {
+                    self.unacknowledged.remove(&sensor);
                 }
-                let unacknowledged = &mut self.entries[sensor.0 as usize].unacknowledged_ticket;
-                let settled = unacknowledged.take_if(|expected| is_revoked || *expected <= ticket);
-                self.unacknowledged_count -= usize::from(settled.is_some());
             }
         }
         result

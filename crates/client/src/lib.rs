@@ -8,6 +8,7 @@ mod client;
 mod device_table;
 mod endpoint;
 mod event;
+mod heights;
 mod links;
 mod monitor;
 mod permission;

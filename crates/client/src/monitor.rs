@@ -9,6 +9,9 @@ use crate::{ConnectionError, Event, Micros};
 /// An answer is current if its batch is at most this much older than the newest certified one.
 const CURRENT_WITHIN_MS: u64 = 100;
 
+/// The height and the time label in an answer.
+pub(crate) type AnsweredBatch = (u64, u64);
+
 /// One client's view of one replica.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ReplicaStatus {
@@ -30,7 +33,7 @@ pub(crate) struct Monitor {
     /// The replicas that have reconnected, and sent no current answer since.
     catching_up: ReplicaMask,
     connected_us: [Micros; REPLICA_COUNT],
-    newest_batch_time_ms: u64,
+    newest_batch: AnsweredBatch,
 }
 
 impl Monitor {
@@ -56,23 +59,23 @@ impl Monitor {
         self.failed.insert(replica);
     }
 
-    /// Records which replicas agreed and disagreed with a certified answer of `batch_time_ms`.
+    /// Records which replicas agreed and disagreed with a certified answer from `batch`.
     #[inline]
     pub(crate) fn record_votes(
         &mut self,
         matching: ReplicaMask,
         outvoted: ReplicaMask,
-        batch_time_ms: u64,
+        batch: AnsweredBatch,
         events: &mut VecDeque<Event>,
     ) {
-        self.newest_batch_time_ms = self.newest_batch_time_ms.max(batch_time_ms);
+        self.newest_batch = self.newest_batch.max(batch);
         if !outvoted.is_empty() {
             for replica in outvoted.iter() {
                 self.statuses[replica.index()].outvoted_count += 1;
             }
         }
         let caught_up = matching.intersection(self.catching_up);
-        if !caught_up.is_empty() && self.newest_batch_time_ms - batch_time_ms <= CURRENT_WITHIN_MS {
+        if !caught_up.is_empty() && self.newest_batch.1.abs_diff(batch.1) <= CURRENT_WITHIN_MS {
             for replica in caught_up.iter() {
                 self.catching_up.remove(replica);
                 let connected_us = self.connected_us[replica.index()];
@@ -90,7 +93,7 @@ impl Monitor {
         &mut self,
         replica: ReplicaId,
         is_matching: bool,
-        batch_time_ms: u64,
+        batch: AnsweredBatch,
         events: &mut VecDeque<Event>,
     ) {
         let (voter, empty) = (ReplicaMask::of(replica), ReplicaMask::default());
@@ -99,6 +102,6 @@ impl Monitor {
         } else {
             (empty, voter)
         };
-        self.record_votes(matching, outvoted, batch_time_ms, events);
+        self.record_votes(matching, outvoted, batch, events);
     }
 }

@@ -4,11 +4,11 @@ use vumara_authority::SensorState;
 use vumara_protocol::frame::Acknowledgement;
 use vumara_protocol::prefetch::prefetch_value;
 use vumara_protocol::{
-    DeviceKeys, InputHeader, InputKind, MacKey, MacTag, REPORT_CHANGED_FLAG, REPORT_STATE_MASK,
-    ReplicaId,
+    DeviceKeys, InputHeader, InputKind, MacKey, MacTag, REPORT_CHANGED_FLAG,
+    REPORT_CLEAR_AFTER_OCCUPIED, REPORT_STATE_MASK, ReplicaId,
 };
 
-use crate::session::{Intent, Outbox, Session};
+use crate::session::{Intent, Outbox, Outstanding, Session};
 use crate::voter::{AcknowledgedResult, AcknowledgementTally};
 use crate::{DeviceHandle, Event, GroupId, Micros, SensorHandle, Ticket};
 
@@ -20,6 +20,8 @@ pub(crate) const MAX_FRAME_BYTES: usize = 48;
 struct Observation {
     state: SensorState,
     observed_us: Micros,
+    /// The newest certified height at `observed_us`.
+    reference_height: u64,
     ticket: Ticket,
 }
 
@@ -38,20 +40,29 @@ pub(crate) struct Sensor {
     /// The sequence number, state and contents of the last acknowledged report.
     acknowledged: Option<(u32, u8, AcknowledgedResult)>,
     pub(crate) session: Session<AcknowledgementTally>,
-    last_ticket: Ticket,
-    /// The newest observation, if it has not been sent.
-    deferred: Option<Observation>,
-    /// The ticket of an `Occupied` observation that came before `deferred` and was never sent.
-    unsent_occupied: Option<Ticket>,
+    /// Its ticket is 0 until the first call.
+    newest: Observation,
+    /// Whether `newest` has not been sent in the current session.
+    is_deferred: bool,
+    /// Whether `newest` was sent with a stale height, which its acknowledgement can replace.
+    is_repeat_due: bool,
+    /// The newest `Occupied` observation, until an acknowledgement covers it.
+    unacknowledged_occupied: Option<Ticket>,
 }
 
 impl Sensor {
     pub(crate) fn new(handle: SensorHandle, group: GroupId, keys: DeviceKeys) -> Self {
         Self {
             session: Session::new(DeviceHandle::Sensor(handle), group, keys),
-            last_ticket: Ticket::default(),
-            deferred: None,
-            unsent_occupied: None,
+            newest: Observation {
+                state: SensorState::Disturbed,
+                observed_us: 0,
+                reference_height: 0,
+                ticket: Ticket::default(),
+            },
+            is_deferred: false,
+            is_repeat_due: false,
+            unacknowledged_occupied: None,
             acknowledged: None,
         }
     }
@@ -63,45 +74,52 @@ impl Sensor {
         state: SensorState,
         outbox: &mut Outbox,
     ) -> Ticket {
-        let ticket = self.last_ticket.advance();
-        let replaced = self.deferred.replace(Observation {
+        let ticket = self.newest.ticket.advance();
+        self.newest = Observation {
             state,
             observed_us: now,
+            reference_height: outbox.heights.get_newest_height(),
             ticket,
-        });
+        };
         if state == SensorState::Occupied {
-            self.unsent_occupied = None;
-        } else if let Some(replaced) = replaced.filter(|old| old.state == SensorState::Occupied) {
-            self.unsent_occupied = Some(replaced.ticket);
+            self.unacknowledged_occupied = Some(ticket);
         }
+        self.is_deferred = true;
         self.send_deferred(now, outbox);
         ticket
     }
 
-    /// Sends the newest observation, unless it would replace an unacknowledged `Occupied`.
+    /// Opens a session with `keys`, in which an unacknowledged observation is sent again.
+    pub(crate) fn replace_keys(&mut self, now: Micros, keys: DeviceKeys, outbox: &mut Outbox) {
+        self.is_deferred |=
+            (self.session.outstanding.iter()).any(|entry| entry.ticket != Ticket::OPEN);
+        self.session.replace_keys(now, keys, outbox);
+    }
+
+    /// Sends the newest observation. A `Clear` states an unacknowledged `Occupied` along with it,
+    /// and a `Disturbed` waits for that acknowledgement.
     #[inline]
     fn send_deferred(&mut self, now: Micros, outbox: &mut Outbox) {
-        let Some(mut observation) = self.deferred else {
+        if !self.is_deferred || !self.session.ensure_open(now, outbox) {
             return;
+        }
+        let observation = self.newest;
+        let (state, ticket) = match (observation.state, self.unacknowledged_occupied) {
+            (SensorState::Clear, Some(_)) => (REPORT_CLEAR_AFTER_OCCUPIED, observation.ticket),
+            (SensorState::Disturbed, Some(ticket)) => {
+                if (self.session.outstanding.last()).is_some_and(|last| last.ticket == ticket) {
+                    return;
+                }
+                (SensorState::Occupied as u8, ticket)
+            }
+            (state, _) => (state as u8, observation.ticket),
         };
-        if !self.session.ensure_open(now, outbox) {
-            return;
-        }
-        let is_occupied_outstanding = self.session.outstanding.last().is_some_and(|newest| {
-            newest.input.header.value & REPORT_STATE_MASK == SensorState::Occupied as u8
-        });
-        if let Some(ticket) = self.unsent_occupied.take() {
-            observation.state = SensorState::Occupied;
-            observation.ticket = ticket;
-        } else if is_occupied_outstanding && observation.state != SensorState::Occupied {
-            return;
-        } else {
-            self.deferred = None;
-        }
-        let state = observation.state as u8;
-        let is_changed = self
-            .acknowledged
-            .is_none_or(|(_, last_state, _)| last_state != state);
+        self.is_deferred = ticket != observation.ticket;
+        let is_changed = state == REPORT_CLEAR_AFTER_OCCUPIED
+            || (self.acknowledged).is_none_or(|(_, last_state, _)| last_state != state);
+        let heights = &outbox.heights;
+        self.is_repeat_due =
+            observation.state == SensorState::Clear && heights.is_newest_stale(now);
         let intent = Intent {
             kind: InputKind::Report,
             value: if is_changed {
@@ -110,10 +128,20 @@ impl Sensor {
                 state
             },
             payload: &[],
-            as_of_us: observation.observed_us,
-            ticket: observation.ticket,
+            reference_height: if self.is_observation_current(now, outbox) {
+                heights.get_newest_height()
+            } else {
+                observation.reference_height
+            },
+            ticket,
         };
         self.session.send_intent(now, intent, outbox);
+    }
+
+    /// Returns whether a height that is known at `now` may still date the newest observation.
+    #[inline]
+    fn is_observation_current(&self, now: Micros, outbox: &Outbox) -> bool {
+        now <= self.newest.observed_us + outbox.heights.observation_lifetime_us
     }
 
     /// Prefetches the first cache line, which is all that a late acknowledgement reads.
@@ -154,26 +182,16 @@ impl Sensor {
     ) {
         let session = &mut self.session;
         let (key, result) = (&session.keys.keys[replica.index()], acknowledgement.into());
-        let is_certified = session.probe.as_deref_mut().is_some_and(|(probe, tally)| {
-            acknowledgement.compute_tag(key, epoch, &probe.header) == tag
-                && tally.add_vote(replica, result, InputKind::Open).is_some()
+        let is_certified = session.probe.as_deref_mut().is_some_and(|probe| {
+            acknowledgement.compute_tag(key, epoch, &probe.input.header) == tag
+                && probe
+                    .tally
+                    .add_vote(replica, result, InputKind::Open)
+                    .is_some()
         });
-        // Any other report is replaced by the next repetition.
-        if is_certified
-            && let Some(abandoned) =
-                session.settle_probe(now, result.outcome, result.session, outbox)
-            && abandoned.input.header.value & REPORT_STATE_MASK == SensorState::Occupied as u8
-        {
-            match self.deferred {
-                Some(_) => self.unsent_occupied = self.unsent_occupied.or(Some(abandoned.ticket)),
-                None => {
-                    self.deferred = Some(Observation {
-                        state: SensorState::Occupied,
-                        observed_us: abandoned.first_sent_us,
-                        ticket: abandoned.ticket,
-                    });
-                }
-            }
+        if is_certified {
+            let answer = (result.outcome, result.session, result.height);
+            self.is_deferred |= session.settle_probe(now, answer, outbox).is_some();
         }
     }
 
@@ -194,9 +212,12 @@ impl Sensor {
             if let Some((sequence, _, certified)) = self.acknowledged
                 && sequence == acknowledgement.sequence
             {
-                let (is_matching, time_ms) = (certified == result, certified.batch_time_ms);
+                let (is_matching, batch) = (
+                    certified == result,
+                    (certified.height, certified.batch_time_ms),
+                );
                 let monitor = &mut outbox.links.monitor;
-                monitor.record_late_vote(replica, is_matching, time_ms, &mut outbox.events);
+                monitor.record_late_vote(replica, is_matching, batch, &mut outbox.events);
             } else if self.session.probe.is_some() {
                 self.handle_probe_answer(
                     now,
@@ -220,7 +241,11 @@ impl Sensor {
         let Some(verdict) = entry.tally.add_vote(replica, result, input.kind) else {
             return;
         };
-        let ticket = self.session.settle_input(index).ticket;
+        let Outstanding {
+            ticket,
+            first_sent_us,
+            ..
+        } = self.session.settle_input(index);
         if let DeviceHandle::Sensor(sensor) = self.session.handle {
             outbox.events.push_back(Event::Acknowledged {
                 sensor,
@@ -231,23 +256,31 @@ impl Sensor {
             });
         }
         let AcknowledgedResult {
+            height,
             batch_time_ms,
             outcome,
             session,
-            ..
         } = result;
         let monitor = &mut outbox.links.monitor;
         monitor.record_votes(
             verdict.matching,
             verdict.outvoted,
-            batch_time_ms,
+            (height, batch_time_ms),
             &mut outbox.events,
         );
         if input.kind == InputKind::Report {
-            self.acknowledged = Some((input.sequence, input.value & REPORT_STATE_MASK, result));
+            let state = match input.value & REPORT_STATE_MASK {
+                REPORT_CLEAR_AFTER_OCCUPIED => SensorState::Clear as u8,
+                state => state,
+            };
+            self.acknowledged = Some((input.sequence, state, result));
+            self.unacknowledged_occupied
+                .take_if(|occupied| *occupied <= ticket);
+            self.is_deferred |= self.is_repeat_due
+                && ticket == self.newest.ticket
+                && self.is_observation_current(now, outbox);
         }
-        // Counting from the arrival underestimates batch time, so a report never looks too fresh.
-        self.session.set_clock(batch_time_ms, now);
+        outbox.heights.record_answer(now, first_sent_us, height);
         self.session.apply_outcome(now, outcome, session, outbox);
         self.send_deferred(now, outbox);
     }

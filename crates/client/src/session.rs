@@ -1,16 +1,19 @@
-//! What all devices have in common: the session, the estimate of batch time, and the inputs that
-//! wait for an answer.
+//! What all devices have in common: the session, and the inputs that wait for an answer.
 
 use std::collections::VecDeque;
 
 use rand::RngCore;
 use rand_chacha::ChaCha20Rng;
 use smallvec::SmallVec;
-use vumara_protocol::{DeviceKeys, Input, InputHeader, InputKind, Outcome, ReplicaMask};
+use vumara_protocol::{
+    DeviceKeys, Input, InputHeader, InputKind, LayoutTag, Outcome, ReplicaId, ReplicaMask,
+};
 
+use crate::heights::CertifiedHeights;
 use crate::links::Links;
 use crate::resends::{Priority, ResendQueues};
 use crate::timing::RESEND_TIMEOUT_US;
+use crate::voter::Tally;
 use crate::{DeviceHandle, Event, GroupId, Micros, Ticket};
 
 /// The most inputs of one device whose answers are counted: the newest and the superseded ones.
@@ -35,6 +38,8 @@ pub enum SessionStatus {
     Open,
     /// The cluster certified that the device's keys are of another generation.
     KeysRevoked,
+    /// The cluster certified that the client's layout is not the cluster's.
+    LayoutMismatch,
 }
 
 /// The parts of a client that every device writes to.
@@ -44,6 +49,8 @@ pub(crate) struct Outbox {
     pub(crate) resends: ResendQueues,
     pub(crate) nonces: ChaCha20Rng,
     pub(crate) probe_budget: ProbeBudget,
+    pub(crate) heights: CertifiedHeights,
+    pub(crate) layout_tag: LayoutTag,
 }
 
 /// Limits the session probes of one client.
@@ -77,8 +84,7 @@ pub(crate) struct Intent<'a> {
     pub(crate) kind: InputKind,
     pub(crate) value: u8,
     pub(crate) payload: &'a [u8],
-    /// The moment that the input's timestamp describes.
-    pub(crate) as_of_us: Micros,
+    pub(crate) reference_height: u64,
     pub(crate) ticket: Ticket,
 }
 
@@ -88,7 +94,7 @@ pub(crate) struct Session<T> {
     /// From the oldest to the newest.
     pub(crate) outstanding: SmallVec<[Outstanding<T>; 1]>,
     /// The newest probe, until it is answered. It changes no state, so no event reports it.
-    pub(crate) probe: Option<Box<(Input, T)>>,
+    pub(crate) probe: Option<Box<Outstanding<T>>>,
     unanswered_check_count: u8,
     pub(crate) status: SessionStatus,
     /// The newest input has been sent more than once.
@@ -98,14 +104,12 @@ pub(crate) struct Session<T> {
     last_sent_us: Micros,
     number: u32,
     sequence: u32,
-    /// Batch time minus the local clock.
-    clock_offset_us: i64,
     pub(crate) handle: DeviceHandle,
     group: GroupId,
     pub(crate) keys: DeviceKeys,
 }
 
-impl<T: for<'a> From<&'a Input>> Session<T> {
+impl<T: Tally> Session<T> {
     pub(crate) fn new(handle: DeviceHandle, group: GroupId, keys: DeviceKeys) -> Self {
         Self {
             outstanding: SmallVec::new(),
@@ -117,7 +121,6 @@ impl<T: for<'a> From<&'a Input>> Session<T> {
             last_sent_us: 0,
             number: 0,
             sequence: 0,
-            clock_offset_us: 0,
             handle,
             group,
             keys,
@@ -149,15 +152,15 @@ impl<T: for<'a> From<&'a Input>> Session<T> {
             sequence: 0,
             ..self.create_header(InputKind::Open, 0, outbox.nonces.next_u64())
         };
-        self.transmit_input(now, Input::new(header, &[]), Ticket::OPEN, outbox);
+        let input = Input::new(header, &outbox.layout_tag);
+        self.transmit_input(now, input, Ticket::OPEN, outbox);
     }
 
     /// Sends the next input of an open session, which supersedes the earlier ones.
     #[inline]
     pub(crate) fn send_intent(&mut self, now: Micros, intent: Intent<'_>, outbox: &mut Outbox) {
         self.sequence += 1;
-        let timestamp_ms = intent.as_of_us.saturating_add_signed(self.clock_offset_us) / 1000;
-        let header = self.create_header(intent.kind, intent.value, timestamp_ms);
+        let header = self.create_header(intent.kind, intent.value, intent.reference_height);
         self.transmit_input(
             now,
             Input::new(header, intent.payload),
@@ -167,7 +170,7 @@ impl<T: for<'a> From<&'a Input>> Session<T> {
     }
 
     #[inline]
-    fn create_header(&self, kind: InputKind, value: u8, timestamp_ms: u64) -> InputHeader {
+    fn create_header(&self, kind: InputKind, value: u8, reference_height: u64) -> InputHeader {
         InputHeader {
             device: self.keys.device,
             generation: self.keys.generation,
@@ -175,7 +178,7 @@ impl<T: for<'a> From<&'a Input>> Session<T> {
             value,
             session: self.number,
             sequence: self.sequence,
-            timestamp_ms,
+            reference_height,
         }
     }
 
@@ -223,6 +226,13 @@ impl<T: for<'a> From<&'a Input>> Session<T> {
         }
     }
 
+    /// Forgets the votes of `replica`, which may have been repaired since it sent them.
+    pub(crate) fn discard_votes(&mut self, replica: ReplicaId) {
+        for entry in self.outstanding.iter_mut().chain(self.probe.as_deref_mut()) {
+            entry.tally.discard_votes(replica);
+        }
+    }
+
     /// Handles the device's entry in a resend queue, and returns whether it resent an input.
     #[inline]
     pub(crate) fn check_resend(
@@ -256,16 +266,20 @@ impl<T: for<'a> From<&'a Input>> Session<T> {
     /// outage. A real open would find out too, but it would abandon the outstanding input in every
     /// outage, and two processes of one device would keep taking the session from each other.
     #[cold]
-    fn send_probe(&mut self, now: Micros, outbox: &mut Outbox) {
+    pub(crate) fn send_probe(&mut self, now: Micros, outbox: &mut Outbox) {
         let header = InputHeader {
             session: PROBE_SESSION,
             sequence: 0,
             ..self.create_header(InputKind::Open, 0, outbox.nonces.next_u64())
         };
-        let input = Input::new(header, &[]);
+        let input = Input::new(header, &outbox.layout_tag);
         (outbox.links).send_input(now, self.group, ReplicaMask::ALL, &input, &self.keys);
-        let tally = T::from(&input);
-        self.probe = Some(Box::new((input, tally)));
+        self.probe = Some(Box::new(Outstanding {
+            tally: T::from(&input),
+            input,
+            ticket: Ticket::OPEN,
+            first_sent_us: now,
+        }));
         self.unanswered_check_count = 0;
     }
 
@@ -278,11 +292,13 @@ impl<T: for<'a> From<&'a Input>> Session<T> {
     pub(crate) fn settle_probe(
         &mut self,
         now: Micros,
-        outcome: Outcome,
-        session_number: u32,
+        (outcome, session_number, height): (Outcome, u32, u64),
         outbox: &mut Outbox,
     ) -> Option<Outstanding<T>> {
-        self.probe = None;
+        let probe = self.probe.take()?;
+        outbox
+            .heights
+            .record_answer(now, probe.first_sent_us, height);
         if outcome == Outcome::SessionMismatch && session_number >= self.number {
             return None;
         }
@@ -307,13 +323,6 @@ impl<T: for<'a> From<&'a Input>> Session<T> {
         settled
     }
 
-    /// Rule 2: timestamps count from `batch_time_ms` at the local time `local_us`.
-    #[inline]
-    pub(crate) fn set_clock(&mut self, batch_time_ms: u64, local_us: Micros) {
-        let batch_time_us = i64::try_from(batch_time_ms.saturating_mul(1000)).unwrap_or(i64::MAX);
-        self.clock_offset_us = batch_time_us.saturating_sub_unsigned(local_us);
-    }
-
     /// Applies a certified `outcome`, after which the device's session is `session_number`.
     #[inline]
     pub(crate) fn apply_outcome(
@@ -334,6 +343,7 @@ impl<T: for<'a> From<&'a Input>> Session<T> {
                 self.send_open(now, outbox);
             }
             Outcome::KeysRevoked => self.status = SessionStatus::KeysRevoked,
+            Outcome::LayoutMismatch => self.status = SessionStatus::LayoutMismatch,
         }
     }
 }

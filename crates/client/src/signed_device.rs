@@ -3,9 +3,10 @@
 use vumara_authority::{CommandReply, Encoding, Request, TrainReply};
 use vumara_protocol::frame::AnswerFrame;
 use vumara_protocol::{
-    Answer, AnswerProof, DeviceKeys, Digest, InputKind, MAX_MERKLE_PATH_LENGTH, ReplicaId,
+    Answer, AnswerProof, DeviceKeys, Digest, InputKind, MAX_MERKLE_PATH_LENGTH, Outcome, ReplicaId,
 };
 
+use crate::monitor::AnsweredBatch;
 use crate::permission::Permission;
 use crate::session::{Intent, Outbox, Session};
 use crate::voter::{AnswerTally, SignatureChecker};
@@ -18,7 +19,7 @@ const ANSWER_OVERHEAD_BYTES: usize = 160 + 32 * MAX_MERKLE_PATH_LENGTH;
 #[derive(Default)]
 struct CertifiedAnswer {
     input_digest: Digest,
-    batch_time_ms: u64,
+    batch: AnsweredBatch,
     encoding: Vec<u8>,
 }
 
@@ -72,7 +73,7 @@ impl SignedDevice {
     /// Returns whether an answer to the input with `input_digest` would be counted.
     pub(crate) fn is_awaiting(&self, input_digest: &Digest) -> bool {
         let tallies = self.session.outstanding.iter().map(|entry| &entry.tally);
-        let mut tallies = tallies.chain(self.session.probe.as_deref().map(|(_, tally)| tally));
+        let mut tallies = tallies.chain(self.session.probe.as_deref().map(|probe| &probe.tally));
         tallies.any(|tally| tally.input_digest == *input_digest)
     }
 
@@ -101,7 +102,7 @@ impl SignedDevice {
                 kind,
                 value: 0,
                 payload,
-                as_of_us: now,
+                reference_height: outbox.heights.find_oldest_height(now),
                 ticket: self.last_ticket,
             };
             self.session.send_intent(now, intent, outbox);
@@ -128,17 +129,22 @@ impl SignedDevice {
         outbox: &mut Outbox,
     ) -> Result<(), ConnectionError> {
         if (self.session.probe.as_deref())
-            .is_none_or(|(_, tally)| tally.input_digest != frame.input_digest)
+            .is_none_or(|probe| probe.tally.input_digest != frame.input_digest)
         {
             return Ok(());
         }
         let vote = self.decode_vote(replica, frame)?;
-        if let Some((_, tally)) = self.session.probe.as_deref_mut()
-            && let Some((certificate, _)) = tally.add_vote(now, vote, true, checker)
+        if let Some(probe) = self.session.probe.as_deref_mut()
+            && let Some((certificate, _)) = probe.tally.add_vote(now, vote, true, checker)
             && let Answer {
-                outcome, session, ..
+                outcome,
+                session,
+                height,
+                ..
             } = certificate.answer
-            && let Some(abandoned) = self.session.settle_probe(now, outcome, session, outbox)
+            && let Some(abandoned) =
+                self.session
+                    .settle_probe(now, (outcome, session, height), outbox)
         {
             (self.deferred_payload).get_or_insert_with(|| abandoned.input.payload().to_vec());
         }
@@ -158,13 +164,13 @@ impl SignedDevice {
         else {
             let CertifiedAnswer {
                 input_digest,
-                batch_time_ms,
+                batch,
                 encoding,
             } = &self.certified;
             if *input_digest == frame.input_digest {
                 let is_matching = frame.has_answer(encoding);
                 let monitor = &mut outbox.links.monitor;
-                monitor.record_late_vote(replica, is_matching, *batch_time_ms, &mut outbox.events);
+                monitor.record_late_vote(replica, is_matching, *batch, &mut outbox.events);
             }
             return self.handle_probe_answer(now, (replica, frame), checker, outbox);
         };
@@ -179,27 +185,29 @@ impl SignedDevice {
         let settled = self.session.settle_input(index);
         let is_superseded = !self.session.outstanding.is_empty();
         let answer = &certificate.answer;
-        let (outcome, session, time_ms) = (answer.outcome, answer.session, answer.batch_time_ms);
+        let (outcome, session) = (answer.outcome, answer.session);
+        let batch = (answer.height, answer.batch_time_ms);
         if settled.ticket != Ticket::OPEN {
             self.certified.input_digest = answer.input_digest;
-            self.certified.batch_time_ms = time_ms;
+            self.certified.batch = batch;
             self.certified.encoding.clear();
             borsh::to_writer(&mut self.certified.encoding, answer)
                 .expect("writing to a Vec cannot fail");
         }
-        if !is_superseded {
-            // Counting from the first transmission overestimates batch time, so a request is never
-            // judged too early.
-            self.session.set_clock(time_ms, settled.first_sent_us);
-            if self.is_train()
-                && let Ok(reply) = TrainReply::decode(&answer.decision)
-            {
-                self.permission
-                    .adopt_reply(reply, settled.first_sent_us + permission_lifetime_us);
-                // The reply to an open may name blocks that the deferred request omits.
-                if let Some(Ok(request)) = self.deferred_payload.as_deref().map(Request::decode) {
-                    self.permission.restrict_to_request(&request);
-                }
+        outbox
+            .heights
+            .record_answer(now, settled.first_sent_us, answer.height);
+        if matches!(outcome, Outcome::KeysRevoked | Outcome::LayoutMismatch) {
+            self.permission = Permission::default();
+        } else if !is_superseded
+            && self.is_train()
+            && let Ok(reply) = TrainReply::decode(&answer.decision)
+        {
+            self.permission
+                .adopt_reply(reply, settled.first_sent_us + permission_lifetime_us);
+            // The reply to an open may name blocks that the deferred request omits.
+            if let Some(Ok(request)) = self.deferred_payload.as_deref().map(Request::decode) {
+                self.permission.restrict_to_request(&request);
             }
         }
         outbox.events.push_back(Event::Answered {
@@ -212,7 +220,7 @@ impl SignedDevice {
         monitor.record_votes(
             verdict.matching,
             verdict.outvoted,
-            time_ms,
+            batch,
             &mut outbox.events,
         );
         self.session.apply_outcome(now, outcome, session, outbox);

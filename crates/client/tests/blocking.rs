@@ -28,7 +28,9 @@ fn devices_work_across_restarts_of_the_cluster_and_of_a_train() {
     )
     .unwrap();
     let derive_keys = |device| secrets.derive_keys(DeviceId(device), 0);
-    let connect_train = |timeout| TrainClient::connect(&service, derive_keys(BLOCK_COUNT), timeout);
+    let layout = Layout::straight_line(BLOCK_COUNT);
+    let connect_train =
+        |timeout| TrainClient::connect(&service, &layout, derive_keys(BLOCK_COUNT), timeout);
     let error = connect_train(SHORT_TIMEOUT).err().unwrap();
     assert!(error.to_string().contains("replica=6: "), "error={error}");
 
@@ -43,6 +45,11 @@ fn devices_work_across_restarts_of_the_cluster_and_of_a_train() {
         .unwrap();
     sensors.set_state(BlockId(1), SensorState::Clear).unwrap();
     sensors.wait_until_acknowledged(TIMEOUT).unwrap();
+    let other_layout = Layout::straight_line(BLOCK_COUNT + 1);
+    assert!(matches!(
+        TrainClient::connect(&service, &other_layout, derive_keys(BLOCK_COUNT), TIMEOUT),
+        Err(ClientError::LayoutMismatch(_))
+    ));
     let mut train = connect_train(TIMEOUT).unwrap();
     train
         .send_request(
@@ -53,11 +60,11 @@ fn devices_work_across_restarts_of_the_cluster_and_of_a_train() {
         )
         .unwrap();
     // The block has been clear for longer than one report lasts, so only a repetition keeps it so.
-    sensors
-        .run_for(Duration::from_millis(
-            service.parameters.report_max_age_ms + 500,
-        ))
-        .unwrap();
+    let duration = Duration::from_millis(service.parameters.report_max_age_ms + 500);
+    std::thread::scope(|scope| {
+        scope.spawn(|| sensors.run_for(duration).unwrap());
+        train.run_for(duration).unwrap();
+    });
     let request = Request::Move {
         path: [0, 2, 4].map(SegmentId).into(),
         marks: 0b111,

@@ -28,10 +28,16 @@ fn break_connections(mock: &mut MockCluster, index: usize) {
 #[test]
 fn answered_and_idle_connections_carry_nothing_else() {
     let mut mock = MockCluster::new();
-    let train = mock.add_train(0);
-    let answer = mock.request_path(train, &[0]);
+    let sensor = mock.add_sensor(0);
+    mock.client
+        .report_state(mock.now, sensor, SensorState::Clear);
+    let report = mock.get_last_input();
     mock.run_for(100 * MS);
-    mock.send_answer(&[0, 1, 2, 3, 4, 5], &answer);
+    mock.send_acknowledgement(
+        &[0, 1, 2, 3, 4, 5],
+        &report,
+        create_acknowledgement(&report),
+    );
     mock.run_for(60_000 * MS);
     assert_eq!(mock.inputs.each_ref().map(Vec::len), [2; 7]);
     assert_eq!(mock.ping_counts, [0, 0, 0, 0, 0, 0, 1]);
@@ -304,7 +310,12 @@ fn large_group_waits_longer_for_a_pong() {
 fn one_slow_handshake_does_not_lengthen_the_response_timeout() {
     let mock = MockCluster::new();
     let keys = derive_keys(0, 0);
-    let mut client = Client::new(mock.cluster.clone(), &Parameters::default(), [1; 32]);
+    let mut client = Client::new(
+        mock.cluster.clone(),
+        &Parameters::default(),
+        &LAYOUT_DIGEST,
+        [1; 32],
+    );
     let group = client.add_group(ReplicaMask::from_iter([get_replica(3)]));
     let sensor = client.add_sensor(group, keys).unwrap();
     client.handle_timeout(0);
@@ -329,7 +340,12 @@ fn one_slow_handshake_does_not_lengthen_the_response_timeout() {
 /// and the number of handshakes that the client completed.
 fn run_radio_link(outage: std::ops::Range<u64>) -> (Vec<u64>, usize) {
     let mock = MockCluster::new();
-    let mut client = Client::new(mock.cluster.clone(), &Parameters::default(), [1; 32]);
+    let mut client = Client::new(
+        mock.cluster.clone(),
+        &Parameters::default(),
+        &LAYOUT_DIGEST,
+        [1; 32],
+    );
     let group = client.add_group(ReplicaMask::from_iter([get_replica(3)]));
     let sensor = client.add_sensor(group, derive_keys(0, 0)).unwrap();
     client.report_state(0, sensor, SensorState::Clear);

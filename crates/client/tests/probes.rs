@@ -126,9 +126,12 @@ fn a_device_learns_that_its_keys_were_revoked() {
 
 #[test]
 fn an_unacknowledged_occupation_survives_the_reopening() {
-    for states in [
-        &[SensorState::Occupied][..],
-        &[SensorState::Occupied, SensorState::Clear],
+    for (states, expected) in [
+        (&[SensorState::Occupied][..], SensorState::Occupied as u8),
+        (
+            &[SensorState::Occupied, SensorState::Clear],
+            vumara_protocol::REPORT_CLEAR_AFTER_OCCUPIED,
+        ),
     ] {
         let mut mock = MockCluster::new();
         let sensor = mock.add_sensor(0);
@@ -138,12 +141,10 @@ fn an_unacknowledged_occupation_survives_the_reopening() {
         let probe = wait_for_probe(&mut mock);
         answer_probe(&mut mock, &probe, &[0, 1, 2], (Outcome::SessionMismatch, 0));
         assert_eq!(mock.acknowledge_last_input().header.kind, InputKind::Open);
-        for &state in states {
-            assert_eq!(
-                mock.acknowledge_last_input().header.value & REPORT_STATE_MASK,
-                state as u8
-            );
-        }
+        assert_eq!(
+            mock.get_last_input().header.value & REPORT_STATE_MASK,
+            expected
+        );
     }
 }
 

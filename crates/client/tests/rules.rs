@@ -4,119 +4,16 @@ mod support;
 
 use support::*;
 use vumara_authority::{
-    Command, CommandReply, Detection, Encoding, Outcome, RequestRefusal, RestrictionId,
-    SensorState, TrainReply,
+    Command, CommandReply, Detection, Encoding, Outcome, RequestRefusal, RestrictionId, TrainReply,
 };
 use vumara_client::{DeviceHandle, Event, GroupId, SessionStatus, Ticket, TrainHandle, UsageError};
-use vumara_protocol::{Answer, DeviceId, InputKind, REPORT_CHANGED_FLAG};
-
-const CLEAR: u8 = SensorState::Clear as u8;
-const OCCUPIED: u8 = SensorState::Occupied as u8;
+use vumara_protocol::{Answer, DeviceId};
 
 fn list_permitted_segments(mock: &MockCluster, train: TrainHandle, occupied: &[u32]) -> Vec<u32> {
     let blocks = mock
         .client
         .get_permitted_blocks(mock.now, train, |segment| occupied.contains(&segment.0));
     blocks.iter().map(|held| held.segment.0).collect()
-}
-
-#[test]
-fn clear_waits_until_occupied_is_acknowledged() {
-    let mut mock = MockCluster::new();
-    let sensor = mock.add_sensor(0);
-    mock.client
-        .report_state(mock.now, sensor, SensorState::Occupied);
-    let first = mock.get_last_input();
-    for state in [
-        SensorState::Clear,
-        SensorState::Occupied,
-        SensorState::Disturbed,
-        SensorState::Clear,
-    ] {
-        mock.client.report_state(mock.now, sensor, state);
-    }
-    // The acknowledgement of the first occupation does not cover the second one.
-    mock.send_acknowledgement(&[0, 1, 2], &first, create_acknowledgement(&first));
-    mock.run_for(3000 * MS);
-    assert!(
-        mock.inputs[6][1..]
-            .iter()
-            .all(|input| input.header.value & 3 == OCCUPIED)
-    );
-
-    assert_eq!(mock.acknowledge_last_input().header.sequence, 2);
-    let clear = mock.acknowledge_last_input().header;
-    assert_eq!(clear.value, CLEAR | REPORT_CHANGED_FLAG);
-    assert_eq!(
-        clear.timestamp_ms,
-        BATCH_TIME_MS - 3000,
-        "a deferred report keeps its age"
-    );
-    let get_ticket = |event: &Event| match event {
-        Event::Acknowledged { ticket, .. } => ticket.0,
-        _ => panic!("event={event:?}"),
-    };
-    assert_eq!(
-        mock.take_events()
-            .iter()
-            .map(get_ticket)
-            .collect::<Vec<_>>(),
-        [1, 3, 5]
-    );
-    mock.client
-        .report_state(mock.now, sensor, SensorState::Clear);
-    assert_eq!(mock.get_last_input().header.value, CLEAR);
-}
-
-#[test]
-fn occupation_before_the_session_opens_is_reported() {
-    let mut mock = MockCluster::new();
-    let sensor = mock
-        .client
-        .add_sensor(GroupId(0), derive_keys(0, 0))
-        .unwrap();
-    for state in [
-        SensorState::Occupied,
-        SensorState::Clear,
-        SensorState::Clear,
-    ] {
-        mock.client.report_state(mock.now, sensor, state);
-    }
-    let headers = [(); 3].map(|()| mock.acknowledge_last_input().header);
-    let expected = [
-        (InputKind::Open, 0, 0),
-        (InputKind::Report, 1, OCCUPIED),
-        (InputKind::Report, 1, CLEAR),
-    ];
-    assert_eq!(
-        headers.map(|header| (header.kind, header.session, header.value & 3)),
-        expected
-    );
-}
-
-#[test]
-fn sensor_counts_time_from_the_answer_and_train_from_the_first_transmission() {
-    let mut mock = MockCluster::new();
-    let (sensor, train) = (mock.add_sensor(0), mock.add_train(0));
-    mock.client
-        .report_state(mock.now, sensor, SensorState::Clear);
-    let report = mock.get_last_input();
-    let answer = mock.request_path(train, &[0]);
-    mock.run_for(700 * MS);
-    mock.send_acknowledgement(&[0, 1, 2], &report, create_acknowledgement(&report));
-    mock.send_answer(&[0, 1, 2], &answer);
-    mock.run_for(1300 * MS);
-    mock.client
-        .report_state(mock.now, sensor, SensorState::Clear);
-    assert_eq!(
-        mock.get_last_input().header.timestamp_ms,
-        BATCH_TIME_MS + 1300
-    );
-    mock.request_path(train, &[0]);
-    assert_eq!(
-        mock.get_last_input().header.timestamp_ms,
-        BATCH_TIME_MS + 2000
-    );
 }
 
 #[test]

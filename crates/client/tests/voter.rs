@@ -170,7 +170,7 @@ fn acknowledgement_needs_three_authentic_matching_replicas() {
         mock.send_acknowledgement(&[0, 1, 1], &input, Acknowledgement { height, ..correct });
     }
     let mut other_input = input.clone();
-    other_input.header.timestamp_ms += 1;
+    other_input.header.reference_height += 1;
     mock.send_acknowledgement(&[4], &other_input, correct);
     assert_eq!(mock.take_events(), []);
 
@@ -249,7 +249,7 @@ fn failed_open_is_counted_across_heights_and_retried_with_a_new_nonce() {
             (open.header.session, retry.session, retry.sequence),
             (0, 41, 0)
         );
-        assert_ne!(retry.timestamp_ms, open.header.timestamp_ms);
+        assert_ne!(retry.reference_height, open.header.reference_height);
         assert_eq!(
             mock.client.get_session_status(handle),
             SessionStatus::Opening
@@ -295,4 +295,29 @@ fn corrupted_answer_never_completes_a_certificate() {
     }
     mock.send_bytes(0, &frame);
     assert_eq!(mock.take_certificates().len(), 1);
+}
+
+#[test]
+fn votes_from_before_a_reconnection_do_not_complete_a_certificate() {
+    let mut mock = MockCluster::new();
+    let (sensor, train) = (mock.add_sensor(0), mock.add_train(0));
+    mock.client
+        .report_state(mock.now, sensor, SensorState::Clear);
+    let report = mock.get_last_input();
+    let answer = mock.request_path(train, &[0, 2]);
+    let send_votes = |mock: &mut MockCluster, indexes: &[usize]| {
+        mock.send_acknowledgement(indexes, &report, create_acknowledgement(&report));
+        mock.send_answer(indexes, &answer);
+        let events = mock.take_events().into_iter();
+        events
+            .filter(|event| !matches!(event, Event::ReplicaCurrent { .. }))
+            .count()
+    };
+    assert_eq!(send_votes(&mut mock, &[0, 1]), 0);
+    let connection = mock.connections[&(vumara_client::GroupId(0), 1)];
+    let error = ConnectionError::Io(std::io::ErrorKind::ConnectionReset);
+    vumara_client::Endpoint::handle_disconnect(&mut mock.client, mock.now, connection, error);
+    mock.run_for(200 * MS);
+    assert_eq!(send_votes(&mut mock, &[2]), 0);
+    assert_eq!(send_votes(&mut mock, &[1]), 2);
 }

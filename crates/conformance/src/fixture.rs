@@ -44,7 +44,13 @@ impl Subject {
     /// Starts at time 1,000,000 with default parameters and every block reported clear.
     pub fn start(self, layout: Layout) -> Fixture {
         let block_count = layout.block_count();
-        let mut fixture = self.start_at_genesis(layout, Parameters::default());
+        let mut fixture = self.start_at_genesis(
+            layout,
+            Parameters {
+                report_max_age_ms: 6_000,
+                ..Parameters::default()
+            },
+        );
         fixture.begin_batch(START_MS);
         fixture.report(0..block_count, SensorState::Clear);
         fixture

@@ -69,7 +69,7 @@ fn create_inputs(roster: &DeviceRoster, time_ms: u64) -> Vec<Input> {
             kind,
             session: 1,
             sequence,
-            timestamp_ms: time_ms,
+            reference_height: time_ms,
             ..InputHeader::default()
         };
         Input::new(header, payload)

@@ -321,7 +321,7 @@ impl MergedSets {
     fn build_batch(&self, parent: BatchId, view: u64) -> VotedBatch {
         let mut clock_readings: Vec<_> = self.headers.iter().map(|set| set.clock_ms).collect();
         clock_readings.sort_unstable();
-        let clock_ms = clock_readings[(clock_readings.len() - 1) / 2].max(parent.time_ms);
+        let clock_ms = clock_readings[(clock_readings.len() - 1) / 2];
         let mut aged_heights: Vec<_> = self.headers.iter().map(|set| set.aged_height).collect();
         aged_heights.sort_unstable();
         let aged_height = *aged_heights.iter().nth_back(MATCH_QUORUM - 1).unwrap_or(&0);

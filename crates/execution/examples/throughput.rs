@@ -75,7 +75,7 @@ impl Benchmark {
             device,
             session: self.round.min(1),
             sequence: self.round,
-            timestamp_ms: self.last_batch.time_ms,
+            reference_height: self.last_batch.time_ms,
             ..InputHeader::default()
         };
         let mut payload = Vec::new();

@@ -34,7 +34,7 @@ fn create_input(
         device: DeviceId(device),
         session: period.min(1),
         sequence: period,
-        timestamp_ms: time_ms,
+        reference_height: time_ms,
         ..InputHeader::default()
     };
     let mut payload = Vec::new();

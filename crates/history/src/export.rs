@@ -7,7 +7,7 @@ use serde_json::json;
 use std::io::Write;
 use vumara_protocol::{Answer, AnswerProof, InputKind, Outcome};
 
-const EXPORT_VERSION: u32 = 1;
+const EXPORT_VERSION: u32 = 2;
 /// The number of chunks whose text is in memory at once.
 const PARALLEL_CHUNK_COUNT: usize = 32;
 
@@ -21,7 +21,7 @@ enum Line<'a> {
         value: u8,
         session: u32,
         sequence: u32,
-        timestamp_ms: u64,
+        reference_height: u64,
         payload: String,
         scheduled_us: u64,
         sent_us: u64,
@@ -65,7 +65,7 @@ impl<'a> From<Event<'a>> for Line<'a> {
                 value: header.value,
                 session: header.session,
                 sequence: header.sequence,
-                timestamp_ms: header.timestamp_ms,
+                reference_height: header.reference_height,
                 payload: hex::encode(payload),
                 scheduled_us,
                 sent_us,

@@ -112,7 +112,7 @@ impl Recorder {
         self.encoder.write_acknowledgement(&AcknowledgementEvent {
             device: acknowledgement.device,
             version: (input.generation, input.session, acknowledgement.sequence),
-            nonce: if is_open { input.timestamp_ms } else { 0 },
+            nonce: if is_open { input.reference_height } else { 0 },
             outcome: acknowledgement.outcome,
             session: acknowledgement.session,
             height: acknowledgement.height,

@@ -45,7 +45,7 @@ fn record_events(recorder: &mut Recorder) -> Vec<String> {
             value: (round % 8) as u8,
             session: round / 7,
             sequence: round,
-            timestamp_ms: !time,
+            reference_height: !time,
         };
         let payload = &digest(0).0[..kind.max_payload_bytes().min(round as usize % 32)];
         recorder.record_input(&Input::new(header, payload), time / 2, time);
@@ -154,7 +154,7 @@ fn damaged_stream_is_an_error_that_names_the_file() {
     };
     for (damaged, expected) in [
         (flip_bit(0), "magic"),
-        (flip_bit(8), "format_version=3"),
+        (flip_bit(8), "format_version=0"),
         (flip_bit(100), "checksum"),
         (contents[..contents.len() - 1].to_vec(), "truncated"),
         (contents[..contents.len() - 40].to_vec(), "no trailer"),

@@ -41,12 +41,12 @@ fn create_input(
         value: u8::from(random.random_bool(0.1)) | u8::from(random.random_bool(0.02)) << 2,
         session: random.random_range(1..if is_aged { 30 } else { 2 }),
         sequence: random.random_range(if is_aged { 1..4_000_000 } else { 20..24 }),
-        timestamp_ms: 5_000_000 + random.random_range(0..32),
+        reference_height: 5_000_000 + random.random_range(0..32),
         ..InputHeader::default()
     };
     if is_aged && random.random_bool(0.005) {
         (header.kind, header.value, header.sequence) = (InputKind::Open, 0, 0);
-        header.timestamp_ms = random.random();
+        header.reference_height = random.random();
     } else if let Some(train) = device.checked_sub(sensor_count) {
         (header.kind, header.value) = (InputKind::Request, 0);
         let (path, marks): (_, Vec<_>) = railway.requested_path(train).unzip();

@@ -35,6 +35,8 @@ pub enum Outcome {
     SessionMismatch = 2,
     /// The open used keys of a revoked generation.
     KeysRevoked = 3,
+    /// The open stated no layout, or one that is not the cluster's.
+    LayoutMismatch = 4,
 }
 
 /// The contents that 3 replicas must sign identically.
@@ -52,7 +54,7 @@ pub struct Answer {
     pub session: u32,
     /// The height of the batch that executed the input.
     pub height: u64,
-    /// The time of that batch.
+    /// The wall-clock label of that batch.
     pub batch_time_ms: u64,
     /// The encoded reply of the movement-authority logic. Empty where there is none.
     #[serde(with = "hex")]

@@ -23,7 +23,7 @@ use arrayvec::ArrayVec;
 use borsh::BorshDeserialize;
 
 /// The version of the device protocol, sent in [`Hello`].
-pub const PROTOCOL_VERSION: u16 = 1;
+pub const PROTOCOL_VERSION: u16 = 2;
 /// The largest length field of a frame from a device.
 pub const MAX_DEVICE_FRAME_BYTES: usize = 1 + INPUT_HEADER_BYTES + MAX_COMMAND_BYTES + TAG_BYTES;
 /// The largest decision that fits a frame beside the longest path.

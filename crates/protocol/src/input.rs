@@ -11,17 +11,28 @@ pub const INPUT_HEADER_BYTES: usize = 24;
 pub const MAX_REQUEST_BYTES: usize = 512;
 /// The largest payload of a dispatcher command.
 pub const MAX_COMMAND_BYTES: usize = 20_000;
-/// The bits of a report's `value` that hold its state: 0 clear, 1 occupied, 2 disturbed.
+/// The payload of an open: the first bytes of the digest of the sender's layout.
+pub type LayoutTag = [u8; 8];
+/// The bits of a report's `value` that hold its state: 0 clear, 1 occupied, 2 disturbed, or
+/// [`REPORT_CLEAR_AFTER_OCCUPIED`].
 pub const REPORT_STATE_MASK: u8 = 0b011;
+/// The state of a block that is clear, and was occupied since its last acknowledged report.
+pub const REPORT_CLEAR_AFTER_OCCUPIED: u8 = 3;
 /// Set in a report's `value` if the state differs from the last acknowledged one. It only raises
 /// the report's priority under overload.
 pub const REPORT_CHANGED_FLAG: u8 = 0b100;
+
+/// Returns the tag of the layout with `layout_digest`.
+pub fn get_layout_tag(layout_digest: &[u8; 32]) -> LayoutTag {
+    std::array::from_fn(|index| layout_digest[index])
+}
 
 /// The kind of an input.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[repr(u8)]
 pub enum InputKind {
-    /// Any device: replace session `session` by `session + 1`, if `session` is the current one.
+    /// Any device: replace session `session` by `session + 1`, if `session` is the current one
+    /// and the payload is the cluster's [`LayoutTag`].
     #[default]
     Open = 0,
     /// A sensor's state, in `value`.
@@ -44,11 +55,12 @@ impl InputKind {
         }
     }
 
-    /// The payload limit. Zero for the kinds that have no payload.
+    /// The payload limit. A report has no payload.
     #[inline]
     pub const fn max_payload_bytes(self) -> usize {
         match self {
-            Self::Open | Self::Report => 0,
+            Self::Open => size_of::<LayoutTag>(),
+            Self::Report => 0,
             Self::Request => MAX_REQUEST_BYTES,
             Self::Command => MAX_COMMAND_BYTES,
         }
@@ -73,8 +85,9 @@ pub struct InputHeader {
     pub session: u32,
     /// Counts from 1 within a session. Zero in an open.
     pub sequence: u32,
-    /// The sender's estimate of batch time. In an open, a random nonce instead.
-    pub timestamp_ms: u64,
+    /// In a report, a height that was final before the observation. In a request or command, the
+    /// lowest such height that proves a report fresh, or `u64::MAX`. In an open, a random nonce.
+    pub reference_height: u64,
 }
 
 impl InputHeader {
@@ -104,7 +117,7 @@ impl InputHeader {
         let words = [
             u64::from(self.device.0) | (u64::from(self.generation) | kind_and_value) << 32,
             u64::from(self.session) | u64::from(self.sequence) << 32,
-            self.timestamp_ms,
+            self.reference_height,
         ];
         let mut bytes = [0; INPUT_HEADER_BYTES];
         for (chunk, word) in bytes.as_chunks_mut().0.iter_mut().zip(words) {
@@ -130,7 +143,7 @@ impl InputHeader {
             },
             session: reader.read_u32()?,
             sequence: reader.read_u32()?,
-            timestamp_ms: reader.read_u64()?,
+            reference_height: reader.read_u64()?,
         })
     }
 }
@@ -159,14 +172,14 @@ pub struct Input {
 }
 
 impl Input {
-    /// Creates an input. `payload` is empty for opens and reports.
+    /// Creates an input. `payload` is empty for a report.
     #[inline]
     pub fn new(header: InputHeader, payload: &[u8]) -> Self {
         let payload = (!payload.is_empty()).then(|| payload.into());
         Self { header, payload }
     }
 
-    /// The encoded request or command.
+    /// The encoded request or command, or the layout tag.
     #[inline]
     pub fn payload(&self) -> &[u8] {
         self.payload.as_deref().unwrap_or_default()
@@ -205,7 +218,7 @@ impl From<InputRef<'_>> for Input {
 pub struct InputRef<'a> {
     /// The fixed part.
     pub header: InputHeader,
-    /// The encoded request or command.
+    /// The encoded request or command, or the layout tag.
     pub payload: &'a [u8],
 }
 
@@ -243,9 +256,7 @@ impl InputRef<'_> {
             .classify_device(device)
             .ok_or(InputError::UnknownDevice(device))?;
         let is_value_valid = match (kind, class) {
-            (InputKind::Report, DeviceClass::Sensor(_)) => {
-                value < 8 && value & REPORT_STATE_MASK != REPORT_STATE_MASK
-            }
+            (InputKind::Report, DeviceClass::Sensor(_)) => value < 8,
             (InputKind::Open, _)
             | (InputKind::Request, DeviceClass::Train(_))
             | (InputKind::Command, DeviceClass::Dispatcher(_)) => value == 0,

@@ -4,12 +4,12 @@
 //!
 //! | Field | Encoding |
 //! |---|---|
-//! | flags | bits 0-1 `kind`, bits 2-4 `value`, bit 5 `generation` follows, bit 6 `session` follows |
+//! | flags | bits 0-1 `kind`, bits 2-4 `value`, bit 5 `generation` follows, bit 6 `session` follows, bit 7 an open has a payload |
 //! | `device` | the difference from the previous input's |
 //! | `generation`, `session` | only where they differ from the previous input's |
 //! | `sequence` | as it is |
-//! | `timestamp_ms` | the zigzag difference from that of the previous input that is no open |
-//! | payload | length and bytes, for requests and commands only |
+//! | `reference_height` | the zigzag difference from that of the previous input that is no open |
+//! | payload | length and bytes, for requests and commands, and with bit 7 |
 
 use crate::reader::Reader;
 use crate::{
@@ -19,7 +19,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 const GENERATION_FLAG: u8 = 1 << 5;
 const SESSION_FLAG: u8 = 1 << 6;
-/// Flags, device, sequence and timestamp take at least one byte each.
+/// The opens in stored batches of version 1 have no payload length.
+const OPEN_PAYLOAD_FLAG: u8 = 1 << 7;
+/// Flags, device, sequence and reference height take at least one byte each.
 const MIN_ENCODED_BYTES: usize = 4;
 /// The longest header has 32 bytes. Indexing modulo a power of two needs no bounds check.
 const WINDOW_BYTES: usize = 64;
@@ -31,6 +33,11 @@ pub struct EncodedInputs {
     pub input_count: u32,
     /// The inputs.
     pub bytes: Vec<u8>,
+}
+
+#[inline(always)]
+fn has_payload_length(flags: u8) -> bool {
+    flags & OPEN_PAYLOAD_FLAG != 0 || InputKind::from_low_bits(flags) >= InputKind::Request
 }
 
 /// Writes one header into a window that is longer than any header.
@@ -67,11 +74,16 @@ impl HeaderWriter<'_> {
             flags |= SESSION_FLAG;
             self.write_varint(header.session.into());
         }
+        if header.kind == InputKind::Open && !input.payload.is_empty() {
+            flags |= OPEN_PAYLOAD_FLAG;
+        }
         self.window[0] = flags;
         self.write_varint(header.sequence.into());
-        let difference = header.timestamp_ms.wrapping_sub(previous.timestamp_ms) as i64;
+        let difference = header
+            .reference_height
+            .wrapping_sub(previous.reference_height) as i64;
         self.write_varint(((difference << 1) ^ (difference >> 63)) as u64);
-        if header.kind.max_payload_bytes() > 0 {
+        if has_payload_length(flags) {
             self.write_varint((input.payload.len() as u16).into());
         }
     }
@@ -189,15 +201,15 @@ impl EncodedInputs {
     }
 }
 
-/// An open's nonce is no timestamp, so it does not become the reference for the next one.
+/// An open's nonce is no height, so it does not become the reference for the next one.
 #[inline]
 fn advance_reference(previous: &mut InputHeader, header: &InputHeader) {
-    let timestamp_ms = match header.kind {
-        InputKind::Open => previous.timestamp_ms,
-        _ => header.timestamp_ms,
+    let reference_height = match header.kind {
+        InputKind::Open => previous.reference_height,
+        _ => header.reference_height,
     };
     *previous = InputHeader {
-        timestamp_ms,
+        reference_height,
         ..*header
     };
 }
@@ -208,7 +220,7 @@ fn decode_input<'a>(
     previous: &InputHeader,
 ) -> Result<InputRef<'a>, DecodeError> {
     let flags = reader.read_u8()?;
-    if flags >= 0x80 {
+    if flags & OPEN_PAYLOAD_FLAG != 0 && InputKind::from_low_bits(flags) != InputKind::Open {
         return Err(DecodeError::invalid_field("flags", flags));
     }
     let device_difference: u32 = reader.read_varint("device_difference")?;
@@ -231,10 +243,10 @@ fn decode_input<'a>(
         header.session = reader.read_varint("session")?;
     }
     header.sequence = reader.read_varint("sequence")?;
-    let zigzag: u64 = reader.read_varint("timestamp_difference")?;
+    let zigzag: u64 = reader.read_varint("height_difference")?;
     let difference = (zigzag >> 1) ^ (zigzag & 1).wrapping_neg();
-    header.timestamp_ms = previous.timestamp_ms.wrapping_add(difference);
-    if header.kind.max_payload_bytes() == 0 {
+    header.reference_height = previous.reference_height.wrapping_add(difference);
+    if !has_payload_length(flags) {
         return Ok(InputRef {
             header,
             payload: &[],

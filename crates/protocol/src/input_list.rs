@@ -138,7 +138,7 @@ impl<'a> InputRecord<'a> {
     #[inline]
     pub fn to_input(self) -> InputRef<'a> {
         let read_word = |index: usize| u64::from_le_bytes(self.header.as_chunks().0[index]);
-        let (fields, position, timestamp_ms) = (read_word(0), read_word(1), read_word(2));
+        let (fields, position, reference_height) = (read_word(0), read_word(1), read_word(2));
         InputRef {
             header: InputHeader {
                 device: DeviceId(fields as u32),
@@ -147,7 +147,7 @@ impl<'a> InputRecord<'a> {
                 value: (fields >> 56) as u8,
                 session: position as u32,
                 sequence: (position >> 32) as u32,
-                timestamp_ms,
+                reference_height,
             },
             payload: self.tail.get(size_of::<u16>()..).unwrap_or_default(),
         }

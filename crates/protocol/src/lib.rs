@@ -35,7 +35,8 @@ pub use ids::{
 };
 pub use input::{
     INPUT_HEADER_BYTES, Input, InputError, InputHeader, InputKind, InputRef, InputVersion,
-    MAX_COMMAND_BYTES, MAX_REQUEST_BYTES, REPORT_CHANGED_FLAG, REPORT_STATE_MASK,
+    LayoutTag, MAX_COMMAND_BYTES, MAX_REQUEST_BYTES, REPORT_CHANGED_FLAG,
+    REPORT_CLEAR_AFTER_OCCUPIED, REPORT_STATE_MASK, get_layout_tag,
 };
 pub use input_list::{InputList, InputRecord, InputRecords};
 pub use mac::{Challenge, DeviceKeys, MacKey, MacTag, MasterSecret, TAG_BATCH_LENGTH};

@@ -93,7 +93,7 @@ pub(crate) fn write_inputs<'a>(
                 header.value.into(),
                 header.session.into(),
                 header.sequence.into(),
-                header.timestamp_ms,
+                header.reference_height,
             ];
             columns.set_row(row_count, row);
             (previous_device, row_count) = (header.device.0, row_count + 1);
@@ -138,7 +138,7 @@ pub(crate) fn read_inputs(
                 value: value as u8,
                 session: session as u32,
                 sequence: sequence as u32,
-                timestamp_ms: time,
+                reference_height: time,
             };
             check_header(&header)?;
             match header.kind.max_payload_bytes() {

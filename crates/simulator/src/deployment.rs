@@ -49,7 +49,7 @@ impl Deployment {
             layout: Arc::new(Layout::straight_line(block_count)),
             parameters: Parameters {
                 report_interval_ms: REPORT_INTERVAL_MS,
-                report_max_age_ms: 3 * REPORT_INTERVAL_MS,
+                report_max_age_ms: 4 * REPORT_INTERVAL_MS,
                 ..Parameters::default()
             },
             train_count: TRAIN_COUNT,

@@ -41,6 +41,7 @@ impl ClientProcess {
         let mut client = Client::new(
             deployment.cluster.clone(),
             parameters,
+            &deployment.configuration.layout.digest(),
             world.random.random(),
         );
         let group = client.add_group(ReplicaMask::ALL);

@@ -22,7 +22,10 @@ pub struct Fixture {
 impl Fixture {
     /// A straight line with default parameters, at `START_MS`.
     pub fn new() -> Self {
-        Self::with_parameters(Parameters::default())
+        Self::with_parameters(Parameters {
+            report_max_age_ms: 6_000,
+            ..Parameters::default()
+        })
     }
 
     pub fn with_parameters(parameters: Parameters) -> Self {

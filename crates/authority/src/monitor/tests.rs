@@ -5,7 +5,10 @@ use crate::{Layout, Parameters};
 fn expired_releases_are_discarded() {
     let configuration = Configuration {
         layout: Arc::new(Layout::straight_line(100)),
-        parameters: Parameters::default(),
+        parameters: Parameters {
+            report_max_age_ms: 6_000,
+            ..Parameters::default()
+        },
         train_count: 0,
         dispatcher_count: 0,
     };

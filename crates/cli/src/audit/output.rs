@@ -63,6 +63,9 @@ pub fn write_summary(
 
 fn describe_event(event: &Event) -> String {
     let action = match &event.detail {
+        EventDetail::Report {
+            was_occupied: true, ..
+        } => "the sensor reported occupied, then clear".to_owned(),
         EventDetail::Report { state, .. } => {
             format!("the sensor reported {state:?}").to_lowercase()
         }

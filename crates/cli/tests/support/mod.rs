@@ -208,6 +208,7 @@ impl LocalCluster {
         ServiceConfig {
             cluster: self.config.to_cluster(),
             parameters: self.config.parameters,
+            layout_digest: self.config.layout_digest.0,
             addresses: self.config.get_device_addresses(),
         }
     }
@@ -216,7 +217,14 @@ impl LocalCluster {
     pub fn connect_train(&self) -> TrainClient {
         let mut keys =
             read_device_keys(&self.directory.get_train_key_file(), self.config.cluster_id).unwrap();
-        TrainClient::connect(&self.create_service_config(), keys.remove(0), TIMEOUT).unwrap()
+        let layout = self.config.load_layout().unwrap();
+        TrainClient::connect(
+            &self.create_service_config(),
+            &layout,
+            keys.remove(0),
+            TIMEOUT,
+        )
+        .unwrap()
     }
 
     /// Registers train 0 and extends its authority to [`GRANTED_PATH`].

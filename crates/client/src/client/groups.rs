@@ -43,7 +43,12 @@ impl Client {
             let (sensor, contents) = (&mut self.sensors[sensor_index], report.to_acknowledgement());
             if sensor.is_repetition(&contents) {
                 let (monitor, events) = (&mut self.outbox.links.monitor, &mut self.outbox.events);
-                monitor.record_late_vote(replica, true, contents.batch_time_ms, events);
+                monitor.record_late_vote(
+                    replica,
+                    true,
+                    (contents.height, contents.batch_time_ms),
+                    events,
+                );
                 continue;
             }
             let received = ReceivedAcknowledgement {

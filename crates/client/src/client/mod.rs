@@ -11,9 +11,11 @@ use vumara_authority::{
 use vumara_protocol::prefetch::prefetch_item;
 use vumara_protocol::{
     Cluster, DeviceClass, DeviceId, DeviceKeys, InputKind, REPLICA_COUNT, ReplicaMask,
+    get_layout_tag,
 };
 
 use crate::device_table::DeviceTable;
+use crate::heights::CertifiedHeights;
 use crate::links::Links;
 use crate::sensor::{self, Sensor};
 use crate::session::{Outbox, ProbeBudget};
@@ -77,11 +79,20 @@ pub struct Client {
     checker: SignatureChecker,
     outbox: Outbox,
     next_resend_sweep_us: Micros,
+    height_probed_us: Micros,
 }
 
 impl Client {
     /// Creates a client without devices. `nonce_seed` must be random, and new on every start.
-    pub fn new(cluster: Arc<Cluster>, parameters: &Parameters, nonce_seed: [u8; 32]) -> Self {
+    ///
+    /// `layout_digest` is the digest of the layout from which the application takes its segment and
+    /// block numbers. The cluster opens no session if its own layout differs.
+    pub fn new(
+        cluster: Arc<Cluster>,
+        parameters: &Parameters,
+        layout_digest: &[u8; 32],
+        nonce_seed: [u8; 32],
+    ) -> Self {
         Self {
             checker: SignatureChecker::new(cluster.clone()),
             cluster,
@@ -97,8 +108,11 @@ impl Client {
                 resends: Default::default(),
                 nonces: ChaCha20Rng::from_seed(nonce_seed),
                 probe_budget: ProbeBudget::default(),
+                heights: CertifiedHeights::new(parameters),
+                layout_tag: get_layout_tag(layout_digest),
             },
             next_resend_sweep_us: 0,
+            height_probed_us: 0,
         }
     }
 
@@ -192,7 +206,7 @@ impl Client {
     }
 
     /// Installs `keys` of another generation for `device`, and starts opening a session with them.
-    /// Inputs that were sent with the old keys are abandoned.
+    /// A sensor sends an unacknowledged report again. Requests and commands are abandoned.
     pub fn replace_keys(
         &mut self,
         now: Micros,
@@ -202,7 +216,12 @@ impl Client {
         if with_session!(self, device, keys.device) != keys.device {
             return Err(UsageError::WrongDevice(keys.device));
         }
-        with_session!(self, device, replace_keys(now, keys, &mut self.outbox));
+        match device {
+            DeviceHandle::Sensor(sensor) => {
+                self.sensors[sensor.0 as usize].replace_keys(now, keys, &mut self.outbox)
+            }
+            _ => with_session!(self, device, replace_keys(now, keys, &mut self.outbox)),
+        }
         Ok(())
     }
 
@@ -216,8 +235,19 @@ impl Client {
         with_session!(self, device, status)
     }
 
+    /// Returns whether `device` has sent an input that has no certified answer yet.
+    pub fn has_outstanding_input(&self, device: DeviceHandle) -> bool {
+        !with_session!(self, device, outstanding.is_empty())
+    }
+
+    /// Returns whether the client has had answers for too short a time to prove the report of every
+    /// working sensor fresh. A clear block may then be `Unknown` to a request that is sent at `now`.
+    pub fn is_warming_up(&self, now: Micros) -> bool {
+        !self.outbox.heights.spans_report_interval(now)
+    }
+
     /// Reports what `sensor` detects at `now`. Call it on each change, and otherwise every
-    /// `report_interval_ms`. The report waits while an earlier `Occupied` is unacknowledged.
+    /// `report_interval_ms`. No later report makes the cluster miss an `Occupied`.
     #[inline]
     pub fn report_state(
         &mut self,

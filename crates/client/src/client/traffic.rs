@@ -11,7 +11,7 @@ use crate::sensor::ReceivedAcknowledgement;
 use crate::session::Outbox;
 use crate::signed_device::SignedDevice;
 use crate::timing::SWEEP_INTERVAL_US;
-use crate::{Action, ConnectionError, ConnectionId, DeviceHandle, Endpoint, Micros};
+use crate::{Action, ConnectionError, ConnectionId, DeviceHandle, Endpoint, Micros, SessionStatus};
 
 /// The acknowledgements that are parsed before any of them is counted.
 type AcknowledgementRun = ArrayVec<ReceivedAcknowledgement, TAG_BATCH_LENGTH>;
@@ -81,6 +81,40 @@ impl Client {
         result
     }
 
+    /// A replica whose connection has ended may have been repaired, and then no longer counts as
+    /// faulty. It votes again after its next Hello.
+    fn discard_votes_of_lost_connections(&mut self) {
+        while let Some((group, replica)) = self.outbox.links.lost_connections.pop() {
+            for &device in &self.group_members[group.0 as usize] {
+                with_session!(self, device, discard_votes(replica));
+            }
+        }
+    }
+
+    /// A train or dispatcher that seldom sends probes its session, so that its next input has a
+    /// reference height that is old enough for every working sensor to have reported since.
+    fn refresh_heights(&mut self, now: Micros) {
+        if self
+            .get_height_refresh_time()
+            .is_none_or(|time_us| now < time_us)
+        {
+            return;
+        }
+        self.height_probed_us = now;
+        let devices = self.trains.iter_mut().chain(&mut self.dispatchers);
+        if let Some(session) = devices
+            .map(|device| &mut device.session)
+            .find(|session| session.status == SessionStatus::Open && session.outstanding.is_empty())
+        {
+            session.send_probe(now, &mut self.outbox);
+        }
+    }
+
+    fn get_height_refresh_time(&self) -> Option<Micros> {
+        (!self.trains.is_empty() || !self.dispatchers.is_empty())
+            .then(|| self.outbox.heights.get_refresh_time(self.height_probed_us))
+    }
+
     /// Processes the complete frames in `bytes`, and returns the rest.
     fn handle_frames(
         &mut self,
@@ -139,8 +173,8 @@ impl Client {
             let sensor = &self.sensors[received.sensor_index];
             let is_repetition = sensor.is_repetition(&received.contents);
             if is_repetition {
-                let time_ms = received.contents.batch_time_ms;
-                (links.monitor).record_late_vote(replica, true, time_ms, events);
+                let batch = (received.contents.height, received.contents.batch_time_ms);
+                (links.monitor).record_late_vote(replica, true, batch, events);
             } else {
                 prefetch_value(sensor);
             }
@@ -221,6 +255,7 @@ impl Endpoint for Client {
         let Some(state) = self.outbox.links.begin_read(now, connection) else {
             return;
         };
+        self.discard_votes_of_lost_connections();
         let mut buffer = state.partial_frame;
         let bytes = if buffer.is_empty() {
             bytes
@@ -243,6 +278,8 @@ impl Endpoint for Client {
 
     fn handle_timeout(&mut self, now: Micros) {
         self.outbox.links.handle_timeout(now);
+        self.discard_votes_of_lost_connections();
+        self.refresh_heights(now);
         if now < self.next_resend_sweep_us {
             return;
         }
@@ -272,6 +309,7 @@ impl Endpoint for Client {
             .next_deadline()
             .into_iter()
             .chain(resend)
+            .chain(self.get_height_refresh_time())
             .min()
     }
 }

@@ -85,6 +85,8 @@ pub(crate) struct Links {
     was_stalled: bool,
     actions: VecDeque<Action>,
     pub(crate) monitor: Monitor,
+    /// The links whose connection has ended, until the client has discarded their votes.
+    pub(crate) lost_connections: Vec<LinkId>,
 }
 
 fn create_id((group, replica): LinkId, attempt: u32) -> ConnectionId {
@@ -304,6 +306,7 @@ impl Links {
     fn close_stream(&mut self, id: LinkId) {
         if let Some(stream) = self.get_link(id).stream.take() {
             self.groups[id.0.0 as usize].staged.recipients.remove(id.1);
+            self.lost_connections.push(id);
             (self.actions).push_back(Action::Close(create_id(id, stream.attempt)));
         }
     }

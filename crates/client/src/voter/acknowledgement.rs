@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 use vumara_protocol::frame::Acknowledgement;
 use vumara_protocol::{Input, InputKind, MATCH_QUORUM, Outcome, ReplicaId, ReplicaMask};
 
-use super::{Verdict, get_vote_limit};
+use super::{Tally, Verdict, get_vote_limit};
 
 /// The fields of an [`Acknowledgement`] that the input does not determine.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,6 +34,15 @@ impl From<&Input> for AcknowledgementTally {
     #[inline]
     fn from(_: &Input) -> Self {
         Self(SmallVec::new())
+    }
+}
+
+impl Tally for AcknowledgementTally {
+    fn discard_votes(&mut self, replica: ReplicaId) {
+        self.0.retain(|(_, voters)| {
+            voters.remove(replica);
+            !voters.is_empty()
+        });
     }
 }
 

@@ -7,7 +7,7 @@ use vumara_protocol::{
 };
 
 use super::signatures::SignedRoot;
-use super::{SignatureChecker, Verdict, get_vote_limit};
+use super::{SignatureChecker, Tally, Verdict, get_vote_limit};
 use crate::Micros;
 
 struct Vote {
@@ -31,6 +31,12 @@ impl From<&Input> for AnswerTally {
             kind: input.header.kind,
             votes: Vec::new(),
         }
+    }
+}
+
+impl Tally for AnswerTally {
+    fn discard_votes(&mut self, replica: ReplicaId) {
+        self.votes.retain(|vote| vote.proof.replica != replica);
     }
 }
 

@@ -7,11 +7,17 @@ mod acknowledgement;
 mod answer;
 mod signatures;
 
-use vumara_protocol::{InputKind, ReplicaMask};
+use vumara_protocol::{Input, InputKind, ReplicaId, ReplicaMask};
 
 pub(crate) use acknowledgement::{AcknowledgedResult, AcknowledgementTally};
 pub(crate) use answer::AnswerTally;
 pub(crate) use signatures::SignatureChecker;
+
+/// The votes on one input.
+pub(crate) trait Tally: for<'a> From<&'a Input> {
+    /// Removes every vote of `replica`.
+    fn discard_votes(&mut self, replica: ReplicaId);
+}
 
 /// How the replicas had voted when an answer was certified.
 pub(crate) struct Verdict {

@@ -28,6 +28,7 @@ pub const ROSTER: DeviceRoster = DeviceRoster {
 pub const MS: Micros = 1000;
 /// The batch time of every answer that a test does not alter.
 pub const BATCH_TIME_MS: u64 = 5_000_000;
+pub const LAYOUT_DIGEST: [u8; 32] = [7; 32];
 pub const EPOCH: u32 = 3;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -109,7 +110,7 @@ pub fn create_answer(input: &Input, decision: Vec<u8>) -> Answer {
         } else {
             Outcome::Executed
         },
-        session: input.header.session + u32::from(is_open),
+        session: input.header.session.saturating_add(is_open.into()),
         height: 10,
         batch_time_ms: BATCH_TIME_MS,
         decision,
@@ -180,7 +181,12 @@ impl MockCluster {
             genesis: SnapshotImage::new(BatchId::default(), vec![0]).checkpoint,
             verifier: Arc::new(verifier),
         });
-        let mut client = Client::new(cluster.clone(), &Parameters::default(), [1; 32]);
+        let mut client = Client::new(
+            cluster.clone(),
+            &Parameters::default(),
+            &LAYOUT_DIGEST,
+            [1; 32],
+        );
         client.add_group(ReplicaMask::ALL);
         let mut mock = Self {
             client,

@@ -31,7 +31,7 @@ impl Model {
         self.state
             .proposals
             .retain(|proposal| !is_deleted_by(proposal, command));
-        self.apply_effect(sender, command)
+        self.apply_effect(sender, timestamp_ms, command)
     }
 
     /// Runs the command's own checks, and returns whether it needs two dispatchers.
@@ -178,6 +178,7 @@ impl Model {
     fn apply_effect(
         &mut self,
         sender: DispatcherId,
+        timestamp_ms: u64,
         command: &Command,
     ) -> Result<CommandReply, Refusal> {
         match *command {
@@ -247,7 +248,10 @@ impl Model {
             Command::ShowBlock { block } => {
                 return Ok(CommandReply::Block {
                     holder: self.find_holder(block),
-                    detection: self.get_detection(block, 0),
+                    detection: self.get_detection(
+                        block,
+                        timestamp_ms.saturating_sub(self.state.batch_time_ms),
+                    ),
                     closure: self.find_closure(block),
                     speed_limit_kmh: self.find_speed_limit(block),
                     is_stopped: self.is_stopped(block),

@@ -265,11 +265,24 @@ pub fn block_query_shows_all_restrictions(subject: Subject) {
     let unknown = CommandReply::Refused(Refusal::UnknownBlock {
         block: BlockId(100),
     });
-    for (block, expected) in [(0, restricted), (99, free), (100, unknown)] {
+    // Detection is judged at the later of the timestamp and the batch time.
+    let expired = CommandReply::Block {
+        holder: None,
+        detection: Detection::Unknown,
+        closure: None,
+        speed_limit_kmh: None,
+        is_stopped: false,
+    };
+    for (block, timestamp_ms, expected) in [
+        (0, 0, restricted),
+        (99, 0, free),
+        (99, u64::MAX, expired),
+        (100, 0, unknown),
+    ] {
         assert_eq!(
             fixture.send_command_at(
                 2,
-                u64::MAX,
+                timestamp_ms,
                 &Command::ShowBlock {
                     block: BlockId(block)
                 }

@@ -68,9 +68,6 @@ impl Node {
             (self.outbox)
                 .send_after_sync(self.peers.all, Message::Certificate(certificate.clone()));
         }
-        if let Statement::Notarize(batch) | Statement::Finalize(batch) = statement {
-            self.set_wall_clock(now, self.wall_clock.read_ms(now).max(batch.time_ms));
-        }
         if let Statement::Finalize(_) = statement {
             self.finalized_at = now;
             self.pacemaker.record_finalization();

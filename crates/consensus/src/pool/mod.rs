@@ -13,7 +13,7 @@ use slot_set::SlotSet;
 use smallvec::SmallVec;
 use vumara_protocol::prefetch::{prefetch_item, visit_prefetched};
 use vumara_protocol::{
-    DeviceRoster, INPUT_HEADER_BYTES, InputHeader, InputKind, InputList, InputRef,
+    DeviceRoster, INPUT_HEADER_BYTES, InputHeader, InputKind, InputList, InputRef, LayoutTag,
     REPORT_CHANGED_FLAG,
 };
 
@@ -67,7 +67,7 @@ impl Entry {
 /// Commands, requests and changed reports have priority. Only a report has a `value`.
 #[inline]
 fn is_urgent(header: &InputHeader) -> bool {
-    (header.kind.max_payload_bytes() > 0) | (header.value & REPORT_CHANGED_FLAG != 0)
+    (header.kind >= InputKind::Request) | (header.value & REPORT_CHANGED_FLAG != 0)
 }
 
 #[inline]
@@ -84,6 +84,8 @@ pub(crate) struct Pool {
     entries: [Vec<Entry>; 2],
     /// Of each device after the sensors, valid while its request or command is pending.
     payloads: Vec<Payload>,
+    /// Of each device, valid while its open is pending.
+    layout_tags: Vec<SmallVec<LayoutTag>>,
     /// The pending slots, indexed by [`is_urgent`].
     pending: [SlotSet; 2],
     input_count: usize,
@@ -98,6 +100,7 @@ impl Pool {
             roster,
             entries: [(); 2].map(|()| vec![Entry::default(); device_count]),
             payloads: vec![Payload::new(); device_count - roster.sensor_count as usize],
+            layout_tags: vec![SmallVec::new(); device_count],
             pending: [(); 2].map(|()| SlotSet::new(2 * device_count)),
             input_count: 0,
             aged_count: 0,
@@ -134,6 +137,15 @@ impl Pool {
     fn get_payload_index(&self, slot: usize) -> Option<usize> {
         let index = (slot / 2).checked_sub(self.roster.sensor_count as usize);
         index.filter(|_| slot % 2 == 1)
+    }
+
+    #[inline]
+    fn get_payload(&self, slot: usize) -> &[u8] {
+        match self.get_payload_index(slot) {
+            Some(index) => &self.payloads[index],
+            None if slot.is_multiple_of(2) => &self.layout_tags[slot / 2],
+            None => &[],
+        }
     }
 
     /// Calls `visit` with each input that has a slot, and that slot's entry. `prefetch` gets each
@@ -218,6 +230,8 @@ impl Pool {
                 pool.replace_entry(slot, entry);
                 if let Some(index) = pool.get_payload_index(slot) {
                     pool.payloads[index] = Payload::from_slice(input.payload);
+                } else if input.header.kind == InputKind::Open {
+                    pool.layout_tags[slot / 2] = SmallVec::from_slice(input.payload);
                 }
             }
         });
@@ -291,10 +305,7 @@ impl Pool {
             let start = range.start + ((fraction * range.len() as u64) >> 32) as usize;
             for part in [start..range.end, range.start..start] {
                 set.append_range(part, &mut slots, class_limit, |slot| {
-                    let Some(index) = self.get_payload_index(slot) else {
-                        return true;
-                    };
-                    let remainder = payload_budget.checked_sub(self.payloads[index].len());
+                    let remainder = payload_budget.checked_sub(self.get_payload(slot).len());
                     payload_budget = remainder.unwrap_or(payload_budget);
                     remainder.is_some()
                 });
@@ -322,10 +333,7 @@ impl Pool {
             entry.listing_count += u16::from(counts_toward_expiry);
             let (header, listing_count) = (entry.header, entry.listing_count);
             pool.aged_count += usize::from(listing_count >= AGED_LISTING_COUNT);
-            let payload = pool
-                .get_payload_index(slot)
-                .map(|index| &pool.payloads[index][..]);
-            let payload = payload.unwrap_or_default();
+            let payload = pool.get_payload(slot);
             inputs.push(InputRef { header, payload });
         });
         inputs

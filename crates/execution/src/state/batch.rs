@@ -1,19 +1,21 @@
-//! Executes one batch: session opens, reports, commands and then requests.
+//! Executes one batch: session opens, reports, commands, requests, and then the clear reports
+//! that follow an unacknowledged occupation.
 
+use super::clock::{MAX_LEAD_MS, Timestamps};
 use super::session::{Session, is_state_change};
 use super::table::{DeviceTable, TableWriter};
 use super::{LastAnswers, StateMachine};
 use crate::ExecutionError;
 use std::sync::Arc;
 use vumara_authority::{
-    Authority, BlockId, Command, CommandReply, Device, DispatcherId, Encoding, Report, Request,
-    SafetyMonitor, SensorState, TrainId,
+    Authority, BlockId, Command, CommandReply, Detection, Device, DispatcherId, Encoding, Report,
+    Request, SafetyMonitor, SensorState, TrainId,
 };
 use vumara_protocol::frame::{Acknowledgement, MAX_DECISION_BYTES};
 use vumara_protocol::prefetch::{prefetch_item, prefetch_value};
 use vumara_protocol::{
-    Answer, BatchId, DeviceClass, DeviceId, DeviceRoster, Input, InputKind, Outcome,
-    REPORT_STATE_MASK,
+    Answer, BatchId, DeviceClass, DeviceId, DeviceRoster, Input, InputKind, LayoutTag, Outcome,
+    REPORT_CLEAR_AFTER_OCCUPIED, REPORT_STATE_MASK,
 };
 
 /// Spreads the first position in the order of requests evenly over the trains.
@@ -71,6 +73,8 @@ impl ExecutedBatch {
 /// One batch in progress.
 struct BatchRun<'a> {
     roster: DeviceRoster,
+    layout_tags: &'a [LayoutTag],
+    timestamps: Timestamps<'a>,
     table: &'a DeviceTable,
     writer: TableWriter<'a>,
     last_answers: &'a mut LastAnswers,
@@ -86,8 +90,16 @@ pub(super) fn run_batch(
     batch: BatchId,
     inputs: Vec<Input>,
 ) -> Result<ExecutedBatch, ExecutionError> {
+    let clock = state.clock.as_ref();
     let mut run = BatchRun {
         roster: state.roster,
+        layout_tags: &state.layout_tags,
+        timestamps: Timestamps {
+            clock,
+            height: batch.height,
+            time_ms: clock.map_or(batch.time_ms, |clock| clock.get_time_ms(batch.height)),
+            report_max_age_ms: state.configuration.parameters.report_max_age_ms,
+        },
         table: &state.table,
         writer: state.table.begin_writes(),
         last_answers: &mut state.last_answers,
@@ -110,10 +122,11 @@ pub(super) fn run_batch(
 impl BatchRun<'_> {
     fn execute_inputs(&mut self, inputs: &[Input]) -> Result<(), ExecutionError> {
         let batch = self.executed.batch;
-        self.authority.begin_batch(batch.time_ms);
-        self.monitor.begin_batch(batch.time_ms);
+        self.authority.begin_batch(self.timestamps.time_ms);
+        self.monitor.begin_batch(self.timestamps.time_ms);
 
         let mut reports = Vec::with_capacity(inputs.len());
+        let mut later_reports = Vec::new();
         let (mut commands, mut requests) = (Vec::new(), Vec::new());
         let mut previous_slot = None;
         let prefetched = (self.table).iter_prefetched(inputs.iter(), |input| input.header.device);
@@ -127,7 +140,16 @@ impl BatchRun<'_> {
             previous_slot = slot;
             match (class, input.header.kind) {
                 (DeviceClass::Sensor(block), _) => {
-                    self.execute_sensor_input(input_index, input, BlockId(block), &mut reports);
+                    let Some(mut report) =
+                        self.execute_sensor_input(input_index, input, BlockId(block))
+                    else {
+                        continue;
+                    };
+                    if input.header.value & REPORT_STATE_MASK == REPORT_CLEAR_AFTER_OCCUPIED {
+                        later_reports.push(report);
+                        report.state = SensorState::Occupied;
+                    }
+                    reports.push(report);
                 }
                 (_, InputKind::Open) => self.execute_open(input_index, input, class)?,
                 (DeviceClass::Train(train), _) => {
@@ -164,6 +186,8 @@ impl BatchRun<'_> {
                 self.execute_request(index, input, train, &request)?;
             }
         }
+        self.authority.apply_reports(&later_reports);
+        self.monitor.apply_reports(&later_reports);
         Ok(())
     }
 
@@ -188,7 +212,17 @@ impl BatchRun<'_> {
     #[inline]
     fn admit_input(&mut self, input_index: u32, input: &Input) -> Option<Verdict> {
         let header = &input.header;
-        let (outcome, session) = self.table.load_session(header.device).judge_input(header)?;
+        let stored = self.table.load_session(header.device);
+        let (mut outcome, mut session) = stored.judge_input(header)?;
+        if let Some(clock) = self.timestamps.clock {
+            match outcome {
+                // A session of version 1 has stated no layout.
+                Outcome::Executed if stored.height < clock.start_height => return None,
+                Outcome::Executed | Outcome::KeysRevoked => {}
+                _ if self.layout_tags.iter().any(|tag| tag == input.payload()) => {}
+                _ => (outcome, session) = (Outcome::LayoutMismatch, stored.number()),
+            }
+        }
         if is_state_change(outcome) {
             (self.writer).store_session(&Session::after_input(header, &self.executed.batch));
         }
@@ -205,21 +239,16 @@ impl BatchRun<'_> {
         input_index: u32,
         input: &Input,
         block: BlockId,
-        reports: &mut Vec<Report>,
-    ) {
+    ) -> Option<Report> {
         use SensorState::{Clear, Disturbed, Occupied};
-        let Some(verdict) = self.admit_input(input_index, input) else {
-            return;
-        };
+        let verdict = self.admit_input(input_index, input)?;
         self.executed.sensor_verdicts.push(verdict);
-        if verdict.outcome == Outcome::Executed {
-            let state_index = usize::from(input.header.value & REPORT_STATE_MASK);
-            reports.push(Report {
-                block,
-                state: [Clear, Occupied, Disturbed, Disturbed][state_index],
-                timestamp_ms: input.header.timestamp_ms,
-            });
-        }
+        let state_index = usize::from(input.header.value & REPORT_STATE_MASK);
+        (verdict.outcome == Outcome::Executed).then(|| Report {
+            block,
+            state: [Clear, Occupied, Disturbed, Clear][state_index],
+            timestamp_ms: self.timestamps.date_report(input.header.reference_height),
+        })
     }
 
     fn execute_open(
@@ -232,8 +261,14 @@ impl BatchRun<'_> {
             return Ok(());
         };
         if let (Outcome::SessionOpened, DeviceClass::Train(train)) = (verdict.outcome, class) {
-            let reply = self.authority.describe_train(TrainId(train));
+            let mut reply = self.authority.describe_train(TrainId(train));
             self.monitor.check_description(TrainId(train), &reply)?;
+            // An open has no reference height, so no report is provably fresh.
+            for held in &mut reply.authority {
+                if held.detection == Detection::Clear && self.timestamps.clock.is_some() {
+                    held.detection = Detection::Unknown;
+                }
+            }
             self.encode_reply(&reply)?;
         }
         self.record_answer(input, verdict);
@@ -252,9 +287,19 @@ impl BatchRun<'_> {
         let Some(verdict) = self.admit_input(input_index, input) else {
             return Ok(());
         };
-        let timestamp_ms = input.header.timestamp_ms;
-        let reply = (self.authority).apply_command(dispatcher, timestamp_ms, &command);
+        let can_show_clear = matches!(command, Command::ShowBlock { .. });
+        let timestamp_ms = self
+            .timestamps
+            .date_command(input.header.reference_height, can_show_clear);
+        let mut reply = (self.authority).apply_command(dispatcher, timestamp_ms, &command);
         self.monitor.check_command(dispatcher, &command, &reply)?;
+        if let CommandReply::AwaitingConfirmation { expires_at_ms } = &mut reply
+            && self.timestamps.clock.is_some()
+        {
+            // Logical time means nothing to a dispatcher, who gets the earliest expiry as a label.
+            *expires_at_ms = (expires_at_ms.saturating_add(self.executed.batch.time_ms))
+                .saturating_sub(self.timestamps.time_ms + MAX_LEAD_MS);
+        }
         self.encode_reply(&reply)?;
         self.record_answer(input, verdict);
         if let CommandReply::KeysRevoked { device } = reply {
@@ -273,7 +318,7 @@ impl BatchRun<'_> {
         let Some(verdict) = self.admit_input(input_index, input) else {
             return Ok(());
         };
-        let timestamp_ms = input.header.timestamp_ms;
+        let timestamp_ms = self.timestamps.date_request(input.header.reference_height);
         let reply = self.authority.apply_request(train, timestamp_ms, request);
         (self.monitor).check_request(train, timestamp_ms, request, &reply)?;
         self.encode_reply(&reply)?;

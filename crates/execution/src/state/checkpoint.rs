@@ -1,5 +1,6 @@
 //! The part of a checkpoint that runs off the execution thread.
 
+use super::clock::LogicalClock;
 use super::image::ImageWriter;
 use super::table::Capture;
 use super::{Failure, LastAnswers};
@@ -12,6 +13,7 @@ use vumara_protocol::{BatchId, DeviceRoster, SnapshotImage};
 /// restores do not affect it. It may be dropped without running.
 pub struct CheckpointJob {
     pub(super) batch: BatchId,
+    pub(super) clock: Option<LogicalClock>,
     pub(super) roster: DeviceRoster,
     pub(super) sessions: Capture,
     pub(super) last_answers: LastAnswers,
@@ -34,7 +36,7 @@ impl CheckpointJob {
         let (failure, height) = (self.failure.clone(), self.batch.height);
         let image = catch_panic(move || {
             // The sessions come first, because execution logs its writes until they are read.
-            let mut writer = ImageWriter::new(self.roster, self.batch);
+            let mut writer = ImageWriter::new(self.roster, self.batch, self.clock.as_ref());
             self.sessions.read_sessions(|session| {
                 let index = (session.last_input.device.0).checked_sub(self.roster.sensor_count);
                 let answer = index.and_then(|index| self.last_answers[index as usize].as_deref());

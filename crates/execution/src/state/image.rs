@@ -3,6 +3,7 @@
 //! | Part | Encoding |
 //! |---|---|
 //! | Header | Borsh: the version, the roster, and the last batch's height and time |
+//! | Clock | Borsh: the [`LogicalClock`]. Version 1 has none. |
 //! | Devices | One entry per device, in identifier order |
 //! | Authority | The [`Snapshot`], up to the end |
 //!
@@ -14,9 +15,13 @@
 //! | `generation` | only with bit 5 |
 //! | `session`, `sequence` | of the last input; these and all later fields only with bit 6 |
 //! | height, batch time | the zigzag differences from the header's |
-//! | `timestamp_ms` | the zigzag difference from that batch time |
+//! | `reference_height` | the zigzag difference from that height, or in version 1 from that batch time |
 //! | answer | for trains and dispatchers only: the input digest, then the decision's length and bytes |
+//!
+//! A state of version 1 is written as version 1 until it executes a batch of version 2, so that
+//! replaying stored batches reproduces their checkpoints.
 
+use super::clock::{LogicalClock, convert_to_logical_time};
 use super::session::Session;
 use super::{LastAnswers, get_roster};
 use crate::ExecutionError;
@@ -28,7 +33,7 @@ use vumara_protocol::{
     SnapshotImage,
 };
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 const GENERATION_FLAG: u8 = 1 << 5;
 const OPEN_FLAG: u8 = 1 << 6;
 /// A little more than the size of a whole image, with one train per 15 sensors.
@@ -45,7 +50,8 @@ struct Header {
 /// Returns the state of a new cluster, after a batch whose view, height and time are 0.
 pub fn create_genesis(configuration: &Configuration) -> SnapshotImage {
     let roster = get_roster(configuration);
-    let mut writer = ImageWriter::new(roster, BatchId::default());
+    let clock = LogicalClock::new(0, 0);
+    let mut writer = ImageWriter::new(roster, BatchId::default(), Some(&clock));
     for device in (0..roster.device_count()).map(DeviceId) {
         writer.write_device(&Session::unopened(device, 0), None);
     }
@@ -59,16 +65,22 @@ pub fn create_epoch_genesis(
     image: &SnapshotImage,
     amend: impl FnOnce(&mut Snapshot),
 ) -> Result<SnapshotImage, ExecutionError> {
-    let (_, mut snapshot) = decode_image(configuration, &image.bytes, |_| {})?;
+    let DecodedImage {
+        configuration,
+        clock,
+        mut snapshot,
+        ..
+    } = decode_image(configuration, &image.bytes, |_| {})?;
     let authority_offset = image.bytes.len() - snapshot.encode().len();
     amend(&mut snapshot);
-    (snapshot.validate(configuration))
+    (snapshot.validate(&configuration))
         .map_err(|error| ExecutionError::InvalidSnapshot(error.to_string()))?;
     let writer = ImageWriter {
         batch: BatchId {
             view: 0,
             ..image.checkpoint.batch
         },
+        has_clock: clock.is_some(),
         bytes: image.bytes[..authority_offset].to_vec(),
     };
     Ok(writer.finish_image(&snapshot))
@@ -76,13 +88,14 @@ pub fn create_epoch_genesis(
 
 pub(super) struct ImageWriter {
     batch: BatchId,
+    has_clock: bool,
     bytes: Vec<u8>,
 }
 
 impl ImageWriter {
-    pub(super) fn new(roster: DeviceRoster, batch: BatchId) -> Self {
+    pub(super) fn new(roster: DeviceRoster, batch: BatchId, clock: Option<&LogicalClock>) -> Self {
         let header = Header {
-            version: FORMAT_VERSION,
+            version: clock.map_or(1, |_| FORMAT_VERSION),
             roster,
             height: batch.height,
             batch_time_ms: batch.time_ms,
@@ -90,8 +103,14 @@ impl ImageWriter {
         // Growing by doubling would copy the image, and leave the allocator blocks of every size.
         let mut bytes =
             Vec::with_capacity(roster.device_count() as usize * TYPICAL_BYTES_PER_DEVICE);
-        borsh::to_writer(&mut bytes, &header).expect("writing to a Vec cannot fail");
-        Self { batch, bytes }
+        borsh::to_writer(&mut bytes, &header)
+            .and_then(|()| clock.map_or(Ok(()), |clock| borsh::to_writer(&mut bytes, clock)))
+            .expect("writing to a Vec cannot fail");
+        Self {
+            batch,
+            has_clock: clock.is_some(),
+            bytes,
+        }
     }
 
     #[inline]
@@ -115,7 +134,12 @@ impl ImageWriter {
             self.write_integer(input.sequence.into());
             self.write_difference(session.height, self.batch.height);
             self.write_difference(session.batch_time_ms, self.batch.time_ms);
-            self.write_difference(input.timestamp_ms, session.batch_time_ms);
+            let reference = if self.has_clock {
+                session.height
+            } else {
+                session.batch_time_ms
+            };
+            self.write_difference(input.reference_height, reference);
         }
         if let Some(answer) = answer {
             self.bytes.extend_from_slice(&answer.input_digest.0);
@@ -145,12 +169,21 @@ impl ImageWriter {
     }
 }
 
+/// The parts of an image besides its sessions.
+pub(super) struct DecodedImage {
+    /// In logical time, unless `clock` is `None`.
+    pub(super) configuration: Configuration,
+    pub(super) clock: Option<LogicalClock>,
+    pub(super) last_answers: LastAnswers,
+    pub(super) snapshot: Snapshot,
+}
+
 /// Decodes and validates `bytes`, and passes each session to `store_session`.
 pub(super) fn decode_image(
     configuration: &Configuration,
     bytes: &[u8],
     mut store_session: impl FnMut(&Session),
-) -> Result<(LastAnswers, Snapshot), ExecutionError> {
+) -> Result<DecodedImage, ExecutionError> {
     let roster = get_roster(configuration);
     let mut reader = ImageReader::new(roster, bytes).map_err(ExecutionError::InvalidSnapshot)?;
     let mut answers = LastAnswers::new();
@@ -163,28 +196,53 @@ pub(super) fn decode_image(
             answers.push(answer);
         }
     }
+    let configuration = match reader.clock {
+        Some(_) => convert_to_logical_time(configuration),
+        None => configuration.clone(),
+    };
     let snapshot = Snapshot::decode(reader.bytes)
         .map_err(|error| ExecutionError::InvalidSnapshot(error.to_string()))?;
-    (snapshot.validate(configuration))
+    (snapshot.validate(&configuration))
         .map_err(|error| ExecutionError::InvalidSnapshot(error.to_string()))?;
-    Ok((answers, snapshot))
+    if let Some(clock) = &reader.clock {
+        (clock.validate(reader.header.height, snapshot.batch_time_ms))
+            .map_err(ExecutionError::InvalidSnapshot)?;
+    }
+    Ok(DecodedImage {
+        configuration,
+        clock: reader.clock,
+        last_answers: answers,
+        snapshot,
+    })
 }
 
 struct ImageReader<'a> {
     header: Header,
+    clock: Option<LogicalClock>,
     bytes: &'a [u8],
 }
 
 impl<'a> ImageReader<'a> {
     fn new(roster: DeviceRoster, mut bytes: &'a [u8]) -> Result<Self, String> {
-        if let Some(version) = bytes.first().filter(|&&version| version != FORMAT_VERSION) {
-            return Err(format!("version={version}, expected {FORMAT_VERSION}"));
+        if let Some(version) = bytes
+            .first()
+            .filter(|version| !(1..=FORMAT_VERSION).contains(version))
+        {
+            return Err(format!("version={version}, expected 1 to {FORMAT_VERSION}"));
         }
         let header = Header::deserialize(&mut bytes).map_err(|error| format!("header: {error}"))?;
         if header.roster != roster {
             return Err(format!("roster={:?}, expected {roster:?}", header.roster));
         }
-        Ok(Self { header, bytes })
+        let clock = (header.version > 1).then(|| LogicalClock::deserialize(&mut bytes));
+        let clock = clock
+            .transpose()
+            .map_err(|error| format!("clock: {error}"))?;
+        Ok(Self {
+            header,
+            clock,
+            bytes,
+        })
     }
 
     fn read_device(&mut self, device: DeviceId) -> Result<(Session, Option<Arc<Answer>>), String> {
@@ -215,7 +273,11 @@ impl<'a> ImageReader<'a> {
             value: flags >> 2 & 7,
             session: session_number,
             sequence,
-            timestamp_ms: self.read_difference(batch_time_ms)?,
+            reference_height: self.read_difference(if self.clock.is_some() {
+                height
+            } else {
+                batch_time_ms
+            })?,
         };
         let class = (Input::new(last_input, &[]).validate(&self.header.roster))
             .map_err(|error| error.to_string())?;

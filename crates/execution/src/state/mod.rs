@@ -2,6 +2,7 @@
 
 mod batch;
 mod checkpoint;
+mod clock;
 mod image;
 pub(crate) mod session;
 pub(crate) mod table;
@@ -12,10 +13,13 @@ pub use image::{create_epoch_genesis, create_genesis};
 
 use crate::error::catch_panic;
 use crate::{ExecutionError, Implementation};
+use clock::{LogicalClock, convert_to_logical_time};
 use std::sync::{Arc, OnceLock};
 use table::DeviceTable;
 use vumara_authority::{Authority, Configuration, SafetyMonitor, Snapshot};
-use vumara_protocol::{Answer, Batch, BatchId, DeviceId, DeviceRoster, SnapshotImage};
+use vumara_protocol::{
+    Answer, Batch, BatchId, DeviceId, DeviceRoster, LayoutTag, SnapshotImage, get_layout_tag,
+};
 
 /// From this size on, execution would pause for several milliseconds to copy the state by itself.
 const MIN_PARALLEL_COPY_DEVICE_COUNT: u32 = 1 << 18;
@@ -64,7 +68,14 @@ impl Failure {
 /// After an error it refuses all further work: restore a new one.
 pub struct StateMachine {
     roster: DeviceRoster,
+    /// In logical time, unless `clock` is `None`.
+    configuration: Configuration,
+    implementation: Implementation,
+    /// The layouts that an open may state.
+    layout_tags: Vec<LayoutTag>,
     last_batch: BatchId,
+    /// `None` until a state of version 1 meets its first batch of version 2.
+    clock: Option<LogicalClock>,
     table: Arc<DeviceTable>,
     last_answers: LastAnswers,
     authority: Box<dyn Authority>,
@@ -91,19 +102,43 @@ impl StateMachine {
         image: &SnapshotImage,
     ) -> Result<Self, ExecutionError> {
         let mut writer = table.begin_writes();
-        let (last_answers, snapshot) =
-            image::decode_image(configuration, &image.bytes, move |session| {
-                writer.store_session(session);
-            })?;
+        let state = image::decode_image(configuration, &image.bytes, move |session| {
+            writer.store_session(session);
+        })?;
+        let (configuration, snapshot) = (state.configuration, state.snapshot);
         Ok(Self {
-            roster: get_roster(configuration),
+            roster: get_roster(&configuration),
+            implementation: implementation.clone(),
+            layout_tags: vec![get_layout_tag(&configuration.layout.digest())],
             last_batch: image.checkpoint.batch,
+            clock: state.clock,
             table,
-            last_answers,
-            authority: catch_panic(|| Ok(implementation.restore(configuration, &snapshot)))?,
-            monitor: SafetyMonitor::restore(configuration, &snapshot),
+            last_answers: state.last_answers,
+            authority: catch_panic(|| Ok(implementation.restore(&configuration, &snapshot)))?,
+            monitor: SafetyMonitor::restore(&configuration, &snapshot),
+            configuration,
             failure: Failure::default(),
         })
+    }
+
+    /// Advances the logical time to `batch`. The first batch of version 2 converts the state: time
+    /// continues from the last batch time, and reports stay but are older than any later request.
+    fn advance_clock(&mut self, batch: &Batch) -> Result<(), ExecutionError> {
+        match (&mut self.clock, batch.is_version_1()) {
+            (Some(clock), false) => clock.advance(batch),
+            (None, false) => {
+                let snapshot = self.authority.export_snapshot();
+                self.monitor.check_snapshot(&snapshot)?;
+                self.configuration = convert_to_logical_time(&self.configuration);
+                self.authority = self.implementation.restore(&self.configuration, &snapshot);
+                self.monitor = SafetyMonitor::restore(&self.configuration, &snapshot);
+                let time_ms = snapshot.batch_time_ms.saturating_add(1);
+                self.clock = Some(LogicalClock::new(batch.id().height, time_ms));
+            }
+            (None, true) => {}
+            (Some(_), true) => return Err(ExecutionError::OutdatedBatch(batch.id().height)),
+        }
+        Ok(())
     }
 
     /// The last executed or restored batch.
@@ -126,6 +161,7 @@ impl StateMachine {
                     expected: self.last_batch.into(),
                 });
             }
+            self.advance_clock(batch)?;
             self.last_batch = batch.id();
             batch::run_batch(self, batch.id(), batch.inputs().decode()?)
         });
@@ -155,6 +191,7 @@ impl StateMachine {
             authority: authority?,
             monitor,
             batch: self.last_batch,
+            clock: self.clock.clone(),
             roster: self.roster,
             sessions: self.table.begin_capture(),
             last_answers,
@@ -162,7 +199,8 @@ impl StateMachine {
         })
     }
 
-    /// Returns the state of the movement-authority logic. It takes linear time.
+    /// Returns the state of the movement-authority logic. Its times are logical, and no dates.
+    /// It takes linear time.
     pub fn export_snapshot(&self) -> Result<Snapshot, ExecutionError> {
         self.call_authority(Authority::export_snapshot)
     }

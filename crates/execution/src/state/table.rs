@@ -31,7 +31,7 @@ impl HeaderCell {
             value: (fields >> 24) as u8,
             session: session.load(Relaxed),
             sequence: sequence.load(Relaxed),
-            timestamp_ms: u64::from(high.load(Relaxed)) << 32 | u64::from(low.load(Relaxed)),
+            reference_height: u64::from(high.load(Relaxed)) << 32 | u64::from(low.load(Relaxed)),
         }
     }
 
@@ -42,8 +42,8 @@ impl HeaderCell {
         fields.store(u32::from(header.generation) | upper_fields, Relaxed);
         session.store(header.session, Relaxed);
         sequence.store(header.sequence, Relaxed);
-        low.store(header.timestamp_ms as u32, Relaxed);
-        high.store((header.timestamp_ms >> 32) as u32, Relaxed);
+        low.store(header.reference_height as u32, Relaxed);
+        high.store((header.reference_height >> 32) as u32, Relaxed);
     }
 }
 

@@ -78,7 +78,11 @@ fn bad_frame_closes_only_its_own_connection() {
         (create_open(13, 0, 1), "device=13 is not in"),
         (create_move(1, 1, &[0]), "device=1 may not send"),
         (create_report(1, 0, Clear), "sequence=0"),
-        (edit_header(&report, |header| header.value = 3), "value=3"),
+        (edit_header(&report, |header| header.value = 8), "value=8"),
+        (
+            create_input(1, 0, InputKind::Open, &[0; 9]),
+            "payload_bytes=9",
+        ),
         (
             create_input(1, 1, InputKind::Report, &[0]),
             "payload_bytes=1",

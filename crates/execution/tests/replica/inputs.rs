@@ -1,7 +1,7 @@
 //! Inputs for a small cluster.
 
 use vumara_authority::{Command, Encoding, Request, SegmentId, SensorState};
-use vumara_protocol::{DeviceId, DeviceRoster, Input, InputHeader, InputKind};
+use vumara_protocol::{DeviceId, DeviceRoster, Input, InputHeader, InputKind, get_layout_tag};
 
 pub const ROSTER: DeviceRoster = DeviceRoster {
     sensor_count: 8,
@@ -18,10 +18,11 @@ pub fn create_open(device: u32, session: u32, nonce: u64) -> Input {
     let header = InputHeader {
         device: DeviceId(device),
         session,
-        timestamp_ms: nonce,
+        reference_height: nonce,
         ..InputHeader::default()
     };
-    Input::new(header, &[])
+    let layout = crate::keys::build_line(ROSTER.sensor_count);
+    Input::new(header, &get_layout_tag(&layout.digest()))
 }
 
 /// Creates an input of session 1.
@@ -31,7 +32,7 @@ pub fn create_input(device: u32, sequence: u32, kind: InputKind, payload: &[u8])
         kind,
         session: 1,
         sequence,
-        timestamp_ms: START_TIME_MS + 1,
+        reference_height: 1,
         ..InputHeader::default()
     };
     Input::new(header, payload)

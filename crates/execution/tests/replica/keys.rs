@@ -25,7 +25,7 @@ pub fn get_master_secret(replica: ReplicaId) -> MasterSecret {
 }
 
 /// Like `Layout::straight_line`, but short enough for the map with millions of blocks.
-fn build_line(block_count: u32) -> Layout {
+pub fn build_line(block_count: u32) -> Layout {
     let mut builder = LayoutBuilder::default();
     for x_m in (0..=block_count).map(f64::from) {
         builder.add_boundary(Point { x_m, y_m: 0.0 }).unwrap();

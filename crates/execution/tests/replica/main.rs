@@ -9,4 +9,5 @@ mod keys;
 mod routing;
 mod sessions;
 mod snapshots;
+mod time;
 mod vectors;

@@ -255,7 +255,7 @@ fn only_the_newest_connections_wait_and_each_is_answered_once() {
 fn connection_with_another_input_of_the_device_is_not_answered() {
     let report = create_report(1, 3, Clear);
     for other in [
-        edit_header(&report, |header| header.timestamp_ms += 1),
+        edit_header(&report, |header| header.reference_height += 1),
         edit_header(&create_report(1, 4, Clear), |header| header.session = 2),
         create_report(1, 2, Clear),
         create_open(1, 1, 5),

@@ -76,7 +76,7 @@ fn inputs_outside_the_current_session_are_ignored() {
         let next = create_any_input(device, 6);
         for input in [
             create_any_input(device, 4),
-            edit_header(&executed, |header| header.timestamp_ms += 1),
+            edit_header(&executed, |header| header.reference_height += 1),
             edit_header(&next, |header| header.session = 0),
             edit_header(&next, |header| header.session = 2),
             edit_header(&next, |header| header.generation = 1),

@@ -42,7 +42,10 @@ fn draw_input(rng: &mut ChaCha8Rng, state: &StateMachine, device: u32) -> Input 
     edit_header(&input, |header| {
         header.generation = generation;
         header.session = session + u32::from(rng.random_ratio(1, 20));
-        header.timestamp_ms = header.timestamp_ms.wrapping_add(rng.random_range(0..900));
+        header.reference_height = state
+            .last_batch()
+            .height
+            .wrapping_sub(rng.random_range(0..9));
     })
 }
 
@@ -109,14 +112,15 @@ fn genesis_is_reproduced_by_a_checkpoint() {
 #[test]
 fn encoding_is_stable() {
     let image = Replica::start().populate().take_snapshot();
-    let header = "01 080000000300000002000000 0400000000000000 0668e5cf8b010000";
-    // Occupied in session 1 with sequence 1, 2 batches and 4 ms earlier, and dated 1 ms before that.
+    let header = "02 080000000300000002000000 0400000000000000 0668e5cf8b010000";
+    let clock = "0000000000000000 0000000000000000 01000000 0000000000000000";
+    // Occupied in session 1 with sequence 1, 2 batches and 4 ms earlier, referring to the batch before that.
     let first_sensor = "45 01 01 03 07 01";
-    let expected = hex::decode([header, first_sensor].concat().replace(' ', "")).unwrap();
+    let expected = hex::decode([header, clock, first_sensor].concat().replace(' ', "")).unwrap();
     assert_eq!(image.bytes[..expected.len()], expected);
     assert_eq!(
         image.checkpoint.root.to_string(),
-        "f3cea1b19779e216a8e2121b00182fa9194cad0de3a22ea9708dd75eea0f9c35"
+        "63ec35d97dd4ad2f8cecb9bb029f24241b03e4e931c173dc2b2b2d71727118a3"
     );
 }
 
@@ -151,7 +155,15 @@ fn job_on_another_thread_is_isolated_from_concurrent_batches() {
     };
     let rng = &mut ChaCha8Rng::seed_from_u64(3);
     let mut replica = Replica::start_with(roster, get_tables());
-    replica.execute_batch((0..roster.sensor_count).map(|device| create_open(device, 0, 1)));
+    let (header, layout) = (
+        create_open(0, 0, 1).header,
+        replica.deployment.configuration.layout.digest(),
+    );
+    let open = Input::new(header, &vumara_protocol::get_layout_tag(&layout));
+    replica.execute_batch(
+        (0..roster.sensor_count)
+            .map(|device| edit_header(&open, |header| header.device.0 = device)),
+    );
     for _ in 0..5 {
         let state = replica.executor.state().unwrap();
         let [immediate, concurrent] = [(); 2].map(|()| state.begin_checkpoint().unwrap());
@@ -214,7 +226,7 @@ fn last_key_generation_and_last_session_number_open_nothing() {
     let last_generation = "20 ffff03";
     let last_session = "40 feffffff0f 00 02 00 00";
     let entries = hex::decode([last_generation, last_session].concat().replace(' ', "")).unwrap();
-    let bytes = [&genesis.bytes[..29], &entries, &genesis.bytes[31..]].concat();
+    let bytes = [&genesis.bytes[..57], &entries, &genesis.bytes[59..]].concat();
     replica.restore_image(Arc::new(SnapshotImage::new(replica.last_batch, bytes)));
     let opens = [
         edit_header(&create_open(0, 0, 1), |header| header.generation = u16::MAX),

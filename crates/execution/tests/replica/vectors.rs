@@ -4,7 +4,7 @@ use crate::driver::{REPLICA, Replica, get_tables};
 use crate::inputs::{create_open, create_registration};
 use crate::keys::get_master_secret;
 use vumara_protocol::frame::ReplicaFrame;
-use vumara_protocol::{Challenge, DeviceId, DeviceRoster, SignatureDomain, SigningKey};
+use vumara_protocol::{Challenge, DeviceId, DeviceRoster, Input, SignatureDomain, SigningKey};
 
 /// A vector is its name and hexadecimal fields, continued on indented lines.
 fn read_vector(name: &str) -> Vec<u8> {
@@ -40,7 +40,8 @@ fn replica_produces_the_documented_frames() {
 
     replica.send_bytes(link, &read_vector("open")).unwrap();
     let open = replica.pool.remove(0);
-    replica.execute_batch([open, create_open(4, 0, 1), create_open(5, 0, 1)]);
+    let opens = [4, 5].map(|train| Input::new(create_open(train, 0, 1).header, open.payload()));
+    replica.execute_batch(opens.into_iter().chain([open]));
     assert_eq!(replica.read_bytes(link), read_vector("open_acknowledged"));
 
     let frames = ["report", "request"].map(read_vector).concat();

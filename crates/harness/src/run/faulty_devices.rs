@@ -120,8 +120,14 @@ pub fn start_faulty_devices(
     let set_count = device_ids.len().min(MAX_CONNECTION_SET_COUNT);
     let create_set = |index: usize| {
         let fault = variant.unwrap_or(DeviceFault::VARIANTS[index % DeviceFault::VARIANTS.len()].1);
-        let devices = (device_ids.clone().skip(index).step_by(set_count))
-            .map(|id| FaultyDevice::new(keys.derive_keys(DeviceId(id), 0), fault, seed));
+        let devices = (device_ids.clone().skip(index).step_by(set_count)).map(|id| {
+            FaultyDevice::new(
+                keys.derive_keys(DeviceId(id), 0),
+                &cluster.layout_digest.0,
+                fault,
+                seed,
+            )
+        });
         ConnectionSet {
             fault,
             devices: devices.collect(),

@@ -1,10 +1,10 @@
-//! What the answers say about the batches: their times, and when they were certainly final.
+//! What the answers say about the batches: between which real times each was decided.
 
 use super::Promise;
-use super::position::Position;
 use super::report::{Reception, Subject, ViolationCollector};
 use crate::Micros;
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use vumara_protocol::DeviceId;
 
 /// An answer that names a height and a batch time.
@@ -41,10 +41,12 @@ pub(super) struct BatchTable {
     pub batches: Vec<ObservedBatch>,
     /// Per batch: the earliest time at which it or a higher batch had been seen.
     final_times_us: Vec<Micros>,
+    /// Per batch: the latest time at which an input of it or of a lower batch was first sent.
+    sent_times_us: Vec<AtomicU64>,
 }
 
 impl BatchTable {
-    /// Checks that a height has one batch time, which does not decrease with the height.
+    /// Checks that a height has one batch time.
     /// `observations` are sorted by height and then receive time.
     pub fn build(observations: &[ObservedBatch], collector: &ViolationCollector) -> Self {
         let mut batches: Vec<ObservedBatch> = Vec::new();
@@ -54,9 +56,7 @@ impl BatchTable {
                 let (height, time_ms) =
                     (previous.reception.height, previous.reception.batch_time_ms);
                 let is_same_batch = current.height == height;
-                if current.batch_time_ms < time_ms
-                    || is_same_batch && current.batch_time_ms > time_ms
-                {
+                if is_same_batch && current.batch_time_ms != time_ms {
                     let reason = format!(
                         "device={} was told that height={height} has batch_time_ms={time_ms}",
                         previous.device
@@ -75,6 +75,7 @@ impl BatchTable {
             final_times_us[index - 1] = final_times_us[index - 1].min(final_times_us[index]);
         }
         Self {
+            sent_times_us: batches.iter().map(|_| AtomicU64::new(0)).collect(),
             batches,
             final_times_us,
         }
@@ -91,45 +92,37 @@ impl BatchTable {
         (self.batches).partition_point(|batch| batch.reception.height < height)
     }
 
-    /// A lower bound for the batch time at `height`.
-    pub fn get_min_time_ms(&self, height: u64) -> u64 {
-        let known = &self.batches[..self.count_below(height.saturating_add(1))];
-        known
-            .last()
-            .map_or(0, |batch| batch.reception.batch_time_ms)
+    /// Notes that the batch at `height` answered an input that was first sent at `sent_us` or later.
+    pub fn record_input(&self, height: u64, sent_us: Micros) {
+        let time_us = &self.sent_times_us[self.count_below(height)];
+        if time_us.load(Relaxed) < sent_us {
+            time_us.fetch_max(sent_us, Relaxed);
+        }
     }
 
-    /// An upper bound for the batch time at `height`.
-    pub fn get_max_time_ms(&self, height: u64) -> u64 {
-        let known = self.batches.get(self.count_below(height));
-        known.map_or(u64::MAX, |batch| batch.reception.batch_time_ms)
+    /// Call it after the last [`Self::record_input`].
+    pub fn accumulate_sent_times(&self) {
+        for pair in self.sent_times_us.windows(2) {
+            pair[1].fetch_max(pair[0].load(Relaxed), Relaxed);
+        }
     }
 
-    /// The lowest height whose batch time may be `time_ms` or more.
-    pub fn find_min_height(&self, time_ms: u64) -> u64 {
-        let count = (self.batches).partition_point(|it| it.reception.batch_time_ms < time_ms);
-        let last_earlier = self.batches[..count].last();
-        last_earlier.map_or(0, |batch| batch.reception.height.saturating_add(1))
+    /// A real time by which the batch at `height` had been decided.
+    pub fn get_latest_decision_us(&self, height: u64) -> Micros {
+        let time_us = self.final_times_us.get(self.count_below(height));
+        time_us.copied().unwrap_or(Micros::MAX)
     }
 
-    /// A position from which the batch time is certainly greater than `time_ms`.
-    pub fn find_position_after(&self, time_ms: u64) -> Position {
-        let count = (self.batches).partition_point(|it| it.reception.batch_time_ms <= time_ms);
-        let first_later = self.batches.get(count);
-        first_later.map_or(Position::END, |it| {
-            Position::before_batch(it.reception.height)
-        })
-    }
-
-    /// A lower bound for the counted time between two heights. Unseen batches only add to it.
-    pub fn get_min_counted_ms(&self, from_height: u64, to_height: u64, max_step_ms: u64) -> u64 {
-        let known = &self.batches[self.count_below(from_height)..];
-        (known
-            .windows(2)
-            .map(|pair| (pair[0].reception, pair[1].reception)))
-        .take_while(|(_, next)| next.height <= to_height)
-        .map(|(previous, next)| next.batch_time_ms.saturating_sub(previous.batch_time_ms))
-        .map(|step_ms| step_ms.min(max_step_ms))
-        .sum()
+    /// An upper bound for the real time between the decisions of two batches.
+    pub fn get_max_elapsed_ms(&self, from_height: u64, to_height: u64) -> u64 {
+        let known = &self.sent_times_us[..self.count_below(from_height.saturating_add(1))];
+        let from_us = known.last().map(|time_us| time_us.load(Relaxed));
+        from_us
+            .filter(|time_us| *time_us > 0)
+            .map_or(u64::MAX, |from_us| {
+                self.get_latest_decision_us(to_height)
+                    .saturating_sub(from_us)
+                    .div_ceil(1000)
+            })
     }
 }

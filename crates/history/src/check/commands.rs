@@ -7,10 +7,11 @@ use super::report::Subject;
 use super::sensors::{Claim, ReadPoint};
 use super::sessions::{self, Chain};
 use super::trains::Train;
-use super::{Context, KnownState, Promise, queries};
+use super::{Context, KnownState, MAX_LOGICAL_LEAD_MS, Promise, queries};
+use crate::Micros;
 use vumara_authority::{
     BlockId, Command, CommandRefusal, CommandReply, Detection, DispatcherId, Encoding,
-    MAX_PATH_LENGTH, MAX_RESTRICTION_BLOCK_COUNT, Restriction, TrainId,
+    MAX_PATH_LENGTH, MAX_RESTRICTION_BLOCK_COUNT, Outcome, Restriction, TrainId,
 };
 use vumara_protocol::InputKind;
 
@@ -19,7 +20,8 @@ pub(super) struct CommandStep {
     pub window: Window,
     pub subject: Subject,
     pub dispatcher: DispatcherId,
-    pub timestamp_ms: u64,
+    pub reference_height: u64,
+    pub earliest_sent_us: Micros,
     pub command: Command,
     pub reply: Option<CommandReply>,
 }
@@ -64,7 +66,8 @@ impl CommandStep {
                 dispatcher: DispatcherId(
                     header.device.0 - roster.sensor_count - roster.train_count,
                 ),
-                timestamp_ms: header.timestamp_ms,
+                reference_height: header.reference_height,
+                earliest_sent_us: operation.earliest_sent_us,
                 command,
                 reply,
             })
@@ -155,26 +158,38 @@ impl<'a> CommandCheck<'a> {
         let (batches, parameters) = (&context.batches, &context.header.parameters);
         let position = self.read_point.position;
         let candidates = directives.statuses.get_candidates(train.0, position);
-        let bounds = candidates
+        let removals = candidates
             .writes
             .iter()
-            .filter(|it| it.value == Status::Removing)
-            .map(|write| {
-                let Window { from, to } = write.window;
-                let max_counted_ms = (self.read_point.batch_time_ms)
-                    .saturating_sub(batches.get_min_time_ms(from.height));
-                let min_counted_ms = batches.get_min_counted_ms(
-                    to.height,
-                    position.height,
-                    parameters.max_batch_step_ms,
-                );
-                let get_remainder =
-                    |counted_ms| parameters.removal_wait_ms.saturating_sub(counted_ms);
-                (get_remainder(max_counted_ms), get_remainder(min_counted_ms))
+            .filter(|it| it.value == Status::Removing);
+        let max_elapsed_ms = removals
+            .map(|write| batches.get_max_elapsed_ms(write.window.from.height, position.height))
+            .max()
+            .filter(|_| !candidates.is_unknown);
+        let wait_ms = parameters.removal_wait_ms;
+        (
+            max_elapsed_ms.map_or(0, |it| wait_ms.saturating_sub(it)),
+            wait_ms + MAX_LOGICAL_LEAD_MS,
+        )
+    }
+
+    /// Checks in real time that `train` had no permission to move when its removal completed.
+    fn check_permission_has_lapsed(&self, train: TrainId) {
+        let (context, position) = (self.known_state.context, self.read_point.position);
+        let completed_us = context.batches.get_latest_decision_us(position.height);
+        let lifetime_us = context.header.parameters.permission_lifetime_ms * 1000;
+        let steps = &self.trains[train.0 as usize].steps;
+        let renewal = (steps[..steps.partition_point(|it| it.window.from < position)].iter())
+            .rfind(|step| {
+                (step.reply.as_ref()).is_some_and(|it| matches!(it.outcome, Outcome::Accepted(_)))
             });
-        (bounds.reduce(|first, second| (first.0.min(second.0), first.1.max(second.1))))
-            .filter(|_| !candidates.is_unknown)
-            .unwrap_or((0, parameters.removal_wait_ms))
+        if let Some(lapses_us) =
+            renewal.map(|step| step.earliest_sent_us.saturating_add(lifetime_us))
+            && completed_us < lapses_us
+        {
+            let reason = format!("the train may move until time_us={lapses_us}");
+            self.report_violation(Promise::Exclusion, &reason);
+        }
     }
 
     /// Lists the command's checks in order, each with whether it fails, or `None` if uncertain.
@@ -247,7 +262,7 @@ impl<'a> CommandCheck<'a> {
                     }) => (*remaining_wait_ms).min(max_ms).max(min_ms.max(1)),
                     _ => min_ms,
                 };
-                let is_early = ((min_ms > 0) == (max_ms > 0)).then_some(min_ms > 0);
+                let is_early = (min_ms > 0).then_some(true);
                 vec![
                     (
                         CommandRefusal::NoRemoval,
@@ -285,6 +300,11 @@ impl<'a> CommandCheck<'a> {
     }
 
     fn check_reply(&self, tracker: &mut ProposalTracker<'a>) {
+        if let (Command::CompleteRemoval { train }, CommandReply::Applied) =
+            (&self.step.command, self.reply)
+        {
+            self.check_permission_has_lapsed(*train);
+        }
         for (refusal, fails) in self.list_checks(tracker) {
             if *self.reply == CommandReply::Refused(refusal) {
                 if fails == Some(false) {
@@ -330,15 +350,24 @@ pub(super) fn check_commands(
 ) {
     let mut tracker = ProposalTracker::new(known_state.context);
     for step in steps {
-        let (Some(reply), Some(reception)) = (&step.reply, step.subject.reception) else {
+        let Some(reply) = &step.reply else {
             tracker.add_unanswered(step);
             continue;
         };
+        let can_show_clear = matches!(step.command, Command::ShowBlock { .. });
         let read_point = ReadPoint {
             subject: step.subject,
             position: step.window.from,
-            batch_time_ms: reception.batch_time_ms,
-            judged_ms: reception.batch_time_ms,
+            min_reference_height: if can_show_clear {
+                step.reference_height
+            } else {
+                0
+            },
+            earliest_sent_us: if can_show_clear {
+                step.earliest_sent_us
+            } else {
+                0
+            },
         };
         CommandCheck {
             known_state,

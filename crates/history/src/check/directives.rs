@@ -92,18 +92,11 @@ impl<'a> Directives<'a> {
                 (Command::Impose { .. } | Command::WithdrawOnSight { .. }, None) => {
                     (step.window, false)
                 }
-                // The unrecorded dispatcher may confirm the proposal until it expires.
+                // The unrecorded dispatcher may confirm the proposal, whose expiry has no bound in real time.
                 (_, None | Some(CommandReply::AwaitingConfirmation { .. }))
                     if has_unrecorded_dispatcher =>
                 {
-                    let window_ms = context.header.parameters.confirmation_window_ms;
-                    let expiry = context
-                        .batches
-                        .find_position_after(step.timestamp_ms.saturating_add(window_ms));
-                    (
-                        Window::new(step.window.from, step.window.to.max(expiry)),
-                        false,
-                    )
+                    (Window::new(step.window.from, Position::END), false)
                 }
                 (_, None) => (step.window, false),
                 (

@@ -39,6 +39,9 @@ use std::sync::Arc;
 use trains::Train;
 use vumara_protocol::{DeviceClass, Verifier};
 
+/// The most by which the logical time of the rules can outrun real time.
+const MAX_LOGICAL_LEAD_MS: u64 = 2_000;
+
 /// What to demand of a history beyond safety.
 #[derive(Clone)]
 pub struct CheckOptions {
@@ -46,8 +49,8 @@ pub struct CheckOptions {
     pub deadline_us: Option<Micros>,
     /// Outages with their recovery, and start-up. A wait that overlaps one has no deadline.
     pub excluded_intervals: Vec<Range<Micros>>,
-    /// The limit for [`Statistics::batch_time_drift_ms`]. `None` by default, because a replica's
-    /// wall clock may legitimately move batch time forward. Set it if no clock is stepped.
+    /// The limit for [`Statistics::batch_time_drift_ms`]. `None` by default, because batch time
+    /// follows the replicas' wall clocks. Set it if they are correct.
     pub max_batch_time_drift_ms: Option<u64>,
     /// How many disaster recoveries the history spans. Each raises the epoch and imposes a
     /// restriction that no stream records.
@@ -135,6 +138,7 @@ pub fn check_history(
     let (sensor_shards, mut trains) =
         build_timelines(context, &partition, &revocations, &mut statistics);
     drop(partition);
+    context.batches.accumulate_sent_times();
     let sensors = Sensors::new(context, sensor_shards);
     let directives = Directives::build(context, &commands);
     let holdings = Holdings::build(context, &sensors, &directives, &mut trains);

@@ -68,6 +68,8 @@ pub(super) struct Operation {
     pub sent_us: Micros,
     /// The send time minus the stream's clock uncertainty.
     pub earliest_sent_us: Micros,
+    /// The send time plus that uncertainty.
+    pub latest_sent_us: Micros,
     /// When its client stopped waiting for answers.
     pub stream_end_us: Micros,
     pub response: Option<Response>,
@@ -129,6 +131,7 @@ impl DeviceEvents {
                 scheduled_us,
                 sent_us,
                 earliest_sent_us: sent_us.saturating_sub(stream.clock_uncertainty_us),
+                latest_sent_us: sent_us.saturating_add(stream.clock_uncertainty_us),
                 stream_end_us: stream.end_us,
                 response: None,
             }),
@@ -166,10 +169,14 @@ impl DeviceEvents {
         let is_sensor = device.0 < context.header.roster.sensor_count;
         let compute_key = |input: &Input| {
             let InputHeader {
-                kind, timestamp_ms, ..
+                kind,
+                reference_height,
+                ..
             } = input.header;
             match (is_sensor, kind) {
-                (true, InputKind::Open) => create_sensor_key(input.header.version(), timestamp_ms),
+                (true, InputKind::Open) => {
+                    create_sensor_key(input.header.version(), reference_height)
+                }
                 (true, _) => create_sensor_key(input.header.version(), 0),
                 (false, _) => create_digest_key(&input.compute_digest().0),
             }

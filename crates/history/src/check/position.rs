@@ -40,9 +40,10 @@ impl Position {
         Self { height, rank }
     }
 
-    /// The greatest height whose reports precede this position.
-    pub fn get_report_height(self) -> u64 {
-        (self.height).saturating_sub((self.rank < REPORT_RANK).into())
+    /// The greatest report index that precedes this position. The reports of the batch at height `h`
+    /// have index `2h`, and those that take effect after its requests have index `2h + 1`.
+    pub fn get_report_index(self) -> u64 {
+        (self.height.saturating_mul(2)).saturating_sub((self.rank < REPORT_RANK).into())
     }
 }
 

@@ -11,14 +11,10 @@ use vumara_authority::{
 /// Follows the commands in order.
 pub(super) struct ProposalTracker<'a> {
     context: &'a Context<'a>,
-    /// The expiry of each proposal that an answer showed.
-    proposals: BTreeMap<(&'a Command, DispatcherId), u64>,
-    /// The batch time until which there may be other proposals, or some of those may be gone.
-    uncertain_until_ms: Option<u64>,
+    /// The command behind each proposal that an answer showed. It may have expired.
+    proposals: BTreeMap<(&'a Command, DispatcherId), &'a CommandStep>,
     /// The unanswered commands so far.
     unanswered: Vec<&'a CommandStep>,
-    /// The batch time until which proposals from outside the history may be live.
-    unrecorded_until_ms: Option<u64>,
     /// The owner of each restriction that answers showed as imposed and not as lifted.
     pub owners: BTreeMap<RestrictionId, DispatcherId>,
 }
@@ -34,19 +30,10 @@ fn get_removal_target(command: &Command) -> Option<u32> {
 
 impl<'a> ProposalTracker<'a> {
     pub fn new(context: &'a Context<'a>) -> Self {
-        let header = context.header;
-        let first_time_ms = context.batches.get_max_time_ms(0);
-        let unrecorded_until_ms = match header.has_unrecorded_dispatcher() {
-            true => Some(u64::MAX),
-            false => (!header.starts_at_genesis)
-                .then(|| first_time_ms.saturating_add(header.parameters.confirmation_window_ms)),
-        };
         Self {
             context,
             proposals: BTreeMap::new(),
-            uncertain_until_ms: unrecorded_until_ms,
             unanswered: Vec::new(),
-            unrecorded_until_ms,
             owners: BTreeMap::new(),
         }
     }
@@ -59,11 +46,6 @@ impl<'a> ProposalTracker<'a> {
                 | Command::ShowTrain { .. }
                 | Command::ShowBlock { .. }
         ) {
-            let latest_ms = self.context.batches.get_max_time_ms(step.window.to.height);
-            let window_ms = self.context.header.parameters.confirmation_window_ms;
-            self.uncertain_until_ms = self
-                .uncertain_until_ms
-                .max(Some(latest_ms.saturating_add(window_ms)));
             self.unanswered.push(step);
         }
     }
@@ -80,8 +62,27 @@ impl<'a> ProposalTracker<'a> {
         if count + margin < quota {
             (!self.context.has_unknown_restrictions()).then_some(false)
         } else {
-            (count >= quota + margin && self.unrecorded_until_ms != Some(u64::MAX)).then_some(true)
+            (count >= quota + margin && !self.context.header.has_unrecorded_dispatcher())
+                .then_some(true)
         }
+    }
+
+    /// Whether `proposal` is certainly live at `height`. Only time in which the cluster orders
+    /// counts against it, so it may be live for longer.
+    fn is_certainly_live(&self, proposal: &CommandStep, height: u64) -> bool {
+        let (header, position) = (self.context.header, proposal.window.from);
+        let get_age_ms = |since| self.context.batches.get_max_elapsed_ms(since, height);
+        let window_ms = header.parameters.confirmation_window_ms;
+        // A delayed command is dated at most `report_max_age_ms` after its reference height.
+        let reference_height = proposal
+            .reference_height
+            .saturating_add(1)
+            .min(position.height);
+        get_age_ms(position.height) <= window_ms
+            && get_age_ms(reference_height)
+                <= (window_ms + header.parameters.report_max_age_ms).min(60_000)
+            && !header.has_unrecorded_dispatcher()
+            && self.unanswered.iter().all(|step| step.window.to < position)
     }
 
     /// Checks the reply to a command that passed its own checks and needs two dispatchers.
@@ -91,20 +92,18 @@ impl<'a> ProposalTracker<'a> {
         reply: &CommandReply,
         read_point: &ReadPoint,
     ) {
-        let (context, time_ms) = (self.context, read_point.batch_time_ms);
-        let parameters = &context.header.parameters;
-        self.proposals.retain(|_, expiry_ms| *expiry_ms >= time_ms);
-        let key = (&step.command, step.dispatcher);
-        let is_confirmed = self
-            .proposals
-            .iter()
-            .any(|((command, dispatcher), expiry_ms)| {
-                *command == key.0 && *dispatcher != key.1 && *expiry_ms >= step.timestamp_ms
-            });
-        let own_count = self.proposals.keys().filter(|it| it.1 == key.1).count();
-        let is_full = own_count >= parameters.max_proposals_per_dispatcher as usize
-            && !self.proposals.contains_key(&key);
-        let is_exact = self.uncertain_until_ms < Some(time_ms);
+        let (context, header) = (self.context, self.context.header);
+        let possible = || self.proposals.values().chain(&self.unanswered).copied();
+        let certain = || {
+            (self.proposals.values().copied())
+                .filter(|it| self.is_certainly_live(it, read_point.position.height))
+        };
+        let confirms = |other: &CommandStep| {
+            other.command == step.command && other.dispatcher != step.dispatcher
+        };
+        let is_own = |other: &&CommandStep| other.dispatcher == step.dispatcher;
+        let quota = header.parameters.max_proposals_per_dispatcher as usize;
+        let has_unrecorded = !header.starts_at_genesis || header.has_unrecorded_dispatcher();
         let report = |promise, reason: &str| {
             context.report_violation(
                 promise,
@@ -114,37 +113,36 @@ impl<'a> ProposalTracker<'a> {
         };
         match reply {
             CommandReply::AwaitingConfirmation { expires_at_ms } => {
-                let expected_ms = time_ms
-                    .min(step.timestamp_ms)
-                    .saturating_add(parameters.confirmation_window_ms);
-                if is_exact && is_confirmed {
+                let label_ms = step.subject.reception.map_or(0, |it| it.batch_time_ms);
+                let other_count = certain()
+                    .filter(is_own)
+                    .filter(|it| it.command != step.command)
+                    .count();
+                if certain().any(confirms) {
                     report(
                         Promise::Durability,
                         "another dispatcher's proposal is ignored",
                     );
-                } else if is_exact && is_full || *expires_at_ms != expected_ms {
+                } else if other_count >= quota
+                    || *expires_at_ms
+                        > label_ms.saturating_add(header.parameters.confirmation_window_ms)
+                {
                     report(
                         Promise::Rules,
                         "the proposal exceeds the quota or has a wrong expiry",
                     );
                 }
-                self.proposals.insert(key, expected_ms);
+                self.proposals
+                    .insert((&step.command, step.dispatcher), step);
             }
             CommandReply::Refused(CommandRefusal::TooManyProposals) => {
-                if is_exact && (is_confirmed || !is_full) {
+                let may_be_full = has_unrecorded || possible().filter(is_own).count() >= quota;
+                if !may_be_full || certain().any(confirms) {
                     report(Promise::Justification, "the refusal does not apply");
                 }
             }
-            _ => {
-                let is_proposal =
-                    |other: &&CommandStep| other.command == *key.0 && other.dispatcher != key.1;
-                let may_be_confirmed = is_confirmed
-                    || self.unrecorded_until_ms >= Some(time_ms)
-                    || !is_exact && self.unanswered.iter().any(is_proposal);
-                if !may_be_confirmed {
-                    report(Promise::Rules, "no other dispatcher proposed the command");
-                }
-            }
+            _ if has_unrecorded || possible().any(confirms) => {}
+            _ => report(Promise::Rules, "no other dispatcher proposed the command"),
         }
     }
 

@@ -197,6 +197,10 @@ impl ReplyCheck<'_> {
             known_state.check_detection(read_point, block, held.detection);
             known_state.check_limits(read_point, block, held.speed_limit_kmh, held.is_stopped);
             let expected = match held.detection {
+                // The reply to an open shows a clear block as unknown, and not as on sight.
+                Detection::Unknown if self.reply.outcome == Outcome::Described => self
+                    .is_permitted(block)
+                    .filter(|is_permitted| !is_permitted),
                 Detection::Unknown => self.is_permitted(block),
                 _ => Some(false),
             };
@@ -235,15 +239,10 @@ impl ReplyCheck<'_> {
 
     /// Checks that an extension may take `block`, which is at `index` in the request.
     fn check_extensible(&self, index: usize, block: BlockId) {
-        let KnownState {
-            context, holdings, ..
-        } = self.known_state;
+        let holdings = &self.known_state.holdings;
         let held = self.reply.authority.get(index);
         let may_have = |detection| held.is_none_or(|held| held.detection == detection);
         let release_height = holdings.find_certain_release(block, self.read_point.position);
-        let min_date_ms = release_height.map_or(0, |it| {
-            context.batches.get_min_time_ms(it).saturating_add(1)
-        });
         let claim = Claim {
             allows_occupied: false,
             allows_unknown: may_have(Detection::Unknown)
@@ -251,24 +250,20 @@ impl ReplyCheck<'_> {
                     || self.is_permitted(block) != Some(false),
                     |it| it.is_on_sight,
                 ),
-            clear_dates_ms: may_have(Detection::Clear).then_some(min_date_ms..=u64::MAX),
+            clear_heights: may_have(Detection::Clear)
+                .then_some(release_height.unwrap_or(0)..=u64::MAX),
         };
         let description = "said to be grantable, which needs a permit or a clear report dated after its last release,";
         self.check_claim(block, claim, Promise::Rules, description);
     }
 
     fn check_awaiting_clear(&self, block: BlockId) {
-        let KnownState {
-            context, holdings, ..
-        } = self.known_state;
-        let max_age_ms = context.header.parameters.report_max_age_ms;
-        let min_height = context
-            .batches
-            .find_min_height(self.read_point.judged_ms.saturating_sub(max_age_ms));
+        let holdings = &self.known_state.holdings;
+        let min_height = self.read_point.min_reference_height;
         let release_height =
             holdings.find_possible_release(block, min_height, self.read_point.position);
         let claim = Claim {
-            clear_dates_ms: release_height.map(|it| 0..=context.batches.get_max_time_ms(it)),
+            clear_heights: release_height.map(|it| 0..=it.saturating_sub(1)),
             ..Claim::from_detections(&[])
         };
         self.check_claim(
@@ -392,7 +387,7 @@ pub(super) fn check_replies(known_state: &KnownState<'_>, train: &Train) -> Stat
         last_status: None,
     };
     for step in &train.steps {
-        let (Some(reply), Some(reception)) = (&step.reply, step.subject.reception) else {
+        let Some(reply) = &step.reply else {
             if is_deregistration(step) {
                 past.possible_deregistration = Some(step.window.to);
             }
@@ -404,8 +399,8 @@ pub(super) fn check_replies(known_state: &KnownState<'_>, train: &Train) -> Stat
             read_point: ReadPoint {
                 subject: step.subject,
                 position,
-                batch_time_ms: reception.batch_time_ms,
-                judged_ms: reception.batch_time_ms.max(step.timestamp_ms),
+                min_reference_height: step.reference_height,
+                earliest_sent_us: step.earliest_sent_us,
             },
             train: train.id,
             past: &past,

@@ -3,7 +3,8 @@
 use super::position::{Position, Window};
 use super::report::Subject;
 use super::sessions::Chain;
-use super::{Context, Promise};
+use super::{Context, MAX_LOGICAL_LEAD_MS, Promise};
+use crate::Micros;
 use rayon::prelude::*;
 use std::ops::RangeInclusive;
 use std::sync::Mutex;
@@ -22,10 +23,11 @@ enum State {
 
 #[derive(Clone, Copy, Debug)]
 struct Record {
-    /// The height that executed the report. If it is unacknowledged, the lowest that may have.
-    height: u64,
-    /// The date of an acknowledged report, or the timestamp of an unacknowledged one.
-    time_ms: u64,
+    /// See [`Position::get_report_index`]. If it is unacknowledged, the lowest that it may have.
+    index: u64,
+    reference_height: u64,
+    /// No earlier than the observation.
+    latest_sent_us: Micros,
     /// The distance back to the last acknowledged record: 0 if this one is acknowledged.
     base_distance: u32,
     state: State,
@@ -45,8 +47,9 @@ impl SensorShard {
         let is_known = header.starts_at_genesis && !header.is_unrecorded(DeviceId(block));
         let mut base_distance = 0;
         self.records.push(Record {
-            height: 0,
-            time_ms: 0,
+            index: 0,
+            reference_height: 0,
+            latest_sent_us: Micros::MAX,
             base_distance,
             state: if is_known {
                 State::Disturbed
@@ -54,42 +57,51 @@ impl SensorShard {
                 State::Unrecorded
             },
         });
+        let mut index = 0;
         for (window, operation) in chain {
-            let input = &operation.input.header;
-            let mut state = match (input.kind, input.value & REPORT_STATE_MASK) {
-                (InputKind::Report, 0) => State::Clear,
-                (InputKind::Report, 1) => State::Occupied,
-                (InputKind::Report, _) => State::Disturbed,
+            let (input, height) = (&operation.input.header, window.from.height);
+            let states: &[State] = match (input.kind, input.value & REPORT_STATE_MASK) {
+                (InputKind::Report, 0) => &[State::Clear],
+                (InputKind::Report, 1) => &[State::Occupied],
+                (InputKind::Report, 2) => &[State::Disturbed],
+                (InputKind::Report, _) => &[State::Occupied, State::Clear],
                 _ => continue,
             };
-            let mut time_ms = input.timestamp_ms;
-            base_distance += 1;
-            if let Some(response) = &operation.response {
-                let batch_time_ms = response.reception.batch_time_ms;
-                let lead_ms = time_ms.saturating_sub(batch_time_ms);
-                if state == State::Clear && lead_ms > header.parameters.report_max_lead_ms {
-                    state = State::Disturbed;
-                }
-                (time_ms, base_distance) = (time_ms.min(batch_time_ms), 0);
+            let is_acknowledged = operation.response.is_some();
+            for (offset, &state) in (0..).zip(states) {
+                let offset = if is_acknowledged { offset } else { 0 };
+                index = index.max(height.saturating_mul(2).saturating_add(offset));
+                base_distance = if is_acknowledged {
+                    0
+                } else {
+                    base_distance + 1
+                };
+                let is_premature = is_acknowledged && input.reference_height >= height;
+                self.records.push(Record {
+                    index,
+                    reference_height: input.reference_height,
+                    latest_sent_us: operation.latest_sent_us,
+                    base_distance,
+                    state: match state {
+                        State::Clear if is_premature => State::Disturbed,
+                        _ => state,
+                    },
+                });
             }
-            self.records.push(Record {
-                height: window.from.height,
-                time_ms,
-                base_distance,
-                state,
-            });
         }
         self.ends.push(self.records.len());
     }
 }
 
-/// An answer's position, and the two times at which it evaluates detection.
+/// An answer's position, and what makes a report fresh for it.
 #[derive(Clone, Copy)]
 pub(super) struct ReadPoint {
     pub subject: Subject,
     pub position: Position,
-    pub batch_time_ms: u64,
-    pub judged_ms: u64,
+    /// The lowest reference height of a fresh report.
+    pub min_reference_height: u64,
+    /// When the input was first sent at the earliest, or 0 if its answer shows no block as clear.
+    pub earliest_sent_us: Micros,
 }
 
 /// The detections that would explain an answer.
@@ -97,8 +109,8 @@ pub(super) struct ReadPoint {
 pub(super) struct Claim {
     pub allows_occupied: bool,
     pub allows_unknown: bool,
-    /// The allowed dates of a fresh clear report.
-    pub clear_dates_ms: Option<RangeInclusive<u64>>,
+    /// The allowed reference heights of a fresh clear report.
+    pub clear_heights: Option<RangeInclusive<u64>>,
 }
 
 impl Claim {
@@ -106,7 +118,7 @@ impl Claim {
         Self {
             allows_occupied: detections.contains(&Detection::Occupied),
             allows_unknown: detections.contains(&Detection::Unknown),
-            clear_dates_ms: detections
+            clear_heights: detections
                 .contains(&Detection::Clear)
                 .then_some(0..=u64::MAX),
         }
@@ -151,7 +163,7 @@ impl<'a> Sensors<'a> {
         let start = index.checked_sub(1).map_or(0, |it| shard.ends[it]);
         let records = &shard.records[start..shard.ends[index]];
         let find_last = |position: Position| {
-            records[1..].partition_point(|record| record.height <= position.get_report_height())
+            records[1..].partition_point(|record| record.index <= position.get_report_index())
         };
         let first = find_last(window.from);
         let last = if window.from == window.to {
@@ -167,31 +179,40 @@ impl<'a> Sensors<'a> {
 
     /// Whether `claim` holds at `read_point` if `record` is the stored report.
     fn can_explain(&self, record: &Record, read_point: &ReadPoint, claim: &Claim) -> bool {
-        let parameters = &self.context.header.parameters;
-        let (mut min_date_ms, mut max_date_ms) = match record.state {
+        let (parameters, height) = (&self.context.header.parameters, read_point.position.height);
+        let (min_height, max_height) = match record.state {
             State::Occupied => return claim.allows_occupied,
             State::Disturbed => return claim.allows_unknown,
             State::Unrecorded if claim.allows_occupied || claim.allows_unknown => return true,
-            State::Unrecorded => (0, read_point.batch_time_ms),
-            State::Clear => (record.time_ms, record.time_ms),
+            State::Unrecorded => (0, u64::MAX),
+            State::Clear => (record.reference_height, record.reference_height),
         };
-        if record.base_distance > 0 {
-            // Its own batch time is unknown, and decides its date and whether it leads too far.
-            let earliest_ms = self.context.batches.get_min_time_ms(record.height);
-            let min_valid_ms = record.time_ms.saturating_sub(parameters.report_max_lead_ms);
-            if claim.allows_unknown && earliest_ms < min_valid_ms {
-                return true;
-            } else if read_point.batch_time_ms < min_valid_ms {
-                return false;
-            }
-            min_date_ms = min_date_ms.min(earliest_ms.max(min_valid_ms));
-            max_date_ms = max_date_ms.min(read_point.batch_time_ms);
-        }
-        let min_fresh_ms = (read_point.judged_ms).saturating_sub(parameters.report_max_age_ms);
-        claim.allows_unknown && min_date_ms < min_fresh_ms
-            || claim.clear_dates_ms.as_ref().is_some_and(|dates| {
-                min_date_ms.max(min_fresh_ms).max(*dates.start()) <= max_date_ms.min(*dates.end())
-            })
+        let may_have_expired = || {
+            let max_age_ms = (parameters
+                .report_max_age_ms
+                .saturating_sub(MAX_LOGICAL_LEAD_MS))
+            .max(2 * parameters.report_interval_ms);
+            let date_height = min_height.saturating_add(1);
+            self.context.batches.get_max_elapsed_ms(date_height, height) > max_age_ms
+        };
+        let may_be_unknown = || {
+            min_height < read_point.min_reference_height
+                || record.base_distance > 0 && min_height >= record.index / 2
+                || may_have_expired()
+        };
+        // The promise in real time, which holds whatever the heights say.
+        let min_age_us = read_point
+            .earliest_sent_us
+            .saturating_sub(record.latest_sent_us);
+        let may_be_fresh = min_age_us <= parameters.report_max_age_ms * 1000;
+        claim.allows_unknown && may_be_unknown()
+            || may_be_fresh
+                && claim.clear_heights.as_ref().is_some_and(|heights| {
+                    min_height
+                        .max(read_point.min_reference_height)
+                        .max(*heights.start())
+                        <= max_height.min(height.saturating_sub(1)).min(*heights.end())
+                })
     }
 
     /// Whether `claim` may hold for `block` at `read_point`.
@@ -207,14 +228,11 @@ impl<'a> Sensors<'a> {
             .any(|it| matches!(it.state, State::Occupied | State::Unrecorded))
     }
 
-    /// Whether `block` may have been clear somewhere in `window`, for a request with `timestamp_ms`.
-    pub fn may_be_clear(&self, block: BlockId, window: Window, timestamp_ms: u64) -> bool {
-        let earliest_ms = self.context.batches.get_min_time_ms(window.from.height);
-        let max_age_ms = self.context.header.parameters.report_max_age_ms;
-        let min_fresh_ms = timestamp_ms.max(earliest_ms).saturating_sub(max_age_ms);
+    /// Whether `block` may have been clear somewhere in `window`, for a request with `reference_height`.
+    pub fn may_be_clear(&self, block: BlockId, window: Window, reference_height: u64) -> bool {
         let (records, candidates) = self.find_candidates(block, window);
         records[candidates].iter().any(|record| match record.state {
-            State::Clear => record.time_ms >= min_fresh_ms,
+            State::Clear => record.reference_height >= reference_height,
             state => state == State::Unrecorded,
         })
     }
@@ -243,17 +261,20 @@ impl<'a> Sensors<'a> {
             .find(|index| self.can_explain(&records[*index], read_point, &observation.claim));
         if explanation.is_none() {
             let Record {
-                height,
-                time_ms,
+                index,
+                reference_height,
+                latest_sent_us,
                 state,
                 ..
             } = records[*candidates.start()];
             let reason = format!(
-                "block={} is {} at judged_ms={}, but its report from height={height} is {state:?} \
-                 with time_ms={time_ms}, and none of {} newer unacknowledged reports explains that",
+                "block={} is {} for min_reference_height={}, but its report from height={} is {state:?} \
+                 with reference_height={reference_height} and sent_us={latest_sent_us}, and none of {} \
+                 newer unacknowledged reports explains that",
                 observation.block.0,
                 observation.description,
-                read_point.judged_ms,
+                read_point.min_reference_height,
+                index / 2,
                 candidates.count() - 1
             );
             self.context

@@ -6,7 +6,7 @@ use super::{Context, Promise, Statistics, deadline};
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
 use vumara_authority::{Command, CommandReply, Device, Encoding};
-use vumara_protocol::{DeviceClass, DeviceId, InputKind, InputVersion, Outcome};
+use vumara_protocol::{DeviceClass, DeviceId, InputKind, InputVersion, Outcome, get_layout_tag};
 
 /// The inputs of one device that may have changed the state, in execution order. Each has its
 /// position if it was answered, and otherwise the positions at which it may have been executed.
@@ -102,11 +102,19 @@ fn check_response(
         );
         report(Promise::Order, reason);
     }
+    context
+        .batches
+        .record_input(height, operation.earliest_sent_us);
     let (outcome, session) = (response.outcome, response.session);
+    let has_layout =
+        || operation.input.payload() == get_layout_tag(&context.header.layout.digest());
     let is_consistent = match (header.kind == InputKind::Open, outcome) {
         (false, Outcome::Executed) => session == header.session && session != 0,
-        (true, Outcome::SessionOpened) => Some(session) == header.session.checked_add(1),
-        (true, Outcome::SessionMismatch) => session != header.session,
+        (true, Outcome::SessionOpened) => {
+            has_layout() && Some(session) == header.session.checked_add(1)
+        }
+        (true, Outcome::SessionMismatch) => has_layout() && session != header.session,
+        (true, Outcome::LayoutMismatch) => !has_layout(),
         (true, Outcome::KeysRevoked) => true,
         _ => false,
     };
@@ -150,7 +158,7 @@ fn check_opens(context: &Context<'_>, operations: &[Operation]) {
     for (operation, response) in answered {
         let (generation, session, _) = operation.input.header.version();
         let found = match response.outcome {
-            Outcome::SessionMismatch => response.session,
+            Outcome::SessionMismatch | Outcome::LayoutMismatch => response.session,
             _ => session,
         };
         if let Some((known_generation, known_session)) = known {

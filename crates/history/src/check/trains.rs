@@ -7,6 +7,7 @@ use super::report::Subject;
 use super::sensors::Sensors;
 use super::sessions::Chain;
 use super::{Context, Promise, paths};
+use crate::Micros;
 use std::collections::BTreeSet;
 use vumara_authority::{
     BlockId, Encoding, MAX_PATH_LENGTH, Outcome, Request, SegmentId, TrainId, TrainReply,
@@ -20,8 +21,9 @@ const MAX_CANDIDATE_COUNT: usize = 1024;
 pub(super) struct TrainStep {
     pub window: Window,
     pub subject: Subject,
-    /// Zero for an open.
-    pub timestamp_ms: u64,
+    /// `u64::MAX` for an open.
+    pub reference_height: u64,
+    pub earliest_sent_us: Micros,
     pub request: Option<Request>,
     pub reply: Option<TrainReply>,
     /// How many leading segments of the request the train may already have held, if the reply
@@ -67,11 +69,12 @@ impl Train {
             is_decoded.then(|| TrainStep {
                 window,
                 subject,
-                timestamp_ms: if is_open {
-                    0
+                reference_height: if is_open {
+                    u64::MAX
                 } else {
-                    operation.input.header.timestamp_ms
+                    operation.input.header.reference_height
                 },
+                earliest_sent_us: operation.earliest_sent_us,
                 request,
                 reply: reply.flatten(),
                 retained_count: None,
@@ -163,7 +166,8 @@ impl<'a> PathTracker<'a> {
             return;
         };
         let may_be_granted = |block| {
-            self.sensors.may_be_clear(block, window, step.timestamp_ms)
+            self.sensors
+                .may_be_clear(block, window, step.reference_height)
                 || self.directives.may_be_permitted(self.train, block, window)
         };
         let free_count = open_blocks

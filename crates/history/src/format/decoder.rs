@@ -16,11 +16,12 @@ const KINDS: [InputKind; 4] = [
     InputKind::Request,
     InputKind::Command,
 ];
-const OUTCOMES: [Outcome; 4] = [
+const OUTCOMES: [Outcome; 5] = [
     Outcome::Executed,
     Outcome::SessionOpened,
     Outcome::SessionMismatch,
     Outcome::KeysRevoked,
+    Outcome::LayoutMismatch,
 ];
 
 /// The unread part of a chunk. Every method returns `None` on truncated or invalid data.
@@ -138,7 +139,7 @@ impl<'a> Decoder<'a> {
             value: first_byte >> 4 & 7,
             session,
             sequence,
-            timestamp_ms: self.cursor.read_delta(&mut self.bases.timestamp_ms)?,
+            reference_height: self.cursor.read_delta(&mut self.bases.reference_height)?,
         };
         let sent_us = self.cursor.read_delta(&mut self.bases.clock_us)?;
         Some(Event::Input {
@@ -164,7 +165,7 @@ impl<'a> Decoder<'a> {
             device,
             version,
             nonce,
-            outcome: OUTCOMES[usize::from(first_byte >> 2 & 3)],
+            outcome: *OUTCOMES.get(usize::from(first_byte >> 2 & 7))?,
             session,
             height,
             batch_time_ms,
@@ -180,7 +181,7 @@ impl<'a> Decoder<'a> {
             session: cursor.read_integer()?,
             input_digest: Digest(cursor.read_array()?),
             decision: cursor.read_bytes()?.to_vec(),
-            outcome: OUTCOMES[usize::from(first_byte >> 2 & 3)],
+            outcome: *OUTCOMES.get(usize::from(first_byte >> 2 & 7))?,
             height,
             batch_time_ms,
         };

@@ -94,7 +94,7 @@ impl Encoder {
         let first_byte = INPUT_TYPE | (header.kind as u8) << 2 | (header.value & 7) << 4;
         self.write_input_key(first_byte, header.device, header.version());
         let Self { body, bases, .. } = self;
-        write_delta(body, &mut bases.timestamp_ms, header.timestamp_ms);
+        write_delta(body, &mut bases.reference_height, header.reference_height);
         write_delta(body, &mut bases.clock_us, sent_us);
         write_delta(body, &mut sent_us, scheduled_us);
         if header.kind.max_payload_bytes() > 0 {

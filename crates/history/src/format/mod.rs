@@ -12,7 +12,7 @@ use vumara_protocol::{AnswerCertificate, DeviceId, InputHeader, InputVersion, Ou
 
 pub(crate) const HEADER_MAGIC: &[u8; 8] = b"VUMHISTH";
 pub(crate) const STREAM_MAGIC: &[u8; 8] = b"VUMHISTS";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 const PREAMBLE_BYTES: usize = 12;
 const LENGTH_BYTES: usize = 4;
 const CHECKSUM_BYTES: usize = 8;
@@ -88,7 +88,7 @@ impl Event<'_> {
 struct DeltaBases {
     device: u64,
     clock_us: u64,
-    timestamp_ms: u64,
+    reference_height: u64,
     height: u64,
     batch_time_ms: u64,
 }

@@ -58,7 +58,8 @@ fn correct_histories_with_lost_answers_and_superseded_inputs_pass() {
     let cases = "PathEnd|Unmarked|obstacle: Held|obstacle: Closed|obstacle: Occupied|obstacle: Unknown|\
         AwaitingClear|is_on_sight: true|is_stopped: true|is_removed: true|BlockHeld|BlockClosed|\
         BlockNotOccupied|FirstBlockNotHeld|SegmentMismatch|Disconnected|RemovalTooEarly|\
-        status: Removed|TooManyProposals|TooManyRestrictions|is_in_force: false|KeysRevoked|SessionMismatch";
+        status: Removed|TooManyProposals|TooManyRestrictions|is_in_force: false|KeysRevoked|SessionMismatch|\
+        LayoutMismatch";
     for case in cases.split('|') {
         assert!(
             decisions.iter().any(|it| it.contains(case)),

@@ -15,6 +15,8 @@ pub const OCCUPIED: u8 = 1;
 pub struct Script {
     pub service: Service,
     pub is_faulty: bool,
+    /// The reference height of requests and commands.
+    pub min_reference_height: u64,
     sequence: u32,
 }
 
@@ -26,16 +28,14 @@ impl Script {
         let mut script = Self {
             service,
             is_faulty,
+            min_reference_height: 1,
             sequence: 0,
         };
         for device in (0..script.service.header.roster.device_count()).map(DeviceId) {
-            let open = Input::new(
-                InputHeader {
-                    device,
-                    ..InputHeader::default()
-                },
-                &[],
-            );
+            let open = script.service.create_open(InputHeader {
+                device,
+                ..InputHeader::default()
+            });
             script.service.log_entry(Entry::Input(open.clone()));
             script.execute_input(open);
         }
@@ -63,7 +63,10 @@ impl Script {
             value,
             session: 1,
             sequence: self.sequence,
-            timestamp_ms: self.service.get_clock_ms(),
+            reference_height: match kind {
+                InputKind::Report => self.service.find_height(0),
+                _ => self.min_reference_height,
+            },
         };
         let input = Input::new(header, payload);
         self.service.log_entry(Entry::Input(input.clone()));

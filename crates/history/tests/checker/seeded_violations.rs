@@ -1,13 +1,13 @@
 //! One short history per violation. Each also passes without its fault.
 
-use crate::script::{DISPATCHER, EASTBOUND_TRAIN, OCCUPIED, Script, WESTBOUND_TRAIN};
+use crate::script::{CLEAR, DISPATCHER, EASTBOUND_TRAIN, OCCUPIED, Script, WESTBOUND_TRAIN};
 use crate::service::{Entry, Service};
 use vumara_authority::{
     AuthorityEnd, BlockId, Command, CommandReply, Obstacle, Outcome, RequestRefusal, Restriction,
     RestrictionId, TrainId, TrainReply,
 };
 use vumara_history::{History, Promise, Recorder, check_history, export_history};
-use vumara_protocol::{AnswerCertificate, Input, InputHeader};
+use vumara_protocol::{AnswerCertificate, InputHeader};
 
 /// Asserts that `scenario` passes on a correct service, and breaks `promise` on a faulty one with a
 /// message that contains `expected`.
@@ -188,10 +188,10 @@ fn lost_session_breaks_durability() {
         for nonce in [1, 2] {
             let header = InputHeader {
                 session: 1,
-                timestamp_ms: nonce,
+                reference_height: nonce,
                 ..InputHeader::default()
             };
-            let open = Input::new(header, &[]);
+            let open = script.service.create_open(header);
             script.service.log_entry(Entry::Input(open.clone()));
             script.execute_and_forget(open);
         }
@@ -291,14 +291,82 @@ fn clock_uncertainty_excuses_only_as_much_as_it_states() {
 }
 
 #[test]
-fn decreasing_batch_time_breaks_the_order() {
+fn two_batch_times_for_one_height_break_the_order() {
     assert_detected(Promise::Order, "has batch_time_ms=", |script| {
-        script.execute_move(EASTBOUND_TRAIN, 1);
+        let inputs = vec![
+            script.send_report(3, CLEAR),
+            script.send_move(EASTBOUND_TRAIN, 1),
+        ];
+        for answer in script.execute_unrecorded(inputs) {
+            script.service.log_entry(answer);
+        }
         script.alter_certificate(|service, certificate| {
-            certificate.answer.batch_time_ms -= 11;
+            certificate.answer.batch_time_ms -= 1;
             *certificate = service.certify_answer(certificate.answer.clone());
         });
     });
+}
+
+/// The heights agree with the answer, so only the recorded times can show the fault.
+#[test]
+fn grant_on_a_report_that_is_too_old_in_real_time_breaks_freshness() {
+    assert_detected(
+        Promise::Freshness,
+        "block=1 is said to be clear",
+        |script| {
+            script.service.now_us += if script.is_faulty {
+                8_000_000
+            } else {
+                7_500_000
+            };
+            script.execute_move(EASTBOUND_TRAIN, 2);
+        },
+    );
+}
+
+#[test]
+fn removal_within_the_permission_lifetime_in_real_time_breaks_exclusion() {
+    assert_detected(Promise::Exclusion, "the train may move until", |script| {
+        script.min_reference_height = u64::MAX;
+        let batch_interval_us = if script.is_faulty { 10_000 } else { 1_000_000 };
+        script.service.aging_interval_us = batch_interval_us;
+        let train = TrainId(0);
+        for command in [
+            Command::BeginRemoval { train },
+            Command::CompleteRemoval { train },
+        ] {
+            for dispatcher in [DISPATCHER, DISPATCHER + 1] {
+                let input = script.send_command(dispatcher, command.clone());
+                script.execute_input(input);
+            }
+            for _ in 0..123 {
+                script.service.now_us += batch_interval_us;
+                script.service.execute_batch(Vec::new());
+            }
+        }
+        assert_eq!(
+            script.service.machine.export_snapshot().unwrap().trains[0].path,
+            []
+        );
+    });
+}
+
+#[test]
+fn clear_report_that_hides_an_occupation_from_its_batch_breaks_freshness() {
+    assert_detected(
+        Promise::Freshness,
+        "block=1 is said to be clear",
+        |script| {
+            let report = script.send_report(1, 7);
+            let mut executed = report.clone();
+            executed.header.value = if script.is_faulty { CLEAR } else { 7 };
+            let inputs = vec![executed, script.send_move(EASTBOUND_TRAIN, 2)];
+            for answer in script.execute_unrecorded(inputs) {
+                script.service.log_entry(answer);
+            }
+            script.execute_move(EASTBOUND_TRAIN, 2);
+        },
+    );
 }
 
 #[test]

@@ -7,9 +7,9 @@ use vumara_history::{CheckOptions, CheckReport, Header, History, Recorder, check
 use vumara_protocol::frame::Acknowledgement;
 use vumara_protocol::input_codec::EncodedInputs;
 use vumara_protocol::{
-    Answer, AnswerCertificate, AnswerProof, AnswerTree, Batch, ClusterId, DeviceId, DeviceRoster,
-    Digest, HashDomain, Input, InputHeader, ReplicaId, Signature, SignatureDomain, SignedMessage,
-    Signer, SigningKey, Verifier,
+    AGED_HEIGHT_INTERVAL_MS, Answer, AnswerCertificate, AnswerProof, AnswerTree, Batch, ClusterId,
+    DeviceId, DeviceRoster, Digest, HashDomain, Input, InputHeader, ReplicaId, Signature,
+    SignatureDomain, SignedMessage, Signer, SigningKey, Verifier, get_layout_tag,
 };
 
 const CLUSTER_ID: ClusterId = ClusterId([9; 16]);
@@ -66,6 +66,10 @@ pub struct Service {
     pub entries: Vec<(u64, Entry)>,
     pub uses_ed25519: bool,
     pub options: CheckOptions,
+    /// The decision time of each height.
+    decision_times_us: Vec<u64>,
+    /// A correct service takes `AGED_HEIGHT_INTERVAL_MS`.
+    pub aging_interval_us: u64,
     configuration: Configuration,
     implementation: Implementation,
     signing_keys: [SigningKey; 7],
@@ -104,13 +108,27 @@ impl Service {
             entries: Vec::new(),
             uses_ed25519: false,
             options: CheckOptions::default(),
+            decision_times_us: vec![0],
+            aging_interval_us: AGED_HEIGHT_INTERVAL_MS * 1000,
             configuration,
             implementation,
             signing_keys,
         }
     }
 
-    pub fn get_clock_ms(&self) -> u64 {
+    /// The highest height that was decided at least `age_us` ago, or 0.
+    pub fn find_height(&self, age_us: u64) -> u64 {
+        let count = self
+            .decision_times_us
+            .partition_point(|time_us| time_us + age_us <= self.now_us);
+        count.saturating_sub(1) as u64
+    }
+
+    pub fn create_open(&self, header: InputHeader) -> Input {
+        Input::new(header, &get_layout_tag(&self.header.layout.digest()))
+    }
+
+    fn get_clock_ms(&self) -> u64 {
         START_TIME_MS + self.now_us / 1000
     }
 
@@ -157,13 +175,16 @@ impl Service {
         inputs.dedup_by_key(|input| input.header.slot());
         let parent = self.machine.last_batch();
         let inputs = EncodedInputs::encode(&inputs);
-        let batch = Batch::new(
+        self.decision_times_us.truncate(parent.height as usize + 1);
+        let batch = Batch::with_aged_height(
             parent,
             parent.view + 1,
             self.get_clock_ms(),
+            self.find_height(self.aging_interval_us),
             Vec::new(),
             inputs,
         );
+        self.decision_times_us.push(self.now_us);
         let executed = self.machine.execute_batch(&batch).unwrap();
         let answers = (executed.iter_answers())
             .map(|(_, answer)| Entry::Certificate(self.certify_answer(answer.clone())));

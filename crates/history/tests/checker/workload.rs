@@ -46,14 +46,14 @@ impl Workload {
     pub fn new(seed: u64, loss_probability: f64) -> Self {
         let parameters = Parameters {
             report_interval_ms: 200,
-            report_max_age_ms: 700,
-            report_max_lead_ms: 100,
+            report_max_age_ms: 4_000,
             permission_lifetime_ms: 200,
             removal_wait_ms: 400,
             max_batch_step_ms: 100,
             confirmation_window_ms: 400,
             max_restrictions_per_dispatcher: 2,
             max_proposals_per_dispatcher: 2,
+            ..Parameters::default()
         };
         let mut service = Service::new(create_layout(), parameters, TRAIN_COUNT, seed);
         service.options.deadline_us = None;
@@ -172,10 +172,17 @@ impl Workload {
 
     fn create_input(&mut self, device: DeviceId, held_paths: &[Vec<SegmentId>]) -> Input {
         let (generation, session) = self.service.machine.get_session(device).unwrap();
-        let skew_ms = if self.random.random_bool(0.2) {
-            800
-        } else {
-            50
+        let roster = self.service.header.roster;
+        let is_sensor = matches!(roster.classify_device(device), Some(DeviceClass::Sensor(_)));
+        // A height above the newest is premature in a report. An old one is honest in a request.
+        let reference_height = match (self.random.random_range(0..20), is_sensor) {
+            (0, true) => u64::MAX - 1,
+            (0, false) => self.service.find_height(0) + self.random.random_range(0..3),
+            (1..4, _) => self
+                .service
+                .find_height(self.random.random_range(0..800_000)),
+            (_, true) => self.service.find_height(0),
+            (_, false) => self.service.find_height(700_000),
         };
         self.sequence += 1;
         let mut header = InputHeader {
@@ -183,20 +190,22 @@ impl Workload {
             generation,
             session,
             sequence: self.sequence,
-            timestamp_ms: self.service.get_clock_ms() - skew_ms
-                + self.random.random_range(0..skew_ms * 2),
+            reference_height,
             ..InputHeader::default()
         };
         let mut payload = Vec::new();
         match self.service.header.roster.classify_device(device).unwrap() {
             _ if session == 0 || self.random.random_bool(0.04) => {
-                (header.sequence, header.timestamp_ms) = (0, self.random.random());
+                (header.sequence, header.reference_height) = (0, self.random.random());
                 header.session = session.saturating_sub(self.random.random_bool(0.3).into());
                 header.generation = generation.saturating_sub(self.random.random_bool(0.2).into());
+                if self.random.random_bool(0.9) {
+                    return self.service.create_open(header);
+                }
             }
             DeviceClass::Sensor(_) => {
                 header.kind = InputKind::Report;
-                header.value = *[0, 0, 0, 4, 0, 0, 1, 5, 2]
+                header.value = *[0, 0, 0, 4, 0, 7, 1, 5, 2]
                     .choose(&mut self.random)
                     .unwrap();
             }

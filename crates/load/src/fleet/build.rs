@@ -83,7 +83,12 @@ impl Fleet {
     ) -> Result<Self, LoadError> {
         let (config, cluster) = (&setup.config, &setup.cluster);
         let roster = cluster.roster;
-        let mut client = Client::new(cluster.to_cluster(), &cluster.parameters, rand::random());
+        let mut client = Client::new(
+            cluster.to_cluster(),
+            &cluster.parameters,
+            &cluster.layout_digest.0,
+            rand::random(),
+        );
         let mut random = ChaCha8Rng::seed_from_u64(config.seed);
         random.set_stream(region_index as u64);
         let derive_keys = |device| setup.keys.derive_keys(DeviceId(device), 0);

@@ -47,12 +47,14 @@ pub struct Event {
 #[serde(tag = "kind", rename_all = "snake_case")]
 #[allow(missing_docs, reason = "each variant documents its fields")]
 pub enum EventDetail {
-    /// A sensor's report, with its own timestamp.
+    /// A sensor's report. With `was_occupied`, the block was occupied for this batch and clear
+    /// after it. In a batch of version 1, `reference_height` is a timestamp.
     Report {
         block: BlockId,
         block_name: String,
         state: SensorState,
-        timestamp_ms: u64,
+        was_occupied: bool,
+        reference_height: u64,
     },
     /// A train opened a session, and was told what it holds.
     Session {
@@ -153,8 +155,10 @@ impl<'a> EventDecoder<'a> {
                 let detail = EventDetail::Report {
                     block,
                     block_name: self.layout.block_name(block).to_owned(),
-                    state: [Clear, Occupied, Disturbed, Disturbed][state_index],
-                    timestamp_ms: input.header.timestamp_ms,
+                    state: [Clear, Occupied, Disturbed, Clear][state_index],
+                    was_occupied: state_index
+                        == usize::from(vumara_protocol::REPORT_CLEAR_AFTER_OCCUPIED),
+                    reference_height: input.header.reference_height,
                 };
                 create_event(batch, detail)
             },

@@ -39,9 +39,14 @@ fn create_input(height: u64, device: u32, kind: InputKind, value: u8, payload: &
         value,
         session: (!is_open).into(),
         sequence: if is_open { 0 } else { height as u32 },
-        timestamp_ms: get_time_ms(height),
+        reference_height: if kind == InputKind::Report {
+            height - 1
+        } else {
+            height.saturating_sub(5)
+        },
     };
-    Input::new(header, payload)
+    let layout_tag = vumara_protocol::get_layout_tag(&Layout::straight_line(BLOCK_COUNT).digest());
+    Input::new(header, if is_open { &layout_tag } else { payload })
 }
 
 /// Trains 0 and 1 stand in blocks 0 and 7. Train 0 holds block 2 from height 5 to 22, and train 1
@@ -202,10 +207,11 @@ impl Chain {
             StateMachine::restore(&configuration, &find_implementation(), &genesis).unwrap();
         for height in 1..=LAST_HEIGHT {
             let inputs = EncodedInputs::encode(&list_inputs(height));
-            let batch = Batch::new(
+            let batch = Batch::with_aged_height(
                 state.last_batch(),
                 height,
                 get_time_ms(height),
+                height - 1,
                 Vec::new(),
                 inputs,
             );

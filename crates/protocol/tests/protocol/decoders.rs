@@ -27,7 +27,7 @@ fn generate_input() -> impl Strategy<Value = Input> {
     let integers = prop::array::uniform5(generate_integer());
     let kinds = select(&[Open, Report, Request, Command][..]);
     (integers, kinds, 0..8u8, vec(any::<u8>(), 0..200)).prop_map(
-        |([device, generation, session, sequence, timestamp_ms], kind, value, mut payload)| {
+        |([device, generation, session, sequence, reference_height], kind, value, mut payload)| {
             payload.truncate(kind.max_payload_bytes());
             let header = InputHeader {
                 device: DeviceId(device as u32),
@@ -36,7 +36,7 @@ fn generate_input() -> impl Strategy<Value = Input> {
                 value,
                 session: session as u32,
                 sequence: sequence as u32,
-                timestamp_ms,
+                reference_height,
             };
             Input::new(header, &payload)
         },
@@ -223,7 +223,7 @@ fn replica_frames_round_trip() {
     let mut header = InputHeader::default();
     assert_eq!(tag, acknowledgement.compute_tag(&KEY, 1, &header));
     assert_ne!(tag, acknowledgement.compute_tag(&KEY, 2, &header));
-    header.timestamp_ms = 1;
+    header.reference_height = 1;
     assert_ne!(tag, acknowledgement.compute_tag(&KEY, 1, &header));
     let (answer, proof) = answer.decode().unwrap();
     assert_eq!(answer, create_answer(4));

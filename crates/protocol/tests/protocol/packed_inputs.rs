@@ -39,7 +39,7 @@ pub fn generate_inputs() -> impl Strategy<Value = Vec<Input>> {
                 value: fields[3] as u8,
                 session: fields[4] as u32,
                 sequence: fields[5] as u32,
-                timestamp_ms: fields[6],
+                reference_height: fields[6],
             };
             let length = payload.len().min(header.kind.max_payload_bytes());
             Input::new(header, &payload[..length])
@@ -59,7 +59,7 @@ fn create_report(index: u32) -> InputHeader {
         value: index as u8 % 2,
         session: 50,
         sequence: 1_000_000 + index % 3,
-        timestamp_ms: 900_000_000 + u64::from(index % 29),
+        reference_height: 900_000_000 + u64::from(index % 29),
         ..InputHeader::default()
     }
 }
@@ -117,7 +117,7 @@ fn an_outlier_does_not_widen_its_block() {
     for (index, input) in (0u64..).zip(inputs.iter_mut().step_by(64)) {
         input.header = InputHeader {
             device: input.header.device,
-            timestamp_ms: index.wrapping_mul(0x9e37_79b9_7f4a_7c15),
+            reference_height: index.wrapping_mul(0x9e37_79b9_7f4a_7c15),
             ..InputHeader::default()
         };
     }

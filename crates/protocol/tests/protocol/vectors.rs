@@ -25,14 +25,14 @@ fn format_batch_id() -> String {
 
 #[test]
 fn input_list_encoding() {
-    let create = |device, kind, value, session, sequence, timestamp_ms| InputHeader {
+    let create = |device, kind, value, session, sequence, reference_height| InputHeader {
         device: DeviceId(device),
         generation: u16::from(kind == InputKind::Request),
         kind,
         value,
         session,
         sequence,
-        timestamp_ms,
+        reference_height,
     };
     let inputs = [
         Input::new(create(2, InputKind::Report, 5, 1, 300, 1_000), &[]),

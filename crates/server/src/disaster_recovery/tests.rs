@@ -75,7 +75,10 @@ impl Fixture {
             ..open
         };
         let input = match parent_height {
-            0 => Input::new(open, &[]),
+            0 => Input::new(
+                open,
+                &vumara_protocol::get_layout_tag(&self.cluster.config.layout_digest.0),
+            ),
             _ => Input::new(header, &command.encode()),
         };
         let (parent, inputs) = (self.get_id(parent_height), EncodedInputs::encode([&input]));

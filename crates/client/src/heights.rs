@@ -1,0 +1,110 @@
+//! The certified heights that a client has seen, which date its reports and requests.
+//!
+//! A batch is decided after its inputs were first sent, and before its answers arrive. A report
+//! whose reference height is at least a request's was therefore observed after the input behind the
+//! request's reference height was first sent. Only the two devices' monotonic clocks are involved.
+
+use std::collections::VecDeque;
+
+use vumara_authority::Parameters;
+
+use crate::Micros;
+
+/// The reference height of a request for which no report is fresh.
+const NO_HEIGHT: u64 = u64::MAX;
+/// The share of `report_max_age_ms` that sensors use is one in this many. Trains use the rest.
+const SENSOR_SHARE_DIVISOR: u64 = 8;
+
+/// Shared by all devices of a client, since they share its clock.
+pub(crate) struct CertifiedHeights {
+    /// How long after an observation a sensor may still learn the height that dates it.
+    pub(crate) observation_lifetime_us: Micros,
+    /// How long after its input was first sent a height may be a request's reference.
+    window_us: Micros,
+    /// The greatest age of the reference height of a working sensor's newest report.
+    span_us: Micros,
+    newest_height: u64,
+    /// When `newest_height` was first certified.
+    newest_certified_us: Micros,
+    /// `(first_sent_us, height)` of answered inputs within the window. Both ascend.
+    answered: VecDeque<(Micros, u64)>,
+}
+
+impl CertifiedHeights {
+    pub(crate) fn new(parameters: &Parameters) -> Self {
+        let max_age_us = parameters.report_max_age_ms.saturating_mul(1000);
+        Self {
+            observation_lifetime_us: max_age_us / SENSOR_SHARE_DIVISOR,
+            window_us: max_age_us - max_age_us / SENSOR_SHARE_DIVISOR,
+            span_us: parameters.report_interval_ms.saturating_mul(1000)
+                + max_age_us / SENSOR_SHARE_DIVISOR,
+            newest_height: 0,
+            newest_certified_us: 0,
+            answered: VecDeque::new(),
+        }
+    }
+
+    /// Records that an input that was first sent at `first_sent_us` is certified at `height`.
+    #[inline]
+    pub(crate) fn record_answer(&mut self, now: Micros, first_sent_us: Micros, height: u64) {
+        if first_sent_us > self.newest_certified_us && height <= self.newest_height {
+            // The cluster has lost batches that it had certified, and uses their heights again.
+            self.answered.clear();
+            self.newest_height = 0;
+        }
+        if height > self.newest_height {
+            (self.newest_height, self.newest_certified_us) = (height, now);
+        }
+        if self
+            .answered
+            .back()
+            .is_none_or(|last| last.0 < first_sent_us)
+        {
+            while self.answered.pop_back_if(|last| last.1 >= height).is_some() {}
+            self.answered.push_back((first_sent_us, height));
+            let window_us = self.window_us;
+            while self
+                .answered
+                .pop_front_if(|first| first.0 + window_us < now)
+                .is_some()
+            {}
+        }
+    }
+
+    /// The reference height of a report that is observed now.
+    #[inline]
+    pub(crate) fn get_newest_height(&self) -> u64 {
+        self.newest_height
+    }
+
+    /// Returns whether the newest height would date an observation at `now` needlessly early.
+    #[inline]
+    pub(crate) fn is_newest_stale(&self, now: Micros) -> bool {
+        now > self.newest_certified_us + self.observation_lifetime_us
+    }
+
+    fn find_oldest(&self, now: Micros) -> Option<&(Micros, u64)> {
+        let expired_count = (self.answered).partition_point(|entry| entry.0 + self.window_us < now);
+        self.answered.get(expired_count)
+    }
+
+    /// The reference height of a request or command that is first sent at `now`.
+    pub(crate) fn find_oldest_height(&self, now: Micros) -> u64 {
+        self.find_oldest(now).map_or(NO_HEIGHT, |entry| entry.1)
+    }
+
+    /// Returns whether every working sensor has reported since the oldest height of `now`.
+    pub(crate) fn spans_report_interval(&self, now: Micros) -> bool {
+        self.find_oldest(now)
+            .is_some_and(|entry| entry.0 + self.span_us <= now)
+    }
+
+    /// Returns when a client whose last probe was sent at `probed_us` needs another height.
+    pub(crate) fn get_refresh_time(&self, probed_us: Micros) -> Micros {
+        let newest_sent_us = self.answered.back().map_or(0, |last| last.0);
+        // With heights this far apart, the oldest one in the window is older than `span_us`.
+        let interval_us =
+            (self.window_us.saturating_sub(self.span_us)).max(self.observation_lifetime_us);
+        newest_sent_us.max(probed_us) + interval_us
+    }
+}

@@ -1,0 +1,267 @@
+//! Reference heights, counted time and the layout tag. Batch times must affect none of them.
+
+use crate::driver::get_tables;
+use crate::inputs::*;
+use crate::keys::Deployment;
+use vumara_authority::{
+    AuthorityEnd, BlockId, Command, CommandReply, Detection, Encoding, Obstacle, Outcome,
+    SensorState, TrainId, TrainReply,
+};
+use vumara_execution::{ExecutedBatch, StateMachine};
+use vumara_protocol::input_codec::EncodedInputs;
+use vumara_protocol::{Batch, Input};
+
+/// Train 0 stands on block 0 after height 2. Block 1 has no report.
+struct Machine {
+    deployment: Deployment,
+    state: StateMachine,
+    sequence: u32,
+}
+
+impl Machine {
+    fn start() -> Self {
+        let deployment = Deployment::new(ROSTER);
+        let state = StateMachine::restore(
+            &deployment.configuration,
+            &get_tables(),
+            &deployment.genesis,
+        );
+        let mut machine = Self {
+            deployment,
+            state: state.unwrap(),
+            sequence: 1,
+        };
+        machine.execute_batch(
+            0,
+            (0..ROSTER.device_count()).map(|device| create_open(device, 0, 1)),
+        );
+        machine.execute_batch(
+            0,
+            [
+                create_report(0, 1, SensorState::Occupied),
+                create_registration(TRAINS[0], 1, 0),
+            ],
+        );
+        machine
+    }
+
+    fn get_height(&self) -> u64 {
+        self.state.last_batch().height
+    }
+
+    /// Batch times alternate between the two extremes.
+    fn execute_batch(
+        &mut self,
+        aged_height: u64,
+        inputs: impl IntoIterator<Item = Input>,
+    ) -> ExecutedBatch {
+        let (parent, inputs) = (
+            self.state.last_batch(),
+            EncodedInputs::encode(&Vec::from_iter(inputs)),
+        );
+        let time_ms = if parent.height % 2 == 0 { 0 } else { u64::MAX };
+        let batch = Batch::with_aged_height(
+            parent,
+            parent.view + 1,
+            time_ms,
+            aged_height,
+            Vec::new(),
+            inputs,
+        );
+        self.state.execute_batch(&batch).unwrap()
+    }
+
+    fn execute_steps(&mut self, step_count: u64) {
+        for _ in 0..step_count {
+            self.execute_batch(self.get_height(), []);
+        }
+    }
+
+    fn restore_checkpoint(&mut self) {
+        let image = self.state.begin_checkpoint().unwrap().run().unwrap();
+        self.state =
+            StateMachine::restore(&self.deployment.configuration, &get_tables(), &image).unwrap();
+    }
+
+    fn number_input(&mut self, input: &Input, reference_height: u64) -> Input {
+        self.sequence += 1;
+        edit_header(input, |header| {
+            (header.sequence, header.reference_height) = (self.sequence, reference_height)
+        })
+    }
+
+    fn report_clear(&mut self, reference_height: u64) {
+        let input = self.number_input(&create_report(1, 0, SensorState::Clear), reference_height);
+        self.execute_batch(0, [input]);
+    }
+
+    fn exchange_input<T: Encoding>(&mut self, input: &Input, reference_height: u64) -> T {
+        let input = self.number_input(input, reference_height);
+        let executed = self.execute_batch(0, [input]);
+        T::decode(&executed.iter_answers().next().unwrap().1.decision).unwrap()
+    }
+
+    fn request_blocks(&mut self, blocks: &[u32], reference_height: u64) -> Option<Obstacle> {
+        find_obstacle(self.exchange_input(&create_move(TRAINS[0], 0, blocks), reference_height))
+    }
+
+    fn send_command(
+        &mut self,
+        index: usize,
+        command: &Command,
+        reference_height: u64,
+    ) -> CommandReply {
+        self.exchange_input(
+            &create_command(DISPATCHERS[index], 0, command),
+            reference_height,
+        )
+    }
+
+    fn confirm_command(&mut self, command: &Command) -> bool {
+        self.send_command(0, command, u64::MAX);
+        self.send_command(1, command, u64::MAX) == CommandReply::Applied
+    }
+}
+
+fn find_obstacle(reply: TrainReply) -> Option<Obstacle> {
+    match reply.outcome {
+        Outcome::Accepted(AuthorityEnd::Obstructed { obstacle, .. }) => Some(obstacle),
+        Outcome::Accepted(_) => None,
+        outcome => panic!("outcome={outcome:?}"),
+    }
+}
+
+#[test]
+fn report_is_fresh_only_from_the_reference_height_of_the_request() {
+    // With over 1,000 batches per step, several share one logical time.
+    for (batch_count, step_count) in [(0, 0), (0, 70), (990, 0), (996, 0), (1_200, 1)] {
+        let mut machine = Machine::start();
+        (0..batch_count).for_each(|_| drop(machine.execute_batch(0, [])));
+        machine.execute_steps(step_count);
+        let height = machine.get_height();
+        machine.report_clear(height);
+        machine.restore_checkpoint();
+        for reference_height in [height + 1, height + 2, u64::MAX] {
+            assert_eq!(
+                machine.request_blocks(&[0, 1], reference_height),
+                Some(Obstacle::Unknown)
+            );
+        }
+        assert_eq!(machine.request_blocks(&[0, 1], height), None);
+    }
+}
+
+#[test]
+fn batches_that_share_a_logical_time_make_no_older_report_fresh() {
+    let mut machine = Machine::start();
+    (0..1_200).for_each(|_| drop(machine.execute_batch(0, [])));
+    machine.report_clear(1_100);
+    assert_eq!(
+        machine.request_blocks(&[0, 1], 1_101),
+        Some(Obstacle::Unknown)
+    );
+}
+
+#[test]
+fn clear_report_expires_in_counted_time_and_cannot_refer_to_its_own_batch() {
+    for (lead, step_count) in [(1, 0), (0, 9)] {
+        let mut machine = Machine::start();
+        machine.report_clear(machine.get_height() + lead);
+        machine.execute_steps(step_count);
+        assert_eq!(machine.request_blocks(&[0, 1], 1), Some(Obstacle::Unknown));
+    }
+}
+
+#[test]
+fn released_block_needs_a_report_that_refers_to_the_release() {
+    let mut machine = Machine::start();
+    machine.report_clear(2);
+    machine.request_blocks(&[0, 1], 1);
+    machine.request_blocks(&[0], 1);
+    let release_height = machine.get_height();
+    machine.report_clear(release_height - 1);
+    assert_eq!(
+        machine.request_blocks(&[0, 1], 1),
+        Some(Obstacle::AwaitingClear)
+    );
+    machine.report_clear(release_height);
+    assert_eq!(machine.request_blocks(&[0, 1], 1), None);
+}
+
+#[test]
+fn open_and_query_show_no_block_as_clear_without_proof() {
+    let mut machine = Machine::start();
+    machine.report_clear(2);
+    machine.request_blocks(&[0, 1], 1);
+    let executed = machine.execute_batch(0, [create_open(TRAINS[0], 1, 2)]);
+    let reply = TrainReply::decode(&executed.iter_answers().next().unwrap().1.decision).unwrap();
+    assert_eq!(reply.authority[1].detection, Detection::Unknown);
+    for (reference_height, expected) in [(2, Detection::Clear), (3, Detection::Unknown)] {
+        let reply = machine.send_command(
+            0,
+            &Command::ShowBlock { block: BlockId(1) },
+            reference_height,
+        );
+        assert!(matches!(reply, CommandReply::Block { detection, .. } if detection == expected));
+    }
+}
+
+#[test]
+fn clear_after_occupied_is_occupied_for_its_own_batch() {
+    let mut machine = Machine::start();
+    let report = edit_header(&create_report(1, 1, SensorState::Clear), |header| {
+        header.value = 7
+    });
+    let request = machine.number_input(&create_move(TRAINS[0], 0, &[0, 1]), 1);
+    let executed = machine.execute_batch(0, [report, request]);
+    let reply = TrainReply::decode(&executed.iter_answers().next().unwrap().1.decision).unwrap();
+    assert_eq!(find_obstacle(reply), Some(Obstacle::Occupied));
+    assert_eq!(machine.request_blocks(&[0, 1], 1), None);
+}
+
+#[test]
+fn removal_waits_for_steps_that_each_follow_an_aged_step() {
+    let (mut machine, train) = (Machine::start(), TrainId(0));
+    assert!(machine.confirm_command(&Command::BeginRemoval { train }));
+    // The first step may follow the command at once, so 120 intervals need 121 steps.
+    machine.execute_steps(120);
+    machine.restore_checkpoint();
+    let stale_height = machine.get_height() - 1;
+    (0..1_500).for_each(|_| drop(machine.execute_batch(stale_height, [])));
+    assert!(!machine.confirm_command(&Command::CompleteRemoval { train }));
+    machine.execute_steps(3);
+    assert!(machine.confirm_command(&Command::CompleteRemoval { train }));
+}
+
+#[test]
+fn proposal_expires_in_counted_time_and_a_delayed_one_is_old_on_arrival() {
+    let command = Command::BeginRemoval { train: TrainId(0) };
+    for (delay_steps, waited_steps, is_applied) in [(0, 61, true), (0, 63, false), (40, 40, false)]
+    {
+        let mut machine = Machine::start();
+        machine.execute_steps(delay_steps);
+        machine.send_command(0, &command, 2);
+        machine.execute_steps(waited_steps);
+        assert_eq!(
+            machine.send_command(1, &command, u64::MAX) == CommandReply::Applied,
+            is_applied
+        );
+    }
+}
+
+#[test]
+fn open_with_another_layout_or_none_changes_nothing() {
+    let mut machine = Machine::start();
+    for tag in [&[][..], &[9; 8], &create_open(0, 0, 0).payload()[..7]] {
+        let opens = [0, TRAINS[0]].map(|device| Input::new(create_open(device, 1, 5).header, tag));
+        let executed = machine.execute_batch(0, opens);
+        let acknowledgement = executed.iter_acknowledgements().next().unwrap().1;
+        let answer = executed.iter_answers().next().unwrap().1;
+        let expected = (vumara_protocol::Outcome::LayoutMismatch, 1);
+        assert_eq!((acknowledgement.outcome, acknowledgement.session), expected);
+        assert_eq!(
+            ((answer.outcome, answer.session), answer.decision.len()),
+            (expected, 0)
+        );
+    }
+}

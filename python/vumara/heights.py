@@ -1,0 +1,66 @@
+"""The certified heights that a client has seen, which date its reports and requests."""
+
+from collections import deque
+
+from .config import Cluster
+
+NO_HEIGHT = 0xFFFF_FFFF_FFFF_FFFF
+
+
+class CertifiedHeights:
+    """Shared by the devices of one client, since they share its clock. See rule 2."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.observation_lifetime_ms = cluster.report_max_age_ms // 8
+        """How long after an observation a sensor may still learn the height that dates it."""
+        self.newest_height = 0
+        # Clock readings are truncated, so both limits are exclusive.
+        self._window_ms = cluster.report_max_age_ms * 7 // 8
+        self._warm_up_ms = cluster.report_interval_ms + self.observation_lifetime_ms
+        self._refresh_ms = max(self._window_ms - self._warm_up_ms, self.observation_lifetime_ms)
+        self._certified_ms: int | None = None
+        self._probed_ms: int | None = None
+        # (first_sent_ms, height) of answered inputs. Both ascend.
+        self._answered: deque[tuple[int, int]] = deque()
+
+    def record_answer(self, now_ms: int, first_sent_ms: int, height: int) -> None:
+        """Record that an input that was first sent at `first_sent_ms` is certified at `height`."""
+        is_later_input = self._certified_ms is not None and first_sent_ms > self._certified_ms
+        if is_later_input and height <= self.newest_height:
+            # The cluster has lost batches that it had certified, and uses their heights again.
+            self._answered.clear()
+            self.newest_height = 0
+        if height > self.newest_height:
+            self.newest_height, self._certified_ms = height, now_ms
+        if not self._answered or self._answered[-1][0] < first_sent_ms:
+            while self._answered and self._answered[-1][1] >= height:
+                self._answered.pop()
+            self._answered.append((first_sent_ms, height))
+        self._discard_expired(now_ms)
+
+    def is_newest_stale(self, now_ms: int) -> bool:
+        """Return whether `newest_height` would date an observation at `now_ms` needlessly early."""
+        certified_ms = self._certified_ms
+        return certified_ms is None or now_ms > certified_ms + self.observation_lifetime_ms
+
+    def find_oldest_height(self, now_ms: int) -> int:
+        """Return the reference height of a request or command that is first sent at `now_ms`."""
+        self._discard_expired(now_ms)
+        return self._answered[0][1] if self._answered else NO_HEIGHT
+
+    def is_warming_up(self, now_ms: int) -> bool:
+        """Return whether a working sensor may not have reported since the oldest height."""
+        self._discard_expired(now_ms)
+        return not self._answered or now_ms < self._answered[0][0] + self._warm_up_ms
+
+    def claim_refresh(self, now_ms: int) -> bool:
+        """Return whether the caller must send a probe, because no height is recent."""
+        times_ms = [self._probed_ms, self._answered[-1][0] if self._answered else None]
+        if any(each is not None and now_ms < each + self._refresh_ms for each in times_ms):
+            return False
+        self._probed_ms = now_ms
+        return True
+
+    def _discard_expired(self, now_ms: int) -> None:
+        while self._answered and now_ms >= self._answered[0][0] + self._window_ms:
+            self._answered.popleft()
