@@ -7,8 +7,8 @@ use crate::{BitsetAuthority, Train};
 use vumara_authority::CommandRefusal as Refusal;
 use vumara_authority::{
     BlockId, Command, CommandReply, Device, DispatcherId, MAX_PATH_LENGTH,
-    MAX_RESTRICTION_BLOCK_COUNT, RESTRICTION_PAGE_LENGTH, Restriction, RestrictionId,
-    RestrictionKind, RestrictionRecord, TrainId, TrainStatus,
+    MAX_RESTRICTION_BLOCK_COUNT, PAGE_LENGTH, Restriction, RestrictionId, RestrictionKind,
+    RestrictionRecord, TrainId, TrainStatus,
 };
 
 fn require(condition: bool, refusal: Refusal) -> Result<(), Refusal> {
@@ -105,7 +105,7 @@ impl BitsetAuthority {
             }
             Command::ListRestrictions { first_id } => {
                 let mut remaining = self.restrictions.entries.range(first_id..);
-                let page = remaining.by_ref().take(RESTRICTION_PAGE_LENGTH);
+                let page = remaining.by_ref().take(PAGE_LENGTH);
                 Ok(CommandReply::Restrictions {
                     entries: page
                         .map(|(id, entry)| entry.summarize(*id, &self.planes))

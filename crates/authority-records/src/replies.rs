@@ -1,7 +1,7 @@
 //! Read-only descriptions of the state (rule 9 and the queries).
 
 use vumara_authority::{
-    BlockId, CommandReply, Detection, HeldBlock, Outcome, RESTRICTION_PAGE_LENGTH, RestrictionId,
+    BlockId, CommandReply, Detection, HeldBlock, Outcome, PAGE_LENGTH, RestrictionId,
     RestrictionKind, RestrictionRecord, RestrictionSummary, TrainId, TrainReply,
 };
 
@@ -48,7 +48,7 @@ pub fn summarize_restriction(state: &State, record: &RestrictionRecord) -> Restr
 
 pub fn list_restrictions(state: &State, first_id: RestrictionId) -> CommandReply {
     let mut records = state.restrictions.iter_records(first_id);
-    let page = records.by_ref().take(RESTRICTION_PAGE_LENGTH);
+    let page = records.by_ref().take(PAGE_LENGTH);
     CommandReply::Restrictions {
         entries: page
             .map(|record| summarize_restriction(state, record))

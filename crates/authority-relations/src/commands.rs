@@ -2,8 +2,8 @@
 
 use vumara_authority::{
     BlockId, Command, CommandRefusal as Refusal, CommandReply, Detection, Device, DispatcherId,
-    MAX_PATH_LENGTH, MAX_RESTRICTION_BLOCK_COUNT, RESTRICTION_PAGE_LENGTH, Restriction,
-    RestrictionId, RestrictionRecord, TrainId, TrainStatus,
+    MAX_PATH_LENGTH, MAX_RESTRICTION_BLOCK_COUNT, PAGE_LENGTH, Restriction, RestrictionId,
+    RestrictionRecord, TrainId, TrainStatus,
 };
 
 use crate::{
@@ -214,7 +214,7 @@ impl Database {
             Command::RevokeKeys { device } => CommandReply::KeysRevoked { device },
             Command::ListRestrictions { first_id } => {
                 let mut tuples = self.restrictions.range(first_id..);
-                let page = tuples.by_ref().take(RESTRICTION_PAGE_LENGTH);
+                let page = tuples.by_ref().take(PAGE_LENGTH);
                 let entries = page.map(|(_, record)| self.select_summary(record));
                 CommandReply::Restrictions {
                     entries: entries.collect(),

@@ -2,7 +2,7 @@
 
 use vumara_authority::{
     BlockId, Command, CommandRefusal, CommandReply, Detection, Device, DispatcherId,
-    MAX_PATH_LENGTH, MAX_RESTRICTION_BLOCK_COUNT, Proposal, RESTRICTION_PAGE_LENGTH, Restriction,
+    MAX_PATH_LENGTH, MAX_RESTRICTION_BLOCK_COUNT, PAGE_LENGTH, Proposal, Restriction,
     RestrictionId, RestrictionKind, RestrictionRecord, RestrictionSummary, TrainId, TrainStatus,
 };
 
@@ -327,7 +327,7 @@ impl Tables {
         let mut entries = Vec::new();
         let mut next_id = None;
         for record in self.restrictions.list_records(first_id) {
-            if entries.len() == RESTRICTION_PAGE_LENGTH {
+            if entries.len() == PAGE_LENGTH {
                 next_id = Some(record.id);
                 break;
             }

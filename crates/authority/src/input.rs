@@ -117,7 +117,7 @@ pub enum Command {
         train: TrainId,
         blocks: Vec<BlockId>,
     },
-    /// Empties a train's on-sight permit.
+    /// Empties a train's on-sight permit, and deletes its passages outside its path.
     WithdrawOnSight { train: TrainId },
     /// Refuses all further requests of a train. Needs two dispatchers.
     BeginRemoval { train: TrainId },
@@ -135,4 +135,30 @@ pub enum Command {
     ShowTrain { train: TrainId },
     /// Reads a block's state.
     ShowBlock { block: BlockId },
+    /// Lets a train take `blocks` once, on sight, whatever their detection and despite `closure`.
+    /// With a `giver`, each block is reserved for `train` when the giver releases it. Needs two
+    /// dispatchers.
+    PermitPassage {
+        train: TrainId,
+        blocks: Vec<BlockId>,
+        speed_kmh: u16,
+        closure: Option<RestrictionId>,
+        giver: Option<TrainId>,
+    },
+    /// Sets a train's unique name. An empty name deletes it.
+    NameTrain { train: TrainId, name: String },
+    /// Acts as `Impose`, and stores `reason` with the restriction.
+    ImposeWithReason {
+        id: RestrictionId,
+        restriction: Restriction,
+        reason: String,
+    },
+    /// Reads the page of `ListRestrictions` with each restriction's reason.
+    ListReasons { first_id: RestrictionId },
+    /// Reads one page of the trains whose identifiers are at least `first_train`.
+    ListTrains { first_train: TrainId },
+    /// Reads all passages of a train.
+    ListPassages { train: TrainId },
+    /// Reads one page of the commands that wait for a second dispatcher.
+    ListProposals { first_index: u32 },
 }

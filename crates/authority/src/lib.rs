@@ -11,6 +11,7 @@ mod monitor;
 mod parameters;
 mod reply;
 mod snapshot;
+mod snapshot_format;
 mod validation;
 
 use std::sync::Arc;
@@ -22,21 +23,28 @@ pub use monitor::{SafetyMonitor, Violation};
 pub use parameters::{ParameterError, Parameters};
 pub use reply::{
     AuthorityEnd, CommandRefusal, CommandReply, Detection, HeldBlock, Obstacle, Outcome,
-    RequestRefusal, RestrictionKind, RestrictionSummary, TrainReply,
+    ReasonEntry, RequestRefusal, RestrictionKind, RestrictionSummary, TrainEntry, TrainReply,
 };
 pub use snapshot::{
-    BlockRecord, Proposal, Release, RestrictionRecord, SNAPSHOT_VERSION, Snapshot, TrainRecord,
-    TrainStatus,
+    BlockRecord, NameRecord, Passage, Proposal, ReasonRecord, Release, RestrictionRecord, Snapshot,
+    TrainRecord, TrainStatus,
 };
 pub use validation::SnapshotError;
 pub use vumara_layout::{BlockId, Layout, SegmentId};
 
-/// The most segments in a path, and the most blocks in an on-sight permit.
+/// The most segments in a path, and the most blocks in a command that permits on-sight movement or
+/// a passage.
 pub const MAX_PATH_LENGTH: usize = 64;
 /// The most blocks in one restriction.
 pub const MAX_RESTRICTION_BLOCK_COUNT: usize = 4096;
-/// The most entries in a [`CommandReply::Restrictions`] page.
-pub const RESTRICTION_PAGE_LENGTH: usize = 32;
+/// The most entries in a page of restrictions, trains or proposals.
+pub const PAGE_LENGTH: usize = 32;
+/// The highest speed ceiling of a passage.
+pub const MAX_PASSAGE_SPEED_KMH: u16 = 40;
+/// The most UTF-8 bytes in a train's name.
+pub const MAX_NAME_BYTE_COUNT: usize = 32;
+/// The most UTF-8 bytes in a restriction's reason.
+pub const MAX_REASON_BYTE_COUNT: usize = 200;
 
 /// Everything that is fixed for the life of a cluster.
 #[derive(Clone)]

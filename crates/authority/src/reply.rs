@@ -4,7 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlockId, Device, DispatcherId, Restriction, RestrictionId, SegmentId, TrainId, TrainRecord,
+    BlockId, Device, DispatcherId, Passage, Proposal, Restriction, RestrictionId, SegmentId,
+    TrainId, TrainRecord,
 };
 
 /// The state of a block at the time at which a request is judged.
@@ -68,11 +69,11 @@ pub struct HeldBlock {
     pub segment: SegmentId,
     /// The block's detection state.
     pub detection: Detection,
-    /// The lowest speed limit on the block.
+    /// The lowest of the block's speed limits and the ceiling of the train's passage on it.
     pub speed_limit_kmh: Option<u16>,
     /// Whether a block stop covers the block.
     pub is_stopped: bool,
-    /// Whether the block is unknown and in the train's on-sight permit.
+    /// Whether the train has a passage on the block, or the block is unknown and in its permit.
     pub is_on_sight: bool,
 }
 
@@ -98,7 +99,7 @@ pub enum AuthorityEnd {
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "each variant documents its fields")]
 pub enum Obstacle {
-    /// Another train holds the block.
+    /// Another train holds the block, or the block is reserved for it.
     Held { holder: TrainId },
     /// The block is closed. The identifier is the lowest among its closures.
     Closed { id: RestrictionId },
@@ -194,6 +195,45 @@ pub enum CommandReply {
         speed_limit_kmh: Option<u16>,
         is_stopped: bool,
     },
+    /// One page of restrictions with their reasons, and the first identifier of the next page.
+    Reasons {
+        entries: Vec<ReasonEntry>,
+        next_id: Option<RestrictionId>,
+    },
+    /// One page of trains, and the first train of the next page.
+    Trains {
+        entries: Vec<TrainEntry>,
+        next_train: Option<TrainId>,
+    },
+    /// A train's passages, by ascending block.
+    Passages { entries: Vec<Passage> },
+    /// One page of live proposals in snapshot order, and the first index of the next page.
+    Proposals {
+        entries: Vec<Proposal>,
+        next_index: Option<u32>,
+    },
+}
+
+/// A restriction in a [`CommandReply::Reasons`] page.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ReasonEntry {
+    /// The restriction.
+    pub summary: RestrictionSummary,
+    /// Its reason, which may be empty.
+    pub reason: String,
+}
+
+/// A train in a [`CommandReply::Trains`] page.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct TrainEntry {
+    /// Its identifier.
+    pub train: TrainId,
+    /// Its name, which may be empty.
+    pub name: String,
+    /// Its state.
+    pub record: TrainRecord,
+    /// The number of blocks on which it has a passage.
+    pub passage_count: u8,
 }
 
 /// A [`Restriction`] without its block list.
@@ -223,7 +263,7 @@ pub struct RestrictionSummary {
     pub kind: RestrictionKind,
     /// The length of its block list, or 0 if it has none.
     pub block_count: u16,
-    /// False only for a closure of which a train still holds a block.
+    /// False only for a closure of which a block has a holder.
     pub is_in_force: bool,
 }
 
@@ -279,4 +319,27 @@ pub enum CommandRefusal {
     RemovalTooEarly { remaining_wait_ms: u64 },
     #[error("the dispatcher has reached max_proposals_per_dispatcher")]
     TooManyProposals,
+    #[error(
+        "speed_kmh must be at most {} for a passage",
+        crate::MAX_PASSAGE_SPEED_KMH
+    )]
+    SpeedTooHigh,
+    #[error("no closure has this identifier")]
+    UnknownClosure,
+    #[error("the giver does not exist or is the receiving train")]
+    InvalidGiver,
+    #[error("the giver does not hold block={}", block.0)]
+    BlockNotHeld { block: BlockId },
+    #[error("block={} is already being handed over to train={}", block.0, receiver.0)]
+    HandoverPending { block: BlockId, receiver: TrainId },
+    #[error(
+        "the text exceeds {} UTF-8 bytes for a name or {} for a reason",
+        crate::MAX_NAME_BYTE_COUNT,
+        crate::MAX_REASON_BYTE_COUNT
+    )]
+    TextTooLong,
+    #[error("the text contains a control character, a line separator or a direction control")]
+    UnprintableText,
+    #[error("train={} already has this name", train.0)]
+    NameInUse { train: TrainId },
 }

@@ -3,17 +3,14 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockId, Command, Configuration, DispatcherId, Restriction, RestrictionId, SegmentId};
-
-/// The version of the snapshot format.
-pub const SNAPSHOT_VERSION: u8 = 1;
+use crate::{
+    BlockId, Command, Configuration, DispatcherId, Restriction, RestrictionId, SegmentId, TrainId,
+};
 
 /// The whole state. Whatever can no longer affect a reply is omitted, so that equal states have
 /// equal bytes regardless of when an implementation discards expired data.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
-    /// Always [`SNAPSHOT_VERSION`].
-    pub version: u8,
     /// The newest batch time.
     pub batch_time_ms: u64,
     /// Batch time in which each batch counts for at most `max_batch_step_ms`.
@@ -28,13 +25,18 @@ pub struct Snapshot {
     pub restrictions: Vec<RestrictionRecord>,
     /// The unexpired proposals, by ascending `(dispatcher, command)`.
     pub proposals: Vec<Proposal>,
+    /// All passages, by ascending `(train, block)`.
+    pub passages: Vec<Passage>,
+    /// The names that are not empty, by ascending train.
+    pub names: Vec<NameRecord>,
+    /// The reasons that are not empty, by ascending identifier.
+    pub reasons: Vec<ReasonRecord>,
 }
 
 impl Snapshot {
     /// Returns the state of a new cluster: time 0, no reports and no registered trains.
     pub fn genesis(configuration: &Configuration) -> Self {
         Self {
-            version: SNAPSHOT_VERSION,
             batch_time_ms: 0,
             counted_time_ms: 0,
             blocks: vec![BlockRecord::Silent; configuration.layout.block_count() as usize],
@@ -42,6 +44,9 @@ impl Snapshot {
             trains: vec![TrainRecord::default(); configuration.train_count as usize],
             restrictions: Vec::new(),
             proposals: Vec::new(),
+            passages: Vec::new(),
+            names: Vec::new(),
+            reasons: Vec::new(),
         }
     }
 }
@@ -132,4 +137,40 @@ pub struct Proposal {
     pub command: Command,
     /// The last time at which it can be confirmed.
     pub expires_at_ms: u64,
+}
+
+/// One train's permission to take one block on sight, whatever its detection.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Passage {
+    /// The permitted train.
+    pub train: TrainId,
+    /// The block.
+    pub block: BlockId,
+    /// The speed ceiling, which applies until the train releases the block.
+    pub speed_kmh: u16,
+    /// The closure that does not apply to this train on this block.
+    pub closure: Option<RestrictionId>,
+    /// Whether the block is reserved for `train` while no train holds it. False once it is in the
+    /// path of `train`.
+    pub is_handover: bool,
+}
+
+/// A train's name.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct NameRecord {
+    /// The train.
+    pub train: TrainId,
+    /// Its name.
+    pub name: String,
+}
+
+/// A restriction's reason.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ReasonRecord {
+    /// The restriction.
+    pub id: RestrictionId,
+    /// Its reason.
+    pub reason: String,
 }

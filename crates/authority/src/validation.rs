@@ -1,8 +1,11 @@
 //! Structural validation of a snapshot, so that an implementation can import it without checks.
 
+use std::collections::BTreeSet;
+
 use crate::{
-    BlockId, BlockRecord, Command, Configuration, MAX_PATH_LENGTH, MAX_RESTRICTION_BLOCK_COUNT,
-    Restriction, SNAPSHOT_VERSION, Snapshot, TrainRecord, TrainStatus,
+    BlockId, BlockRecord, Command, Configuration, MAX_NAME_BYTE_COUNT, MAX_PASSAGE_SPEED_KMH,
+    MAX_PATH_LENGTH, MAX_REASON_BYTE_COUNT, MAX_RESTRICTION_BLOCK_COUNT, Restriction,
+    RestrictionId, Snapshot, TrainRecord, TrainStatus,
 };
 
 /// A snapshot that is not canonical or does not fit the configuration.
@@ -21,15 +24,10 @@ macro_rules! require {
 type Validation = Result<(), SnapshotError>;
 
 impl Snapshot {
-    /// Checks the version, sizes, orders, identifier ranges and times, that each path is connected
-    /// and that no block has two holders. It takes linear time.
+    /// Checks the sizes, orders, identifier ranges and times, that each path is connected
+    /// and that no block has two holders. It takes about linear time.
     pub fn validate(&self, configuration: &Configuration) -> Validation {
-        let (version, time_ms, counted_ms) =
-            (self.version, self.batch_time_ms, self.counted_time_ms);
-        require!(
-            version == SNAPSHOT_VERSION,
-            "version={version}, expected {SNAPSHOT_VERSION}"
-        );
+        let (time_ms, counted_ms) = (self.batch_time_ms, self.counted_time_ms);
         require!(
             counted_ms <= time_ms,
             "counted_time_ms={counted_ms} exceeds batch_time_ms={time_ms}"
@@ -37,7 +35,9 @@ impl Snapshot {
         self.validate_blocks(configuration)?;
         self.validate_trains(configuration)?;
         self.validate_restrictions(configuration)?;
-        self.validate_proposals(configuration)
+        self.validate_proposals(configuration)?;
+        self.validate_passages(configuration)?;
+        self.validate_texts()
     }
 
     fn validate_blocks(&self, configuration: &Configuration) -> Validation {
@@ -186,7 +186,7 @@ impl Snapshot {
         for proposal in &self.proposals {
             // A stored command is only ever compared, so its identifiers need no range check.
             let is_proposable = match &proposal.command {
-                Command::PermitOnSight { blocks, .. } => {
+                Command::PermitOnSight { blocks, .. } | Command::PermitPassage { blocks, .. } => {
                     self.is_block_list(blocks, MAX_PATH_LENGTH)
                 }
                 Command::Lift { .. }
@@ -210,6 +210,90 @@ impl Snapshot {
         )
     }
 
+    fn validate_passages(&self, configuration: &Configuration) -> Validation {
+        require!(
+            self.passages
+                .is_sorted_by(|left, right| (left.train, left.block) < (right.train, right.block)),
+            "passages are not in strictly ascending order"
+        );
+        let mut handover_blocks = BTreeSet::new();
+        for passages in self
+            .passages
+            .chunk_by(|left, right| left.train == right.train)
+        {
+            let train = passages[0].train.0;
+            let Some(record) = self.trains.get(train as usize) else {
+                return Err(SnapshotError(format!(
+                    "a passage names unknown train={train}"
+                )));
+            };
+            let mut unheld_count = 0;
+            for passage in passages {
+                let names_closure =
+                    |id| matches!(self.find_restriction(id), Some(Restriction::Closure { .. }));
+                require!(
+                    passage.block.index() < self.blocks.len()
+                        && (1..=MAX_PASSAGE_SPEED_KMH).contains(&passage.speed_kmh)
+                        && passage.closure.is_none_or(names_closure),
+                    "{passage:?} has an invalid block, speed or closure"
+                );
+                let is_held = (record.path.iter())
+                    .any(|&segment| configuration.layout.segment_block(segment) == passage.block);
+                unheld_count += usize::from(!is_held);
+                require!(
+                    !passage.is_handover || (!is_held && handover_blocks.insert(passage.block)),
+                    "{passage:?} hands over a block that its train holds or that has another receiver"
+                );
+            }
+            let max_count = if record.status == TrainStatus::Active {
+                MAX_PATH_LENGTH
+            } else {
+                0
+            };
+            require!(
+                unheld_count <= max_count,
+                "train={train} has {unheld_count} passages outside its path, expected at most {max_count}"
+            );
+        }
+        Ok(())
+    }
+
+    fn validate_texts(&self) -> Validation {
+        require!(
+            self.names
+                .is_sorted_by(|left, right| left.train < right.train),
+            "names are not in strictly ascending order"
+        );
+        let mut names = BTreeSet::new();
+        for record in &self.names {
+            require!(
+                (record.train.0 as usize) < self.trains.len()
+                    && is_stored_text(&record.name, MAX_NAME_BYTE_COUNT)
+                    && names.insert(&record.name),
+                "{record:?} has an unknown train, or an invalid or repeated name"
+            );
+        }
+        require!(
+            self.reasons.is_sorted_by(|left, right| left.id < right.id),
+            "reasons are not in strictly ascending order"
+        );
+        for record in &self.reasons {
+            require!(
+                self.find_restriction(record.id).is_some()
+                    && is_stored_text(&record.reason, MAX_REASON_BYTE_COUNT),
+                "{record:?} has an unknown restriction or an invalid reason"
+            );
+        }
+        Ok(())
+    }
+
+    fn find_restriction(&self, id: RestrictionId) -> Option<&Restriction> {
+        let index = self
+            .restrictions
+            .binary_search_by_key(&id, |record| record.id);
+        Some(&self.restrictions[index.ok()?].restriction)
+    }
+
     fn is_block_list(&self, blocks: &[BlockId], max_length: usize) -> bool {
         blocks.len() <= max_length
             && blocks.is_sorted_by(|left, right| left < right)
@@ -217,6 +301,14 @@ impl Snapshot {
                 .last()
                 .is_some_and(|block| (block.0 as usize) < self.blocks.len())
     }
+}
+
+fn is_stored_text(text: &str, max_byte_count: usize) -> bool {
+    let is_unprintable = |character: char| {
+        character.is_control()
+            || matches!(character, '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+    };
+    (1..=max_byte_count).contains(&text.len()) && !text.contains(is_unprintable)
 }
 
 fn validate_quota(

@@ -95,9 +95,10 @@ fn largest_messages_fit_their_limits() {
         blocks: vec![BlockId(0); MAX_RESTRICTION_BLOCK_COUNT],
         speed_kmh,
     };
-    assert_round_trip(Command::Impose {
+    assert_round_trip(Command::ImposeWithReason {
         id,
         restriction: restriction.clone(),
+        reason: "x".repeat(MAX_REASON_BYTE_COUNT),
     });
     let summary = RestrictionSummary {
         id,
@@ -109,6 +110,38 @@ fn largest_messages_fit_their_limits() {
     assert_round_trip(CommandReply::Restriction {
         summary,
         restriction,
+    });
+    let (train, blocks) = (TrainId(0), vec![BlockId(0); MAX_PATH_LENGTH]);
+    let entry = TrainEntry {
+        train,
+        name: "x".repeat(MAX_NAME_BYTE_COUNT),
+        record: TrainRecord {
+            status: TrainStatus::Removing {
+                since_counted_ms: 0,
+            },
+            path: vec![SegmentId(0); MAX_PATH_LENGTH],
+            permit: blocks.clone(),
+        },
+        passage_count: 128,
+    };
+    assert_round_trip(CommandReply::Trains {
+        entries: vec![entry; PAGE_LENGTH],
+        next_train: Some(train),
+    });
+    let proposal = Proposal {
+        dispatcher: DispatcherId(0),
+        command: Command::PermitPassage {
+            train,
+            blocks,
+            speed_kmh,
+            closure: Some(id),
+            giver: Some(train),
+        },
+        expires_at_ms: 0,
+    };
+    assert_round_trip(CommandReply::Proposals {
+        entries: vec![proposal; PAGE_LENGTH],
+        next_index: Some(0),
     });
     let held = HeldBlock {
         segment: SegmentId(0),
@@ -126,6 +159,77 @@ fn largest_messages_fit_their_limits() {
         stop_order: Some(id),
         authority: vec![held; MAX_PATH_LENGTH],
     });
+}
+
+#[test]
+fn version_1_snapshot_loads_and_keeps_its_bytes() {
+    #[rustfmt::skip]
+    let version_1 = [
+        &[1, 9, 0, 0, 0, 0, 0, 0, 0, 8, 0, 0, 0, 0, 0, 0, 0][..],
+        &[2, 0, 0, 0, 2, 3],
+        &[1, 0, 0, 0, 1, 0, 0, 0, 7, 0, 0, 0, 0, 0, 0, 0],
+        &[1, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 1, 0, 0, 0],
+        &[1, 0, 0, 0, 5, 0, 0, 0, 0, 0, 0, 0, 3],
+        &[1, 0, 0, 0, 1, 0, 0, 0, 1, 5, 0, 0, 0, 60, 0, 0, 0, 0, 0, 0, 0],
+    ]
+    .concat();
+    let id = RestrictionId(5);
+    let mut expected = Snapshot {
+        batch_time_ms: 9,
+        counted_time_ms: 8,
+        blocks: vec![BlockRecord::Occupied, BlockRecord::Disturbed],
+        releases: vec![Release {
+            block: BlockId(1),
+            released_at_ms: 7,
+        }],
+        trains: vec![TrainRecord {
+            status: TrainStatus::Active,
+            path: vec![SegmentId(0)],
+            permit: vec![BlockId(1)],
+        }],
+        restrictions: vec![RestrictionRecord {
+            id,
+            owner: DispatcherId(0),
+            restriction: Restriction::StopAll,
+        }],
+        proposals: vec![Proposal {
+            dispatcher: DispatcherId(1),
+            command: Command::Lift { id },
+            expires_at_ms: 60,
+        }],
+        passages: Vec::new(),
+        names: Vec::new(),
+        reasons: Vec::new(),
+    };
+    assert_eq!(Snapshot::decode(&version_1).unwrap(), expected);
+    assert_eq!(expected.encode(), version_1);
+
+    let build_version =
+        |version, suffix: &[u8]| [&[version], &version_1[1..], &[0; 8], suffix].concat();
+    let version_2 = build_version(2, &[1, 0, 0, 0, 5, 0, 0, 0, 1, 0, 0, 0, b'x']);
+    expected.reasons.push(ReasonRecord {
+        id,
+        reason: "x".into(),
+    });
+    assert_eq!(Snapshot::decode(&version_2).unwrap(), expected);
+    assert_eq!(expected.encode(), version_2);
+
+    for (version, message) in [
+        (0, "version=0"),
+        (1, "Not all bytes"),
+        (2, "no passage"),
+        (3, "version=3"),
+    ] {
+        let error = Snapshot::decode(&build_version(version, &[0; 4])).unwrap_err();
+        assert!(error.to_string().contains(message), "{error}");
+    }
+}
+
+#[test]
+fn decoder_rejects_text_that_is_not_utf_8() {
+    let decode_name = |byte| Command::decode(&[13, 0, 0, 0, 0, 1, 0, 0, 0, byte]);
+    assert!(decode_name(b'x').is_ok());
+    assert!(decode_name(0xff).is_err());
 }
 
 #[test]

@@ -59,7 +59,30 @@ fn build_snapshot() -> Snapshot {
             expires_at_ms,
         });
     }
+    snapshot.passages = vec![build_passage(0, 63, false), build_passage(0, 64, true)];
+    snapshot.names = [(0, "é".repeat(16)), (1, "IC 7".into())]
+        .map(|(train, name)| NameRecord {
+            train: TrainId(train),
+            name,
+        })
+        .into();
+    snapshot.reasons = [(0, "x".repeat(200)), (2, "Flood".into())]
+        .map(|(id, reason)| ReasonRecord {
+            id: RestrictionId(id),
+            reason,
+        })
+        .into();
     snapshot
+}
+
+fn build_passage(train: u32, block: u32, is_handover: bool) -> Passage {
+    Passage {
+        train: TrainId(train),
+        block: BlockId(block),
+        speed_kmh: 40,
+        closure: None,
+        is_handover,
+    }
 }
 
 #[test]
@@ -76,7 +99,6 @@ fn each_defect_is_rejected() {
     type Corruption = fn(&mut Snapshot);
     #[rustfmt::skip]
     let cases: &[(&str, Corruption)] = &[
-        ("version=2", |state| state.version = 2),
         ("counted_time_ms=10001", |state| state.counted_time_ms += 1),
         ("block_count=99", |state| state.blocks.truncate(99)),
         ("age_ms=6001", |state| state.blocks[5] = BlockRecord::Clear { age_ms: 6001 }),
@@ -109,6 +131,26 @@ fn each_defect_is_rejected() {
         ("ShowTrain", |state| state.proposals[0].command = Command::ShowTrain { train: TrainId(0) }),
         ("PermitOnSight", |state| state.proposals[0].command = Command::PermitOnSight { train: TrainId(0), blocks: Vec::new() }),
         ("more than 1 proposals", |state| (state.proposals[1].dispatcher.0, state.proposals[1].command) = (0, Command::BeginRemoval { train: TrainId(0) })),
+        ("passages are not", |state| state.passages[1].block.0 = 63),
+        ("unknown train=2", |state| state.passages[1].train.0 = 2),
+        ("invalid block, speed", |state| state.passages[1].block.0 = 100),
+        ("speed_kmh: 0", |state| state.passages[0].speed_kmh = 0),
+        ("speed_kmh: 41", |state| state.passages[0].speed_kmh = 41),
+        ("or closure", |state| state.passages[0].closure = Some(RestrictionId(1))),
+        ("hands over", |state| state.passages[0].is_handover = true),
+        ("hands over", |state| state.passages.push(build_passage(1, 64, true))),
+        ("1 passages outside its path", |state| state.passages.push(build_passage(1, 64, false))),
+        ("65 passages outside its path", |state| (state.trains[1].status, state.passages) = (TrainStatus::Active, (0..65).map(|block| build_passage(1, block, false)).collect())),
+        ("names are not", |state| state.names[1].train.0 = 0),
+        ("unknown train, or", |state| state.names[1].train.0 = 2),
+        ("repeated name", |state| state.names[0].name = "IC 7".into()),
+        ("éx", |state| state.names[0].name.push('x')),
+        ("name: \"\"", |state| state.names[0].name.clear()),
+        ("IC 7\\n", |state| state.names[1].name.push('\n')),
+        ("reasons are not", |state| state.reasons[1].id.0 = 0),
+        ("unknown restriction", |state| state.reasons[1].id.0 = 3),
+        ("xy", |state| state.reasons[0].reason.push('y')),
+        ("Flood", |state| state.reasons[1].reason.push('\u{202e}')),
     ];
     let configuration = build_configuration();
     for (expected, corrupt) in cases {

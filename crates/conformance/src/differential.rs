@@ -40,6 +40,15 @@ pub fn run_history(
     implementations: &[Implementation],
     coverage: &mut Coverage,
 ) -> Result<(), Disagreement> {
+    run_history_with(seed, implementations, coverage, true)
+}
+
+pub(crate) fn run_history_with(
+    seed: u64,
+    implementations: &[Implementation],
+    coverage: &mut Coverage,
+    is_monitored: bool,
+) -> Result<(), Disagreement> {
     let mut generator = Generator::new(seed);
     let configuration = generator.generate_configuration();
     let genesis = Snapshot::genesis(&configuration);
@@ -56,6 +65,7 @@ pub fn run_history(
             state: genesis,
         },
         coverage,
+        is_monitored,
     };
     // Some histories never restore, because a restore discards stale derived data.
     let restore_probability = run.generator.choose(&[0.0, 0.05, 0.5]);
@@ -85,14 +95,22 @@ struct Run<'a> {
     instances: Vec<Box<dyn Authority>>,
     model: Model,
     monitor: SafetyMonitor,
+    is_monitored: bool,
     coverage: &'a mut Coverage,
 }
 
-fn describe_veto(violation: Violation) -> String {
-    format!("the safety monitor vetoed the model: {violation}")
-}
-
 impl Run<'_> {
+    fn run_monitor(
+        &mut self,
+        check: impl FnOnce(&mut SafetyMonitor) -> Result<(), Violation>,
+    ) -> Result<(), String> {
+        if !self.is_monitored {
+            return Ok(());
+        }
+        check(&mut self.monitor)
+            .map_err(|violation| format!("the safety monitor vetoed the model: {violation}"))
+    }
+
     /// Calls `operation` on the model and every instance, and returns the common result.
     fn compare<T: Encoding + Debug>(
         &mut self,
@@ -130,9 +148,7 @@ impl Run<'_> {
             let reply = self.compare(&("session opening", train), |authority| {
                 authority.describe_train(train)
             })?;
-            self.monitor
-                .check_description(train, &reply)
-                .map_err(describe_veto)?;
+            self.run_monitor(|monitor| monitor.check_description(train, &reply))?;
             self.coverage.record_train_reply(&reply);
         }
         self.run_reports();
@@ -168,20 +184,22 @@ impl Run<'_> {
     fn run_command(&mut self, dispatcher: DispatcherId) -> Result<(), String> {
         let timestamp_ms = self.generator.generate_timestamp(&self.model);
         let command = self.generator.generate_command(&self.model);
+        let before = self.model.clone();
         let reply = self.compare(&(dispatcher, timestamp_ms, &command), |authority| {
             authority.apply_command(dispatcher, timestamp_ms, &command)
         })?;
         self.coverage
             .record_command(&command, &reply, self.model.state.batch_time_ms);
-        self.monitor
-            .check_command(dispatcher, &command, &reply)
-            .map_err(describe_veto)
+        self.coverage
+            .record_passage_command(&before, &self.model, &command);
+        self.run_monitor(|monitor| monitor.check_command(dispatcher, &command, &reply))
     }
 
     fn run_request(&mut self, train: TrainId) -> Result<(), String> {
         let timestamp_ms = self.generator.generate_timestamp(&self.model);
         let request = self.generator.generate_request(&self.model, train);
-        let old_record = self.model.get_train(train).clone();
+        let before = self.model.clone();
+        let old_record = before.get_train(train);
         // A replica prefetches before any validation, so no request may cause a panic here.
         let requests = [(train, request.clone())];
         self.monitor.prefetch_requests(&requests);
@@ -208,16 +226,15 @@ impl Run<'_> {
                 obstacle_index,
             );
         }
-        self.monitor
-            .check_request(train, timestamp_ms, &request, &reply)
-            .map_err(describe_veto)
+        self.coverage
+            .record_passage_request(&before, &self.model, train, &reply);
+        self.run_monitor(|monitor| monitor.check_request(train, timestamp_ms, &request, &reply))
     }
 
     fn exchange_snapshots(&mut self, restore_probability: f64) -> Result<(), String> {
         let snapshot = self.compare(&"export_snapshot", |authority| authority.export_snapshot())?;
-        self.monitor
-            .check_snapshot(&snapshot)
-            .map_err(describe_veto)?;
+        (snapshot.validate(&self.model.configuration)).map_err(|error| error.to_string())?;
+        self.run_monitor(|monitor| monitor.check_snapshot(&snapshot))?;
         if !self.generator.draw_bool(restore_probability) {
             return Ok(());
         }

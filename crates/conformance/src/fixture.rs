@@ -1,4 +1,4 @@
-//! The driver for scripted tests. The safety monitor checks every reply.
+//! The driver for scripted tests. The safety monitor can check every reply.
 
 use std::sync::Arc;
 
@@ -6,7 +6,7 @@ use vumara_authority::{
     Authority, AuthorityEnd, BlockId, Command, CommandRefusal, CommandReply, Configuration,
     Constructor, DispatcherId, Encoding, Layout, Outcome, Parameters, Report, Request,
     RequestRefusal, Restriction, RestrictionId, RestrictionSummary, SafetyMonitor, SegmentId,
-    SensorState, Snapshot, TrainId, TrainReply,
+    SensorState, Snapshot, TrainId, TrainReply, Violation,
 };
 
 /// The batch time at which a fixture starts.
@@ -19,15 +19,27 @@ pub struct Subject {
     pub restore: Constructor,
     /// Whether to restore the implementation from its own snapshot before every input.
     pub restarts: bool,
+    /// Whether the safety monitor checks every reply and snapshot.
+    pub is_monitored: bool,
 }
 
 impl Subject {
     /// Starts at time 0 with 8 trains and 3 dispatchers.
     pub fn start_at_genesis(self, layout: Layout, parameters: Parameters) -> Fixture {
+        self.start_with_trains(layout, parameters, 8)
+    }
+
+    /// Starts at time 0 with 3 dispatchers.
+    pub fn start_with_trains(
+        self,
+        layout: Layout,
+        parameters: Parameters,
+        train_count: u32,
+    ) -> Fixture {
         let configuration = Configuration {
             layout: Arc::new(layout),
             parameters,
-            train_count: 8,
+            train_count,
             dispatcher_count: 3,
         };
         let genesis = Snapshot::genesis(&configuration);
@@ -137,6 +149,13 @@ impl Fixture {
         (0..batch_count).for_each(|_| self.advance_time(1000));
     }
 
+    #[track_caller]
+    fn run_monitor(&mut self, check: impl FnOnce(&mut SafetyMonitor) -> Result<(), Violation>) {
+        if self.subject.is_monitored {
+            assert_eq!(check(&mut self.monitor), Ok(()));
+        }
+    }
+
     /// Begins another batch at the same time if the current one is already past `phase`.
     fn enter_phase(&mut self, phase: Phase) {
         if self.subject.restarts {
@@ -160,7 +179,10 @@ impl Fixture {
     #[track_caller]
     pub fn export_snapshot(&self) -> Snapshot {
         let snapshot = self.authority.clone_box().export_snapshot();
-        assert_eq!(self.monitor.check_snapshot(&snapshot), Ok(()));
+        assert_eq!(snapshot.validate(&self.configuration), Ok(()));
+        if self.subject.is_monitored {
+            assert_eq!(self.monitor.check_snapshot(&snapshot), Ok(()));
+        }
         snapshot
     }
 
@@ -194,10 +216,7 @@ impl Fixture {
     pub fn describe_train(&mut self, train: u32) -> TrainReply {
         self.enter_phase(Phase::Sessions);
         let reply = self.authority.describe_train(TrainId(train));
-        assert_eq!(
-            self.monitor.check_description(TrainId(train), &reply),
-            Ok(())
-        );
+        self.run_monitor(|monitor| monitor.check_description(TrainId(train), &reply));
         reply
     }
 
@@ -213,11 +232,9 @@ impl Fixture {
         let reply = self
             .authority
             .apply_request(TrainId(train), timestamp_ms, request);
-        assert_eq!(
-            self.monitor
-                .check_request(TrainId(train), timestamp_ms, request, &reply),
-            Ok(())
-        );
+        self.run_monitor(|monitor| {
+            monitor.check_request(TrainId(train), timestamp_ms, request, &reply)
+        });
         reply
     }
 
@@ -289,11 +306,9 @@ impl Fixture {
         let reply = self
             .authority
             .apply_command(DispatcherId(dispatcher), timestamp_ms, command);
-        assert_eq!(
-            self.monitor
-                .check_command(DispatcherId(dispatcher), command, &reply),
-            Ok(())
-        );
+        self.run_monitor(|monitor| {
+            monitor.check_command(DispatcherId(dispatcher), command, &reply)
+        });
         reply
     }
 

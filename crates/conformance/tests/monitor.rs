@@ -11,6 +11,7 @@ use vumara_conformance::model;
 const SUBJECT: Subject = Subject {
     restore: model::restore,
     restarts: false,
+    is_monitored: true,
 };
 const TRAIN: TrainId = TrainId(0);
 const BLOCK: BlockId = BlockId(1);
@@ -366,7 +367,7 @@ fn snapshot_that_differs_from_the_tables_is_vetoed() {
             snapshot.releases[0].released_at_ms -= 1
         }),
         ("the closures", |snapshot| snapshot.restrictions.clear()),
-        ("version=0", |snapshot| snapshot.version = 0),
+        ("block_count=0", |snapshot| snapshot.blocks.clear()),
     ];
     for (expected, corrupt) in cases {
         let mut snapshot = fixture.export_snapshot();

@@ -1,8 +1,8 @@
 //! Dispatcher commands, which often repeat a pending proposal.
 
 use vumara_authority::{
-    BlockId, Command, Detection, Device, DispatcherId, Restriction, RestrictionId, TrainId,
-    TrainStatus,
+    BlockId, Command, Detection, Device, DispatcherId, MAX_NAME_BYTE_COUNT, MAX_REASON_BYTE_COUNT,
+    Restriction, RestrictionId, TrainId, TrainStatus,
 };
 
 use super::Generator;
@@ -11,10 +11,26 @@ use crate::model::Model;
 impl Generator {
     pub fn generate_command(&mut self, model: &Model) -> Command {
         let (configuration, proposals) = (&model.configuration, &model.state.proposals);
-        if !proposals.is_empty() && self.draw_bool(0.25) {
+        if !proposals.is_empty() && self.draw_bool(self.confirmation_probability) {
             return self.choose(proposals).command;
         }
         let train = TrainId(self.draw_id(configuration.train_count));
+        if self.draw_bool(self.passage_probability) {
+            return self.generate_passage(model, train);
+        }
+        let giver_index = (0..configuration.train_count).find(|&index| {
+            matches!(
+                model.get_train(TrainId(index)).status,
+                TrainStatus::Removing { .. }
+            ) && (model.state.passages.iter()).any(|passage| {
+                passage.is_handover && model.is_in_path(TrainId(index), passage.block)
+            })
+        });
+        if let Some(index) = giver_index.filter(|_| self.draw_bool(0.3)) {
+            return Command::CompleteRemoval {
+                train: TrainId(index),
+            };
+        }
         let block = BlockId(self.draw_id(configuration.layout.block_count()));
         let id = RestrictionId(self.draw_id(self.restriction_id_count));
         let is_active = model
@@ -22,8 +38,13 @@ impl Generator {
             .trains
             .get(train.0 as usize)
             .is_some_and(|record| record.status == TrainStatus::Active);
-        match self.draw_below(24) {
-            0..=5 => Command::Impose {
+        match self.draw_below(29) {
+            0..=2 => Command::ImposeWithReason {
+                id,
+                restriction: self.generate_restriction(model, train),
+                reason: self.generate_text(MAX_REASON_BYTE_COUNT),
+            },
+            3..=5 => Command::Impose {
                 id,
                 restriction: self.generate_restriction(model, train),
             },
@@ -52,6 +73,18 @@ impl Generator {
             },
             20 => Command::ShowRestriction { id },
             21 => Command::ShowTrain { train },
+            22 => Command::NameTrain {
+                train,
+                name: self.generate_text(MAX_NAME_BYTE_COUNT),
+            },
+            23 => Command::ListReasons {
+                first_id: self.choose(&[RestrictionId(0), id]),
+            },
+            24 => Command::ListTrains { first_train: train },
+            25 => Command::ListPassages { train },
+            26 => Command::ListProposals {
+                first_index: self.draw_id(4),
+            },
             _ => Command::ShowBlock { block },
         }
     }
@@ -93,7 +126,7 @@ impl Generator {
             .collect()
     }
 
-    fn generate_block_list(&mut self, model: &Model) -> Vec<BlockId> {
+    pub(super) fn generate_block_list(&mut self, model: &Model) -> Vec<BlockId> {
         let block_count = model.configuration.layout.block_count();
         if self.draw_bool(0.02) {
             return (0..self.choose(&[0, 64, 65, 4096, 4097, block_count]))

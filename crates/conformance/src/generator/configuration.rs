@@ -35,7 +35,7 @@ impl Generator {
             },
         ]);
         parameters.max_restrictions_per_dispatcher = self.choose(&[1, 3, 1024, 1024]);
-        parameters.max_proposals_per_dispatcher = self.choose(&[1, 3, 16]);
+        parameters.max_proposals_per_dispatcher = self.choose(&[1, 3, 16, 256]);
         parameters
             .validate()
             .expect("the generated parameters are in range");

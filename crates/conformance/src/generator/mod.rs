@@ -3,7 +3,9 @@
 
 mod commands;
 mod configuration;
+mod passages;
 mod requests;
+mod texts;
 
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -21,6 +23,10 @@ pub(crate) struct Generator {
     /// Whether the history has few trains and faults on long plain track, so that authorities reach
     /// their greatest length.
     is_sparse: bool,
+    /// The probability that a new command permits a passage.
+    passage_probability: f64,
+    /// The probability that a command repeats a pending proposal.
+    confirmation_probability: f64,
 }
 
 impl Generator {
@@ -30,6 +36,8 @@ impl Generator {
             fault_probability: 0.0,
             restriction_id_count: 0,
             is_sparse: false,
+            passage_probability: 0.0,
+            confirmation_probability: 0.0,
         };
         generator.is_sparse = generator.draw_bool(0.06);
         generator.fault_probability = if generator.is_sparse {
@@ -38,6 +46,8 @@ impl Generator {
             generator.choose(&[0.005, 0.05, 0.15, 0.4])
         };
         generator.restriction_id_count = generator.choose(&[1, 3, 3, 8, 8, 200]);
+        generator.passage_probability = generator.choose(&[0.0, 0.1, 0.5]);
+        generator.confirmation_probability = generator.choose(&[0.02, 0.25, 0.25, 0.5]);
         generator
     }
 

@@ -11,7 +11,7 @@ impl Generator {
         let layout = &model.configuration.layout;
         let held_path = &model.get_train(train).path;
         let mut path = if held_path.is_empty() {
-            self.generate_registration_path(model)
+            self.generate_registration_path(model, train)
         } else {
             self.generate_move_path(layout, held_path)
         };
@@ -29,7 +29,7 @@ impl Generator {
         }
     }
 
-    fn generate_registration_path(&mut self, model: &Model) -> Vec<SegmentId> {
+    fn generate_registration_path(&mut self, model: &Model, train: TrainId) -> Vec<SegmentId> {
         let layout = &model.configuration.layout;
         let (segment_count, offset) = (
             layout.segment_count(),
@@ -37,10 +37,16 @@ impl Generator {
         );
         let mut segments =
             (0..segment_count).map(|index| SegmentId((index + offset) % segment_count));
-        let occupied = segments.find(|&segment| {
-            model.get_detection(model.get_block(segment), 0) == Detection::Occupied
+        let uses_passage = !model.list_passages(train).is_empty() && self.draw_bool(0.7);
+        let candidate = segments.find(|&segment| {
+            let block = model.get_block(segment);
+            if uses_passage {
+                model.find_passage(train, block).is_some()
+            } else {
+                model.get_detection(block, 0) == Detection::Occupied
+            }
         });
-        let mut path = vec![occupied.unwrap_or(SegmentId(offset))];
+        let mut path = vec![candidate.unwrap_or(SegmentId(offset))];
         let length = self.choose(&[1, 1, 1, 2, 3]);
         self.extend_path(layout, &mut path, length);
         path
@@ -75,7 +81,12 @@ impl Generator {
 
     /// Appends random successors until `path` has `length` segments. It usually stops before a
     /// block repeats.
-    fn extend_path(&mut self, layout: &Layout, path: &mut Vec<SegmentId>, length: usize) {
+    pub(super) fn extend_path(
+        &mut self,
+        layout: &Layout,
+        path: &mut Vec<SegmentId>,
+        length: usize,
+    ) {
         let allows_repeats = self.draw_bool(0.05);
         while let Some(&last) = path.last().filter(|_| path.len() < length) {
             let is_allowed = |next: &SegmentId| {

@@ -1,12 +1,13 @@
-//! Rules 13 to 19, and the queries.
+//! Rules 13 to 19, and the dispatch of every command.
 
 use vumara_authority::{
     BlockId, Command, CommandRefusal as Refusal, CommandReply, Detection, Device, DispatcherId,
-    MAX_PATH_LENGTH, MAX_RESTRICTION_BLOCK_COUNT, Proposal, RESTRICTION_PAGE_LENGTH, Restriction,
-    RestrictionId, RestrictionKind, RestrictionRecord, RestrictionSummary, TrainId, TrainRecord,
-    TrainStatus,
+    MAX_PATH_LENGTH, MAX_REASON_BYTE_COUNT, MAX_RESTRICTION_BLOCK_COUNT, Passage, Proposal,
+    Restriction, RestrictionId, RestrictionKind, RestrictionRecord, RestrictionSummary, TrainId,
+    TrainRecord, TrainStatus,
 };
 
+use super::texts::check_text;
 use super::{Model, get_blocks, refuse_if};
 
 impl Model {
@@ -83,13 +84,43 @@ impl Model {
                 };
                 refuse_if(!exists, Refusal::UnknownDevice)?;
             }
-            Command::WithdrawOnSight { train } | Command::ShowTrain { train } => {
+            Command::PermitPassage {
+                train,
+                blocks,
+                speed_kmh,
+                closure,
+                giver,
+            } => {
+                self.check_passage(*train, blocks, *speed_kmh, *closure)?;
+                if let Some(giver) = giver {
+                    self.check_handover(*train, blocks, *giver)?;
+                }
+            }
+            Command::NameTrain { train, name } => {
+                return self.check_name(*train, name).map(|()| false);
+            }
+            Command::ImposeWithReason {
+                id,
+                restriction,
+                reason,
+            } => {
+                check_text(reason, MAX_REASON_BYTE_COUNT)?;
+                self.check_restriction(sender, *id, restriction)?;
+                return Ok(false);
+            }
+            Command::WithdrawOnSight { train }
+            | Command::ShowTrain { train }
+            | Command::ListPassages { train } => {
                 return self.find_train(*train).map(|_| false);
             }
             Command::ShowBlock { block } => {
                 return self.check_block_list(&[*block], 1).map(|()| false);
             }
-            Command::ListRestrictions { .. } | Command::ShowRestriction { .. } => return Ok(false),
+            Command::ListRestrictions { .. }
+            | Command::ShowRestriction { .. }
+            | Command::ListReasons { .. }
+            | Command::ListTrains { .. }
+            | Command::ListProposals { .. } => return Ok(false),
         }
         Ok(true)
     }
@@ -127,7 +158,11 @@ impl Model {
         )
     }
 
-    fn check_block_list(&self, blocks: &[BlockId], max_length: usize) -> Result<(), Refusal> {
+    pub(super) fn check_block_list(
+        &self,
+        blocks: &[BlockId],
+        max_length: usize,
+    ) -> Result<(), Refusal> {
         refuse_if(blocks.is_empty(), Refusal::EmptyBlockList)?;
         refuse_if(blocks.len() > max_length, Refusal::TooManyBlocks)?;
         refuse_if(
@@ -196,16 +231,26 @@ impl Model {
                 self.state.restrictions.sort_by_key(|record| record.id);
                 return Ok(CommandReply::Imposed(summary));
             }
-            Command::Lift { id } => self.state.restrictions.retain(|record| record.id != id),
+            Command::Lift { id } => {
+                self.state.restrictions.retain(|record| record.id != id);
+                self.state.reasons.retain(|record| record.id != id);
+                for passage in &mut self.state.passages {
+                    passage.closure.take_if(|closure| *closure == id);
+                }
+            }
             Command::PermitOnSight { train, ref blocks } => {
                 self.get_train_mut(train).permit.clone_from(blocks)
             }
-            Command::WithdrawOnSight { train } => self.get_train_mut(train).permit.clear(),
+            Command::WithdrawOnSight { train } => {
+                self.get_train_mut(train).permit.clear();
+                self.withdraw_passages(train);
+            }
             Command::BeginRemoval { train } => {
                 self.get_train_mut(train).status = TrainStatus::Removing {
                     since_counted_ms: self.state.counted_time_ms,
                 };
                 self.get_train_mut(train).permit.clear();
+                self.withdraw_passages(train);
             }
             Command::CompleteRemoval { train } => {
                 self.replace_path(train, &[]);
@@ -215,22 +260,43 @@ impl Model {
                 self.get_train_mut(train).status = TrainStatus::Active
             }
             Command::RevokeKeys { device } => return Ok(CommandReply::KeysRevoked { device }),
-            Command::ListRestrictions { first_id } => {
-                let mut records = self
-                    .state
-                    .restrictions
-                    .iter()
-                    .filter(|record| record.id >= first_id);
-                let entries = records
-                    .by_ref()
-                    .take(RESTRICTION_PAGE_LENGTH)
-                    .map(|record| self.summarize_restriction(record))
-                    .collect();
-                return Ok(CommandReply::Restrictions {
-                    entries,
-                    next_id: records.next().map(|record| record.id),
+            Command::PermitPassage {
+                train,
+                ref blocks,
+                speed_kmh,
+                closure,
+                giver,
+            } => {
+                self.withdraw_passages(train);
+                for &block in blocks {
+                    self.store_passage(Passage {
+                        train,
+                        block,
+                        speed_kmh,
+                        closure,
+                        is_handover: giver.is_some(),
+                    });
+                }
+            }
+            Command::NameTrain { train, ref name } => self.store_name(train, name),
+            Command::ImposeWithReason {
+                id,
+                ref restriction,
+                ref reason,
+            } => {
+                self.store_reason(id, reason);
+                let restriction = restriction.clone();
+                return self.apply_effect(sender, &Command::Impose { id, restriction });
+            }
+            Command::ListRestrictions { first_id } => return Ok(self.list_summaries(first_id)),
+            Command::ListReasons { first_id } => return Ok(self.list_reasons(first_id)),
+            Command::ListTrains { first_train } => return Ok(self.list_trains(first_train)),
+            Command::ListPassages { train } => {
+                return Ok(CommandReply::Passages {
+                    entries: self.list_passages(train),
                 });
             }
+            Command::ListProposals { first_index } => return Ok(self.list_proposals(first_index)),
             Command::ShowRestriction { id } => {
                 let record = self.find_restriction(id)?;
                 return Ok(CommandReply::Restriction {
@@ -248,11 +314,8 @@ impl Model {
             Command::ShowBlock { block } => {
                 return Ok(CommandReply::Block {
                     holder: self.find_holder(block),
-                    detection: self.get_detection(
-                        block,
-                        timestamp_ms.saturating_sub(self.state.batch_time_ms),
-                    ),
-                    closure: self.find_closure(block),
+                    detection: self.get_detection(block, 0),
+                    closure: self.find_closure(block, None),
                     speed_limit_kmh: self.find_speed_limit(block),
                     is_stopped: self.is_stopped(block),
                 });
@@ -261,7 +324,7 @@ impl Model {
         Ok(CommandReply::Applied)
     }
 
-    fn summarize_restriction(&self, record: &RestrictionRecord) -> RestrictionSummary {
+    pub(super) fn summarize_restriction(&self, record: &RestrictionRecord) -> RestrictionSummary {
         let kind = match record.restriction {
             Restriction::Closure { .. } => RestrictionKind::Closure,
             Restriction::StopBlocks { .. } => RestrictionKind::StopBlocks,
@@ -293,14 +356,17 @@ impl Model {
             .saturating_sub(self.state.counted_time_ms - since_counted_ms)
     }
 
-    fn find_train(&self, train: TrainId) -> Result<&TrainRecord, Refusal> {
+    pub(super) fn find_train(&self, train: TrainId) -> Result<&TrainRecord, Refusal> {
         self.state
             .trains
             .get(train.0 as usize)
             .ok_or(Refusal::UnknownTrain)
     }
 
-    fn find_restriction(&self, id: RestrictionId) -> Result<&RestrictionRecord, Refusal> {
+    pub(super) fn find_restriction(
+        &self,
+        id: RestrictionId,
+    ) -> Result<&RestrictionRecord, Refusal> {
         self.state
             .restrictions
             .iter()
@@ -318,6 +384,7 @@ fn is_deleted_by(proposal: &Proposal, command: &Command) -> bool {
         _ => None,
     };
     proposal.command == *command
+        || matches!(proposal.command, Command::PermitPassage { closure: Some(id), .. } if *command == Command::Lift { id })
         || get_removed_train(command)
             .is_some_and(|train| get_removed_train(&proposal.command) == Some(train))
         || *command

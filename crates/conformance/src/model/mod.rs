@@ -2,7 +2,10 @@
 //! is easy to compare with the specification and far too slow for a replica.
 
 mod commands;
+mod passages;
+mod queries;
 mod requests;
+pub(crate) mod texts;
 
 use vumara_authority::{
     Authority, BlockId, BlockRecord, Command, CommandReply, Configuration, Detection, DispatcherId,
@@ -135,18 +138,16 @@ impl Model {
         }
     }
 
+    pub fn is_in_path(&self, train: TrainId, block: BlockId) -> bool {
+        (self.get_train(train).path.iter()).any(|&segment| self.get_block(segment) == block)
+    }
+
+    /// The train that holds `block`, or for which it is reserved.
     pub fn find_holder(&self, block: BlockId) -> Option<TrainId> {
-        let holds_block = |record: &TrainRecord| {
-            record
-                .path
-                .iter()
-                .any(|&segment| self.get_block(segment) == block)
-        };
-        self.state
-            .trains
-            .iter()
-            .position(holds_block)
-            .map(|index| TrainId(index as u32))
+        (0..self.configuration.train_count)
+            .map(TrainId)
+            .find(|&train| self.is_in_path(train, block))
+            .or_else(|| self.find_receiver(block))
     }
 
     /// The restrictions whose block list contains `block`, by ascending identifier.
@@ -164,8 +165,13 @@ impl Model {
         })
     }
 
-    fn find_closure(&self, block: BlockId) -> Option<RestrictionId> {
+    pub fn find_closure(
+        &self,
+        block: BlockId,
+        exempt_id: Option<RestrictionId>,
+    ) -> Option<RestrictionId> {
         self.list_restrictions(block)
+            .filter(|&(id, _)| Some(id) != exempt_id)
             .find(|(_, restriction)| matches!(restriction, Restriction::Closure { .. }))
             .map(|(id, _)| id)
     }
@@ -175,7 +181,7 @@ impl Model {
             .any(|(_, restriction)| matches!(restriction, Restriction::StopBlocks { .. }))
     }
 
-    fn find_speed_limit(&self, block: BlockId) -> Option<u16> {
+    pub fn find_speed_limit(&self, block: BlockId) -> Option<u16> {
         let limits =
             self.list_restrictions(block)
                 .filter_map(|(_, restriction)| match restriction {
@@ -196,6 +202,8 @@ impl Model {
                 self.get_train_mut(train)
                     .permit
                     .retain(|&permitted| permitted != block);
+                (self.state.passages)
+                    .retain(|passage| (passage.train, passage.block) != (train, block));
                 let releases = &mut self.state.releases;
                 releases.retain(|release| release.block != block);
                 releases.push(Release {
@@ -205,6 +213,7 @@ impl Model {
                 releases.sort_by_key(|release| release.block);
             }
         }
+        self.complete_handovers(train);
     }
 }
 

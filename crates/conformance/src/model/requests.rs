@@ -64,12 +64,13 @@ impl Model {
             Request::Register { .. } => {
                 blocks
                     .iter()
-                    .try_for_each(|&block| self.check_registration(block))?;
+                    .try_for_each(|&block| self.check_registration(train, block))?;
                 self.replace_path(train, path);
             }
             Request::Move { .. } if path.is_empty() => {
                 self.replace_path(train, &[]);
                 self.get_train_mut(train).permit.clear();
+                self.withdraw_passages(train);
             }
             Request::Move { marks, .. } => {
                 return self.move_train(train, lead_ms, path, &blocks, *marks);
@@ -78,15 +79,16 @@ impl Model {
         Ok(AuthorityEnd::PathEnd)
     }
 
-    fn check_registration(&self, block: BlockId) -> Result<(), Refusal> {
-        if let Some(holder) = self.find_holder(block) {
+    fn check_registration(&self, train: TrainId, block: BlockId) -> Result<(), Refusal> {
+        let passage = self.find_passage(train, block);
+        if let Some(holder) = self.find_holder(block).filter(|&holder| holder != train) {
             return Err(Refusal::BlockHeld { block, holder });
         }
-        if let Some(id) = self.find_closure(block) {
+        if let Some(id) = self.find_closure(block, passage.and_then(|passage| passage.closure)) {
             return Err(Refusal::BlockClosed { block, id });
         }
         refuse_if(
-            self.get_detection(block, 0) != Detection::Occupied,
+            self.get_detection(block, 0) != Detection::Occupied && passage.is_none(),
             Refusal::BlockNotOccupied { block },
         )
     }
@@ -136,17 +138,18 @@ impl Model {
     }
 
     fn find_obstacle(&self, train: TrainId, block: BlockId, lead_ms: u64) -> Option<Obstacle> {
-        if let Some(holder) = self.find_holder(block) {
+        let passage = self.find_passage(train, block);
+        if let Some(holder) = self.find_holder(block).filter(|&holder| holder != train) {
             return Some(Obstacle::Held { holder });
         }
-        if let Some(id) = self.find_closure(block) {
+        if let Some(id) = self.find_closure(block, passage.and_then(|passage| passage.closure)) {
             return Some(Obstacle::Closed { id });
         }
         match (
             self.get_detection(block, lead_ms),
             self.state.blocks[block.index()],
         ) {
-            (Detection::Occupied, _) => Some(Obstacle::Occupied),
+            (Detection::Occupied, _) => passage.is_none().then_some(Obstacle::Occupied),
             (Detection::Clear, BlockRecord::Clear { age_ms }) => {
                 let date_ms = self.state.batch_time_ms - u64::from(age_ms);
                 let mut releases = self.state.releases.iter();
@@ -154,7 +157,8 @@ impl Model {
                     .any(|release| release.block == block && date_ms <= release.released_at_ms)
                     .then_some(Obstacle::AwaitingClear)
             }
-            _ => (!self.get_train(train).permit.contains(&block)).then_some(Obstacle::Unknown),
+            _ => (passage.is_none() && !self.get_train(train).permit.contains(&block))
+                .then_some(Obstacle::Unknown),
         }
     }
 
@@ -163,12 +167,20 @@ impl Model {
         let describe_segment = |&segment: &SegmentId| {
             let block = self.get_block(segment);
             let detection = self.get_detection(block, lead_ms);
+            let ceiling_kmh = self
+                .find_passage(train, block)
+                .map(|passage| passage.speed_kmh);
             HeldBlock {
                 segment,
                 detection,
-                speed_limit_kmh: self.find_speed_limit(block),
+                speed_limit_kmh: self
+                    .find_speed_limit(block)
+                    .into_iter()
+                    .chain(ceiling_kmh)
+                    .min(),
                 is_stopped: self.is_stopped(block),
-                is_on_sight: detection == Detection::Unknown && record.permit.contains(&block),
+                is_on_sight: ceiling_kmh.is_some()
+                    || (detection == Detection::Unknown && record.permit.contains(&block)),
             }
         };
         let stops = [Restriction::StopAll, Restriction::StopTrain { train }];

@@ -4,12 +4,16 @@
 
 mod dispatchers;
 mod faults;
+mod listings;
+mod passages;
 mod restrictions;
 mod sensors;
 mod trains;
 
 pub use dispatchers::*;
 pub use faults::*;
+pub use listings::*;
+pub use passages::*;
 pub use restrictions::*;
 pub use sensors::*;
 pub use trains::*;
@@ -25,8 +29,16 @@ pub type Vector = fn(Subject);
 
 /// Runs `vector` twice: uninterrupted, and with a restore from the snapshot before every input.
 pub fn run_vector(vector: Vector, restore: Constructor) {
+    run_vector_with(vector, restore, true);
+}
+
+pub(crate) fn run_vector_with(vector: Vector, restore: Constructor, is_monitored: bool) {
     for restarts in [false, true] {
-        vector(Subject { restore, restarts });
+        vector(Subject {
+            restore,
+            restarts,
+            is_monitored,
+        });
     }
 }
 
@@ -71,6 +83,23 @@ macro_rules! for_all_vectors {
             command_timestamps_only_shorten_the_window
             proposals_have_a_quota
             proposals_are_ordered_by_value
+            passage_checks_run_in_order
+            stuck_sensor_is_passed_once
+            passage_overrides_no_holder_and_no_early_clear
+            train_registers_on_a_failed_sensor
+            engineering_train_enters_only_the_named_closure
+            lift_ends_the_exemption_from_a_closure
+            ceiling_outlasts_withdrawal_until_release
+            split_reserves_blocks_for_the_receiver
+            join_survives_the_receivers_older_requests
+            rescue_takes_the_blocks_of_a_removed_train
+            reservation_ends_with_its_passage
+            text_is_bounded_and_printable
+            names_are_unique
+            reasons_last_as_long_as_their_restrictions
+            trains_are_listed_in_pages
+            proposals_are_listed_in_pages
+            passage_has_the_specified_bytes
             cambrian_restart_keeps_restrictions
             hong_kong_failover_keeps_crossing_conflicts
             wmata_false_clear_under_a_train_frees_nothing

@@ -6,8 +6,8 @@ use super::position::Window;
 use super::proposals::ProposalTracker;
 use super::{Promise, trains};
 use vumara_authority::{
-    Command, CommandReply, DispatcherId, RESTRICTION_PAGE_LENGTH, Restriction, RestrictionId,
-    RestrictionKind, RestrictionSummary, SegmentId, TrainId, TrainRecord, TrainStatus,
+    Command, CommandReply, DispatcherId, PAGE_LENGTH, Restriction, RestrictionId, RestrictionKind,
+    RestrictionSummary, SegmentId, TrainId, TrainRecord, TrainStatus,
 };
 
 impl CommandCheck<'_> {
@@ -107,8 +107,8 @@ impl CommandCheck<'_> {
         ids.clone().is_sorted_by(|first, second| first < second)
             && ids.next().is_none_or(|id| id >= first_id)
             && match next_id {
-                Some(id) => entries.len() == RESTRICTION_PAGE_LENGTH && is_absent(id) != Some(true),
-                None => entries.len() <= RESTRICTION_PAGE_LENGTH,
+                Some(id) => entries.len() == PAGE_LENGTH && is_absent(id) != Some(true),
+                None => entries.len() <= PAGE_LENGTH,
             }
     }
 

@@ -1,5 +1,7 @@
 //! Counts the cases that generated histories reach.
 
+mod passages;
+
 use std::collections::BTreeMap;
 use std::fmt::Debug;
 
@@ -11,7 +13,7 @@ use vumara_authority::{
 };
 
 /// Cases that no enum of the interface distinguishes, with the number of their rule.
-const SITUATIONS: [&str; 17] = [
+const SITUATIONS: &[&str] = &[
     "2: clear report too far ahead",
     "2: delayed clear report",
     "2: request ahead of the batch time",
@@ -29,6 +31,28 @@ const SITUATIONS: [&str; 17] = [
     "16: on-sight grant",
     "19: proposal that is expired on arrival",
     "13 to 15: listing with a second page",
+    "20: extension over an occupied block",
+    "20: extension over an unknown block",
+    "20: registration on a block that is not occupied",
+    "20: entry into a closure",
+    "20: passage obstructed by a holder",
+    "20: passage obstructed by another closure",
+    "20: passage awaiting a clear report",
+    "20: speed limit below the ceiling",
+    "20: ceiling below the speed limit",
+    "20: passage that outlasts a withdrawal",
+    "20: closure of a passage lifted",
+    "20: proposal deleted with its closure",
+    "21: reservation by a move",
+    "21: reservation by a removal",
+    "21: reservation that obstructs another train",
+    "21: reservation withdrawn",
+    "21: reserved block taken by an extension",
+    "21: reserved block taken by a registration",
+    "22: name in a listing",
+    "22: reason in a listing",
+    "22: listing of trains with a second page",
+    "19: listing with a second page",
 ];
 
 /// How often each variant of the interface's enums, and each notable situation, occurred.
@@ -80,9 +104,9 @@ impl Coverage {
             list_variants::<CommandRefusal>("command refusal"),
             list_variants::<RestrictionKind>("imposed"),
             list_variants::<Device>("revoked"),
-            SITUATIONS
-                .map(|name| ((name, 0), format!("rule {name}")))
-                .to_vec(),
+            (SITUATIONS.iter())
+                .map(|&name| ((name, 0), format!("rule {name}")))
+                .collect(),
         ];
         cases
             .into_iter()
@@ -206,7 +230,9 @@ impl Coverage {
             "7: free blocks withheld for lack of a mark",
         );
         self.count_if(
-            granted.iter().any(|held| held.is_on_sight),
+            granted
+                .iter()
+                .any(|held| held.is_on_sight && held.speed_limit_kmh.is_none()),
             "16: on-sight grant",
         );
     }
@@ -229,6 +255,26 @@ impl Coverage {
             CommandReply::KeysRevoked { device } => self.count_variant("revoked", device),
             CommandReply::Restrictions { next_id, .. } => {
                 self.count_if(next_id.is_some(), "13 to 15: listing with a second page")
+            }
+            CommandReply::Reasons { entries, .. } => self.count_if(
+                entries.iter().any(|entry| !entry.reason.is_empty()),
+                "22: reason in a listing",
+            ),
+            CommandReply::Trains {
+                entries,
+                next_train,
+            } => {
+                self.count_if(
+                    entries.iter().any(|entry| !entry.name.is_empty()),
+                    "22: name in a listing",
+                );
+                self.count_if(
+                    next_train.is_some(),
+                    "22: listing of trains with a second page",
+                );
+            }
+            CommandReply::Proposals { next_index, .. } => {
+                self.count_if(next_index.is_some(), "19: listing with a second page")
             }
             _ => {}
         }
