@@ -1,12 +1,14 @@
-//! Dispatcher commands (rules 13 to 19) and queries.
+//! Dispatcher commands (rules 13 to 22): their checks and effects.
 
 use vumara_authority::{
     BlockId, Command, CommandRefusal, CommandReply, Detection, Device, DispatcherId,
-    MAX_PATH_LENGTH, MAX_RESTRICTION_BLOCK_COUNT, PAGE_LENGTH, Proposal, Restriction,
-    RestrictionId, RestrictionKind, RestrictionRecord, RestrictionSummary, TrainId, TrainStatus,
+    MAX_NAME_BYTE_COUNT, MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH, MAX_REASON_BYTE_COUNT,
+    MAX_RESTRICTION_BLOCK_COUNT, Passage, Proposal, Restriction, RestrictionId, RestrictionRecord,
+    TrainId, TrainStatus,
 };
 
 use crate::Tables;
+use crate::names::check_text;
 
 /// What a command that passed its checks needs in order to take effect.
 #[derive(PartialEq)]
@@ -69,6 +71,32 @@ impl Tables {
                 self.check_imposition(sender, id, restriction)?;
                 Ok(Quorum::OneDispatcher)
             }
+            Command::ImposeWithReason {
+                id,
+                ref restriction,
+                ref reason,
+            } => {
+                check_text(reason, MAX_REASON_BYTE_COUNT)?;
+                self.check_imposition(sender, id, restriction)?;
+                Ok(Quorum::OneDispatcher)
+            }
+            Command::PermitPassage {
+                train,
+                ref blocks,
+                speed_kmh,
+                closure,
+                giver,
+            } => {
+                self.check_passage(train, blocks, speed_kmh, closure)?;
+                if let Some(giver) = giver {
+                    self.check_handover(train, blocks, giver)?;
+                }
+                Ok(Quorum::TwoDispatchers)
+            }
+            Command::NameTrain { train, ref name } => {
+                self.check_name(train, name)?;
+                Ok(Quorum::OneDispatcher)
+            }
             Command::Lift { id } => {
                 if self.find_restriction(id)?.owner == sender {
                     Ok(Quorum::OneDispatcher)
@@ -101,7 +129,9 @@ impl Tables {
                 self.check_device(device)?;
                 Ok(Quorum::TwoDispatchers)
             }
-            Command::WithdrawOnSight { train } | Command::ShowTrain { train } => {
+            Command::WithdrawOnSight { train }
+            | Command::ShowTrain { train }
+            | Command::ListPassages { train } => {
                 self.find_train_status(train)?;
                 Ok(Quorum::OneDispatcher)
             }
@@ -109,9 +139,11 @@ impl Tables {
                 self.check_block_list(&[block], 1)?;
                 Ok(Quorum::OneDispatcher)
             }
-            Command::ListRestrictions { .. } | Command::ShowRestriction { .. } => {
-                Ok(Quorum::OneDispatcher)
-            }
+            Command::ListRestrictions { .. }
+            | Command::ListReasons { .. }
+            | Command::ListTrains { .. }
+            | Command::ListProposals { .. }
+            | Command::ShowRestriction { .. } => Ok(Quorum::OneDispatcher),
         }
     }
 
@@ -128,24 +160,46 @@ impl Tables {
                 id,
                 ref restriction,
             } => {
-                let record = RestrictionRecord {
-                    id,
-                    owner: sender,
-                    restriction: restriction.clone(),
-                };
-                let summary = self.summarize_restriction(&record);
-                self.restrictions.insert_record(record);
-                return Ok(CommandReply::Imposed(summary));
+                return Ok(self.impose_restriction(sender, id, restriction, ""));
             }
+            Command::ImposeWithReason {
+                id,
+                ref restriction,
+                ref reason,
+            } => return Ok(self.impose_restriction(sender, id, restriction, reason)),
+            Command::PermitPassage {
+                train,
+                ref blocks,
+                speed_kmh,
+                closure,
+                giver,
+            } => {
+                self.withdraw_passages(train);
+                for &block in blocks {
+                    self.passages.store_passage(Passage {
+                        train,
+                        block,
+                        speed_kmh,
+                        closure,
+                        is_handover: giver.is_some(),
+                    });
+                }
+            }
+            Command::NameTrain { train, ref name } => self.names.set_name(train, name),
             Command::Lift { id } => {
                 self.restrictions.remove_record(id);
-                self.proposals.delete_by_command(command);
+                self.proposals.delete_by_restriction(id);
+                self.passages.clear_closure(id);
             }
             Command::PermitOnSight { train, ref blocks } => self.trains.set_permit(train, blocks),
-            Command::WithdrawOnSight { train } => self.trains.set_permit(train, &[]),
+            Command::WithdrawOnSight { train } => {
+                self.trains.set_permit(train, &[]);
+                self.withdraw_passages(train);
+            }
             Command::BeginRemoval { train } => {
                 let since_counted_ms = self.counted_time_ms;
                 self.trains.set_permit(train, &[]);
+                self.withdraw_passages(train);
                 self.change_status(train, TrainStatus::Removing { since_counted_ms });
             }
             Command::CompleteRemoval { train } => {
@@ -160,6 +214,13 @@ impl Tables {
                 return Ok(CommandReply::KeysRevoked { device });
             }
             Command::ListRestrictions { first_id } => return Ok(self.list_restrictions(first_id)),
+            Command::ListReasons { first_id } => return Ok(self.list_reasons(first_id)),
+            Command::ListTrains { first_train } => return Ok(self.list_trains(first_train)),
+            Command::ListProposals { first_index } => return Ok(self.list_proposals(first_index)),
+            Command::ListPassages { train } => {
+                let entries = self.passages.get_row(train).to_vec();
+                return Ok(CommandReply::Passages { entries });
+            }
             Command::ShowRestriction { id } => {
                 let record = self.find_restriction(id)?;
                 return Ok(CommandReply::Restriction {
@@ -176,6 +237,30 @@ impl Tables {
             Command::ShowBlock { block } => return Ok(self.describe_block(block, timestamp_ms)),
         }
         Ok(CommandReply::Applied)
+    }
+
+    fn impose_restriction(
+        &mut self,
+        owner: DispatcherId,
+        id: RestrictionId,
+        restriction: &Restriction,
+        reason: &str,
+    ) -> CommandReply {
+        let record = RestrictionRecord {
+            id,
+            owner,
+            restriction: restriction.clone(),
+        };
+        let summary = self.summarize_restriction(&record);
+        self.restrictions.insert_record(record);
+        self.restrictions.store_reason(id, reason);
+        CommandReply::Imposed(summary)
+    }
+
+    /// Deletes the passages of `train` on blocks outside its path.
+    fn withdraw_passages(&mut self, train: TrainId) {
+        self.passages
+            .delete_passages(train, |block| !self.trains.is_in_path(train, block));
     }
 
     fn check_imposition(
@@ -226,6 +311,73 @@ impl Tables {
             }
         }
         Ok(())
+    }
+
+    fn check_passage(
+        &self,
+        train: TrainId,
+        blocks: &[BlockId],
+        speed_kmh: u16,
+        closure: Option<RestrictionId>,
+    ) -> Result<(), CommandRefusal> {
+        let status = self.find_train_status(train)?;
+        self.check_block_list(blocks, MAX_PATH_LENGTH)?;
+        if speed_kmh == 0 {
+            return Err(CommandRefusal::ZeroSpeed);
+        }
+        if speed_kmh > MAX_PASSAGE_SPEED_KMH {
+            return Err(CommandRefusal::SpeedTooHigh);
+        }
+        if status != TrainStatus::Active {
+            return Err(CommandRefusal::TrainRemoved);
+        }
+        if let Some(id) = closure {
+            let restriction = self
+                .restrictions
+                .get_record(id)
+                .map(|record| &record.restriction);
+            if !matches!(restriction, Some(Restriction::Closure { .. })) {
+                return Err(CommandRefusal::UnknownClosure);
+            }
+        }
+        Ok(())
+    }
+
+    fn check_handover(
+        &self,
+        train: TrainId,
+        blocks: &[BlockId],
+        giver: TrainId,
+    ) -> Result<(), CommandRefusal> {
+        if giver == train || giver.0 >= self.configuration.train_count {
+            return Err(CommandRefusal::InvalidGiver);
+        }
+        for &block in blocks {
+            if !self.trains.is_in_path(giver, block) {
+                return Err(CommandRefusal::BlockNotHeld { block });
+            }
+        }
+        for &block in blocks {
+            if let Some(receiver) = self
+                .passages
+                .get_receiver(block)
+                .filter(|&receiver| receiver != train)
+            {
+                return Err(CommandRefusal::HandoverPending { block, receiver });
+            }
+        }
+        Ok(())
+    }
+
+    fn check_name(&self, train: TrainId, name: &str) -> Result<(), CommandRefusal> {
+        self.find_train_status(train)?;
+        check_text(name, MAX_NAME_BYTE_COUNT)?;
+        match self.names.find_train(name) {
+            Some(named_train) if named_train != train => {
+                Err(CommandRefusal::NameInUse { train: named_train })
+            }
+            _ => Ok(()),
+        }
     }
 
     fn check_block_list(
@@ -294,58 +446,6 @@ impl Tables {
             Command::ReinstateTrain { train },
         ] {
             self.proposals.delete_by_command(&command);
-        }
-    }
-
-    fn summarize_restriction(&self, record: &RestrictionRecord) -> RestrictionSummary {
-        let mut is_in_force = true;
-        let (kind, block_count) = match record.restriction {
-            Restriction::Closure { ref blocks } => {
-                is_in_force = blocks
-                    .iter()
-                    .all(|&block| self.trains.get_holder(block).is_none());
-                (RestrictionKind::Closure, blocks.len())
-            }
-            Restriction::StopBlocks { ref blocks } => (RestrictionKind::StopBlocks, blocks.len()),
-            Restriction::StopTrain { train } => (RestrictionKind::StopTrain { train }, 0),
-            Restriction::StopAll => (RestrictionKind::StopAll, 0),
-            Restriction::SpeedLimit {
-                ref blocks,
-                speed_kmh,
-            } => (RestrictionKind::SpeedLimit { speed_kmh }, blocks.len()),
-        };
-        RestrictionSummary {
-            id: record.id,
-            owner: record.owner,
-            kind,
-            block_count: block_count as u16,
-            is_in_force,
-        }
-    }
-
-    fn list_restrictions(&self, first_id: RestrictionId) -> CommandReply {
-        let mut entries = Vec::new();
-        let mut next_id = None;
-        for record in self.restrictions.list_records(first_id) {
-            if entries.len() == PAGE_LENGTH {
-                next_id = Some(record.id);
-                break;
-            }
-            entries.push(self.summarize_restriction(record));
-        }
-        CommandReply::Restrictions { entries, next_id }
-    }
-
-    fn describe_block(&self, block: BlockId, timestamp_ms: u64) -> CommandReply {
-        let effect = self.restrictions.get_effect(block);
-        CommandReply::Block {
-            holder: self.trains.get_holder(block),
-            detection: self
-                .blocks
-                .get_detection(block, timestamp_ms.max(self.batch_time_ms)),
-            closure: effect.closure,
-            speed_limit_kmh: effect.speed_limit_kmh,
-            is_stopped: effect.is_stopped,
         }
     }
 }

@@ -5,7 +5,10 @@
 
 mod blocks;
 mod commands;
+mod names;
+mod passages;
 mod proposals;
+mod queries;
 mod requests;
 mod restrictions;
 mod snapshot;
@@ -19,6 +22,8 @@ use vumara_authority::{
 };
 
 use blocks::BlockTable;
+use names::NameTable;
+use passages::PassageTable;
 use proposals::ProposalTable;
 use restrictions::RestrictionTable;
 use trains::TrainTable;
@@ -38,6 +43,8 @@ struct Tables {
     trains: TrainTable,
     restrictions: RestrictionTable,
     proposals: ProposalTable,
+    passages: PassageTable,
+    names: NameTable,
 }
 
 impl Authority for Tables {

@@ -1,6 +1,8 @@
 //! Commands that wait for a second dispatcher (rule 19).
 
-use vumara_authority::{Command, CommandRefusal, Configuration, DispatcherId, Proposal};
+use vumara_authority::{
+    Command, CommandRefusal, Configuration, DispatcherId, Proposal, RestrictionId,
+};
 
 /// One row per dispatcher, of at most `max_proposals_per_dispatcher` proposals in any order.
 /// Expired ones stay until their dispatcher proposes again.
@@ -58,6 +60,17 @@ impl ProposalTable {
     pub fn delete_by_command(&mut self, command: &Command) {
         for row in &mut self.rows {
             row.retain(|proposal| proposal.command != *command);
+        }
+    }
+
+    /// Deletes every dispatcher's proposals of `Lift { id }` and of passages through closure `id`.
+    pub fn delete_by_restriction(&mut self, id: RestrictionId) {
+        for row in &mut self.rows {
+            row.retain(|proposal| match proposal.command {
+                Command::Lift { id: lifted_id } => lifted_id != id,
+                Command::PermitPassage { closure, .. } => closure != Some(id),
+                _ => true,
+            });
         }
     }
 

@@ -1,11 +1,12 @@
-//! Train requests and their replies (rules 4 to 9).
+//! Train requests and their replies (rules 4 to 9), with the effects of passages (rules 20 and 21).
 
 use vumara_authority::{
     AuthorityEnd, BlockId, Detection, HeldBlock, Layout, MAX_PATH_LENGTH, Obstacle, Outcome,
-    Request, RequestRefusal, SegmentId, TrainId, TrainReply, TrainStatus,
+    Passage, Request, RequestRefusal, SegmentId, TrainId, TrainReply, TrainStatus,
 };
 
 use crate::Tables;
+use crate::passages::find_passage;
 use crate::trains::PathBuffer;
 
 impl Tables {
@@ -43,17 +44,20 @@ impl Tables {
             return Err(RequestRefusal::EmptyPath);
         }
         for block in validate_path(&self.configuration.layout, path)? {
-            if let Some(holder) = self.trains.get_holder(block) {
+            let passage = self.passages.get_passage(train, block);
+            if let Some(holder) = self.find_holder(block).filter(|&holder| holder != train) {
                 return Err(RequestRefusal::BlockHeld { block, holder });
             }
-            if let Some(id) = self.restrictions.get_effect(block).closure {
+            if let Some(id) = self.restrictions.find_closure(block, passage) {
                 return Err(RequestRefusal::BlockClosed { block, id });
             }
-            if self.blocks.get_detection(block, judged_at_ms) != Detection::Occupied {
+            if passage.is_none()
+                && self.blocks.get_detection(block, judged_at_ms) != Detection::Occupied
+            {
                 return Err(RequestRefusal::BlockNotOccupied { block });
             }
         }
-        self.trains.link_path(train, path);
+        self.replace_path(train, &[], path);
         Ok(AuthorityEnd::PathEnd)
     }
 
@@ -79,10 +83,12 @@ impl Tables {
         }
 
         // The train holds no block of the extension, so its releases cannot change an obstacle.
+        let passages = self.passages.get_row(train);
         let mut granted_count = retained_count;
         let mut end = AuthorityEnd::PathEnd;
         for (index, &block) in blocks.iter().enumerate().skip(retained_count) {
-            if let Some(obstacle) = self.find_obstacle(train, block, judged_at_ms) {
+            let passage = find_passage(passages, block);
+            if let Some(obstacle) = self.find_obstacle(train, block, passage, judged_at_ms) {
                 end = AuthorityEnd::Obstructed { block, obstacle };
                 break;
             }
@@ -105,7 +111,7 @@ impl Tables {
     ) -> Result<usize, RequestRefusal> {
         let mut retained_count = 0;
         for (index, &block) in blocks.iter().enumerate() {
-            if self.trains.get_holder(block) == Some(train) {
+            if self.trains.is_in_path(train, block) {
                 if index != retained_count {
                     return Err(RequestRefusal::HeldBlockAfterGap { index: index as u8 });
                 }
@@ -117,14 +123,29 @@ impl Tables {
         Ok(retained_count)
     }
 
-    fn find_obstacle(&self, train: TrainId, block: BlockId, judged_at_ms: u64) -> Option<Obstacle> {
-        if let Some(holder) = self.trains.get_holder(block) {
+    /// Returns the train that holds `block`, or else the train for which it is reserved.
+    pub(crate) fn find_holder(&self, block: BlockId) -> Option<TrainId> {
+        self.trains
+            .get_holder(block)
+            .or_else(|| self.passages.get_receiver(block))
+    }
+
+    /// `passage` is the passage of `train` on `block`.
+    fn find_obstacle(
+        &self,
+        train: TrainId,
+        block: BlockId,
+        passage: Option<&Passage>,
+        judged_at_ms: u64,
+    ) -> Option<Obstacle> {
+        if let Some(holder) = self.find_holder(block).filter(|&holder| holder != train) {
             return Some(Obstacle::Held { holder });
         }
-        if let Some(id) = self.restrictions.get_effect(block).closure {
+        if let Some(id) = self.restrictions.find_closure(block, passage) {
             return Some(Obstacle::Closed { id });
         }
         match self.blocks.get_detection(block, judged_at_ms) {
+            Detection::Occupied | Detection::Unknown if passage.is_some() => None,
             Detection::Occupied => Some(Obstacle::Occupied),
             Detection::Unknown if self.trains.is_in_permit(train, block) => None,
             Detection::Unknown => Some(Obstacle::Unknown),
@@ -144,13 +165,18 @@ impl Tables {
             if self.trains.get_holder(block).is_none() {
                 self.blocks.store_release(block, self.batch_time_ms);
                 self.trains.remove_from_permit(train, block);
+                self.passages
+                    .delete_passages(train, |passage_block| passage_block == block);
             }
         }
+        self.passages
+            .complete_handovers(train, |block| self.trains.is_in_path(train, block));
     }
 
-    /// Releases every block of `train` and empties its permit.
+    /// Releases every block of `train`, empties its permit and deletes its passages.
     pub(crate) fn deregister_train(&mut self, train: TrainId) {
         self.trains.set_permit(train, &[]);
+        self.passages.delete_passages(train, |_| true);
         let held_path = self.trains.read_path(train);
         self.replace_path(train, &held_path, &[]);
     }
@@ -162,19 +188,26 @@ impl Tables {
         outcome: Outcome,
     ) -> TrainReply {
         let path = self.trains.read_path(train);
+        let passages = self.passages.get_row(train);
         let mut authority = Vec::with_capacity(path.len());
         for &segment in &path {
             let block = self.configuration.layout.segment_block(segment);
             let detection = self.blocks.get_detection(block, judged_at_ms);
             let effect = self.restrictions.get_effect(block);
-            authority.push(HeldBlock {
+            let mut held_block = HeldBlock {
                 segment,
                 detection,
                 speed_limit_kmh: effect.speed_limit_kmh,
                 is_stopped: effect.is_stopped,
                 is_on_sight: detection == Detection::Unknown
                     && self.trains.is_in_permit(train, block),
-            });
+            };
+            if let Some(passage) = find_passage(passages, block) {
+                let limit_kmh = effect.speed_limit_kmh.unwrap_or(u16::MAX);
+                held_block.speed_limit_kmh = Some(limit_kmh.min(passage.speed_kmh));
+                held_block.is_on_sight = true;
+            }
+            authority.push(held_block);
         }
         TrainReply {
             outcome,

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use vumara_authority::{
-    BlockId, Configuration, DispatcherId, Restriction, RestrictionId, RestrictionRecord, TrainId,
+    BlockId, Configuration, DispatcherId, Passage, ReasonRecord, Restriction, RestrictionId,
+    RestrictionRecord, TrainId,
 };
 
 const PAGE_BLOCK_COUNT: usize = 256;
@@ -35,6 +36,8 @@ struct Page {
 #[derive(Clone)]
 pub(crate) struct RestrictionTable {
     records: BTreeMap<RestrictionId, Arc<RestrictionRecord>>,
+    /// The reasons that are not empty.
+    reasons: BTreeMap<RestrictionId, Arc<str>>,
     /// Indexed by dispatcher.
     owned_counts: Vec<u32>,
     pages: Vec<Arc<Page>>,
@@ -43,7 +46,11 @@ pub(crate) struct RestrictionTable {
 }
 
 impl RestrictionTable {
-    pub fn from_records(configuration: &Configuration, records: &[RestrictionRecord]) -> Self {
+    pub fn from_records(
+        configuration: &Configuration,
+        records: &[RestrictionRecord],
+        reasons: &[ReasonRecord],
+    ) -> Self {
         let empty_page = Arc::new(Page {
             effects: [BlockEffect::default(); PAGE_BLOCK_COUNT],
             closures: BTreeSet::new(),
@@ -53,6 +60,7 @@ impl RestrictionTable {
         let page_count = (configuration.layout.block_count() as usize).div_ceil(PAGE_BLOCK_COUNT);
         let mut table = Self {
             records: BTreeMap::new(),
+            reasons: BTreeMap::new(),
             owned_counts: vec![0; configuration.dispatcher_count as usize],
             pages: vec![empty_page; page_count],
             train_stops: BTreeSet::new(),
@@ -61,11 +69,25 @@ impl RestrictionTable {
         for record in records {
             table.insert_record(record.clone());
         }
+        for record in reasons {
+            table.store_reason(record.id, &record.reason);
+        }
         table
     }
 
     pub fn get_effect(&self, block: BlockId) -> BlockEffect {
         self.pages[block.index() / PAGE_BLOCK_COUNT].effects[block.index() % PAGE_BLOCK_COUNT]
+    }
+
+    /// Returns the lowest closure that covers `block`, other than the `closure` of `passage`.
+    pub fn find_closure(&self, block: BlockId, passage: Option<&Passage>) -> Option<RestrictionId> {
+        let lowest_id = self.get_effect(block).closure?;
+        if passage.is_none_or(|passage| passage.closure != Some(lowest_id)) {
+            return Some(lowest_id);
+        }
+        let next_id = RestrictionId(lowest_id.0.checked_add(1)?);
+        let page = &self.pages[block.index() / PAGE_BLOCK_COUNT];
+        find_lowest_value(&page.closures, block, next_id)
     }
 
     /// Returns the lowest identifier among the stops of `train` and of all trains.
@@ -98,7 +120,30 @@ impl RestrictionTable {
         self.records.insert(record.id, Arc::new(record));
     }
 
+    pub fn get_reason(&self, id: RestrictionId) -> &str {
+        self.reasons.get(&id).map_or("", |reason| reason)
+    }
+
+    /// Stores the `reason` of restriction `id`, which has none yet.
+    pub fn store_reason(&mut self, id: RestrictionId, reason: &str) {
+        if !reason.is_empty() {
+            self.reasons.insert(id, reason.into());
+        }
+    }
+
+    pub fn export_reasons(&self) -> Vec<ReasonRecord> {
+        let mut records = Vec::with_capacity(self.reasons.len());
+        for (&id, reason) in &self.reasons {
+            records.push(ReasonRecord {
+                id,
+                reason: reason.to_string(),
+            });
+        }
+        records
+    }
+
     pub fn remove_record(&mut self, id: RestrictionId) {
+        self.reasons.remove(&id);
         if let Some(record) = self.records.remove(&id) {
             self.owned_counts[record.owner.0 as usize] -= 1;
             self.update_indexes(&record, false);
@@ -157,7 +202,7 @@ fn set_membership<T: Ord>(set: &mut BTreeSet<T>, entry: T, is_present: bool) {
     }
 }
 
-/// Returns the lowest value that is paired with `key`. `minimum` is the lowest value of its type.
+/// Returns the lowest value that is paired with `key`. Values below `minimum` are skipped.
 fn find_lowest_value<K: Ord + Copy, V: Ord + Copy>(
     set: &BTreeSet<(K, V)>,
     key: K,

@@ -1,8 +1,10 @@
 //! Conversion between the tables and the canonical snapshot.
 
-use vumara_authority::{Configuration, RestrictionId, SNAPSHOT_VERSION, Snapshot, TrainId};
+use vumara_authority::{Configuration, RestrictionId, Snapshot, TrainId};
 
-use crate::{BlockTable, ProposalTable, RestrictionTable, Tables, TrainTable};
+use crate::{
+    BlockTable, NameTable, PassageTable, ProposalTable, RestrictionTable, Tables, TrainTable,
+};
 
 impl Tables {
     pub(crate) fn from_snapshot(configuration: &Configuration, snapshot: &Snapshot) -> Self {
@@ -20,8 +22,14 @@ impl Tables {
             counted_time_ms: snapshot.counted_time_ms,
             blocks,
             trains: TrainTable::from_records(&configuration.layout, &snapshot.trains),
-            restrictions: RestrictionTable::from_records(configuration, &snapshot.restrictions),
+            restrictions: RestrictionTable::from_records(
+                configuration,
+                &snapshot.restrictions,
+                &snapshot.reasons,
+            ),
             proposals: ProposalTable::from_records(configuration, &snapshot.proposals),
+            passages: PassageTable::from_records(&snapshot.passages),
+            names: NameTable::from_records(configuration.train_count, &snapshot.names),
         }
     }
 
@@ -32,7 +40,6 @@ impl Tables {
         }
         let restrictions = self.restrictions.list_records(RestrictionId(0));
         Snapshot {
-            version: SNAPSHOT_VERSION,
             batch_time_ms: self.batch_time_ms,
             counted_time_ms: self.counted_time_ms,
             blocks: self.blocks.export_records(self.batch_time_ms),
@@ -40,6 +47,9 @@ impl Tables {
             trains,
             restrictions: restrictions.cloned().collect(),
             proposals: self.proposals.export_records(self.batch_time_ms),
+            passages: self.passages.export_records(),
+            names: self.names.export_records(),
+            reasons: self.restrictions.export_reasons(),
         }
     }
 }

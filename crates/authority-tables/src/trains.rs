@@ -87,9 +87,14 @@ impl TrainTable {
         self.get_row(train).rear_segment != NO_SEGMENT
     }
 
+    /// Returns the train that has `block` in its path. Reservations are in the passage table.
     pub fn get_holder(&self, block: BlockId) -> Option<TrainId> {
         let holder = self.holders[block.index()].holder;
         (holder != NO_TRAIN).then_some(holder)
+    }
+
+    pub fn is_in_path(&self, train: TrainId, block: BlockId) -> bool {
+        self.get_holder(block) == Some(train)
     }
 
     /// Returns the held segments from the rear forward.

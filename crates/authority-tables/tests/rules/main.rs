@@ -2,6 +2,8 @@
 
 mod dispatchers;
 mod fixture;
+mod names;
+mod passages;
 mod restrictions;
 mod sensors;
 mod trains;
