@@ -1,15 +1,18 @@
-//! Computes the transition of a dispatcher's command (rules 13 to 19 and the queries).
+//! Computes the transition of a dispatcher's command (rules 13 to 22 and the queries).
 
 use vumara_authority::{
-    BlockId, Command, CommandRefusal, CommandReply, Device, DispatcherId, MAX_PATH_LENGTH,
-    MAX_RESTRICTION_BLOCK_COUNT, Proposal, Restriction, RestrictionId, RestrictionRecord, TrainId,
-    TrainStatus,
+    BlockId, Command, CommandRefusal, CommandReply, Device, DispatcherId, MAX_NAME_BYTE_COUNT,
+    MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH, MAX_REASON_BYTE_COUNT, MAX_RESTRICTION_BLOCK_COUNT,
+    Passage, Proposal, Restriction, RestrictionId, RestrictionRecord, TrainId, TrainStatus,
 };
 
-use crate::replies::{describe_block, list_restrictions, summarize_restriction};
+use crate::replies::{
+    describe_block, list_proposals, list_reasons, list_restrictions, list_trains,
+    summarize_restriction,
+};
 use crate::sensors::Reading;
 use crate::state::{Change, State};
-use crate::trains::Train;
+use crate::trains::{Train, list_blocks};
 
 /// The changes to commit, and the reply to send afterwards.
 pub struct Transition {
@@ -62,12 +65,19 @@ fn needs_two_dispatchers(state: &State, sender: DispatcherId, command: &Command)
             find_restriction(state, *id).is_ok_and(|record| record.owner != sender)
         }
         Command::PermitOnSight { .. }
+        | Command::PermitPassage { .. }
         | Command::BeginRemoval { .. }
         | Command::CompleteRemoval { .. }
         | Command::ReinstateTrain { .. }
         | Command::RevokeKeys { .. } => true,
         Command::Impose { .. }
         | Command::WithdrawOnSight { .. }
+        | Command::ImposeWithReason { .. }
+        | Command::NameTrain { .. }
+        | Command::ListReasons { .. }
+        | Command::ListTrains { .. }
+        | Command::ListPassages { .. }
+        | Command::ListProposals { .. }
         | Command::ListRestrictions { .. }
         | Command::ShowRestriction { .. }
         | Command::ShowTrain { .. }
@@ -108,18 +118,26 @@ fn plan_effect(state: &State, sender: DispatcherId, timestamp_ms: u64, command: 
         Command::Impose {
             id,
             ref restriction,
-        } => plan_imposition(state, sender, id, restriction),
-        Command::Lift { id } => {
-            find_restriction(state, id)?;
-            plan_changes(vec![
-                Change::RemoveRestriction(id),
-                Change::DeleteProposalsByCommand(Command::Lift { id }),
-            ])
-        }
+        } => plan_imposition(state, sender, id, restriction, ""),
+        Command::ImposeWithReason {
+            id,
+            ref restriction,
+            ref reason,
+        } => plan_imposition(state, sender, id, restriction, reason),
+        Command::Lift { id } => plan_lift(state, id),
+        Command::PermitPassage {
+            train,
+            ref blocks,
+            speed_kmh,
+            closure,
+            giver,
+        } => plan_passage(state, train, blocks, speed_kmh, closure, giver),
+        Command::NameTrain { train, ref name } => plan_name_change(state, train, name),
         Command::PermitOnSight { train, ref blocks } => plan_permit(state, train, blocks),
         Command::WithdrawOnSight { train } => {
             let mut record = find_train(state, train)?.clone();
             record.permit.clear();
+            record.withdraw_passages(&state.configuration.layout);
             plan_changes(vec![Change::ReplaceTrain(train, record)])
         }
         Command::BeginRemoval { train } => plan_status_change(state, train, begin_removal),
@@ -127,6 +145,12 @@ fn plan_effect(state: &State, sender: DispatcherId, timestamp_ms: u64, command: 
         Command::ReinstateTrain { train } => plan_status_change(state, train, reinstate_train),
         Command::RevokeKeys { device } => plan_revocation(state, device),
         Command::ListRestrictions { first_id } => plan_reply(list_restrictions(state, first_id)),
+        Command::ListReasons { first_id } => plan_reply(list_reasons(state, first_id)),
+        Command::ListTrains { first_train } => plan_reply(list_trains(state, first_train)),
+        Command::ListPassages { train } => plan_reply(CommandReply::Passages {
+            entries: find_train(state, train)?.passages.clone(),
+        }),
+        Command::ListProposals { first_index } => plan_reply(list_proposals(state, first_index)),
         Command::ShowRestriction { id } => {
             let record = find_restriction(state, id)?;
             plan_reply(CommandReply::Restriction {
@@ -188,12 +212,34 @@ fn validate_blocks(
     }
 }
 
+fn validate_text(text: &str, max_byte_count: usize) -> Result<(), CommandRefusal> {
+    let is_unprintable = |character| matches!(character, '\u{0}'..='\u{1F}' | '\u{7F}'..='\u{9F}' | '\u{61C}' | '\u{200E}' | '\u{200F}' | '\u{2028}'..='\u{202E}' | '\u{2066}'..='\u{2069}');
+    if text.len() > max_byte_count {
+        Err(CommandRefusal::TextTooLong)
+    } else if text.chars().any(is_unprintable) {
+        Err(CommandRefusal::UnprintableText)
+    } else {
+        Ok(())
+    }
+}
+
+fn plan_name_change(state: &State, train: TrainId, name: &str) -> Plan {
+    find_train(state, train)?;
+    validate_text(name, MAX_NAME_BYTE_COUNT)?;
+    match state.names.find_train(name) {
+        Some(other) if other != train => Err(CommandRefusal::NameInUse { train: other }),
+        _ => plan_changes(vec![Change::ReplaceName(train, name.to_owned())]),
+    }
+}
+
 fn plan_imposition(
     state: &State,
     owner: DispatcherId,
     id: RestrictionId,
     restriction: &Restriction,
+    reason: &str,
 ) -> Plan {
+    validate_text(reason, MAX_REASON_BYTE_COUNT)?;
     match restriction {
         Restriction::Closure { blocks }
         | Restriction::StopBlocks { blocks }
@@ -225,8 +271,97 @@ fn plan_imposition(
     };
     Ok(Transition {
         reply: CommandReply::Imposed(summarize_restriction(state, &record)),
-        changes: vec![Change::InsertRestriction(record)],
+        changes: vec![Change::InsertRestriction(record, reason.to_owned())],
     })
+}
+
+fn plan_lift(state: &State, id: RestrictionId) -> Plan {
+    find_restriction(state, id)?;
+    let mut changes = vec![
+        Change::RemoveRestriction(id),
+        Change::DeleteProposalsByCommand(Command::Lift { id }),
+        Change::DeleteProposalsByClosure(id),
+    ];
+    for train in state.trains.iter_exempt_trains(id) {
+        let mut record = state.trains.get_record(train).clone();
+        for passage in &mut record.passages {
+            passage.closure.take_if(|closure| *closure == id);
+        }
+        changes.push(Change::ReplaceTrain(train, record));
+    }
+    plan_changes(changes)
+}
+
+fn plan_passage(
+    state: &State,
+    train: TrainId,
+    blocks: &[BlockId],
+    speed_kmh: u16,
+    closure: Option<RestrictionId>,
+    giver: Option<TrainId>,
+) -> Plan {
+    let before = find_train(state, train)?;
+    validate_blocks(state, blocks, MAX_PATH_LENGTH)?;
+    if speed_kmh == 0 {
+        return Err(CommandRefusal::ZeroSpeed);
+    }
+    if speed_kmh > MAX_PASSAGE_SPEED_KMH {
+        return Err(CommandRefusal::SpeedTooHigh);
+    }
+    if !before.is_active() {
+        return Err(CommandRefusal::TrainRemoved);
+    }
+    let is_closure = |id| {
+        find_restriction(state, id)
+            .is_ok_and(|record| matches!(record.restriction, Restriction::Closure { .. }))
+    };
+    if !closure.is_none_or(is_closure) {
+        return Err(CommandRefusal::UnknownClosure);
+    }
+    if let Some(giver) = giver {
+        validate_handover(state, giver, train, blocks)?;
+    }
+    let mut after = before.clone();
+    after.withdraw_passages(&state.configuration.layout);
+    after
+        .passages
+        .retain(|passage| !blocks.contains(&passage.block));
+    after.passages.extend(blocks.iter().map(|&block| Passage {
+        train,
+        block,
+        speed_kmh,
+        closure,
+        is_handover: giver.is_some(),
+    }));
+    after.passages.sort_by_key(|passage| passage.block);
+    plan_changes(vec![Change::ReplaceTrain(train, after)])
+}
+
+/// Runs checks 7 to 9 of `PermitPassage`.
+fn validate_handover(
+    state: &State,
+    giver: TrainId,
+    train: TrainId,
+    blocks: &[BlockId],
+) -> Result<(), CommandRefusal> {
+    let record = match find_train(state, giver) {
+        Ok(record) if giver != train => record,
+        _ => return Err(CommandRefusal::InvalidGiver),
+    };
+    let held_blocks = list_blocks(&state.configuration.layout, &record.path);
+    if let Some(&block) = blocks.iter().find(|block| !held_blocks.contains(block)) {
+        return Err(CommandRefusal::BlockNotHeld { block });
+    }
+    for &block in blocks {
+        if let Some(receiver) = state
+            .trains
+            .find_receiver(block)
+            .filter(|&other| other != train)
+        {
+            return Err(CommandRefusal::HandoverPending { block, receiver });
+        }
+    }
+    Ok(())
 }
 
 fn plan_permit(state: &State, train: TrainId, blocks: &[BlockId]) -> Plan {
@@ -269,13 +404,15 @@ fn begin_removal(state: &State, before: &Train) -> Result<Train, CommandRefusal>
     if !before.is_active() {
         return Err(CommandRefusal::TrainRemoved);
     }
-    Ok(Train {
+    let mut after = Train {
         status: TrainStatus::Removing {
             since_counted_ms: state.counted_time_ms,
         },
-        path: before.path.clone(),
         permit: Vec::new(),
-    })
+        ..before.clone()
+    };
+    after.withdraw_passages(&state.configuration.layout);
+    Ok(after)
 }
 
 fn complete_removal(state: &State, before: &Train) -> Result<Train, CommandRefusal> {

@@ -5,7 +5,9 @@
 //! `state` commits it. A refusal has no transition, so it cannot change anything.
 
 mod commands;
+mod names;
 mod paged_vec;
+mod passages;
 mod proposals;
 mod replies;
 mod requests;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use vumara_authority::{Command, DispatcherId, Proposal};
+use vumara_authority::{Command, DispatcherId, Proposal, RestrictionId};
 
 #[derive(Clone)]
 pub struct ProposalStore {
@@ -23,17 +23,30 @@ impl ProposalStore {
     }
 
     pub fn export(&self, time_ms: u64) -> Vec<Proposal> {
-        let export_dispatcher = |dispatcher| {
+        self.export_range(time_ms, 0, usize::MAX)
+    }
+
+    /// Returns at most `max_count` live proposals in snapshot order, from `first_index` on.
+    pub fn export_range(
+        &self,
+        time_ms: u64,
+        first_index: usize,
+        max_count: usize,
+    ) -> Vec<Proposal> {
+        let iter_dispatcher = |dispatcher| {
             self.iter_live(dispatcher, time_ms)
-                .map(move |(command, &expires_at_ms)| Proposal {
-                    dispatcher,
-                    command: command.clone(),
-                    expires_at_ms,
-                })
+                .map(move |entry| (dispatcher, entry))
         };
         (0..self.expiry_times_ms.len() as u32)
             .map(DispatcherId)
-            .flat_map(export_dispatcher)
+            .flat_map(iter_dispatcher)
+            .skip(first_index)
+            .take(max_count)
+            .map(|(dispatcher, (command, &expires_at_ms))| Proposal {
+                dispatcher,
+                command: command.clone(),
+                expires_at_ms,
+            })
             .collect()
     }
 
@@ -72,6 +85,15 @@ impl ProposalStore {
     pub fn delete_by_command(&mut self, command: &Command) {
         for proposals in &mut self.expiry_times_ms {
             proposals.remove(command);
+        }
+    }
+
+    /// Deletes every proposal of `PermitPassage` whose `closure` is `id`.
+    pub fn delete_by_closure(&mut self, id: RestrictionId) {
+        for proposals in &mut self.expiry_times_ms {
+            proposals.retain(|command, _| {
+                !matches!(command, Command::PermitPassage { closure, .. } if *closure == Some(id))
+            });
         }
     }
 

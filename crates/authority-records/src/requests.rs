@@ -1,4 +1,4 @@
-//! Computes a train's next record from its request (rules 4 to 8).
+//! Computes a train's next record from its request (rules 4 to 8, 20 and 21).
 
 use smallvec::SmallVec;
 use vumara_authority::{
@@ -25,11 +25,11 @@ pub fn plan_request(state: &State, train: TrainId, judged_at_ms: u64, request: &
     match (request, record.is_registered(), path.is_empty()) {
         (Request::Register { .. }, true, _) => Err(RequestRefusal::AlreadyRegistered),
         (Request::Register { .. }, false, true) => Err(RequestRefusal::EmptyPath),
-        (Request::Register { .. }, false, false) => plan_registration(state, path),
+        (Request::Register { .. }, false, false) => plan_registration(state, train, record, path),
         (Request::Move { .. }, false, _) => Err(RequestRefusal::NotRegistered),
         (Request::Move { .. }, true, true) => Ok((Train::default(), AuthorityEnd::PathEnd)),
         (Request::Move { marks, .. }, true, false) => {
-            plan_move(state, record, judged_at_ms, path, *marks)
+            plan_move(state, train, record, judged_at_ms, path, *marks)
         }
     }
 }
@@ -59,28 +59,32 @@ fn validate_path(
     Ok(blocks)
 }
 
-fn plan_registration(state: &State, path: &[SegmentId]) -> Plan {
-    for block in validate_path(&state.configuration.layout, path)? {
-        if let Some(holder) = state.trains.get_holder(block) {
+fn plan_registration(state: &State, train: TrainId, before: &Train, path: &[SegmentId]) -> Plan {
+    let layout = &*state.configuration.layout;
+    for block in validate_path(layout, path)? {
+        if let Some(holder) = find_other_holder(state, train, block) {
             return Err(RequestRefusal::BlockHeld { block, holder });
         }
-        if let Some(id) = state.restrictions.find_closure(block) {
+        let passage = before.find_passage(block);
+        let exemption = passage.and_then(|passage| passage.closure);
+        if let Some(id) = state.restrictions.find_closure(block, exemption) {
             return Err(RequestRefusal::BlockClosed { block, id });
         }
         // `Occupied` does not depend on the time at which the request is judged.
-        if state.sensors.read_block(block, state.time_ms) != Reading::Occupied {
+        if passage.is_none() && state.sensors.read_block(block, state.time_ms) != Reading::Occupied
+        {
             return Err(RequestRefusal::BlockNotOccupied { block });
         }
     }
-    let record = Train {
-        path: SmallVec::from_slice(path),
-        ..Train::default()
-    };
-    Ok((record, AuthorityEnd::PathEnd))
+    Ok((
+        build_next_record(layout, before, path),
+        AuthorityEnd::PathEnd,
+    ))
 }
 
 fn plan_move(
     state: &State,
+    train: TrainId,
     before: &Train,
     judged_at_ms: u64,
     path: &[SegmentId],
@@ -93,7 +97,7 @@ fn plan_move(
     let mut granted_count = retained_count;
     let mut obstruction = None;
     for (index, &block) in blocks.iter().enumerate().skip(retained_count) {
-        if let Some(obstacle) = find_obstacle(state, before, block, judged_at_ms) {
+        if let Some(obstacle) = find_obstacle(state, train, before, block, judged_at_ms) {
             obstruction = Some(AuthorityEnd::Obstructed { block, obstacle });
             break;
         }
@@ -107,17 +111,34 @@ fn plan_move(
         AuthorityEnd::Unmarked
     });
 
+    Ok((
+        build_next_record(layout, before, &path[..granted_count]),
+        end,
+    ))
+}
+
+/// Returns the record of a train whose path becomes `path`.
+#[inline]
+fn build_next_record(layout: &Layout, before: &Train, path: &[SegmentId]) -> Train {
     let mut after = Train {
         status: before.status,
-        path: SmallVec::from_slice(&path[..granted_count]),
-        permit: before.permit.clone(),
+        path: SmallVec::from_slice(path),
+        ..Train::default()
     };
-    if !after.permit.is_empty() {
-        for released in subtract_paths(layout, &before.path, &after.path) {
-            after.permit.retain(|&block| block != released);
-        }
+    if before.permit.is_empty() && before.passages.is_empty() {
+        return after;
     }
-    Ok((after, end))
+    after.permit.clone_from(&before.permit);
+    after.passages.clone_from(&before.passages);
+    for released in subtract_paths(layout, &before.path, path) {
+        after.permit.retain(|&block| block != released);
+        after.passages.retain(|passage| passage.block != released);
+    }
+    let held_blocks = list_blocks(layout, path);
+    for passage in &mut after.passages {
+        passage.is_handover &= !held_blocks.contains(&passage.block);
+    }
+    after
 }
 
 /// Returns `k` of rule 6. It reads the train's own record, not the holder index.
@@ -145,19 +166,30 @@ fn count_retained(
     }
 }
 
+fn find_other_holder(state: &State, train: TrainId, block: BlockId) -> Option<TrainId> {
+    state
+        .trains
+        .get_holder(block)
+        .filter(|&holder| holder != train)
+}
+
 fn find_obstacle(
     state: &State,
+    train: TrainId,
     record: &Train,
     block: BlockId,
     judged_at_ms: u64,
 ) -> Option<Obstacle> {
-    if let Some(holder) = state.trains.get_holder(block) {
+    if let Some(holder) = find_other_holder(state, train, block) {
         return Some(Obstacle::Held { holder });
     }
-    if let Some(id) = state.restrictions.find_closure(block) {
+    let passage = record.find_passage(block);
+    let exemption = passage.and_then(|passage| passage.closure);
+    if let Some(id) = state.restrictions.find_closure(block, exemption) {
         return Some(Obstacle::Closed { id });
     }
     match state.sensors.read_block(block, judged_at_ms) {
+        Reading::Occupied | Reading::Unknown if passage.is_some() => None,
         Reading::Occupied => Some(Obstacle::Occupied),
         Reading::Unknown => (!record.has_permit(block)).then_some(Obstacle::Unknown),
         Reading::Clear { date_ms } => {

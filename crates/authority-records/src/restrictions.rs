@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use vumara_authority::{
-    BlockId, Configuration, DispatcherId, Restriction, RestrictionId, RestrictionKind,
-    RestrictionRecord, TrainId,
+    BlockId, Configuration, DispatcherId, ReasonRecord, Restriction, RestrictionId,
+    RestrictionKind, RestrictionRecord, Snapshot, TrainId,
 };
 
 /// The number of consecutive blocks that share a copy-on-write index shard.
@@ -23,9 +23,14 @@ enum Effect {
 
 type Shard = BTreeSet<(BlockId, Effect, RestrictionId)>;
 
+struct Entry {
+    record: RestrictionRecord,
+    reason: String,
+}
+
 #[derive(Clone)]
 pub struct RestrictionStore {
-    records: BTreeMap<RestrictionId, Arc<RestrictionRecord>>,
+    entries: BTreeMap<RestrictionId, Arc<Entry>>,
     block_index: Vec<Arc<Shard>>,
     /// Stop orders by train. `None` addresses all trains.
     stop_index: BTreeSet<(Option<TrainId>, RestrictionId)>,
@@ -33,27 +38,46 @@ pub struct RestrictionStore {
 }
 
 impl RestrictionStore {
-    pub fn import(configuration: &Configuration, records: &[RestrictionRecord]) -> Self {
+    pub fn import(configuration: &Configuration, snapshot: &Snapshot) -> Self {
         let shard_count = (configuration.layout.block_count() as usize).div_ceil(SHARD_LENGTH);
         let empty_shard = Arc::new(Shard::new());
         let mut store = Self {
-            records: BTreeMap::new(),
+            entries: BTreeMap::new(),
             block_index: vec![empty_shard; shard_count],
             stop_index: BTreeSet::new(),
             owned_counts: vec![0; configuration.dispatcher_count as usize],
         };
-        for record in records {
-            store.insert_record(record.clone());
+        let mut reasons = snapshot.reasons.iter().peekable();
+        for record in &snapshot.restrictions {
+            let reason = reasons.next_if(|reason| reason.id == record.id);
+            let reason = reason.map_or_else(String::new, |reason| reason.reason.clone());
+            store.insert_record(record.clone(), reason);
         }
         store
     }
 
-    pub fn export(&self) -> Vec<RestrictionRecord> {
+    pub fn export_records(&self) -> Vec<RestrictionRecord> {
         self.iter_records(MIN_ID).cloned().collect()
     }
 
+    pub fn export_reasons(&self) -> Vec<ReasonRecord> {
+        self.entries
+            .iter()
+            .filter(|(_, entry)| !entry.reason.is_empty())
+            .map(|(&id, entry)| ReasonRecord {
+                id,
+                reason: entry.reason.clone(),
+            })
+            .collect()
+    }
+
+    /// Returns the reason of the restriction `id`, which must exist.
+    pub fn get_reason(&self, id: RestrictionId) -> &str {
+        &self.entries[&id].reason
+    }
+
     pub fn find_record(&self, id: RestrictionId) -> Option<&RestrictionRecord> {
-        self.records.get(&id).map(Arc::as_ref)
+        self.entries.get(&id).map(|entry| &entry.record)
     }
 
     /// Returns the records from `first_id` on, by ascending identifier.
@@ -61,32 +85,41 @@ impl RestrictionStore {
         &self,
         first_id: RestrictionId,
     ) -> impl Iterator<Item = &RestrictionRecord> {
-        self.records.range(first_id..).map(|(_, record)| &**record)
+        self.entries
+            .range(first_id..)
+            .map(|(_, entry)| &entry.record)
     }
 
     pub fn count_owned(&self, owner: DispatcherId) -> u32 {
         self.owned_counts[owner.0 as usize]
     }
 
-    /// Returns the lowest identifier among the closures of `block`.
-    pub fn find_closure(&self, block: BlockId) -> Option<RestrictionId> {
-        match self.find_first_effect(block, Effect::Closure)? {
-            (Effect::Closure, id) => Some(id),
-            _ => None,
-        }
+    /// Returns the lowest identifier among the closures of `block` other than `exemption`.
+    pub fn find_closure(
+        &self,
+        block: BlockId,
+        exemption: Option<RestrictionId>,
+    ) -> Option<RestrictionId> {
+        self.block_index[block.index() / SHARD_LENGTH]
+            .range((block, Effect::Closure, MIN_ID)..)
+            .take_while(|&&(found_block, effect, _)| {
+                (found_block, effect) == (block, Effect::Closure)
+            })
+            .map(|&(_, _, id)| id)
+            .find(|&id| Some(id) != exemption)
     }
 
     pub fn is_stopped(&self, block: BlockId) -> bool {
         matches!(
             self.find_first_effect(block, Effect::Stop),
-            Some((Effect::Stop, _))
+            Some(Effect::Stop)
         )
     }
 
     /// Returns the lowest speed limit of `block`.
     pub fn find_speed_limit(&self, block: BlockId) -> Option<u16> {
         match self.find_first_effect(block, Effect::SpeedLimit(0))? {
-            (Effect::SpeedLimit(speed_kmh), _) => Some(speed_kmh),
+            Effect::SpeedLimit(speed_kmh) => Some(speed_kmh),
             _ => None,
         }
     }
@@ -104,28 +137,25 @@ impl RestrictionStore {
             .min()
     }
 
-    /// Returns the first index entry of `block` whose effect is at least `minimum`.
-    fn find_first_effect(
-        &self,
-        block: BlockId,
-        minimum: Effect,
-    ) -> Option<(Effect, RestrictionId)> {
+    /// Returns the lowest effect on `block` that is at least `minimum`.
+    fn find_first_effect(&self, block: BlockId, minimum: Effect) -> Option<Effect> {
         let shard = &self.block_index[block.index() / SHARD_LENGTH];
-        let &(found_block, effect, id) = shard.range((block, minimum, MIN_ID)..).next()?;
-        (found_block == block).then_some((effect, id))
+        let &(found_block, effect, _) = shard.range((block, minimum, MIN_ID)..).next()?;
+        (found_block == block).then_some(effect)
     }
 
     /// Stores `record`, whose identifier must be unused.
-    pub fn insert_record(&mut self, record: RestrictionRecord) {
+    pub fn insert_record(&mut self, record: RestrictionRecord, reason: String) {
         self.owned_counts[record.owner.0 as usize] += 1;
         self.update_indexes(&record, true);
-        self.records.insert(record.id, Arc::new(record));
+        self.entries
+            .insert(record.id, Arc::new(Entry { record, reason }));
     }
 
     pub fn remove_record(&mut self, id: RestrictionId) {
-        if let Some(record) = self.records.remove(&id) {
-            self.owned_counts[record.owner.0 as usize] -= 1;
-            self.update_indexes(&record, false);
+        if let Some(entry) = self.entries.remove(&id) {
+            self.owned_counts[entry.record.owner.0 as usize] -= 1;
+            self.update_indexes(&entry.record, false);
         }
     }
 

@@ -1,10 +1,11 @@
 //! The whole state, and the changes that can be committed to it.
 
 use vumara_authority::{
-    Command, Configuration, DispatcherId, Proposal, RestrictionId, RestrictionRecord,
-    SNAPSHOT_VERSION, Snapshot, TrainId,
+    Command, Configuration, DispatcherId, Proposal, RestrictionId, RestrictionRecord, Snapshot,
+    TrainId,
 };
 
+use crate::names::NameStore;
 use crate::proposals::ProposalStore;
 use crate::restrictions::RestrictionStore;
 use crate::sensors::SensorStore;
@@ -13,10 +14,13 @@ use crate::trains::{Train, TrainStore};
 /// One write to a record. It has passed all checks, so committing it cannot fail.
 pub enum Change {
     ReplaceTrain(TrainId, Train),
-    InsertRestriction(RestrictionRecord),
+    ReplaceName(TrainId, String),
+    /// A restriction and its reason.
+    InsertRestriction(RestrictionRecord, String),
     RemoveRestriction(RestrictionId),
     InsertProposal(Proposal),
     DeleteProposalsByCommand(Command),
+    DeleteProposalsByClosure(RestrictionId),
     DeleteProposalsByDispatcher(DispatcherId),
 }
 
@@ -29,6 +33,7 @@ pub struct State {
     pub counted_time_ms: u64,
     pub sensors: SensorStore,
     pub trains: TrainStore,
+    pub names: NameStore,
     pub restrictions: RestrictionStore,
     pub proposals: ProposalStore,
 }
@@ -42,7 +47,8 @@ impl State {
             counted_time_ms: snapshot.counted_time_ms,
             sensors: SensorStore::import(&configuration.parameters, &snapshot.blocks, time_ms),
             trains: TrainStore::import(&configuration.layout, snapshot),
-            restrictions: RestrictionStore::import(configuration, &snapshot.restrictions),
+            names: NameStore::import(configuration.train_count, &snapshot.names),
+            restrictions: RestrictionStore::import(configuration, snapshot),
             proposals: ProposalStore::import(
                 configuration.dispatcher_count,
                 &snapshot.proposals,
@@ -54,7 +60,6 @@ impl State {
     pub fn export(&self) -> Snapshot {
         let max_age_ms = self.configuration.parameters.report_max_age_ms;
         Snapshot {
-            version: SNAPSHOT_VERSION,
             batch_time_ms: self.time_ms,
             counted_time_ms: self.counted_time_ms,
             blocks: self.sensors.export(self.time_ms),
@@ -62,8 +67,11 @@ impl State {
                 .trains
                 .export_releases(self.time_ms.saturating_sub(max_age_ms)),
             trains: self.trains.export_records(),
-            restrictions: self.restrictions.export(),
+            restrictions: self.restrictions.export_records(),
             proposals: self.proposals.export(self.time_ms),
+            passages: self.trains.export_passages(),
+            names: self.names.export(),
+            reasons: self.restrictions.export_reasons(),
         }
     }
 
@@ -78,12 +86,16 @@ impl State {
             Change::ReplaceTrain(train, record) => {
                 self.trains.replace_record(train, record, self.time_ms)
             }
-            Change::InsertRestriction(record) => self.restrictions.insert_record(record),
+            Change::ReplaceName(train, name) => self.names.replace_name(train, &name),
+            Change::InsertRestriction(record, reason) => {
+                self.restrictions.insert_record(record, reason)
+            }
             Change::RemoveRestriction(id) => self.restrictions.remove_record(id),
             Change::InsertProposal(proposal) => {
                 self.proposals.insert_proposal(proposal, self.time_ms)
             }
             Change::DeleteProposalsByCommand(command) => self.proposals.delete_by_command(&command),
+            Change::DeleteProposalsByClosure(id) => self.proposals.delete_by_closure(id),
             Change::DeleteProposalsByDispatcher(dispatcher) => {
                 self.proposals.delete_by_dispatcher(dispatcher)
             }

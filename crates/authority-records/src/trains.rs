@@ -4,18 +4,22 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use vumara_authority::{
-    BlockId, Layout, Release, SegmentId, Snapshot, TrainId, TrainRecord, TrainStatus,
+    BlockId, Layout, Passage, Release, RestrictionId, SegmentId, Snapshot, TrainId, TrainRecord,
+    TrainStatus,
 };
 
 use crate::paged_vec::PagedVec;
+use crate::passages::PassageIndex;
 
-/// A [`TrainRecord`] that needs no allocation for a typical path.
+/// A [`TrainRecord`] with the train's passages. It needs no allocation for a typical path.
 #[derive(Clone, Default, PartialEq)]
 pub struct Train {
     pub status: TrainStatus,
     pub path: SmallVec<[SegmentId; 16]>,
     /// In ascending order.
     pub permit: Vec<BlockId>,
+    /// By ascending block.
+    pub passages: Vec<Passage>,
 }
 
 impl Train {
@@ -29,6 +33,20 @@ impl Train {
 
     pub fn has_permit(&self, block: BlockId) -> bool {
         self.permit.binary_search(&block).is_ok()
+    }
+
+    pub fn find_passage(&self, block: BlockId) -> Option<&Passage> {
+        let index = self
+            .passages
+            .binary_search_by_key(&block, |passage| passage.block);
+        index.ok().map(|index| &self.passages[index])
+    }
+
+    /// Deletes the passages on blocks outside `path` (rule 20).
+    pub fn withdraw_passages(&mut self, layout: &Layout) {
+        let held_blocks = list_blocks(layout, &self.path);
+        self.passages
+            .retain(|passage| held_blocks.contains(&passage.block));
     }
 
     pub fn to_record(&self) -> TrainRecord {
@@ -46,6 +64,8 @@ pub struct TrainStore {
     records: PagedVec<Train, 16>,
     /// Derived from `records`: the train whose path contains each block.
     holders: PagedVec<Option<TrainId>, 128>,
+    /// Derived from `records`.
+    passage_index: Arc<PassageIndex>,
     /// The last batch time at which each block left a path.
     release_times_ms: PagedVec<Option<u64>, 128>,
 }
@@ -56,13 +76,20 @@ impl TrainStore {
             layout: Arc::clone(layout),
             records: PagedVec::new(snapshot.trains.len()),
             holders: PagedVec::new(snapshot.blocks.len()),
+            passage_index: Arc::default(),
             release_times_ms: PagedVec::new(snapshot.blocks.len()),
         };
+        let mut remaining_passages = snapshot.passages.as_slice();
         for (train, record) in (0..).zip(&snapshot.trains) {
+            let passage_count =
+                remaining_passages.partition_point(|passage| passage.train.0 == train);
+            let passages;
+            (passages, remaining_passages) = remaining_passages.split_at(passage_count);
             let record = Train {
                 status: record.status,
                 path: SmallVec::from_slice(&record.path),
                 permit: record.permit.clone(),
+                passages: passages.to_vec(),
             };
             store.replace_record(TrainId(train), record, snapshot.batch_time_ms);
         }
@@ -74,6 +101,14 @@ impl TrainStore {
 
     pub fn export_records(&self) -> Vec<TrainRecord> {
         self.records.iter().map(Train::to_record).collect()
+    }
+
+    pub fn export_passages(&self) -> Vec<Passage> {
+        self.records
+            .iter()
+            .flat_map(|record| &record.passages)
+            .copied()
+            .collect()
     }
 
     /// Returns the releases at or after `oldest_ms`.
@@ -93,8 +128,19 @@ impl TrainStore {
         &self.records[train.0 as usize]
     }
 
+    /// Returns the train that holds `block`, or else the one for which it is reserved.
     pub fn get_holder(&self, block: BlockId) -> Option<TrainId> {
-        self.holders[block.index()]
+        self.holders[block.index()].or_else(|| self.find_receiver(block))
+    }
+
+    /// Returns the train whose passage on `block` has `is_handover`.
+    pub fn find_receiver(&self, block: BlockId) -> Option<TrainId> {
+        self.passage_index.find_receiver(block)
+    }
+
+    /// Returns the trains that have a passage whose `closure` is `id`.
+    pub fn iter_exempt_trains(&self, id: RestrictionId) -> impl Iterator<Item = TrainId> {
+        self.passage_index.iter_exempt_trains(id)
     }
 
     pub fn get_release_time(&self, block: BlockId) -> Option<u64> {
@@ -113,6 +159,10 @@ impl TrainStore {
         }
         for block in subtract_paths(&self.layout, &after.path, &record.path) {
             self.holders[block.index()] = Some(train);
+        }
+        if record.passages != after.passages {
+            Arc::make_mut(&mut self.passage_index)
+                .replace_passages(&record.passages, &after.passages);
         }
         *record = after;
     }

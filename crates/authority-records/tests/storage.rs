@@ -180,3 +180,37 @@ fn clone_is_unaffected_by_later_inputs() {
     let releases = authority.export_snapshot().releases;
     assert!(releases.iter().map(|release| release.block).eq(blocks));
 }
+
+/// There are more names than index shards, so some names share a shard.
+#[test]
+fn clone_keeps_its_name_index_after_renaming() {
+    let configuration = Configuration {
+        train_count: 600,
+        ..create_configuration(Parameters::default())
+    };
+    let mut authority =
+        vumara_authority_records::restore(&configuration, &Snapshot::genesis(&configuration));
+    let set_name = |authority: &mut dyn Authority, train: u32, name: String| {
+        let train = TrainId(train);
+        authority.apply_command(DispatcherId(0), 0, &Command::NameTrain { train, name })
+    };
+    for train in 1..600 {
+        let reply = set_name(&mut *authority, train, format!("old {train}"));
+        assert_eq!(reply, CommandReply::Applied);
+    }
+    let expected = authority.export_snapshot();
+    let mut clone = authority.clone_box();
+    for train in 1..600 {
+        let reply = set_name(&mut *authority, train, format!("new {train}"));
+        assert_eq!(reply, CommandReply::Applied);
+        let reply = set_name(&mut *authority, 0, format!("old {train}"));
+        assert_eq!(reply, CommandReply::Applied);
+        assert_eq!(
+            set_name(&mut *clone, 0, format!("old {train}")),
+            CommandReply::Refused(CommandRefusal::NameInUse {
+                train: TrainId(train)
+            })
+        );
+    }
+    assert_eq!(clone.export_snapshot(), expected);
+}
