@@ -1,18 +1,31 @@
-//! Dispatcher commands (rules 13 to 19) and queries.
+//! Dispatcher commands (rules 13 to 22) and queries.
 
-use crate::mask::build_prefix;
+use crate::mask::{build_prefix, find_lowest};
+use crate::passages::PassageOrder;
 use crate::planes::Plane;
 use crate::restrictions::{Entry, split_restriction};
+use crate::text::check_text;
 use crate::{BitsetAuthority, Train};
+use std::sync::Arc;
 use vumara_authority::CommandRefusal as Refusal;
 use vumara_authority::{
-    BlockId, Command, CommandReply, Device, DispatcherId, MAX_PATH_LENGTH,
-    MAX_RESTRICTION_BLOCK_COUNT, PAGE_LENGTH, Restriction, RestrictionId, RestrictionKind,
-    RestrictionRecord, TrainId, TrainStatus,
+    BlockId, Command, CommandReply, Device, DispatcherId, MAX_NAME_BYTE_COUNT, MAX_PATH_LENGTH,
+    MAX_REASON_BYTE_COUNT, MAX_RESTRICTION_BLOCK_COUNT, Restriction, RestrictionId,
+    RestrictionKind, RestrictionRecord, TrainId, TrainStatus,
 };
 
-fn require(condition: bool, refusal: Refusal) -> Result<(), Refusal> {
+pub(crate) fn require(condition: bool, refusal: Refusal) -> Result<(), Refusal> {
     condition.then_some(()).ok_or(refusal)
+}
+
+/// Refuses with the first of the `blocks` that `failures` selects, if there is one.
+pub(crate) fn refuse_first_block(
+    blocks: &[BlockId],
+    failures: u64,
+    refuse: impl Fn(BlockId) -> Refusal,
+) -> Result<(), Refusal> {
+    let block = find_lowest(failures).and_then(|index| blocks.get(usize::from(index)));
+    block.map_or(Ok(()), |block| Err(refuse(*block)))
 }
 
 impl BitsetAuthority {
@@ -31,11 +44,21 @@ impl BitsetAuthority {
             Command::Impose {
                 id,
                 ref restriction,
-            } => self.impose_restriction(sender, id, restriction),
+            } => self.impose_restriction(sender, id, restriction, ""),
+            Command::ImposeWithReason {
+                id,
+                ref restriction,
+                ref reason,
+            } => {
+                check_text(reason, MAX_REASON_BYTE_COUNT)?;
+                self.impose_restriction(sender, id, restriction, reason)
+            }
             Command::Lift { id } => {
                 let lift = |authority: &mut Self| {
                     authority.restrictions.remove(id, &mut authority.planes);
                     authority.delete_proposals(command);
+                    authority.delete_passage_proposals(id);
+                    authority.delete_exemptions(id);
                     CommandReply::Applied
                 };
                 if self.get_restriction(id)?.owner == sender {
@@ -52,9 +75,39 @@ impl BitsetAuthority {
                     CommandReply::Applied
                 })
             }
+            Command::PermitPassage {
+                train,
+                ref blocks,
+                speed_kmh,
+                closure,
+                giver,
+            } => {
+                let order = PassageOrder {
+                    train,
+                    blocks,
+                    speed_kmh,
+                    closure,
+                    giver,
+                };
+                self.check_passage(order)?;
+                confirm(self, &|authority| {
+                    authority.permit_passage(order);
+                    CommandReply::Applied
+                })
+            }
+            Command::NameTrain { train, ref name } => {
+                self.get_train(train)?;
+                check_text(name, MAX_NAME_BYTE_COUNT)?;
+                if let Some(other) = self.names.find_train(name) {
+                    require(other == train, Refusal::NameInUse { train: other })?;
+                }
+                Arc::make_mut(&mut self.names).set_name(train, name);
+                Ok(CommandReply::Applied)
+            }
             Command::WithdrawOnSight { train } => {
                 self.get_train(train)?;
                 self.trains[train.0 as usize].permit_mask = 0;
+                self.withdraw_passages(train);
                 Ok(CommandReply::Applied)
             }
             Command::BeginRemoval { train } => {
@@ -103,14 +156,13 @@ impl BitsetAuthority {
                     CommandReply::KeysRevoked { device }
                 })
             }
-            Command::ListRestrictions { first_id } => {
-                let mut remaining = self.restrictions.entries.range(first_id..);
-                let page = remaining.by_ref().take(PAGE_LENGTH);
-                Ok(CommandReply::Restrictions {
-                    entries: page
-                        .map(|(id, entry)| entry.summarize(*id, &self.planes))
-                        .collect(),
-                    next_id: remaining.next().map(|(id, _)| *id),
+            Command::ListRestrictions { first_id } => Ok(self.list_restrictions(first_id)),
+            Command::ListReasons { first_id } => Ok(self.list_reasons(first_id)),
+            Command::ListTrains { first_train } => Ok(self.list_trains(first_train)),
+            Command::ListProposals { first_index } => Ok(self.list_proposals(first_index)),
+            Command::ListPassages { train } => {
+                self.get_train(train).map(|record| CommandReply::Passages {
+                    entries: record.list_passages().to_vec(),
                 })
             }
             Command::ShowRestriction { id } => {
@@ -130,10 +182,8 @@ impl BitsetAuthority {
                 self.check_blocks(&[block], 1)
                     .map(|()| CommandReply::Block {
                         holder: self.get_holder(block),
-                        detection: self
-                            .detect_blocks(&[block], self.time_ms.max(timestamp_ms))
-                            .get_detection(0),
-                        closure: self.restrictions.find_closure(block),
+                        detection: self.detect_blocks(&[block], self.time_ms).get_detection(0),
+                        closure: self.restrictions.find_closure(block, None),
                         speed_limit_kmh: self.get_speed_limit(block),
                         is_stopped: self.planes.get_bit(Plane::Stopped, block),
                     })
@@ -141,20 +191,24 @@ impl BitsetAuthority {
         }
     }
 
-    fn get_train(&self, train: TrainId) -> Result<&Train, Refusal> {
+    pub(crate) fn get_train(&self, train: TrainId) -> Result<&Train, Refusal> {
         self.trains
             .get(train.0 as usize)
             .ok_or(Refusal::UnknownTrain)
     }
 
-    fn get_restriction(&self, id: RestrictionId) -> Result<&Entry, Refusal> {
+    pub(crate) fn get_restriction(&self, id: RestrictionId) -> Result<&Entry, Refusal> {
         self.restrictions
             .entries
             .get(&id)
             .ok_or(Refusal::UnknownRestriction)
     }
 
-    fn check_blocks(&self, blocks: &[BlockId], max_length: usize) -> Result<(), Refusal> {
+    pub(crate) fn check_blocks(
+        &self,
+        blocks: &[BlockId],
+        max_length: usize,
+    ) -> Result<(), Refusal> {
         require(!blocks.is_empty(), Refusal::EmptyBlockList)?;
         require(blocks.len() <= max_length, Refusal::TooManyBlocks)?;
         require(
@@ -171,6 +225,7 @@ impl BitsetAuthority {
         owner: DispatcherId,
         id: RestrictionId,
         restriction: &Restriction,
+        reason: &str,
     ) -> Result<CommandReply, Refusal> {
         let (kind, blocks) = split_restriction(restriction);
         blocks.map_or(Ok(()), |blocks| {
@@ -198,9 +253,11 @@ impl BitsetAuthority {
             owner,
             restriction,
         };
-        Ok(CommandReply::Imposed(
-            self.restrictions.insert(&record, &mut self.planes),
-        ))
+        Ok(CommandReply::Imposed(self.restrictions.insert(
+            &record,
+            reason,
+            &mut self.planes,
+        )))
     }
 
     fn check_permit(&self, train: TrainId, blocks: &[BlockId]) -> Result<(), Refusal> {
@@ -208,12 +265,8 @@ impl BitsetAuthority {
         self.check_blocks(blocks, MAX_PATH_LENGTH)?;
         require(record.status == TrainStatus::Active, Refusal::TrainRemoved)?;
         require(!record.path.is_empty(), Refusal::NotRegistered)?;
-        let unknown_count = self
-            .detect_blocks(blocks, self.time_ms)
-            .unknown()
-            .trailing_ones();
-        (blocks.get(unknown_count as usize))
-            .map_or(Ok(()), |&block| Err(Refusal::BlockNotUnknown { block }))
+        let detected = !self.detect_blocks(blocks, self.time_ms).unknown();
+        refuse_first_block(blocks, detected, |block| Refusal::BlockNotUnknown { block })
     }
 
     /// The remaining wait of a train that is being removed.
@@ -230,10 +283,12 @@ impl BitsetAuthority {
         )
     }
 
-    /// A train whose status is not `Active` has no permit, so every change can empty it.
+    /// A train whose status is not `Active` has no permit and no passage outside its path, so every
+    /// change can withdraw both.
     fn change_status(&mut self, train: TrainId, status: TrainStatus) -> CommandReply {
         let record = &mut self.trains[train.0 as usize];
         (record.status, record.permit_mask) = (status, 0);
+        self.withdraw_passages(train);
         self.delete_proposals(&Command::BeginRemoval { train });
         self.delete_proposals(&Command::CompleteRemoval { train });
         self.delete_proposals(&Command::ReinstateTrain { train });
@@ -243,6 +298,13 @@ impl BitsetAuthority {
     fn delete_proposals(&mut self, command: &Command) {
         for proposals in &mut self.proposals {
             proposals.remove(command);
+        }
+    }
+
+    /// Deletes every proposal of `PermitPassage` whose `closure` is `id`.
+    fn delete_passage_proposals(&mut self, id: RestrictionId) {
+        for proposals in &mut self.proposals {
+            proposals.retain(|command, _| !matches!(command, Command::PermitPassage { closure, .. } if *closure == Some(id)));
         }
     }
 

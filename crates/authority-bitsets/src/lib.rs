@@ -3,20 +3,24 @@
 
 mod commands;
 mod mask;
+mod pages;
+mod passages;
 mod planes;
 mod requests;
 mod restrictions;
 mod snapshot;
+mod text;
 
 use mask::{build_mask, has_bit, iter_bits};
 use planes::{Plane, Planes};
 use restrictions::Restrictions;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hint::black_box;
 use std::sync::Arc;
+use text::Names;
 use vumara_authority::{
     Authority, BlockId, Command, CommandReply, Configuration, Detection, DispatcherId, Outcome,
-    Report, Request, SegmentId, SensorState, Snapshot, TrainId, TrainRecord, TrainReply,
+    Passage, Report, Request, SegmentId, SensorState, Snapshot, TrainId, TrainRecord, TrainReply,
     TrainStatus,
 };
 
@@ -30,6 +34,8 @@ struct Train {
     /// The blocks of the last permit, of which `permit_mask` selects those not yet released.
     permit_blocks: Option<Arc<[BlockId]>>,
     permit_mask: u64,
+    /// By ascending block, and never empty. The thin pointer keeps a `Train` within 64 bytes.
+    passages: Option<Arc<Vec<Passage>>>,
 }
 
 impl Train {
@@ -88,6 +94,12 @@ struct BitsetAuthority {
     /// Meaningful where `Plane::Held` is set.
     holders: Vec<u32>,
     trains: Vec<Train>,
+    /// The trains that have a passage.
+    passage_trains: BTreeSet<TrainId>,
+    /// Per block, the train whose passage on it has `is_handover`.
+    receivers: BTreeMap<BlockId, TrainId>,
+    /// Shared with clones, so that a checkpoint copies no name.
+    names: Arc<Names>,
     restrictions: Restrictions,
     /// Per dispatcher, the expiry of each proposal. Expired ones are dropped on its next proposal.
     proposals: Vec<BTreeMap<Command, u64>>,
@@ -136,15 +148,18 @@ impl BitsetAuthority {
     fn replace_path(&mut self, train: TrainId, path: &[SegmentId], blocks: &[BlockId]) {
         let index = train.0 as usize;
         let previous = self.list_blocks(&self.trains[index].path);
+        self.advance_passages(train, &previous, blocks);
         (previous.iter()).for_each(|block| self.planes.set_bit(Plane::Held, *block, false));
         for block in blocks {
-            self.planes.set_bit(Plane::Held, *block, true);
-            self.holders[block.index()] = train.0;
+            self.set_holder(*block, train);
         }
         let kept = self.planes.gather_mask(Plane::Held, &previous);
         for position in iter_bits(!kept & mask::build_prefix(previous.len())) {
             let block = previous[position];
             self.store_release(block, self.time_ms);
+            if let Some(&receiver) = self.receivers.get(&block) {
+                self.set_holder(block, receiver);
+            }
             let record = &mut self.trains[index];
             let permit_blocks = record.permit_blocks.as_deref().unwrap_or_default();
             record.permit_mask &= build_mask(permit_blocks, |other| *other != block);
@@ -161,6 +176,11 @@ impl BitsetAuthority {
     fn get_speed_limit(&self, block: BlockId) -> Option<u16> {
         (self.planes.get_bit(Plane::Limited, block))
             .then(|| self.restrictions.find_speed_limit(block))?
+    }
+
+    fn set_holder(&mut self, block: BlockId, train: TrainId) {
+        self.planes.set_bit(Plane::Held, block, true);
+        self.holders[block.index()] = train.0;
     }
 
     fn get_holder(&self, block: BlockId) -> Option<TrainId> {

@@ -8,6 +8,7 @@ pub(crate) enum Plane {
     ReportedClear,
     ReportedOccupied,
     ReportedDisturbed,
+    /// The block has a holder, also by reservation.
     Held,
     Released,
     Closed,

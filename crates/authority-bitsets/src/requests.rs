@@ -1,7 +1,7 @@
 //! Train requests (rules 4 to 9).
 
 use crate::BitsetAuthority;
-use crate::mask::{build_mask, build_prefix, find_lowest, has_bit};
+use crate::mask::{build_mask, build_prefix, find_lowest, has_bit, iter_bits};
 use crate::planes::Plane;
 use vumara_authority::{
     AuthorityEnd, BlockId, HeldBlock, MAX_PATH_LENGTH, Obstacle, Outcome, Request, RequestRefusal,
@@ -42,7 +42,7 @@ impl BitsetAuthority {
                 self.extend_authority(train, judged_ms, &blocks, retained_count, marks)
             }
             _ => {
-                self.check_registration(&blocks)?;
+                self.check_registration(train, &blocks)?;
                 (path.len(), AuthorityEnd::PathEnd)
             }
         };
@@ -66,17 +66,17 @@ impl BitsetAuthority {
         Ok(blocks)
     }
 
-    fn check_registration(&self, blocks: &[BlockId]) -> Result<(), RequestRefusal> {
-        let acceptable = self.planes.gather_mask(Plane::ReportedOccupied, blocks)
-            & !self.planes.gather_mask(Plane::Held, blocks)
-            & !self.planes.gather_mask(Plane::Closed, blocks);
+    fn check_registration(&self, train: TrainId, blocks: &[BlockId]) -> Result<(), RequestRefusal> {
+        let passages = self.trains[train.0 as usize].gather_passages(blocks, |_| true);
+        let acceptable = (self.planes.gather_mask(Plane::ReportedOccupied, blocks) | passages)
+            & !self.gather_excluded(train, blocks, passages);
         let Some(&block) = blocks.get(acceptable.trailing_ones() as usize) else {
             return Ok(());
         };
         Err(
             match (
-                self.get_holder(block),
-                self.restrictions.find_closure(block),
+                self.find_other_holder(train, block),
+                self.find_closure_for(train, block),
             ) {
                 (Some(holder), _) => RequestRefusal::BlockHeld { block, holder },
                 (None, Some(id)) => RequestRefusal::BlockClosed { block, id },
@@ -91,7 +91,9 @@ impl BitsetAuthority {
         path: &[SegmentId],
         blocks: &[BlockId],
     ) -> Result<usize, RequestRefusal> {
-        let owned = build_mask(blocks, |block| self.get_holder(*block) == Some(train));
+        let record = &self.trains[train.0 as usize];
+        let owned = build_mask(blocks, |block| self.get_holder(*block) == Some(train))
+            & !record.gather_passages(blocks, |passage| passage.is_handover);
         let retained_count = owned.trailing_ones() as usize;
         if retained_count == 0 {
             return Err(RequestRefusal::FirstBlockNotHeld);
@@ -101,9 +103,8 @@ impl BitsetAuthority {
             index,
         })?;
         // A segment and its reverse differ only in the lowest bit.
-        let held_path = &self.trains[train.0 as usize].path;
         let mismatches = build_mask(&path[..retained_count], |segment| {
-            held_path.iter().all(|held| held.0 ^ segment.0 > 1)
+            record.path.iter().all(|held| held.0 ^ segment.0 > 1)
         });
         refuse_lowest(mismatches, |index| RequestRefusal::SegmentMismatch {
             index,
@@ -127,10 +128,12 @@ impl BitsetAuthority {
             has_bit(released, index)
                 && self.clear_dates_ms[block.index()] <= self.release_times_ms[block.index()]
         });
-        let on_sight = detection.unknown() & self.trains[train.0 as usize].gather_permitted(ahead);
+        let record = &self.trains[train.0 as usize];
+        let passages = record.gather_passages(ahead, |_| true);
+        let on_sight =
+            (detection.unknown() & record.gather_permitted(ahead)) | (!detection.clear & passages);
         let passable = ((detection.clear & !awaiting) + on_sight)
-            & !self.planes.gather_mask(Plane::Held, ahead)
-            & !self.planes.gather_mask(Plane::Closed, ahead);
+            & !self.gather_excluded(train, ahead, passages);
         let passable_count = passable.trailing_ones() as usize;
         let reachable_marks = marks & build_prefix(retained_count + passable_count);
         let length = retained_count.max((u64::BITS - reachable_marks.leading_zeros()) as usize);
@@ -146,8 +149,8 @@ impl BitsetAuthority {
             );
         };
         let obstacle = match (
-            self.get_holder(block),
-            self.restrictions.find_closure(block),
+            self.find_other_holder(train, block),
+            self.find_closure_for(train, block),
         ) {
             (Some(holder), _) => Obstacle::Held { holder },
             (None, Some(id)) => Obstacle::Closed { id },
@@ -168,7 +171,8 @@ impl BitsetAuthority {
         let blocks = self.list_blocks(&record.path);
         let detection = self.detect_blocks(&blocks, judged_ms);
         let stopped = self.planes.gather_mask(Plane::Stopped, &blocks);
-        let on_sight = detection.unknown() & record.gather_permitted(&blocks);
+        let passages = record.gather_passages(&blocks, |_| true);
+        let on_sight = (detection.unknown() & record.gather_permitted(&blocks)) | passages;
         let describe_block = |(index, segment): (usize, &SegmentId)| HeldBlock {
             segment: *segment,
             detection: detection.get_detection(index),
@@ -176,11 +180,19 @@ impl BitsetAuthority {
             is_stopped: has_bit(stopped, index),
             is_on_sight: has_bit(on_sight, index),
         };
+        let mut authority: Vec<_> = record.path.iter().enumerate().map(describe_block).collect();
+        for index in iter_bits(passages) {
+            let ceiling_kmh = record
+                .find_passage(blocks[index])
+                .map(|passage| passage.speed_kmh);
+            let limit_kmh = &mut authority[index].speed_limit_kmh;
+            *limit_kmh = ceiling_kmh.into_iter().chain(*limit_kmh).min();
+        }
         TrainReply {
             outcome,
             is_removed: record.status != TrainStatus::Active,
             stop_order: self.restrictions.find_stop_order(train),
-            authority: record.path.iter().enumerate().map(describe_block).collect(),
+            authority,
         }
     }
 }

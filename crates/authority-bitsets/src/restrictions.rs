@@ -14,7 +14,8 @@ const ALL_IDS: (RestrictionId, RestrictionId) = (RestrictionId(0), RestrictionId
 #[derive(Clone)]
 pub(crate) struct Entry {
     pub(crate) owner: DispatcherId,
-    kind: RestrictionKind,
+    pub(crate) kind: RestrictionKind,
+    pub(crate) reason: Arc<str>,
     /// The non-zero words, by ascending index.
     words: Arc<[(usize, u64)]>,
 }
@@ -95,6 +96,7 @@ impl Restrictions {
     pub(crate) fn insert(
         &mut self,
         record: &RestrictionRecord,
+        reason: &str,
         planes: &mut Planes,
     ) -> RestrictionSummary {
         let (kind, blocks) = split_restriction(&record.restriction);
@@ -105,6 +107,7 @@ impl Restrictions {
         let entry = Entry {
             owner: record.owner,
             kind,
+            reason: reason.into(),
             words: words.into_iter().collect(),
         };
         for &(index, word) in entry.words.iter() {
@@ -167,9 +170,15 @@ impl Restrictions {
             .filter_map(move |(id, kind, word)| has_bit(word, bit).then_some((id, kind)))
     }
 
-    pub(crate) fn find_closure(&self, block: BlockId) -> Option<RestrictionId> {
-        (self.iter_covering(block))
-            .find_map(|(id, kind)| (kind == RestrictionKind::Closure).then_some(id))
+    /// The lowest closure of `block` other than `exempt_id`.
+    pub(crate) fn find_closure(
+        &self,
+        block: BlockId,
+        exempt_id: Option<RestrictionId>,
+    ) -> Option<RestrictionId> {
+        (self.iter_covering(block)).find_map(|(id, kind)| {
+            (kind == RestrictionKind::Closure && Some(id) != exempt_id).then_some(id)
+        })
     }
 
     pub(crate) fn find_speed_limit(&self, block: BlockId) -> Option<u16> {

@@ -4,9 +4,10 @@ use crate::mask::{build_prefix, iter_bits};
 use crate::planes::{Plane, Planes};
 use crate::restrictions::Restrictions;
 use crate::{BitsetAuthority, Train};
+use std::sync::Arc;
 use vumara_authority::{
-    Authority, BlockId, BlockRecord, Configuration, DispatcherId, Proposal, Release,
-    RestrictionRecord, SNAPSHOT_VERSION, SensorState, Snapshot, TrainId,
+    Authority, BlockId, BlockRecord, Command, Configuration, DispatcherId, NameRecord, Proposal,
+    ReasonRecord, Release, RestrictionRecord, SensorState, Snapshot, TrainId,
 };
 
 /// Creates the implementation from `snapshot`, which passed [`Snapshot::validate`].
@@ -21,6 +22,9 @@ pub fn restore(configuration: &Configuration, snapshot: &Snapshot) -> Box<dyn Au
         release_times_ms: vec![0; block_count],
         holders: vec![0; block_count],
         trains: vec![Train::default(); snapshot.trains.len()],
+        passage_trains: Default::default(),
+        receivers: Default::default(),
+        names: Default::default(),
         restrictions: Restrictions::default(),
         proposals: vec![Default::default(); configuration.dispatcher_count as usize],
     };
@@ -44,8 +48,24 @@ pub fn restore(configuration: &Configuration, snapshot: &Snapshot) -> Box<dyn Au
         train.permit_mask = build_prefix(record.permit.len());
         train.permit_blocks = (train.permit_mask != 0).then(|| record.permit.as_slice().into());
     }
+    for passages in snapshot
+        .passages
+        .chunk_by(|left, right| left.train == right.train)
+    {
+        authority.replace_passages(passages[0].train, passages.to_vec());
+    }
+    let names = Arc::make_mut(&mut authority.names);
+    for record in &snapshot.names {
+        names.set_name(record.train, &record.name);
+    }
     for record in &snapshot.restrictions {
-        authority.restrictions.insert(record, &mut authority.planes);
+        let index = snapshot
+            .reasons
+            .binary_search_by_key(&record.id, |reason| reason.id);
+        let reason = index.map_or("", |index| &snapshot.reasons[index].reason);
+        authority
+            .restrictions
+            .insert(record, reason, &mut authority.planes);
     }
     for proposal in &snapshot.proposals {
         let proposals = &mut authority.proposals[proposal.dispatcher.0 as usize];
@@ -54,7 +74,28 @@ pub fn restore(configuration: &Configuration, snapshot: &Snapshot) -> Box<dyn Au
     Box::new(authority)
 }
 
+/// A proposal's dispatcher, command and expiry.
+type BorrowedProposal<'a> = (DispatcherId, &'a Command, u64);
+
+pub(crate) fn build_proposal((dispatcher, command, expires_at_ms): BorrowedProposal) -> Proposal {
+    Proposal {
+        dispatcher,
+        command: command.clone(),
+        expires_at_ms,
+    }
+}
+
 impl BitsetAuthority {
+    pub(crate) fn iter_live_proposals(&self) -> impl Iterator<Item = BorrowedProposal<'_>> {
+        (self.proposals.iter().zip(0..))
+            .flat_map(|(proposals, index)| {
+                (proposals.iter()).map(move |(command, expires_at_ms)| {
+                    (DispatcherId(index), command, *expires_at_ms)
+                })
+            })
+            .filter(|(.., expires_at_ms)| *expires_at_ms >= self.time_ms)
+    }
+
     fn iter_plane(&self, plane: Plane) -> impl Iterator<Item = usize> {
         (0..self.holders.len().div_ceil(64)).flat_map(move |index| {
             iter_bits(self.planes.get_word(plane, index)).map(move |bit| index * 64 + bit)
@@ -88,21 +129,19 @@ impl BitsetAuthority {
                 owner: entry.owner,
                 restriction: entry.expand_restriction(),
             });
-        let proposals = self
-            .proposals
-            .iter()
-            .zip(0..)
-            .flat_map(|(proposals, index)| {
-                proposals
-                    .iter()
-                    .map(move |(command, expires_at_ms)| Proposal {
-                        dispatcher: DispatcherId(index),
-                        command: command.clone(),
-                        expires_at_ms: *expires_at_ms,
-                    })
+        let passages = (self.passage_trains.iter())
+            .flat_map(|train| self.trains[train.0 as usize].list_passages());
+        let names = self.names.by_train.iter().map(|(train, name)| NameRecord {
+            train: *train,
+            name: name.to_string(),
+        });
+        let reasons = (self.restrictions.entries.iter())
+            .filter(|(_, entry)| !entry.reason.is_empty())
+            .map(|(id, entry)| ReasonRecord {
+                id: *id,
+                reason: entry.reason.to_string(),
             });
         Snapshot {
-            version: SNAPSHOT_VERSION,
             batch_time_ms: self.time_ms,
             counted_time_ms: self.counted_ms,
             blocks,
@@ -111,9 +150,10 @@ impl BitsetAuthority {
                 .collect(),
             trains: self.trains.iter().map(Train::to_record).collect(),
             restrictions: restrictions.collect(),
-            proposals: proposals
-                .filter(|proposal| proposal.expires_at_ms >= self.time_ms)
-                .collect(),
+            proposals: self.iter_live_proposals().map(build_proposal).collect(),
+            passages: passages.copied().collect(),
+            names: names.collect(),
+            reasons: reasons.collect(),
         }
     }
 }
