@@ -1,14 +1,16 @@
-//! Rules 13 to 18 and the dispatchers' queries.
+//! The checks and effects of commands: rules 13 to 18, 20 and 22.
 
 use vumara_authority::{
     BlockId, Command, CommandRefusal as Refusal, CommandReply, Detection, Device, DispatcherId,
-    MAX_PATH_LENGTH, MAX_RESTRICTION_BLOCK_COUNT, PAGE_LENGTH, Restriction, RestrictionId,
-    RestrictionRecord, TrainId, TrainStatus,
+    MAX_NAME_BYTE_COUNT, MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH, MAX_REASON_BYTE_COUNT,
+    MAX_RESTRICTION_BLOCK_COUNT, Passage, Restriction, RestrictionId, RestrictionRecord, TrainId,
+    TrainStatus,
 };
 
 use crate::{
     relation::{refuse_first, refuse_minimum},
     schema::{Database, Effect, project_coverage},
+    text::check_text,
 };
 
 type Check = Result<(), Refusal>;
@@ -36,13 +38,20 @@ impl Database {
         match command {
             Command::Lift { id } => !self.owns.contains(sender, id),
             Command::PermitOnSight { .. }
+            | Command::PermitPassage { .. }
             | Command::BeginRemoval { .. }
             | Command::CompleteRemoval { .. }
             | Command::ReinstateTrain { .. }
             | Command::RevokeKeys { .. } => true,
             Command::Impose { .. }
             | Command::WithdrawOnSight { .. }
+            | Command::ImposeWithReason { .. }
+            | Command::NameTrain { .. }
             | Command::ListRestrictions { .. }
+            | Command::ListReasons { .. }
+            | Command::ListTrains { .. }
+            | Command::ListPassages { .. }
+            | Command::ListProposals { .. }
             | Command::ShowRestriction { .. }
             | Command::ShowTrain { .. }
             | Command::ShowBlock { .. } => false,
@@ -55,13 +64,32 @@ impl Database {
                 id,
                 ref restriction,
             } => self.check_imposition(sender, id, restriction),
+            Command::ImposeWithReason {
+                id,
+                ref restriction,
+                ref reason,
+            } => {
+                check_text(reason, MAX_REASON_BYTE_COUNT)?;
+                self.check_imposition(sender, id, restriction)
+            }
+            Command::NameTrain { train, ref name } => self.check_name(train, name),
+            Command::PermitPassage {
+                train,
+                ref blocks,
+                speed_kmh,
+                closure,
+                giver,
+            } => {
+                self.check_passage(train, blocks, speed_kmh, closure)?;
+                giver.map_or(Ok(()), |giver| self.check_handover(train, blocks, giver))
+            }
             Command::Lift { id } | Command::ShowRestriction { id } => {
                 self.get_restriction(id).map(drop)
             }
             Command::PermitOnSight { train, ref blocks } => self.check_permit(train, blocks),
-            Command::WithdrawOnSight { train } | Command::ShowTrain { train } => {
-                self.check_train(train)
-            }
+            Command::WithdrawOnSight { train }
+            | Command::ShowTrain { train }
+            | Command::ListPassages { train } => self.check_train(train),
             Command::BeginRemoval { train } => {
                 self.check_train(train)?;
                 refuse_first([(self.is_removed(train), Refusal::TrainRemoved)])
@@ -81,7 +109,10 @@ impl Database {
             Command::RevokeKeys { device } => {
                 refuse_first([(!self.contains_device(device), Refusal::UnknownDevice)])
             }
-            Command::ListRestrictions { .. } => Ok(()),
+            Command::ListRestrictions { .. }
+            | Command::ListReasons { .. }
+            | Command::ListTrains { .. }
+            | Command::ListProposals { .. } => Ok(()),
             Command::ShowBlock { block } => self.check_block_list(&[block], 1),
         }
     }
@@ -95,7 +126,7 @@ impl Database {
         }
     }
 
-    fn get_restriction(&self, id: RestrictionId) -> Result<&RestrictionRecord, Refusal> {
+    pub fn get_restriction(&self, id: RestrictionId) -> Result<&RestrictionRecord, Refusal> {
         let record = self.restrictions.get(&id);
         record.map(AsRef::as_ref).ok_or(Refusal::UnknownRestriction)
     }
@@ -155,25 +186,93 @@ impl Database {
         refuse_minimum(detected)
     }
 
+    /// Checks 1 to 6 of rule 20.
+    fn check_passage(
+        &self,
+        train: TrainId,
+        blocks: &[BlockId],
+        speed_kmh: u16,
+        closure: Option<RestrictionId>,
+    ) -> Check {
+        self.check_train(train)?;
+        self.check_block_list(blocks, MAX_PATH_LENGTH)?;
+        let is_unknown_closure = closure.is_some_and(|id| {
+            let restriction = self.get_restriction(id).map(|record| &record.restriction);
+            !matches!(restriction, Ok(Restriction::Closure { .. }))
+        });
+        refuse_first([
+            (speed_kmh == 0, Refusal::ZeroSpeed),
+            (speed_kmh > MAX_PASSAGE_SPEED_KMH, Refusal::SpeedTooHigh),
+            (self.is_removed(train), Refusal::TrainRemoved),
+            (is_unknown_closure, Refusal::UnknownClosure),
+        ])
+    }
+
+    /// Checks 7 to 9 of rule 20. A violation tuple is ranked by check number and block.
+    fn check_handover(&self, train: TrainId, blocks: &[BlockId], giver: TrainId) -> Check {
+        let is_invalid = giver == train || !self.contains_device(Device::Train(giver));
+        refuse_first([(is_invalid, Refusal::InvalidGiver)])?;
+        let not_held = (blocks.iter().copied())
+            .filter(|&block| self.held_by.get(block) != Some(&giver))
+            .map(|block| ((8, block), Refusal::BlockNotHeld { block }));
+        let pending = blocks.iter().filter_map(|&block| {
+            let receiver = self.passages.get_receiver(block)?;
+            (receiver != train)
+                .then_some(((9, block), Refusal::HandoverPending { block, receiver }))
+        });
+        refuse_minimum(not_held.chain(pending))
+    }
+
+    fn check_name(&self, train: TrainId, name: &str) -> Check {
+        self.check_train(train)?;
+        check_text(name, MAX_NAME_BYTE_COUNT)?;
+        let other_train = self.names.get_train(name).filter(|&other| other != train);
+        other_train.map_or(Ok(()), |train| Err(Refusal::NameInUse { train }))
+    }
+
     /// Applies the inserts and deletes of a `command` that passed its checks and rule 19.
     fn apply_effect(&mut self, sender: DispatcherId, command: &Command) {
         match *command {
             Command::Impose {
                 id,
                 ref restriction,
-            } => self.insert_restriction(RestrictionRecord {
+            } => self.apply_imposition(sender, id, restriction, ""),
+            Command::ImposeWithReason {
                 id,
-                owner: sender,
-                restriction: restriction.clone(),
-            }),
-            Command::Lift { id } => self.delete_restriction(id),
+                ref restriction,
+                ref reason,
+            } => self.apply_imposition(sender, id, restriction, reason),
+            Command::Lift { id } => {
+                self.delete_restriction(id);
+                self.passages.clear_closure(id);
+                self.proposes.delete_closure_references(id);
+            }
+            Command::NameTrain { train, ref name } => self.names.set_name(train, name),
+            Command::PermitPassage {
+                train,
+                ref blocks,
+                speed_kmh,
+                closure,
+                giver,
+            } => {
+                self.withdraw_passages(train);
+                for &block in blocks {
+                    self.passages.upsert(Passage {
+                        train,
+                        block,
+                        speed_kmh,
+                        closure,
+                        is_handover: giver.is_some(),
+                    });
+                }
+            }
             Command::PermitOnSight { train, ref blocks } => {
                 self.permits.replace_group(train, blocks);
             }
-            Command::WithdrawOnSight { train } => self.permits.delete_group(train),
+            Command::WithdrawOnSight { train } => self.withdraw_on_sight(train),
             Command::BeginRemoval { train } => {
                 let since_counted_ms = self.counted_time_ms;
-                self.permits.delete_group(train);
+                self.withdraw_on_sight(train);
                 self.apply_removal_step(train, TrainStatus::Removing { since_counted_ms });
             }
             Command::CompleteRemoval { train } => {
@@ -190,6 +289,26 @@ impl Database {
         }
     }
 
+    fn apply_imposition(
+        &mut self,
+        owner: DispatcherId,
+        id: RestrictionId,
+        restriction: &Restriction,
+        reason: &str,
+    ) {
+        self.insert_restriction(RestrictionRecord {
+            id,
+            owner,
+            restriction: restriction.clone(),
+        });
+        self.insert_reason(id, reason);
+    }
+
+    fn withdraw_on_sight(&mut self, train: TrainId) {
+        self.permits.delete_group(train);
+        self.withdraw_passages(train);
+    }
+
     fn apply_removal_step(&mut self, train: TrainId, status: TrainStatus) {
         self.set_status(train, status);
         for command in [
@@ -199,47 +318,5 @@ impl Database {
         ] {
             self.proposes.delete_command(&command);
         }
-    }
-
-    /// Returns the reply to `command`, from the state after its effect.
-    fn select_command_reply(
-        &self,
-        timestamp_ms: u64,
-        command: &Command,
-    ) -> Result<CommandReply, Refusal> {
-        Ok(match *command {
-            Command::Impose { id, .. } => {
-                CommandReply::Imposed(self.select_summary(self.get_restriction(id)?))
-            }
-            Command::RevokeKeys { device } => CommandReply::KeysRevoked { device },
-            Command::ListRestrictions { first_id } => {
-                let mut tuples = self.restrictions.range(first_id..);
-                let page = tuples.by_ref().take(PAGE_LENGTH);
-                let entries = page.map(|(_, record)| self.select_summary(record));
-                CommandReply::Restrictions {
-                    entries: entries.collect(),
-                    next_id: tuples.next().map(|(&id, _)| id),
-                }
-            }
-            Command::ShowRestriction { id } => {
-                let record = self.get_restriction(id)?;
-                CommandReply::Restriction {
-                    summary: self.select_summary(record),
-                    restriction: record.restriction.clone(),
-                }
-            }
-            Command::ShowTrain { train } => CommandReply::Train {
-                record: self.select_train_record(train),
-                remaining_wait_ms: self.select_remaining_wait(train).unwrap_or(0),
-            },
-            Command::ShowBlock { block } => CommandReply::Block {
-                holder: self.held_by.get(block).copied(),
-                detection: self.select_detection(block, self.time_ms.max(timestamp_ms)),
-                closure: self.select_closure(block),
-                speed_limit_kmh: self.select_speed_limit(block),
-                is_stopped: self.is_stopped(block),
-            },
-            _ => CommandReply::Applied,
-        })
     }
 }

@@ -4,11 +4,14 @@
 //! minimum is the refusal. Each effect is a set of inserts and deletes.
 
 mod commands;
+mod passages;
 mod proposals;
+mod queries;
 mod relation;
 mod requests;
 mod schema;
 mod snapshot;
+mod text;
 mod views;
 
 use vumara_authority::{

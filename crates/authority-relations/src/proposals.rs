@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use vumara_authority::{Command, CommandRefusal, CommandReply, DispatcherId, Proposal};
+use vumara_authority::{
+    Command, CommandRefusal, CommandReply, DispatcherId, Proposal, RestrictionId,
+};
 
 use crate::{relation::GroupedRelation, schema::Database};
 
@@ -48,6 +50,19 @@ impl Proposes {
     pub fn delete_command(&mut self, command: &Command) {
         for (dispatcher, _) in self.select_command(command) {
             self.delete(&(Arc::new(command.clone()), dispatcher));
+        }
+    }
+
+    /// Deletes every dispatcher's proposals of `PermitPassage` whose `closure` is `id`.
+    pub fn delete_closure_references(&mut self, id: RestrictionId) {
+        let keys: Vec<_> = (self.expiries.keys())
+            .filter(|(command, _)| {
+                matches!(**command, Command::PermitPassage { closure, .. } if closure == Some(id))
+            })
+            .cloned()
+            .collect();
+        for key in &keys {
+            self.delete(key);
         }
     }
 

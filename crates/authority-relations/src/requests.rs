@@ -30,11 +30,12 @@ impl Database {
         let requested = self.validate_path(path)?;
         let (granted_count, end) = match *request {
             Request::Register { .. } => {
-                self.check_registration(&requested, judged_at_ms)?;
+                self.check_registration(train, &requested, judged_at_ms)?;
                 (requested.len(), AuthorityEnd::PathEnd)
             }
             Request::Move { .. } if requested.is_empty() => {
                 self.permits.delete_group(train);
+                self.passages.delete_where(train, |_| true);
                 (0, AuthorityEnd::PathEnd)
             }
             Request::Move { marks, .. } => {
@@ -76,20 +77,22 @@ impl Database {
     /// Rule 4, the one rule in which the path index ranks before the check number.
     fn check_registration(
         &self,
+        train: TrainId,
         requested: &[PathTuple],
         judged_at_ms: u64,
     ) -> Result<(), Refusal> {
         let tuples = requested.iter().map(|tuple| (tuple.index, tuple.block));
         let held = tuples.clone().filter_map(|(index, block)| {
-            let holder = *self.held_by.get(block)?;
+            let holder = self.select_other_holder(train, block)?;
             Some(((index, 1), Refusal::BlockHeld { block, holder }))
         });
         let closed = tuples.clone().filter_map(|(index, block)| {
-            let id = self.select_closure(block)?;
+            let id = self.select_closure(block, self.passages.get(train, block))?;
             Some(((index, 2), Refusal::BlockClosed { block, id }))
         });
         let not_occupied = tuples
             .filter(|&(_, block)| self.select_detection(block, judged_at_ms) != Detection::Occupied)
+            .filter(|&(_, block)| self.passages.get(train, block).is_none())
             .map(|(index, block)| ((index, 3), Refusal::BlockNotOccupied { block }));
         refuse_minimum(held.chain(closed).chain(not_occupied))
     }

@@ -11,8 +11,10 @@ use vumara_authority::{
 };
 
 use crate::{
+    passages::Passages,
     proposals::Proposes,
     relation::{GroupedRelation, Key, UniqueRelation},
+    text::Names,
 };
 
 macro_rules! implement_key {
@@ -81,10 +83,14 @@ pub struct Database {
     /// The index of `holds` by block.
     pub held_by: UniqueRelation<BlockId, TrainId>,
     pub permits: GroupedRelation<TrainId, BlockId>,
+    pub passages: Passages,
+    pub names: Names,
     /// The status of each train that is not active.
     pub removals: UniqueRelation<TrainId, TrainStatus>,
     /// The base relation of `owns`, `covers`, `stops_train` and `stops_all`.
     pub restrictions: Arc<BTreeMap<RestrictionId, Arc<RestrictionRecord>>>,
+    /// The reasons that are not empty.
+    pub reasons: Arc<BTreeMap<RestrictionId, Arc<str>>>,
     pub owns: GroupedRelation<DispatcherId, RestrictionId>,
     pub covers: GroupedRelation<BlockId, (Effect, RestrictionId)>,
     pub stops_train: GroupedRelation<TrainId, RestrictionId>,
@@ -124,9 +130,11 @@ impl Database {
             self.held_by.delete(deleted.block);
             self.released.upsert(deleted.block, self.time_ms.into());
             self.permits.delete(train, &deleted.block);
+            self.passages.delete(train, deleted.block);
         }
         for inserted in anti_join_on_block(path, held) {
             self.held_by.upsert(inserted.block, train);
+            self.passages.clear_handover(train, inserted.block);
         }
         self.holds.replace_group(train, path);
     }
@@ -153,10 +161,17 @@ impl Database {
         Arc::make_mut(&mut self.restrictions).insert(id, Arc::new(record));
     }
 
+    pub fn insert_reason(&mut self, id: RestrictionId, reason: &str) {
+        if !reason.is_empty() {
+            Arc::make_mut(&mut self.reasons).insert(id, reason.into());
+        }
+    }
+
     pub fn delete_restriction(&mut self, id: RestrictionId) {
         let Some(record) = Arc::make_mut(&mut self.restrictions).remove(&id) else {
             return;
         };
+        Arc::make_mut(&mut self.reasons).remove(&id);
         self.owns.delete(record.owner, &id);
         self.stops_all.remove(&id);
         if let Restriction::StopTrain { train } = record.restriction {

@@ -1,7 +1,8 @@
 //! Conversion between the relations and the canonical snapshot.
 
 use vumara_authority::{
-    BlockRecord, Configuration, Release, RestrictionRecord, SNAPSHOT_VERSION, Snapshot, TrainId,
+    BlockRecord, Configuration, NameRecord, ReasonRecord, Release, RestrictionRecord, Snapshot,
+    TrainId,
 };
 
 use crate::schema::{Database, Observation};
@@ -17,8 +18,11 @@ pub fn import_snapshot(configuration: &Configuration, snapshot: &Snapshot) -> Da
         holds: Default::default(),
         held_by: Default::default(),
         permits: Default::default(),
+        passages: Default::default(),
+        names: Default::default(),
         removals: Default::default(),
         restrictions: Default::default(),
+        reasons: Default::default(),
         owns: Default::default(),
         covers: Default::default(),
         stops_train: Default::default(),
@@ -52,6 +56,15 @@ pub fn import_snapshot(configuration: &Configuration, snapshot: &Snapshot) -> Da
     for tuple in &snapshot.proposals {
         (database.proposes).upsert(tuple.dispatcher, &tuple.command, tuple.expires_at_ms);
     }
+    for &passage in &snapshot.passages {
+        database.passages.upsert(passage);
+    }
+    for record in &snapshot.names {
+        database.names.set_name(record.train, &record.name);
+    }
+    for record in &snapshot.reasons {
+        database.insert_reason(record.id, &record.reason);
+    }
     database
 }
 
@@ -73,19 +86,33 @@ pub fn export_snapshot(database: &Database) -> Snapshot {
             released_at_ms: time.to_ms(),
         })
     };
+    let select_name = |train| {
+        let name = database.names.get_name(train)?.to_owned();
+        Some(NameRecord { train, name })
+    };
+    let trains = (0..configuration.train_count).map(TrainId);
     let layout = &configuration.layout;
     Snapshot {
-        version: SNAPSHOT_VERSION,
         batch_time_ms: time_ms,
         counted_time_ms: database.counted_time_ms,
         blocks: layout.blocks().map(project_block).collect(),
         releases: layout.blocks().filter_map(select_release).collect(),
-        trains: (0..configuration.train_count)
-            .map(|train| database.select_train_record(TrainId(train)))
+        trains: (trains.clone())
+            .map(|train| database.select_train_record(train))
             .collect(),
         restrictions: (database.restrictions.values())
             .map(|record| RestrictionRecord::clone(record))
             .collect(),
         proposals: database.proposes.select_live(time_ms),
+        passages: (trains.clone())
+            .flat_map(|train| database.passages.select_records(train))
+            .collect(),
+        names: trains.filter_map(select_name).collect(),
+        reasons: (database.reasons.iter())
+            .map(|(&id, reason)| ReasonRecord {
+                id,
+                reason: reason.to_string(),
+            })
+            .collect(),
     }
 }

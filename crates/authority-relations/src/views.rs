@@ -6,7 +6,10 @@ use vumara_authority::{
     TrainStatus,
 };
 
-use crate::schema::{Database, Effect, Observation, PackedTime, PathTuple, project_coverage};
+use crate::{
+    passages::{PassageTuple, find_passage},
+    schema::{Database, Effect, Observation, PackedTime, PathTuple, project_coverage},
+};
 
 impl Database {
     /// Numbers `path`, which has at most 64 segments that all exist, and joins it with the layout.
@@ -44,9 +47,27 @@ impl Database {
             .copied()
     }
 
-    pub fn select_closure(&self, block: BlockId) -> Option<RestrictionId> {
-        let (effect, id) = self.select_cover_from(block, Effect::Closed)?;
-        (effect == Effect::Closed).then_some(id)
+    /// Returns the lowest closure that covers `block`, other than the `closure` of `passage`.
+    pub fn select_closure(
+        &self,
+        block: BlockId,
+        passage: Option<PassageTuple>,
+    ) -> Option<RestrictionId> {
+        let exempted_id = passage.and_then(|tuple| tuple.closure);
+        // `Effect::Closed` is the least effect, so the closures are a prefix of the group.
+        (self.covers.select(block).iter())
+            .map_while(|&(effect, id)| (effect == Effect::Closed).then_some(id))
+            .find(|&id| Some(id) != exempted_id)
+    }
+
+    /// Returns the train that holds `block`, or else the train for which it is reserved (rule 21).
+    pub fn select_holder(&self, block: BlockId) -> Option<TrainId> {
+        (self.held_by.get(block).copied()).or_else(|| self.passages.get_receiver(block))
+    }
+
+    /// Returns the holder of `block`, unless it is `train`.
+    pub fn select_other_holder(&self, train: TrainId, block: BlockId) -> Option<TrainId> {
+        self.select_holder(block).filter(|&holder| holder != train)
     }
 
     pub fn is_stopped(&self, block: BlockId) -> bool {
@@ -69,16 +90,20 @@ impl Database {
         judged_at_ms: u64,
     ) -> Option<Obstacle> {
         let detection = self.select_detection(block, judged_at_ms);
-        let is_unknown = detection == Detection::Unknown && !self.permits.contains(train, &block);
+        let passage = self.passages.get(train, block);
+        let is_occupied = detection == Detection::Occupied && passage.is_none();
+        let is_unknown = detection == Detection::Unknown
+            && passage.is_none()
+            && !self.permits.contains(train, &block);
         let is_awaiting_clear = matches!(
             (detection, self.observed.get(block), self.released.get(block)),
             (Detection::Clear, Some(Observation::Clear(date)), Some(release))
                 if date.to_ms() <= release.to_ms()
         );
         let obstacles = [
-            (self.held_by.get(block)).map(|&holder| Obstacle::Held { holder }),
-            self.select_closure(block).map(|id| Obstacle::Closed { id }),
-            (detection == Detection::Occupied).then_some(Obstacle::Occupied),
+            (self.select_other_holder(train, block)).map(|holder| Obstacle::Held { holder }),
+            (self.select_closure(block, passage)).map(|id| Obstacle::Closed { id }),
+            is_occupied.then_some(Obstacle::Occupied),
             is_unknown.then_some(Obstacle::Unknown),
             is_awaiting_clear.then_some(Obstacle::AwaitingClear),
         ];
@@ -103,13 +128,14 @@ impl Database {
         Some(removal_wait_ms.saturating_sub(elapsed_ms))
     }
 
-    /// Rule 9: `holds` joined with `observed`, `covers` and `permits`.
+    /// Rule 9: `holds` joined with `observed`, `covers`, `permits` and `passages`.
     pub fn select_train_reply(
         &self,
         train: TrainId,
         judged_at_ms: u64,
         outcome: Outcome,
     ) -> TrainReply {
+        let held = self.holds.select(train);
         let join_block = |&PathTuple { segment, block, .. }| {
             let detection = self.select_detection(block, judged_at_ms);
             HeldBlock {
@@ -121,6 +147,18 @@ impl Database {
                     && self.permits.contains(train, &block),
             }
         };
+        let mut authority: Vec<_> = held.iter().map(join_block).collect();
+        // A separate pass, so that a train without passages costs one lookup per reply.
+        let passages = self.passages.select(train);
+        if !passages.is_empty() {
+            for (tuple, held_block) in held.iter().zip(&mut authority) {
+                if let Some(PassageTuple { speed_kmh, .. }) = find_passage(passages, tuple.block) {
+                    let limit_kmh = held_block.speed_limit_kmh.unwrap_or(speed_kmh);
+                    held_block.speed_limit_kmh = Some(limit_kmh.min(speed_kmh));
+                    held_block.is_on_sight = true;
+                }
+            }
+        }
         let stop_orders = [
             self.stops_all.first(),
             self.stops_train.select(train).first(),
@@ -129,7 +167,7 @@ impl Database {
             outcome,
             is_removed: self.is_removed(train),
             stop_order: stop_orders.into_iter().flatten().min().copied(),
-            authority: self.holds.select(train).iter().map(join_block).collect(),
+            authority,
         }
     }
 
@@ -142,7 +180,7 @@ impl Database {
         }
     }
 
-    /// Rules 13 to 15. A closure is in force if its join with `held_by` is empty.
+    /// Rules 13 to 15. A closure is in force if none of its blocks has a holder.
     pub fn select_summary(&self, record: &RestrictionRecord) -> RestrictionSummary {
         let kind = match record.restriction {
             Restriction::Closure { .. } => RestrictionKind::Closure,
@@ -152,7 +190,7 @@ impl Database {
             Restriction::SpeedLimit { speed_kmh, .. } => RestrictionKind::SpeedLimit { speed_kmh },
         };
         let blocks = project_coverage(&record.restriction).map_or(&[][..], |(blocks, _)| blocks);
-        let mut holders = blocks.iter().filter_map(|&block| self.held_by.get(block));
+        let mut holders = blocks.iter().filter_map(|&block| self.select_holder(block));
         RestrictionSummary {
             id: record.id,
             owner: record.owner,
