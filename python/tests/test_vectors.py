@@ -141,3 +141,14 @@ def test_encoder_names_the_field():
     command = commands.Impose(1, commands.SpeedLimit((0,), 70_000))
     with pytest.raises(EncodingError, match="speed_kmh=70000"):
         encode_value(commands.Command, command)
+
+
+def test_text_is_utf8():
+    command, data = commands.NameTrain(1, "é"), bytes.fromhex("0d 01000000 02000000 c3a9")
+    assert encode_value(commands.Command, command) == data
+    assert decode_value(commands.Command, data) == command
+    with pytest.raises(EncodingError, match="not UTF-8"):
+        decode_value(commands.Command, data[:-1] + b"\xff")
+    for name in (b"bytes", "\ud800"):
+        with pytest.raises(EncodingError, match="name="):
+            encode_value(commands.Command, commands.NameTrain(1, name))

@@ -1,7 +1,7 @@
 """Borsh encoding, driven by type annotations.
 
-A `Record` is a structure, `tuple[X, ...]` is a list and `X | None` is an optional value. Any other
-union is a variant type, whose tags are the indexes of its members.
+A `Record` is a structure, `tuple[X, ...]` is a list, `str` is UTF-8 text and `X | None` is an
+optional value. Any other union is a variant type, whose tags are the indexes of its members.
 """
 
 import dataclasses
@@ -55,6 +55,12 @@ def encode_value(schema: Any, value: Any, name: str = "value") -> bytes:
             expected = ", ".join(member.__name__ for member in members)
             raise EncodingError(f"{name}={value!r} must be one of {expected}")
         return bytes([members.index(type(value))]) + encode_value(type(value), value, name)
+    if schema is str:
+        try:
+            text = str.encode(value)
+        except (TypeError, UnicodeEncodeError) as error:
+            raise EncodingError(f"{name}={value!r} must be Unicode text") from error
+        return encode_value(U32, len(text)) + text
     if schema is bool or issubclass(schema, IntEnum):
         return bytes([schema(value)])
     fields = _get_field_types(schema).items()
@@ -88,6 +94,11 @@ class _Reader:
             if types.NoneType in members:
                 return self.read_value(members[0]) if self.read_tag(2) else None
             return self.read_value(members[self.read_tag(len(members))])
+        if schema is str:
+            try:
+                return bytes(self.read_value(tuple[U8, ...])).decode()
+            except UnicodeDecodeError as error:
+                raise EncodingError(f"the text before offset={self.offset} is not UTF-8") from error
         if schema is bool:
             return bool(self.read_tag(2))
         if issubclass(schema, IntEnum):

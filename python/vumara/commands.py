@@ -5,7 +5,7 @@ Every `blocks` field must be strictly ascending.
 
 from typing import TypeAlias
 
-from .borsh import U16, U32, U64, Record
+from .borsh import U8, U16, U32, U64, Record
 from .movement import Detection, NotRegistered, TrainRemoved
 
 
@@ -76,14 +76,14 @@ class Lift(Record):
 
 
 class PermitOnSight(Record):
-    """Permits one passage over blocks with unknown detection. It needs two dispatchers."""
+    """Permits moving over blocks with unknown detection. It needs two dispatchers."""
 
     train: U32
     blocks: tuple[U32, ...]
 
 
 class WithdrawOnSight(Record):
-    """Empties the on-sight permit of a train."""
+    """Empties the on-sight permit of a train, and deletes its passages outside its path."""
 
     train: U32
 
@@ -136,6 +136,59 @@ class ShowBlock(Record):
     block: U32
 
 
+class PermitPassage(Record):
+    """Lets `train` take `blocks` once, on sight, despite their detection and `closure`.
+
+    With a `giver`, each block is reserved for `train` when the giver releases it. It needs two
+    dispatchers.
+    """
+
+    train: U32
+    blocks: tuple[U32, ...]
+    speed_kmh: U16
+    closure: U32 | None
+    giver: U32 | None
+
+
+class NameTrain(Record):
+    """Sets the unique name of a train. An empty `name` deletes it."""
+
+    train: U32
+    name: str
+
+
+class ImposeWithReason(Record):
+    """Acts as `Impose`, and stores `reason` with the restriction."""
+
+    id: U32
+    restriction: Restriction
+    reason: str
+
+
+class ListReasons(Record):
+    """Queries up to 32 restrictions with their reasons, starting at `first_id`."""
+
+    first_id: U32
+
+
+class ListTrains(Record):
+    """Queries up to 32 trains, starting at `first_train`."""
+
+    first_train: U32
+
+
+class ListPassages(Record):
+    """Queries all passages of a train."""
+
+    train: U32
+
+
+class ListProposals(Record):
+    """Queries up to 32 commands that await confirmation, starting at `first_index`."""
+
+    first_index: U32
+
+
 Command: TypeAlias = (
     Impose
     | Lift
@@ -149,6 +202,13 @@ Command: TypeAlias = (
     | ShowRestriction
     | ShowTrain
     | ShowBlock
+    | PermitPassage
+    | NameTrain
+    | ImposeWithReason
+    | ListReasons
+    | ListTrains
+    | ListPassages
+    | ListProposals
 )
 
 
@@ -165,7 +225,7 @@ class EmptyBlockList(Record):
 
 
 class TooManyBlocks(Record):
-    """`blocks` has more than 4,096 entries, or more than 64 in a permit."""
+    """`blocks` has more than 4,096 entries, or more than 64 in a permit or passage."""
 
 
 class UnsortedBlocks(Record):
@@ -214,6 +274,45 @@ class TooManyProposals(Record):
     """The sender has `max_proposals_per_dispatcher` live proposals."""
 
 
+class SpeedTooHigh(Record):
+    """The `speed_kmh` of a passage exceeds 40."""
+
+
+class UnknownClosure(Record):
+    """No closure has the identifier `closure`."""
+
+
+class InvalidGiver(Record):
+    """`giver` does not exist or equals `train`."""
+
+
+class BlockNotHeld(Record):
+    """`giver` does not hold the block."""
+
+    block: U32
+
+
+class HandoverPending(Record):
+    """The block is already being handed over to `receiver`."""
+
+    block: U32
+    receiver: U32
+
+
+class TextTooLong(Record):
+    """A name exceeds 32 UTF-8 bytes, or a reason 200."""
+
+
+class UnprintableText(Record):
+    """The text contains a control character, a line separator or a direction control."""
+
+
+class NameInUse(Record):
+    """`train` already has this name."""
+
+    train: U32
+
+
 CommandRefusal: TypeAlias = (
     UnknownTrain
     | UnknownDevice
@@ -231,6 +330,14 @@ CommandRefusal: TypeAlias = (
     | NoRemoval
     | RemovalTooEarly
     | TooManyProposals
+    | SpeedTooHigh
+    | UnknownClosure
+    | InvalidGiver
+    | BlockNotHeld
+    | HandoverPending
+    | TextTooLong
+    | UnprintableText
+    | NameInUse
 )
 
 
@@ -252,7 +359,7 @@ RestrictionKind: TypeAlias = ClosureKind | StopBlocksKind | StopTrain | StopAll 
 
 
 class RestrictionSummary(Record):
-    """`is_in_force` is false while a train holds a block of a closure."""
+    """`is_in_force` is false while a block of a closure has a holder."""
 
     id: U32
     owner: U32
@@ -345,6 +452,67 @@ class BlockDetails(Record):
     is_stopped: bool
 
 
+class ReasonEntry(Record):
+    """A restriction and its reason, which may be empty."""
+
+    summary: RestrictionSummary
+    reason: str
+
+
+class ReasonPage(Record):
+    """The reply to `ListReasons`."""
+
+    entries: tuple[ReasonEntry, ...]
+    next_id: U32 | None
+
+
+class TrainEntry(Record):
+    """A train and its name, which may be empty."""
+
+    train: U32
+    name: str
+    record: TrainRecord
+    passage_count: U8
+
+
+class TrainPage(Record):
+    """The reply to `ListTrains`."""
+
+    entries: tuple[TrainEntry, ...]
+    next_train: U32 | None
+
+
+class Passage(Record):
+    """The permission of one train to take one block on sight, at up to `speed_kmh`."""
+
+    train: U32
+    block: U32
+    speed_kmh: U16
+    closure: U32 | None
+    is_handover: bool
+
+
+class PassageList(Record):
+    """The reply to `ListPassages`."""
+
+    entries: tuple[Passage, ...]
+
+
+class Proposal(Record):
+    """A command that awaits a second dispatcher."""
+
+    dispatcher: U32
+    command: Command
+    expires_at_ms: U64
+
+
+class ProposalPage(Record):
+    """The reply to `ListProposals`."""
+
+    entries: tuple[Proposal, ...]
+    next_index: U32 | None
+
+
 CommandReply: TypeAlias = (
     Refused
     | AwaitingConfirmation
@@ -355,4 +523,8 @@ CommandReply: TypeAlias = (
     | RestrictionDetails
     | TrainDetails
     | BlockDetails
+    | ReasonPage
+    | TrainPage
+    | PassageList
+    | ProposalPage
 )

@@ -138,7 +138,7 @@ fn each_defect_is_rejected() {
         ("speed_kmh: 41", |state| state.passages[0].speed_kmh = 41),
         ("or closure", |state| state.passages[0].closure = Some(RestrictionId(1))),
         ("hands over", |state| state.passages[0].is_handover = true),
-        ("hands over", |state| state.passages.push(build_passage(1, 64, true))),
+        ("another receiver", |state| { state.trains[1].status = TrainStatus::Active; state.passages.push(build_passage(1, 64, true)) }),
         ("1 passages outside its path", |state| state.passages.push(build_passage(1, 64, false))),
         ("65 passages outside its path", |state| (state.trains[1].status, state.passages) = (TrainStatus::Active, (0..65).map(|block| build_passage(1, block, false)).collect())),
         ("names are not", |state| state.names[1].train.0 = 0),

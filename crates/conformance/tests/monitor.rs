@@ -67,6 +67,17 @@ fn expect_grant_veto(fixture: &Fixture, segments: &[u32], expected: Violation) {
     );
 }
 
+/// Returns a passage of `train` on `BLOCK`.
+fn build_passage(train: u32, speed_kmh: u16, closure: Option<u32>, giver: Option<u32>) -> Command {
+    Command::PermitPassage {
+        train: TrainId(train),
+        blocks: vec![BLOCK],
+        speed_kmh,
+        closure: closure.map(RestrictionId),
+        giver: giver.map(TrainId),
+    }
+}
+
 fn build_undetected_grant(detection: Detection) -> Violation {
     Violation::UndetectedGrant {
         train: TRAIN,
@@ -330,6 +341,12 @@ fn command_effect_without_its_precondition_is_vetoed() {
             restriction: Restriction::StopAll,
         },
         Command::ShowTrain { train: TRAIN },
+        build_passage(0, 20, None, None),
+        build_passage(1, 0, None, None),
+        build_passage(1, 41, None, None),
+        build_passage(1, 20, Some(2), None),
+        build_passage(1, 20, None, Some(0)),
+        build_passage(1, 20, None, Some(u32::MAX)),
     ] {
         let result = fixture.monitor.clone().check_command(
             DispatcherId(2),
@@ -355,8 +372,9 @@ fn snapshot_that_differs_from_the_tables_is_vetoed() {
             blocks: build_blocks([7, 8]),
         },
     );
+    fixture.confirm_command(&build_passage(1, 20, None, None));
     type Corruption = fn(&mut Snapshot);
-    let cases: [(&str, Corruption); 7] = [
+    let cases: [(&str, Corruption); 8] = [
         ("the clocks", |snapshot| snapshot.counted_time_ms += 1),
         ("block=5", |snapshot| {
             snapshot.blocks[5] = BlockRecord::Clear { age_ms: 1 }
@@ -367,6 +385,7 @@ fn snapshot_that_differs_from_the_tables_is_vetoed() {
             snapshot.releases[0].released_at_ms -= 1
         }),
         ("the closures", |snapshot| snapshot.restrictions.clear()),
+        ("the passages", |snapshot| snapshot.passages.clear()),
         ("block_count=0", |snapshot| snapshot.blocks.clear()),
     ];
     for (expected, corrupt) in cases {
@@ -382,4 +401,99 @@ fn snapshot_that_differs_from_the_tables_is_vetoed() {
             "expected {expected:?} in {message:?}"
         );
     }
+}
+
+#[test]
+fn passage_excuses_only_its_train_and_only_once() {
+    let mut fixture = SUBJECT.start_line();
+    let expect_occupied_veto = |fixture: &Fixture| {
+        expect_grant_veto(
+            fixture,
+            &[0, 2],
+            build_undetected_grant(Detection::Occupied),
+        );
+    };
+    fixture.report([1], Occupied);
+    fixture.confirm_command(&build_passage(1, 20, None, None));
+    expect_occupied_veto(&fixture);
+    fixture.confirm_command(&build_passage(0, 20, None, None));
+    fixture.expect_applied(0, &Command::WithdrawOnSight { train: TRAIN });
+    expect_occupied_veto(&fixture);
+    fixture.confirm_command(&build_passage(0, 20, None, None));
+    fixture.expect_grant(0, &[0, 2]);
+    fixture.expect_grant(0, &[0]);
+    expect_occupied_veto(&fixture);
+}
+
+#[test]
+fn reply_without_the_ceiling_or_the_on_sight_flag_is_vetoed() {
+    let mut fixture = SUBJECT.start_line();
+    fixture.confirm_command(&build_passage(0, 20, None, None));
+    let (train, block) = (TRAIN, BLOCK);
+    expect_grant_veto(
+        &fixture,
+        &[0, 2],
+        Violation::WrongDetection { train, block },
+    );
+    for speed_limit_kmh in [None, Some(21)] {
+        let mut reply = forge_reply(ACCEPTED, &[0, 2]);
+        reply.authority[1].is_on_sight = true;
+        reply.authority[1].speed_limit_kmh = speed_limit_kmh;
+        let expected = Violation::CeilingExceeded {
+            train,
+            block,
+            ceiling_kmh: 20,
+        };
+        expect_veto(&fixture, 0, &build_move(&[0, 2]), &reply, &expected);
+    }
+}
+
+#[test]
+fn passage_excuses_only_the_closure_that_it_names() {
+    let (train, block) = (TRAIN, BLOCK);
+    let build_closure = |block| Restriction::Closure {
+        blocks: build_blocks([block]),
+    };
+    // Closure 1, which the passage names, covers the block or another one.
+    for exempt_block in [1, 7] {
+        let mut fixture = SUBJECT.start_line();
+        fixture.impose_restriction(1, build_closure(exempt_block));
+        fixture.confirm_command(&build_passage(0, 20, Some(1), None));
+        let command = Command::ImposeWithReason {
+            id: RestrictionId(2),
+            restriction: build_closure(1),
+            reason: "flooding".into(),
+        };
+        fixture.send_command(0, &command);
+        expect_grant_veto(&fixture, &[0, 2], Violation::ClosedGrant { train, block });
+        for id in [1, 2].map(RestrictionId) {
+            fixture.expect_applied(0, &Command::Lift { id });
+        }
+        fixture.impose_restriction(1, build_closure(1));
+        expect_grant_veto(&fixture, &[0, 2], Violation::ClosedGrant { train, block });
+    }
+}
+
+#[test]
+fn grant_of_a_reserved_block_and_a_second_receiver_are_vetoed() {
+    let mut fixture = SUBJECT.start_line();
+    fixture.register(1, &[2]);
+    fixture.confirm_command(&build_passage(2, 20, None, Some(1)));
+    let second_handover = build_passage(3, 20, None, Some(1));
+    assert_eq!(
+        (fixture.monitor.clone()).check_command(
+            DispatcherId(2),
+            &second_handover,
+            &CommandReply::Applied
+        ),
+        Err(Violation::WrongCommandEffect { dispatcher: 2 })
+    );
+    fixture.expect_grant(1, &[]);
+    fixture.confirm_command(&build_passage(0, 20, None, None));
+    let expected = Violation::DoubleGrant {
+        train: TRAIN,
+        block: BLOCK,
+        holder: TrainId(2),
+    };
+    expect_grant_veto(&fixture, &[0, 2], expected);
 }

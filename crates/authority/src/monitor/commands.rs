@@ -1,10 +1,11 @@
-//! Follows the commands that change closures, permits and removals.
+//! Follows the commands that change closures, permits, passages and removals.
 
 use std::collections::hash_map::Entry;
 
-use super::{SafetyMonitor, Violation};
+use super::{NO_HOLDER, SafetyMonitor, Violation};
 use crate::{
-    BlockId, Command, CommandReply, DispatcherId, Restriction, RestrictionId, TrainId, TrainStatus,
+    BlockId, Command, CommandReply, DispatcherId, MAX_PASSAGE_SPEED_KMH, Passage, Restriction,
+    RestrictionId, TrainId, TrainStatus,
 };
 
 impl SafetyMonitor {
@@ -27,7 +28,10 @@ impl SafetyMonitor {
     /// Returns `None` if a precondition of `command` does not hold.
     fn apply_command(&mut self, command: &Command) -> Option<()> {
         match command {
-            Command::Impose { id, restriction } => {
+            Command::Impose { id, restriction }
+            | Command::ImposeWithReason {
+                id, restriction, ..
+            } => {
                 require(!self.closures.contains_key(id))?;
                 if let Restriction::Closure { blocks } = restriction {
                     self.add_closure(*id, blocks);
@@ -40,7 +44,8 @@ impl SafetyMonitor {
                 record.permit.clone_from(blocks);
             }
             Command::WithdrawOnSight { train } => {
-                self.trains.get_mut(train.0 as usize)?.permit.clear()
+                self.trains.get_mut(train.0 as usize)?.permit.clear();
+                self.withdraw_passages(*train);
             }
             Command::BeginRemoval { train } => {
                 let record = self.trains.get_mut(train.0 as usize)?;
@@ -49,14 +54,47 @@ impl SafetyMonitor {
                     since_counted_ms: self.counted_time_ms,
                 };
                 record.permit.clear();
+                self.withdraw_passages(*train);
             }
             Command::CompleteRemoval { train } => self.complete_removal(*train)?,
             Command::ReinstateTrain { train } => {
                 self.trains.get_mut(train.0 as usize)?.status = TrainStatus::Active
             }
+            &Command::PermitPassage {
+                train,
+                ref blocks,
+                speed_kmh,
+                closure,
+                giver,
+            } => {
+                require(self.trains.get(train.0 as usize)?.status == TrainStatus::Active)?;
+                require((1..=MAX_PASSAGE_SPEED_KMH).contains(&speed_kmh))?;
+                require(closure.is_none_or(|id| self.closures.contains_key(&id)))?;
+                self.withdraw_passages(train);
+                for &block in blocks {
+                    let holder = self.blocks.get(block.index())?.holder;
+                    if let Some(giver) = giver {
+                        require(giver != train && holder != NO_HOLDER && holder == giver.0)?;
+                        require(self.passages.get_receiver(block).is_none())?;
+                    }
+                    self.passages.insert_passage(Passage {
+                        train,
+                        block,
+                        speed_kmh,
+                        closure,
+                        is_handover: giver.is_some(),
+                    });
+                }
+            }
+            Command::NameTrain { .. } => {}
             _ => return None,
         }
         Some(())
+    }
+
+    fn withdraw_passages(&mut self, train: TrainId) {
+        self.passages
+            .retain_passages(train, |block| self.blocks[block.index()].holder == train.0);
     }
 
     fn complete_removal(&mut self, train: TrainId) -> Option<()> {
@@ -70,7 +108,7 @@ impl SafetyMonitor {
         )?;
         record.status = TrainStatus::Removed;
         for segment in std::mem::take(&mut record.path) {
-            self.release_block(self.configuration.layout.segment_block(segment));
+            self.release_block(train, self.configuration.layout.segment_block(segment));
         }
         Some(())
     }
@@ -83,6 +121,7 @@ impl SafetyMonitor {
     }
 
     fn remove_closure(&mut self, id: RestrictionId) {
+        self.passages.remove_exemptions(id);
         for &block in self.closures.remove(&id).as_deref().unwrap_or_default() {
             if let Entry::Occupied(mut count) = self.closure_counts.entry(block) {
                 *count.get_mut() -= 1;

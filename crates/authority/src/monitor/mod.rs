@@ -1,6 +1,7 @@
 //! A veto on unsafe replies, for mistakes that several implementations have in common.
 
 mod commands;
+mod passages;
 mod requests;
 #[cfg(test)]
 mod tests;
@@ -9,11 +10,12 @@ mod violation;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
+use passages::PassageTable;
 pub use violation::Violation;
 
 use crate::{
     BlockId, BlockRecord, Configuration, Detection, Report, Restriction, RestrictionId,
-    SensorState, Snapshot, TrainRecord,
+    SensorState, Snapshot, TrainId, TrainRecord,
 };
 
 const NO_HOLDER: u32 = u32::MAX;
@@ -25,13 +27,14 @@ struct Block {
     state: Option<SensorState>,
 }
 
-/// Checks an implementation's replies against its own holder, detection and closure tables.
+/// Checks an implementation's replies against its own holder, detection, closure and passage tables.
 ///
 /// Give it every batch and input in the order in which the implementation executed them. It checks
-/// that no block has two holders, that no train loses a block that it still names, that each new
-/// grant is on an open block that is clear since its release (registration and on-sight movement
-/// aside), and that replies state detection correctly. It does not check that a refusal was
-/// necessary, nor stops, speed limits or the two-dispatcher rule.
+/// that no block has two holders, also by reservation, that no train loses a block that it still
+/// names, that each new grant is on an open block that is clear since its release (registration,
+/// permits and passages aside), and that replies state detection and the ceilings of passages. It
+/// does not check that a refusal was necessary, nor stops, other speed limits, texts or the
+/// two-dispatcher rule.
 ///
 /// After a [`Violation`] its tables are undefined: restore a new monitor from a certified snapshot.
 #[derive(Clone)]
@@ -46,6 +49,7 @@ pub struct SafetyMonitor {
     releases_pruned_at_ms: u64,
     closures: BTreeMap<RestrictionId, Arc<[BlockId]>>,
     closure_counts: HashMap<BlockId, u32>,
+    passages: PassageTable,
 }
 
 impl SafetyMonitor {
@@ -78,6 +82,7 @@ impl SafetyMonitor {
             releases_pruned_at_ms: snapshot.batch_time_ms,
             closures: BTreeMap::new(),
             closure_counts: HashMap::new(),
+            passages: PassageTable::default(),
         };
         for (train, record) in (0..).zip(&snapshot.trains) {
             for &segment in &record.path {
@@ -86,6 +91,9 @@ impl SafetyMonitor {
         }
         for (id, blocks) in list_closures(snapshot) {
             monitor.add_closure(id, blocks);
+        }
+        for &passage in &snapshot.passages {
+            monitor.passages.insert_passage(passage);
         }
         monitor
     }
@@ -124,8 +132,8 @@ impl SafetyMonitor {
         }
     }
 
-    /// Validates `snapshot` and compares its clocks, reports, releases, trains and closures with the
-    /// tables. It takes linear time, so call it on a clone, off the execution thread.
+    /// Validates `snapshot` and compares its clocks, reports, releases, trains, closures and passages
+    /// with the tables. It takes linear time, so call it on a clone, off the execution thread.
     pub fn check_snapshot(&self, snapshot: &Snapshot) -> Result<(), Violation> {
         snapshot.validate(&self.configuration)?;
         let fail = |part: String| Err(Violation::SnapshotMismatch { part });
@@ -158,6 +166,9 @@ impl SafetyMonitor {
         {
             return fail("the closures".into());
         }
+        if !self.passages.iter_passages().eq(&snapshot.passages) {
+            return fail("the passages".into());
+        }
         Ok(())
     }
 
@@ -189,7 +200,8 @@ impl SafetyMonitor {
         }
     }
 
-    fn release_block(&mut self, block: BlockId) {
+    fn release_block(&mut self, train: TrainId, block: BlockId) {
+        self.passages.remove_passage(train, block);
         self.blocks[block.index()].holder = NO_HOLDER;
         self.release_times_ms.insert(block, self.batch_time_ms);
     }

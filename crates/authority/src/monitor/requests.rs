@@ -73,12 +73,25 @@ impl SafetyMonitor {
         {
             return Err(Violation::WrongAuthority { train });
         }
+        let has_passages = self.passages.iter_train_passages(train).next().is_some();
         for held in &reply.authority {
             let block = self.configuration.layout.segment_block(held.segment);
             let detection = self.get_detection(block, judged_at_ms);
-            let is_on_sight = detection == Detection::Unknown && record.permit.contains(&block);
+            let passage = has_passages.then(|| self.passages.get_passage(train, block));
+            let ceiling_kmh = passage.flatten().map(|passage| passage.speed_kmh);
+            let is_on_sight = ceiling_kmh.is_some()
+                || (detection == Detection::Unknown && record.permit.contains(&block));
             if (held.detection, held.is_on_sight) != (detection, is_on_sight) {
                 return Err(Violation::WrongDetection { train, block });
+            }
+            if let Some(ceiling_kmh) = ceiling_kmh
+                && held.speed_limit_kmh.is_none_or(|limit| limit > ceiling_kmh)
+            {
+                return Err(Violation::CeilingExceeded {
+                    train,
+                    block,
+                    ceiling_kmh,
+                });
             }
         }
         Ok(())
@@ -126,6 +139,7 @@ impl SafetyMonitor {
                 return Err(Violation::WrongAuthority { train });
             } else {
                 self.check_grant(train, block, judged_at_ms, is_registration)?;
+                self.passages.complete_handover(train, block);
             }
             self.blocks[block.index()].holder = train.0;
         }
@@ -138,7 +152,7 @@ impl SafetyMonitor {
                 {
                     return Err(Violation::LostBlock { train, block });
                 }
-                self.release_block(block);
+                self.release_block(train, block);
                 self.trains[train.0 as usize]
                     .permit
                     .retain(|&permitted| permitted != block);
@@ -149,6 +163,7 @@ impl SafetyMonitor {
         let record = &mut self.trains[train.0 as usize];
         if path.is_empty() {
             record.permit.clear();
+            self.passages.retain_passages(train, |_| false);
         }
         record.path = path;
         Ok(())
@@ -162,14 +177,28 @@ impl SafetyMonitor {
         is_registration: bool,
     ) -> Result<(), Violation> {
         let entry = &self.blocks[block.index()];
-        if entry.holder != NO_HOLDER {
+        let other_holder = match entry.holder {
+            NO_HOLDER => self
+                .passages
+                .get_receiver(block)
+                .filter(|&receiver| receiver != train),
+            holder => Some(TrainId(holder)),
+        };
+        if let Some(holder) = other_holder {
             return Err(Violation::DoubleGrant {
                 train,
                 block,
-                holder: TrainId(entry.holder),
+                holder,
             });
         }
-        if self.closure_counts.contains_key(&block) {
+        let passage = self.passages.get_passage(train, block);
+        let is_exempt = (passage.and_then(|passage| self.closures.get(&passage.closure?)))
+            .is_some_and(|blocks| blocks.contains(&block));
+        if self
+            .closure_counts
+            .get(&block)
+            .is_some_and(|&count| count > u32::from(is_exempt))
+        {
             return Err(Violation::ClosedGrant { train, block });
         }
         match (is_registration, self.get_detection(block, judged_at_ms)) {
@@ -180,6 +209,7 @@ impl SafetyMonitor {
                 }
                 _ => Ok(()),
             },
+            _ if passage.is_some() => Ok(()),
             (false, Detection::Unknown)
                 if self.trains[train.0 as usize].permit.contains(&block) =>
             {

@@ -6,7 +6,7 @@ use crate::{BlockId, Detection, SnapshotError, TrainId};
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the error messages document the variants")]
 pub enum Violation {
-    #[error("block={block} was granted to train={} while train={} holds it", train.0, holder.0)]
+    #[error("block={block} was granted to train={} while train={} is its holder", train.0, holder.0)]
     DoubleGrant {
         train: TrainId,
         block: BlockId,
@@ -30,6 +30,12 @@ pub enum Violation {
     WrongOutcome { train: TrainId },
     #[error("the reply to train={} misstates the detection or on-sight state of block={block}", train.0)]
     WrongDetection { train: TrainId, block: BlockId },
+    #[error("the reply to train={} exceeds ceiling_kmh={ceiling_kmh} of its passage on block={block}", train.0)]
+    CeilingExceeded {
+        train: TrainId,
+        block: BlockId,
+        ceiling_kmh: u16,
+    },
     #[error(
         "a command of dispatcher={dispatcher} took effect although its preconditions do not hold"
     )]

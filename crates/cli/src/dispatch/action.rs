@@ -2,8 +2,8 @@
 
 use anyhow::{Result, ensure};
 use vumara_authority::{
-    BlockId, Command, Device, DispatcherId, Layout, MAX_RESTRICTION_BLOCK_COUNT, Restriction,
-    RestrictionId, TrainId,
+    BlockId, Command, Device, DispatcherId, Layout, MAX_PASSAGE_SPEED_KMH,
+    MAX_RESTRICTION_BLOCK_COUNT, Restriction, RestrictionId, TrainId,
 };
 
 use super::selection::{Selection, find_block};
@@ -17,10 +17,10 @@ pub enum Action {
         /// The train's index
         train: u32,
         #[command(flatten)]
-        id: IdArgument,
+        options: RestrictionOptions,
     },
     /// Stop every train
-    StopAll(IdArgument),
+    StopAll(RestrictionOptions),
     /// Close blocks to new grants. Trains keep the blocks that they hold
     Close(Area),
     /// Limit the speed on blocks
@@ -44,7 +44,24 @@ pub enum Action {
         #[command(flatten)]
         selection: Selection,
     },
-    /// Withdraw a train's on-sight permit
+    /// Let a train take blocks once, on sight, whatever their sensors report. Needs two dispatchers
+    PermitPassage {
+        #[command(flatten)]
+        train: TrainArgument,
+        /// The speed ceiling
+        #[arg(long, value_name = "KM/H")]
+        #[arg(value_parser = clap::value_parser!(u16).range(1..=i64::from(MAX_PASSAGE_SPEED_KMH)))]
+        speed_kmh: u16,
+        /// The closure that the train may enter
+        #[arg(long, value_name = "ID")]
+        closure: Option<u32>,
+        /// The train that holds the blocks now. Each is reserved for TRAIN when it is released
+        #[arg(long, value_name = "TRAIN")]
+        giver: Option<u32>,
+        #[command(flatten)]
+        selection: Selection,
+    },
+    /// Withdraw a train's on-sight permit, and its passages on blocks that it does not hold
     WithdrawOnSight(TrainArgument),
     /// Refuse all further requests of a failed train. Needs two dispatchers
     BeginRemoval(TrainArgument),
@@ -55,8 +72,25 @@ pub enum Action {
     /// Revoke a device's keys. Needs two dispatchers
     #[command(subcommand)]
     RevokeKeys(DeviceArgument),
+    /// Give a train a unique name
+    NameTrain {
+        #[command(flatten)]
+        train: TrainArgument,
+        /// Up to 32 bytes. An empty name deletes it
+        name: String,
+    },
     /// List all restrictions
-    List,
+    List {
+        /// Include the reasons in JSON. Text always has them
+        #[arg(long)]
+        reasons: bool,
+    },
+    /// List all trains
+    ListTrains,
+    /// List a train's passages
+    ListPassages(TrainArgument),
+    /// List the commands that wait for a second dispatcher
+    ListProposals,
     /// Show a restriction and its blocks
     ShowRestriction {
         /// The restriction's identifier
@@ -76,14 +110,17 @@ pub struct Area {
     #[command(flatten)]
     selection: Selection,
     #[command(flatten)]
-    id: IdArgument,
+    options: RestrictionOptions,
 }
 
 #[derive(clap::Args)]
-pub struct IdArgument {
+pub struct RestrictionOptions {
     /// The restriction's identifier; a large area also takes the following ones [default: random]
     #[arg(long)]
     id: Option<u32>,
+    /// Why the restriction is imposed, in up to 200 bytes
+    #[arg(long, value_name = "TEXT")]
+    reason: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -107,11 +144,12 @@ pub enum Plan {
     Impose {
         restrictions: Vec<Restriction>,
         first_id: Option<u32>,
+        reason: Option<String>,
     },
     /// Sends each command, whatever the replies to the others.
     Send(Vec<Command>),
-    /// Requests every page of the restriction list.
-    List,
+    /// Sends the query for the first page of a list, and then for each following page.
+    List(Command),
 }
 
 impl Action {
@@ -123,6 +161,10 @@ impl Action {
                 | Self::Close(_)
                 | Self::LimitSpeed { .. }
                 | Self::PermitOnSight { .. }
+                | Self::PermitPassage { .. }
+                | Self::ListTrains
+                | Self::ListPassages(_)
+                | Self::ListProposals
                 | Self::RevokeKeys(DeviceArgument::Sensor { .. })
                 | Self::ShowRestriction { .. }
                 | Self::ShowTrain(_)
@@ -131,7 +173,7 @@ impl Action {
     }
 
     /// `layout` must be present if [`Self::needs_layout`].
-    pub fn create_plan(&self, layout: Option<&Layout>) -> Result<Plan> {
+    pub fn create_plan(&self, layout: Option<&Layout>, is_json: bool) -> Result<Plan> {
         let get_layout = || layout.expect("needs_layout() is true for this action");
         let command = match self {
             Self::Stop(area) => {
@@ -149,28 +191,56 @@ impl Action {
                     speed_kmh,
                 });
             }
-            Self::StopTrain { train, id } => {
+            Self::StopTrain { train, options } => {
                 let train = TrainId(*train);
-                return id.create_plan(vec![Restriction::StopTrain { train }]);
+                return options.create_plan(vec![Restriction::StopTrain { train }]);
             }
-            Self::StopAll(id) => return id.create_plan(vec![Restriction::StopAll]),
+            Self::StopAll(options) => return options.create_plan(vec![Restriction::StopAll]),
             Self::Lift { ids } => {
                 let ids = ids.iter().copied().map(RestrictionId);
                 return Ok(Plan::Send(ids.map(|id| Command::Lift { id }).collect()));
             }
-            Self::List => return Ok(Plan::List),
-            Self::PermitOnSight { train, selection } => {
-                let blocks = selection.find_blocks(get_layout())?;
-                let (block_count, limit) = (blocks.len(), vumara_authority::MAX_PATH_LENGTH);
-                ensure!(
-                    block_count <= limit,
-                    "block_count={block_count} exceeds the limit of {limit} for a permit"
-                );
-                Command::PermitOnSight {
-                    train: train.to_id(),
-                    blocks,
-                }
+            Self::List { reasons } => {
+                let first_id = RestrictionId(0);
+                return Ok(Plan::List(match is_json && !reasons {
+                    true => Command::ListRestrictions { first_id },
+                    false => Command::ListReasons { first_id },
+                }));
             }
+            Self::ListTrains => {
+                return Ok(Plan::List(Command::ListTrains {
+                    first_train: TrainId(0),
+                }));
+            }
+            Self::ListProposals => {
+                return Ok(Plan::List(Command::ListProposals { first_index: 0 }));
+            }
+            Self::ListPassages(train) => {
+                return Ok(Plan::List(Command::ListPassages {
+                    train: train.to_id(),
+                }));
+            }
+            Self::NameTrain { train, name } => Command::NameTrain {
+                train: train.to_id(),
+                name: name.clone(),
+            },
+            Self::PermitPassage {
+                train,
+                speed_kmh,
+                closure,
+                giver,
+                selection,
+            } => Command::PermitPassage {
+                train: train.to_id(),
+                blocks: find_permit_blocks(selection, get_layout())?,
+                speed_kmh: *speed_kmh,
+                closure: closure.map(RestrictionId),
+                giver: giver.map(TrainId),
+            },
+            Self::PermitOnSight { train, selection } => Command::PermitOnSight {
+                train: train.to_id(),
+                blocks: find_permit_blocks(selection, get_layout())?,
+            },
             Self::WithdrawOnSight(train) => Command::WithdrawOnSight {
                 train: train.to_id(),
             },
@@ -208,6 +278,16 @@ impl Action {
     }
 }
 
+fn find_permit_blocks(selection: &Selection, layout: &Layout) -> Result<Vec<BlockId>> {
+    let blocks = selection.find_blocks(layout)?;
+    let (block_count, limit) = (blocks.len(), vumara_authority::MAX_PATH_LENGTH);
+    ensure!(
+        block_count <= limit,
+        "block_count={block_count} exceeds the limit of {limit} for a permit"
+    );
+    Ok(blocks)
+}
+
 impl Area {
     fn create_plan(
         &self,
@@ -216,7 +296,7 @@ impl Area {
     ) -> Result<Plan> {
         let blocks = self.selection.find_blocks(layout)?;
         let parts = blocks.chunks(MAX_RESTRICTION_BLOCK_COUNT);
-        (self.id).create_plan(
+        (self.options).create_plan(
             parts
                 .map(|part| create_restriction(part.to_vec()))
                 .collect(),
@@ -224,7 +304,7 @@ impl Area {
     }
 }
 
-impl IdArgument {
+impl RestrictionOptions {
     fn create_plan(&self, restrictions: Vec<Restriction>) -> Result<Plan> {
         if let Some(id) = self.id {
             let count = restrictions.len();
@@ -236,6 +316,7 @@ impl IdArgument {
         Ok(Plan::Impose {
             restrictions,
             first_id: self.id,
+            reason: self.reason.clone(),
         })
     }
 }

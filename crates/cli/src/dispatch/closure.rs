@@ -26,6 +26,10 @@ pub fn check_closure(session: &mut Session, exchange: &Exchange) -> Option<Track
             Command::Impose {
                 restriction: Restriction::Closure { blocks },
                 ..
+            }
+            | Command::ImposeWithReason {
+                restriction: Restriction::Closure { blocks },
+                ..
             },
             CommandReply::Imposed(summary),
         ) => (summary, blocks, MAX_BLOCK_COUNT_ON_IMPOSE),

@@ -2,6 +2,8 @@
 
 mod action;
 mod closure;
+mod command_line;
+mod lists;
 mod output;
 mod selection;
 mod session;
@@ -99,7 +101,9 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let layout = (arguments.action.needs_layout())
         .then(|| config.load_layout())
         .transpose()?;
-    let plan = arguments.action.create_plan(layout.as_deref())?;
+    let plan = arguments
+        .action
+        .create_plan(layout.as_deref(), arguments.json)?;
     let timeout = Duration::from_secs(arguments.timeout_s);
     let client = DispatcherClient::connect(&ServiceConfig::from(&config), keys, timeout)
         .context("cannot open the dispatcher's session, so no command was sent")?;

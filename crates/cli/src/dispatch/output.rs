@@ -62,8 +62,14 @@ impl Report<'_> {
             .flat_map(|(exchange, track_state)| self.describe_exchange(exchange, *track_state))
             .collect();
         match self.plan {
-            Plan::List if lines.is_empty() && self.status == Status::Applied => {
-                lines.push("There are no restrictions.".to_owned());
+            Plan::List(query) if lines.is_empty() && self.status == Status::Applied => {
+                let subject = match query {
+                    Command::ListTrains { .. } => "trains",
+                    Command::ListPassages { .. } => "passages",
+                    Command::ListProposals { .. } => "proposals",
+                    _ => "restrictions",
+                };
+                lines.push(format!("There are no {subject}."));
             }
             Plan::Impose { restrictions, .. } => {
                 lines.extend(self.summarize_parts(restrictions.len()))
@@ -117,6 +123,17 @@ impl Report<'_> {
                 "Refused: {command}: block {} is reported clear or occupied.",
                 self.quote_names(&[*block])
             )],
+            CommandReply::Refused(CommandRefusal::BlockNotHeld { block }) => vec![format!(
+                "Refused: {command}: the giver does not hold block {}.",
+                self.quote_names(&[*block])
+            )],
+            CommandReply::Refused(CommandRefusal::HandoverPending { block, receiver }) => {
+                vec![format!(
+                    "Refused: {command}: block {} is already being handed over to train {}.",
+                    self.quote_names(&[*block]),
+                    receiver.0
+                )]
+            }
             CommandReply::Refused(reason) => vec![format!("Refused: {command}: {reason}.")],
             CommandReply::AwaitingConfirmation { expires_at_ms } => {
                 let batch_time_ms = exchange.certificate.answer.batch_time_ms;
@@ -153,6 +170,22 @@ impl Report<'_> {
             CommandReply::Restrictions { entries, .. } => entries
                 .iter()
                 .map(|summary| self.describe_summary(summary, None))
+                .collect(),
+            CommandReply::Reasons { entries, .. } => entries
+                .iter()
+                .map(|entry| self.describe_reason(entry))
+                .collect(),
+            CommandReply::Trains { entries, .. } => entries
+                .iter()
+                .map(|entry| self.describe_train(entry))
+                .collect(),
+            CommandReply::Passages { entries } => entries
+                .iter()
+                .map(|entry| self.describe_passage(entry))
+                .collect(),
+            CommandReply::Proposals { entries, .. } => entries
+                .iter()
+                .map(|entry| self.describe_proposal(entry))
                 .collect(),
             CommandReply::Restriction {
                 summary,
@@ -208,7 +241,7 @@ impl Report<'_> {
         }
     }
 
-    fn describe_summary(
+    pub(super) fn describe_summary(
         &self,
         summary: &RestrictionSummary,
         track_state: Option<TrackState>,
@@ -251,46 +284,22 @@ impl Report<'_> {
         )
     }
 
-    /// Returns the arguments that send `command`, for every command that needs two dispatchers.
-    fn describe_command(&self, command: &Command) -> String {
-        match command {
-            Command::Impose { id, .. } => format!("restriction {}", id.0),
-            Command::Lift { id } => format!("lift {}", id.0),
-            Command::PermitOnSight { train, blocks } => {
-                format!(
-                    "permit-on-sight {} {}",
-                    train.0,
-                    self.format_arguments(blocks)
-                )
-            }
-            Command::WithdrawOnSight { train } => format!("withdraw-on-sight {}", train.0),
-            Command::BeginRemoval { train } => format!("begin-removal {}", train.0),
-            Command::CompleteRemoval { train } => format!("complete-removal {}", train.0),
-            Command::ReinstateTrain { train } => format!("reinstate {}", train.0),
-            Command::RevokeKeys { device } => match device {
-                Device::Sensor(block) => {
-                    format!("revoke-keys sensor {}", self.format_arguments(&[*block]))
-                }
-                Device::Train(train) => format!("revoke-keys train {}", train.0),
-                Device::Dispatcher(index) => format!("revoke-keys dispatcher {}", index.0),
-            },
-            Command::ListRestrictions { .. } => "list".to_owned(),
-            Command::ShowRestriction { id } => format!("show-restriction {}", id.0),
-            Command::ShowTrain { train } => format!("show-train {}", train.0),
-            Command::ShowBlock { block } => {
-                format!("show-block {}", self.format_arguments(&[*block]))
-            }
-        }
-    }
-
     /// Returns every block that the command or its reply names.
     fn list_blocks(&self, exchange: &Exchange) -> Vec<BlockId> {
         match (&exchange.command, &exchange.reply) {
-            (Command::Impose { restriction, .. }, _)
+            (
+                Command::Impose { restriction, .. } | Command::ImposeWithReason { restriction, .. },
+                _,
+            )
             | (_, CommandReply::Restriction { restriction, .. }) => {
                 get_restricted_blocks(restriction).to_vec()
             }
-            (Command::PermitOnSight { blocks, .. }, _) => blocks.clone(),
+            (Command::PermitOnSight { blocks, .. } | Command::PermitPassage { blocks, .. }, _) => {
+                blocks.clone()
+            }
+            (_, CommandReply::Passages { entries }) => {
+                entries.iter().map(|passage| passage.block).collect()
+            }
             (
                 Command::ShowBlock { block }
                 | Command::RevokeKeys {
@@ -305,7 +314,7 @@ impl Report<'_> {
         }
     }
 
-    fn list_held_blocks(&self, record: &TrainRecord) -> Vec<BlockId> {
+    pub(super) fn list_held_blocks(&self, record: &TrainRecord) -> Vec<BlockId> {
         (record.path.iter())
             .map(|&segment| self.get_layout().segment_block(segment))
             .collect()
@@ -318,23 +327,13 @@ impl Report<'_> {
         )
     }
 
-    fn format_arguments(&self, blocks: &[BlockId]) -> String {
-        let is_option = |&block: &BlockId| self.get_block_name(block).starts_with('-');
-        let separator = if blocks.iter().any(is_option) {
-            "-- "
-        } else {
-            ""
-        };
-        format!("{separator}{}", self.quote_names(blocks))
-    }
-
     /// Quotes the names for a shell, so that they can be pasted into another command.
-    fn quote_names(&self, blocks: &[BlockId]) -> String {
+    pub(super) fn quote_names(&self, blocks: &[BlockId]) -> String {
         shlex::try_join(blocks.iter().map(|&block| self.get_block_name(block)))
             .expect("a block name has no control character")
     }
 
-    fn get_block_name(&self, block: BlockId) -> &str {
+    pub(super) fn get_block_name(&self, block: BlockId) -> &str {
         self.get_layout().block_name(block)
     }
 

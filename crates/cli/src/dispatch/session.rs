@@ -50,10 +50,11 @@ impl Session {
             Plan::Impose {
                 restrictions,
                 first_id,
+                reason,
             } => {
                 for (index, restriction) in (0..).zip(restrictions) {
                     let id = first_id.map(|first_id| first_id + index);
-                    if !self.impose_restriction(restriction, id)? {
+                    if !self.impose_restriction(restriction, id, reason.as_deref())? {
                         break;
                     }
                 }
@@ -63,14 +64,10 @@ impl Session {
                     self.send_command(command.clone())?;
                 }
             }
-            Plan::List => {
-                let mut first_id = RestrictionId(0);
-                while let CommandReply::Restrictions {
-                    next_id: Some(next_id),
-                    ..
-                } = self.send_command(Command::ListRestrictions { first_id })?
-                {
-                    first_id = *next_id;
+            Plan::List(first_query) => {
+                let mut next_query = Some(first_query.clone());
+                while let Some(query) = next_query {
+                    next_query = create_next_query(self.send_command(query)?);
                 }
             }
         }
@@ -82,12 +79,22 @@ impl Session {
         &mut self,
         restriction: &Restriction,
         id: Option<u32>,
+        reason: Option<&str>,
     ) -> Result<bool, ClientError> {
         let mut retry_count = 0;
         loop {
-            let reply = self.send_command(Command::Impose {
-                id: RestrictionId(id.unwrap_or_else(|| rand::random_range(RANDOM_IDS))),
-                restriction: restriction.clone(),
+            let chosen_id = RestrictionId(id.unwrap_or_else(|| rand::random_range(RANDOM_IDS)));
+            let restriction = restriction.clone();
+            let reply = self.send_command(match reason {
+                Some(reason) => Command::ImposeWithReason {
+                    id: chosen_id,
+                    restriction,
+                    reason: reason.to_owned(),
+                },
+                None => Command::Impose {
+                    id: chosen_id,
+                    restriction,
+                },
             })?;
             let is_in_use = *reply == CommandReply::Refused(CommandRefusal::IdentifierInUse);
             if !is_in_use || id.is_some() || retry_count == MAX_ID_RETRY_COUNT {
@@ -108,4 +115,21 @@ impl Session {
         });
         Ok(&self.exchanges[index].reply)
     }
+}
+
+/// Returns the query for the page after `page`, if there is one.
+fn create_next_query(page: &CommandReply) -> Option<Command> {
+    Some(match *page {
+        CommandReply::Restrictions { next_id, .. } => {
+            Command::ListRestrictions { first_id: next_id? }
+        }
+        CommandReply::Reasons { next_id, .. } => Command::ListReasons { first_id: next_id? },
+        CommandReply::Trains { next_train, .. } => Command::ListTrains {
+            first_train: next_train?,
+        },
+        CommandReply::Proposals { next_index, .. } => Command::ListProposals {
+            first_index: next_index?,
+        },
+        _ => return None,
+    })
 }

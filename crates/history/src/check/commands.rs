@@ -7,11 +7,11 @@ use super::report::Subject;
 use super::sensors::{Claim, ReadPoint};
 use super::sessions::{self, Chain};
 use super::trains::Train;
-use super::{Context, KnownState, MAX_LOGICAL_LEAD_MS, Promise, queries};
-use crate::Micros;
+use super::{Context, KnownState, Promise, queries, texts};
 use vumara_authority::{
     BlockId, Command, CommandRefusal, CommandReply, Detection, DispatcherId, Encoding,
-    MAX_PATH_LENGTH, MAX_RESTRICTION_BLOCK_COUNT, Outcome, Restriction, TrainId,
+    MAX_NAME_BYTE_COUNT, MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH, MAX_REASON_BYTE_COUNT,
+    MAX_RESTRICTION_BLOCK_COUNT, Restriction, TrainId,
 };
 use vumara_protocol::InputKind;
 
@@ -96,8 +96,11 @@ fn validate_command(context: &Context<'_>, command: &Command) -> Result<(), Comm
         )?;
         blocks.iter().try_for_each(validate_block)
     };
+    if let Command::ImposeWithReason { reason, .. } = command {
+        texts::validate_text(reason, MAX_REASON_BYTE_COUNT)?;
+    }
     match command {
-        Command::Impose { restriction, .. } => {
+        Command::Impose { restriction, .. } | Command::ImposeWithReason { restriction, .. } => {
             if let Some(blocks) = directives::get_blocks(restriction) {
                 validate_blocks(blocks, MAX_RESTRICTION_BLOCK_COUNT)?;
             }
@@ -110,7 +113,25 @@ fn validate_command(context: &Context<'_>, command: &Command) -> Result<(), Comm
         Command::PermitOnSight { train, blocks } => {
             validate_train(train).and_then(|()| validate_blocks(blocks, MAX_PATH_LENGTH))
         }
+        Command::PermitPassage {
+            train,
+            blocks,
+            speed_kmh,
+            ..
+        } => {
+            validate_train(train)?;
+            validate_blocks(blocks, MAX_PATH_LENGTH)?;
+            require(*speed_kmh > 0, CommandRefusal::ZeroSpeed)?;
+            require(
+                *speed_kmh <= MAX_PASSAGE_SPEED_KMH,
+                CommandRefusal::SpeedTooHigh,
+            )
+        }
+        Command::NameTrain { train, name } => {
+            validate_train(train).and_then(|()| texts::validate_text(name, MAX_NAME_BYTE_COUNT))
+        }
         Command::WithdrawOnSight { train }
+        | Command::ListPassages { train }
         | Command::BeginRemoval { train }
         | Command::CompleteRemoval { train }
         | Command::ReinstateTrain { train }
@@ -122,6 +143,9 @@ fn validate_command(context: &Context<'_>, command: &Command) -> Result<(), Comm
         Command::ShowBlock { block } => validate_block(block),
         Command::Lift { .. }
         | Command::ListRestrictions { .. }
+        | Command::ListReasons { .. }
+        | Command::ListTrains { .. }
+        | Command::ListProposals { .. }
         | Command::ShowRestriction { .. } => Ok(()),
     }
 }

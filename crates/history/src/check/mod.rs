@@ -20,6 +20,7 @@ mod replies;
 mod report;
 mod sensors;
 mod sessions;
+mod texts;
 mod trains;
 
 pub use report::{CheckReport, Promise, Statistics, Violation};

@@ -218,7 +218,13 @@ impl<'a> EventDecoder<'a> {
                 let reply = CommandReply::decode(&answer.decision)?;
                 subjects.add_command(&command, &self.restrictions);
                 match (&command, &reply) {
-                    (Command::Impose { id, restriction }, CommandReply::Imposed(_)) => {
+                    (
+                        Command::Impose { id, restriction }
+                        | Command::ImposeWithReason {
+                            id, restriction, ..
+                        },
+                        CommandReply::Imposed(_),
+                    ) => {
                         self.restrictions.insert(*id, restriction.clone());
                     }
                     (Command::Lift { id }, CommandReply::Applied) => {
@@ -287,7 +293,9 @@ impl Subjects {
         restrictions: &BTreeMap<RestrictionId, Restriction>,
     ) {
         match command {
-            Command::Impose { restriction, .. } => self.add_restriction(restriction),
+            Command::Impose { restriction, .. } | Command::ImposeWithReason { restriction, .. } => {
+                self.add_restriction(restriction)
+            }
             Command::Lift { id } | Command::ShowRestriction { id } => {
                 if let Some(restriction) = restrictions.get(id) {
                     self.add_restriction(restriction);
@@ -297,7 +305,19 @@ impl Subjects {
                 self.trains.push(*train);
                 self.blocks.extend(blocks);
             }
+            Command::PermitPassage {
+                train,
+                blocks,
+                giver,
+                ..
+            } => {
+                self.trains.push(*train);
+                self.trains.extend(giver);
+                self.blocks.extend(blocks);
+            }
             Command::WithdrawOnSight { train }
+            | Command::NameTrain { train, .. }
+            | Command::ListPassages { train }
             | Command::BeginRemoval { train }
             | Command::CompleteRemoval { train }
             | Command::ReinstateTrain { train }
@@ -314,7 +334,10 @@ impl Subjects {
             Command::RevokeKeys {
                 device: Device::Dispatcher(_),
             }
-            | Command::ListRestrictions { .. } => {}
+            | Command::ListRestrictions { .. }
+            | Command::ListReasons { .. }
+            | Command::ListTrains { .. }
+            | Command::ListProposals { .. } => {}
         }
     }
 

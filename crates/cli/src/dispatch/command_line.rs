@@ -1,0 +1,70 @@
+//! Converts a command back to arguments that a second dispatcher can paste into a shell.
+
+use vumara_authority::{BlockId, Command, Device};
+
+use super::output::Report;
+
+impl Report<'_> {
+    /// Returns the arguments that send `command`, for every command that needs two dispatchers.
+    pub(super) fn describe_command(&self, command: &Command) -> String {
+        match command {
+            Command::Impose { id, .. } | Command::ImposeWithReason { id, .. } => {
+                format!("restriction {}", id.0)
+            }
+            Command::Lift { id } => format!("lift {}", id.0),
+            Command::PermitOnSight { train, blocks } => {
+                format!(
+                    "permit-on-sight {} {}",
+                    train.0,
+                    self.format_arguments(blocks)
+                )
+            }
+            Command::WithdrawOnSight { train } => format!("withdraw-on-sight {}", train.0),
+            Command::BeginRemoval { train } => format!("begin-removal {}", train.0),
+            Command::CompleteRemoval { train } => format!("complete-removal {}", train.0),
+            Command::ReinstateTrain { train } => format!("reinstate {}", train.0),
+            Command::RevokeKeys { device } => match device {
+                Device::Sensor(block) => {
+                    format!("revoke-keys sensor {}", self.format_arguments(&[*block]))
+                }
+                Device::Train(train) => format!("revoke-keys train {}", train.0),
+                Device::Dispatcher(index) => format!("revoke-keys dispatcher {}", index.0),
+            },
+            Command::PermitPassage {
+                train,
+                blocks,
+                speed_kmh,
+                closure,
+                giver,
+            } => {
+                let closure = closure.map_or_else(String::new, |id| format!("--closure {} ", id.0));
+                let giver = giver.map_or_else(String::new, |giver| format!("--giver {} ", giver.0));
+                let blocks = self.format_arguments(blocks);
+                format!(
+                    "permit-passage {} --speed-kmh {speed_kmh} {closure}{giver}{blocks}",
+                    train.0
+                )
+            }
+            Command::NameTrain { train, name } => format!("name-train {} {name:?}", train.0),
+            Command::ListRestrictions { .. } | Command::ListReasons { .. } => "list".to_owned(),
+            Command::ListTrains { .. } => "list-trains".to_owned(),
+            Command::ListPassages { train } => format!("list-passages {}", train.0),
+            Command::ListProposals { .. } => "list-proposals".to_owned(),
+            Command::ShowRestriction { id } => format!("show-restriction {}", id.0),
+            Command::ShowTrain { train } => format!("show-train {}", train.0),
+            Command::ShowBlock { block } => {
+                format!("show-block {}", self.format_arguments(&[*block]))
+            }
+        }
+    }
+
+    fn format_arguments(&self, blocks: &[BlockId]) -> String {
+        let is_option = |&block: &BlockId| self.get_block_name(block).starts_with('-');
+        let separator = if blocks.iter().any(is_option) {
+            "-- "
+        } else {
+            ""
+        };
+        format!("{separator}{}", self.quote_names(blocks))
+    }
+}
