@@ -182,7 +182,9 @@ impl BitsetAuthority {
                 self.check_blocks(&[block], 1)
                     .map(|()| CommandReply::Block {
                         holder: self.get_holder(block),
-                        detection: self.detect_blocks(&[block], self.time_ms).get_detection(0),
+                        detection: self
+                            .detect_blocks(&[block], self.time_ms.max(timestamp_ms))
+                            .get_detection(0),
                         closure: self.restrictions.find_closure(block, None),
                         speed_limit_kmh: self.get_speed_limit(block),
                         is_stopped: self.planes.get_bit(Plane::Stopped, block),

@@ -114,7 +114,7 @@ pub fn list_proposals(state: &State, first_index: u32) -> CommandReply {
 pub fn describe_block(state: &State, block: BlockId, judged_at_ms: u64) -> CommandReply {
     CommandReply::Block {
         holder: state.trains.get_holder(block),
-        detection: state.sensors.read_block(block, state.time_ms).into(),
+        detection: state.sensors.read_block(block, judged_at_ms).into(),
         closure: state.restrictions.find_closure(block, None),
         speed_limit_kmh: state.restrictions.find_speed_limit(block),
         is_stopped: state.restrictions.is_stopped(block),

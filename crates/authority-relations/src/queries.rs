@@ -47,7 +47,11 @@ impl Database {
     }
 
     /// Returns the reply to `command`, from the state after its effect.
-    pub fn select_command_reply(&self, command: &Command) -> Result<CommandReply, Refusal> {
+    pub fn select_command_reply(
+        &self,
+        timestamp_ms: u64,
+        command: &Command,
+    ) -> Result<CommandReply, Refusal> {
         Ok(match *command {
             Command::Impose { id, .. } | Command::ImposeWithReason { id, .. } => {
                 CommandReply::Imposed(self.select_summary(self.get_restriction(id)?))
@@ -99,7 +103,7 @@ impl Database {
             },
             Command::ShowBlock { block } => CommandReply::Block {
                 holder: self.select_holder(block),
-                detection: self.select_detection(block, self.time_ms),
+                detection: self.select_detection(block, self.time_ms.max(timestamp_ms)),
                 closure: self.select_closure(block, None),
                 speed_limit_kmh: self.select_speed_limit(block),
                 is_stopped: self.is_stopped(block),

@@ -80,11 +80,13 @@ impl Tables {
         }
     }
 
-    pub(crate) fn describe_block(&self, block: BlockId) -> CommandReply {
+    pub(crate) fn describe_block(&self, block: BlockId, timestamp_ms: u64) -> CommandReply {
         let effect = self.restrictions.get_effect(block);
         CommandReply::Block {
             holder: self.find_holder(block),
-            detection: self.blocks.get_detection(block, self.batch_time_ms),
+            detection: self
+                .blocks
+                .get_detection(block, timestamp_ms.max(self.batch_time_ms)),
             closure: effect.closure,
             speed_limit_kmh: effect.speed_limit_kmh,
             is_stopped: effect.is_stopped,

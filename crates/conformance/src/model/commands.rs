@@ -286,7 +286,11 @@ impl Model {
             } => {
                 self.store_reason(id, reason);
                 let restriction = restriction.clone();
-                return self.apply_effect(sender, &Command::Impose { id, restriction });
+                return self.apply_effect(
+                    sender,
+                    timestamp_ms,
+                    &Command::Impose { id, restriction },
+                );
             }
             Command::ListRestrictions { first_id } => return Ok(self.list_summaries(first_id)),
             Command::ListReasons { first_id } => return Ok(self.list_reasons(first_id)),
@@ -314,7 +318,10 @@ impl Model {
             Command::ShowBlock { block } => {
                 return Ok(CommandReply::Block {
                     holder: self.find_holder(block),
-                    detection: self.get_detection(block, 0),
+                    detection: self.get_detection(
+                        block,
+                        timestamp_ms.saturating_sub(self.state.batch_time_ms),
+                    ),
                     closure: self.find_closure(block, None),
                     speed_limit_kmh: self.find_speed_limit(block),
                     is_stopped: self.is_stopped(block),

@@ -7,11 +7,12 @@ use super::report::Subject;
 use super::sensors::{Claim, ReadPoint};
 use super::sessions::{self, Chain};
 use super::trains::Train;
-use super::{Context, KnownState, Promise, queries, texts};
+use super::{Context, KnownState, MAX_LOGICAL_LEAD_MS, Promise, queries, texts};
+use crate::Micros;
 use vumara_authority::{
     BlockId, Command, CommandRefusal, CommandReply, Detection, DispatcherId, Encoding,
     MAX_NAME_BYTE_COUNT, MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH, MAX_REASON_BYTE_COUNT,
-    MAX_RESTRICTION_BLOCK_COUNT, Restriction, TrainId,
+    MAX_RESTRICTION_BLOCK_COUNT, Outcome, Restriction, TrainId,
 };
 use vumara_protocol::InputKind;
 
