@@ -51,6 +51,10 @@ impl Deployment {
             parameters: Parameters {
                 report_interval_ms: REPORT_INTERVAL_MS,
                 report_max_age_ms: 4 * REPORT_INTERVAL_MS,
+                // The shortest wait that is allowed, so that a removal has no margin.
+                permission_lifetime_ms: 2_000,
+                max_batch_step_ms: 1_000,
+                removal_wait_ms: 3_000,
                 ..Parameters::default()
             },
             train_count: TRAIN_COUNT,

@@ -214,7 +214,7 @@ pub enum Fault {
         replicas: ReplicaMask,
         delay_us: Micros,
     },
-    /// The wall clocks of `replicas` are off by `offset_ms`. A replica reads its own when it starts.
+    /// The wall clocks of `replicas` are off by `offset_ms`.
     ClockStep {
         replicas: ReplicaMask,
         offset_ms: i64,

@@ -1,17 +1,22 @@
 //! The client processes, their devices, and the record of what they saw.
 
 use crate::device_network::{Segment, Socket};
-use crate::railway::{self, LINE_BLOCK_COUNT, REPORT_INTERVAL_MS, Railway, TRAIN_COUNT};
+use crate::railway::{
+    self, DISPATCHER_COUNT, LINE_BLOCK_COUNT, REPORT_INTERVAL_MS, Railway, RemovalStep, TRAIN_COUNT,
+};
 use crate::world::World;
 use crate::{CLIENT_COUNT, Check, Effect, MILLISECOND, Micros, NEVER};
 use rand::Rng;
 use std::collections::VecDeque;
 use std::io::ErrorKind;
+use vumara_authority::{CommandReply, Encoding};
 use vumara_client::{
     Action, Client, ConnectionError, DeviceHandle, Endpoint, Event, Ticket, TrainHandle,
 };
 use vumara_history::{CheckOptions, History, Recorder, check_history};
-use vumara_protocol::{Answer, DeviceClass, DeviceKeys, MATCH_QUORUM, ReplicaId, ReplicaMask};
+use vumara_protocol::{
+    Answer, DeviceClass, DeviceKeys, InputKind, MATCH_QUORUM, ReplicaId, ReplicaMask,
+};
 
 const REQUEST_INTERVAL_US: Micros = 120 * MILLISECOND;
 const COMMAND_INTERVAL_US: Micros = 200 * MILLISECOND;
@@ -24,6 +29,10 @@ struct Device {
     due_at: Micros,
     /// The unanswered tickets, oldest first, with the times at which they were scheduled.
     waits: VecDeque<(Ticket, Micros)>,
+    /// When each ticket was issued, from ticket 1.
+    issue_times: Vec<Micros>,
+    /// What the last command of a removing dispatcher was for.
+    removal_step: RemovalStep,
 }
 
 struct ClientProcess {
@@ -47,7 +56,7 @@ impl ClientProcess {
         let group = client.add_group(ReplicaMask::ALL);
         let classes = ((0..LINE_BLOCK_COUNT).map(DeviceClass::Sensor))
             .chain((0..TRAIN_COUNT).map(DeviceClass::Train))
-            .chain([DeviceClass::Dispatcher(0)]);
+            .chain((0..DISPATCHER_COUNT).map(DeviceClass::Dispatcher));
         let add_device = |class| {
             let id = deployment
                 .cluster
@@ -67,6 +76,8 @@ impl ClientProcess {
                 handle: handle.expect("each device is added once"),
                 due_at: world.now + world.random.random_range(0..REQUEST_INTERVAL_US),
                 waits: VecDeque::new(),
+                issue_times: Vec::new(),
+                removal_step: RemovalStep::None,
             }
         };
         let devices = classes
@@ -113,6 +124,7 @@ pub(crate) struct Fleet {
     railway: Railway,
     recorder: Recorder,
     pub(crate) answers: Vec<Answer>,
+    pub(crate) removal_step: RemovalStep,
 }
 
 impl Fleet {
@@ -124,6 +136,7 @@ impl Fleet {
             railway: Railway::new(),
             recorder: Recorder::in_memory(),
             answers: Vec::new(),
+            removal_step: RemovalStep::None,
         }
     }
 
@@ -214,10 +227,17 @@ impl Fleet {
                 let ticket = is_due.then(|| self.run_train(client_index, train, handle, world));
                 (ticket, world.draw_duration(REQUEST_INTERVAL_US))
             }
-            (_, DeviceHandle::Dispatcher(handle)) => {
-                let ticket = last_scheduled_at.is_none().then(|| {
-                    (client.send_command(now, handle, &railway::draw_command(&mut world.random)))
-                        .expect("no command is outstanding")
+            (class, DeviceHandle::Dispatcher(handle)) => {
+                let command = match class {
+                    _ if last_scheduled_at.is_some() => None,
+                    DeviceClass::Dispatcher(0) => Some(railway::draw_command(&mut world.random)),
+                    _ => {
+                        device.removal_step = self.removal_step;
+                        self.removal_step.get_command()
+                    }
+                };
+                let ticket = command.map(|command| {
+                    (client.send_command(now, handle, &command)).expect("no command is outstanding")
                 });
                 (ticket, world.draw_duration(COMMAND_INTERVAL_US))
             }
@@ -225,6 +245,7 @@ impl Fleet {
         };
         let device = &mut self.clients[client_index].devices[device_index];
         device.due_at = now + interval_us;
+        device.issue_times.extend(ticket.map(|_| now));
         device.waits.extend(ticket.map(|ticket| (ticket, now)));
     }
 
@@ -280,7 +301,16 @@ impl Fleet {
         while let Some(event) = process.client.poll_event() {
             tracing::trace!(?event);
             let (handle, ticket) = match event {
-                Event::Sent { input, .. } => {
+                Event::Sent {
+                    device,
+                    ticket,
+                    input,
+                } => {
+                    let sensor = (process.devices.iter())
+                        .find(|it| it.handle == device && input.header.kind == InputKind::Report);
+                    let observed_at =
+                        sensor.map(|sensor| sensor.issue_times[ticket.0 as usize - 1]);
+                    world.time.record_input(&input, observed_at.unwrap_or(now));
                     self.recorder.record_input(&input, now, now);
                     world.safety.sent_inputs.insert(input);
                     continue;
@@ -303,6 +333,11 @@ impl Fleet {
                     ..
                 } => {
                     self.recorder.record_certificate(&certificate, now);
+                    if let Some(sender) = process.devices.iter().find(|it| it.handle == device)
+                        && let Ok(reply) = CommandReply::decode(&certificate.answer.decision)
+                    {
+                        self.removal_step.apply_reply(sender.removal_step, &reply);
+                    }
                     self.answers.push(certificate.answer);
                     (device, ticket)
                 }
@@ -326,6 +361,7 @@ impl Fleet {
 
     /// Waits are left to the liveness oracle, which also bounds those that overlap an outage.
     pub(crate) fn check_history(self, world: &mut World) {
+        world.check_real_times(&self.answers);
         let options = CheckOptions {
             deadline_us: None,
             verifier: Some(world.deployment.cluster.verifier.clone()),

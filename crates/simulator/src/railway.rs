@@ -1,15 +1,16 @@
-//! The workload: trains that shuttle on one line and contend for the blocks between them, and a
-//! dispatcher that imposes, lifts and reads restrictions.
+//! The workload: trains that shuttle on one line and contend for the blocks between them, a
+//! dispatcher that imposes, lifts and reads restrictions, and two that remove a train on demand.
 
 use crate::Random;
 use rand::Rng;
 use vumara_authority::{
-    BlockId, Command, Request, Restriction, RestrictionId, SegmentId, SensorState, TrainId,
+    BlockId, Command, CommandReply, Request, Restriction, RestrictionId, SegmentId, SensorState,
+    TrainId,
 };
 
 pub(crate) const LINE_BLOCK_COUNT: u32 = 8;
 pub(crate) const TRAIN_COUNT: u32 = 3;
-pub(crate) const DISPATCHER_COUNT: u32 = 1;
+pub(crate) const DISPATCHER_COUNT: u32 = 3;
 pub(crate) const REPORT_INTERVAL_MS: u64 = 700;
 const MAX_REQUESTED_BLOCK_COUNT: u32 = 4;
 const RESTRICTION_ID_COUNT: u32 = 3;
@@ -109,4 +110,43 @@ pub(crate) fn draw_command(random: &mut Random) -> Command {
         _ => return Command::ShowBlock { block },
     };
     Command::Impose { id, restriction }
+}
+
+/// The next step of the two dispatchers who remove the last train and then reinstate it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum RemovalStep {
+    #[default]
+    None,
+    Begin,
+    Complete,
+    Reinstate,
+}
+
+impl RemovalStep {
+    pub(crate) fn get_command(self) -> Option<Command> {
+        let train = TrainId(TRAIN_COUNT - 1);
+        match self {
+            Self::None => None,
+            Self::Begin => Some(Command::BeginRemoval { train }),
+            Self::Complete => Some(Command::CompleteRemoval { train }),
+            Self::Reinstate => Some(Command::ReinstateTrain { train }),
+        }
+    }
+
+    /// Moves on if `reply` to the command of step `answered` shows that this step is done.
+    pub(crate) fn apply_reply(&mut self, answered: Self, reply: &CommandReply) {
+        use vumara_authority::CommandRefusal::{NoRemoval, TrainRemoved};
+        if answered == *self
+            && matches!(
+                reply,
+                CommandReply::Applied | CommandReply::Refused(NoRemoval | TrainRemoved)
+            )
+        {
+            *self = match answered {
+                Self::Begin => Self::Complete,
+                Self::Complete => Self::Reinstate,
+                Self::Reinstate | Self::None => Self::None,
+            };
+        }
+    }
 }

@@ -15,6 +15,7 @@ use vumara_protocol::{MATCH_QUORUM, MAX_FAULTY_COUNT, REPLICA_COUNT, ReplicaId, 
 
 /// A schedule goes on until this many ticks have ended under faults.
 pub const MIN_FAULTY_TICK_COUNT: u64 = 100;
+const CLOCK_OFFSETS_MS: [i64; 5] = [-86_400_000, -5_000, 300, 5_000, 86_400_000];
 const FLOOD_BYTES_PER_S: u64 = 100_000;
 const MAX_DURATION_US: Micros = 120 * SECOND;
 /// A new cluster begins to vote after this long.
@@ -44,6 +45,8 @@ enum Event {
     Silence,
     Defect,
     Byzantine,
+    LongOutage,
+    Removal,
 }
 
 struct Scheduler {
@@ -292,6 +295,61 @@ impl Scheduler {
             .choose(&mut self.random)
     }
 
+    /// Stops ordering for longer than a report lasts, while wall clocks step. One client's sensors
+    /// stay silent afterwards. What was sent before a pause or a partition arrives after it.
+    fn run_long_outage(&mut self, client_index: usize) {
+        let duration_us = self.random.random_range(3 * SECOND..5 * SECOND);
+        let count = self
+            .random
+            .random_range(MAX_FAULTY_COUNT + 1..=REPLICA_COUNT);
+        let replicas = self.draw_subset(ReplicaMask::ALL, count);
+        let outage = match self.random.random_range(0..3) {
+            0 => Fault::Pause { replicas },
+            1 => self.draw_crash(replicas),
+            _ => Fault::Partition {
+                links: LinkSet::around(replicas),
+                healing: self.choose_variant(),
+            },
+        };
+        self.inject_fault(outage, duration_us);
+        let (replicas, offset_ms) = (
+            self.draw_replicas().union(replicas),
+            self.choose(&CLOCK_OFFSETS_MS),
+        );
+        self.inject_fault(
+            Fault::ClockStep {
+                replicas,
+                offset_ms,
+            },
+            duration_us + 2 * SECOND,
+        );
+        let replicas = ReplicaMask::ALL;
+        self.inject_fault(
+            Fault::DeviceIsolation {
+                client_index,
+                replicas,
+            },
+            duration_us + 2 * SECOND,
+        );
+        self.advance_time(duration_us + 2 * SECOND);
+    }
+
+    /// Runs a removal while some wall clocks keep jumping forward.
+    fn run_removal(&mut self, replicas: ReplicaMask) {
+        self.simulation.start_removal();
+        for jump_count in 1..=60 {
+            let offset_ms = jump_count * 5_000;
+            self.inject_fault(
+                Fault::ClockStep {
+                    replicas,
+                    offset_ms,
+                },
+                101 * MILLISECOND,
+            );
+            self.advance_time(100 * MILLISECOND);
+        }
+    }
+
     fn inject_event(&mut self, event: Event) {
         let (replicas, links, duration_us) = (
             self.draw_replicas(),
@@ -361,7 +419,7 @@ impl Scheduler {
             Event::ClockStep => {
                 let crash = self.draw_crash(replicas);
                 self.inject_fault(crash, duration_us / 2);
-                let offset_ms = self.choose(&[-86_400_000, -5_000, 300, 5_000, 86_400_000]);
+                let offset_ms = self.choose(&CLOCK_OFFSETS_MS);
                 Fault::ClockStep {
                     replicas,
                     offset_ms,
@@ -372,6 +430,8 @@ impl Scheduler {
                 client_index,
                 replicas,
             },
+            Event::LongOutage => return self.run_long_outage(client_index),
+            Event::Removal => return self.run_removal(replicas),
             Event::DeviceRestart => return self.simulation.restart_client(client_index),
             Event::Silence => {
                 // The faulty replicas have helped so far, and every later quorum needs all others.

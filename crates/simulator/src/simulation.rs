@@ -73,6 +73,18 @@ impl Simulation {
         &self.fleet.answers
     }
 
+    /// Has two dispatchers remove the last train as early as they can, and then reinstate it.
+    pub fn start_removal(&mut self) {
+        if !self.is_removing() {
+            self.fleet.removal_step = crate::railway::RemovalStep::Begin;
+        }
+    }
+
+    /// Returns whether the train of [`Self::start_removal`] is not reinstated yet.
+    pub fn is_removing(&self) -> bool {
+        self.fleet.removal_step.get_command().is_some()
+    }
+
     /// The status of `replica`, or `None` while it is stopped.
     pub fn get_status(&self, replica: ReplicaId) -> Option<NodeStatus> {
         self.hosts[replica.index()].get_status(&self.world)

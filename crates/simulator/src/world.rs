@@ -5,7 +5,7 @@ use crate::device_network::DeviceNetwork;
 use crate::fault::ActiveFaults;
 use crate::mutation::Mutator;
 use crate::network::Network;
-use crate::oracle::{LivenessOracle, SafetyOracle, SigningOracle};
+use crate::oracle::{LivenessOracle, SafetyOracle, SigningOracle, TimeOracle};
 use crate::{Behaviour, Check, Config, Effect, FaultId, MILLISECOND, Micros, Random, Report};
 use rand::{Rng, SeedableRng};
 use std::sync::Arc;
@@ -62,6 +62,7 @@ pub(crate) struct World {
     pub(crate) signing: SigningOracle,
     pub(crate) liveness: LivenessOracle,
     pub(crate) report: Report,
+    pub(crate) time: TimeOracle,
 }
 
 impl World {
@@ -86,6 +87,7 @@ impl World {
             signing: SigningOracle::default(),
             liveness: LivenessOracle::default(),
             report: Report::new(config.seed),
+            time: TimeOracle::default(),
             deployment,
             config,
         }
@@ -97,6 +99,23 @@ impl World {
 
     pub(crate) fn read_true_time_ms(&self) -> u64 {
         START_TIME_MS + self.now / MILLISECOND
+    }
+
+    /// What the wall clock of `replica` shows, without its skew.
+    pub(crate) fn read_wall_clock_ms(&mut self, replica: ReplicaId) -> u64 {
+        let step_ms = self.faults.find_newest(|fault| match fault {
+            crate::Fault::ClockStep {
+                replicas,
+                offset_ms,
+            } if replicas.contains(replica) => Some(*offset_ms),
+            _ => None,
+        });
+        if let Some(step_ms) = step_ms {
+            self.count_effect(Effect::ClockStep);
+            self.safety.record_clock_step(replica, step_ms);
+        }
+        self.read_true_time_ms()
+            .saturating_add_signed(step_ms.unwrap_or(0))
     }
 
     /// Draws from half to one and a half times `mean_us`.

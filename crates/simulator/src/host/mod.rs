@@ -34,6 +34,7 @@ pub(crate) enum Halt {
 
 struct Process {
     started_at: Micros,
+    clock_skew_ms: i64,
     ordering: OrderingThread,
     log: LogThread,
     execution: ExecutionThread,
@@ -96,17 +97,7 @@ impl Host {
     pub(crate) fn start_process(&mut self, world: &mut World) {
         let replica = self.id.replica;
         tracing::info!(time_us = world.now, host = self.id.index(), "start");
-        let step_ms = world.faults.find_newest(|fault| match fault {
-            Fault::ClockStep {
-                replicas,
-                offset_ms,
-            } if replicas.contains(replica) => Some(*offset_ms),
-            _ => None,
-        });
-        if let Some(step_ms) = step_ms {
-            world.count_effect(Effect::ClockStep);
-            world.safety.record_clock_step(replica, step_ms);
-        }
+        let wall_clock_ms = world.read_wall_clock_ms(replica);
         let skew_ms = world
             .random
             .random_range(-MAX_CLOCK_SKEW_MS..=MAX_CLOCK_SKEW_MS);
@@ -116,8 +107,7 @@ impl Host {
             snapshot: Some(snapshot.unwrap_or(&deployment.genesis).clone()),
             records: self.disk.list_records(),
             restart_nonce: world.random.random(),
-            wall_clock_ms: (world.read_true_time_ms())
-                .saturating_add_signed(step_ms.unwrap_or(0) + skew_ms),
+            wall_clock_ms: wall_clock_ms.saturating_add_signed(skew_ms),
         };
         world.signing.record_start(replica, &start);
         let identity = deployment.get_identity(replica);
@@ -128,6 +118,7 @@ impl Host {
         let secret = deployment.master_secrets[replica.index()];
         self.process = Some(Box::new(Process {
             started_at: world.now,
+            clock_skew_ms: skew_ms,
             devices: DeviceThread::new(DeviceEndpoint::new(
                 identity.cluster.clone(),
                 replica,

@@ -98,6 +98,10 @@ impl Process {
     fn poll_node(&mut self, host: HostId, world: &mut World) -> Vec<Action> {
         let now = self.read_clock(world);
         let thread = &mut self.ordering;
+        let wall_clock_ms = world.read_wall_clock_ms(host.replica);
+        thread
+            .node
+            .set_wall_clock(now, wall_clock_ms.saturating_add_signed(self.clock_skew_ms));
         let mailbox_index = host.index();
         while let Some((peer, message)) =
             world.network.mailboxes[mailbox_index].pop_arrived(world.now)

@@ -5,7 +5,9 @@ mod liveness;
 mod safety;
 mod signing;
 mod statements;
+mod time;
 
 pub(crate) use liveness::LivenessOracle;
 pub(crate) use safety::SafetyOracle;
 pub(crate) use signing::SigningOracle;
+pub(crate) use time::TimeOracle;

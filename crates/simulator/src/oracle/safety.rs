@@ -180,6 +180,7 @@ impl World {
                 format!("{id:?} has an input that no correct replica received: {inputs:?}");
             self.add_violation(Check::InputAuthenticity, message);
         }
+        (self.time).record_final_batch(self.now, id.height, inputs.as_deref().unwrap_or_default());
         let wrong_clocks = self.safety.fast_clocks.union(self.config.faulty);
         let latest_ms = self.read_true_time_ms() + MAX_CLOCK_SKEW_MS as u64 + ROUNDING_ALLOWANCE_MS;
         if wrong_clocks.len() <= MAX_FAULTY_COUNT && id.time_ms > latest_ms {

@@ -1,0 +1,131 @@
+//! The two promises about real time, judged by the virtual clock and by no height or batch time.
+
+use crate::world::World;
+use crate::{Check, Effect, MILLISECOND, Micros};
+use std::collections::HashMap;
+use vumara_authority::{BlockId, Command, CommandReply, Detection, Encoding, Outcome, TrainReply};
+use vumara_protocol::{
+    Answer, DeviceClass, DeviceId, Digest, Input, InputKind, REPORT_CLEAR_AFTER_OCCUPIED,
+    REPORT_STATE_MASK,
+};
+
+#[derive(Default)]
+pub(crate) struct TimeOracle {
+    /// Each input, with the time of a report's observation or of any other's first transmission.
+    inputs: HashMap<Digest, (Input, Micros)>,
+    /// Per sensor: the height and the observation time of each clear report in a final batch.
+    clear_reports: HashMap<DeviceId, Vec<(u64, Micros)>>,
+    /// When each height was first passed to execution.
+    final_times: HashMap<u64, Micros>,
+}
+
+impl TimeOracle {
+    pub(crate) fn record_input(&mut self, input: &Input, time: Micros) {
+        self.inputs
+            .insert(input.compute_digest(), (input.clone(), time));
+    }
+
+    pub(crate) fn record_final_batch(&mut self, now: Micros, height: u64, inputs: &[Input]) {
+        self.final_times.insert(height, now);
+        for input in inputs
+            .iter()
+            .filter(|input| input.header.kind == InputKind::Report)
+        {
+            if let 0 | REPORT_CLEAR_AFTER_OCCUPIED = input.header.value & REPORT_STATE_MASK
+                && let Some((_, observed_at)) = self.inputs.get(&input.compute_digest())
+            {
+                let reports = self.clear_reports.entry(input.header.device).or_default();
+                reports.push((height, *observed_at));
+            }
+        }
+    }
+}
+
+impl World {
+    /// Checks the certified `answers` of the whole run.
+    pub(crate) fn check_real_times(&mut self, answers: &[Answer]) {
+        let oracle = std::mem::take(&mut self.time);
+        let (roster, layout) = (
+            self.deployment.cluster.roster,
+            self.deployment.configuration.layout.clone(),
+        );
+        let parameters = self.deployment.configuration.parameters;
+        let (mut shown_clear, mut renewals, mut removals) = (Vec::new(), Vec::new(), Vec::new());
+        for answer in answers {
+            let Some((input, sent_at)) = oracle.inputs.get(&answer.input_digest) else {
+                continue;
+            };
+            if let Some(DeviceClass::Train(train)) = roster.classify_device(answer.device)
+                && let Ok(reply) = TrainReply::decode(&answer.decision)
+            {
+                let clear = reply
+                    .authority
+                    .iter()
+                    .filter(|held| held.detection == Detection::Clear);
+                shown_clear.extend(
+                    clear.map(|held| (layout.segment_block(held.segment), answer, *sent_at)),
+                );
+                if let Outcome::Accepted(_) = reply.outcome {
+                    renewals.push((train, answer.height, *sent_at));
+                }
+                continue;
+            }
+            match (
+                Command::decode(input.payload()),
+                CommandReply::decode(&answer.decision),
+            ) {
+                (
+                    Ok(Command::ShowBlock { block }),
+                    Ok(CommandReply::Block {
+                        detection: Detection::Clear,
+                        ..
+                    }),
+                ) => {
+                    shown_clear.push((block, answer, *sent_at));
+                }
+                (Ok(Command::CompleteRemoval { train }), Ok(CommandReply::Applied)) => {
+                    removals.push((train.0, answer.height))
+                }
+                _ => {}
+            }
+        }
+        for (BlockId(block), answer, sent_at) in shown_clear {
+            let reports = oracle
+                .clear_reports
+                .get(&DeviceId(block))
+                .into_iter()
+                .flatten();
+            let observed_at = reports
+                .filter(|report| report.0 <= answer.height)
+                .map(|report| report.1)
+                .max();
+            if observed_at
+                .is_none_or(|time| time + parameters.report_max_age_ms * MILLISECOND < sent_at)
+            {
+                let message = format!(
+                    "block={block} is shown as clear at height={} to an input of sent_at={sent_at}, \
+                     but its newest clear report has observed_at={observed_at:?}",
+                    answer.height
+                );
+                self.add_violation(Check::ReportAge, message);
+            }
+        }
+        for (train, height) in removals {
+            self.count_effect(Effect::CompletedRemoval);
+            let earlier = renewals
+                .iter()
+                .filter(|renewal| renewal.0 == train && renewal.1 < height);
+            let lapses_at = earlier
+                .map(|renewal| renewal.2 + parameters.permission_lifetime_ms * MILLISECOND)
+                .max();
+            if let Some(&completed_at) = oracle.final_times.get(&height)
+                && Some(completed_at) < lapses_at
+            {
+                let message = format!(
+                    "train={train} is removed at time_us={completed_at}, before lapses_at={lapses_at:?}"
+                );
+                self.add_violation(Check::RemovalWait, message);
+            }
+        }
+    }
+}
