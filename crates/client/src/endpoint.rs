@@ -35,7 +35,7 @@ impl ConnectionId {
 /// Work for the transport, to be done in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
-    /// Start connecting. Success needs no notification, because the replica sends first.
+    /// Start connecting. The replica sends first.
     Connect(ConnectionId),
     /// Write [`Endpoint::get_output`] until it is empty. Not repeated until then.
     Flush(ConnectionId),
@@ -88,6 +88,9 @@ pub trait Endpoint {
 
     /// Removes the first `byte_count` bytes of [`Self::get_output`].
     fn consume_output(&mut self, now: Micros, connection: ConnectionId, byte_count: usize);
+
+    /// Reports that `connection` is established. It is optional, and saves many groups a round trip.
+    fn handle_connect(&mut self, _connection: ConnectionId) {}
 
     /// Processes received `bytes`, which may end anywhere within a frame.
     fn handle_bytes(&mut self, now: Micros, connection: ConnectionId, bytes: &[u8]);

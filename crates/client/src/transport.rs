@@ -39,6 +39,7 @@ struct Socket {
     /// The end of the stream or an error is pending, so a short read does not drain the socket.
     is_closing: bool,
     is_write_blocked: bool,
+    is_connected: bool,
 }
 
 /// Non-blocking sockets and a timer with microsecond resolution.
@@ -95,6 +96,9 @@ impl Transport {
                 && !std::mem::replace(&mut socket.is_readable, true)
             {
                 self.readable.push_back(socket.connection);
+            }
+            if event.is_writable() && !socket.is_closing && !std::mem::replace(&mut socket.is_connected, true) {
+                endpoint.handle_connect(socket.connection);
             }
             if event.is_writable() && socket.is_write_blocked {
                 socket.is_write_blocked = false;
@@ -180,6 +184,7 @@ impl Transport {
             is_readable: false,
             is_closing: false,
             is_write_blocked: false,
+            is_connected: false,
         });
         Ok(())
     }

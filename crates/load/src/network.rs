@@ -115,6 +115,12 @@ impl<A: Application> Endpoint for EmulatedNetwork<A> {
             .consume_output(now, connection, byte_count);
     }
 
+    fn handle_connect(&mut self, connection: ConnectionId) {
+        if self.round_trip_us == 0 && !self.check_loss(connection) {
+            self.application.client_mut().handle_connect(connection);
+        }
+    }
+
     fn handle_bytes(&mut self, now: Micros, connection: ConnectionId, bytes: &[u8]) {
         if self.check_loss(connection) {
             self.dropped_byte_count += bytes.len() as u64;

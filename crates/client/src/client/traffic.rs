@@ -251,6 +251,10 @@ impl Endpoint for Client {
         }
     }
 
+    fn handle_connect(&mut self, connection: ConnectionId) {
+        self.outbox.links.record_acceptance(connection);
+    }
+
     fn handle_bytes(&mut self, now: Micros, connection: ConnectionId, bytes: &[u8]) {
         let Some(state) = self.outbox.links.begin_read(now, connection) else {
             return;

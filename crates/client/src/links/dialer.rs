@@ -17,6 +17,8 @@ pub(super) struct Dialer {
     waiting: BTreeSet<(Micros, GroupId)>,
     /// The latest start of an attempt that succeeded.
     reachable_at_us: Option<Micros>,
+    /// An attempt has been accepted since the last one that succeeded.
+    has_accepted: bool,
     next_probe_us: Micros,
     /// The time up to which released attempts have spent their rate.
     spent_until_us: Micros,
@@ -59,7 +61,16 @@ impl Dialer {
         Some((group, is_released))
     }
 
+    /// Releases the groups one round trip before [`Self::record_success`] would. The kernel of a
+    /// paused replica accepts connections too, so this applies only once between two successes.
+    pub(super) fn record_acceptance(&mut self, started_us: Micros) {
+        if !std::mem::replace(&mut self.has_accepted, true) {
+            self.reachable_at_us = self.reachable_at_us.max(Some(started_us));
+        }
+    }
+
     pub(super) fn record_success(&mut self, now: Micros, started_us: Micros) {
+        self.has_accepted = false;
         self.reachable_at_us = self.reachable_at_us.max(Some(started_us));
         self.next_probe_us = self.next_probe_us.min(now);
     }

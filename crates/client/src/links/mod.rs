@@ -248,6 +248,13 @@ impl Links {
         }
     }
 
+    pub(crate) fn record_acceptance(&mut self, connection: ConnectionId) {
+        let attempts = &self.get_link((connection.group, connection.replica)).attempts;
+        if let Some(&attempt) = attempts.iter().find(|attempt| attempt.number == connection.attempt) {
+            self.dialers[connection.replica.index()].record_acceptance(attempt.started_us);
+        }
+    }
+
     pub(crate) fn record_pong(&mut self, now: Micros, connection: ConnectionId) {
         if let Some(stream) = self.find_stream(connection) {
             stream.flow.record_pong(now);

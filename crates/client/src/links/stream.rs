@@ -117,7 +117,8 @@ impl FlowControl {
     /// Returns whether a ping must be written now.
     pub(super) fn poll_ping(&mut self, now: Micros) -> bool {
         let waited_us = self.ping_sent_us.map_or(0, |sent_us| now - sent_us);
-        self.is_backlogged = waited_us > self.min_round_trip_us + OVERDUE_US;
+        // A lost packet in each direction adds a round trip each, and is no backlog.
+        self.is_backlogged = waited_us > 3 * self.min_round_trip_us + OVERDUE_US;
         let is_due = self.input_count >= MAX_GROUP_LENGTH && now >= self.next_ping_us;
         if is_due {
             // A replica with a full output buffer drops pongs, so the ping is repeated eventually.
