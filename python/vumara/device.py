@@ -14,7 +14,10 @@ from .wire import LAYOUT_TAG_SIZE, Answer, FrameType, Input, InputKind, SessionO
 
 FIRST_RESEND_DELAY_MS = 250
 RESEND_INTERVAL_MS = 500
+UNCHANGED_RESEND_INTERVAL_MS = 10_000
+"""The next report supersedes an unchanged one, whose resends would multiply an overload."""
 PROBE_INTERVAL_MS = 5_000
+CHANGED_FLAG = 4
 PROBE_SESSION = 0xFFFF_FFFF
 MAX_SEQUENCE = 0xFFFF_FFFF
 MAX_PAYLOAD_SIZES = {InputKind.REPORT: 0, InputKind.REQUEST: 512, InputKind.COMMAND: 20_000}
@@ -89,6 +92,8 @@ class Device(ABC):
             return None
         is_first = pending.next_send_ms == pending.first_sent_ms
         pending.next_send_ms = now_ms + (FIRST_RESEND_DELAY_MS if is_first else RESEND_INTERVAL_MS)
+        if pending.input.kind is InputKind.REPORT and not pending.input.value & CHANGED_FLAG:
+            pending.next_send_ms = now_ms + UNCHANGED_RESEND_INTERVAL_MS
         return pending.input
 
     def poll_probe(self) -> Input | None:

@@ -4,11 +4,10 @@ from dataclasses import dataclass
 from enum import IntEnum
 
 from .config import DeviceKeys
-from .device import Device, DeviceContext, PendingInput
+from .device import CHANGED_FLAG, Device, DeviceContext, PendingInput
 from .wire import InputKind
 
 CLEAR_AFTER_OCCUPIED = 3
-CHANGED_FLAG = 4
 
 
 class SensorState(IntEnum):

@@ -96,7 +96,7 @@ impl FaultyDevice {
             .map(|input| compute_input_tags(input, &[(key, challenge)])[0]);
             let tag_sum = tags.sum();
             inputs.drain(..).for_each(|input| group.push_input(input));
-            Grouping::ALL.write_frame(output);
+            Grouping::with_interval(step as u8).write_frame(output);
             group.write_frame(output, tag_sum);
         }
         for input in inputs {

@@ -18,7 +18,12 @@ const REQUEST_PERIOD_US: u64 = 2_000_000;
 type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
 
 fn run_train(service: &ServiceConfig, keys: DeviceKeys, end: Instant) -> Result<Vec<f64>> {
-    let mut client = Client::new(service.cluster.clone(), &service.parameters, rand::random());
+    let mut client = Client::new(
+        service.cluster.clone(),
+        &service.parameters,
+        &service.layout_digest,
+        rand::random(),
+    );
     let mut transport = Transport::new(service.addresses)?;
     let group = client.add_group(ReplicaMask::ALL);
     let train = client.add_train(group, keys)?;

@@ -90,7 +90,7 @@ pub trait Endpoint {
     fn consume_output(&mut self, now: Micros, connection: ConnectionId, byte_count: usize);
 
     /// Reports that `connection` is established. It is optional, and saves many groups a round trip.
-    fn handle_connect(&mut self, _connection: ConnectionId) {}
+    fn handle_connect(&mut self, _now: Micros, _connection: ConnectionId) {}
 
     /// Processes received `bytes`, which may end anywhere within a frame.
     fn handle_bytes(&mut self, now: Micros, connection: ConnectionId, bytes: &[u8]);

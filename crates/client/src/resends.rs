@@ -24,7 +24,7 @@ impl Priority {
         Self::ALL[usize::from(header.is_unchanged_report())]
     }
 
-    /// Returns the most resends per sweep of a client with `device_count` devices.
+    /// Returns how many unanswered devices one sweep handles, in a client with `device_count`.
     pub(crate) fn get_budget(self, device_count: usize) -> usize {
         let min_budget = match self {
             Self::Urgent => 256,
@@ -34,29 +34,50 @@ impl Priority {
     }
 }
 
-/// By priority, the times of the checks in ascending order. A queue lists a device at most once.
 #[derive(Default)]
-pub(crate) struct ResendQueues([VecDeque<(Micros, DeviceHandle)>; 2]);
+pub(crate) struct ResendQueues {
+    /// By priority, the times of the checks in ascending order. A queue lists a device at most once.
+    queues: [VecDeque<(Micros, DeviceHandle)>; 2],
+    pub(crate) device_count: usize,
+    /// The time up to which the resends of unchanged reports have spent their rate.
+    spent_until_us: Micros,
+}
 
 impl ResendQueues {
     #[inline]
     pub(crate) fn push_device(&mut self, now: Micros, priority: Priority, device: DeviceHandle) {
-        self.0[priority as usize].push_back((now + RESEND_TIMEOUT_US, device));
+        self.queues[priority as usize].push_back((now + RESEND_TIMEOUT_US, device));
     }
 
     #[inline]
     pub(crate) fn pop_due(&mut self, now: Micros, priority: Priority) -> Option<DeviceHandle> {
-        let entry = self.0[priority as usize].pop_front_if(|entry| entry.0 <= now);
+        let entry = self.queues[priority as usize].pop_front_if(|entry| entry.0 <= now);
         entry.map(|(_, device)| device)
     }
 
     #[inline]
     pub(crate) fn peek_device(&self, priority: Priority, index: usize) -> Option<DeviceHandle> {
-        self.0[priority as usize].get(index).map(|entry| entry.1)
+        let entry = self.queues[priority as usize].get(index);
+        entry.map(|entry| entry.1)
+    }
+
+    /// Returns whether an input may be resent now. A short loss is repaired from the burst of one
+    /// sweep, and lasting overload gets the same rate per device from small and large clients.
+    pub(crate) fn admit_resend(&mut self, now: Micros, priority: Priority) -> bool {
+        if priority == Priority::Urgent {
+            return true;
+        }
+        let interval_us = RESEND_BUDGET_PERIOD_US / self.device_count.max(1) as Micros;
+        let burst_us = priority.get_budget(self.device_count) as Micros * interval_us;
+        let is_admitted = self.spent_until_us <= now + burst_us;
+        if is_admitted {
+            self.spent_until_us = self.spent_until_us.max(now) + interval_us;
+        }
+        is_admitted
     }
 
     pub(crate) fn next_deadline(&self) -> Option<Micros> {
-        let fronts = self.0.iter().filter_map(VecDeque::front);
+        let fronts = self.queues.iter().filter_map(VecDeque::front);
         fronts.map(|entry| entry.0).min()
     }
 }

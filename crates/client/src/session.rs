@@ -233,7 +233,7 @@ impl<T: Tally> Session<T> {
         }
     }
 
-    /// Handles the device's entry in a resend queue, and returns whether it resent an input.
+    /// Handles the device's entry in a resend queue, and returns whether a resend was due.
     #[inline]
     pub(crate) fn check_resend(
         &mut self,
@@ -251,7 +251,9 @@ impl<T: Tally> Session<T> {
         let is_due = now >= self.last_sent_us + timeout_us;
         if is_due {
             (self.is_resent, self.last_sent_us) = (true, now);
-            self.resend_input(now, (ReplicaMask::ALL, priority), outbox);
+            if outbox.resends.admit_resend(now, priority) {
+                self.resend_input(now, (ReplicaMask::ALL, priority), outbox);
+            }
             if self.unanswered_check_count >= PROBE_CHECK_COUNT
                 && self.status == SessionStatus::Open
                 && outbox.probe_budget.try_spend(now)

@@ -34,9 +34,13 @@ pub(crate) const MAX_BACKOFF_US: Micros = 1_600_000;
 /// The longest backoff from one that only ends connections, as a restarting correct replica does.
 pub(crate) const MAX_IO_BACKOFF_US: Micros = 400_000;
 
+/// The time between two writes of a replica to a busy gateway. At 500 batches a second it halves
+/// the packets, and adds 1 ms to the mean wait.
+pub(crate) const DEFAULT_ANSWER_INTERVAL_MS: u8 = 4;
+
 /// The time between resends, unless two round trips take longer. A replica that restores its state
 /// drops its pool, and a device that reaches only 3 replicas then depends on the next resend.
 pub(crate) const RESEND_TIMEOUT_US: Micros = 250_000;
 /// A client resends at most one unchanged report per this time and device, which adds a fifth to the
-/// load of an overloaded cluster. Its other inputs have the same budget again.
+/// load of an overloaded cluster.
 pub(crate) const RESEND_BUDGET_PERIOD_US: Micros = 10_000_000;

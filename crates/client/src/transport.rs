@@ -97,8 +97,11 @@ impl Transport {
             {
                 self.readable.push_back(socket.connection);
             }
-            if event.is_writable() && !socket.is_closing && !std::mem::replace(&mut socket.is_connected, true) {
-                endpoint.handle_connect(socket.connection);
+            if event.is_writable()
+                && !socket.is_closing
+                && !std::mem::replace(&mut socket.is_connected, true)
+            {
+                endpoint.handle_connect(read_monotonic_us(), socket.connection);
             }
             if event.is_writable() && socket.is_write_blocked {
                 socket.is_write_blocked = false;

@@ -138,17 +138,19 @@ fn backlogged_replica_gets_no_unchanged_report_until_it_has_caught_up() {
 
 #[test]
 fn unanswered_reports_neither_multiply_the_load_nor_delay_a_request() {
-    let (mut mock, sensors) = start_gateway(5000);
-    let train = mock.add_train(0);
-    report_all(&mut mock, &sensors, SensorState::Clear);
-    mock.request_path(train, &[0]);
-    mock.inputs = Default::default();
-    mock.run_for(2000 * MS);
-    let is_request = |input: &&Input| input.header.kind == InputKind::Request;
-    assert_eq!(mock.inputs[0].iter().filter(is_request).count(), 7);
-    assert!(
-        mock.inputs[0].len() < 1500,
-        "count={}",
-        mock.inputs[0].len()
-    );
+    for sensor_count in [100, 5000] {
+        let (mut mock, sensors) = start_gateway(sensor_count);
+        let train = mock.add_train(0);
+        report_all(&mut mock, &sensors, SensorState::Clear);
+        mock.request_path(train, &[0]);
+        mock.inputs = Default::default();
+        mock.run_for(2000 * MS);
+        let is_request = |input: &&Input| input.header.kind == InputKind::Request;
+        let (request_count, count) = (
+            mock.inputs[0].iter().filter(is_request).count(),
+            mock.inputs[0].len(),
+        );
+        assert_eq!(request_count, 7);
+        assert!(count <= 7 + 17 + sensors.len() / 5, "count={count}");
+    }
 }

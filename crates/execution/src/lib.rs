@@ -20,9 +20,9 @@ mod snapshot_work;
 mod state;
 
 pub use device::{
-    ACKNOWLEDGEMENT_INTERVAL_US, ConnectionError, DeviceEndpoint, EndpointStatistics,
-    MAX_CONNECTIONS_PER_SENDER, MAX_EXCESS_BYTES_PER_WINDOW, MAX_GATEWAY_EXCESS_BYTES_PER_WINDOW,
-    MAX_INPUTS_PER_WINDOW, MIN_OUTPUT_LIMIT_BYTES, RATE_WINDOW_US,
+    ConnectionError, DeviceEndpoint, EndpointStatistics, MAX_CONNECTIONS_PER_SENDER,
+    MAX_EXCESS_BYTES_PER_WINDOW, MAX_GATEWAY_EXCESS_BYTES_PER_WINDOW, MAX_INPUTS_PER_WINDOW,
+    MIN_OUTPUT_LIMIT_BYTES, RATE_WINDOW_US,
 };
 pub use error::ExecutionError;
 pub use executor::{

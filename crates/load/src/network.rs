@@ -115,9 +115,11 @@ impl<A: Application> Endpoint for EmulatedNetwork<A> {
             .consume_output(now, connection, byte_count);
     }
 
-    fn handle_connect(&mut self, connection: ConnectionId) {
+    fn handle_connect(&mut self, now: Micros, connection: ConnectionId) {
         if self.round_trip_us == 0 && !self.check_loss(connection) {
-            self.application.client_mut().handle_connect(connection);
+            self.application
+                .client_mut()
+                .handle_connect(now, connection);
         }
     }
 

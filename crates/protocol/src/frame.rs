@@ -114,27 +114,44 @@ impl Hello {
     }
 }
 
-/// The kinds of group frame that a device accepts on a connection.
+/// How a replica may combine its answers on a connection. The default combines nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Grouping(u8);
+pub struct Grouping {
+    /// Only the holder of all the sensors' keys can check a group of acknowledgements.
+    pub groups_acknowledgements: bool,
+    /// Anyone can split a group of answers into single ones.
+    pub groups_answers: bool,
+    /// After a write of several answers, the next write waits for this long.
+    pub interval_ms: u8,
+}
 
 impl Grouping {
-    /// Only the holder of all the sensors' keys can check a group of acknowledgements.
-    pub const ACKNOWLEDGEMENTS: Self = Self(1);
-    /// Anyone can split a group of answers into single ones.
-    pub const ANSWERS: Self = Self(2);
-    /// Both kinds.
-    pub const ALL: Self = Self(3);
-
-    /// Returns whether all of `kinds` are accepted.
-    #[inline]
-    pub fn includes(self, kinds: Self) -> bool {
-        self.0 & kinds.0 == kinds.0
+    /// Groups both kinds of answer.
+    pub const fn with_interval(interval_ms: u8) -> Self {
+        Self {
+            groups_acknowledgements: true,
+            groups_answers: true,
+            interval_ms,
+        }
     }
 
     /// Appends the frame to `output`.
     pub fn write_frame(self, output: &mut Vec<u8>) {
-        write_frame(output, GROUPING_TYPE, |body| body.push(self.0));
+        let kinds = u8::from(self.groups_acknowledgements) | u8::from(self.groups_answers) << 1;
+        write_frame(output, GROUPING_TYPE, |body| {
+            body.extend([kinds, self.interval_ms])
+        });
+    }
+
+    fn read_body(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        match reader.read_array()? {
+            [kinds @ 0..=3, interval_ms] => Ok(Self {
+                groups_acknowledgements: kinds & 1 != 0,
+                groups_answers: kinds & 2 != 0,
+                interval_ms,
+            }),
+            [kinds, _] => Err(DecodeError::invalid_field("grouping_kinds", kinds)),
+        }
     }
 }
 
@@ -285,7 +302,7 @@ pub enum DeviceFrame<'a> {
     Input(UnverifiedInput<'a>),
     /// Several inputs.
     InputGroup(InputGroupFrame<'a>),
-    /// Replaces the connection's setting, which is initially to group nothing.
+    /// Replaces the connection's setting.
     Grouping(Grouping),
     /// Asks for [`PONG_FRAME`].
     Ping,
@@ -308,10 +325,7 @@ impl<'a> DeviceFrame<'a> {
                 tag_sum: MacTag(body.read_array()?),
                 encoding: std::mem::take(&mut body.0),
             }),
-            GROUPING_TYPE => match body.read_u8()? {
-                kinds if kinds <= Grouping::ALL.0 => Self::Grouping(Grouping(kinds)),
-                kinds => return Err(DecodeError::invalid_field("grouping", kinds)),
-            },
+            GROUPING_TYPE => Self::Grouping(Grouping::read_body(&mut body)?),
             PING_TYPE => Self::Ping,
             _ => return Err(DecodeError::invalid_field("frame_type", frame_type)),
         };

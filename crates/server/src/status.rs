@@ -113,6 +113,7 @@ impl StatusBoard {
             device_connection_count,
             input_count: self.metrics.input_count.get(),
             peer_sent_bytes: self.metrics.peer_sent_bytes.get(),
+            device_received_bytes: self.metrics.device_received_bytes.get(),
             device_sent_bytes: self.metrics.device_sent_bytes.get(),
             node_age_ms,
             node,

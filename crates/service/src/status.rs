@@ -88,6 +88,9 @@ pub struct ReplicaStatus {
     pub peer_sent_bytes: u64,
     /// The bytes sent to devices since the start.
     pub device_sent_bytes: u64,
+    /// The bytes received from devices since the start.
+    #[serde(default)]
+    pub device_received_bytes: u64,
     /// The age of `node`: at most about 60 ms, unless the ordering thread is blocked.
     pub node_age_ms: u64,
     /// Its ordering state.

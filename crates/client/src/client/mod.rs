@@ -116,6 +116,12 @@ impl Client {
         }
     }
 
+    /// Lets replicas hold back the answers of a busy group for `interval_ms`, instead of 4 ms, so
+    /// that they share packets. It applies to the groups that are added later.
+    pub fn set_answer_interval(&mut self, interval_ms: u8) {
+        self.outbox.links.answer_interval_ms = Some(interval_ms);
+    }
+
     /// Adds a set of connections to `replicas`, which is normally [`ReplicaMask::ALL`].
     pub fn add_group(&mut self, replicas: ReplicaMask) -> GroupId {
         self.group_members.push(Vec::new());

@@ -251,8 +251,8 @@ impl Endpoint for Client {
         }
     }
 
-    fn handle_connect(&mut self, connection: ConnectionId) {
-        self.outbox.links.record_acceptance(connection);
+    fn handle_connect(&mut self, now: Micros, connection: ConnectionId) {
+        self.outbox.links.record_acceptance(now, connection);
     }
 
     fn handle_bytes(&mut self, now: Micros, connection: ConnectionId, bytes: &[u8]) {
@@ -288,6 +288,7 @@ impl Endpoint for Client {
             return;
         }
         self.next_resend_sweep_us = now + SWEEP_INTERVAL_US;
+        self.outbox.resends.device_count = self.indexes.device_count();
         for priority in Priority::ALL {
             let mut budget = priority.get_budget(self.indexes.device_count());
             while budget > 0
@@ -298,9 +299,9 @@ impl Endpoint for Client {
                 {
                     prefetch_value(&self.sensors[later.0 as usize].session.outstanding);
                 }
-                let is_resent =
+                let is_due =
                     with_session!(self, device, check_resend(now, priority, &mut self.outbox));
-                budget -= usize::from(is_resent);
+                budget -= usize::from(is_due);
             }
         }
     }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::timing::{DIAL_INTERVAL_US, PROBE_INTERVAL_US};
+use crate::timing::{CLOSE_TIMEOUT_US, DIAL_INTERVAL_US, PROBE_INTERVAL_US};
 use crate::{GroupId, Micros};
 
 /// The most attempts that start at once. It keeps a burst within the replica's listen backlog.
@@ -17,8 +17,8 @@ pub(super) struct Dialer {
     waiting: BTreeSet<(Micros, GroupId)>,
     /// The latest start of an attempt that succeeded.
     reachable_at_us: Option<Micros>,
-    /// An attempt has been accepted since the last one that succeeded.
-    has_accepted: bool,
+    /// When the replica's kernel last accepted an attempt.
+    accepted_us: Micros,
     next_probe_us: Micros,
     /// The time up to which released attempts have spent their rate.
     spent_until_us: Micros,
@@ -62,15 +62,14 @@ impl Dialer {
     }
 
     /// Releases the groups one round trip before [`Self::record_success`] would. The kernel of a
-    /// paused replica accepts connections too, so this applies only once between two successes.
-    pub(super) fn record_acceptance(&mut self, started_us: Micros) {
-        if !std::mem::replace(&mut self.has_accepted, true) {
+    /// paused replica accepts connections too, so this applies only after a time without any.
+    pub(super) fn record_acceptance(&mut self, now: Micros, started_us: Micros) {
+        if now >= std::mem::replace(&mut self.accepted_us, now) + CLOSE_TIMEOUT_US {
             self.reachable_at_us = self.reachable_at_us.max(Some(started_us));
         }
     }
 
     pub(super) fn record_success(&mut self, now: Micros, started_us: Micros) {
-        self.has_accepted = false;
         self.reachable_at_us = self.reachable_at_us.max(Some(started_us));
         self.next_probe_us = self.next_probe_us.min(now);
     }

@@ -58,6 +58,7 @@ struct Link {
 struct Group {
     links: [Link; REPLICA_COUNT],
     staged: StagedInputs,
+    answer_interval_ms: u8,
     device_count: usize,
     output_limit_bytes: usize,
     max_frame_bytes: usize,
@@ -84,6 +85,8 @@ pub(crate) struct Links {
     next_sweep_us: Micros,
     was_stalled: bool,
     actions: VecDeque<Action>,
+    /// For the groups that are added later. `None` is the default.
+    pub(crate) answer_interval_ms: Option<u8>,
     pub(crate) monitor: Monitor,
     /// The links whose connection has ended, until the client has discarded their votes.
     pub(crate) lost_connections: Vec<LinkId>,
@@ -116,6 +119,9 @@ impl Links {
     pub(crate) fn add_group(&mut self, replicas: ReplicaMask) -> GroupId {
         let group = GroupId(self.groups.len() as u32);
         self.groups.push(Group {
+            answer_interval_ms: self
+                .answer_interval_ms
+                .unwrap_or(DEFAULT_ANSWER_INTERVAL_MS),
             output_limit_bytes: BASE_OUTPUT_LIMIT_BYTES,
             max_frame_bytes: crate::sensor::MAX_FRAME_BYTES,
             ..Group::default()
@@ -248,10 +254,15 @@ impl Links {
         }
     }
 
-    pub(crate) fn record_acceptance(&mut self, connection: ConnectionId) {
-        let attempts = &self.get_link((connection.group, connection.replica)).attempts;
-        if let Some(&attempt) = attempts.iter().find(|attempt| attempt.number == connection.attempt) {
-            self.dialers[connection.replica.index()].record_acceptance(attempt.started_us);
+    pub(crate) fn record_acceptance(&mut self, now: Micros, connection: ConnectionId) {
+        let attempts = &self
+            .get_link((connection.group, connection.replica))
+            .attempts;
+        if let Some(&attempt) = attempts
+            .iter()
+            .find(|attempt| attempt.number == connection.attempt)
+        {
+            self.dialers[connection.replica.index()].record_acceptance(now, attempt.started_us);
         }
     }
 

@@ -90,7 +90,7 @@ impl Links {
             if group.device_count >= MIN_GATEWAY_DEVICE_COUNT
                 && !std::mem::replace(&mut stream.is_grouping, true)
             {
-                Grouping::ALL.write_frame(&mut stream.output);
+                Grouping::with_interval(group.answer_interval_ms).write_frame(&mut stream.output);
             }
             (staged.inputs).write_frame(&mut stream.output, staged.tag_sums[replica.index()]);
         }

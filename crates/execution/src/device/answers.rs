@@ -6,16 +6,10 @@ use crate::{ConnectionId, Outbox};
 use arrayvec::ArrayVec;
 use vumara_consensus::Micros;
 use vumara_protocol::frame::{
-    Acknowledgement, ExecutedReport, Grouping, MAX_GROUP_LENGTH, write_acknowledgement_group_frame,
+    Acknowledgement, ExecutedReport, MAX_GROUP_LENGTH, write_acknowledgement_group_frame,
     write_answer_group_frames,
 };
 use vumara_protocol::{InputHeader, InputKind, MacTag, Outcome, TAG_BATCH_LENGTH};
-
-/// The shortest time between two acknowledgement groups of a busy connection. At 500 batches a
-/// second it halves the packets, and adds 1 ms to the mean wait of a report.
-pub const ACKNOWLEDGEMENT_INTERVAL_US: Micros = 4_000;
-/// A connection is busy after a group of at least this length.
-const BUSY_GROUP_LENGTH: usize = 4;
 
 impl DeviceEndpoint {
     /// Drains `outbox` into the connections' output buffers, and holds nothing back.
@@ -23,8 +17,8 @@ impl DeviceEndpoint {
         self.write_paced_answers(Micros::MAX, outbox);
     }
 
-    /// Drains `outbox`, and holds back the acknowledgements of busy connections. Returns the time
-    /// by which it must be called again.
+    /// Drains `outbox`, and holds back answers for the interval that their connection chose.
+    /// Returns the time by which it must be called again.
     pub fn write_paced_answers(&mut self, now: Micros, outbox: &mut Outbox) -> Option<Micros> {
         for group in &mut outbox.answers {
             self.write_signed_answers(group);
@@ -45,7 +39,7 @@ impl DeviceEndpoint {
         let mut holding = std::mem::take(&mut self.holding_connections);
         let mut deadline = None;
         holding.retain(|&id| {
-            let due_us = self.write_held_reports(now, id);
+            let due_us = self.release_answers(now, id);
             deadline = due_us.into_iter().chain(deadline).min();
             due_us.is_some()
         });
@@ -61,7 +55,7 @@ impl DeviceEndpoint {
         for deliveries in group.deliveries.chunk_by(|left, right| left.0 == right.0) {
             let id = deliveries[0].0;
             let is_grouped = (self.connections.get(id))
-                .is_some_and(|connection| connection.grouping.includes(Grouping::ANSWERS));
+                .is_some_and(|connection| connection.grouping.groups_answers);
             for chunk in deliveries.chunks(if is_grouped { MAX_GROUP_LENGTH } else { 1 }) {
                 leaf_indexes.clear();
                 leaf_indexes.extend(chunk.iter().map(|&(_, leaf_index)| leaf_index));
@@ -79,12 +73,12 @@ impl DeviceEndpoint {
     fn hold_acknowledgement(&mut self, outgoing: &OutgoingAcknowledgement) -> bool {
         let (header, id) = (outgoing.arrival.header, outgoing.arrival.connection);
         let Some(connection) = self.connections.get_mut(id).filter(|connection| {
-            connection.grouping.includes(Grouping::ACKNOWLEDGEMENTS)
+            connection.grouping.groups_acknowledgements
                 && (header.kind, outgoing.outcome) == (InputKind::Report, Outcome::Executed)
         }) else {
             return false;
         };
-        if connection.held_reports.is_empty() {
+        if connection.hold_answers(1) {
             self.holding_connections.push(id);
         }
         connection.held_reports.push(ExecutedReport {
@@ -95,16 +89,17 @@ impl DeviceEndpoint {
         true
     }
 
-    /// Returns when the held reports of connection `id` are due, if that is after `now`.
-    fn write_held_reports(&mut self, now: Micros, id: ConnectionId) -> Option<Micros> {
+    /// Returns when the held answers of connection `id` are due, if that is after `now`.
+    fn release_answers(&mut self, now: Micros, id: ConnectionId) -> Option<Micros> {
         let connection = self.connections.get_mut(id)?;
-        if now < connection.next_group_us && connection.held_reports.len() < MAX_GROUP_LENGTH {
-            return Some(connection.next_group_us);
+        if now < connection.next_write_us {
+            return Some(connection.next_write_us);
+        }
+        if connection.held_count > 1 {
+            let interval_us = 1000 * Micros::from(connection.grouping.interval_ms);
+            connection.next_write_us = now.saturating_add(interval_us);
         }
         let mut reports = std::mem::take(&mut connection.held_reports);
-        if reports.len() >= BUSY_GROUP_LENGTH {
-            connection.next_group_us = now.saturating_add(ACKNOWLEDGEMENT_INTERVAL_US);
-        }
         for group in reports.chunks(MAX_GROUP_LENGTH) {
             let sum_tags = |chunk: &[ExecutedReport]| -> MacTag {
                 let items: ArrayVec<_, TAG_BATCH_LENGTH> = (chunk.iter())
@@ -119,7 +114,8 @@ impl DeviceEndpoint {
         }
         reports.clear();
         reports.shrink_to(MAX_GROUP_LENGTH);
-        self.connections.get_mut(id)?.held_reports = reports;
+        let connection = self.connections.mark_writable(id)?;
+        (connection.held_reports, connection.held_count) = (reports, 0);
         None
     }
 
@@ -137,7 +133,15 @@ impl DeviceEndpoint {
     /// Returns the buffer for `answer_count` answers, and counts them as sent or dropped.
     #[inline]
     fn reserve_answers(&mut self, id: ConnectionId, answer_count: usize) -> Option<&mut Vec<u8>> {
-        let output = (self.connections.mark_writable(id)).and_then(Connection::reserve_output);
+        match self.connections.get_mut(id) {
+            Some(connection) if connection.grouping.interval_ms > 0 => {
+                if connection.hold_answers(answer_count) {
+                    self.holding_connections.push(id);
+                }
+            }
+            _ => drop(self.connections.mark_writable(id)),
+        }
+        let output = (self.connections.get_mut(id)).and_then(Connection::reserve_output);
         match output {
             Some(_) => self.statistics.sent_answer_count += answer_count as u64,
             None => self.statistics.dropped_answer_count += answer_count as u64,

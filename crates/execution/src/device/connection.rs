@@ -52,9 +52,11 @@ pub(super) struct Connection {
     pub(super) is_listed: bool,
     pub(super) limiter: RateLimiter,
     pub(super) grouping: Grouping,
-    /// Executed reports whose acknowledgements wait for `next_group_us`.
+    /// The answers that wait for `next_write_us`: those in `held_reports`, and some in `output`.
+    pub(super) held_count: usize,
+    /// Executed reports, whose acknowledgements will form groups.
     pub(super) held_reports: Vec<ExecutedReport>,
-    pub(super) next_group_us: Micros,
+    pub(super) next_write_us: Micros,
     /// The start of an incomplete frame.
     partial_frame: Vec<u8>,
     output: Vec<u8>,
@@ -72,7 +74,8 @@ impl Connection {
             limiter: RateLimiter::new(sampling_seed),
             grouping: Grouping::default(),
             held_reports: Vec::new(),
-            next_group_us: 0,
+            held_count: 0,
+            next_write_us: 0,
             partial_frame: Vec::new(),
             output: Vec::new(),
             sent_byte_count: 0,
@@ -219,6 +222,13 @@ impl Connection {
             self.limiter.is_suspended = true;
         }
         self.first_senders.push(sender);
+    }
+
+    /// Counts `answer_count` more held answers, and returns whether they are the first.
+    #[inline]
+    pub(super) fn hold_answers(&mut self, answer_count: usize) -> bool {
+        self.held_count += answer_count;
+        self.held_count == answer_count
     }
 
     /// Returns the buffer to append one frame to, or `None` if the device reads too slowly.

@@ -5,7 +5,6 @@ mod connection;
 mod rate_limit;
 mod senders;
 
-pub use answers::ACKNOWLEDGEMENT_INTERVAL_US;
 pub use connection::ConnectionError;
 pub use rate_limit::{
     MAX_EXCESS_BYTES_PER_WINDOW, MAX_GATEWAY_EXCESS_BYTES_PER_WINDOW, MAX_INPUTS_PER_WINDOW,
@@ -98,7 +97,7 @@ pub struct DeviceEndpoint {
     thread_index: u8,
     verifier: Verifier,
     connections: Connections,
-    /// The connections that have held reports.
+    /// The connections that have held answers.
     holding_connections: Vec<ConnectionId>,
     /// Holds the inputs of one group until its tag sum is checked.
     group_buffer: InputList,

@@ -5,7 +5,7 @@ use crate::inputs::*;
 use crate::keys::get_master_secret;
 use vumara_authority::SensorState;
 use vumara_consensus::ExecutionCommand;
-use vumara_execution::{ACKNOWLEDGEMENT_INTERVAL_US, ConnectionError, Outbox, Received};
+use vumara_execution::{ConnectionError, Outbox, Received};
 use vumara_protocol::frame::{
     Grouping, InputGroup, ReplicaFrame, sum_input_tags, write_answer_frame,
 };
@@ -66,11 +66,14 @@ fn split_groups(mut bytes: &[u8], epoch: u32) -> (Vec<u8>, usize) {
 fn groups_carry_the_same_answers_as_single_frames() {
     let mut inputs = list_reports(2);
     inputs.extend([create_move(8, 2, &[0, 1]), create_move(10, 2, &[6])]);
-    for (grouping, expected_count) in [
-        (Grouping::ALL, 2),
-        (Grouping::ANSWERS, 9),
-        (Grouping::ACKNOWLEDGEMENTS, 3),
-    ] {
+    for (groups_acknowledgements, groups_answers, expected_count) in
+        [(true, true, 2), (false, true, 9), (true, false, 3)]
+    {
+        let grouping = Grouping {
+            groups_acknowledgements,
+            groups_answers,
+            interval_ms: 0,
+        };
         let mut replica = Replica::start().populate();
         let (single, grouped) = (replica.connect(), connect_gateway(&mut replica, grouping));
         (replica.send_bytes(grouped, &encode_group(grouped, &inputs, &inputs))).unwrap();
@@ -99,9 +102,9 @@ fn gateway_without_a_key_cannot_add_an_input() {
 }
 
 #[test]
-fn busy_connection_gets_one_group_per_interval() {
+fn busy_connection_gets_one_write_per_interval() {
     let mut replica = Replica::start().populate();
-    let link = connect_gateway(&mut replica, Grouping::ALL);
+    let link = connect_gateway(&mut replica, Grouping::with_interval(4));
     let epoch = replica.deployment.cluster.epoch;
     let mut run_step = |now, inputs: Vec<Input>| {
         (inputs.iter()).for_each(|input| replica.send_input(link, input));
@@ -115,14 +118,25 @@ fn busy_connection_gets_one_group_per_interval() {
         let deadline = replica
             .get_endpoint(link)
             .write_paced_answers(now, &mut outbox);
-        let (bytes, frame_count) = split_groups(&replica.read_bytes(link), epoch);
-        (bytes.len() / 48, frame_count, deadline)
+        let writable = replica.get_endpoint(link).pop_writable();
+        let bytes = writable.map_or(Vec::new(), |_| replica.read_bytes(link));
+        (split_groups(&bytes, epoch).1, deadline)
     };
-    let due_us = ACKNOWLEDGEMENT_INTERVAL_US;
-    assert_eq!(run_step(0, list_reports(2)), (8, 1, None));
-    assert_eq!(run_step(1, list_reports(3)), (0, 0, Some(due_us)));
-    assert_eq!(run_step(2, list_reports(4)), (0, 0, Some(due_us)));
-    assert_eq!(run_step(due_us, Vec::new()), (16, 1, None));
+    let due_us = 4_000;
+    assert_eq!(run_step(0, list_reports(2)), (1, None));
+    assert_eq!(run_step(1, list_reports(3)), (0, Some(due_us)));
+    assert_eq!(run_step(2, list_reports(4)), (0, Some(due_us)));
+    assert_eq!(
+        run_step(3, vec![create_move(8, 2, &[0])]),
+        (0, Some(due_us))
+    );
+    assert_eq!(run_step(due_us, Vec::new()), (2, None));
+    for sequence in [3, 4] {
+        assert_eq!(
+            run_step(2 * due_us, vec![create_move(8, sequence, &[0])]),
+            (1, None)
+        );
+    }
 }
 
 #[test]

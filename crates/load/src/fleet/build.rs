@@ -89,6 +89,7 @@ impl Fleet {
             &cluster.layout_digest.0,
             rand::random(),
         );
+        client.set_answer_interval(u8::try_from(setup.send_interval_us / 1000).unwrap_or(u8::MAX));
         let mut random = ChaCha8Rng::seed_from_u64(config.seed);
         random.set_stream(region_index as u64);
         let derive_keys = |device| setup.keys.derive_keys(DeviceId(device), 0);

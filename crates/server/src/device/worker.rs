@@ -69,8 +69,8 @@ pub(crate) struct DeviceThread {
     received: Received,
     read_buffer: Vec<u8>,
     sent_bytes: usize,
-    /// When the endpoint's held acknowledgements are due.
-    acknowledgement_deadline: Option<Micros>,
+    /// When the endpoint's held answers are due.
+    answer_deadline: Option<Micros>,
 }
 
 impl DeviceThread {
@@ -99,7 +99,7 @@ impl DeviceThread {
             received: Received::default(),
             read_buffer: vec![0; READ_BUFFER_BYTES],
             sent_bytes: 0,
-            acknowledgement_deadline: None,
+            answer_deadline: None,
         })
     }
 
@@ -168,7 +168,7 @@ impl DeviceThread {
             _ if has_answers => 0,
             (false, _) => self.is_congested().into(),
             (true, false) => 1,
-            (true, true) => self.acknowledgement_deadline.map_or(100, |deadline| {
+            (true, true) => self.answer_deadline.map_or(100, |deadline| {
                 (deadline.saturating_sub(self.shared.clock.read_micros())).div_ceil(1000)
             }),
         };
@@ -197,7 +197,7 @@ impl DeviceThread {
         for (serial, stream) in deliveries.connections.drain(..) {
             self.open_connection(serial, stream, now);
         }
-        self.acknowledgement_deadline = self
+        self.answer_deadline = self
             .endpoint
             .write_paced_answers(now, &mut deliveries.answers);
         while let Some(id) = self.endpoint.pop_writable() {
@@ -246,7 +246,8 @@ impl DeviceThread {
     }
 
     fn read_connections(&mut self, now: Micros) {
-        let mut byte_count = 0;
+        let (mut byte_count, mut received_bytes) = (0, 0);
+        let initial_shed_count = self.endpoint.statistics().shed_input_count;
         self.ready.start_round();
         self.received.is_shedding =
             self.shared.inputs.is_half_full() || self.shared.arrivals.is_half_full();
@@ -257,6 +258,7 @@ impl DeviceThread {
             match self.read_connection(id, now) {
                 // A group frame is several times shorter than the work that it causes.
                 Ok(length) => {
+                    received_bytes += length as u64;
                     byte_count += length.max(self.received.inputs.as_bytes().len() - decoded_length)
                 }
                 Err(error) => self.close_connection(id, &error),
@@ -265,6 +267,12 @@ impl DeviceThread {
                 let reason = "the device has too many connections";
                 self.close_connection(id, &io::Error::new(io::ErrorKind::InvalidData, reason));
             }
+        }
+        if received_bytes > 0 {
+            let shed_count = self.endpoint.statistics().shed_input_count - initial_shed_count;
+            let metrics = &self.shared.metrics;
+            metrics.device_received_bytes.inc_by(received_bytes);
+            metrics.device_shed_count.inc_by(shed_count);
         }
         let Received {
             inputs, arrivals, ..
