@@ -12,7 +12,7 @@ use vumara_protocol::frame::{
 use vumara_protocol::{Input, MacTag};
 
 /// Returns the frame of `inputs`, with the tags of only `tagged_inputs`.
-pub fn encode_group(link: Link, inputs: &[Input], tagged_inputs: &[Input]) -> Vec<u8> {
+fn encode_group(link: Link, inputs: &[Input], tagged_inputs: &[Input]) -> Vec<u8> {
     let (mut group, mut frame) = (InputGroup::default(), Vec::new());
     (inputs.iter().cloned()).for_each(|input| group.push_input(input));
     let (tagged_inputs, secret) = (tagged_inputs.iter().collect(), get_master_secret(REPLICA));

@@ -1,8 +1,10 @@
-//! Checks the test vectors of `docs/protocol.md`, which a separate Python program computed.
+//! Checks the test vectors of `docs/protocol.md`, which a separate Python program computed or, for
+//! the groups, decoded and verified.
 
 use crate::driver::{REPLICA, Replica, get_tables};
-use crate::inputs::{create_open, create_registration};
+use crate::inputs::{create_move, create_open, create_registration, create_report};
 use crate::keys::get_master_secret;
+use vumara_authority::SensorState;
 use vumara_protocol::frame::ReplicaFrame;
 use vumara_protocol::{Challenge, DeviceId, DeviceRoster, Input, SignatureDomain, SigningKey};
 
@@ -41,7 +43,7 @@ fn replica_produces_the_documented_frames() {
     replica.send_bytes(link, &read_vector("open")).unwrap();
     let open = replica.pool.remove(0);
     let opens = [4, 5].map(|train| Input::new(create_open(train, 0, 1).header, open.payload()));
-    replica.execute_batch(opens.into_iter().chain([open]));
+    replica.execute_batch(opens.into_iter().chain([open.clone()]));
     assert_eq!(replica.read_bytes(link), read_vector("open_acknowledged"));
 
     let frames = ["report", "request"].map(read_vector).concat();
@@ -64,4 +66,20 @@ fn replica_produces_the_documented_frames() {
     assert_eq!(read_vector("root"), root.0);
     let expected_message = [&b"\x09vumara-v1"[..], &message].concat();
     assert_eq!(read_vector("signed_message"), expected_message);
+
+    let open_session = |device| Input::new(create_open(device, 0, 1).header, open.payload());
+    replica.execute_batch([open_session(3)]);
+    replica.pool.clear();
+    let expected = [
+        create_report(1, 2, SensorState::Clear),
+        create_report(3, 1, SensorState::Clear),
+        create_move(4, 2, &[1, 2]),
+        create_move(5, 2, &[1, 2]),
+    ];
+    let frames = ["grouping", "input_group"].map(read_vector).concat();
+    replica.send_bytes(link, &frames).unwrap();
+    assert_eq!(replica.pool, expected);
+    replica.execute_batch(expected.into_iter().chain([open_session(6)]));
+    let expected = ["answer_group", "acknowledged_group"].map(read_vector);
+    assert_eq!(replica.read_bytes(link), expected.concat());
 }
