@@ -3,10 +3,10 @@
 use crate::ledger::AppliedTick;
 use crate::listing_window::ListingWindow;
 use crate::message::InputSet;
-use crate::pool::Pool;
-use crate::timing::MAX_TICK_INTERVAL;
-use crate::{Limits, MAX_SET_INPUTS, Micros, SECOND};
-use vumara_protocol::{DeviceRoster, PackedInputs};
+use crate::pool::{Pool, Share};
+use crate::timing::{MAX_TICK_INTERVAL, TICKS_IN_FLIGHT};
+use crate::{Limits, MAX_SET_INPUTS, Micros, SECOND, Settings};
+use vumara_protocol::{DeviceRoster, PackedInputs, ReplicaId};
 
 #[derive(Debug)]
 pub(crate) struct Lister {
@@ -19,9 +19,14 @@ pub(crate) struct Lister {
 }
 
 impl Lister {
-    pub(crate) fn new(roster: DeviceRoster, limits: Limits) -> Self {
+    pub(crate) fn new(own: ReplicaId, roster: DeviceRoster, settings: &Settings) -> Self {
+        let is_large = u64::from(roster.device_count()) >= settings.report_sharing_device_count;
         Self {
-            pool: Pool::new(roster, limits),
+            pool: Pool::new(
+                roster,
+                Limits::new(&roster),
+                is_large.then(|| Share::new(own)),
+            ),
             window: ListingWindow::default(),
             listed_at: 0,
             backlog_since: None,
@@ -52,7 +57,17 @@ impl Lister {
     }
 
     /// Lets the inputs wait again that `applied` did not count. Its batch is already marked final.
-    pub(crate) fn record_applied(&mut self, own_set: Option<&InputSet>, applied: AppliedTick) {
+    pub(crate) fn record_applied(
+        &mut self,
+        tick: u64,
+        own_set: Option<&InputSet>,
+        applied: AppliedTick,
+    ) {
+        if let Some(share) = &mut self.pool.share {
+            share.record_tick(applied.counted_owners);
+        }
+        // Half of a latency covers the difference between the arrivals at two replicas.
+        self.pool.promote_deferred(tick - TICKS_IN_FLIGHT / 2);
         if let Some(set) = own_set.filter(|set| !applied.counted_owners.contains(set.owner)) {
             self.window.record_excluded(set.tick..=set.tick);
             let inputs = set

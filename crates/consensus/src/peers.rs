@@ -11,8 +11,8 @@ use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 use vumara_protocol::{
-    Claim, DeviceRoster, EquivocationProof, MAX_FAULTY_COUNT, REPLICA_COUNT, ReplicaId,
-    ReplicaMask, TickStatement,
+    AGREEMENT_QUORUM, Claim, DeviceRoster, EquivocationProof, MAX_FAULTY_COUNT, REPLICA_COUNT,
+    ReplicaId, ReplicaMask, TickStatement,
 };
 
 /// Signatures outside ticks. A correct peer sends about 10 a second, and 64 certificates at once
@@ -33,6 +33,8 @@ pub(crate) struct Peer {
     round_trips: VecDeque<Micros>,
     /// The median of `round_trips`.
     pub(crate) round_trip: Micros,
+    /// The third highest of `round_trips`, so that a stall counts only if it recurs.
+    high_round_trip: Micros,
     ignored_until: Micros,
     pub(crate) violation_count: u64,
     pub(crate) excluded_set_count: u64,
@@ -89,6 +91,7 @@ impl Peer {
             let mut samples = Vec::from(self.round_trips.clone());
             samples.sort_unstable();
             self.round_trip = samples[(samples.len() - 1) / 2];
+            self.high_round_trip = samples[(samples.len() - 1) * 7 / 8];
         }
         self.heartbeat = Some((now, heartbeat));
     }
@@ -149,6 +152,7 @@ impl Peers {
             heartbeat: None,
             round_trips: VecDeque::new(),
             round_trip: 0,
+            high_round_trip: 0,
             ignored_until: 0,
             violation_count: 0,
             excluded_set_count: 0,
@@ -189,12 +193,15 @@ impl Peers {
         live
     }
 
-    /// Returns the round trip to the fourth nearest live peer, which a quorum cannot do without.
+    /// Returns the high round trip to the fourth nearest `live` peer, which a quorum needs.
     pub(crate) fn compute_quorum_round_trip(&self, live: &[ReplicaId]) -> Micros {
-        let peer = live
-            .get(REPLICA_COUNT - MAX_FAULTY_COUNT - 2)
-            .or(live.last());
-        peer.map_or(0, |id| self[*id].round_trip)
+        let mut round_trips: Vec<_> = live.iter().map(|id| self[*id].high_round_trip).collect();
+        round_trips.sort_unstable();
+        round_trips
+            .into_iter()
+            .take(AGREEMENT_QUORUM - 1)
+            .next_back()
+            .unwrap_or(0)
     }
 }
 

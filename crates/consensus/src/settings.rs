@@ -22,6 +22,10 @@ pub struct Settings {
     pub checkpoint_interval_ms: u64,
     /// The rate at which each peer may fetch batches and snapshot chunks.
     pub serving_bytes_per_s: u64,
+    /// From this many devices on, only 3 replicas list an unchanged report at first. That halves the
+    /// cost of ordering, but such a report waits 2.5 ticks' latencies instead of 1 if one of the 3 fails.
+    /// So it is off up to 3 times the national load. See `journal/ordering-cost.md`.
+    pub report_sharing_device_count: u64,
 }
 
 /// [`Settings`] as a file has them. One of version 1 may also time views, which no longer exist.
@@ -33,6 +37,7 @@ struct StoredSettings {
     min_hop_bound_us: Option<Micros>,
     checkpoint_interval_ms: Option<u64>,
     serving_bytes_per_s: Option<u64>,
+    report_sharing_device_count: Option<u64>,
     view_interval_us: IgnoredAny,
     early_set_round_trip_ms: IgnoredAny,
     min_timeout_ms: IgnoredAny,
@@ -43,9 +48,10 @@ impl From<StoredSettings> for Settings {
     fn from(stored: StoredSettings) -> Self {
         Self {
             min_tick_interval_us: stored.min_tick_interval_us.unwrap_or(2 * MILLISECOND),
-            min_hop_bound_us: stored.min_hop_bound_us.unwrap_or(6 * MILLISECOND),
+            min_hop_bound_us: stored.min_hop_bound_us.unwrap_or(5 * MILLISECOND),
             checkpoint_interval_ms: stored.checkpoint_interval_ms.unwrap_or(8_000),
             serving_bytes_per_s: stored.serving_bytes_per_s.unwrap_or(32 << 20),
+            report_sharing_device_count: stored.report_sharing_device_count.unwrap_or(200_000),
         }
     }
 }

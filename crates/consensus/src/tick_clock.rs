@@ -108,7 +108,8 @@ impl TickClock {
         });
         let common_bound = find_third_highest(bounds.into_iter()).unwrap_or(self.own_hop_bound);
         self.hop_bound = common_bound.clamp(self.own_hop_bound, MAX_HOP_BOUND);
-        self.lead = quorum_round_trip.saturating_sub(common_bound) / 2;
+        // A hop is two thirds of the part of a bound that distance causes.
+        self.lead = self.own_hop_bound.saturating_sub(common_bound) * 2 / 3;
         if positions.len() >= AGREEMENT_QUORUM {
             let third_highest = positions[positions.len() - 1 - MAX_FAULTY_COUNT];
             self.position = positions[MAX_FAULTY_COUNT].midpoint(third_highest);

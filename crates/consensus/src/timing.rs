@@ -51,14 +51,14 @@ pub const FETCH_TIMEOUT: Micros = 50 * MILLISECOND;
 /// pause between the requests of one transfer.
 pub const SERVING_GRACE: Micros = 2 * SECOND;
 
-/// The hop bound Δ for a median round trip of `round_trip`. A hop is half of that, and the other
-/// half covers jitter and clock skew. `minimum` covers scheduling delays.
+/// The hop bound Δ for links whose round trip is rarely above `round_trip`. A hop is half of that,
+/// and 3 hops must fit into 2Δ to fetch a withheld set. `minimum` covers scheduling and clock skew.
 pub fn compute_hop_bound(minimum: Micros, round_trip: Micros) -> Micros {
-    (minimum + round_trip).min(MAX_HOP_BOUND)
+    (minimum + round_trip * 3 / 4).min(MAX_HOP_BOUND)
 }
 
 /// How long a tick may stay incomplete before missing messages are requested. Without lost messages
-/// it is decided within 3Δ and 2 hops of at most Δ/2.
+/// it is decided within 3Δ and 2 hops of about Δ/2.
 pub fn compute_repair_interval(hop_bound: Micros) -> Micros {
     4 * hop_bound
 }

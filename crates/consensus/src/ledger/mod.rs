@@ -5,12 +5,12 @@
 //! therefore continue from any period's last batch, and an input that 5 correct replicas list still
 //! has 3 listings on one side of that end.
 
+mod listings;
+
 use crate::MAX_SET_INPUTS;
 use crate::message::InputSet;
 use crate::timing::{FIRST_TICK, PERIOD_TICKS};
-use hashbrown::HashTable;
-use hashbrown::hash_table::Entry;
-use std::hash::{BuildHasher, Hasher};
+use listings::Listings;
 use std::sync::Arc;
 use vumara_protocol::input_codec::InputEncoder;
 use vumara_protocol::{
@@ -21,37 +21,6 @@ use vumara_protocol::{
 /// Returns whether `tick` is the last of its period.
 pub(crate) fn is_period_end(tick: u64) -> bool {
     tick >= FIRST_TICK && tick.is_multiple_of(PERIOD_TICKS)
-}
-
-/// One distinct input, and the owners that have listed it.
-#[derive(Clone, Copy, Debug)]
-struct Listing {
-    header: InputHeader,
-    payload_offset: u32,
-    payload_length: u16,
-    owners: ReplicaMask,
-}
-
-impl Listing {
-    #[inline]
-    fn to_input(self, payloads: &[u8]) -> InputRef<'_> {
-        InputRef {
-            header: self.header,
-            payload: &payloads[self.payload_offset as usize..][..self.payload_length.into()],
-        }
-    }
-}
-
-#[inline]
-fn hash_input(state: &foldhash::fast::SeedableRandomState, input: InputRef<'_>) -> u64 {
-    let mut hasher = state.build_hasher();
-    for word in input.header.to_bytes().as_chunks().0 {
-        hasher.write_u64(u64::from_le_bytes(*word));
-    }
-    if !input.payload.is_empty() {
-        hasher.write(input.payload);
-    }
-    hasher.finish()
 }
 
 /// What one tick yields.
@@ -70,27 +39,17 @@ pub(crate) struct Ledger {
     /// The newest batch. Before the epoch's first one, it is not yet agreed.
     tip: BatchId,
     time_ms: u64,
-    /// In order of their first listing, so that those still in flight share cache lines.
-    listings: Vec<Listing>,
-    payloads: Vec<u8>,
-    /// Indexes of `listings`. No result depends on their order.
-    table: HashTable<u32>,
-    hash_state: foldhash::fast::SeedableRandomState,
+    listings: Listings,
 }
 
 impl Ledger {
-    /// Continues after `tip`, which ends a period or precedes the first tick. `seed` is secret, so
-    /// that a faulty owner cannot list inputs whose hashes collide.
+    /// Continues after `tip`, which ends a period or precedes the first tick. `seed` is secret.
     pub(crate) fn new(tip: BatchId, seed: u64) -> Self {
-        let shared_seed = foldhash::SharedSeed::global_fixed();
         let mut ledger = Self {
             applied_tick: 0,
             tip,
             time_ms: 0,
-            listings: Vec::new(),
-            payloads: Vec::new(),
-            table: HashTable::new(),
-            hash_state: foldhash::fast::SeedableRandomState::with_seed(seed, shared_seed),
+            listings: Listings::new(seed),
         };
         ledger.skip_to(tip);
         ledger
@@ -101,8 +60,6 @@ impl Ledger {
         self.applied_tick = tip.view.max(FIRST_TICK - 1);
         (self.tip, self.time_ms) = (tip, tip.time_ms);
         self.listings.clear();
-        self.payloads.clear();
-        self.table.clear();
     }
 
     pub(crate) fn get_applied_tick(&self) -> u64 {
@@ -135,9 +92,8 @@ impl Ledger {
         for set in sets {
             // Only a faulty owner's set is malformed, and all replicas then take it as empty.
             let inputs = set.inputs.unpack(MAX_SET_INPUTS).unwrap_or_default();
-            for input in inputs.iter() {
-                matched_indexes.extend(self.add_listing(set.owner, input));
-            }
+            self.listings
+                .add_inputs(set.owner, &inputs, &mut matched_indexes);
         }
         let mut applied = AppliedTick {
             counted_owners: sets.iter().map(|set| set.owner).collect(),
@@ -150,51 +106,16 @@ impl Ledger {
             applied.batch = Some(Arc::new(batch));
         }
         if ends_period {
-            let is_unmatched = |listing: &&Listing| {
-                listing.owners.len() < MATCH_QUORUM
-                    && own.is_some_and(|id| listing.owners.contains(id))
-            };
-            let unmatched = self.listings.iter().filter(is_unmatched);
-            applied.unmatched_inputs = unmatched.map(|listing| listing.header).collect();
+            applied.unmatched_inputs =
+                own.map_or_else(Vec::new, |own| self.listings.list_unmatched(own));
             self.skip_to(self.tip);
         }
         applied
     }
 
-    /// Returns the listing's index if `owner` is the third to list `input`.
-    #[inline]
-    fn add_listing(&mut self, owner: ReplicaId, input: InputRef<'_>) -> Option<u32> {
-        let (listings, payloads, state) = (&self.listings, &self.payloads, &self.hash_state);
-        let is_equal = |index: &u32| {
-            let listing = &listings[*index as usize];
-            listing.header == input.header
-                && usize::from(listing.payload_length) == input.payload.len()
-                && (input.payload.is_empty() || listing.to_input(payloads).payload == input.payload)
-        };
-        let rehash = |index: &u32| hash_input(state, listings[*index as usize].to_input(payloads));
-        match self.table.entry(hash_input(state, input), is_equal, rehash) {
-            Entry::Occupied(entry) => {
-                let owners = &mut self.listings[*entry.get() as usize].owners;
-                (owners.insert(owner) && owners.len() == MATCH_QUORUM).then_some(*entry.get())
-            }
-            Entry::Vacant(entry) => {
-                let payload_offset = u32::try_from(self.payloads.len()).ok()?;
-                entry.insert(self.listings.len() as u32);
-                self.listings.push(Listing {
-                    header: input.header,
-                    payload_offset,
-                    payload_length: input.payload.len() as u16,
-                    owners: ReplicaMask::of(owner),
-                });
-                self.payloads.extend_from_slice(input.payload);
-                None
-            }
-        }
-    }
-
     fn create_batch(&self, sets: &[&Arc<InputSet>], matched_indexes: &[u32]) -> Batch {
         let mut inputs: Vec<_> = (matched_indexes.iter())
-            .map(|index| self.listings[*index as usize].to_input(&self.payloads))
+            .map(|index| self.listings.get_input(*index))
             .collect();
         // There is one ascending run per set, which the stable sort merges in linear time.
         inputs.sort_by(InputRef::compare_for_voting);

@@ -61,7 +61,8 @@ impl Node {
             self.history.add_batch(batch, &mut self.outbox);
             self.commit_batches();
         }
-        self.lister.record_applied(own_set.as_deref(), applied);
+        self.lister
+            .record_applied(number, own_set.as_deref(), applied);
         let tip_height = self.ledger.get_tip().map_or(0, |tip| tip.height);
         if has_nonce && self.history.is_complete_through(tip_height) {
             self.participation.rejoin_after(number);

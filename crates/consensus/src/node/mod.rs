@@ -108,7 +108,7 @@ impl Node {
             clock: TickClock::new(settings, now),
             wall_clock: WallClock::new(now, start.wall_clock_ms),
             height_ages: HeightAges::default(),
-            lister: Lister::new(roster, limits),
+            lister: Lister::new(own, roster, &settings),
             ticks: TickTable::new(own),
             participation: Participation::new(reservation, start.restart_nonce, &own_votes),
             ledger: Ledger::new(reservation.base, seed),

@@ -3,6 +3,7 @@
 //! Each slot has a fixed entry in one table, and bit sets name those that wait to be listed. So the
 //! pool never sorts, a resent input is not queued twice, and a newer report replaces an older one.
 
+mod share;
 mod slot_set;
 #[cfg(test)]
 mod tests;
@@ -10,8 +11,10 @@ mod tests;
 use crate::Limits;
 use crate::listing_window::SetBudget;
 use hashbrown::HashMap;
+pub(crate) use share::Share;
 use slot_set::SlotSet;
 use smallvec::SmallVec;
+use std::collections::VecDeque;
 use vumara_protocol::prefetch::{prefetch_item, visit_prefetched};
 use vumara_protocol::{
     DeviceClass, DeviceRoster, INPUT_HEADER_BYTES, InputHeader, InputKind, InputList, InputRef,
@@ -32,9 +35,14 @@ struct Entry {
     listed_tick: u32,
     unmatched_count: u8,
     is_listed: bool,
+    /// Whether other owners are expected to list it first.
+    is_deferred: bool,
     /// False once the input is final, and in a slot that never had one.
     is_open: bool,
 }
+
+/// The index of the deferred slots in [`Pool::waiting`].
+const DEFERRED: usize = 2;
 
 /// Holds a typical request without an allocation.
 type Payload = SmallVec<[u8; 56]>;
@@ -84,20 +92,29 @@ pub(crate) struct Pool {
     entries: [Vec<Entry>; 2],
     /// By slot, of the open entries.
     payloads: HashMap<u32, Payload>,
-    /// The slots that wait to be listed, indexed by [`Self::has_priority`].
-    waiting: [SlotSet; 2],
+    /// The slots that wait to be listed: without priority, with priority, and deferred.
+    waiting: [SlotSet; 3],
+    /// `None` if this replica lists everything at once.
+    pub(crate) share: Option<Share>,
+    /// The slots that were deferred since the last set that left no backlog.
+    new_deferrals: Vec<u32>,
+    /// The slots that were deferred before each such set, with its tick.
+    deferrals: VecDeque<(u64, Vec<u32>)>,
     /// The reports that a newer one replaced before they were listed.
     pub(crate) replaced_count: u64,
 }
 
 impl Pool {
-    pub(crate) fn new(roster: DeviceRoster, limits: Limits) -> Self {
+    pub(crate) fn new(roster: DeviceRoster, limits: Limits, share: Option<Share>) -> Self {
         let mut pool = Self {
             limits,
             roster,
             entries: Default::default(),
             payloads: HashMap::new(),
             waiting: Default::default(),
+            share,
+            new_deferrals: Vec::new(),
+            deferrals: VecDeque::new(),
             replaced_count: 0,
         };
         pool.grow_to(roster.device_count() as usize);
@@ -112,7 +129,7 @@ impl Pool {
 
     /// The number of inputs that wait to be listed.
     pub(crate) fn count_waiting(&self) -> usize {
-        self.waiting.iter().map(SlotSet::len).sum()
+        self.waiting[..DEFERRED].iter().map(SlotSet::len).sum()
     }
 
     /// Everything has priority but unchanged reports and the opens of sensors.
@@ -132,6 +149,7 @@ impl Pool {
     fn prefetch_entry(&self, slot: usize) {
         prefetch_item(&self.entries[slot % 2], slot / 2);
         self.waiting[0].prefetch_slot(slot);
+        self.waiting[DEFERRED].prefetch_slot(slot);
     }
 
     /// Calls `visit` with each input, and its slot's entry if it has one. The cache misses overlap.
@@ -156,8 +174,9 @@ impl Pool {
     }
 
     #[inline]
-    fn get_waiting(&mut self, header: &InputHeader) -> &mut SlotSet {
-        &mut self.waiting[usize::from(self.has_priority(header))]
+    fn get_waiting(&mut self, entry: &Entry) -> &mut SlotSet {
+        let index = usize::from(self.has_priority(&entry.header));
+        &mut self.waiting[if entry.is_deferred { DEFERRED } else { index }]
     }
 
     /// Replaces the entry of `slot`, and returns whether the previous input was still waiting.
@@ -167,11 +186,16 @@ impl Pool {
         if previous.is_open && previous.header.kind != InputKind::Report {
             self.payloads.remove(&(slot as u32));
         }
-        previous.is_open && !previous.is_listed && self.get_waiting(&previous.header).remove(slot)
+        previous.is_open && !previous.is_listed && self.get_waiting(&previous).remove(slot)
     }
 
     /// Pools authenticated `inputs`. A device that was added to the roster gets its slots here.
     pub(crate) fn add_inputs(&mut self, inputs: &InputList, applied_tick: u64) {
+        // A lasting backlog would otherwise grow this list. The devices resend what it loses.
+        if self.new_deferrals.len() > 2 * self.entries[0].len() {
+            self.new_deferrals.clear();
+            self.waiting[DEFERRED].clear();
+        }
         self.visit_inputs(inputs.iter(), |pool, input, held| {
             let (header, slot) = (input.header, get_slot(&input.header));
             match held {
@@ -179,16 +203,29 @@ impl Pool {
                 Some(_) => {}
                 None => pool.grow_to(slot / 2 + 1),
             }
+            let is_newer = held.is_some_and(|held| held.header != header);
+            // A resent input keeps its turn.
+            let is_promoted =
+                held.is_some_and(|held| held.is_open && !held.is_deferred && !is_newer);
+            let is_deferred = !is_promoted
+                && !pool.has_priority(&header)
+                && pool
+                    .share
+                    .as_ref()
+                    .is_some_and(|share| !share.contains(header.device));
             let entry = Entry {
                 header,
                 is_open: true,
+                is_deferred,
                 ..Entry::default()
             };
             let was_waiting = pool.replace_entry(slot, entry);
-            let is_newer = held.is_some_and(|held| held.header != header);
+            if is_deferred && !(was_waiting && held.is_some_and(|held| held.is_deferred)) {
+                pool.new_deferrals.push(slot as u32);
+            }
             pool.replaced_count +=
                 u64::from(was_waiting && is_newer && header.kind == InputKind::Report);
-            pool.get_waiting(&header).insert(slot);
+            pool.get_waiting(&entry).insert(slot);
             if !input.payload.is_empty() {
                 (pool.payloads).insert(slot as u32, Payload::from_slice(input.payload));
             }
@@ -236,7 +273,20 @@ impl Pool {
                 entry.unmatched_count = entry.unmatched_count.saturating_add(is_unmatched.into());
                 if entry.unmatched_count < MAX_UNMATCHED_COUNT {
                     entry.is_listed = false;
-                    self.get_waiting(&header).insert(slot);
+                    let entry = *entry;
+                    self.get_waiting(&entry).insert(slot);
+                }
+            }
+        }
+    }
+
+    /// Lets the deferred inputs wait that arrived before the set of `tick`, and are still not final.
+    pub(crate) fn promote_deferred(&mut self, tick: u64) {
+        while let Some((_, slots)) = self.deferrals.pop_front_if(|deferral| deferral.0 <= tick) {
+            for slot in slots.into_iter().map(|slot| slot as usize) {
+                if self.waiting[DEFERRED].remove(slot) {
+                    self.get_entry(slot).is_deferred = false;
+                    self.waiting[0].insert(slot);
                 }
             }
         }
@@ -246,6 +296,8 @@ impl Pool {
     /// devices resend the others.
     pub(crate) fn drop_waiting(&mut self) {
         self.waiting.iter_mut().for_each(SlotSet::clear);
+        self.new_deferrals.clear();
+        self.deferrals.clear();
     }
 
     /// Returns the inputs to list in `tick`, in slot order.
@@ -256,7 +308,7 @@ impl Pool {
         // Multiples of the golden ratio spread consecutive ticks evenly over the slots.
         let fraction = (tick.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32;
         let limit = budget.input_count.min(self.limits.max_set_inputs);
-        let [regular, urgent] = &mut self.waiting;
+        let [regular, urgent, _] = &mut self.waiting;
         let mut payload_budget = self.limits.max_set_payload_bytes;
         let mut is_admitted = |slot: usize| {
             let length = (self.payloads.get(&(slot as u32))).map_or(0, |payload| payload.len());
@@ -271,6 +323,11 @@ impl Pool {
         slots.append(&mut regular.take_slots(fraction, regular_limit, |slot| {
             slot % 2 == 1 || is_admitted(slot)
         }));
+        // With a backlog, the other owners have one too, and so have not listed their shares yet.
+        if regular.len() == 0 && !self.new_deferrals.is_empty() {
+            self.deferrals
+                .push_back((tick, std::mem::take(&mut self.new_deferrals)));
+        }
         // There are at most 4 ascending runs, which the stable sort merges in linear time.
         slots.sort();
         let mut inputs = InputList::with_byte_capacity(slots.len() * INPUT_HEADER_BYTES * 3 / 2);

@@ -1,6 +1,6 @@
 use super::*;
-use crate::test_support::{create_input, create_report};
-use vumara_protocol::Input;
+use crate::test_support::{create_input, create_report, get_replica};
+use vumara_protocol::{Input, ReplicaMask};
 
 const ROSTER: DeviceRoster = DeviceRoster {
     sensor_count: 4_000,
@@ -10,7 +10,7 @@ const ROSTER: DeviceRoster = DeviceRoster {
 };
 
 fn create_pool(inputs: &[Input]) -> Pool {
-    let mut pool = Pool::new(ROSTER, Limits::new(&ROSTER));
+    let mut pool = Pool::new(ROSTER, Limits::new(&ROSTER), None);
     pool.add_inputs(&inputs.to_vec().into(), 0);
     pool
 }
@@ -192,4 +192,37 @@ fn device_that_was_added_to_the_roster_gets_a_slot() {
     mark_final(&mut pool, &[create_report(20_000, 1)]);
     pool.add_inputs(&inputs.to_vec().into(), 0);
     assert_eq!(take_inputs(&mut pool, 1), inputs);
+}
+
+#[test]
+fn shared_reports_are_listed_by_3_active_owners_and_by_the_others_only_if_still_open() {
+    let mut inputs = Vec::from_iter((0..420).map(|device| create_report(device, 1)));
+    inputs.push(create_input(4_000, InputKind::Request, 1, 1));
+    for active in [ReplicaMask::ALL, ReplicaMask(0b111_1100)] {
+        let mut listing_counts = [0; 421];
+        for index in 0..7 {
+            let mut share = Share::new(get_replica(index));
+            (0..16).for_each(|_| share.record_tick(active));
+            let mut pool = Pool::new(ROSTER, Limits::new(&ROSTER), Some(share));
+            pool.add_inputs(&inputs.clone().into(), 0);
+            let listed = take_inputs(&mut pool, 10);
+            let devices = listed.iter().map(|input| input.header.device.0.min(420));
+            devices.for_each(|device| listing_counts[device as usize] += 1);
+            mark_final(&mut pool, &inputs[7..]);
+            pool.promote_deferred(9);
+            assert_eq!(take_inputs(&mut pool, 11), []);
+            pool.promote_deferred(10);
+            let expected = Vec::from_iter(
+                inputs[..7]
+                    .iter()
+                    .filter(|input| !listed.contains(input))
+                    .cloned(),
+            );
+            assert_eq!(take_inputs(&mut pool, 12), expected);
+        }
+        assert_eq!(
+            (&listing_counts[..420], listing_counts[420]),
+            (&[3; 420][..], 7)
+        );
+    }
 }

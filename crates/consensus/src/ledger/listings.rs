@@ -1,0 +1,170 @@
+//! The distinct inputs of one period, each with the owners that have listed it.
+//!
+//! The table is far larger than a cache at high load. It is written here, instead of using
+//! `hashbrown`, because that offers no prefetch: see `journal/ordering-cost.md`.
+
+use std::hash::{BuildHasher, Hasher};
+use vumara_protocol::prefetch::{PREFETCH_DISTANCE, prefetch_item};
+use vumara_protocol::{InputHeader, InputList, InputRef, MATCH_QUORUM, ReplicaId, ReplicaMask};
+
+const MIN_BUCKET_COUNT: usize = 1 << 10;
+
+#[derive(Clone, Copy, Debug)]
+struct Listing {
+    header: InputHeader,
+    payload_offset: u32,
+    payload_length: u16,
+    owners: ReplicaMask,
+}
+
+/// An input's hash, and one more than the index of its listing. An empty bucket is zero.
+#[derive(Clone, Copy, Debug, Default)]
+struct Bucket {
+    hash: u32,
+    number: u32,
+}
+
+#[derive(Debug)]
+pub(super) struct Listings {
+    /// In order of their first listing, so that those still in flight share cache lines.
+    listings: Vec<Listing>,
+    payloads: Vec<u8>,
+    /// Linear probing, at most half full. No result depends on the order.
+    buckets: Vec<Bucket>,
+    hash_state: foldhash::fast::SeedableRandomState,
+}
+
+impl Listings {
+    /// `seed` is secret, so that a faulty owner cannot list inputs whose hashes collide.
+    pub(super) fn new(seed: u64) -> Self {
+        let shared_seed = foldhash::SharedSeed::global_fixed();
+        Self {
+            listings: Vec::new(),
+            payloads: Vec::new(),
+            buckets: vec![Bucket::default(); MIN_BUCKET_COUNT],
+            hash_state: foldhash::fast::SeedableRandomState::with_seed(seed, shared_seed),
+        }
+    }
+
+    /// Forgets all listings, and keeps room for as many.
+    pub(super) fn clear(&mut self) {
+        let bucket_count = (3 * self.listings.len()).next_power_of_two();
+        self.listings.clear();
+        self.payloads.clear();
+        self.buckets.clear();
+        self.buckets
+            .resize(bucket_count.max(MIN_BUCKET_COUNT), Bucket::default());
+    }
+
+    #[inline]
+    pub(super) fn get_input(&self, index: u32) -> InputRef<'_> {
+        let listing = &self.listings[index as usize];
+        InputRef {
+            header: listing.header,
+            payload: &self.payloads[listing.payload_offset as usize..]
+                [..listing.payload_length.into()],
+        }
+    }
+
+    /// Returns the inputs that `owner` has listed without 2 others.
+    pub(super) fn list_unmatched(&self, owner: ReplicaId) -> Vec<InputHeader> {
+        let is_unmatched = |listing: &&Listing| {
+            listing.owners.len() < MATCH_QUORUM && listing.owners.contains(owner)
+        };
+        let unmatched = self.listings.iter().filter(is_unmatched);
+        unmatched.map(|listing| listing.header).collect()
+    }
+
+    /// Counts `inputs` for `owner`, and appends the index of each that it is the third to list.
+    pub(super) fn add_inputs(
+        &mut self,
+        owner: ReplicaId,
+        inputs: &InputList,
+        matched_indexes: &mut Vec<u32>,
+    ) {
+        self.reserve_buckets(inputs.len());
+        let mask = self.buckets.len() - 1;
+        let hashes: Vec<u32> = inputs.iter().map(|input| self.hash_input(input)).collect();
+        for (index, (input, hash)) in inputs.iter().zip(&hashes).enumerate() {
+            if let Some(later_hash) = hashes.get(index + PREFETCH_DISTANCE) {
+                prefetch_item(&self.buckets, *later_hash as usize & mask);
+            }
+            let mut position = *hash as usize & mask;
+            loop {
+                let bucket = self.buckets[position];
+                let Some(index) = bucket.number.checked_sub(1) else {
+                    self.insert_listing(position, *hash, owner, input);
+                    break;
+                };
+                if bucket.hash == *hash && self.is_equal(index, input) {
+                    let owners = &mut self.listings[index as usize].owners;
+                    if owners.insert(owner) && owners.len() == MATCH_QUORUM {
+                        matched_indexes.push(index);
+                    }
+                    break;
+                }
+                position = (position + 1) & mask;
+            }
+        }
+    }
+
+    #[inline]
+    fn hash_input(&self, input: InputRef<'_>) -> u32 {
+        let mut hasher = self.hash_state.build_hasher();
+        for word in input.header.to_bytes().as_chunks().0 {
+            hasher.write_u64(u64::from_le_bytes(*word));
+        }
+        if !input.payload.is_empty() {
+            hasher.write(input.payload);
+        }
+        (hasher.finish() >> 32) as u32
+    }
+
+    #[inline]
+    fn is_equal(&self, index: u32, input: InputRef<'_>) -> bool {
+        let listing = &self.listings[index as usize];
+        listing.header == input.header
+            && usize::from(listing.payload_length) == input.payload.len()
+            && (input.payload.is_empty() || self.get_input(index).payload == input.payload)
+    }
+
+    #[inline]
+    fn insert_listing(
+        &mut self,
+        position: usize,
+        hash: u32,
+        owner: ReplicaId,
+        input: InputRef<'_>,
+    ) {
+        // The set limits keep a period's payloads below 4 GiB.
+        let Ok(payload_offset) = u32::try_from(self.payloads.len()) else {
+            return;
+        };
+        self.listings.push(Listing {
+            header: input.header,
+            payload_offset,
+            payload_length: input.payload.len() as u16,
+            owners: ReplicaMask::of(owner),
+        });
+        let number = self.listings.len() as u32;
+        self.buckets[position] = Bucket { hash, number };
+        if !input.payload.is_empty() {
+            self.payloads.extend_from_slice(input.payload);
+        }
+    }
+
+    fn reserve_buckets(&mut self, added_count: usize) {
+        let bucket_count = (2 * (self.listings.len() + added_count)).next_power_of_two();
+        if bucket_count > self.buckets.len() {
+            let previous =
+                std::mem::replace(&mut self.buckets, vec![Bucket::default(); bucket_count]);
+            for bucket in previous.into_iter().filter(|bucket| bucket.number != 0) {
+                let mut position = bucket.hash as usize & (bucket_count - 1);
+                while self.buckets[position].number != 0 {
+                    position = (position + 1) & (bucket_count - 1);
+                }
+                self.buckets[position] = bucket;
+            }
+        }
+    }
+}
