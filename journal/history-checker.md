@@ -56,3 +56,17 @@ these counts:
 - No stage replays the history in order, except for dispatchers' commands. Trains are checked in parallel
   against read-only indexes. Only observations that several reports could explain are revisited in order,
   per block.
+
+## Cost, measured before the checks of real time
+
+`cargo run --release -p vumara-history --example benchmark -- LOAD_FACTOR DURATION_S` drives the simulated
+railway through one state machine, with 250 batches a second, 7 signers and 1% of the answers lost. On a
+32-core AMD EPYC that had other load, over 3 checks:
+
+| History | Inputs | Certificates | Size | Load and check | Peak memory, with the generator |
+|---|---|---|---|---|---|
+| 1x, 30 s | 960,000 | 59,400 | 43 MB | 0.19 to 0.30 s | 0.25 GB |
+| 50x, 30 s | 48,000,000 | 2,970,000 | 1.8 GB | 4.6 to 9.4 s | 8.1 GB |
+| 1x, 30 min | 57,600,000 | 3,564,000 | 2.6 GB | 14 to 46 s (load average 83) | 11.6 GB |
+
+Recording costs 18 to 36 ns per input or acknowledgement, and 0.5 to 1.2 µs per certificate.

@@ -1,7 +1,7 @@
 //! Executes one batch: session opens, reports, commands, requests, and then the clear reports
 //! that follow an unacknowledged occupation.
 
-use super::clock::{MAX_LEAD_MS, Timestamps};
+use super::clock::Timestamps;
 use super::session::{Session, is_state_change};
 use super::table::{DeviceTable, TableWriter};
 use super::{LastAnswers, StateMachine};
@@ -293,13 +293,7 @@ impl BatchRun<'_> {
             .date_command(input.header.reference_height, can_show_clear);
         let mut reply = (self.authority).apply_command(dispatcher, timestamp_ms, &command);
         self.monitor.check_command(dispatcher, &command, &reply)?;
-        if let CommandReply::AwaitingConfirmation { expires_at_ms } = &mut reply
-            && self.timestamps.clock.is_some()
-        {
-            // Logical time means nothing to a dispatcher, who gets the earliest expiry as a label.
-            *expires_at_ms = (expires_at_ms.saturating_add(self.executed.batch.time_ms))
-                .saturating_sub(self.timestamps.time_ms + MAX_LEAD_MS);
-        }
+        (self.timestamps).label_expiries(&mut reply, self.executed.batch.time_ms);
         self.encode_reply(&reply)?;
         self.record_answer(input, verdict);
         if let CommandReply::KeysRevoked { device } = reply {

@@ -5,13 +5,13 @@
 //! bound on elapsed time. `docs/authority-rules.md` has the safety argument.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vumara_authority::{Configuration, Parameters};
+use vumara_authority::{CommandReply, Configuration, Parameters};
 use vumara_protocol::{AGED_HEIGHT_INTERVAL_MS, Batch};
 
 const STEP_MS: u64 = AGED_HEIGHT_INTERVAL_MS;
 /// The most by which logical time can outrun real time: a step that follows at once, and the
 /// batches since the last step.
-pub(super) const MAX_LEAD_MS: u64 = 2 * STEP_MS;
+const MAX_LEAD_MS: u64 = 2 * STEP_MS;
 /// The steps whose heights are kept. They span more than the greatest report age.
 const KEPT_STEP_COUNT: usize = 64;
 
@@ -133,6 +133,24 @@ impl Timestamps<'_> {
             Some(clock) => {
                 clock.get_min_distinct_time_ms(reference_height + 1) + self.report_max_age_ms
             }
+        }
+    }
+
+    /// Logical time means nothing to a dispatcher, so `reply` gets each earliest expiry as a label.
+    pub(super) fn label_expiries(&self, reply: &mut CommandReply, batch_time_ms: u64) {
+        let label_expiry = |expires_at_ms: &mut u64| {
+            *expires_at_ms = (expires_at_ms.saturating_add(batch_time_ms))
+                .saturating_sub(self.time_ms + MAX_LEAD_MS);
+        };
+        match reply {
+            _ if self.clock.is_none() => {}
+            CommandReply::AwaitingConfirmation { expires_at_ms } => label_expiry(expires_at_ms),
+            CommandReply::Proposals { entries, .. } => {
+                entries
+                    .iter_mut()
+                    .for_each(|entry| label_expiry(&mut entry.expires_at_ms));
+            }
+            _ => {}
         }
     }
 

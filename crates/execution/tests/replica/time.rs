@@ -250,6 +250,25 @@ fn proposal_expires_in_counted_time_and_a_delayed_one_is_old_on_arrival() {
 }
 
 #[test]
+fn dispatchers_get_expiries_in_batch_time() {
+    let mut machine = Machine::start();
+    machine.execute_steps(4);
+    // Both batches have the time 0, and the second is 2 ms later in logical time.
+    let reply = machine.send_command(0, &Command::BeginRemoval { train: TrainId(0) }, u64::MAX);
+    assert_eq!(
+        reply,
+        CommandReply::AwaitingConfirmation {
+            expires_at_ms: 60_000
+        }
+    );
+    machine.execute_batch(0, []);
+    let reply = machine.send_command(1, &Command::ListProposals { first_index: 0 }, u64::MAX);
+    assert!(
+        matches!(reply, CommandReply::Proposals { entries, .. } if entries[0].expires_at_ms == 59_998)
+    );
+}
+
+#[test]
 fn open_with_another_layout_or_none_changes_nothing() {
     let mut machine = Machine::start();
     for tag in [&[][..], &[9; 8], &create_open(0, 0, 0).payload()[..7]] {
