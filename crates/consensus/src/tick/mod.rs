@@ -11,7 +11,7 @@ mod statements;
 mod voting;
 
 use crate::agreement::Decision;
-use crate::message::{InputSet, Message};
+use crate::message::{InputSet, MAX_STATEMENTS_PER_MESSAGE, Message};
 use crate::outbox::Outbox;
 use crate::{LogRecord, Micros};
 use sets::Sets;
@@ -192,9 +192,11 @@ impl Tick {
     }
 
     pub(crate) fn has_statement(&self, statement: &TickStatement) -> bool {
-        self.statements
+        let mut authentic = self
+            .statements
             .iter_authentic()
-            .any(|held| **held == *statement)
+            .take(MAX_STATEMENTS_PER_MESSAGE / 4);
+        authentic.any(|held| **held == *statement)
     }
 
     pub(crate) fn discard_unverified(&mut self, senders: ReplicaMask) {

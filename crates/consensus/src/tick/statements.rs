@@ -10,8 +10,9 @@ use vumara_protocol::{
     AGREEMENT_QUORUM, Claim, Cluster, REPLICA_COUNT, ReplicaId, ReplicaMask, TickStatement,
 };
 
-/// A correct replica forwards one echo per correct signer, and at most 7 per faulty one.
-const MAX_UNVERIFIED_ECHOES: usize = 24;
+/// The unverified statements that are kept per signer. A correct replica makes 2 about a tick, and
+/// up to 7 per ballot if messages are late. Older ones are sent again on request.
+const MAX_RETAINED_COUNT: usize = 24;
 
 type Instances = [Instance; REPLICA_COUNT];
 
@@ -41,6 +42,8 @@ pub(crate) struct Statements {
     timely_instances: Instances,
     verified: Vec<VerifiedStatement>,
     unverified: Vec<Arrival>,
+    /// By sender, the statements since the last verification.
+    arrival_counts: [usize; REPLICA_COUNT],
     has_new_candidates: bool,
 }
 
@@ -106,6 +109,7 @@ impl Statements {
             instances,
             verified: Vec::new(),
             unverified: Vec::new(),
+            arrival_counts: Default::default(),
             has_new_candidates: false,
         }
     }
@@ -150,32 +154,32 @@ impl Statements {
         self.has_new_candidates = true;
     }
 
-    /// Holds `arrival` until it is needed. Beyond a sender's limit, its oldest one is dropped.
+    /// Holds `arrival` for the next [`Self::verify_needed`], unless its sender is over its limit.
     pub(crate) fn add_arrival(&mut self, arrival: Arrival) {
+        let count = &mut self.arrival_counts[arrival.sender.index()];
+        *count += 1;
+        if *count > MAX_STATEMENTS_PER_MESSAGE {
+            return;
+        }
         if self.iter_verified().any(|held| *held == arrival.statement) {
             return self.add_trusted(arrival.statement, arrival.timely_owners, false);
         }
         self.has_new_candidates = true;
-        let is_new_echo = is_echo(&arrival.statement);
-        let (mut oldest_index, mut count) = (None, 0);
-        for (index, held) in self.unverified.iter_mut().enumerate() {
-            if held.sender == arrival.sender && held.statement == arrival.statement {
-                held.timely_owners = held.timely_owners.union(arrival.timely_owners);
-                return;
-            }
-            if held.sender == arrival.sender && is_echo(&held.statement) == is_new_echo {
-                oldest_index.get_or_insert(index);
-                count += 1;
-            }
-        }
-        let limit = match is_new_echo {
-            true => MAX_UNVERIFIED_ECHOES,
-            false => MAX_STATEMENTS_PER_MESSAGE,
-        };
-        if let Some(index) = oldest_index.filter(|_| count >= limit) {
-            self.unverified.remove(index);
-        }
         self.unverified.push(arrival);
+    }
+
+    /// Keeps each signer's newest own statements. What a correct replica passes on is a whole
+    /// quorum, so the rest of that is of no use later.
+    fn trim_unverified(&mut self) {
+        let mut counts = [0; REPLICA_COUNT];
+        self.unverified.reverse();
+        self.unverified.retain(|held| {
+            let is_direct = held.sender == held.statement.signer;
+            counts[held.sender.index()] += usize::from(is_direct);
+            is_direct && counts[held.sender.index()] <= MAX_RETAINED_COUNT
+        });
+        self.unverified.reverse();
+        self.arrival_counts = Default::default();
     }
 
     /// Returns a held statement that conflicts with `statement`, and its sender unless it is verified.
@@ -183,7 +187,8 @@ impl Statements {
         &self,
         statement: &TickStatement,
     ) -> Option<(&Arc<TickStatement>, Option<ReplicaId>)> {
-        let unverified = (self.unverified.iter()).map(|held| (&held.statement, Some(held.sender)));
+        let unverified = (self.unverified.iter().take(MAX_RETAINED_COUNT))
+            .map(|held| (&held.statement, Some(held.sender)));
         (self
             .iter_verified()
             .map(|held| (held, None))
@@ -222,6 +227,7 @@ impl Statements {
             self.discard_unverified(forgers);
             self.has_new_candidates = !are_all_valid;
         }
+        self.trim_unverified();
         forgers
     }
 
