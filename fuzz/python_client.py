@@ -9,7 +9,7 @@ from pathlib import Path
 import atheris
 
 with atheris.instrument_imports(include=["vumara"]):
-    from vumara import Cluster, ConfigError, EncodingError, config, wire
+    from vumara import Cluster, ConfigError, EncodingError, chain, config, wire
     from vumara.borsh import decode_value, encode_value
     from vumara.commands import Command, CommandReply
     from vumara.movement import Request, TrainReply
@@ -45,7 +45,7 @@ def run_input(cluster: Cluster, file: Path, data: bytes) -> None:
         else:
             file.write_bytes(body)
             if selector == CLUSTER_SELECTOR:
-                config.load_cluster(file)
+                chain.load_cluster(file)
             else:
                 config.load_device_keys(file, cluster)
 
@@ -65,7 +65,7 @@ def list_seeds(cluster: Cluster) -> list[bytes]:
 
 
 def main() -> None:
-    cluster, corpus = config.load_cluster(CLUSTER_FILE), FUZZ_DIRECTORY / "corpus/python_client"
+    cluster, corpus = chain.load_cluster(CLUSTER_FILE), FUZZ_DIRECTORY / "corpus/python_client"
     corpus.mkdir(parents=True, exist_ok=True)
     for index, seed in enumerate(list_seeds(cluster)):
         (corpus / f"seed-{index}").write_bytes(seed)

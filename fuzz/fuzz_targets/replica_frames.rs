@@ -127,8 +127,13 @@ fn run_input(data: &[u8]) {
 /// Records the correct answers to the client's opens, and then to its inputs.
 fn list_seeds() -> Vec<Vec<u8>> {
     let (mut driver, mut seed) = (Driver::start(), Vec::new());
-    let mut state =
-        StateMachine::restore(&CONFIGURATION, &Implementation::list_all()[0], &GENESIS).unwrap();
+    let mut state = StateMachine::restore(
+        &CLUSTER,
+        &CONFIGURATION,
+        &Implementation::list_all()[0],
+        &GENESIS,
+    )
+    .unwrap();
     for _ in 0..2 {
         let mut inputs = std::mem::take(&mut driver.sent_inputs);
         assert_eq!(inputs.len(), 3);

@@ -5,7 +5,7 @@
 use std::sync::LazyLock;
 
 use vumara_execution::{ExecutionError, Implementation, StateMachine};
-use vumara_fuzz::fixture::{self, CONFIGURATION};
+use vumara_fuzz::fixture::{self, CLUSTER, CONFIGURATION};
 use vumara_protocol::input_codec::EncodedInputs;
 use vumara_protocol::{BatchId, SnapshotImage};
 
@@ -20,7 +20,12 @@ fn run_input(data: &[u8]) {
         ..BatchId::default()
     };
     let image = SnapshotImage::new(batch, data.to_vec());
-    match StateMachine::restore(&CONFIGURATION, &Implementation::list_all()[0], &image) {
+    match StateMachine::restore(
+        &CLUSTER,
+        &CONFIGURATION,
+        &Implementation::list_all()[0],
+        &image,
+    ) {
         Ok(_) => fixture::compare_implementations(&image, std::slice::from_ref(&NEXT_INPUTS)),
         Err(error) => assert!(
             matches!(error, ExecutionError::InvalidSnapshot(_)),

@@ -174,7 +174,8 @@ pub fn create_batch(parent: BatchId, inputs: EncodedInputs) -> Batch {
 /// Executes [`list_rounds`], and returns each batch with its answers and the state after it.
 pub fn execute_rounds() -> Vec<(Batch, ExecutedBatch, SnapshotImage)> {
     let implementation = &Implementation::list_all()[0];
-    let mut state = StateMachine::restore(&CONFIGURATION, implementation, &GENESIS).unwrap();
+    let mut state =
+        StateMachine::restore(&CLUSTER, &CONFIGURATION, implementation, &GENESIS).unwrap();
     let execute_round = |inputs: &Vec<Input>| {
         let batch = create_batch(state.last_batch(), EncodedInputs::encode(inputs));
         let executed = state.execute_batch(&batch).unwrap();
@@ -190,7 +191,8 @@ pub fn execute_rounds() -> Vec<(Batch, ExecutedBatch, SnapshotImage)> {
 /// Executes `batches` on `image` with every implementation, which must all succeed and agree.
 pub fn compare_implementations(image: &SnapshotImage, batches: &[EncodedInputs]) {
     let execute_with = |implementation: &Implementation| {
-        let mut state = StateMachine::restore(&CONFIGURATION, implementation, image).unwrap();
+        let mut state =
+            StateMachine::restore(&CLUSTER, &CONFIGURATION, implementation, image).unwrap();
         let mut answers = Vec::new();
         for inputs in batches {
             let executed = state

@@ -1,8 +1,9 @@
 """A client for the Vumara movement-authority service, with its own output voter."""
 
 from . import commands, movement
+from .chain import load_cluster
 from .client import Client
-from .config import Cluster, DeviceKeys, load_cluster, load_device_keys, read_layout_digest
+from .config import Cluster, DeviceKeys, load_device_keys, read_layout_digest
 from .dispatcher import Dispatcher
 from .errors import (
     CommandPendingError,

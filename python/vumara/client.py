@@ -7,6 +7,7 @@ import time
 from collections.abc import Callable, Mapping
 from typing import Self, TypeVar
 
+from .chain import follow_link
 from .commands import BlockDetails, Command, CommandReply
 from .config import Cluster, DeviceKeys, read_layout_digest
 from .connection import Connection
@@ -183,10 +184,25 @@ class Client:
         for device in self._devices.values():
             device.discard_votes(replica)
 
+    def _handle_link(self, sender: Connection, number: int, encoding: bytes) -> None:
+        """Adopt the next link, and ask for those that precede a later one."""
+        next_number = self.cluster.configuration_number + 1
+        if number > next_number:
+            sender.request_links(next_number)
+        elif number == next_number:
+            self.cluster = follow_link(self.cluster, encoding)
+            self._heights.set_parameters(self.cluster)
+            for device in self._devices.values():
+                device.follow_cluster(self.cluster)
+            for connection in self._connections:
+                connection.follow_cluster(self.cluster)
+
     def _handle_frame(self, connection: Connection, frame_type: int, body: bytes) -> None:
         if frame_type == FrameType.HELLO:
             for device in self._devices.values():
                 if device.pending is not None:
                     connection.queue_input(device.pending.input, device.keys, self._clock())
+        elif frame_type == FrameType.LINK:
+            self._handle_link(connection, int.from_bytes(body[:4], "little"), body[4:])
         elif addressee := self._devices.get(int.from_bytes(body[:4], "little")):
             addressee.handle_frame(connection.replica, frame_type, body)

@@ -43,19 +43,32 @@ class Cluster:
     """The layout that sensors and dispatchers state. A train states its own."""
     layout_file: Path | None = None
     """Where `vumara init` puts the layout: beside the cluster file. It may not exist."""
+    configuration_number: int = 0
+    """How many changes the other fields reflect."""
+    initial_counts: tuple[int, int, int] | None = None
+    """The numbers of sensors, trains and dispatchers before any change."""
+
+    def get_initial_counts(self) -> tuple[int, int, int]:
+        """Return the counts on which device identifiers depend."""
+        return self.initial_counts or (self.sensor_count, self.train_count, self.dispatcher_count)
 
     def get_sensor_device(self, block: int) -> int:
         """Return the device identifier of the sensor of `block`."""
-        return _check_index("block", block, self.sensor_count)
+        return self._get_device(0, _check_index("block", block, self.sensor_count))
 
     def get_train_device(self, train: int) -> int:
         """Return the device identifier of the train with the index `train`."""
-        return self.sensor_count + _check_index("train", train, self.train_count)
+        return self._get_device(1, _check_index("train", train, self.train_count))
 
     def get_dispatcher_device(self, dispatcher: int) -> int:
         """Return the device identifier of the dispatcher with the index `dispatcher`."""
-        first_device = self.sensor_count + self.train_count
-        return first_device + _check_index("dispatcher", dispatcher, self.dispatcher_count)
+        return self._get_device(2, _check_index("dispatcher", dispatcher, self.dispatcher_count))
+
+    def _get_device(self, class_index: int, index: int) -> int:
+        counts = self.get_initial_counts()
+        if index < counts[class_index]:
+            return sum(counts[:class_index]) + index
+        return sum(counts) + 3 * (index - counts[class_index]) + class_index
 
 
 @dataclass(frozen=True)
@@ -67,8 +80,8 @@ class DeviceKeys:
     keys: tuple[bytes, ...] = field(repr=False)
 
 
-def load_cluster(path: str | os.PathLike[str]) -> Cluster:
-    """Read a `cluster.toml` file, or the one in the directory `path`."""
+def load_initial_cluster(path: str | os.PathLike[str]) -> Cluster:
+    """Read a `cluster.toml` file, or the one in the directory `path`, without any change."""
     file = Path(path, "cluster.toml") if Path(path).is_dir() else Path(path)
     with _locate_errors(str(file)):
         table = tomllib.loads(file.read_text(encoding="utf-8-sig"))

@@ -43,6 +43,8 @@ class _Stream:
     """When the unanswered ping was sent, or the incomplete Hello began."""
     challenge: bytes | None = None
     is_suspected: bool = False
+    requested_number: int = 0
+    """The first link of the last request for links."""
 
 
 class Connection:
@@ -83,6 +85,21 @@ class Connection:
             stream.output += sent.encode_frame(keys.keys[self.replica], stream.challenge)
             self._ping_at_ms = min(self._ping_at_ms, now_ms + OVERDUE_MS)
 
+    def request_links(self, first_number: int) -> None:
+        """Ask for the links from `first_number` on, once per socket and number."""
+        if (stream := self._stream) and stream.requested_number != first_number:
+            stream.requested_number = first_number
+            stream.output += encode_frame(
+                FrameType.LINK_REQUEST, first_number.to_bytes(4, "little")
+            )
+
+    def follow_cluster(self, cluster: Cluster) -> None:
+        """Use the addresses of `cluster`, and reconnect if the replica has moved."""
+        old, new = (each.replicas[self.replica] for each in (self._cluster, cluster))
+        self._cluster = cluster
+        if old.address != new.address:
+            self.close()
+
     def write_output(self, now_ms: int) -> None:
         """Connect or ping if that is due, and write what the socket accepts."""
         stream = self._stream
@@ -113,7 +130,7 @@ class Connection:
                 raise ConnectionError("the replica closed the connection; check the device keys")
             stream = self._keep_socket(source, now_ms)
             stream.input += data
-            while frame := pop_frame(stream.input):
+            while stream is self._stream and (frame := pop_frame(stream.input)):
                 self._receive_frame(stream, *frame, now_ms)
         except BlockingIOError:
             return

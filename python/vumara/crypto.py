@@ -1,5 +1,7 @@
 """The three primitives of the device protocol."""
 
+import hashlib
+
 import nacl.bindings
 import nacl.exceptions
 import nacl.signing
@@ -23,3 +25,21 @@ def verify_signature(public_key: bytes, message: bytes, signature: bytes) -> boo
     except nacl.exceptions.BadSignatureError:
         return False
     return True
+
+
+def verify_cofactored_signature(public_key: bytes, message: bytes, signature: bytes) -> bool:
+    """Check `8 * (S * B - k * A - R) = 0`, as replicas do. `public_key` must have prime order."""
+    point, scalar = signature[:32], signature[32:]
+    digest = hashlib.sha512(point + public_key + message).digest()
+    try:
+        challenge = nacl.bindings.crypto_core_ed25519_scalar_reduce(digest)
+        expected = nacl.bindings.crypto_core_ed25519_sub(
+            nacl.bindings.crypto_scalarmult_ed25519_base_noclamp(scalar),
+            nacl.bindings.crypto_scalarmult_ed25519_noclamp(challenge, public_key),
+        )
+        difference = nacl.bindings.crypto_core_ed25519_sub(expected, point)
+        for _ in range(3):
+            difference = nacl.bindings.crypto_core_ed25519_add(difference, difference)
+    except nacl.exceptions.CryptoError:
+        return False
+    return bool(difference == (1).to_bytes(32, "little"))

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from typing import ClassVar
 
 from .config import Cluster, DeviceKeys
-from .errors import EncodingError
+from .errors import ConfigError, EncodingError
 from .heights import CertifiedHeights
 from .voter import Certificate, Voter
 from .wire import LAYOUT_TAG_SIZE, Answer, FrameType, Input, InputKind, SessionOutcome
@@ -84,6 +84,24 @@ class Device(ABC):
         """
         self._is_deferred = False
         self._send_open()
+
+    def replace_keys(self, keys: DeviceKeys) -> None:
+        """Open a session with `keys`. Those of the next generation revoke the current ones.
+
+        An unanswered report or request is sent again, and an unanswered command is abandoned.
+        """
+        if keys.device != self.keys.device:
+            raise ConfigError(f"the keys belong to device={keys.device}, not {self.keys.device}")
+        is_unanswered = self._is_deferred or (self.is_open and self.pending is not None)
+        self.keys, self.is_revoked, self._session = keys, False, 0
+        self.reopen_session()
+        self._is_deferred |= is_unanswered and self._INPUT_KIND is InputKind.REQUEST
+
+    def follow_cluster(self, cluster: Cluster) -> None:
+        """Adopt the next configuration."""
+        self.cluster = cluster
+        for sent in filter(None, (self.pending, self._probe)):
+            sent.voter.follow_cluster(cluster)
 
     def poll_transmission(self) -> Input | None:
         """Return the input that is due to be sent to all replicas, if any."""

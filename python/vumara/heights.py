@@ -11,17 +11,21 @@ class CertifiedHeights:
     """Shared by the devices of one client, since they share its clock. See rule 2."""
 
     def __init__(self, cluster: Cluster) -> None:
-        self.observation_lifetime_ms = cluster.report_max_age_ms // 8
-        """How long after an observation a sensor may still learn the height that dates it."""
+        self.set_parameters(cluster)
         self.newest_height = 0
-        # Clock readings are truncated, so both limits are exclusive.
-        self._window_ms = cluster.report_max_age_ms * 7 // 8
-        self._warm_up_ms = cluster.report_interval_ms + self.observation_lifetime_ms
-        self._refresh_ms = max(self._window_ms - self._warm_up_ms, self.observation_lifetime_ms)
         self._certified_ms: int | None = None
         self._probed_ms: int | None = None
         # (first_sent_ms, height) of answered inputs. Both ascend.
         self._answered: deque[tuple[int, int]] = deque()
+
+    def set_parameters(self, cluster: Cluster) -> None:
+        """Keep the heights, and judge them by the parameters of `cluster` from now on."""
+        self.observation_lifetime_ms = cluster.report_max_age_ms // 8
+        """How long after an observation a sensor may still learn the height that dates it."""
+        # Clock readings are truncated, so both limits are exclusive.
+        self._window_ms = cluster.report_max_age_ms * 7 // 8
+        self._warm_up_ms = cluster.report_interval_ms + self.observation_lifetime_ms
+        self._refresh_ms = max(self._window_ms - self._warm_up_ms, self.observation_lifetime_ms)
 
     def record_answer(self, now_ms: int, first_sent_ms: int, height: int) -> None:
         """Record that an input that was first sent at `first_sent_ms` is certified at `height`."""

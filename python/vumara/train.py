@@ -1,6 +1,7 @@
 """A train: rules 11 and 12."""
 
 from collections.abc import Collection, Iterable, Sequence
+from dataclasses import replace
 from itertools import takewhile
 
 from .borsh import decode_value, encode_value
@@ -22,6 +23,12 @@ class Train(Device):
         """The newest certified reply. Only `get_permitted_path` is a permission to move."""
         self._usable_blocks: tuple[HeldBlock, ...] = ()
         self._permission_end_ms: int | None = None
+        self._is_rotating = False
+
+    def replace_keys(self, keys: DeviceKeys) -> None:
+        """Open a session with `keys`, and keep the permission to move."""
+        self._is_rotating = not self.is_revoked
+        super().replace_keys(keys)
 
     def send_registration(self, path: Sequence[int]) -> None:
         """Claim the segments on which the train stands, rear first."""
@@ -77,12 +84,26 @@ class Train(Device):
     def _handle_answer(self, answered: PendingInput, decision: bytes) -> None:
         reply: TrainReply = decode_value(TrainReply, decision)
         self.reply = reply
+        is_rotation, self._is_rotating = self._is_rotating, False
+        if is_rotation and not self._has_changed(reply):
+            # An open shows no block as clear, so the last request's reply stays in use.
+            return
         if answered.input.kind is InputKind.OPEN:
             # Another process may have used the identifier since the previous session.
             self._permission_end_ms = None
         elif isinstance(reply.outcome, Accepted):
             self._permission_end_ms = answered.first_sent_ms + self.cluster.permission_lifetime_ms
         self._usable_blocks = reply.authority
+
+    def _has_changed(self, reply: TrainReply) -> bool:
+        """Return whether the reply to an open lacks or restricts a usable block."""
+        hidden = (
+            replace(block, detection=Detection.UNKNOWN)
+            if block.detection is Detection.CLEAR
+            else block
+            for block in self._usable_blocks
+        )
+        return not set(hidden) <= set(reply.authority)
 
 
 def _is_enterable(block: HeldBlock) -> bool:

@@ -55,6 +55,15 @@ class Voter:
             return None
         return self._add_vote(replica, answer, proof)
 
+    def follow_cluster(self, cluster: Cluster) -> None:
+        """Count only the keys of `cluster` from now on."""
+        for votes, old, new in zip(
+            self._votes, self._cluster.replicas, cluster.replicas, strict=True
+        ):
+            if old.public_key != new.public_key:
+                votes.clear()
+        self._cluster = cluster
+
     def discard_votes(self, replica: int) -> None:
         """Forget the votes of `replica`, which may have been repaired since it sent them."""
         self._votes[replica].clear()

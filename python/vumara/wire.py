@@ -2,6 +2,7 @@
 
 import hmac
 import struct
+from collections.abc import Callable
 from dataclasses import dataclass
 from enum import IntEnum
 from functools import cached_property
@@ -29,6 +30,8 @@ class FrameType(IntEnum):
     ANSWER = 4
     PING = 5
     PONG = 6
+    LINK_REQUEST = 32
+    LINK = 33
 
 
 class InputKind(IntEnum):
@@ -141,7 +144,12 @@ class Proof:
     signature: bytes
     path: tuple[bytes, ...]
 
-    def verify_contents(self, cluster: Cluster, contents: bytes) -> bool:
+    def verify_contents(
+        self,
+        cluster: Cluster,
+        contents: bytes,
+        verify: Callable[[bytes, bytes, bytes], bool] = verify_signature,
+    ) -> bool:
         """Return whether the replica signed an answer with `contents`."""
         if not 0 <= self.replica < len(cluster.replicas):
             return False
@@ -150,7 +158,7 @@ class Proof:
             node = compute_hash(b"vumara merkle node", min(node, sibling) + max(node, sibling))
         message = b"\x09vumara-v1\x01" + cluster.cluster_id + struct.pack("<I", cluster.epoch)
         public_key = cluster.replicas[self.replica].public_key
-        return verify_signature(public_key, message + node, self.signature)
+        return verify(public_key, message + node, self.signature)
 
 
 def verify_acknowledgement(body: bytes, sent: Input, key: bytes, epoch: int) -> Answer | None:

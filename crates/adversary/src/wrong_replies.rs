@@ -135,6 +135,7 @@ impl WrongReplies {
         while let Ok(Some(frame)) = ReplicaFrame::parse(&mut frames) {
             match frame {
                 ReplicaFrame::Hello(hello) => hello.write_frame(output),
+                ReplicaFrame::Link(link) => link.write_frame(output),
                 ReplicaFrame::Pong => output.extend_from_slice(&PONG_FRAME),
                 ReplicaFrame::Acknowledgement(..) => {}
                 ReplicaFrame::AcknowledgementGroup(frame) => {

@@ -31,12 +31,11 @@ pub struct SignedLink {
 }
 
 impl Encoding for SignedLink {
-    /// Room for 3 signatures with the longest paths.
-    const MAX_BYTE_COUNT: usize = 4 << 10;
+    const MAX_BYTE_COUNT: usize = vumara_protocol::frame::MAX_LINK_BYTES;
 }
 
 /// A link with its certificate, as files hold it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PublishedChange {
     /// The link.
     pub signed_link: SignedLink,

@@ -1,13 +1,13 @@
 //! The dispatcher commands that execution handles itself, outside the movement-authority rules.
 
-use crate::{Change, Link};
+use crate::{Change, Link, SignedLink};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use vumara_authority::{BlockId, Encoding, RestrictionId, TrainId};
 use vumara_protocol::{AnswerCertificate, DeviceId, MAX_COMMAND_BYTES};
 
 /// The bytes of an encoded change in one command or reply.
-pub const CHANGE_PART_BYTES: usize = 16 << 10;
+pub const CHANGE_PART_BYTES: usize = 15 << 10;
 /// The most entries in [`ClusterReply::Devices`].
 pub const DEVICE_PAGE_LENGTH: usize = 1_000;
 
@@ -36,7 +36,7 @@ pub enum ClusterCommand {
     ShowConfiguration = 129,
     /// Stores the certificate of a [`ClusterReply::Current`], which makes that link public.
     PublishLink { certificate: AnswerCertificate } = 130,
-    /// Reads a part of the encoded change that led to configuration `number`.
+    /// Reads a part of the published change that led to configuration `number`.
     ReadChange { number: u32, offset: u32 } = 131,
     /// Reads one page of the devices whose identifiers are at least `first_device`.
     ListDevices { first_device: DeviceId } = 132,
@@ -70,17 +70,19 @@ pub enum ClusterReply {
     Refused(ChangeRefusal) = 128,
     /// The part is stored, and the proposal needs more.
     PartStored = 129,
-    /// The change takes effect if another dispatcher proposes it by this batch time.
-    AwaitingConfirmation { expires_at_ms: u64 } = 130,
+    /// The change takes effect if another dispatcher proposes it within `confirmation_window_ms`.
+    AwaitingConfirmation = 130,
     /// The change is applied, and the tick of `link` is still ahead.
     Pending { link: Link } = 131,
     /// The change is in force, and this reply's certificate proves it.
     Current { link: Link } = 132,
     /// Every link up to configuration `number` has a certificate, and there is no later one.
     Published { number: u32 } = 133,
-    /// A part of an encoded change of `byte_count` bytes.
+    /// A part of an encoded change of `byte_count` bytes, and the certificate of its link.
     ChangePart {
         byte_count: u32,
+        #[serde(skip)]
+        signed_link: SignedLink,
         #[serde(skip)]
         bytes: Vec<u8>,
     } = 134,
@@ -160,6 +162,6 @@ pub enum ChangeRefusal {
     QuotaExceeded,
     #[error("the certificate does not prove the newest link under the previous keys")]
     InvalidCertificate,
-    #[error("no change has this number")]
+    #[error("no published change has this number")]
     UnknownChange,
 }

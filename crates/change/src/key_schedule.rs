@@ -3,25 +3,34 @@
 use crate::Chain;
 use parking_lot::RwLock;
 use std::sync::Arc;
-use vumara_protocol::{Cluster, PublicKey, ReplicaId, SignedMessage, Verifier};
+use vumara_protocol::{
+    Cluster, KEY_ACTIVATION_TICKS, PublicKey, ReplicaId, SignedMessage, Verifier,
+};
 
 /// A [`Verifier`] that follows a growing [`Chain`].
-pub struct KeySchedule(RwLock<Arc<Chain>>);
+pub struct KeySchedule {
+    chain: RwLock<Arc<Chain>>,
+    /// The ticks for which a replaced key still counts.
+    grace_ticks: u64,
+}
 
 impl KeySchedule {
-    /// Creates a schedule that starts with `chain`.
+    /// Creates a replica's schedule, which starts with `chain`.
     pub fn new(chain: Chain) -> Arc<Self> {
-        Arc::new(Self(RwLock::new(Arc::new(chain))))
+        Arc::new(Self {
+            chain: RwLock::new(Arc::new(chain)),
+            grace_ticks: 0,
+        })
     }
 
     /// Returns the longest chain that the schedule has been given.
     pub fn get_chain(&self) -> Arc<Chain> {
-        self.0.read().clone()
+        self.chain.read().clone()
     }
 
     /// Adopts `chain` if it is ahead, and returns whether it was.
     pub fn advance_to(&self, chain: &Chain) -> bool {
-        let mut own = self.0.write();
+        let mut own = self.chain.write();
         let is_ahead = chain.is_ahead_of(&own);
         if is_ahead {
             *own = Arc::new(chain.clone());
@@ -29,11 +38,19 @@ impl KeySchedule {
         is_ahead
     }
 
-    /// Returns the newest cluster, with this schedule as its verifier.
-    pub fn to_cluster(self: &Arc<Self>) -> Arc<Cluster> {
+    /// Returns the newest cluster of `chain`, for those who check what replicas have signed.
+    ///
+    /// They learn of a new key only after its tick. What they have accepted and stored meanwhile
+    /// must stay valid, so the old key counts for another [`KEY_ACTIVATION_TICKS`].
+    pub fn create_audit_cluster(chain: Chain) -> Arc<Cluster> {
+        let cluster = Cluster::clone(chain.current());
+        let verifier = Arc::new(Self {
+            chain: RwLock::new(Arc::new(chain)),
+            grace_ticks: KEY_ACTIVATION_TICKS,
+        });
         Arc::new(Cluster {
-            verifier: self.clone(),
-            ..Cluster::clone(self.get_chain().current())
+            verifier,
+            ..cluster
         })
     }
 }
@@ -55,8 +72,21 @@ impl Verifier for KeySchedule {
 
     fn verify_at_tick(&self, tick: u64, items: &[SignedMessage<'_>]) -> bool {
         let chain = self.get_chain();
-        let cluster = chain.get_cluster(chain.find_number_at_tick(tick));
-        cluster.verifier.verify_signatures(items)
+        let [first, last] =
+            [tick.saturating_sub(self.grace_ticks), tick].map(|it| chain.find_number_at_tick(it));
+        (first..=last)
+            .rev()
+            .any(|number| chain.get_cluster(number).verifier.verify_signatures(items))
+    }
+
+    fn is_tick_obsolete(&self, tick: u64) -> bool {
+        let chain = self.chain.read();
+        let epoch = chain.current().epoch;
+        let mut replacements = (chain.iter_links().rev())
+            .take_while(|link| link.epoch == epoch && link.first_tick > tick)
+            .filter(|link| link.amendment.number <= chain.published_number())
+            .filter(|link| link.amendment.get_new_key().is_some());
+        replacements.nth(1).is_some()
     }
 
     fn replace_key(&self, replica: ReplicaId, key: &PublicKey) -> Option<Arc<dyn Verifier>> {

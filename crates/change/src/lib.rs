@@ -21,4 +21,4 @@ pub use command::{
 pub use key_schedule::KeySchedule;
 pub use log::{ChangeLog, CommandContext, Configurations, MAX_PROPOSAL_COUNT, Transition};
 pub use replica::{ReplicaAddresses, ReplicaChange};
-pub use transform::{derive_configuration, extend_restriction};
+pub use transform::derive_configuration;

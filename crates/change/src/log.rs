@@ -9,7 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use vumara_authority::{Configuration, DispatcherId, Encoding, Parameters, Snapshot};
-use vumara_protocol::{AnswerCertificate, BatchId, Cluster, KEY_ACTIVATION_TICKS};
+use vumara_protocol::{
+    AnswerCertificate, BatchId, Cluster, KEY_ACTIVATION_TICKS, LayoutTag, get_layout_tag,
+};
 
 /// The most dispatchers that have a proposal at one time. It bounds their memory to 32 MiB.
 pub const MAX_PROPOSAL_COUNT: usize = 8;
@@ -131,6 +133,7 @@ pub struct Configurations {
     log: ChangeLog,
     chain: Chain,
     initial_parameters: Parameters,
+    initial_layout_tag: LayoutTag,
     current: Configuration,
 }
 
@@ -145,6 +148,7 @@ impl Configurations {
             chain: log.verify_chain(cluster)?,
             log,
             initial_parameters: initial.parameters,
+            initial_layout_tag: get_layout_tag(&initial.layout.digest()),
             current,
         })
     }
@@ -164,30 +168,39 @@ impl Configurations {
         &self.current
     }
 
+    /// Returns the tag of every layout that the cluster has had. A segment means the same in all
+    /// of them, so a session may state any.
+    pub fn list_layout_tags(&self) -> Vec<LayoutTag> {
+        let later_tags = (self.chain.iter_links().rev())
+            .map(|link| get_layout_tag(&link.amendment.layout_digest.0));
+        let mut tags: Vec<_> = later_tags.chain([self.initial_layout_tag]).collect();
+        tags.dedup();
+        tags
+    }
+
     /// Deletes the proposal of `dispatcher`, whose keys were revoked.
     pub fn withdraw_proposal(&mut self, dispatcher: DispatcherId) {
         self.log.proposals.remove(&dispatcher);
     }
 
-    /// Executes [`crate::ClusterCommand::ProposeChange`]. `Err` is the final reply.
+    /// Executes [`crate::ClusterCommand::ProposeChange`]. `Err` is the final reply. A proposal
+    /// waits `window_ms` of the rules' time for its confirmation.
     ///
     /// Whatever takes time in proportion to the layout follows the confirmation, and consumes both
     /// proposals. So one faulty dispatcher cannot slow execution.
     pub fn add_part(
         &mut self,
         context: &CommandContext,
+        window_ms: u64,
         (byte_count, offset, part): (u32, u32, &[u8]),
     ) -> Result<Transition, Box<ClusterReply>> {
         let refuse = |refusal| Box::new(ClusterReply::Refused(refusal));
-        let proposal = (self.store_part(context, byte_count, offset, part)).map_err(refuse)?;
+        let proposal =
+            (self.store_part(context, window_ms, byte_count, offset, part)).map_err(refuse)?;
         if proposal.bytes.len() < byte_count as usize {
             return Err(ClusterReply::PartStored.into());
         }
-        let Proposal {
-            bytes,
-            expires_at_ms,
-            ..
-        } = proposal.clone();
+        let bytes = proposal.bytes.clone();
         let change = self.decode_change(&bytes).map_err(|refusal| {
             self.withdraw_proposal(context.dispatcher);
             refuse(refusal)
@@ -198,7 +211,7 @@ impl Configurations {
                 && (other.byte_count, &other.bytes) == (byte_count, &bytes)
         });
         if !is_confirmation {
-            return Err(ClusterReply::AwaitingConfirmation { expires_at_ms }.into());
+            return Err(ClusterReply::AwaitingConfirmation.into());
         }
         self.log.proposals.retain(|_, other| other.bytes != bytes);
         (self.prepare_transition(context.batch, change, bytes)).map_err(refuse)
@@ -207,6 +220,7 @@ impl Configurations {
     fn store_part(
         &mut self,
         context: &CommandContext,
+        window_ms: u64,
         byte_count: u32,
         offset: u32,
         part: &[u8],
@@ -232,7 +246,6 @@ impl Configurations {
             .filter(|_| offset != 0);
         let mut bytes = continued.map(|proposal| proposal.bytes).unwrap_or_default();
         Arc::make_mut(&mut bytes).extend_from_slice(part);
-        let window_ms = self.current.parameters.confirmation_window_ms;
         Ok(proposals.entry(context.dispatcher).or_insert(Proposal {
             byte_count,
             bytes,
@@ -289,12 +302,14 @@ impl Configurations {
     }
 
     /// Applies `transition` if `snapshot`, the current state, allows it. Returns the new state.
+    /// `convert` gives the configuration that the rules run with.
     pub fn apply_transition(
         &mut self,
         transition: Transition,
         snapshot: Snapshot,
+        convert: fn(&Configuration) -> Configuration,
     ) -> Result<Snapshot, ChangeRefusal> {
-        let configurations = (&self.current, &transition.configuration);
+        let configurations = (&convert(&self.current), &convert(&transition.configuration));
         let snapshot = transform_snapshot(snapshot, &transition.change, configurations)?;
         (self.chain, self.current) = (transition.chain, transition.configuration);
         let link = self.chain.iter_links().next_back().cloned();
@@ -343,14 +358,14 @@ impl Configurations {
 
     /// Executes [`crate::ClusterCommand::ReadChange`].
     pub fn read_change(&self, number: u32, offset: u32) -> ClusterReply {
-        let Some(change) =
-            (number.checked_sub(1)).and_then(|index| self.log.changes.get(index as usize))
-        else {
+        let Some(signed_link) = self.chain.get_signed_link(number).cloned() else {
             return ClusterReply::Refused(ChangeRefusal::UnknownChange);
         };
+        let change = &self.log.changes[number as usize - 1];
         let remainder = change.bytes.get(offset as usize..).unwrap_or_default();
         ClusterReply::ChangePart {
             byte_count: change.bytes.len() as u32,
+            signed_link,
             bytes: remainder[..remainder.len().min(CHANGE_PART_BYTES)].to_vec(),
         }
     }

@@ -4,7 +4,7 @@ use crate::{Change, ChangeRefusal, Link};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use vumara_authority::{
-    BlockId, BlockRecord, Configuration, MAX_RESTRICTION_BLOCK_COUNT, Parameters, Release,
+    BlockId, BlockRecord, Configuration, MAX_RESTRICTION_BLOCK_COUNT, Parameters, Passage, Release,
     Restriction, Snapshot, TrainId,
 };
 use vumara_layout::Replacement;
@@ -49,7 +49,7 @@ pub fn derive_configuration<'a>(
 }
 
 /// Adds to `restriction` the blocks that replace any that it covers. Returns its block count.
-pub fn extend_restriction(restriction: &mut Restriction, replacements: &[Replacement]) -> usize {
+fn extend_restriction(restriction: &mut Restriction, replacements: &[Replacement]) -> usize {
     let (Restriction::Closure { blocks }
     | Restriction::StopBlocks { blocks }
     | Restriction::SpeedLimit { blocks, .. }) = restriction
@@ -72,6 +72,7 @@ pub(crate) fn transform_snapshot(
     (current, next): (&Configuration, &Configuration),
 ) -> Result<Snapshot, ChangeRefusal> {
     check_retired_blocks(&snapshot, change, current)?;
+    (snapshot.passages).retain(|passage| !change.layout.retired_blocks.contains(&passage.block));
     let replacements = current.layout.list_replacements(&change.layout);
     for record in &mut snapshot.restrictions {
         if extend_restriction(&mut record.restriction, &replacements) > MAX_RESTRICTION_BLOCK_COUNT
@@ -116,7 +117,14 @@ fn check_retired_blocks(
             return Err(ChangeRefusal::BlockHeld { block, holder });
         }
     }
-    Ok(())
+    let mut handovers = snapshot.passages.iter().filter(|it| it.is_handover);
+    match handovers.find(|passage| retired_blocks.contains(&passage.block)) {
+        Some(&Passage { block, train, .. }) => Err(ChangeRefusal::BlockHeld {
+            block,
+            holder: train,
+        }),
+        None => Ok(()),
+    }
 }
 
 /// A snapshot omits reports and releases that are older than `report_max_age_ms`. If that grows, a
@@ -140,4 +148,42 @@ fn convert_report_ages(snapshot: &mut Snapshot, current: &Parameters, next: &Par
     // The sort is stable, so a block's own release comes first and stays.
     snapshot.releases.sort_by_key(|release| release.block);
     snapshot.releases.dedup_by_key(|release| release.block);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_changed_report_age_expires_reports_or_restores_omitted_releases() {
+        let current = Configuration {
+            layout: Arc::new(vumara_layout::Layout::straight_line(2)),
+            parameters: Parameters {
+                report_max_age_ms: 6_000,
+                ..Parameters::default()
+            },
+            train_count: 0,
+            dispatcher_count: 0,
+        };
+        let convert = |report_max_age_ms| {
+            let mut snapshot = Snapshot::genesis(&current);
+            snapshot.batch_time_ms = 100_000;
+            snapshot.blocks[0] = BlockRecord::Clear { age_ms: 5_000 };
+            snapshot.releases.push(Release {
+                block: BlockId(1),
+                released_at_ms: 95_000,
+            });
+            let next = Parameters {
+                report_max_age_ms,
+                ..current.parameters
+            };
+            convert_report_ages(&mut snapshot, &current.parameters, &next);
+            let times = snapshot.releases.iter().map(|it| it.released_at_ms);
+            (snapshot.blocks[0], times.collect::<Vec<_>>())
+        };
+        let clear = BlockRecord::Clear { age_ms: 5_000 };
+        assert_eq!(convert(4_000), (BlockRecord::Silent, vec![]));
+        assert_eq!(convert(6_000), (clear, vec![95_000]));
+        assert_eq!(convert(9_000), (clear, vec![93_999, 95_000]));
+    }
 }

@@ -2,8 +2,9 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use vumara_config::ClusterConfig;
+use vumara_protocol::ReplicaId;
 
 /// Where `init` and `dev` create a cluster, and where other subcommands look for one.
 pub const DEFAULT_CLUSTER_DIRECTORY: &str = "vumara-data";
@@ -19,4 +20,8 @@ impl ClusterArgument {
     pub fn load_config(&self) -> Result<ClusterConfig> {
         Ok(ClusterConfig::load(&self.cluster)?)
     }
+}
+
+pub fn parse_replica(text: &str) -> Result<ReplicaId> {
+    ReplicaId::try_from(text.parse::<u8>()?).map_err(|cause| anyhow!(cause))
 }

@@ -46,7 +46,7 @@ pub struct Arguments {
     /// The number of trains [default: one per 15 blocks]
     #[arg(long, value_name = "N")]
     train_count: Option<u32>,
-    /// Further train identifiers, since none can be added later [default: a quarter of the trains, at least 16]
+    /// Further train identifiers, which need no change to be used [default: a quarter of the trains, at least 16]
     #[arg(long, value_name = "N")]
     spare_train_count: Option<u32>,
     /// The number of dispatcher consoles
@@ -60,7 +60,7 @@ pub struct Arguments {
     no_device_keys: bool,
 }
 
-fn resolve_address(text: &str) -> Result<SocketAddr> {
+pub fn resolve_address(text: &str) -> Result<SocketAddr> {
     let address = text
         .trim()
         .to_socket_addrs()?
@@ -106,19 +106,22 @@ fn assign_addresses(arguments: &Arguments) -> Result<[ReplicaAddresses; REPLICA_
             );
         }
     }
-    Ok(bases.map(|base| {
-        let http_ip = if arguments.expose_http || base.ip().is_loopback() {
-            base.ip()
-        } else {
-            Ipv4Addr::LOCALHOST.into()
-        };
-        ReplicaAddresses {
-            peer: base,
-            device: (base.ip(), base.port() + 1).into(),
-            follower: (base.ip(), base.port() + 2).into(),
-            http: (http_ip, base.port() + 3).into(),
-        }
-    }))
+    Ok(bases.map(|base| derive_addresses(base, arguments.expose_http)))
+}
+
+/// Returns the addresses of a replica whose ports begin at `base`.
+pub fn derive_addresses(base: SocketAddr, exposes_http: bool) -> ReplicaAddresses {
+    let http_ip = if exposes_http || base.ip().is_loopback() {
+        base.ip()
+    } else {
+        Ipv4Addr::LOCALHOST.into()
+    };
+    ReplicaAddresses {
+        peer: base,
+        device: (base.ip(), base.port() + 1).into(),
+        follower: (base.ip(), base.port() + 2).into(),
+        http: (http_ip, base.port() + 3).into(),
+    }
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {

@@ -2,6 +2,8 @@
 
 mod arguments;
 mod audit;
+mod change;
+mod console;
 mod dev;
 mod dispatch;
 mod init;
@@ -45,7 +47,9 @@ enum Command {
     Audit(audit::Arguments),
     /// Stop, close or restrict track, handle failed trains, and query the state
     Dispatch(dispatch::Arguments),
-    /// Manage device keys
+    /// Change the layout, the roster, the parameters or a replica of a running cluster
+    Change(change::Arguments),
+    /// Issue and list device keys, and renew a replica's key
     #[command(subcommand)]
     Keys(keys::Arguments),
     /// Import, check or generate a track layout
@@ -69,6 +73,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
         Command::Observer(arguments) => observer::run(arguments),
         Command::Audit(arguments) => audit::run(arguments),
         Command::Dispatch(arguments) => return dispatch::run(arguments),
+        Command::Change(arguments) => return change::run(arguments),
         Command::Keys(arguments) => keys::run(arguments),
         Command::Layout(arguments) => layout::run(arguments),
         Command::Completions { shell } => {

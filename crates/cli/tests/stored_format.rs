@@ -102,7 +102,8 @@ fn check_fixture(fixture: &Path) {
 
     let configuration = config.to_authority_configuration(config.load_layout().unwrap());
     for implementation in Implementation::list_all() {
-        let mut state = StateMachine::restore(&configuration, &implementation, &snapshot).unwrap();
+        let mut state =
+            StateMachine::restore(&cluster, &configuration, &implementation, &snapshot).unwrap();
         while let Some(batch) = batches
             .iter()
             .find(|batch| batch.parent() == state.last_batch())

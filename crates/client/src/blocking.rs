@@ -12,9 +12,11 @@ use vumara_authority::{
     BlockId, Command, CommandReply, DecodeError, Detection, Encoding, HeldBlock, Layout,
     Parameters, Request, SegmentId, SensorState, TrainReply,
 };
+use vumara_change::{ClusterCommand, ClusterReply, Link};
 use vumara_config::ClusterConfig;
 use vumara_protocol::{
-    AnswerCertificate, Cluster, DeviceId, DeviceKeys, Outcome, REPLICA_COUNT, ReplicaMask,
+    AnswerCertificate, Cluster, DeviceClass, DeviceId, DeviceKeys, Outcome, REPLICA_COUNT,
+    ReplicaMask,
 };
 
 use crate::{
@@ -255,6 +257,17 @@ impl TrainClient {
         self.driver.client.get_train_reply(self.train)
     }
 
+    /// Calls [`Client::replace_keys`]. The next request completes it.
+    pub fn replace_keys(&mut self, keys: DeviceKeys) -> Result<(), ClientError> {
+        let device = DeviceHandle::Train(self.train);
+        Ok((self.driver.client).replace_keys(read_monotonic_us(), device, keys)?)
+    }
+
+    /// Returns [`Client::get_link`].
+    pub fn get_link(&self) -> Option<&Link> {
+        self.driver.client.get_link()
+    }
+
     /// Returns [`Client::get_permitted_blocks`] at the current time.
     pub fn get_permitted_blocks(&self, is_occupying: impl Fn(SegmentId) -> bool) -> &[HeldBlock] {
         self.driver
@@ -318,6 +331,23 @@ impl DispatcherClient {
         }
     }
 
+    /// Sends a command about the cluster itself, and waits for its reply. After a timeout, connect
+    /// again: [`ClusterCommand::ShowConfiguration`] then tells whether a change was applied.
+    pub fn send_cluster_command(
+        &mut self,
+        command: &ClusterCommand,
+        timeout: Duration,
+    ) -> Result<Certified<ClusterReply>, ClientError> {
+        let client = &mut self.driver.client;
+        let ticket = client.send_cluster_command(read_monotonic_us(), self.dispatcher, command)?;
+        self.driver.wait_for_reply(ticket, timeout)
+    }
+
+    /// Returns the number of the newest configuration whose link the client has verified.
+    pub fn get_configuration_number(&self) -> u32 {
+        self.driver.client.get_cluster().configuration_number
+    }
+
     /// Continues to wait for the command that timed out. Returns `None` if there is none.
     pub fn resume_command(
         &mut self,
@@ -344,7 +374,7 @@ impl DispatcherClient {
 pub struct SensorClient {
     driver: Driver,
     report_interval_us: Micros,
-    handles: BTreeMap<BlockId, SensorHandle>,
+    handles: BTreeMap<DeviceId, SensorHandle>,
     states: Vec<Option<SensorState>>,
     /// The sensors whose state has changed, until they have no outstanding report.
     unacknowledged: BTreeSet<SensorHandle>,
@@ -361,10 +391,7 @@ impl SensorClient {
         let mut driver = Driver::new(config, &config.layout_digest)?;
         let mut handles = BTreeMap::new();
         for keys in keys {
-            handles.insert(
-                BlockId(keys.device.0),
-                driver.client.add_sensor(driver.group, keys)?,
-            );
+            handles.insert(keys.device, driver.client.add_sensor(driver.group, keys)?);
         }
         Ok(Self {
             driver,
@@ -378,13 +405,12 @@ impl SensorClient {
 
     /// Sets what the sensor of `block` detects. The next blocking call transmits a change.
     pub fn set_state(&mut self, block: BlockId, state: SensorState) -> Result<(), ClientError> {
-        let sensor = *self
-            .handles
-            .get(&block)
-            .ok_or(ClientError::UnknownBlock(block))?;
         let client = &mut self.driver.client;
+        let device = (client.get_cluster().roster).get_device_id(DeviceClass::Sensor(block.0));
+        let (&device, &sensor) = (device.and_then(|device| self.handles.get_key_value(&device)))
+            .ok_or(ClientError::UnknownBlock(block))?;
         check_session(
-            DeviceId(block.0),
+            device,
             client.get_session_status(DeviceHandle::Sensor(sensor)),
         )?;
         let now = read_monotonic_us();
@@ -398,6 +424,16 @@ impl SensorClient {
             self.unacknowledged.insert(sensor);
         }
         Ok(())
+    }
+
+    /// Calls [`Client::replace_keys`] for the sensor that `keys` belong to.
+    pub fn replace_keys(&mut self, keys: DeviceKeys) -> Result<(), ClientError> {
+        let sensor = self
+            .handles
+            .get(&keys.device)
+            .ok_or(UsageError::WrongDevice(keys.device))?;
+        let device = DeviceHandle::Sensor(*sensor);
+        Ok((self.driver.client).replace_keys(read_monotonic_us(), device, keys)?)
     }
 
     /// Waits until 3 replicas have acknowledged every state that has been set.
@@ -425,6 +461,9 @@ impl SensorClient {
 
     fn run_once(&mut self, deadline: Micros) -> Result<(), ClientError> {
         let (now, client) = (read_monotonic_us(), &mut self.driver.client);
+        if let Some(link) = client.get_link() {
+            self.report_interval_us = link.amendment.parameters.report_interval_ms * 1000;
+        }
         while let Some((_, sensor)) = self.repetitions.pop_front_if(|entry| entry.0 <= now) {
             if let Some(state) = self.states[sensor.0 as usize] {
                 client.report_state(now, sensor, state);

@@ -61,6 +61,9 @@ pub enum ConnectionError {
     /// The replica sent an answer with a signature that does not verify.
     #[error("invalid signature")]
     InvalidSignature,
+    /// A configuration change gave the replica another address.
+    #[error("the replica has moved")]
+    Moved,
     /// The address belongs to another replica, cluster, epoch or protocol version.
     #[error(
         "the address serves replica={replica} cluster_id={cluster_id} epoch={epoch} \
@@ -82,6 +85,9 @@ pub enum ConnectionError {
 pub trait Endpoint {
     /// Removes the next action.
     fn poll_action(&mut self) -> Option<Action>;
+
+    /// Returns the address to which a configuration change has moved `replica`, if one has.
+    fn get_moved_address(&self, replica: ReplicaId) -> Option<std::net::SocketAddr>;
 
     /// Returns the bytes that wait to be written to `connection`.
     fn get_output(&self, connection: ConnectionId) -> &[u8];

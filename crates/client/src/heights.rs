@@ -44,6 +44,16 @@ impl CertifiedHeights {
         }
     }
 
+    /// Keeps the heights, and judges them by `parameters` from now on.
+    pub(crate) fn set_parameters(&mut self, parameters: &Parameters) {
+        let limits = Self::new(parameters);
+        (self.observation_lifetime_us, self.window_us, self.span_us) = (
+            limits.observation_lifetime_us,
+            limits.window_us,
+            limits.span_us,
+        );
+    }
+
     /// Records that an input that was first sent at `first_sent_us` is certified at `height`.
     #[inline]
     pub(crate) fn record_answer(&mut self, now: Micros, first_sent_us: Micros, height: u64) {

@@ -5,6 +5,7 @@
 
 mod blocking;
 mod client;
+mod console;
 mod device_table;
 mod endpoint;
 mod event;
@@ -24,6 +25,7 @@ pub use blocking::{
     Certified, ClientError, DispatcherClient, SensorClient, ServiceConfig, TrainClient,
 };
 pub use client::{Client, UsageError};
+pub use console::ConsoleError;
 pub use endpoint::{Action, ConnectionError, ConnectionId, Endpoint, GroupId, Micros};
 pub use event::{DeviceHandle, DispatcherHandle, Event, SensorHandle, Ticket, TrainHandle};
 pub use monitor::ReplicaStatus;

@@ -38,6 +38,19 @@ impl Permission {
         self.reply = Some(reply);
     }
 
+    /// The reply to an open shows no block as clear. This keeps what the last request's reply showed,
+    /// which the train could have relied on just as long without the open.
+    pub(crate) fn keep_clear_blocks(&self, reply: &mut TrainReply) {
+        for held in (reply.authority.iter_mut()).filter(|held| held.detection == Detection::Unknown)
+        {
+            let is_clear =
+                |it: &HeldBlock| (it.segment, it.detection) == (held.segment, Detection::Clear);
+            if self.relied_blocks.iter().any(is_clear) {
+                held.detection = Detection::Clear;
+            }
+        }
+    }
+
     pub(crate) fn lapses_at_us(&self) -> Micros {
         self.lapses_at_us
     }

@@ -31,6 +31,8 @@ pub(crate) struct SignedDevice {
     /// The payload of `last_ticket`, while it waits for the session to open.
     deferred_payload: Option<Vec<u8>>,
     certified: CertifiedAnswer,
+    /// Whether the session is being opened only because the keys were replaced.
+    is_rotating: bool,
 }
 
 impl SignedDevice {
@@ -41,6 +43,7 @@ impl SignedDevice {
             last_ticket: Ticket::default(),
             deferred_payload: None,
             certified: CertifiedAnswer::default(),
+            is_rotating: false,
         }
     }
 
@@ -87,6 +90,17 @@ impl SignedDevice {
         self.last_ticket.advance();
         self.send_deferred(now, outbox);
         self.last_ticket
+    }
+
+    /// Opens a train's session with `keys`, in which an unanswered request is sent again.
+    pub(crate) fn replace_keys(&mut self, now: Micros, keys: DeviceKeys, outbox: &mut Outbox) {
+        if let Some(newest) =
+            (self.session.outstanding.last()).filter(|it| it.ticket != Ticket::OPEN)
+        {
+            (self.deferred_payload).get_or_insert_with(|| newest.input.payload().to_vec());
+        }
+        self.is_rotating = true;
+        self.session.replace_keys(now, keys, outbox);
     }
 
     fn send_deferred(&mut self, now: Micros, outbox: &mut Outbox) {
@@ -201,8 +215,11 @@ impl SignedDevice {
             self.permission = Permission::default();
         } else if !is_superseded
             && self.is_train()
-            && let Ok(reply) = TrainReply::decode(&answer.decision)
+            && let Ok(mut reply) = TrainReply::decode(&answer.decision)
         {
+            if std::mem::take(&mut self.is_rotating) {
+                self.permission.keep_clear_blocks(&mut reply);
+            }
             self.permission
                 .adopt_reply(reply, settled.first_sent_us + permission_lifetime_us);
             // The reply to an open may name blocks that the deferred request omits.

@@ -154,6 +154,10 @@ impl Transport {
         while let Some(action) = endpoint.poll_action() {
             match action {
                 Action::Connect(connection) => {
+                    let address = &mut self.addresses[connection.replica.index()];
+                    *address = endpoint
+                        .get_moved_address(connection.replica)
+                        .unwrap_or(*address);
                     if let Err(error) = self.open_socket(connection) {
                         report_failure(endpoint, connection, error.kind());
                     }

@@ -10,7 +10,8 @@ use vumara_layout::Layout;
 
 use crate::{ClusterConfig, ConfigError, Visibility, create_file};
 
-/// The magic and the format version. A list of [`PublishedChange`] in Borsh follows.
+/// The magic and the format version. A Borsh list follows, with two byte strings per change: its
+/// encoded link and its layout's difference. So a reader can skip the latter.
 const PREAMBLE: &[u8] = b"VUMARACH\x01\0\0\0";
 
 /// How a [`ClusterConfig`] follows from its cluster file.
@@ -28,6 +29,25 @@ impl PartialEq for ChangeHistory {
 }
 
 impl Eq for ChangeHistory {}
+
+/// Reads a file of changes without verifying them. A missing file has none.
+pub fn read_published_changes(path: &Path) -> Result<Vec<PublishedChange>, ConfigError> {
+    let bytes = match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        result => result.map_err(|error| ConfigError::new(path, error))?,
+    };
+    let body = (bytes.strip_prefix(PREAMBLE))
+        .ok_or_else(|| ConfigError::new(path, "expected a file of changes in format version 1"))?;
+    let decode_change = |(link, layout): (Vec<u8>, Vec<u8>)| {
+        Ok(PublishedChange {
+            signed_link: borsh::from_slice(&link)?,
+            layout: borsh::from_slice(&layout)?,
+        })
+    };
+    (borsh::from_slice::<Vec<_>>(body))
+        .and_then(|entries| entries.into_iter().map(decode_change).collect())
+        .map_err(|error| ConfigError::new(path, error))
+}
 
 impl ClusterConfig {
     /// The configuration in the cluster file. Execution starts from it, and holds the changes itself.
@@ -91,7 +111,7 @@ impl ClusterConfig {
     }
 
     /// Sets the fields that `amendment` changes, without verifying anything.
-    pub fn apply_amendment(
+    pub(crate) fn apply_amendment(
         &mut self,
         amendment: &vumara_change::Amendment,
         roster: vumara_protocol::DeviceRoster,
@@ -121,17 +141,8 @@ impl ClusterConfig {
 
     /// Adds the changes in the file at `path`, if it exists.
     pub fn read_changes(&mut self, path: &Path) -> Result<(), ConfigError> {
-        let bytes = match fs::read(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-            result => result.map_err(|error| ConfigError::new(path, error))?,
-        };
-        let body = (bytes.strip_prefix(PREAMBLE)).ok_or_else(|| {
-            ConfigError::new(path, "expected a file of changes in format version 1")
-        })?;
-        let changes: Vec<PublishedChange> =
-            borsh::from_slice(body).map_err(|error| ConfigError::new(path, error))?;
         (1..)
-            .zip(changes)
+            .zip(read_published_changes(path)?)
             .try_for_each(|(number, change): (u32, _)| {
                 (self.add_change(change)).map_err(|error| {
                     ConfigError::new(path, format!("configuration_number={number}: {error}"))
@@ -146,11 +157,32 @@ impl ClusterConfig {
         let _ = fs::remove_file(&temporary_path);
         create_file(&temporary_path, Visibility::Public, |writer| {
             writer.write_all(PREAMBLE)?;
-            borsh::to_writer(writer, self.published_changes())
+            let entries = (self.published_changes().iter())
+                .map(|it| Ok((borsh::to_vec(&it.signed_link)?, borsh::to_vec(&it.layout)?)));
+            borsh::to_writer(writer, &entries.collect::<io::Result<Vec<_>>>()?)
         })?;
         (fs::rename(&temporary_path, path))
             .and_then(|()| fs::File::open(path.with_file_name("."))?.sync_all())
             .map_err(|error| ConfigError::new(path, error))
+    }
+
+    /// Like [`Self::load_layout`], but stops before the first change whose difference is missing.
+    pub fn load_known_layout(&self) -> Result<Arc<Layout>, ConfigError> {
+        let mut known = self.initial().clone();
+        for change in (self.published_changes().iter()).take_while(|change| change.layout.is_some())
+        {
+            (known.add_change(PublishedChange::clone(change)))
+                .map_err(|error| ConfigError::new(&self.path, error))?;
+        }
+        known.load_layout()
+    }
+
+    /// Returns the initial configuration of the movement-authority logic, which execution starts from.
+    pub fn load_initial_configuration(
+        &self,
+    ) -> Result<vumara_authority::Configuration, ConfigError> {
+        let initial = self.initial();
+        Ok(initial.to_authority_configuration(initial.load_layout()?))
     }
 
     /// Applies every change to `initial_layout`.

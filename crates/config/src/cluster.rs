@@ -178,7 +178,7 @@ impl ClusterConfig {
     /// Returns what verifies this cluster's signatures. Panics unless [`Self::validate`] passes.
     pub fn to_cluster(&self) -> Arc<Cluster> {
         if self.history.is_some() {
-            return KeySchedule::new(self.to_chain()).to_cluster();
+            return KeySchedule::create_audit_cluster(self.to_chain());
         }
         let verifier =
             Ed25519Verifier::new(&self.get_public_keys()).expect("the public keys were validated");

@@ -7,8 +7,9 @@ mod file;
 mod keys;
 mod observer;
 mod pinned_keys;
+mod prepare;
 
-pub use changes::ChangeHistory;
+pub use changes::{ChangeHistory, read_published_changes};
 pub use cluster::{ClusterConfig, ReplicaEntry};
 pub use directory::ClusterDirectory;
 pub use file::{
@@ -16,4 +17,5 @@ pub use file::{
 };
 pub use keys::{ProvisioningKeys, ReplicaKeys, read_device_keys, write_device_keys};
 pub use observer::{ObserverKeys, derive_observer_key};
+pub use prepare::{read_change_file, write_change_file};
 pub use vumara_change::ReplicaAddresses;

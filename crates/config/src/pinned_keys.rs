@@ -35,11 +35,11 @@ fn read_pinned_keys(path: &Path) -> Result<Option<PinnedKeys>, ConfigError> {
 }
 
 impl ClusterConfig {
-    /// Records this epoch's public keys in `directory`, which the caller has locked, or checks them
+    /// Records this epoch's initial public keys in `directory`, which the caller has locked, or checks them
     /// against those that are recorded there.
     pub fn pin_public_keys(&self, directory: &Path) -> Result<(), ConfigError> {
         let path = directory.join(format!("public-keys-{}.toml", self.epoch));
-        let public_keys = self.get_public_keys();
+        let public_keys = self.initial().get_public_keys();
         let Some(pinned) = read_pinned_keys(&path)? else {
             let temporary_path = path.with_extension("new");
             // Only an interrupted call leaves this file.

@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU64;
 use std::sync::Arc;
+use vumara_change::Chain;
 use vumara_protocol::frame::Acknowledgement;
 use vumara_protocol::{Answer, AnswerTree, InputHeader, InputList, Outcome, Signature};
 
@@ -102,6 +103,8 @@ pub(crate) struct OutgoingAnswers {
 pub struct Outbox {
     pub(crate) acknowledgements: Vec<OutgoingAcknowledgement>,
     pub(crate) answers: Vec<OutgoingAnswers>,
+    /// A longer chain. It precedes the answers, and is never discarded.
+    pub(crate) chain: Option<Chain>,
 }
 
 impl Outbox {
@@ -112,6 +115,7 @@ impl Outbox {
         } else {
             self.acknowledgements.append(&mut other.acknowledgements);
             self.answers.append(&mut other.answers);
+            self.chain = other.chain.take().or(self.chain.take());
         }
     }
 
@@ -123,7 +127,7 @@ impl Outbox {
 
     /// Returns whether the outbox yields no frame.
     pub fn is_empty(&self) -> bool {
-        self.acknowledgements.is_empty() && self.answers.is_empty()
+        self.acknowledgements.is_empty() && self.answers.is_empty() && self.chain.is_none()
     }
 
     /// Discards the contents. Devices resend their inputs, so this costs only time.

@@ -15,13 +15,14 @@ const CONSTRUCTORS: &[(&str, Constructor)] = &[
 #[error("implementation={0:?} must be one of {names:?}", names = Implementation::list_all())]
 pub struct UnknownImplementation(pub String);
 
-type SharedConstructor = Arc<dyn Fn(&Configuration, &Snapshot) -> Box<dyn Authority> + Send + Sync>;
+type Wrapper = Arc<dyn Fn(Box<dyn Authority>, &Configuration) -> Box<dyn Authority> + Send + Sync>;
 
 /// A named constructor of an [`Authority`].
 #[derive(Clone)]
 pub struct Implementation {
     name: &'static str,
-    constructor: SharedConstructor,
+    constructor: Constructor,
+    wrappers: Vec<Wrapper>,
 }
 
 impl Implementation {
@@ -36,7 +37,8 @@ impl Implementation {
     pub fn list_all() -> Vec<Self> {
         let create = |&(name, constructor): &(_, Constructor)| Self {
             name,
-            constructor: Arc::new(constructor),
+            constructor,
+            wrappers: Vec::new(),
         };
         CONSTRUCTORS.iter().map(create).collect()
     }
@@ -48,18 +50,25 @@ impl Implementation {
 
     /// Passes every restored instance through `wrapper`.
     pub fn wrap(
-        self,
+        mut self,
         wrapper: impl Fn(Box<dyn Authority>, &Configuration) -> Box<dyn Authority>
         + Send
         + Sync
         + 'static,
     ) -> Self {
-        Self {
-            name: self.name,
-            constructor: Arc::new(move |configuration, snapshot| {
-                wrapper(self.restore(configuration, snapshot), configuration)
-            }),
-        }
+        self.wrappers.push(Arc::new(wrapper));
+        self
+    }
+
+    /// Returns the implementation `name` with these wrappers, unless it is this one or unknown.
+    pub(crate) fn switch_to(&self, name: &str) -> Option<Self> {
+        let other = Self::find(name)
+            .ok()
+            .filter(|other| other.name != self.name)?;
+        Some(Self {
+            wrappers: self.wrappers.clone(),
+            ..other
+        })
     }
 
     /// Builds an instance from a `snapshot` that passed [`Snapshot::validate`].
@@ -68,7 +77,8 @@ impl Implementation {
         configuration: &Configuration,
         snapshot: &Snapshot,
     ) -> Box<dyn Authority> {
-        (self.constructor)(configuration, snapshot)
+        let authority = (self.constructor)(configuration, snapshot);
+        (self.wrappers.iter()).fold(authority, |inner, wrapper| wrapper(inner, configuration))
     }
 }
 

@@ -88,6 +88,7 @@ fn record_history(
         layout: layout.clone(),
         starts_at_genesis: true,
         unrecorded_devices: Vec::new(),
+        changes: Vec::new(),
     };
     header.save(directory)?;
     let configuration = Configuration {
@@ -97,8 +98,15 @@ fn record_history(
         dispatcher_count: 2,
     };
     let genesis = create_genesis(&configuration);
-    let mut machine =
-        StateMachine::restore(&configuration, &Implementation::list_all()[0], &genesis)?;
+    let verifier =
+        vumara_protocol::Ed25519Verifier::new(&header.public_keys).expect("the keys are valid");
+    let cluster = header.to_cluster(Arc::new(verifier));
+    let mut machine = StateMachine::restore(
+        &cluster,
+        &configuration,
+        &Implementation::list_all()[0],
+        &genesis,
+    )?;
     let mut recorders: Vec<_> = (0..STREAM_COUNT)
         .map(|index| Recorder::create(directory, &index.to_string()))
         .collect::<Result<_, _>>()?;

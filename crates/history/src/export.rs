@@ -110,6 +110,7 @@ fn encode_header(history: &History, options: &CheckOptions) -> Vec<u8> {
         "epoch": header.epoch,
         "public_keys": header.public_keys,
         "roster": header.roster,
+        "changes": Vec::from_iter(header.changes.iter().map(|change| &change.link)),
         "parameters": header.parameters,
         "starts_at_genesis": header.starts_at_genesis,
         "unrecorded_devices": header.unrecorded_devices,

@@ -9,7 +9,10 @@ use std::{fs, io};
 use vumara_authority::Parameters;
 use vumara_config::ClusterConfig;
 use vumara_layout::Layout;
-use vumara_protocol::{ClusterId, DeviceId, DeviceRoster, PublicKey, REPLICA_COUNT};
+use vumara_protocol::{
+    BatchId, Cluster, ClusterId, DeviceClass, DeviceId, DeviceRoster, PublicKey, REPLICA_COUNT,
+    SnapshotImage, Verifier,
+};
 
 const FILE_NAME: &str = "header";
 
@@ -20,13 +23,13 @@ pub struct Header {
     pub cluster_id: ClusterId,
     /// Part of every signed message.
     pub epoch: u32,
-    /// By replica index.
+    /// By replica index, before `changes`.
     pub public_keys: [PublicKey; REPLICA_COUNT],
-    /// The cluster's devices.
+    /// The cluster's devices, after `changes`.
     pub roster: DeviceRoster,
     /// The cluster's time limits and quotas.
     pub parameters: Parameters,
-    /// The cluster's track.
+    /// The cluster's track, after `changes`.
     pub layout: Arc<Layout>,
     /// Whether the cluster had executed no device input when recording began. If false, the
     /// checker learns the initial state from the answers.
@@ -34,6 +37,8 @@ pub struct Header {
     /// The identifiers of devices that may send inputs which no stream records: faulty devices,
     /// and devices of other programs. The checker assumes that they may have sent anything.
     pub unrecorded_devices: Vec<Range<u32>>,
+    /// See [`Self::add_change`]. A directory has them in `changes.bin`, not in the header.
+    pub changes: Vec<crate::RecordedChange>,
 }
 
 impl Header {
@@ -48,7 +53,20 @@ impl Header {
             layout,
             starts_at_genesis: true,
             unrecorded_devices: Vec::new(),
+            changes: Vec::new(),
         }
+    }
+
+    /// Returns what verifies the initial configuration's signatures, with `verifier` for its keys.
+    pub fn to_cluster(&self, verifier: Arc<dyn Verifier>) -> Arc<Cluster> {
+        Arc::new(Cluster {
+            id: self.cluster_id,
+            epoch: self.epoch,
+            configuration_number: 0,
+            roster: self.roster,
+            genesis: SnapshotImage::new(BatchId::default(), Vec::new()).checkpoint,
+            verifier,
+        })
     }
 
     /// Creates `directory` if necessary and writes the header into it. Refuses to overwrite one.
@@ -58,7 +76,7 @@ impl Header {
             self.cluster_id,
             self.epoch,
             self.public_keys,
-            self.roster,
+            (self.roster, self.roster.added_counts),
             self.parameters,
             self.starts_at_genesis,
             &self.unrecorded_devices,
@@ -87,9 +105,12 @@ impl Header {
 
     /// Whether [`Self::unrecorded_devices`] includes a dispatcher.
     pub(crate) fn has_unrecorded_dispatcher(&self) -> bool {
-        let end = self.roster.device_count();
-        let start = end.saturating_sub(self.roster.dispatcher_count);
-        (self.unrecorded_devices.iter()).any(|range| range.start.max(start) < range.end.min(end))
+        (0..self.roster.dispatcher_count)
+            .any(|index| self.is_class_unrecorded(DeviceClass::Dispatcher(index)))
+    }
+
+    pub(crate) fn is_class_unrecorded(&self, class: DeviceClass) -> bool {
+        (self.roster.get_device_id(class)).is_some_and(|device| self.is_unrecorded(device))
     }
 
     fn decode(contents: &[u8]) -> Result<Self, String> {
@@ -99,8 +120,22 @@ impl Header {
         };
         let body = format::verify_chunk(&contents[chunk.clone()])?;
         let (id, epoch, public_keys, roster, parameters, starts_at_genesis, unrecorded, layout) =
-            borsh::from_slice::<(_, _, _, DeviceRoster, _, _, _, Vec<u8>)>(body)
+            borsh::from_slice::<(_, _, _, (DeviceRoster, [u32; 3]), _, _, _, Vec<u8>)>(body)
                 .map_err(|error| error.to_string())?;
+        let (roster, added_counts) = roster;
+        if added_counts
+            .iter()
+            .zip(roster.counts())
+            .any(|(&added, count)| added > count)
+        {
+            return Err(format!(
+                "added_counts={added_counts:?} exceed roster={roster:?}"
+            ));
+        }
+        let roster = DeviceRoster {
+            added_counts,
+            ..roster
+        };
         if roster.device_count() > DeviceRoster::MAX_DEVICE_COUNT {
             let limit = DeviceRoster::MAX_DEVICE_COUNT;
             return Err(format!(
@@ -116,6 +151,7 @@ impl Header {
             layout: Arc::new(Layout::from_bytes(&layout).map_err(|error| error.to_string())?),
             starts_at_genesis,
             unrecorded_devices: unrecorded,
+            changes: Vec::new(),
         })
     }
 }

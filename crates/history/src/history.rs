@@ -7,6 +7,7 @@ use rayon::prelude::*;
 use std::fs;
 use std::ops::Range;
 use std::path::Path;
+use vumara_config::{ClusterDirectory, read_published_changes};
 
 /// A stream in memory, still encoded.
 pub(crate) struct LoadedStream {
@@ -77,7 +78,10 @@ impl History {
 
     /// Reads the header and every `*.stream` file of `directory`.
     pub fn load(directory: &Path) -> Result<Self, HistoryError> {
-        let header = Header::load(directory)?;
+        let mut header = Header::load(directory)?;
+        let changes = read_published_changes(&directory.join(ClusterDirectory::CHANGES_FILE))
+            .map_err(|error| HistoryError::from_reason(error.path.display(), error.message))?;
+        (changes.iter()).try_for_each(|change| header.add_published_change(change))?;
         let mut paths: Vec<_> = fs::read_dir(directory)
             .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())
             .map_err(HistoryError::from_io(directory))?;

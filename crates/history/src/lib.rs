@@ -9,6 +9,7 @@
 )]
 
 #[cfg(feature = "check")]
+mod changes;
 mod check;
 mod error;
 #[cfg(feature = "check")]
@@ -20,6 +21,7 @@ mod history;
 mod recorder;
 
 #[cfg(feature = "check")]
+pub use changes::RecordedChange;
 pub use check::{CheckOptions, CheckReport, Promise, Statistics, Violation, check_history};
 pub use error::HistoryError;
 #[cfg(feature = "check")]

@@ -28,6 +28,7 @@ fn create_header() -> Header {
         layout: Arc::new(Layout::straight_line(4)),
         starts_at_genesis: true,
         unrecorded_devices: vec![1..2, 5..6],
+        changes: Vec::new(),
     }
 }
 

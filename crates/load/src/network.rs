@@ -105,6 +105,13 @@ impl<A: Application> Endpoint for EmulatedNetwork<A> {
         }
     }
 
+    fn get_moved_address(
+        &self,
+        replica: vumara_protocol::ReplicaId,
+    ) -> Option<std::net::SocketAddr> {
+        self.application.client().get_moved_address(replica)
+    }
+
     fn get_output(&self, connection: ConnectionId) -> &[u8] {
         self.application.client().get_output(connection)
     }

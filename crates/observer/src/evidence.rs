@@ -30,6 +30,14 @@ impl FinalRun {
                 batch.id().height,
                 batch.parent()
             );
+            // Otherwise keys that have been replaced could extend the log at their own ticks.
+            ensure!(
+                batch.id().view > last_batch.view,
+                "the batch at height={} has view={}, expected more than {}",
+                batch.id().height,
+                batch.id().view,
+                last_batch.view
+            );
             last_batch = batch.id();
         }
         let finalized = verify_finalization(cluster, &self.finalization)?;
@@ -76,6 +84,7 @@ impl CertifiedCheckpoint {
         cluster
             .verify_certificate(
                 SignatureDomain::Checkpoint,
+                self.checkpoint.batch.view,
                 &self.checkpoint,
                 &self.signatures,
                 MATCH_QUORUM,

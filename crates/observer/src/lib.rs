@@ -12,6 +12,7 @@
 //! [`audit`] answers questions about a log offline.
 
 pub mod audit;
+mod changes;
 mod dashboard;
 mod evidence;
 mod follower;

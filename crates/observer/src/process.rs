@@ -1,4 +1,4 @@
-//! Starts the observer's threads, and restarts them when the cluster file changes.
+//! Starts the observer's threads, and restarts them when the cluster file or the configuration changes.
 
 use std::net::TcpListener;
 use std::path::PathBuf;
@@ -11,6 +11,7 @@ use vumara_config::{ClusterConfig, ObserverKeys};
 use vumara_execution::Implementation;
 use vumara_service::{ClusterSummary, Shutdown, ThreadGroup};
 
+use crate::changes::{add_stored_changes, find_changes, store_changes};
 use crate::dashboard::{Dashboard, run_viewer, serve_dashboard};
 use crate::follower::Follower;
 use crate::log::{LogWriter, Retention};
@@ -36,28 +37,47 @@ pub struct ObserverOptions {
 
 /// Follows the cluster and serves the dashboard on `listener`, until `shutdown` or a failure.
 pub fn run_observer(
-    mut config: ClusterConfig,
+    mut file_config: ClusterConfig,
     options: &ObserverOptions,
     listener: &TcpListener,
     shutdown: &Shutdown,
 ) -> Result<()> {
     loop {
         let stop = Shutdown::default();
-        let threads = start_threads(&config, options, listener.try_clone()?, stop.clone())?;
-        let mut checked_at = Instant::now();
+        let config = add_stored_changes(&file_config, &options.log_directory)?;
+        let dashboard = Arc::new(Dashboard::new(&config, options)?);
+        let threads = start_threads(
+            dashboard.clone(),
+            options,
+            listener.try_clone()?,
+            stop.clone(),
+        )?;
+        let (mut checked_at, mut last_end) = (Instant::now(), None);
         while !shutdown.is_requested() && !stop.is_requested() {
             thread::sleep(SHUTDOWN_POLL_INTERVAL);
             if checked_at.elapsed() < STATUS_INTERVAL {
                 continue;
             }
             checked_at = Instant::now();
+            let status = dashboard.follower.lock().clone();
+            let is_stalled =
+                std::mem::replace(&mut last_end, status.log.end.clone()) == status.log.end;
+            let changed = find_changes(&dashboard, is_stalled)?;
+            if changed != config {
+                tracing::info!(
+                    configuration_number = changed.number(),
+                    "the configuration has changed"
+                );
+                store_changes(&changed, &options.log_directory)?;
+                break;
+            }
             // A file that is invalid may be in the middle of its replacement.
             if let Ok(changed) = ClusterConfig::load(&config.path)
-                && changed != config
+                && changed != file_config
                 && (changed.epoch == config.epoch || changed.load_genesis().is_ok())
             {
                 tracing::warn!(epoch = changed.epoch, "the cluster file has changed");
-                config = changed;
+                file_config = changed;
                 break;
             }
         }
@@ -70,13 +90,14 @@ pub fn run_observer(
 }
 
 fn start_threads(
-    config: &ClusterConfig,
+    dashboard: Arc<Dashboard>,
     options: &ObserverOptions,
     listener: TcpListener,
     stop: Shutdown,
 ) -> Result<ThreadGroup> {
-    let dashboard = Arc::new(Dashboard::new(config, options)?);
+    let config = &dashboard.config;
     let log = LogWriter::open(&options.log_directory, config, options.retention)?;
+    store_changes(config, &options.log_directory)?;
     tracing::info!(epoch = config.epoch, height = log.last_batch().height, log = %options.log_directory.display(), "following the cluster");
     let follower = Follower::new(config, &options.keys, log)?;
     let mut threads = ThreadGroup::new(stop);

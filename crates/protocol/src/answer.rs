@@ -194,6 +194,7 @@ impl AnswerCertificate {
                 signature: &proof.signature,
             })
             .collect();
-        cluster.verify_quorum(&items, MATCH_QUORUM)
+        // An answer names no tick, so the newest keys count.
+        cluster.verify_quorum(u64::MAX, &items, MATCH_QUORUM)
     }
 }

@@ -79,25 +79,29 @@ impl Cluster {
             .expect("writing to a Vec cannot fail")
     }
 
-    /// Returns whether `signer` signed `payload` in `domain`.
+    /// Returns whether `signer` signed `payload` in `domain`, with its key of `tick`.
     pub fn verify_signature(
         &self,
         domain: SignatureDomain,
+        tick: u64,
         payload: &impl BorshSerialize,
         signer: ReplicaId,
         signature: &Signature,
     ) -> bool {
-        self.verifier.verify_signatures(&[SignedMessage {
+        let item = SignedMessage {
             signer,
             message: &self.encode_message(domain, payload),
             signature,
-        }])
+        };
+        self.verifier.verify_at_tick(tick, &[item])
     }
 
-    /// Checks that at least `quorum` distinct replicas signed `payload` in `domain`.
+    /// Checks that at least `quorum` distinct replicas signed `payload` in `domain`, with their
+    /// keys of `tick`.
     pub fn verify_certificate(
         &self,
         domain: SignatureDomain,
+        tick: u64,
         payload: &impl BorshSerialize,
         signatures: &[(ReplicaId, Signature)],
         quorum: usize,
@@ -110,12 +114,13 @@ impl Cluster {
                 signature,
             })
             .collect();
-        self.verify_quorum(&items, quorum)
+        self.verify_quorum(tick, &items, quorum)
     }
 
     /// Checks that `items` are valid signatures of at least `quorum` distinct replicas.
     pub(crate) fn verify_quorum(
         &self,
+        tick: u64,
         items: &[SignedMessage<'_>],
         quorum: usize,
     ) -> Result<(), CertificateError> {
@@ -129,7 +134,7 @@ impl Cluster {
                 quorum,
             });
         }
-        if !self.verifier.verify_signatures(items) {
+        if !self.verifier.verify_at_tick(tick, items) {
             return Err(CertificateError::InvalidSignature);
         }
         Ok(())

@@ -5,12 +5,14 @@
 mod acknowledgement_group;
 mod answer_group;
 mod input_group;
+mod link;
 
 pub use acknowledgement_group::{
     AcknowledgementGroupFrame, ExecutedReport, write_acknowledgement_group_frame,
 };
 pub use answer_group::{AnswerGroup, AnswerGroupFrame, write_answer_group_frames};
 pub use input_group::{InputGroup, InputGroupFrame, MAX_GROUP_LENGTH};
+pub use link::{LinkFrame, MAX_LINK_BYTES, MAX_LINK_FRAME_BYTES, write_link_request_frame};
 
 use crate::mac::compute_tags;
 use crate::reader::Reader;
@@ -306,6 +308,8 @@ pub enum DeviceFrame<'a> {
     Grouping(Grouping),
     /// Asks for [`PONG_FRAME`].
     Ping,
+    /// Asks for the links from this configuration number on.
+    LinkRequest(u32),
 }
 
 impl<'a> DeviceFrame<'a> {
@@ -327,6 +331,7 @@ impl<'a> DeviceFrame<'a> {
             }),
             GROUPING_TYPE => Self::Grouping(Grouping::read_body(&mut body)?),
             PING_TYPE => Self::Ping,
+            link::LINK_REQUEST_TYPE => Self::LinkRequest(body.read_u32()?),
             _ => return Err(DecodeError::invalid_field("frame_type", frame_type)),
         };
         body.expect_end()?;
@@ -484,6 +489,8 @@ pub enum ReplicaFrame<'a> {
     AnswerGroup(AnswerGroupFrame<'a>),
     /// The response to [`PING_FRAME`].
     Pong,
+    /// A link of the chain of configurations.
+    Link(LinkFrame<'a>),
 }
 
 impl<'a> ReplicaFrame<'a> {
@@ -512,6 +519,10 @@ impl<'a> ReplicaFrame<'a> {
             }),
             ANSWER_GROUP_TYPE => Self::AnswerGroup(AnswerGroupFrame(std::mem::take(&mut body.0))),
             PONG_TYPE => Self::Pong,
+            link::LINK_TYPE => Self::Link(LinkFrame {
+                number: body.read_u32()?,
+                encoding: std::mem::take(&mut body.0),
+            }),
             _ => return Err(DecodeError::invalid_field("frame_type", frame_type)),
         };
         body.expect_end()?;

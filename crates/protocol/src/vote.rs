@@ -78,6 +78,7 @@ impl Vote {
     pub fn is_valid(&self, cluster: &Cluster) -> bool {
         cluster.verify_signature(
             SignatureDomain::Vote,
+            self.statement.view(),
             &self.statement,
             self.signer,
             &self.signature,
@@ -101,6 +102,7 @@ impl Certificate {
     pub fn verify(&self, cluster: &Cluster) -> Result<(), CertificateError> {
         cluster.verify_certificate(
             SignatureDomain::Vote,
+            self.statement.view(),
             &self.statement,
             &self.signatures,
             AGREEMENT_QUORUM,

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use parking_lot::{Condvar, Mutex};
+use vumara_change::KeySchedule;
 use vumara_consensus::{ExecutionCommand, ExecutionEvent};
 use vumara_execution::{Arrival, CheckpointJob, Executor, SnapshotRound, SnapshotWork};
 use vumara_protocol::Batch;
@@ -27,6 +28,7 @@ const SHUTDOWN_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) struct ExecutionThread {
     pub clock: Clock,
     pub executor: Executor,
+    pub schedule: Arc<KeySchedule>,
     pub commands: Receiver<ExecutionCommand>,
     pub arrivals: Arc<Inbox<Vec<Arrival>>>,
     pub events: EventSender,
@@ -82,6 +84,13 @@ impl ExecutionThread {
 
     fn deliver_output(&mut self) -> Result<()> {
         let output = self.executor.poll(self.clock.read_micros());
+        if let Some(chain) = output.chain.take() {
+            self.schedule.advance_to(&chain);
+        }
+        ensure!(
+            !output.is_key_retired,
+            "a change has replaced this replica's key: start it with the new key file"
+        );
         for (outbox, mailbox) in output.outboxes.iter_mut().zip(&self.mailboxes) {
             if !outbox.is_empty() {
                 mailbox.post_answers(outbox)?;

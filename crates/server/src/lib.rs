@@ -25,6 +25,7 @@ mod metrics;
 mod ordering;
 mod peer;
 mod persistence;
+mod reconfiguration;
 mod replica;
 mod service;
 mod socket;

@@ -4,9 +4,10 @@ use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use mio::Waker;
 use parking_lot::Mutex;
+use vumara_change::KeySchedule;
 use vumara_config::{ClusterConfig, ReplicaKeys};
 use vumara_consensus::{Limits, Node, StartState};
 use vumara_execution::{DeviceEndpoint, Executor, Implementation};
@@ -26,6 +27,7 @@ use crate::peer::{PeerEndpoint, PeerLinks};
 use crate::persistence::{
     choose_start_snapshot, get_storage_identity, read_data_directory, replace_lost_log,
 };
+use crate::reconfiguration::{ConfigurationThread, create_ordering_cluster, load_cluster};
 use crate::service::ServiceThread;
 use crate::socket::bind_listener;
 use crate::status::StatusBoard;
@@ -38,15 +40,8 @@ const RESERVED_BYTES_PER_DEVICE: usize = 512;
 /// Runs the replica that `config_path` configures, until `shutdown` is requested or a thread fails.
 pub fn run_replica(config_path: &Path, hooks: Hooks, shutdown: Shutdown) -> Result<()> {
     let config = ReplicaConfig::load(config_path)?.resolve_paths(config_path);
-    let cluster = ClusterConfig::load(&config.cluster_file)?.initial().clone();
     let keys = ReplicaKeys::load(&config.key_file)?;
-    let replica = config.replica_index;
-    ensure!(
-        keys.to_signing_key().public_key() == cluster.get_replica(replica).public_key,
-        "{}: signing_seed does not match the public_key of replica_index={replica} in {}",
-        config.key_file.display(),
-        cluster.path.display()
-    );
+    let cluster = load_cluster(&config, &keys)?;
     cluster.check_diversity()?;
     let mut threads = ThreadGroup::new(shutdown);
     start_threads(&mut threads, &config, &cluster, &keys, hooks)?;
@@ -102,7 +97,7 @@ fn start_threads(
     if let Some(wrap_implementation) = hooks.wrap_implementation {
         implementation = wrap_implementation(implementation);
     }
-    let authority_configuration = cluster.to_authority_configuration(cluster.load_layout()?);
+    let authority_configuration = cluster.load_initial_configuration()?;
     let max_connection_count = reserve_connections(config.devices.max_connection_count);
     let wall_clock = WallClock(hooks.adjust_wall_clock);
     let (log, snapshot_store, start) = recover_state(
@@ -126,14 +121,18 @@ fn start_threads(
     );
 
     let identity = Identity {
-        cluster: cluster.to_cluster(),
+        cluster: cluster.initial().to_cluster(),
         replica,
         signer: Arc::new(keys.to_signing_key()),
     };
     let clock = Clock::start();
     let metrics = Arc::new(Metrics::default());
+    let schedule = KeySchedule::new(cluster.to_chain());
     let node = Node::new(
-        identity.clone(),
+        Identity {
+            cluster: create_ordering_cluster(cluster, &schedule),
+            ..identity.clone()
+        },
         config.consensus,
         start,
         clock.read_micros(),
@@ -201,9 +200,17 @@ fn start_threads(
         signing_seed: keys.signing_seed,
         listen_address: config.listen.peer.unwrap_or(entry.addresses.peer),
         dial_addresses: std::array::from_fn(get_dial_address),
-        max_message_bytes: Limits::new(&cluster.roster).max_message_bytes,
+        max_message_bytes: Limits::new(&identity.cluster.roster).max_message_bytes,
     };
     let links = PeerLinks::new(endpoint, poll.poll.registry(), Arc::clone(&metrics))?;
+    let configuration = ConfigurationThread::new(
+        config,
+        cluster,
+        schedule.clone(),
+        links.get_update_sender(),
+        status.clone(),
+    );
+    threads.spawn_thread("configuration", |shutdown| configuration.run(shutdown))?;
 
     // The node bounds the outstanding commands, and thereby the events. Each follower has one request.
     let (command_sender, commands) = mpsc::channel();
@@ -271,6 +278,7 @@ fn start_threads(
             implementation,
             device_thread_count.into(),
         ),
+        schedule,
         commands,
         arrivals: shared.arrivals,
         events,

@@ -22,7 +22,7 @@ const PEER_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Where the replica's threads publish their state for the service thread.
 pub(crate) struct StatusBoard {
     replica: ReplicaId,
-    cluster: ClusterConfig,
+    cluster: Mutex<ClusterConfig>,
     max_connection_count: usize,
     started_at: Instant,
     node: Mutex<(Instant, NodeStatus)>,
@@ -43,7 +43,7 @@ impl StatusBoard {
         let node = Mutex::new((started_at, node));
         Self {
             replica,
-            cluster,
+            cluster: Mutex::new(cluster),
             max_connection_count,
             started_at,
             node,
@@ -72,6 +72,10 @@ impl StatusBoard {
         *self.node.lock() = (now, status);
     }
 
+    pub fn set_cluster(&self, cluster: ClusterConfig) {
+        *self.cluster.lock() = cluster;
+    }
+
     pub fn set_replying(&self, is_replying: bool) {
         self.is_replying.store(is_replying, Ordering::Relaxed);
     }
@@ -95,16 +99,14 @@ impl StatusBoard {
         };
         let is_replying =
             self.is_replying.load(Ordering::Relaxed) && !is_raised(&Alarm::ExecutionFailed);
+        let cluster = self.cluster.lock();
         ReplicaStatus {
             replica: self.replica,
-            cluster_id: self.cluster.cluster_id,
-            epoch: self.cluster.epoch,
+            cluster_id: cluster.cluster_id,
+            epoch: cluster.epoch,
+            configuration_number: cluster.number(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
-            implementation: self
-                .cluster
-                .get_replica(self.replica)
-                .implementation
-                .clone(),
+            implementation: cluster.get_replica(self.replica).implementation.clone(),
             uptime_ms: self.started_at.elapsed().as_millis() as u64,
             is_ready: node.phase == Phase::Voting && is_replying && !is_raised(&Alarm::NoQuorum),
             is_replying,

@@ -65,6 +65,9 @@ pub struct ReplicaStatus {
     pub cluster_id: ClusterId,
     /// Its epoch.
     pub epoch: u32,
+    /// The newest published configuration that the replica knows.
+    #[serde(default)]
+    pub configuration_number: u32,
     /// The version of its program.
     pub version: String,
     /// The movement-authority implementation that it runs.

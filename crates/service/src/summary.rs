@@ -135,7 +135,8 @@ impl ClusterSummary {
         let reports: Vec<_> = ReplicaId::all().zip(reports).map(check_sender).collect();
         let nodes = || reports.iter().flatten().map(|status| &status.node);
         let final_height = find_third_greatest(nodes().map(|node| node.final_height));
-        let cluster = config.to_cluster();
+        // A proof against a replaced key convicts nobody.
+        let cluster = config.to_chain().current().clone();
         let summarize_replica = |(replica, report): (ReplicaId, &Result<ReplicaStatus, String>)| {
             let observations = || nodes().filter_map(|node| node.peers.get(replica.index()));
             let outvoted_count =

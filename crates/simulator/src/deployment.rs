@@ -102,6 +102,7 @@ impl Deployment {
             layout: self.configuration.layout.clone(),
             starts_at_genesis: true,
             unrecorded_devices: Vec::new(),
+            changes: Vec::new(),
         }
     }
 }

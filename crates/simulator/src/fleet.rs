@@ -341,7 +341,7 @@ impl Fleet {
                     self.answers.push(certificate.answer);
                     (device, ticket)
                 }
-                Event::ReplicaCurrent { .. } => continue,
+                Event::ReplicaCurrent { .. } | Event::Reconfigured(_) => continue,
             };
             let reachable =
                 ReplicaId::all().filter(|id| !world.faults.is_isolated(client_index, *id));

@@ -172,7 +172,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             reports,
         } => {
             let log = open_log(&log)?;
-            let train_count = log.configuration.train_count;
+            let train_count = log.roster().train_count;
             if let Some(train) = train {
                 ensure!(
                     train < train_count,
@@ -209,7 +209,7 @@ fn open_log(arguments: &LogArguments) -> Result<AuditLog> {
 }
 
 fn find_block(log: &AuditLog, name: &str) -> Result<BlockId> {
-    (log.configuration.layout.find_block(name))
+    log.find_block(name)
         .with_context(|| format!("--block={name:?} is not in the layout"))
 }
 
@@ -217,13 +217,14 @@ fn verify_certificates(output: &mut impl Write, config: &ClusterConfig, path: &P
     let text = fs::read_to_string(path)?;
     let text = text.trim_start_matches('\u{feff}');
     ensure!(!text.trim().is_empty(), "the file has no certificate");
-    let cluster = config.to_cluster();
+    let chain = config.to_chain();
+    let cluster = chain.current();
     for (index, certificate) in serde_json::Deserializer::from_str(text)
         .into_iter()
         .enumerate()
     {
         let certificate: AnswerCertificate = certificate?;
-        (certificate.verify(&cluster)).with_context(|| {
+        (chain.verify_certificate(&certificate)).with_context(|| {
             format!("the certificate at index={index} is not valid in {cluster:?}")
         })?;
         let mut description = describe_answer(&config.roster, &certificate.answer)?;

@@ -37,6 +37,9 @@ pub fn write_summary(
         summary.answer_count,
         summary.matched_checkpoint_count
     )?;
+    if let count @ 1.. = summary.change_count {
+        writeln!(output, "Crossed {count} configuration changes.")?;
+    }
     for gap in &summary.gaps {
         writeln!(output, "Gap: {gap}")?;
     }
@@ -86,6 +89,9 @@ fn describe_event(event: &Event) -> String {
                 "dispatcher {} permitted train {} on sight",
                 dispatcher.0, train.0
             )
+        }
+        EventDetail::ClusterCommand { dispatcher, .. } => {
+            format!("dispatcher {} changed the configuration", dispatcher.0)
         }
         EventDetail::Command { dispatcher, .. } => {
             format!("dispatcher {} confirmed the holder's removal", dispatcher.0)

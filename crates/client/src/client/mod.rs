@@ -1,6 +1,7 @@
 //! The client without I/O: any number of devices in any number of groups, on one thread.
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use rand::SeedableRng;
@@ -8,6 +9,7 @@ use rand_chacha::ChaCha20Rng;
 use vumara_authority::{
     Command, Encoding, HeldBlock, Parameters, Request, SegmentId, SensorState, TrainReply,
 };
+use vumara_change::{ClusterCommand, Link};
 use vumara_protocol::prefetch::prefetch_item;
 use vumara_protocol::{
     Cluster, DeviceClass, DeviceId, DeviceKeys, InputKind, REPLICA_COUNT, ReplicaMask,
@@ -60,6 +62,7 @@ macro_rules! with_session {
 }
 
 // Declared after the macro, which it uses.
+mod chain;
 mod groups;
 mod traffic;
 
@@ -69,6 +72,9 @@ mod traffic;
 /// Equal seeds and calls give equal outputs. Methods panic on a handle or group of another client.
 pub struct Client {
     cluster: Arc<Cluster>,
+    link: Option<Link>,
+    /// The device addresses that links have set.
+    moved_addresses: [Option<SocketAddr>; REPLICA_COUNT],
     permission_lifetime_us: Micros,
     sensors: Vec<Sensor>,
     trains: Vec<SignedDevice>,
@@ -96,6 +102,8 @@ impl Client {
         Self {
             checker: SignatureChecker::new(cluster.clone()),
             cluster,
+            link: None,
+            moved_addresses: [None; REPLICA_COUNT],
             permission_lifetime_us: parameters.permission_lifetime_ms.saturating_mul(1000),
             sensors: Vec::new(),
             trains: Vec::new(),
@@ -120,6 +128,11 @@ impl Client {
     /// that they share packets. It applies to the groups that are added later.
     pub fn set_answer_interval(&mut self, interval_ms: u8) {
         self.outbox.links.answer_interval_ms = Some(interval_ms);
+    }
+
+    fn set_parameters(&mut self, parameters: &Parameters) {
+        self.permission_lifetime_us = parameters.permission_lifetime_ms.saturating_mul(1000);
+        self.outbox.heights.set_parameters(parameters);
     }
 
     /// Adds a set of connections to `replicas`, which is normally [`ReplicaMask::ALL`].
@@ -211,8 +224,9 @@ impl Client {
         with_session!(self, device, ensure_open(now, &mut self.outbox));
     }
 
-    /// Installs `keys` of another generation for `device`, and starts opening a session with them.
-    /// A sensor sends an unacknowledged report again. Requests and commands are abandoned.
+    /// Installs `keys` for `device`, and starts opening a session with them. Keys of the next
+    /// generation revoke the current ones. An unanswered report or request is sent again, and a
+    /// train keeps its permission. An unanswered command is abandoned.
     pub fn replace_keys(
         &mut self,
         now: Micros,
@@ -226,7 +240,12 @@ impl Client {
             DeviceHandle::Sensor(sensor) => {
                 self.sensors[sensor.0 as usize].replace_keys(now, keys, &mut self.outbox)
             }
-            _ => with_session!(self, device, replace_keys(now, keys, &mut self.outbox)),
+            DeviceHandle::Train(train) => {
+                self.trains[train.0 as usize].replace_keys(now, keys, &mut self.outbox)
+            }
+            DeviceHandle::Dispatcher(_) => {
+                with_session!(self, device, replace_keys(now, keys, &mut self.outbox))
+            }
         }
         Ok(())
     }
@@ -291,6 +310,25 @@ impl Client {
         now: Micros,
         dispatcher: DispatcherHandle,
         command: &Command,
+    ) -> Result<Ticket, UsageError> {
+        self.send_dispatcher_input(now, dispatcher, command)
+    }
+
+    /// Like [`Self::send_command`], for a command about the cluster itself.
+    pub fn send_cluster_command(
+        &mut self,
+        now: Micros,
+        dispatcher: DispatcherHandle,
+        command: &ClusterCommand,
+    ) -> Result<Ticket, UsageError> {
+        self.send_dispatcher_input(now, dispatcher, command)
+    }
+
+    fn send_dispatcher_input(
+        &mut self,
+        now: Micros,
+        dispatcher: DispatcherHandle,
+        command: &impl Encoding,
     ) -> Result<Ticket, UsageError> {
         let payload = encode_payload(command, InputKind::Command)?;
         let dispatcher = &mut self.dispatchers[dispatcher.0 as usize];

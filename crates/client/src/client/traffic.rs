@@ -153,6 +153,9 @@ impl Client {
                 ReplicaFrame::AnswerGroup(frame) if is_ready => {
                     self.handle_answer_group(now, connection, &frame)?
                 }
+                ReplicaFrame::Link(frame) if is_ready => {
+                    self.handle_link(now, connection, &frame)?
+                }
                 ReplicaFrame::Pong if is_ready => self.outbox.links.record_pong(now, connection),
                 _ => return Err(ConnectionError::UnexpectedFrame),
             }
@@ -239,6 +242,10 @@ impl Client {
 impl Endpoint for Client {
     fn poll_action(&mut self) -> Option<Action> {
         self.outbox.links.poll_action()
+    }
+
+    fn get_moved_address(&self, replica: ReplicaId) -> Option<std::net::SocketAddr> {
+        self.moved_addresses[replica.index()]
     }
 
     fn get_output(&self, connection: ConnectionId) -> &[u8] {

@@ -123,7 +123,7 @@ impl Links {
                 .answer_interval_ms
                 .unwrap_or(DEFAULT_ANSWER_INTERVAL_MS),
             output_limit_bytes: BASE_OUTPUT_LIMIT_BYTES,
-            max_frame_bytes: crate::sensor::MAX_FRAME_BYTES,
+            max_frame_bytes: vumara_protocol::frame::MAX_LINK_FRAME_BYTES,
             ..Group::default()
         });
         for replica in replicas.iter() {
@@ -263,6 +263,19 @@ impl Links {
             .find(|attempt| attempt.number == connection.attempt)
         {
             self.dialers[connection.replica.index()].record_acceptance(now, attempt.started_us);
+        }
+    }
+
+    /// Asks for the links from `first_number` on, once per connection and number.
+    pub(crate) fn request_links(&mut self, connection: ConnectionId, first_number: u32) {
+        let Some(stream) = self.find_stream(connection) else {
+            return;
+        };
+        if std::mem::replace(&mut stream.requested_number, first_number) != first_number {
+            let needs_flush = stream.output.is_empty();
+            vumara_protocol::frame::write_link_request_frame(&mut stream.output, first_number);
+            self.actions
+                .extend(needs_flush.then_some(Action::Flush(connection)));
         }
     }
 

@@ -33,6 +33,8 @@ pub(super) struct Stream {
     pub(super) output: Vec<u8>,
     /// The length of the prefix of `output` that has been written.
     written_byte_count: usize,
+    /// The first link of the last request for links.
+    pub(super) requested_number: u32,
     pub(super) partial_frame: Vec<u8>,
     /// An input was dropped because `output` was full.
     pub(super) has_overflowed: bool,
@@ -51,6 +53,7 @@ impl Stream {
             liveness: Liveness::Confirmed,
             output: Vec::new(),
             written_byte_count: 0,
+            requested_number: 0,
             partial_frame: Vec::new(),
             has_overflowed: false,
             is_grouping: false,

@@ -48,6 +48,14 @@ pub enum Behaviour {
 struct CountingVerifier(Ed25519Verifier, Arc<AtomicUsize>);
 
 impl Verifier for CountingVerifier {
+    fn replace_key(
+        &self,
+        replica: ReplicaId,
+        key: &vumara_protocol::PublicKey,
+    ) -> Option<Arc<dyn Verifier>> {
+        self.0.replace_key(replica, key)
+    }
+
     fn verify_signatures(&self, items: &[SignedMessage<'_>]) -> bool {
         self.1.fetch_add(items.len(), Ordering::Relaxed);
         self.0.verify_signatures(items)

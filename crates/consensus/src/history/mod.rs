@@ -252,8 +252,9 @@ impl History {
         let is_certified = self.checkpoints.is_certified(&image.checkpoint);
         self.unsaved_height.take_if(|unsaved| *unsaved == height);
         let is_suspect = self.execution.alarm.is_some() || height < self.execution.restored_height;
-        if is_certified || !is_suspect {
-            let vote = CheckpointVote::sign(&self.identity, image.checkpoint);
+        let vote = CheckpointVote::sign(&self.identity, image.checkpoint);
+        // The vote is invalid if this replica had another key at the snapshot's tick.
+        if (is_certified || !is_suspect) && vote.is_valid(&self.identity.cluster) {
             self.checkpoints.add_image(image, vote);
             outbox.broadcast(Message::Checkpoint(vote));
         }

@@ -61,6 +61,7 @@ impl Node {
             Message::Checkpoint(vote) => self.handle_checkpoint_vote(now, sender, &vote)?,
             Message::Equivocation(proof) => {
                 if self.peers[proof.first.signer].equivocation.is_none()
+                    && !(self.identity.cluster.verifier).is_tick_obsolete(proof.first.tick)
                     && self.charge_signatures(now, sender, 2)
                 {
                     require(
@@ -101,6 +102,9 @@ impl Node {
     /// Returns whether messages about `tick` are kept. A replica that is far behind also keeps
     /// those of its peers' ticks, so that it can continue from the next certificate.
     fn is_tick_expected(&self, now: Micros, tick: u64) -> bool {
+        if self.identity.cluster.verifier.is_tick_obsolete(tick) {
+            return false;
+        }
         let applied_tick = self.ledger.get_applied_tick();
         let first_tick = applied_tick
             .min(self.participation.get_base().view)
@@ -344,7 +348,8 @@ impl Node {
         let chain = &self.history.chain;
         let is_new = (batch.height > chain.get_committed().height
             || batch.view > self.participation.get_base().view)
-            && !chain.get_certificates().contains_key(&batch.height);
+            && !chain.get_certificates().contains_key(&batch.height)
+            && !self.identity.cluster.verifier.is_tick_obsolete(batch.view);
         if is_new && self.charge_signatures(now, sender, AGREEMENT_QUORUM) {
             require(
                 certificate.verify(&self.identity.cluster).is_ok(),

@@ -32,8 +32,11 @@ impl Node {
                 }
                 Deferred::Finalize(batch) => {
                     let vote = Vote::sign(&self.identity, Statement::Finalize(batch));
-                    self.outbox.broadcast(Message::Finalize(vote));
-                    self.add_finality_vote(vote);
+                    // It is invalid if this replica had another key at that tick.
+                    if vote.is_valid(&self.identity.cluster) {
+                        self.outbox.broadcast(Message::Finalize(vote));
+                        self.add_finality_vote(vote);
+                    }
                 }
                 Deferred::Prune(batch) => self.outbox.push_action(Action::Prune(batch)),
             }

@@ -6,6 +6,7 @@ use super::senders::Sender;
 use crate::{Arrival, ConnectionId};
 use arrayvec::ArrayVec;
 use vumara_authority::{Command, Encoding, Request};
+use vumara_change::{ClusterCommand, is_cluster_payload};
 use vumara_consensus::Micros;
 use vumara_protocol::frame::{
     DeviceFrame, ExecutedReport, Grouping, InputGroupFrame, PONG_FRAME, UnverifiedInput,
@@ -59,7 +60,7 @@ pub(super) struct Connection {
     pub(super) next_write_us: Micros,
     /// The start of an incomplete frame.
     partial_frame: Vec<u8>,
-    output: Vec<u8>,
+    pub(super) output: Vec<u8>,
     /// The prefix of `output` that the driver has sent.
     sent_byte_count: usize,
 }
@@ -133,6 +134,13 @@ impl Connection {
                         self.grouping = grouping;
                     }
                 }
+                Some(DeviceFrame::LinkRequest(first_number)) => {
+                    if self.limiter.admit_ping()
+                        && let Some(output) = self.reserve_output()
+                    {
+                        context.link_frames.write_response(first_number, output);
+                    }
+                }
                 Some(DeviceFrame::Ping) => {
                     if self.limiter.admit_ping()
                         && let Some(output) = self.reserve_output()
@@ -187,6 +195,9 @@ impl Connection {
         let decoded = match header.kind {
             InputKind::Open | InputKind::Report => Ok(()),
             InputKind::Request => Request::decode(input.payload).map(drop),
+            InputKind::Command if is_cluster_payload(input.payload) => {
+                ClusterCommand::decode(input.payload).map(drop)
+            }
             InputKind::Command => Command::decode(input.payload).map(drop),
         };
         decoded.map_err(|error| ConnectionError::InvalidPayload(header.device, error))?;

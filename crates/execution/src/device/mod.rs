@@ -2,6 +2,7 @@
 
 mod answers;
 mod connection;
+mod links;
 mod rate_limit;
 mod senders;
 
@@ -14,6 +15,7 @@ pub use senders::MAX_CONNECTIONS_PER_SENDER;
 
 use crate::{ConnectionId, Received};
 use connection::Connection;
+use links::LinkFrames;
 use senders::SenderTable;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -53,6 +55,7 @@ struct Verifier {
 struct ReceiveContext<'a> {
     now: Micros,
     verifier: &'a Verifier,
+    link_frames: &'a LinkFrames,
     senders: &'a mut SenderTable,
     received: &'a mut Received,
     group_buffer: &'a mut InputList,
@@ -96,6 +99,7 @@ pub struct DeviceEndpoint {
     replica: ReplicaId,
     thread_index: u8,
     verifier: Verifier,
+    link_frames: LinkFrames,
     connections: Connections,
     /// The connections that have held answers.
     holding_connections: Vec<ConnectionId>,
@@ -121,6 +125,7 @@ impl DeviceEndpoint {
             cluster,
             replica,
             thread_index,
+            link_frames: LinkFrames::default(),
             connections: Connections::default(),
             holding_connections: Vec::new(),
             group_buffer: InputList::default(),
@@ -149,7 +154,9 @@ impl DeviceEndpoint {
             replica: self.replica,
             challenge,
         };
-        hello.write_frame(self.connections.mark_writable(id)?.reserve_output()?);
+        let output = self.connections.mark_writable(id)?.reserve_output()?;
+        hello.write_frame(output);
+        self.link_frames.write_newest(output);
         Some(id)
     }
 
@@ -179,6 +186,7 @@ impl DeviceEndpoint {
         let mut context = ReceiveContext {
             now,
             verifier: &self.verifier,
+            link_frames: &self.link_frames,
             senders: &mut self.senders,
             received,
             group_buffer: &mut self.group_buffer,

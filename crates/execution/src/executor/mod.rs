@@ -1,8 +1,10 @@
 //! The execution thread's logic: commands from ordering in, events and answers out.
 
+mod reconfiguration;
 mod replies;
 mod routes;
 
+pub use reconfiguration::find_retirement_tick;
 pub use replies::RESIGN_INTERVAL_US;
 pub use routes::MAX_ROUTES_PER_DEVICE;
 
@@ -13,6 +15,7 @@ use replies::{Replies, build_tree};
 use routes::Routes;
 use std::sync::Arc;
 use vumara_authority::Configuration;
+use vumara_change::Chain;
 use vumara_consensus::{ExecutionCommand, ExecutionEvent, Micros};
 use vumara_protocol::{Batch, DeviceId, Identity, SnapshotImage};
 
@@ -26,6 +29,10 @@ pub struct Output {
     pub checkpoint_jobs: Vec<CheckpointJob>,
     /// For the device threads, by thread index.
     pub outboxes: Vec<Outbox>,
+    /// A longer chain. Ordering must have its keys before it gets `events`.
+    pub chain: Option<Chain>,
+    /// Set for good once another key has replaced this replica's. The executor then answers nothing.
+    pub is_key_retired: bool,
 }
 
 /// Totals since the executor was created.
@@ -57,11 +64,14 @@ pub struct Executor {
     replies: Replies,
     output: Output,
     statistics: ExecutorStatistics,
+    /// The longest chain that any state has had.
+    chain: Chain,
+    retirement_tick: Option<u64>,
 }
 
 impl Executor {
-    /// Creates an executor without state. Panics if `configuration` has other device counts than
-    /// the cluster's roster.
+    /// Creates an executor without state. The cluster of `identity` and `configuration` are the
+    /// initial ones. Panics if their device counts differ.
     pub fn new(
         identity: Identity,
         configuration: Configuration,
@@ -80,6 +90,8 @@ impl Executor {
             table,
             state: None,
             is_reply_enabled: false,
+            chain: Chain::new(identity.cluster.clone()),
+            retirement_tick: None,
             replies: Replies::new(identity),
             output,
             statistics: ExecutorStatistics::default(),
@@ -91,6 +103,8 @@ impl Executor {
     /// answers need a second signature.
     pub fn add_arrivals(&mut self, arrivals: &mut Vec<Arrival>) {
         self.check_failure();
+        // An endpoint can know an added device before the state does. The device resends.
+        arrivals.retain(|arrival| arrival.header.device.0 < self.table.device_count());
         let state = self.state.as_ref().filter(|_| self.is_reply_enabled);
         for arrival in (self.table).iter_prefetched(arrivals.iter(), |item| item.header.device) {
             let Some(state) = state else {
@@ -122,6 +136,7 @@ impl Executor {
                 }
             }
             ExecutionCommand::SetReplying(is_enabled) => {
+                let is_enabled = is_enabled && !self.output.is_key_retired;
                 let was_enabled = std::mem::replace(&mut self.is_reply_enabled, is_enabled);
                 if is_enabled != was_enabled {
                     self.replies.discard_resends();
@@ -166,9 +181,17 @@ impl Executor {
         self.state = None;
         self.replies.discard_resends();
         let (table, batch) = (self.table.clone(), image.checkpoint.batch);
-        match StateMachine::restore_into(table, &self.configuration, &self.implementation, image) {
+        let cluster = &self.replies.identity.cluster;
+        match StateMachine::restore_into(
+            table,
+            cluster,
+            &self.configuration,
+            &self.implementation,
+            image,
+        ) {
             Ok(state) => {
                 self.state = Some(state);
+                self.follow_state();
                 self.output.events.push(ExecutionEvent::Restored(batch));
                 self.answer_waiting_routes();
             }
@@ -184,6 +207,7 @@ impl Executor {
         if is_checkpoint {
             self.output.checkpoint_jobs.push(state.begin_checkpoint()?);
         }
+        self.follow_state();
         let answered_count = executed.sensor_verdicts.len() + executed.answers.len();
         self.statistics.batch_count += 1;
         self.statistics.input_count += executed.inputs.len() as u64;
@@ -207,7 +231,7 @@ impl Executor {
         let Some(state) = self.state.as_ref().filter(|_| self.is_reply_enabled) else {
             return;
         };
-        for device in (0..get_roster(&self.configuration).device_count()).map(DeviceId) {
+        for device in (0..self.table.device_count()).map(DeviceId) {
             let session = self.table.load_session(device);
             if session.is_open() {
                 (self.routes).resolve_routes(&session.last_input, true, |route| {

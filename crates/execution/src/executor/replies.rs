@@ -20,7 +20,7 @@ pub(super) fn build_tree(answers: &[Arc<Answer>]) -> Option<AnswerTree> {
 }
 
 pub(super) struct Replies {
-    identity: Identity,
+    pub(super) identity: Identity,
     /// Stored answers that wait for a fresh root. A device has at most one per connection.
     resends: BTreeMap<(DeviceId, ConnectionId), Arc<Answer>>,
     /// The key after which the next group starts, so that a long queue starves no device.

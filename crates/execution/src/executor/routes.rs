@@ -66,6 +66,12 @@ impl Routes {
         }
     }
 
+    /// Continues in `table`, a resized copy of the previous one.
+    pub(super) fn set_table(&mut self, table: Arc<DeviceTable>) {
+        (self.earlier_routes).retain(|device, _| device.0 < table.device_count());
+        self.table = table;
+    }
+
     #[inline]
     pub(super) fn add_route(&mut self, arrival: &Arrival) {
         let header = &arrival.header;

@@ -1,7 +1,8 @@
-//! Executes one batch: session opens, reports, commands, requests, and then the clear reports
-//! that follow an unacknowledged occupation.
+//! Executes one batch: session opens, reports, commands, requests, the clear reports that follow an
+//! unacknowledged occupation, and then the commands about the cluster itself.
 
 use super::clock::Timestamps;
+use super::reconfiguration::RetiredTrack;
 use super::session::{Session, is_state_change};
 use super::table::{DeviceTable, TableWriter};
 use super::{LastAnswers, StateMachine};
@@ -11,6 +12,7 @@ use vumara_authority::{
     Authority, BlockId, Command, CommandReply, Detection, Device, DispatcherId, Encoding, Report,
     Request, SafetyMonitor, SensorState, TrainId,
 };
+use vumara_change::{ClusterCommand, CommandContext, Configurations};
 use vumara_protocol::frame::{Acknowledgement, MAX_DECISION_BYTES};
 use vumara_protocol::prefetch::{prefetch_item, prefetch_value};
 use vumara_protocol::{
@@ -80,7 +82,11 @@ struct BatchRun<'a> {
     last_answers: &'a mut LastAnswers,
     authority: &'a mut dyn Authority,
     monitor: &'a mut SafetyMonitor,
-    executed: ExecutedBatch,
+    configurations: &'a mut Configurations,
+    retired_track: &'a RetiredTrack,
+    executed: &'a mut ExecutedBatch,
+    /// Deferred to the end of the batch, because they can replace all of the above.
+    cluster_commands: Vec<(u32, DispatcherId, ClusterCommand)>,
     /// The encoded reply that the next answer carries.
     decision: Vec<u8>,
 }
@@ -90,36 +96,65 @@ pub(super) fn run_batch(
     batch: BatchId,
     inputs: Vec<Input>,
 ) -> Result<ExecutedBatch, ExecutionError> {
-    let clock = state.clock.as_ref();
-    let mut run = BatchRun {
-        roster: state.roster,
-        layout_tags: &state.layout_tags,
-        timestamps: Timestamps {
-            clock,
-            height: batch.height,
-            time_ms: clock.map_or(batch.time_ms, |clock| clock.get_time_ms(batch.height)),
-            report_max_age_ms: state.configuration.parameters.report_max_age_ms,
-        },
-        table: &state.table,
-        writer: state.table.begin_writes(),
-        last_answers: &mut state.last_answers,
-        authority: &mut *state.authority,
-        monitor: &mut state.monitor,
-        executed: ExecutedBatch {
-            batch,
-            inputs: Vec::new(),
-            sensor_verdicts: Vec::with_capacity(inputs.len()),
-            answered_indexes: Vec::new(),
-            answers: Vec::new(),
-        },
-        decision: Vec::new(),
+    let mut executed = ExecutedBatch {
+        batch,
+        inputs: Vec::new(),
+        sensor_verdicts: Vec::with_capacity(inputs.len()),
+        answered_indexes: Vec::new(),
+        answers: Vec::new(),
     };
-    run.execute_inputs(&inputs)?;
-    run.executed.inputs = inputs;
-    Ok(run.executed)
+    let cluster_commands = {
+        let mut run = BatchRun::new(state, &mut executed);
+        run.execute_inputs(&inputs)?;
+        run.cluster_commands
+    };
+    for (input_index, dispatcher, command) in cluster_commands {
+        let input = &inputs[input_index as usize];
+        let mut run = BatchRun::new(state, &mut executed);
+        let Some(verdict) = run.admit_input(input_index, input) else {
+            continue;
+        };
+        let context = CommandContext {
+            batch,
+            dispatcher,
+            time_ms: run.timestamps.time_ms,
+            timestamp_ms: (run.timestamps).date_command(input.header.reference_height, false),
+        };
+        drop(run);
+        let reply = state.execute_cluster_command(&context, command)?;
+        let mut run = BatchRun::new(state, &mut executed);
+        run.encode_reply(&reply)?;
+        run.record_answer(input, verdict);
+    }
+    executed.inputs = inputs;
+    Ok(executed)
 }
 
-impl BatchRun<'_> {
+impl<'a> BatchRun<'a> {
+    fn new(state: &'a mut StateMachine, executed: &'a mut ExecutedBatch) -> Self {
+        let (clock, batch) = (state.clock.as_ref(), executed.batch);
+        Self {
+            roster: state.roster,
+            layout_tags: &state.layout_tags,
+            timestamps: Timestamps {
+                clock,
+                height: batch.height,
+                time_ms: clock.map_or(batch.time_ms, |clock| clock.get_time_ms(batch.height)),
+                report_max_age_ms: state.configuration.parameters.report_max_age_ms,
+            },
+            table: &state.table,
+            writer: state.table.begin_writes(),
+            last_answers: &mut state.last_answers,
+            authority: &mut *state.authority,
+            monitor: &mut state.monitor,
+            configurations: &mut state.configurations,
+            retired_track: &state.retired_track,
+            executed,
+            cluster_commands: Vec::new(),
+            decision: Vec::new(),
+        }
+    }
+
     fn execute_inputs(&mut self, inputs: &[Input]) -> Result<(), ExecutionError> {
         let batch = self.executed.batch;
         self.authority.begin_batch(self.timestamps.time_ms);
@@ -131,8 +166,7 @@ impl BatchRun<'_> {
         let mut previous_slot = None;
         let prefetched = (self.table).iter_prefetched(inputs.iter(), |input| input.header.device);
         for (input_index, input) in (0..).zip(prefetched) {
-            // A correct replica listed every input of a final batch, so both checks pass unless
-            // more than 2 replicas are faulty.
+            // Ordering does not know the roster, which changes.
             let slot = Some(input.header.slot());
             let (true, Ok(class)) = (slot > previous_slot, input.validate(&self.roster)) else {
                 continue;
@@ -172,7 +206,8 @@ impl BatchRun<'_> {
         for chunk in requests.chunks(REQUEST_PREFETCH_COUNT) {
             for &(train, input_index, input) in chunk {
                 self.prefetch_train(train);
-                if let Ok(request) = Request::decode(input.payload()) {
+                if let Ok(mut request) = Request::decode(input.payload()) {
+                    self.retired_track.hide_segments(&mut request);
                     decoded.push((TrainId(train), request));
                     decoded_inputs.push((input_index, input));
                 }
@@ -194,7 +229,7 @@ impl BatchRun<'_> {
     /// Prefetches the session of `train`, and the answer that its request will overwrite.
     fn prefetch_train(&self, train: u32) {
         self.table
-            .prefetch_record(DeviceId(self.roster.sensor_count + train));
+            .prefetch_record(DeviceId(self.roster.initial_counts()[0] + train));
         if let Some(answer) = &self.last_answers[train as usize] {
             prefetch_value(&**answer);
         }
@@ -212,7 +247,10 @@ impl BatchRun<'_> {
     #[inline]
     fn admit_input(&mut self, input_index: u32, input: &Input) -> Option<Verdict> {
         let header = &input.header;
-        let stored = self.table.load_session(header.device);
+        let mut stored = self.table.load_session(header.device);
+        if self.timestamps.clock.is_some() && stored.is_rotation(header) {
+            stored = stored.after_revocation();
+        }
         let (mut outcome, mut session) = stored.judge_input(header)?;
         if let Some(clock) = self.timestamps.clock {
             match outcome {
@@ -282,11 +320,23 @@ impl BatchRun<'_> {
         dispatcher: DispatcherId,
     ) -> Result<(), ExecutionError> {
         let Ok(command) = Command::decode(input.payload()) else {
+            if let (Some(_), Ok(command)) = (
+                self.timestamps.clock,
+                ClusterCommand::decode(input.payload()),
+            ) {
+                self.cluster_commands
+                    .push((input_index, dispatcher, command));
+            }
             return Ok(());
         };
         let Some(verdict) = self.admit_input(input_index, input) else {
             return Ok(());
         };
+        if let Some(refusal) = self.retired_track.find_refusal(&command) {
+            self.encode_reply(&CommandReply::Refused(refusal))?;
+            self.record_answer(input, verdict);
+            return Ok(());
+        }
         let can_show_clear = matches!(command, Command::ShowBlock { .. });
         let timestamp_ms = self
             .timestamps
@@ -335,7 +385,7 @@ impl BatchRun<'_> {
     /// Takes `self.decision`. The device's previous answer is overwritten where it is not shared:
     /// freeing it would hand the allocator a cold block, and each reuse would miss the cache.
     fn record_answer(&mut self, input: &Input, verdict: Verdict) {
-        let index = (input.header.device.0 - self.roster.sensor_count) as usize;
+        let index = (input.header.device.0 - self.roster.initial_counts()[0]) as usize;
         let mut stored = is_state_change(verdict.outcome).then(|| &mut self.last_answers[index]);
         let mut answer = Answer {
             device: input.header.device,
@@ -367,6 +417,9 @@ impl BatchRun<'_> {
     }
 
     fn revoke_keys(&mut self, device: Device) {
+        if let Device::Dispatcher(dispatcher) = device {
+            self.configurations.withdraw_proposal(dispatcher);
+        }
         let Some(device) = self.roster.get_device_id(match device {
             Device::Sensor(block) => DeviceClass::Sensor(block.0),
             Device::Train(train) => DeviceClass::Train(train.0),
@@ -375,7 +428,7 @@ impl BatchRun<'_> {
             return;
         };
         (self.writer).store_session(&self.table.load_session(device).after_revocation());
-        if let Some(index) = device.0.checked_sub(self.roster.sensor_count) {
+        if let Some(index) = device.0.checked_sub(self.roster.initial_counts()[0]) {
             self.last_answers[index as usize] = None;
         }
     }

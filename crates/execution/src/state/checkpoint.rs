@@ -7,6 +7,7 @@ use super::{Failure, LastAnswers};
 use crate::error::catch_panic;
 use std::fmt;
 use vumara_authority::{Authority, SafetyMonitor};
+use vumara_change::ChangeLog;
 use vumara_protocol::{BatchId, DeviceRoster, SnapshotImage};
 
 /// The state after one batch, which any thread can turn into a snapshot. Later batches and
@@ -15,6 +16,7 @@ pub struct CheckpointJob {
     pub(super) batch: BatchId,
     pub(super) clock: Option<LogicalClock>,
     pub(super) roster: DeviceRoster,
+    pub(super) changes: ChangeLog,
     pub(super) sessions: Capture,
     pub(super) last_answers: LastAnswers,
     pub(super) authority: Box<dyn Authority>,
@@ -36,9 +38,11 @@ impl CheckpointJob {
         let (failure, height) = (self.failure.clone(), self.batch.height);
         let image = catch_panic(move || {
             // The sessions come first, because execution logs its writes until they are read.
-            let mut writer = ImageWriter::new(self.roster, self.batch, self.clock.as_ref());
+            let mut writer =
+                ImageWriter::new(&self.changes, self.roster, self.batch, self.clock.as_ref());
             self.sessions.read_sessions(|session| {
-                let index = (session.last_input.device.0).checked_sub(self.roster.sensor_count);
+                let index =
+                    (session.last_input.device.0).checked_sub(self.roster.initial_counts()[0]);
                 let answer = index.and_then(|index| self.last_answers[index as usize].as_deref());
                 writer.write_device(session, answer);
             });

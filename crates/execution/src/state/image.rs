@@ -2,6 +2,7 @@
 //!
 //! | Part | Encoding |
 //! |---|---|
+//! | Changes | Only if there is a change or a proposal: the byte 128, and the [`ChangeLog`] in Borsh |
 //! | Header | Borsh: the version, the roster, and the last batch's height and time |
 //! | Clock | Borsh: the [`LogicalClock`]. Version 1 has none. |
 //! | Devices | One entry per device, in identifier order |
@@ -28,12 +29,14 @@ use crate::ExecutionError;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 use vumara_authority::{CommandReply, Configuration, Encoding, Snapshot, TrainReply};
+use vumara_change::{ChangeLog, ClusterReply};
 use vumara_protocol::{
     Answer, BatchId, DeviceClass, DeviceId, DeviceRoster, Digest, Input, InputHeader, InputKind,
     SnapshotImage,
 };
 
 const FORMAT_VERSION: u8 = 2;
+const CHANGES_TAG: u8 = 128;
 const GENERATION_FLAG: u8 = 1 << 5;
 const OPEN_FLAG: u8 = 1 << 6;
 /// A little more than the size of a whole image, with one train per 15 sensors.
@@ -51,7 +54,12 @@ struct Header {
 pub fn create_genesis(configuration: &Configuration) -> SnapshotImage {
     let roster = get_roster(configuration);
     let clock = LogicalClock::new(0, 0);
-    let mut writer = ImageWriter::new(roster, BatchId::default(), Some(&clock));
+    let mut writer = ImageWriter::new(
+        &ChangeLog::default(),
+        roster,
+        BatchId::default(),
+        Some(&clock),
+    );
     for device in (0..roster.device_count()).map(DeviceId) {
         writer.write_device(&Session::unopened(device, 0), None);
     }
@@ -65,12 +73,13 @@ pub fn create_epoch_genesis(
     image: &SnapshotImage,
     amend: impl FnOnce(&mut Snapshot),
 ) -> Result<SnapshotImage, ExecutionError> {
+    let (_, configuration, roster, bytes) = split_changes(configuration, &image.bytes)?;
     let DecodedImage {
         configuration,
         clock,
         mut snapshot,
         ..
-    } = decode_image(configuration, &image.bytes, |_| {})?;
+    } = decode_image(&configuration, roster, bytes, |_| {})?;
     let authority_offset = image.bytes.len() - snapshot.encode().len();
     amend(&mut snapshot);
     (snapshot.validate(&configuration))
@@ -93,7 +102,12 @@ pub(super) struct ImageWriter {
 }
 
 impl ImageWriter {
-    pub(super) fn new(roster: DeviceRoster, batch: BatchId, clock: Option<&LogicalClock>) -> Self {
+    pub(super) fn new(
+        changes: &ChangeLog,
+        roster: DeviceRoster,
+        batch: BatchId,
+        clock: Option<&LogicalClock>,
+    ) -> Self {
         let header = Header {
             version: clock.map_or(1, |_| FORMAT_VERSION),
             roster,
@@ -103,6 +117,10 @@ impl ImageWriter {
         // Growing by doubling would copy the image, and leave the allocator blocks of every size.
         let mut bytes =
             Vec::with_capacity(roster.device_count() as usize * TYPICAL_BYTES_PER_DEVICE);
+        if !changes.is_empty() {
+            borsh::to_writer(&mut bytes, &(CHANGES_TAG, changes))
+                .expect("writing to a Vec cannot fail");
+        }
         borsh::to_writer(&mut bytes, &header)
             .and_then(|()| clock.map_or(Ok(()), |clock| borsh::to_writer(&mut bytes, clock)))
             .expect("writing to a Vec cannot fail");
@@ -178,13 +196,35 @@ pub(super) struct DecodedImage {
     pub(super) snapshot: Snapshot,
 }
 
+/// Returns the changes at the start of `bytes`, the configuration and roster that they make of
+/// `initial`, and the remaining bytes.
+pub(super) fn split_changes<'a>(
+    initial: &Configuration,
+    mut bytes: &'a [u8],
+) -> Result<(ChangeLog, Configuration, DeviceRoster, &'a [u8]), ExecutionError> {
+    let mut decode_changes = || {
+        let mut changes = ChangeLog::default();
+        if bytes.first() == Some(&CHANGES_TAG) {
+            (_, changes) = <(u8, _)>::deserialize(&mut bytes).map_err(|error| error.to_string())?;
+            if changes.is_empty() {
+                return Err("the section is empty".into());
+            }
+        }
+        let current = changes.compute_configuration(initial)?;
+        let roster = get_roster(initial).grow_to(get_roster(&current).counts());
+        Ok((changes, current, roster.ok_or("the roster shrinks")?, bytes))
+    };
+    decode_changes()
+        .map_err(|error: String| ExecutionError::InvalidSnapshot(format!("changes: {error}")))
+}
+
 /// Decodes and validates `bytes`, and passes each session to `store_session`.
 pub(super) fn decode_image(
     configuration: &Configuration,
+    roster: DeviceRoster,
     bytes: &[u8],
     mut store_session: impl FnMut(&Session),
 ) -> Result<DecodedImage, ExecutionError> {
-    let roster = get_roster(configuration);
     let mut reader = ImageReader::new(roster, bytes).map_err(ExecutionError::InvalidSnapshot)?;
     let mut answers = LastAnswers::new();
     for device in (0..roster.device_count()).map(DeviceId) {
@@ -192,7 +232,7 @@ pub(super) fn decode_image(
             ExecutionError::InvalidSnapshot(format!("device={device}: {error}"))
         })?;
         store_session(&session);
-        if device.0 >= roster.sensor_count {
+        if device.0 >= roster.initial_counts()[0] {
             answers.push(answer);
         }
     }
@@ -231,9 +271,10 @@ impl<'a> ImageReader<'a> {
             return Err(format!("version={version}, expected 1 to {FORMAT_VERSION}"));
         }
         let header = Header::deserialize(&mut bytes).map_err(|error| format!("header: {error}"))?;
-        if header.roster != roster {
+        if header.roster.counts() != roster.counts() {
             return Err(format!("roster={:?}, expected {roster:?}", header.roster));
         }
+        let header = Header { roster, ..header };
         let clock = (header.version > 1).then(|| LogicalClock::deserialize(&mut bytes));
         let clock = clock
             .transpose()
@@ -311,7 +352,9 @@ impl<'a> ImageReader<'a> {
         let decision = self.read_slice(byte_count)?;
         let is_valid = match (class, session.last_input.kind) {
             (DeviceClass::Train(_), _) => TrainReply::decode(decision).is_ok(),
-            (_, InputKind::Command) => CommandReply::decode(decision).is_ok(),
+            (_, InputKind::Command) => {
+                CommandReply::decode(decision).is_ok() || ClusterReply::decode(decision).is_ok()
+            }
             _ => decision.is_empty(),
         };
         if !is_valid {

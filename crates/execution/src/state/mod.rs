@@ -4,6 +4,7 @@ mod batch;
 mod checkpoint;
 mod clock;
 mod image;
+mod reconfiguration;
 pub(crate) mod session;
 pub(crate) mod table;
 
@@ -14,17 +15,20 @@ pub use image::{create_epoch_genesis, create_genesis};
 use crate::error::catch_panic;
 use crate::{ExecutionError, Implementation};
 use clock::{LogicalClock, convert_to_logical_time};
+use reconfiguration::RetiredTrack;
 use std::sync::{Arc, OnceLock};
 use table::DeviceTable;
 use vumara_authority::{Authority, Configuration, SafetyMonitor, Snapshot};
+use vumara_change::Configurations;
 use vumara_protocol::{
-    Answer, Batch, BatchId, DeviceId, DeviceRoster, LayoutTag, SnapshotImage, get_layout_tag,
+    Answer, Batch, BatchId, Cluster, DeviceId, DeviceRoster, LayoutTag, SnapshotImage,
 };
 
 /// From this size on, execution would pause for several milliseconds to copy the state by itself.
 const MIN_PARALLEL_COPY_DEVICE_COUNT: u32 = 1 << 18;
 
-/// By device identifier minus the sensor count. An entry is present exactly if a session is open.
+/// By device identifier minus the initial sensor count. An entry is present exactly if the device
+/// is a train or a dispatcher with an open session.
 type LastAnswers = Vec<Option<Arc<Answer>>>;
 
 pub(crate) fn get_roster(configuration: &Configuration) -> DeviceRoster {
@@ -81,43 +85,57 @@ pub struct StateMachine {
     authority: Box<dyn Authority>,
     monitor: SafetyMonitor,
     failure: Failure,
+    configurations: Configurations,
+    retired_track: RetiredTrack,
 }
 
 impl StateMachine {
-    /// Validates `image`, and builds the state that it holds.
+    /// Validates `image`, and builds the state that it holds. `cluster` and `configuration` are the
+    /// initial ones: the image has the changes since.
     pub fn restore(
+        cluster: &Arc<Cluster>,
         configuration: &Configuration,
         implementation: &Implementation,
         image: &SnapshotImage,
     ) -> Result<Self, ExecutionError> {
         let table = DeviceTable::new(get_roster(configuration).device_count());
-        Self::restore_into(table, configuration, implementation, image)
+        Self::restore_into(table, cluster, configuration, implementation, image)
     }
 
     /// Overwrites the sessions in `table`, and keeps its routes.
     pub(crate) fn restore_into(
         table: Arc<DeviceTable>,
+        cluster: &Arc<Cluster>,
         configuration: &Configuration,
         implementation: &Implementation,
         image: &SnapshotImage,
     ) -> Result<Self, ExecutionError> {
+        let (changes, current, roster, bytes) = image::split_changes(configuration, &image.bytes)?;
+        let configurations = Configurations::new(changes, cluster, (configuration, current))
+            .map_err(ExecutionError::InvalidSnapshot)?;
+        let (configuration, table) = (
+            configurations.current(),
+            table.resize(roster.device_count()),
+        );
         let mut writer = table.begin_writes();
-        let state = image::decode_image(configuration, &image.bytes, move |session| {
+        let state = image::decode_image(configuration, roster, bytes, move |session| {
             writer.store_session(session);
         })?;
         let (configuration, snapshot) = (state.configuration, state.snapshot);
         Ok(Self {
-            roster: get_roster(&configuration),
+            roster,
             implementation: implementation.clone(),
-            layout_tags: vec![get_layout_tag(&configuration.layout.digest())],
+            layout_tags: configurations.list_layout_tags(),
             last_batch: image.checkpoint.batch,
             clock: state.clock,
             table,
             last_answers: state.last_answers,
             authority: catch_panic(|| Ok(implementation.restore(&configuration, &snapshot)))?,
             monitor: SafetyMonitor::restore(&configuration, &snapshot),
+            retired_track: RetiredTrack::new(&configuration.layout),
             configuration,
             failure: Failure::default(),
+            configurations,
         })
     }
 
@@ -127,11 +145,9 @@ impl StateMachine {
         match (&mut self.clock, batch.is_version_1()) {
             (Some(clock), false) => clock.advance(batch),
             (None, false) => {
-                let snapshot = self.authority.export_snapshot();
-                self.monitor.check_snapshot(&snapshot)?;
+                let snapshot = self.export_checked_snapshot()?;
                 self.configuration = convert_to_logical_time(&self.configuration);
-                self.authority = self.implementation.restore(&self.configuration, &snapshot);
-                self.monitor = SafetyMonitor::restore(&self.configuration, &snapshot);
+                self.import_snapshot(&snapshot);
                 let time_ms = snapshot.batch_time_ms.saturating_add(1);
                 self.clock = Some(LogicalClock::new(batch.id().height, time_ms));
             }
@@ -139,6 +155,10 @@ impl StateMachine {
             (Some(_), true) => return Err(ExecutionError::OutdatedBatch(batch.id().height)),
         }
         Ok(())
+    }
+
+    pub(crate) fn table(&self) -> &Arc<DeviceTable> {
+        &self.table
     }
 
     /// The last executed or restored batch.
@@ -193,6 +213,7 @@ impl StateMachine {
             batch: self.last_batch,
             clock: self.clock.clone(),
             roster: self.roster,
+            changes: self.configurations.log().clone(),
             sessions: self.table.begin_capture(),
             last_answers,
             failure: self.failure.clone(),
@@ -214,7 +235,7 @@ impl StateMachine {
 
     /// Returns the answer to the last executed input of a train or a dispatcher.
     pub fn get_last_answer(&self, device: DeviceId) -> Option<&Arc<Answer>> {
-        let index = device.0.checked_sub(self.roster.sensor_count)?;
+        let index = device.0.checked_sub(self.roster.initial_counts()[0])?;
         self.last_answers.get(index as usize)?.as_ref()
     }
 

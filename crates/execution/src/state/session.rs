@@ -44,6 +44,14 @@ impl Session {
         Self::unopened(self.last_input.device, generation)
     }
 
+    /// Returns whether `input` is an open with the next generation of keys. If it succeeds, it
+    /// revokes the current one.
+    #[inline]
+    pub(crate) fn is_rotation(&self, input: &InputHeader) -> bool {
+        input.kind == InputKind::Open
+            && input.generation.checked_sub(1) == Some(self.last_input.generation)
+    }
+
     #[inline]
     pub(crate) fn is_open(&self) -> bool {
         self.height != 0

@@ -95,6 +95,29 @@ impl DeviceTable {
         })
     }
 
+    /// Returns a table of `device_count` records that starts with these. It is this one if the count
+    /// is the same. Otherwise this one must not be written again, and its captures stay valid.
+    pub(crate) fn resize(self: &Arc<Self>, device_count: u32) -> Arc<Self> {
+        if self.device_count() == device_count {
+            return self.clone();
+        }
+        let table = Self::new(device_count);
+        let mut writer = table.begin_writes();
+        for device in (0..device_count.min(self.device_count())).map(DeviceId) {
+            let (old, new) = (self.get_record(device), table.get_record(device));
+            writer.store_session(&old.load_session(device));
+            new.route_input.store(&old.route_input.load(device));
+            (new.route_connection).store(old.route_connection.load(Relaxed), Relaxed);
+        }
+        drop(writer);
+        table
+    }
+
+    #[inline]
+    pub(crate) fn device_count(&self) -> u32 {
+        self.records.len() as u32
+    }
+
     /// Panics if `device` is outside the roster.
     #[inline]
     pub(crate) fn get_record(&self, device: DeviceId) -> &Record {

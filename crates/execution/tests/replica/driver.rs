@@ -249,7 +249,7 @@ impl Replica {
                 let (answer, proof) = frame.decode().unwrap();
                 let root = proof.compute_root(answer.compute_leaf());
                 let domain = SignatureDomain::AnswerRoot;
-                assert!(cluster.verify_signature(domain, &root, REPLICA, &proof.signature));
+                assert!(cluster.verify_signature(domain, 0, &root, REPLICA, &proof.signature));
                 Reply {
                     input: (inputs.filter(|input| input.header.device == answer.device))
                         .find(|input| input.compute_digest() == answer.input_digest)

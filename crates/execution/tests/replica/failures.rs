@@ -253,7 +253,13 @@ fn state_machine_refuses_all_work_after_a_failure() {
     let (implementation, is_active) = seed_defect(Defect::UnsafeGrant);
     let image = source.take_snapshot();
     let configuration = &source.deployment.configuration;
-    let mut state = StateMachine::restore(configuration, &implementation, &image).unwrap();
+    let mut state = StateMachine::restore(
+        &source.deployment.cluster,
+        configuration,
+        &implementation,
+        &image,
+    )
+    .unwrap();
     is_active.store(true, Relaxed);
     let batch = source.create_batch(list_critical_inputs());
     assert!(state.execute_batch(&batch).is_err());

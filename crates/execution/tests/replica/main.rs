@@ -6,6 +6,7 @@ mod failures;
 mod groups;
 mod inputs;
 mod keys;
+mod reconfiguration;
 mod routing;
 mod sessions;
 mod snapshots;

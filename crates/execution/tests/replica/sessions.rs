@@ -148,7 +148,8 @@ fn revocation_fences_the_old_keys_and_admits_the_next_generation() {
         let mut replica = Replica::start().populate();
         let (link, last_input) = (replica.connect(), create_any_input(device, 2));
         let new_open = edit_header(&create_open(device, 0, 3), |header| header.generation = 1);
-        let premature = replica.exchange_input(link, &new_open).unwrap();
+        let later_open = edit_header(&new_open, |header| header.generation = 2);
+        let premature = replica.exchange_input(link, &later_open).unwrap();
         assert_eq!(premature.outcome, Outcome::KeysRevoked);
         assert!(replica.exchange_input(link, &last_input).is_some());
 
@@ -172,6 +173,31 @@ fn revocation_fences_the_old_keys_and_admits_the_next_generation() {
         );
         let input = edit_header(&create_any_input(device, 1), |header| header.generation = 1);
         assert!(replica.exchange_input(link, &input).is_some());
+    }
+}
+
+#[test]
+fn an_open_with_the_next_generation_revokes_the_current_one_but_a_probe_does_not() {
+    for device in ONE_OF_EACH_CLASS {
+        let mut replica = Replica::start().populate();
+        let link = replica.connect();
+        for (session, outcome, is_old_answered) in [
+            (u32::MAX, Outcome::SessionMismatch, true),
+            (0, Outcome::SessionOpened, false),
+        ] {
+            let open = edit_header(&create_open(device, session, 3), |header| {
+                header.generation = 1
+            });
+            assert_eq!(
+                replica.exchange_input(link, &open).unwrap().outcome,
+                outcome
+            );
+            let old_input = create_any_input(device, 2 + u32::from(!is_old_answered));
+            assert_eq!(
+                replica.exchange_input(link, &old_input).is_some(),
+                is_old_answered
+            );
+        }
     }
 }
 
@@ -211,7 +237,13 @@ fn observer_sees_every_answer_and_requests_rotate_with_the_height() {
     let mut source = Replica::start().populate();
     let image = source.take_snapshot();
     let configuration = &source.deployment.configuration;
-    let mut observer = StateMachine::restore(configuration, &get_tables(), &image).unwrap();
+    let mut observer = StateMachine::restore(
+        &source.deployment.cluster,
+        configuration,
+        &get_tables(),
+        &image,
+    )
+    .unwrap();
     // 2,654,435,761 mod 3 is 1, so the offset is the height mod 3.
     for (height, expected_order) in [(5, [10, 8, 9]), (6, [8, 9, 10]), (7, [9, 10, 8])] {
         let report = create_report(3, height, Clear);

@@ -66,7 +66,12 @@ fn get_last_result(replica: &Replica) -> Option<u64> {
 
 fn restore_bytes(replica: &Replica, bytes: &[u8]) -> Result<StateMachine, ExecutionError> {
     let image = SnapshotImage::new(replica.last_batch, bytes.to_vec());
-    StateMachine::restore(&replica.deployment.configuration, &get_tables(), &image)
+    StateMachine::restore(
+        &replica.deployment.cluster,
+        &replica.deployment.configuration,
+        &get_tables(),
+        &image,
+    )
 }
 
 #[test]

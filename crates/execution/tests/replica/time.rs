@@ -22,6 +22,7 @@ impl Machine {
     fn start() -> Self {
         let deployment = Deployment::new(ROSTER);
         let state = StateMachine::restore(
+            &deployment.cluster,
             &deployment.configuration,
             &get_tables(),
             &deployment.genesis,
@@ -79,8 +80,13 @@ impl Machine {
 
     fn restore_checkpoint(&mut self) {
         let image = self.state.begin_checkpoint().unwrap().run().unwrap();
-        self.state =
-            StateMachine::restore(&self.deployment.configuration, &get_tables(), &image).unwrap();
+        self.state = StateMachine::restore(
+            &self.deployment.cluster,
+            &self.deployment.configuration,
+            &get_tables(),
+            &image,
+        )
+        .unwrap();
     }
 
     fn number_input(&mut self, input: &Input, reference_height: u64) -> Input {

@@ -64,7 +64,8 @@ pub fn build_load_config(
     }
 }
 
-/// Describes the cluster for the history checker. Trains beyond the railway's are not recorded.
+/// Describes the cluster for the history checker. Trains beyond the railway's, and the dispatchers
+/// that make configuration changes, are not recorded.
 pub fn build_header(
     scenario: &Scenario,
     cluster: &ClusterConfig,
@@ -74,11 +75,14 @@ pub fn build_header(
     let roster = cluster.roster;
     let spare_trains = roster.sensor_count + scenario.railway.train_count
         ..roster.sensor_count + roster.train_count;
+    let has_changes = scenario.faults.iter().any(|fault| fault.kind.is_change());
+    let operator_count = u32::from(has_changes) * crate::run::OPERATOR_DISPATCHER_COUNT;
+    let operators = spare_trains.end..spare_trains.end + operator_count;
     Header {
         starts_at_genesis,
-        unrecorded_devices: Some(spare_trains)
-            .filter(|range| !range.is_empty())
+        unrecorded_devices: [spare_trains, operators]
             .into_iter()
+            .filter(|range| !range.is_empty())
             .collect(),
         ..Header::new(cluster, layout)
     }

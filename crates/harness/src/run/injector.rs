@@ -68,13 +68,18 @@ impl<'a> Injector<'a> {
         ends.chain(start).min_by(f64::total_cmp)
     }
 
-    /// Reaps the processes that have exited, and returns those that no fault explains.
-    pub fn collect_exits(&self, cluster: &mut TestCluster) -> Vec<(ReplicaId, String)> {
+    /// Reaps the processes that have exited, and returns those that no fault explains. A process
+    /// of `replacing` stops by itself when its key is replaced.
+    pub fn collect_exits(
+        &self,
+        cluster: &mut TestCluster,
+        replacing: ReplicaMask,
+    ) -> Vec<(ReplicaId, String)> {
         // A failed write must stop the replica, so that exit is part of the schedule.
         let full = self.find_replicas(|fault| fault.kind == FaultKind::FullDisk);
         let exits: Vec<_> = ReplicaId::all()
             .filter_map(|replica| Some((replica, cluster.get_process(replica).poll_exit()?)))
-            .filter(|(replica, _)| !full.contains(*replica))
+            .filter(|(replica, _)| !full.union(replacing).contains(*replica))
             .collect();
         exits
             .iter()

@@ -15,12 +15,13 @@ use vumara_server::ReplicaStatus;
 use super::cluster::TestCluster;
 use super::disk;
 use super::injector::Injector;
+use super::operator::Operator;
 use super::process::Usage;
 use super::status::StatusPoller;
 use crate::load::wait_until_ready;
 use crate::report::ReplicaSample;
 use crate::report::outage::{Outage, ScheduleClock, find_outages};
-use crate::scenario::{FaultKind, Scenario, find_affected_replicas};
+use crate::scenario::{FaultKind, Occurrence, Scenario, find_affected_replicas};
 
 const TICK_US: u64 = 20_000;
 const SAMPLE_INTERVAL_US: u64 = 1_000_000;
@@ -58,6 +59,7 @@ pub struct Measurement<'a> {
     interrupt: &'a Interrupt,
     poller: StatusPoller,
     injector: Injector<'a>,
+    operator: Operator,
     /// The highest final height over the last [`HEIGHT_MARGIN_US`].
     final_heights: VecDeque<HeightSample>,
     observations: Observations,
@@ -67,9 +69,11 @@ impl<'a> Measurement<'a> {
     pub fn new(
         scenario: &'a Scenario,
         cluster: &'a mut TestCluster,
+        operator: Operator,
         interrupt: &'a Interrupt,
     ) -> Self {
         Self {
+            operator,
             scenario,
             interrupt,
             poller: StatusPoller::start(&cluster.config),
@@ -99,6 +103,7 @@ impl<'a> Measurement<'a> {
             .map(|(usage, initial)| usage.subtract(initial))
             .collect();
 
+        let change_effects = self.finish_changes()?;
         let result = generator.finish(Duration::from_secs_f64(self.scenario.drain_s))?;
         self.observe_replicas();
         self.sample_usages();
@@ -107,6 +112,9 @@ impl<'a> Measurement<'a> {
             .count();
         self.observations.is_serving_at_end = ready_count >= MATCH_QUORUM;
         self.observations.effect_counts = self.injector.finish(self.cluster);
+        for (index, effect_count) in change_effects {
+            self.observations.effect_counts[index] = effect_count;
+        }
         Ok((result, self.observations))
     }
 
@@ -164,6 +172,7 @@ impl<'a> Measurement<'a> {
                 return Ok(clock);
             }
             self.observe_replicas();
+            self.install_keys()?;
             if now_us >= sample_us {
                 self.take_sample(generator, now_us, start_us)?;
                 sample_us += SAMPLE_INTERVAL_US;
@@ -180,8 +189,42 @@ impl<'a> Measurement<'a> {
     fn apply_event(&mut self, event_s: f64) -> Result<()> {
         self.observe_replicas();
         let started = self.injector.advance_schedule(event_s, self.cluster);
+        for (index, occurrence) in self.cluster.occurrences.iter().enumerate() {
+            if occurrence.start_s == event_s
+                && self.scenario.faults[occurrence.fault_index]
+                    .kind
+                    .is_change()
+            {
+                self.operator.add_occurrence(index, occurrence);
+            }
+        }
+        self.apply_faults(&started)
+    }
+
+    /// Restarts a replica whose new key is in force, unless a fault holds it down.
+    fn install_keys(&mut self) -> Result<()> {
+        match self.operator.install_key(self.cluster)? {
+            true => self.apply_faults(&[]),
+            false => Ok(()),
+        }
+    }
+
+    /// Keeps the load on until every change has been made. Returns their effects by occurrence.
+    fn finish_changes(&mut self) -> Result<Vec<(usize, u64)>> {
+        loop {
+            if let Some(effects) = self.operator.poll_end()? {
+                return Ok(effects);
+            }
+            self.interrupt.check()?;
+            self.observe_replicas();
+            self.install_keys()?;
+            thread::sleep(Duration::from_millis(1));
+        }
+    }
+
+    fn apply_faults(&mut self, started: &[Occurrence]) -> Result<()> {
         let previous_count = self.cluster.restarts.len();
-        self.injector.apply_faults(&started, self.cluster)?;
+        self.injector.apply_faults(started, self.cluster)?;
         let final_height = self
             .final_heights
             .back()
@@ -198,7 +241,9 @@ impl<'a> Measurement<'a> {
 
     /// Notices exits, and takes over the newest statuses.
     fn observe_replicas(&mut self) {
-        let exits = self.injector.collect_exits(self.cluster);
+        let exits = self
+            .injector
+            .collect_exits(self.cluster, self.operator.get_replacing());
         self.observations.unscheduled_exits.extend(exits);
         let mut final_height = self
             .final_heights

@@ -8,6 +8,7 @@ mod faulty_devices;
 mod injector;
 mod machine;
 mod measurement;
+mod operator;
 mod process;
 mod relay;
 mod results;
@@ -33,6 +34,7 @@ use measurement::Measurement;
 use work_directory::create_work_directory;
 
 pub use machine::{MachineArguments, run_machine};
+pub use operator::OPERATOR_DISPATCHER_COUNT;
 
 #[derive(clap::Args)]
 pub struct RunArguments {
@@ -113,8 +115,10 @@ fn measure_scenario(
         history_directory,
     );
     let generator = spawn_generator(config.clone())?;
+    let operator =
+        operator::Operator::start(scenario, &cluster.directory, binaries, history_directory)?;
     let (load, observations) =
-        Measurement::new(scenario, &mut cluster, interrupt).run(generator)?;
+        Measurement::new(scenario, &mut cluster, operator, interrupt).run(generator)?;
     let has_unanswered = [&load.requests, &load.reports]
         .into_iter()
         .any(|log| log.slots.values().any(|slot| slot.answered < slot.offered));

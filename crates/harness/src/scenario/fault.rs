@@ -34,12 +34,19 @@ pub enum FaultKind {
     DuplicateIdentity,
     ImplementationBug,
     FaultyDevices,
+    ChangeLayout,
+    ReplaceReplicaKey,
 }
 
 impl FaultKind {
     /// Whether the replica's process is down while the fault is active.
     pub fn stops_process(self) -> bool {
         matches!(self, Self::Crash | Self::PowerLoss) || self.damages_disk()
+    }
+
+    /// Whether it is a configuration change, which the operators' commands make.
+    pub fn is_change(self) -> bool {
+        matches!(self, Self::ChangeLayout | Self::ReplaceReplicaKey)
     }
 
     /// Whether synced data is lost.
@@ -212,7 +219,11 @@ impl Fault {
         )?;
         let affected_count = self.random_replica_count.unwrap_or(listed_count);
         ensure!(
-            affected_count > 0 || self.kind == FaultKind::FaultyDevices,
+            affected_count > 0
+                || matches!(
+                    self.kind,
+                    FaultKind::FaultyDevices | FaultKind::ChangeLayout
+                ),
             "replicas=[] must list at least one replica"
         );
         ensure!(

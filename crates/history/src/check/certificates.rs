@@ -64,6 +64,16 @@ pub(super) fn find_invalid_signatures(
             })?,
         ),
     };
+    // Each later verifier, with the replica whose key is new in it.
+    let mut verifiers = vec![(None, verifier)];
+    for (replica, key) in (header.changes.iter()).filter_map(|it| it.link.amendment.get_new_key()) {
+        let verifier = verifiers[verifiers.len() - 1].1.replace_key(replica, &key);
+        let reason = format!("the new key of replica={replica} is invalid");
+        verifiers.push((
+            Some(replica),
+            verifier.ok_or(HistoryError::from_reason("changes", reason))?,
+        ));
+    }
     let are_valid = |epoch: u32, batch: &[RootSignature]| {
         let prefix = (SignatureDomain::AnswerRoot as u8, header.cluster_id, epoch);
         let encode_message = |(root, ..): &RootSignature| {
@@ -76,7 +86,12 @@ pub(super) fn find_invalid_signatures(
             message,
             signature,
         });
-        verifier.verify_signatures(&items.collect::<Vec<_>>())
+        let items: Vec<_> = items.collect();
+        let is_relevant = |replica: &Option<_>| {
+            replica.is_none_or(|it| items.len() == 1 && it == items[0].signer)
+        };
+        (verifiers.iter())
+            .any(|(replica, verifier)| is_relevant(replica) && verifier.verify_signatures(&items))
     };
     let epochs = header.epoch..=header.epoch.saturating_add(options.recovery_count);
     let has_invalid = |batch: &[_]| !epochs.clone().any(|epoch| are_valid(epoch, batch));

@@ -14,7 +14,8 @@ use vumara_authority::{
     MAX_NAME_BYTE_COUNT, MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH, MAX_REASON_BYTE_COUNT,
     MAX_RESTRICTION_BLOCK_COUNT, Outcome, Restriction, TrainId,
 };
-use vumara_protocol::InputKind;
+use vumara_change::is_cluster_payload;
+use vumara_protocol::{DeviceClass, InputKind};
 
 /// A command, with its reply if it was answered.
 pub(super) struct CommandStep {
@@ -28,12 +29,12 @@ pub(super) struct CommandStep {
 }
 
 impl CommandStep {
-    /// Omits opens, and unanswered commands that cannot have had an effect.
+    /// Omits opens, commands about the cluster itself, and unanswered commands that cannot have had an effect.
     pub fn decode_chain(context: &Context<'_>, chain: Chain) -> impl Iterator<Item = Self> {
         let roster = context.header.roster;
-        let commands = chain
-            .into_iter()
-            .filter(|(_, it)| it.input.header.kind != InputKind::Open);
+        let commands = chain.into_iter().filter(|(_, it)| {
+            it.input.header.kind != InputKind::Open && !is_cluster_payload(it.input.payload())
+        });
         commands.filter_map(move |(window, operation)| {
             let (header, subject) = (operation.input.header, operation.get_subject());
             let reply = (operation.response.as_ref()).map(|it| CommandReply::decode(&it.decision));
@@ -50,7 +51,11 @@ impl CommandStep {
                 }
                 return None;
             };
-            if let Err(refusal) = validate_command(context, &command) {
+            if let Err(refusal) = validate_command(
+                context,
+                &command,
+                operation.response.as_ref().map(|it| it.reception.height),
+            ) {
                 if let Some(reply) = reply.filter(|reply| *reply != CommandReply::Refused(refusal))
                 {
                     context.report_violation(
@@ -64,9 +69,10 @@ impl CommandStep {
             Some(Self {
                 window,
                 subject,
-                dispatcher: DispatcherId(
-                    header.device.0 - roster.sensor_count - roster.train_count,
-                ),
+                dispatcher: match roster.classify_device(header.device)? {
+                    DeviceClass::Dispatcher(index) => DispatcherId(index),
+                    _ => return None,
+                },
                 reference_height: header.reference_height,
                 earliest_sent_us: operation.earliest_sent_us,
                 command,
@@ -76,9 +82,17 @@ impl CommandStep {
     }
 }
 
-/// The checks that depend on no state. They precede all others.
-fn validate_command(context: &Context<'_>, command: &Command) -> Result<(), CommandRefusal> {
-    let roster = &context.header.roster;
+/// The checks that depend on no state. They precede all others. Without a `height`, a command
+/// fails only if it would in every configuration.
+fn validate_command(
+    context: &Context<'_>,
+    command: &Command,
+    height: Option<u64>,
+) -> Result<(), CommandRefusal> {
+    let (roster, layout) = context.header.get_configuration(height.unwrap_or(u64::MAX));
+    let is_retired = |block: &&BlockId| {
+        height.is_some() && layout.contains_block(**block) && layout.is_retired(**block)
+    };
     let require = |condition: bool, refusal| condition.then_some(()).ok_or(refusal);
     let validate_train =
         |it: &TrainId| require(it.0 < roster.train_count, CommandRefusal::UnknownTrain);
@@ -103,6 +117,9 @@ fn validate_command(context: &Context<'_>, command: &Command) -> Result<(), Comm
     match command {
         Command::Impose { restriction, .. } | Command::ImposeWithReason { restriction, .. } => {
             if let Some(blocks) = directives::get_blocks(restriction) {
+                if let Some(&block) = blocks.iter().find(is_retired) {
+                    return Err(CommandRefusal::UnknownBlock { block });
+                }
                 validate_blocks(blocks, MAX_RESTRICTION_BLOCK_COUNT)?;
             }
             match restriction {

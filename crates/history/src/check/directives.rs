@@ -6,13 +6,14 @@ use super::position::{Position, Window};
 use super::register::{Candidates, Registers, Write};
 use super::report::Subject;
 use super::{Context, Promise};
+use std::collections::BTreeSet;
 use vumara_authority::{
     BlockId, Command, CommandRefusal, CommandReply, DispatcherId, Restriction, RestrictionId,
     TrainId,
 };
 use vumara_protocol::DeviceClass;
 
-/// The target of `StopAll`. Other targets are the device identifiers of sensors and trains.
+/// The target of `StopAll`. Other targets are blocks, and then trains.
 const ALL_TRAINS: u32 = u32::MAX;
 
 /// The restriction that has an identifier, with its owner.
@@ -76,13 +77,57 @@ pub(super) struct Directives<'a> {
     pub has_unrecorded_dispatcher: bool,
 }
 
+/// A restriction as a change has extended it to new blocks, and whether that certainly happened.
+pub(super) type Extension = (Write<(DispatcherId, Restriction)>, bool);
+
+/// Lists what the changes of the layout make of the restrictions that `steps` impose.
+pub(super) fn list_extensions(context: &Context<'_>, steps: &[CommandStep]) -> Vec<Extension> {
+    let mut extensions = Vec::new();
+    for change in (context.header.changes.iter()).filter(|change| !change.replacements.is_empty()) {
+        let window = Window::at(Position::after_batch(change.link.height));
+        let registers = Directives::build(context, steps, &extensions).restrictions;
+        let writes = registers
+            .certain
+            .iter()
+            .chain(registers.optional.as_slice());
+        let mut added = Vec::new();
+        for key in BTreeSet::from_iter(writes.map(|write| write.key)) {
+            let candidates = registers.get_candidates(key, window.from);
+            let is_certain = candidates.writes.len() == 1 && !candidates.is_unknown;
+            for (owner, old) in candidates.writes.iter().filter_map(|write| write.value) {
+                let mut new = old.clone();
+                if let Restriction::Closure { blocks }
+                | Restriction::StopBlocks { blocks }
+                | Restriction::SpeedLimit { blocks, .. } = &mut new
+                {
+                    let mut replacements = change.replacements.clone();
+                    replacements
+                        .retain(|it| it.retired_blocks.iter().any(|block| blocks.contains(block)));
+                    blocks.extend(replacements.into_iter().flat_map(|it| it.added_blocks));
+                    blocks.sort_unstable();
+                }
+                if new != *old {
+                    let value = (owner, new);
+                    added.push((Write { key, window, value }, is_certain));
+                }
+            }
+        }
+        extensions.extend(added);
+    }
+    extensions
+}
+
 fn add_write<V>(writes: &mut Vec<(Write<V>, bool)>, key: u32, timing: (Window, bool), value: V) {
     let (window, is_certain) = timing;
     writes.push((Write { key, window, value }, is_certain));
 }
 
 impl<'a> Directives<'a> {
-    pub fn build(context: &'a Context<'a>, steps: &'a [CommandStep]) -> Self {
+    pub fn build(
+        context: &'a Context<'a>,
+        steps: &'a [CommandStep],
+        extensions: &'a [Extension],
+    ) -> Self {
         let has_unrecorded_dispatcher = context.header.has_unrecorded_dispatcher();
         let (mut restrictions, mut statuses, mut permits) = (Vec::new(), Vec::new(), Vec::new());
         for step in steps {
@@ -150,6 +195,15 @@ impl<'a> Directives<'a> {
                 _ => {}
             }
         }
+        for (write, is_certain) in extensions {
+            let (owner, restriction) = &write.value;
+            add_write(
+                &mut restrictions,
+                write.key,
+                (write.window, *is_certain),
+                Some((*owner, restriction)),
+            );
+        }
         let is_genesis = context.header.starts_at_genesis;
         let restrictions = Registers::new(
             (!context.has_unknown_restrictions()).then_some(None),
@@ -172,12 +226,8 @@ impl<'a> Directives<'a> {
         position: Position,
     ) -> Candidates<'_, Slot<'a>> {
         let header = self.context.header;
-        let is_unrecorded = |owner: DispatcherId| {
-            let device = header
-                .roster
-                .get_device_id(DeviceClass::Dispatcher(owner.0));
-            device.is_some_and(|device| header.is_unrecorded(device))
-        };
+        let is_unrecorded =
+            |owner: DispatcherId| header.is_class_unrecorded(DeviceClass::Dispatcher(owner.0));
         let mut candidates = self.restrictions.get_candidates(id.0, position);
         candidates.is_unknown |= self.has_unrecorded_dispatcher
             && (candidates.writes.iter()).any(|it| it.value.is_none_or(|it| is_unrecorded(it.0)));

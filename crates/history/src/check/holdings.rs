@@ -8,7 +8,7 @@ use super::trains::{PathTracker, Train, Transition};
 use super::{Context, Promise};
 use rayon::prelude::*;
 use vumara_authority::{BlockId, TrainId};
-use vumara_protocol::DeviceId;
+use vumara_protocol::DeviceClass;
 
 pub(super) struct Holdings {
     /// From the answer that shows a block as held until the first input that may have released it.
@@ -52,8 +52,7 @@ impl Holdings {
             (!header.starts_at_genesis).then_some(Position::before_batch(first_height));
         let mut unknown_until = Vec::new();
         for train in trains.iter() {
-            let is_unrecorded =
-                header.is_unrecorded(DeviceId(header.roster.sensor_count + train.id.0));
+            let is_unrecorded = header.is_class_unrecorded(DeviceClass::Train(train.id.0));
             if header.starts_at_genesis && !is_unrecorded {
                 unknown_until.push(Position::START);
                 continue;

@@ -141,7 +141,8 @@ pub fn check_history(
     drop(partition);
     context.batches.accumulate_sent_times();
     let sensors = Sensors::new(context, sensor_shards);
-    let directives = Directives::build(context, &commands);
+    let extensions = directives::list_extensions(context, &commands);
+    let directives = Directives::build(context, &commands, &extensions);
     let holdings = Holdings::build(context, &sensors, &directives, &mut trains);
     let known_state = KnownState {
         context,

@@ -4,7 +4,9 @@ use super::report::{Reception, Subject};
 use super::{Context, Promise};
 use crate::history::LoadedStream;
 use crate::{AcknowledgementEvent, Event, Micros};
-use vumara_protocol::{Answer, DeviceId, Input, InputHeader, InputKind, InputVersion, Outcome};
+use vumara_protocol::{
+    Answer, DeviceClass, DeviceId, Input, InputHeader, InputKind, InputVersion, Outcome,
+};
 
 /// How an answer names its input: by digest, or for a sensor by version and nonce.
 type InputKey = [u64; 4];
@@ -166,7 +168,10 @@ impl DeviceEvents {
             mut operations,
             responses,
         } = self;
-        let is_sensor = device.0 < context.header.roster.sensor_count;
+        let is_sensor = matches!(
+            context.header.roster.classify_device(device),
+            Some(DeviceClass::Sensor(_))
+        );
         let compute_key = |input: &Input| {
             let InputHeader {
                 kind,

@@ -222,16 +222,22 @@ impl<'a> Partition<'a> {
         context: &'b Context<'_>,
         shard_index: usize,
     ) -> impl Iterator<Item = (DeviceClass, Vec<Operation>)> + 'b {
-        let roster = context.header.roster;
-        let devices = shard_index as u32..roster.sensor_count.saturating_add(roster.train_count);
-        self.join_devices(context, shard_index, devices, self.shard_count as u32)
+        let devices = shard_index as u32..context.header.roster.device_count();
+        (self.join_devices(context, shard_index, devices, self.shard_count as u32))
+            .filter(|(class, _)| !matches!(class, DeviceClass::Dispatcher(_)))
     }
 
     /// Returns the operations of every dispatcher.
     pub fn join_dispatchers(&self, context: &Context<'_>) -> Vec<Vec<Operation>> {
         let roster = context.header.roster;
-        let devices = roster.sensor_count.saturating_add(roster.train_count)..roster.device_count();
+        let devices = {
+            let [sensor_count, train_count, _] = roster.initial_counts();
+            sensor_count.saturating_add(train_count)..roster.device_count()
+        };
         let joined = self.join_devices(context, self.shard_count, devices, 1);
-        joined.map(|(_, operations)| operations).collect()
+        joined
+            .filter(|(class, _)| matches!(class, DeviceClass::Dispatcher(_)))
+            .map(|(_, operations)| operations)
+            .collect()
     }
 }

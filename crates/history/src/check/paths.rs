@@ -42,7 +42,9 @@ pub(super) fn count_retained(
             .find(|index| predicate(*index))
             .map(|index| index as u8)
     };
-    if let Some(index) = find_index(0, &|it| !layout.contains_segment(path[it])) {
+    if let Some(index) = find_index(0, &|it| {
+        !layout.contains_segment(path[it]) || layout.is_retired(layout.segment_block(path[it]))
+    }) {
         return Err(RequestRefusal::UnknownSegment { index });
     }
     let is_gap = |it: usize| layout.segment_exit(path[it - 1]) != layout.segment_entry(path[it]);

@@ -24,6 +24,14 @@ impl Position {
         Self { height, rank: 0 }
     }
 
+    /// Where a configuration change takes effect.
+    pub const fn after_batch(height: u64) -> Self {
+        Self {
+            height,
+            rank: u64::MAX,
+        }
+    }
+
     /// The position of `input` if the batch at `height` executes it.
     pub fn from_input(roster: &DeviceRoster, input: &InputHeader, height: u64) -> Self {
         let rank = match (input.kind, roster.classify_device(input.device)) {

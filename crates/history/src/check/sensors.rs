@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use std::ops::RangeInclusive;
 use std::sync::Mutex;
 use vumara_authority::{BlockId, Detection};
-use vumara_protocol::{DeviceId, InputKind, REPORT_STATE_MASK};
+use vumara_protocol::{DeviceClass, InputKind, REPORT_STATE_MASK};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {
@@ -39,12 +39,17 @@ pub(super) struct SensorShard {
     records: Vec<Record>,
     /// Per sensor: the end of its records.
     ends: Vec<usize>,
+    /// The blocks of the last sensors, which changes have added.
+    added_blocks: Vec<u32>,
 }
 
 impl SensorShard {
     pub fn add_sensor(&mut self, context: &Context<'_>, block: u32, chain: &Chain) {
         let header = context.header;
-        let is_known = header.starts_at_genesis && !header.is_unrecorded(DeviceId(block));
+        let is_known =
+            header.starts_at_genesis && !header.is_class_unrecorded(DeviceClass::Sensor(block));
+        self.added_blocks
+            .extend((block >= header.roster.initial_counts()[0]).then_some(block));
         let mut base_distance = 0;
         self.records.push(Record {
             index: 0,
@@ -158,8 +163,12 @@ impl<'a> Sensors<'a> {
         window: Window,
     ) -> (&[Record], RangeInclusive<usize>) {
         let shard_count = self.shards.len() as u32;
-        let shard = &self.shards[(block.0 % shard_count) as usize];
-        let index = (block.0 / shard_count) as usize;
+        let device = (self.context.header.roster).get_device_id(DeviceClass::Sensor(block.0));
+        let shard = &self.shards[(device.expect("the block exists").0 % shard_count) as usize];
+        let index = match shard.added_blocks.binary_search(&block.0) {
+            Ok(offset) => shard.ends.len() - shard.added_blocks.len() + offset,
+            Err(_) => (block.0 / shard_count) as usize,
+        };
         let start = index.checked_sub(1).map_or(0, |it| shard.ends[it]);
         let records = &shard.records[start..shard.ends[index]];
         let find_last = |position: Position| {

@@ -3,7 +3,7 @@
 use super::operations::{Operation, Response};
 use super::position::{Position, Window};
 use super::{Context, Promise, Statistics, deadline};
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::RangeInclusive;
 use vumara_authority::{Command, CommandReply, Device, Encoding};
 use vumara_protocol::{DeviceClass, DeviceId, InputKind, InputVersion, Outcome, get_layout_tag};
@@ -59,6 +59,31 @@ impl Revocations {
     }
 }
 
+/// The generations above 0 with which a device sent an open, any of which may have revoked the
+/// previous one. Each has the first height at which an open succeeded, or `u64::MAX`.
+type Rotations = BTreeMap<usize, u64>;
+
+fn collect_rotations(operations: &[Operation]) -> Rotations {
+    let mut rotations = Rotations::new();
+    for Operation {
+        input, response, ..
+    } in operations
+    {
+        if input.header.kind == InputKind::Open && input.header.generation > 0 {
+            let height = rotations
+                .entry(input.header.generation.into())
+                .or_insert(u64::MAX);
+            if let Some(response) = response
+                .as_ref()
+                .filter(|it| it.outcome == Outcome::SessionOpened)
+            {
+                *height = response.reception.height.min(*height);
+            }
+        }
+    }
+    rotations
+}
+
 pub(super) fn classify_device(device: Device) -> DeviceClass {
     match device {
         Device::Sensor(block) => DeviceClass::Sensor(block.0),
@@ -84,7 +109,7 @@ fn get_chain_key(operation: &Operation) -> InputVersion {
 /// Checks an answer against real time, its own input and the key generation.
 fn check_response(
     context: &Context<'_>,
-    revocations: &Revocations,
+    (revocations, rotations): (&Revocations, &Rotations),
     operation: &Operation,
     response: &Response,
 ) {
@@ -106,8 +131,14 @@ fn check_response(
         .batches
         .record_input(height, operation.earliest_sent_us);
     let (outcome, session) = (response.outcome, response.session);
-    let has_layout =
-        || operation.input.payload() == get_layout_tag(&context.header.layout.digest());
+    let has_layout = || {
+        let later_count = context.header.iter_configurations(height).count() - 1;
+        (context
+            .header
+            .iter_configurations(0)
+            .take(context.header.changes.len() + 1 - later_count))
+        .any(|(_, layout)| operation.input.payload() == get_layout_tag(&layout.digest()))
+    };
     let is_consistent = match (header.kind == InputKind::Open, outcome) {
         (false, Outcome::Executed) => session == header.session && session != 0,
         (true, Outcome::SessionOpened) => {
@@ -126,9 +157,21 @@ fn check_response(
         report(Promise::Rules, reason);
     }
     let generation = usize::from(header.generation);
-    let generations = revocations.get_generations(context, header.device, height);
+    let (lowest, highest) =
+        (revocations.get_generations(context, header.device, height)).into_inner();
+    let opened = (rotations.iter()).filter(|(_, opened_height)| **opened_height < height);
+    let lowest = opened.fold(lowest, |lowest, (&other, _)| lowest.max(other));
+    let highest = highest.saturating_add(
+        rotations
+            .keys()
+            .filter(|&&other| other != generation)
+            .count(),
+    );
+    // An open may also use the next generation.
+    let step = usize::from(header.kind == InputKind::Open || rotations.contains_key(&generation));
+    let generations = lowest..=highest.saturating_add(step);
     if outcome == Outcome::KeysRevoked {
-        if generations == (generation..=generation) {
+        if lowest + step >= generation && highest <= generation {
             report(
                 Promise::Justification,
                 format!("generation={generation} was not revoked"),
@@ -194,19 +237,23 @@ pub(super) fn check_device(
     mut operations: Vec<Operation>,
     statistics: &mut Statistics,
 ) -> Chain {
+    let rotations = collect_rotations(&operations);
     let may_be_revoked = |operation: &Operation| {
         let header = &operation.input.header;
         operation.response.is_none()
-            && revocations.0.contains_key(&header.device)
-            && revocations
-                .get_generations(context, header.device, u64::MAX)
-                .end()
-                > &header.generation.into()
+            && (rotations
+                .keys()
+                .any(|&generation| generation > header.generation.into())
+                || revocations.0.contains_key(&header.device)
+                    && revocations
+                        .get_generations(context, header.device, u64::MAX)
+                        .end()
+                        > &header.generation.into())
     };
     deadline::check_waits(context, &operations, may_be_revoked, statistics);
     for operation in &operations {
         if let Some(response) = &operation.response {
-            check_response(context, revocations, operation, response);
+            check_response(context, (revocations, &rotations), operation, response);
         }
     }
     check_opens(context, &operations);
@@ -232,8 +279,11 @@ fn build_chain(context: &Context<'_>, operations: Vec<Operation>) -> Chain {
             continue;
         };
         let (key, height) = (get_chain_key(&operation), response.reception.height);
-        let position =
-            Position::from_input(&context.header.roster, &operation.input.header, height);
+        let position = Position::from_input(
+            context.header.get_configuration(height).0,
+            &operation.input.header,
+            height,
+        );
         if let Some((last_key, last)) = last_answered.filter(|it| it.0 == key || it.1 >= position) {
             let reason = format!(
                 "the device's input with session={} sequence={} was executed at height={}",

@@ -151,7 +151,11 @@ impl<'a> PathTracker<'a> {
     fn expand_path(&self, held: &[SegmentId], step: &TrainStep, results: &mut Vec<Vec<SegmentId>>) {
         let (layout, window) = (&self.context.header.layout, step.window);
         let Some(request) = &step.request else { return };
-        let Ok(retained_count) = paths::count_retained(layout, held, request) else {
+        // Every layout in which the request is valid gives the same count.
+        let mut configurations = self.context.header.iter_configurations(window.from.height);
+        let Some(retained_count) =
+            configurations.find_map(|(_, it)| paths::count_retained(it, held, request).ok())
+        else {
             return;
         };
         let path = paths::get_path(request);
@@ -229,7 +233,9 @@ impl<'a> PathTracker<'a> {
         outcome: Outcome,
         granted: &[SegmentId],
     ) -> Option<usize> {
-        let (layout, position) = (&self.context.header.layout, step.window.from);
+        let position = step.window.from;
+        let layout = &self.context.header.layout;
+        let (_, current_layout) = self.context.header.get_configuration(position.height);
         let request = step.request.as_ref();
         let candidates =
             self.list_candidates(pending, position)
@@ -242,8 +248,9 @@ impl<'a> PathTracker<'a> {
                     }
                     _ => Some(vec![granted.to_vec()]),
                 })?;
-        let check_candidate =
-            |held: &Vec<_>| paths::check_transition(layout, held, request, outcome, granted);
+        let check_candidate = |held: &Vec<_>| {
+            paths::check_transition(current_layout, held, request, outcome, granted)
+        };
         if let Some(count) = candidates.iter().flat_map(check_candidate).max() {
             return count;
         }

@@ -87,23 +87,27 @@ impl Service {
         let implementation = implementations.remove(seed as usize % implementations.len());
         let genesis = create_genesis(&configuration);
         let signing_keys = std::array::from_fn(|index| SigningKey::from_seed([index as u8; 32]));
-        Self {
-            header: Header {
-                cluster_id: CLUSTER_ID,
-                epoch: 2,
-                public_keys: signing_keys.each_ref().map(SigningKey::public_key),
-                roster: DeviceRoster {
-                    sensor_count: configuration.layout.block_count(),
-                    train_count,
-                    dispatcher_count: configuration.dispatcher_count,
-                    ..DeviceRoster::EMPTY
-                },
-                parameters,
-                layout: configuration.layout.clone(),
-                starts_at_genesis: true,
-                unrecorded_devices: Vec::new(),
+        let header = Header {
+            cluster_id: CLUSTER_ID,
+            epoch: 2,
+            public_keys: signing_keys.each_ref().map(SigningKey::public_key),
+            roster: DeviceRoster {
+                sensor_count: configuration.layout.block_count(),
+                train_count,
+                dispatcher_count: configuration.dispatcher_count,
+                ..DeviceRoster::EMPTY
             },
-            machine: StateMachine::restore(&configuration, &implementation, &genesis).unwrap(),
+            parameters,
+            layout: configuration.layout.clone(),
+            starts_at_genesis: true,
+            unrecorded_devices: Vec::new(),
+            changes: Vec::new(),
+        };
+        let cluster = header.to_cluster(Arc::new(HashScheme));
+        Self {
+            header,
+            machine: StateMachine::restore(&cluster, &configuration, &implementation, &genesis)
+                .unwrap(),
             now_us: 0,
             entries: Vec::new(),
             uses_ed25519: false,
@@ -140,7 +144,8 @@ impl Service {
 
     pub fn clone_machine(&self) -> StateMachine {
         let image = self.machine.begin_checkpoint().unwrap().run().unwrap();
-        StateMachine::restore(&self.configuration, &self.implementation, &image).unwrap()
+        let cluster = self.header.to_cluster(Arc::new(HashScheme));
+        StateMachine::restore(&cluster, &self.configuration, &self.implementation, &image).unwrap()
     }
 
     /// Signs `answer` with 3 replicas, as one of 3 leaves.

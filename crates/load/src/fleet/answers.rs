@@ -112,7 +112,7 @@ impl Fleet {
                     .catch_ups
                     .push(catch_up);
             }
-            Event::ReplicaCurrent { .. } => {}
+            Event::ReplicaCurrent { .. } | Event::Reconfigured(_) => {}
         }
     }
 

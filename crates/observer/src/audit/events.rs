@@ -4,17 +4,19 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use serde_json::json;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use vumara_authority::{
     AuthorityEnd, BlockId, Command, CommandReply, Device, DispatcherId, Encoding, Layout, Obstacle,
     Outcome, Request, Restriction, RestrictionId, SensorState, TrainId, TrainReply,
 };
+use vumara_change::{ClusterCommand, ClusterReply, is_cluster_payload};
 use vumara_protocol::{
     Answer, BatchId, DeviceClass, DeviceRoster, Digest, Input, InputKind, REPORT_STATE_MASK,
 };
 
 use super::{AuditLog, Interval, ReplaySummary, Step};
 use crate::format_time;
-use crate::log::{Label, LabelRecord};
+use crate::log::Label;
 
 /// One executed input.
 #[derive(Clone, Debug, Serialize)]
@@ -74,6 +76,12 @@ pub enum EventDetail {
         command: Command,
         reply: CommandReply,
     },
+    /// A dispatcher's command about the cluster itself, such as a configuration change.
+    ClusterCommand {
+        dispatcher: DispatcherId,
+        command: ClusterCommand,
+        reply: Box<ClusterReply>,
+    },
 }
 
 /// Selects events. All conditions that are present must hold.
@@ -89,8 +97,10 @@ pub struct EventFilter {
 
 /// Follows a replay, to tell what each input changed.
 pub(super) struct EventDecoder<'a> {
-    layout: &'a Layout,
-    labels: &'a LabelRecord,
+    log: &'a AuditLog,
+    layout: Arc<Layout>,
+    /// The block that the caller has selected. `filter` has the one with its name in `layout`.
+    selected_block: Option<BlockId>,
     roster: DeviceRoster,
     filter: EventFilter,
     held_blocks: Vec<Vec<BlockId>>,
@@ -100,8 +110,9 @@ pub(super) struct EventDecoder<'a> {
 impl<'a> EventDecoder<'a> {
     pub fn new(log: &'a AuditLog, filter: EventFilter) -> Self {
         Self {
-            layout: &log.configuration.layout,
-            labels: &log.labels,
+            log,
+            layout: log.configuration.layout.clone(),
+            selected_block: filter.block,
             roster: log.config.roster,
             filter,
             held_blocks: Vec::new(),
@@ -115,6 +126,10 @@ impl<'a> EventDecoder<'a> {
         match step {
             Step::Restored(state) => {
                 let snapshot = state.export_snapshot()?;
+                self.layout = state.configuration().layout.clone();
+                self.roster = state.chain().current().roster;
+                self.filter.block = (self.selected_block)
+                    .map(|block| self.log.find_namesake(block, &self.layout).unwrap_or(block));
                 self.held_blocks = (snapshot.trains.iter())
                     .map(|train| {
                         train
@@ -138,14 +153,18 @@ impl<'a> EventDecoder<'a> {
             }
         }
         for event in &mut events {
-            event.is_time_disputed = self.labels.find_dispute(event.height).is_some();
+            event.is_time_disputed = self.log.labels.find_dispute(event.height).is_some();
         }
         Ok(events)
     }
 
     fn decode_report(&self, batch: BatchId, input: &Input) -> Option<Event> {
         use SensorState::{Clear, Disturbed, Occupied};
-        let (block, filter) = (BlockId(input.header.device.0), self.filter);
+        let Some(DeviceClass::Sensor(index)) = self.roster.classify_device(input.header.device)
+        else {
+            return None;
+        };
+        let (block, filter) = (BlockId(index), self.filter);
         let is_selected = filter
             .block
             .map_or(filter.has_all_reports, |selected| selected == block);
@@ -211,6 +230,13 @@ impl<'a> EventDecoder<'a> {
                         request,
                         reply,
                     }
+                }
+            }
+            Some(DeviceClass::Dispatcher(index)) if is_cluster_payload(&answer.decision) => {
+                EventDetail::ClusterCommand {
+                    dispatcher: DispatcherId(index),
+                    command: ClusterCommand::decode(input.payload())?,
+                    reply: ClusterReply::decode(&answer.decision)?.into(),
                 }
             }
             Some(DeviceClass::Dispatcher(index)) if input.header.kind == InputKind::Command => {
@@ -405,6 +431,9 @@ pub fn describe_answer(roster: &DeviceRoster, answer: &Answer) -> Result<serde_j
         DeviceClass::Sensor(block) => json!({ "sensor": block }),
         DeviceClass::Train(train) => {
             json!({ "train": train, "reply": decision.map(TrainReply::decode).transpose()? })
+        }
+        DeviceClass::Dispatcher(dispatcher) if is_cluster_payload(&answer.decision) => {
+            json!({ "dispatcher": dispatcher, "reply": ClusterReply::decode(&answer.decision)? })
         }
         DeviceClass::Dispatcher(dispatcher) => {
             json!({ "dispatcher": dispatcher, "reply": decision.map(CommandReply::decode).transpose()? })

@@ -113,7 +113,10 @@ impl AuditLog {
                 ),
             }
         }
-        let (layout, snapshot) = (&self.configuration.layout, state.export_snapshot()?);
+        let (layout, snapshot) = (&state.configuration().layout, state.export_snapshot()?);
+        let Some(block) = self.find_namesake(block, layout) else {
+            bail!("no block has this name at {position}");
+        };
         let holder_index = (snapshot.trains.iter()).position(|train| {
             train
                 .path

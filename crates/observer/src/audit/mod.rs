@@ -9,10 +9,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
-use vumara_authority::Configuration;
+use vumara_authority::{BlockId, Configuration, Layout};
 use vumara_config::ClusterConfig;
 use vumara_execution::{ExecutedBatch, Implementation, StateMachine};
-use vumara_protocol::{Batch, BatchId, Checkpoint, SnapshotImage};
+use vumara_protocol::{Batch, BatchId, Checkpoint, DeviceRoster, SnapshotImage};
 
 pub use events::{Event, EventDetail, EventFilter, describe_answer, get_restricted_blocks};
 pub use holder::HolderReport;
@@ -26,7 +26,7 @@ use crate::log::{
 
 /// What a replay passes to its caller.
 pub enum Step<'a> {
-    /// The state at the start, or after a gap.
+    /// The state at the start, after a gap, or after a configuration change.
     Restored(&'a StateMachine),
     /// The next batch.
     Executed(&'a ExecutedBatch),
@@ -47,6 +47,8 @@ pub struct ReplaySummary {
     pub batch_count: u64,
     /// The answers to trains and dispatchers.
     pub answer_count: u64,
+    /// The configuration changes that those batches applied.
+    pub change_count: u32,
     /// The certified checkpoints that the replayed state reproduced.
     pub matched_checkpoint_count: usize,
     /// The batches that the observer missed.
@@ -72,7 +74,7 @@ pub struct AuditLog {
     labels: LabelRecord,
     /// Describes the verified evidence that the epoch has a second history.
     pub fork: Option<String>,
-    /// The track and the rules' parameters.
+    /// The initial track and parameters. The log has the changes.
     pub configuration: Configuration,
     implementation: Implementation,
     /// Each file with the checkpoint that its header claims.
@@ -101,12 +103,13 @@ impl AuditLog {
             Ok((file, checkpoint))
         };
         let directory = files[0].path.with_file_name("");
+        let config = &crate::changes::add_stored_changes(config, &directory)?;
         Ok(Self {
             path: path.to_owned(),
             labels: LabelRecord::load(&directory, config.epoch)?,
             fork: ForkEvidence::describe_saved(&directory, &config.to_cluster())?,
             config: config.clone(),
-            configuration: config.to_authority_configuration(config.load_layout()?),
+            configuration: config.load_initial_configuration()?,
             implementation,
             segments: files
                 .into_iter()
@@ -114,6 +117,36 @@ impl AuditLog {
                 .collect::<Result<_>>()?,
             other_epoch_segment_count: other_files.len(),
         })
+    }
+
+    /// The roster after the newest known change.
+    pub fn roster(&self) -> DeviceRoster {
+        self.config.roster
+    }
+
+    /// Iterates over the names that all blocks had when they were added, by identifier.
+    fn iter_block_names(&self) -> impl Iterator<Item = &str> {
+        let layout = &self.configuration.layout;
+        let changes = (self.config.published_changes().iter()).map_while(|it| it.layout.as_ref());
+        let added_names = changes
+            .flat_map(|change| &change.added_blocks)
+            .map(|it| it.name.as_str());
+        (layout.blocks().map(|block| layout.block_name(block))).chain(added_names)
+    }
+
+    /// Finds the last block that got `name`, also if it is retired.
+    pub fn find_block(&self, name: &str) -> Option<BlockId> {
+        let name = vumara_layout::normalize_name(name);
+        let blocks = (0..).map(BlockId).zip(self.iter_block_names());
+        Some(blocks.filter(|(_, other)| *other == name).last()?.0)
+    }
+
+    /// Finds the block of `layout` that has the name with which `block` was added.
+    fn find_namesake(&self, block: BlockId, layout: &Layout) -> Option<BlockId> {
+        match layout.contains_block(block) && !layout.is_retired(block) {
+            true => Some(block),
+            false => layout.find_block(self.iter_block_names().nth(block.index())?),
+        }
     }
 
     /// Verifies and executes the log, from the last snapshot before `interval` to its end.
@@ -209,8 +242,14 @@ impl AuditLog {
         mut visit: impl FnMut(Step<'_>) -> Result<()>,
     ) -> Result<(ReplaySummary, StateMachine)> {
         let segments = &self.segments[first_index..];
-        let restore_state =
-            |image| StateMachine::restore(&self.configuration, &self.implementation, &image);
+        let restore_state = |image| {
+            StateMachine::restore(
+                &self.config.initial().to_cluster(),
+                &self.configuration,
+                &self.implementation,
+                &image,
+            )
+        };
         let (mut reader, image) = SegmentReader::open(&segments[0].0, &self.config)?;
         let mut state = restore_state(image)?;
         visit(Step::Restored(&state))?;
@@ -239,12 +278,17 @@ impl AuditLog {
                         break 'segments true;
                     }
                     self.check_label(batch)?;
+                    let configuration_number = state.chain().number();
                     let executed = state
                         .execute_batch(batch)
                         .with_context(|| self.describe_failure(batch.id()))?;
                     summary.batch_count += 1;
                     summary.answer_count += executed.iter_answers().count() as u64;
                     visit(Step::Executed(&executed))?;
+                    if state.chain().number() > configuration_number {
+                        summary.change_count += 1;
+                        visit(Step::Restored(&state))?;
+                    }
                     if let Some((_, checkpoint)) =
                         next_segment.filter(|(_, start)| start.batch == batch.id())
                     {

@@ -10,7 +10,7 @@ use vumara_authority::{
     RestrictionRecord, SegmentId, Snapshot, TrainId, TrainReply,
 };
 use vumara_execution::StateMachine;
-use vumara_protocol::{BatchId, DeviceId};
+use vumara_protocol::{BatchId, DeviceClass};
 
 use super::trains::{
     Reason, Since, SpeedLimit, TrainCondition, TrainState, find_cycles, find_front_index,
@@ -79,7 +79,11 @@ impl Frame {
         state: &StateMachine,
         previous: Option<&Self>,
     ) -> Result<Self> {
-        let (layout, snapshot) = (Arc::clone(&configuration.layout), state.export_snapshot()?);
+        let (layout, mut snapshot) = (Arc::clone(&configuration.layout), state.export_snapshot()?);
+        // A retired block has no extent on the map, and its silence is no alarm.
+        for block in layout.blocks().filter(|&block| layout.is_retired(block)) {
+            snapshot.blocks[block.index()] = BlockRecord::Clear { age_ms: 0 };
+        }
         let mut holders = vec![None; snapshot.blocks.len()];
         for (index, record) in (0..).zip(&snapshot.trains) {
             for &segment in &record.path {
@@ -118,7 +122,8 @@ impl Frame {
         previous: Option<&Self>,
     ) -> Result<TrainView> {
         let record = &self.snapshot.trains[train.0 as usize];
-        let answer = state.get_last_answer(DeviceId(self.layout.block_count() + train.0));
+        let device = (state.chain().current().roster).get_device_id(DeviceClass::Train(train.0));
+        let answer = device.and_then(|device| state.get_last_answer(device));
         let reply = answer
             .map(|answer| TrainReply::decode(&answer.decision))
             .transpose()?;

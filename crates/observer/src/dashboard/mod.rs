@@ -14,6 +14,7 @@ use hyper::body::Bytes;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use vumara_authority::{Configuration, Layout};
+use vumara_change::PublishedChange;
 use vumara_config::ClusterConfig;
 use vumara_layout::escape_invisible;
 use vumara_protocol::Digest;
@@ -43,7 +44,11 @@ pub struct Dashboard {
     pub config: ClusterConfig,
     pub follower: Mutex<FollowerStatus>,
     pub summary: Mutex<Option<ClusterSummary>>,
-    configuration: Configuration,
+    /// The published changes of the viewer's state, whenever it has a new one.
+    pub executed_changes: Mutex<Vec<PublishedChange>>,
+    initial_configuration: Configuration,
+    /// The layout that the page draws.
+    layout: Arc<Layout>,
     options: ObserverOptions,
     view: Mutex<View>,
     geometry: Bytes,
@@ -53,7 +58,7 @@ pub struct Dashboard {
 
 impl Dashboard {
     pub fn new(config: &ClusterConfig, options: &ObserverOptions) -> Result<Self> {
-        let layout = config.load_layout()?;
+        let layout = config.load_known_layout()?;
         let names: Vec<_> = layout
             .blocks()
             .map(|block| escape_invisible(layout.block_name(block)))
@@ -67,7 +72,12 @@ impl Dashboard {
             geometry: encode_geometry(&layout).into(),
             block_names: serde_json::to_vec(&names)?.into(),
             stations: list_stations(&layout).to_string().into(),
-            configuration: config.to_authority_configuration(layout),
+            executed_changes: Mutex::default(),
+            initial_configuration: match config.number() {
+                0 => config.to_authority_configuration(layout.clone()),
+                _ => config.load_initial_configuration()?,
+            },
+            layout,
         })
     }
 
@@ -114,7 +124,7 @@ impl Dashboard {
         json!({
             "cluster_id": self.config.cluster_id,
             "epoch": self.config.epoch,
-            "layout_digest": Digest(self.configuration.layout.digest()),
+            "layout_digest": Digest(self.layout.digest()),
             "train_count": self.config.roster.train_count,
             "age_ms": age_ms,
             "stale_age_ms": STALE_AGE_MS,

@@ -39,13 +39,21 @@ pub fn run_viewer(dashboard: &Dashboard, shutdown: &Shutdown) {
 
 /// Returns when `file` is no longer the newest segment.
 fn execute_segment(dashboard: &Dashboard, file: &SegmentFile, shutdown: &Shutdown) -> Result<()> {
-    let configuration = &dashboard.configuration;
     let (mut reader, image) = SegmentReader::open(file, &dashboard.config)?;
-    let mut state =
-        StateMachine::restore(configuration, &dashboard.options.implementation, &image)?;
+    let mut state = StateMachine::restore(
+        &dashboard.config.initial().to_cluster(),
+        &dashboard.initial_configuration,
+        &dashboard.options.implementation,
+        &image,
+    )?;
     drop(image);
     let mut frame_due_at = Instant::now();
+    let mut published_number = 0;
     while !shutdown.is_requested() {
+        if state.chain().published_number() > published_number {
+            published_number = state.chain().published_number();
+            *dashboard.executed_changes.lock() = state.change_log().iter_published().collect();
+        }
         match &dashboard.follower.lock().log.end {
             Some((newest, length)) if newest == file => reader.records.extend_limit(*length),
             _ => break,
@@ -67,10 +75,13 @@ fn execute_segment(dashboard: &Dashboard, file: &SegmentFile, shutdown: &Shutdow
             continue;
         }
         let previous = dashboard.get_frame();
-        // A new segment starts a few seconds back, and the display must not.
-        if previous
-            .as_ref()
-            .is_some_and(|frame| frame.batch.height >= state.last_batch().height)
+        // A new segment starts a few seconds back, and the display must not. Another layout than
+        // the page's is either past, or restarts the observer's threads once it is published.
+        let configuration = state.configuration();
+        if configuration.layout.digest() != dashboard.layout.digest()
+            || previous
+                .as_ref()
+                .is_some_and(|frame| frame.batch.height >= state.last_batch().height)
         {
             if reader.records.remaining_bytes() == 0 {
                 thread::sleep(POLL_INTERVAL);

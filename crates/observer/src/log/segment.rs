@@ -64,7 +64,11 @@ impl SegmentHeader {
     fn verify(&self, file: &SegmentFile, config: &ClusterConfig, cluster: &Cluster) -> Result<()> {
         self.check_cluster_id(config)?;
         let actual = (self.epoch, self.layout_digest, self.rules_digest);
-        let expected = (config.epoch, config.layout_digest, config.rules_digest);
+        let expected = (
+            config.epoch,
+            config.initial().layout_digest,
+            config.initial().rules_digest,
+        );
         ensure!(
             actual == expected,
             "(epoch, layout_digest, rules_digest)={actual:?}, expected {expected:?} from {}",

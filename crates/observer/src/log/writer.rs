@@ -202,8 +202,8 @@ impl LogWriter {
         let header = SegmentHeader {
             cluster_id: self.config.cluster_id,
             epoch: self.config.epoch,
-            layout_digest: self.config.layout_digest,
-            rules_digest: self.config.rules_digest,
+            layout_digest: self.config.initial().layout_digest,
+            rules_digest: self.config.initial().rules_digest,
             start,
             previous_end: (self.segment.as_ref())
                 .and_then(|segment| segment.last_finalization.clone()),

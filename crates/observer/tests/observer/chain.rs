@@ -203,8 +203,13 @@ impl Chain {
         let config = &self.config;
         let configuration = config.to_authority_configuration(config.load_layout().unwrap());
         let genesis = config.load_genesis().unwrap();
-        let mut state =
-            StateMachine::restore(&configuration, &find_implementation(), &genesis).unwrap();
+        let mut state = StateMachine::restore(
+            &config.to_cluster(),
+            &configuration,
+            &find_implementation(),
+            &genesis,
+        )
+        .unwrap();
         for height in 1..=LAST_HEIGHT {
             let inputs = EncodedInputs::encode(&list_inputs(height));
             let batch = Batch::with_aged_height(

@@ -86,6 +86,12 @@ pub trait Verifier: Send + Sync {
         self.verify_signatures(items)
     }
 
+    /// Returns whether 2 keys of `tick` are known to have been replaced. More than 2 of its keys may
+    /// then be hostile, so a replica accepts no new evidence about it.
+    fn is_tick_obsolete(&self, _tick: u64) -> bool {
+        false
+    }
+
     /// Returns the verifier in which `replica` has `key`, or `None` if that key is invalid or has
     /// been in use, or if the scheme's keys are fixed.
     fn replace_key(&self, _replica: ReplicaId, _key: &PublicKey) -> Option<Arc<dyn Verifier>> {

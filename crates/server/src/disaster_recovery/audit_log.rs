@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use vumara_authority::Configuration;
 use vumara_execution::Implementation;
-use vumara_protocol::{Batch, BatchId, SnapshotImage};
+use vumara_protocol::{Batch, BatchId, Cluster, SnapshotImage};
 
 use super::evidence::Chain;
 use super::genesis::execute_chain;
@@ -29,7 +29,7 @@ impl AuditTail {
 
 /// Adds the state at the end of `tail` to `snapshots`, so that survivors' batches can extend it.
 pub(super) fn add_final_state(
-    configuration: &Configuration,
+    initial: (&Arc<Cluster>, &Configuration),
     tail: &AuditTail,
     snapshots: &mut BTreeMap<BatchId, SnapshotImage>,
 ) -> Result<()> {
@@ -37,12 +37,7 @@ pub(super) fn add_final_state(
         base: tail.snapshot.checkpoint.batch,
         batches: tail.batches.clone(),
     };
-    let image = execute_chain(
-        configuration,
-        &Implementation::list_all(),
-        &tail.snapshot,
-        &chain,
-    )?;
+    let image = execute_chain(initial, &Implementation::list_all(), &tail.snapshot, &chain)?;
     snapshots.insert(tail.get_last_batch(), image);
     Ok(())
 }

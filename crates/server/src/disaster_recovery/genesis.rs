@@ -1,11 +1,13 @@
 //! Computes the state that the new epoch starts from. No I/O.
 
+use std::sync::Arc;
+
 use anyhow::{Context, Result, bail, ensure};
 use vumara_authority::{
     Configuration, DispatcherId, Restriction, RestrictionId, RestrictionRecord, Snapshot,
 };
 use vumara_execution::{Implementation, StateMachine, create_epoch_genesis};
-use vumara_protocol::SnapshotImage;
+use vumara_protocol::{Cluster, SnapshotImage};
 
 use super::evidence::Chain;
 
@@ -18,13 +20,13 @@ const STOP_ORDER_COUNT: usize = 2;
 /// Executes `chain` on `base` with every implementation, and returns the state that a majority of
 /// them reach, so that a defect in one does not become the genesis.
 pub(super) fn execute_chain(
-    configuration: &Configuration,
+    (cluster, configuration): (&Arc<Cluster>, &Configuration),
     implementations: &[Implementation],
     base: &SnapshotImage,
     chain: &Chain,
 ) -> Result<SnapshotImage> {
     let execute_with = |implementation| -> Result<SnapshotImage> {
-        let mut state = StateMachine::restore(configuration, implementation, base)?;
+        let mut state = StateMachine::restore(cluster, configuration, implementation, base)?;
         for batch in &chain.batches {
             state.execute_batch(batch)?;
         }
@@ -57,13 +59,14 @@ pub(super) fn execute_chain(
 }
 
 /// Returns the genesis of `epoch`, which is `image` with all trains stopped, and its stop orders.
+/// `configuration` is the one that the changes in `image` make of `initial`.
 pub(super) fn create_genesis(
-    configuration: &Configuration,
+    (initial, configuration): (&Configuration, &Configuration),
     image: &SnapshotImage,
     epoch: u32,
 ) -> Result<(SnapshotImage, Vec<RestrictionRecord>)> {
     let mut stop_orders = Vec::new();
-    let genesis = create_epoch_genesis(configuration, image, |snapshot| {
+    let genesis = create_epoch_genesis(initial, image, |snapshot| {
         stop_orders = choose_stop_orders(configuration, snapshot, epoch);
         snapshot.restrictions.extend_from_slice(&stop_orders);
         snapshot.restrictions.sort_by_key(|record| record.id);

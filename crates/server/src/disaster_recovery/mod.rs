@@ -13,9 +13,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use vumara_authority::RestrictionRecord;
-use vumara_config::ClusterConfig;
-use vumara_execution::Implementation;
-use vumara_protocol::{BatchId, SnapshotImage};
+use vumara_change::KeySchedule;
+use vumara_config::{ClusterConfig, ClusterDirectory};
+use vumara_execution::{Implementation, StateMachine};
+use vumara_protocol::{BatchId, ReplicaId, SnapshotImage};
 use vumara_storage::Salvage;
 
 pub use self::audit_log::AuditTail;
@@ -78,9 +79,15 @@ pub fn recover_cluster(
         epoch > old_epoch,
         "epoch={epoch} must be greater than the old epoch={old_epoch}"
     );
-    let layout = old_cluster.load_layout()?;
-    let configuration = old_cluster.to_authority_configuration(Arc::clone(&layout));
-    let verifying_cluster = old_cluster.to_cluster();
+    let initial = old_cluster.initial();
+    let layout = initial.load_layout()?;
+    let configuration = initial.to_authority_configuration(Arc::clone(&layout));
+    let mut newest = old_cluster.clone();
+    for survivor in &options.survivors {
+        // A damaged file contributes the links that verify.
+        let _ = newest.read_changes(&survivor.join(ClusterDirectory::CHANGES_FILE));
+    }
+    let verifying_cluster = KeySchedule::create_audit_cluster(newest.to_chain());
     let mut evidence = Evidence::new(&verifying_cluster);
     let (survivors, mut snapshots) = read_survivors(&options.survivors, &mut evidence)?;
     ensure!(
@@ -94,7 +101,11 @@ pub fn recover_cluster(
         old_cluster.cluster_id
     );
     if let Some(tail) = &options.audit_tail {
-        audit_log::add_final_state(&configuration, tail, &mut snapshots)?;
+        audit_log::add_final_state(
+            (&initial.to_cluster(), &configuration),
+            tail,
+            &mut snapshots,
+        )?;
     }
     // Only survivors that never pruned their logs need the old genesis.
     match old_cluster.load_genesis() {
@@ -123,19 +134,33 @@ pub fn recover_cluster(
     }
     let implementations = Implementation::list_all();
     let image = genesis::execute_chain(
-        &configuration,
+        (&initial.to_cluster(), &configuration),
         &implementations,
         &snapshots[&chain.base],
         &chain,
     )?;
-    let (genesis, stop_orders) = genesis::create_genesis(&configuration, &image, epoch)?;
+    let state = StateMachine::restore(
+        &initial.to_cluster(),
+        &configuration,
+        &implementations[0],
+        &image,
+    )?;
+    let configurations = (&configuration, state.configuration());
+    let (genesis, stop_orders) = genesis::create_genesis(configurations, &image, epoch)?;
     let new_cluster = ClusterConfig {
         epoch,
         genesis: genesis.checkpoint,
-        ..old_cluster.clone()
+        ..initial.clone()
     };
+    let mut changed = new_cluster.clone();
+    (state.change_log().iter_published()).try_for_each(|change| changed.add_change(change))?;
     let cluster = create_cluster_directory(output_directory, |staging| {
-        write_epoch_files(staging, &new_cluster, &layout, &genesis)
+        write_epoch_files(staging, &new_cluster, &layout, &genesis)?;
+        let replica_paths = ReplicaId::all().map(|replica| staging.get_replica_directory(replica));
+        for path in (replica_paths.chain([staging.0.clone()])).filter(|_| changed.number() > 0) {
+            changed.write_changes(&path.join(ClusterDirectory::CHANGES_FILE))?;
+        }
+        Ok(())
     })?;
     Ok(RecoveryReport {
         cluster,

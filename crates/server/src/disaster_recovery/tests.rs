@@ -130,7 +130,8 @@ impl Fixture {
             batches: self.batches[..height].to_vec(),
         };
         let base = self.cluster.config.load_genesis().unwrap();
-        genesis::execute_chain(&self.configuration, implementations, &base, &chain)
+        let initial = (&self.cluster.config.to_cluster(), &self.configuration);
+        genesis::execute_chain(initial, implementations, &base, &chain)
     }
 
     fn create_snapshot(&self, height: usize) -> SnapshotImage {
@@ -185,7 +186,14 @@ impl Fixture {
     }
 
     fn restore_state(&self, image: &SnapshotImage) -> StateMachine {
-        StateMachine::restore(&self.configuration, &Implementation::list_all()[0], image).unwrap()
+        let cluster = self.cluster.config.to_cluster();
+        StateMachine::restore(
+            &cluster,
+            &self.configuration,
+            &Implementation::list_all()[0],
+            image,
+        )
+        .unwrap()
     }
 
     #[track_caller]
@@ -380,7 +388,8 @@ fn stop_orders_avoid_used_identifiers_and_dispatchers_at_their_quota() {
                 .extend((0..used_count).map(create_record))
         };
         let image = create_epoch_genesis(configuration, &base, amend).unwrap();
-        genesis::create_genesis(configuration, &image, 1).map(|(_, stop_orders)| stop_orders)
+        genesis::create_genesis((configuration, configuration), &image, 1)
+            .map(|(_, stop_orders)| stop_orders)
     };
     assert_eq!(recover_with(1).unwrap(), [1, 2].map(create_record));
     assert_eq!(recover_with(7).unwrap(), [create_record(7)]);

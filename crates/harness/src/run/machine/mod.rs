@@ -136,7 +136,7 @@ fn check_scenario(scenario: &Scenario) -> Result<()> {
             !matches!(
                 fault.kind,
                 Partition | DuplicateIdentity | FaultyDevices | RollbackDisk
-            ),
+            ) && !fault.kind.is_change(),
             "faults[{index}] (kind={}) is not available on separate machines",
             fault.kind
         );

@@ -70,8 +70,10 @@ impl ReplicaMachine<'_> {
     fn wait_until(&mut self, offset_s: f64) -> Result<()> {
         loop {
             self.interrupt.check()?;
-            if let Some((replica, description)) =
-                self.injector.collect_exits(&mut self.cluster).pop()
+            if let Some((replica, description)) = self
+                .injector
+                .collect_exits(&mut self.cluster, vumara_protocol::ReplicaMask::default())
+                .pop()
             {
                 bail!("replica={replica} exited unscheduled with {description}");
             }

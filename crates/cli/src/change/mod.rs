@@ -1,0 +1,148 @@
+//! `vumara change`
+
+mod difference;
+mod prepare;
+
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, anyhow};
+use vumara_change::Change;
+use vumara_client::ConsoleError;
+use vumara_config::{ClusterConfig, read_change_file};
+
+use crate::arguments::ClusterArgument;
+use crate::console::{Console, ConsoleArguments, EXIT_STATUS_HELP, Status};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    cluster: ClusterArgument,
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Write a change of the layout, the roster, the parameters or one replica, and show it. Offline
+    Prepare(prepare::Arguments),
+    /// Check a prepared change, and show its difference. Offline
+    Show {
+        /// The output of `prepare`
+        file: PathBuf,
+    },
+    /// Send a prepared change. It takes effect when a second dispatcher sends the same
+    #[command(after_help = EXIT_STATUS_HELP)]
+    Confirm {
+        /// The output of `prepare`
+        file: PathBuf,
+        #[command(flatten)]
+        console: ConsoleArguments,
+    },
+    /// Write the current layout, with the cluster's identifiers, for programs that cannot apply
+    /// changes.bin themselves. Offline
+    ExportLayout {
+        /// The file to write: JSON if its name ends in .json, otherwise binary
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Finish an interrupted change, and update changes.bin beside the cluster file
+    Sync {
+        #[command(flatten)]
+        console: ConsoleArguments,
+    },
+}
+
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    let mut config = arguments.cluster.load_config()?;
+    match arguments.action {
+        Action::Prepare(arguments) => prepare::run(&config, arguments)?,
+        Action::Show { file } => print_change(&config, &read_change_file(&file)?, &file)?,
+        Action::Confirm { file, console } => {
+            let change = read_change_file(&file)?;
+            let mut console = console.connect(&config)?;
+            finish_change(&mut console, &mut config)?;
+            print_change(&config, &change, &file)?;
+            return Ok(confirm_change(&mut console, &mut config, &change)?.to_exit_code());
+        }
+        Action::ExportLayout { output } => config.load_layout()?.save(output)?,
+        Action::Sync { console } => {
+            finish_change(&mut console.connect(&config)?, &mut config)?;
+            writeln!(
+                io::stdout(),
+                "Configuration {} is in force.",
+                config.number()
+            )?;
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn print_change(config: &ClusterConfig, change: &Change, path: &Path) -> Result<()> {
+    let text = describe_change(config, change).with_context(|| path.display().to_string())?;
+    Ok(io::stdout().write_all(text.as_bytes())?)
+}
+
+/// Checks `change`, and returns its difference.
+fn describe_change(config: &ClusterConfig, change: &Change) -> Result<String> {
+    let layout = config.load_layout()?;
+    let (next, next_layout) = config
+        .check_change(&layout, change)
+        .map_err(|cause| anyhow!(cause))?;
+    let replica = change.amendment.replica.as_ref();
+    if let Some(name) = replica.and_then(|replica| replica.implementation.as_deref()) {
+        vumara_execution::Implementation::find(name)?;
+    }
+    Ok(difference::format_difference(
+        change,
+        (config, &layout),
+        (&next, &next_layout),
+    ))
+}
+
+fn finish_change(console: &mut Console, config: &mut ClusterConfig) -> Result<()> {
+    let number = console.client.publish_change(console.timeout)?;
+    console.fetch_changes(config, number)?;
+    console.save_changes(config)
+}
+
+fn confirm_change(
+    console: &mut Console,
+    config: &mut ClusterConfig,
+    change: &Change,
+) -> Result<Status> {
+    let number = change.amendment.number;
+    let (status, text) = match console.client.propose_change(change, console.timeout) {
+        Ok(false) => {
+            let window_s = config.parameters.confirmation_window_ms / 1000;
+            let text =
+                format!("Not in effect until a second dispatcher confirms it within {window_s} s.");
+            (Status::AwaitingConfirmation, text)
+        }
+        Ok(true) => match finish_change(console, config) {
+            Ok(()) => (
+                Status::Applied,
+                format!("Configuration {number} is in force."),
+            ),
+            Err(error) => {
+                let text = format!(
+                    "The change is applied, but not finished: {error:#}. Run `vumara change sync`."
+                );
+                (Status::Unknown, text)
+            }
+        },
+        Err(ConsoleError::Refused(refusal)) => {
+            let cause = difference::describe_refusal(refusal, &*config.load_layout()?);
+            (Status::Refused, format!("Refused: {cause}."))
+        }
+        Err(error) => {
+            let text = format!(
+                "The change may or may not take effect: {error}. Run `vumara change sync`."
+            );
+            (Status::Unknown, text)
+        }
+    };
+    writeln!(io::stdout(), "{text}")?;
+    Ok(status)
+}

@@ -1,0 +1,180 @@
+//! `vumara keys`
+
+mod list;
+mod renew;
+
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use vumara_config::{
+    ClusterConfig, ClusterDirectory, ObserverKeys, ProvisioningKeys, Visibility, create_file,
+    read_device_keys, write_device_keys, write_toml,
+};
+use vumara_protocol::DeviceClass;
+
+use crate::arguments::ClusterArgument;
+
+#[derive(clap::Subcommand)]
+pub enum Arguments {
+    /// Write the key file of a device, or of several that one gateway serves
+    Issue {
+        #[command(flatten)]
+        provisioning: ProvisioningArguments,
+        #[command(flatten)]
+        devices: Devices,
+        /// The key generation: 0 at first, and one more after each revocation or rotation
+        #[arg(
+            long,
+            value_name = "N",
+            default_value_t = 0,
+            conflicts_with = "devices_of"
+        )]
+        generation: u16,
+        /// Raise each generation of --devices-of by 1, for a rotation
+        #[arg(long, requires = "devices_of")]
+        next_generation: bool,
+        /// The file to create, with mode 0600
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// List the devices with their key generation and their last input
+    List(list::Arguments),
+    /// Write a new key file for a replica, and print its public key for `vumara change prepare`
+    RenewReplica(renew::Arguments),
+}
+
+#[derive(clap::Args)]
+pub struct ProvisioningArguments {
+    #[command(flatten)]
+    cluster: ClusterArgument,
+    /// The master secrets [default: provisioning.key beside the cluster file]
+    #[arg(long, value_name = "FILE")]
+    provisioning: Option<PathBuf>,
+}
+
+impl ProvisioningArguments {
+    /// Returns the configuration, and the path and content of the provisioning file.
+    fn load_keys(&self) -> Result<(ClusterConfig, PathBuf, ProvisioningKeys)> {
+        let config = self.cluster.load_config()?;
+        let path = self.provisioning.clone().unwrap_or_else(|| {
+            ClusterDirectory(config.path.with_file_name("")).get_provisioning_file()
+        });
+        let keys = ProvisioningKeys::load(&path, config.cluster_id)?;
+        Ok((config, path, keys))
+    }
+}
+
+#[derive(clap::Args)]
+#[group(required = true)]
+pub struct Devices {
+    /// A train's index. May be repeated
+    #[arg(long, value_name = "INDEX")]
+    train: Vec<u32>,
+    /// The name of a sensor's block. May be repeated
+    #[arg(long, value_name = "BLOCK")]
+    sensor: Vec<String>,
+    /// A dispatcher's index. May be repeated
+    #[arg(long, value_name = "INDEX")]
+    dispatcher: Vec<u32>,
+    /// The devices of this key file, each with its generation
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["train", "sensor", "dispatcher"])]
+    devices_of: Option<PathBuf>,
+    /// An observer's index, from 0 to 65535. `init` issues 0
+    #[arg(long, value_name = "INDEX", conflicts_with_all = ["train", "sensor", "dispatcher", "devices_of", "generation"])]
+    observer: Option<u16>,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    match arguments {
+        Arguments::Issue {
+            provisioning,
+            devices,
+            generation,
+            next_generation,
+            output,
+        } => issue_keys(
+            &provisioning,
+            devices,
+            generation + u16::from(next_generation),
+            output,
+        ),
+        Arguments::List(arguments) => list::run(arguments),
+        Arguments::RenewReplica(arguments) => renew::run(arguments),
+    }
+}
+
+/// A device of `devices.devices_of` gets `generation` more than it has there.
+fn issue_keys(
+    provisioning: &ProvisioningArguments,
+    devices: Devices,
+    generation: u16,
+    output: PathBuf,
+) -> Result<()> {
+    let (config, _, provisioning) = provisioning.load_keys()?;
+    if let Some(observer) = devices.observer {
+        write_toml(
+            &output,
+            Visibility::Secret,
+            &ObserverKeys::derive(&provisioning, observer),
+        )?;
+        return Ok(writeln!(
+            io::stdout(),
+            "Wrote {}: observer={observer}",
+            output.display()
+        )?);
+    }
+    let roster = config.roster;
+    let mut device_ids = Vec::new();
+    for index in devices.train {
+        let device = roster.get_device_id(DeviceClass::Train(index));
+        device_ids.push(device.with_context(|| {
+            format!(
+                "--train {index} must be less than train_count={}",
+                roster.train_count
+            )
+        })?);
+    }
+    for index in devices.dispatcher {
+        let device = roster.get_device_id(DeviceClass::Dispatcher(index));
+        device_ids.push(device.with_context(|| {
+            format!(
+                "--dispatcher {index} must be less than dispatcher_count={}",
+                roster.dispatcher_count
+            )
+        })?);
+    }
+    if !devices.sensor.is_empty() {
+        let layout = config.load_layout()?;
+        for name in devices.sensor {
+            let device = layout
+                .find_block(&name)
+                .and_then(|block| roster.get_device_id(DeviceClass::Sensor(block.0)));
+            device_ids.push(device.with_context(|| {
+                format!("--sensor {name:?} is not the name of a block in the layout")
+            })?);
+        }
+    }
+    let mut generations: BTreeMap<_, _> = device_ids
+        .into_iter()
+        .map(|device| (device, generation))
+        .collect();
+    if let Some(path) = &devices.devices_of {
+        let old_keys = read_device_keys(path, config.cluster_id)?.into_iter();
+        generations
+            .extend(old_keys.map(|keys| (keys.device, keys.generation.saturating_add(generation))));
+    }
+    let keys = (generations.iter())
+        .map(|(&device, &generation)| provisioning.derive_keys(device, generation));
+    let generation = generations.values().copied().max().unwrap_or(generation);
+    create_file(&output, Visibility::Secret, |writer| {
+        write_device_keys(writer, config.cluster_id, keys)
+    })?;
+    Ok(writeln!(
+        io::stdout(),
+        "Wrote {}: device_count={} generation={generation}",
+        output.display(),
+        generations.len()
+    )?)
+}

@@ -1,0 +1,65 @@
+//! Follows the signed chain of configurations that replicas announce.
+
+use std::sync::Arc;
+
+use vumara_authority::Encoding;
+use vumara_change::{Link, SignedLink};
+use vumara_protocol::frame::LinkFrame;
+use vumara_protocol::{Cluster, ReplicaId};
+
+use super::Client;
+use crate::voter::SignatureChecker;
+use crate::{ConnectionError, ConnectionId, Event, GroupId, Micros};
+
+impl Client {
+    /// Returns the keys and roster of the newest configuration that the client has verified.
+    pub fn get_cluster(&self) -> &Arc<Cluster> {
+        &self.cluster
+    }
+
+    /// Returns the newest link that the client has received. Its `layout_digest` tells a train
+    /// whether it needs another layout.
+    pub fn get_link(&self) -> Option<&Link> {
+        self.link.as_ref()
+    }
+
+    /// Adopts the next link, and asks for those that precede a later one.
+    pub(super) fn handle_link(
+        &mut self,
+        now: Micros,
+        connection: ConnectionId,
+        frame: &LinkFrame<'_>,
+    ) -> Result<(), ConnectionError> {
+        let next_number = self.cluster.configuration_number + 1;
+        if frame.number > next_number {
+            self.outbox.links.request_links(connection, next_number);
+        } else if frame.number == next_number {
+            let signed_link =
+                SignedLink::decode(frame.encoding).or(Err(ConnectionError::UnexpectedFrame))?;
+            let (link, cluster) =
+                (signed_link.verify(&self.cluster)).or(Err(ConnectionError::InvalidSignature))?;
+            self.cluster = Arc::new(cluster);
+            self.checker = SignatureChecker::new(self.cluster.clone());
+            self.set_parameters(&link.amendment.parameters);
+            if let Some(replica) = &link.amendment.replica
+                && let Some(addresses) = replica.addresses
+            {
+                self.moved_addresses[replica.index.index()] = Some(addresses.device);
+                self.reconnect_replica(now, replica.index);
+            }
+            self.link = Some(link);
+            (self.outbox.events).push_back(Event::Reconfigured(signed_link.into()));
+        }
+        Ok(())
+    }
+
+    /// Whatever still answers at the old address is no longer this replica.
+    fn reconnect_replica(&mut self, now: Micros, replica: ReplicaId) {
+        let links = &mut self.outbox.links;
+        for group in (0..self.group_members.len() as u32).map(GroupId) {
+            if let Some(connection) = links.get_connection(group, replica) {
+                links.replace_connection(now, connection, ConnectionError::Moved);
+            }
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! A dispatcher's part in a configuration change.
+
+use std::time::{Duration, Instant};
+
+use vumara_authority::Encoding;
+use vumara_change::{
+    Change, ChangeRefusal, ClusterCommand, ClusterReply, DeviceSummary, PublishedChange,
+};
+use vumara_protocol::DeviceId;
+
+use crate::{ClientError, DispatcherClient};
+
+/// The time between two queries while a new key's tick is ahead.
+const ACTIVATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Several times the 2,048 ticks of a cluster on four sites.
+const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Why a step of a configuration change failed.
+#[derive(Debug, thiserror::Error)]
+pub enum ConsoleError {
+    /// No certified reply.
+    #[error(transparent)]
+    Client(#[from] ClientError),
+    /// The cluster refused.
+    #[error("refused: {0}")]
+    Refused(#[from] ChangeRefusal),
+    /// The reply does not fit the command, or a key stays pending for two minutes.
+    #[error("unexpected reply={0:?}")]
+    UnexpectedReply(Box<ClusterReply>),
+}
+
+impl From<ClusterReply> for ConsoleError {
+    fn from(reply: ClusterReply) -> Self {
+        match reply {
+            ClusterReply::Refused(refusal) => Self::Refused(refusal),
+            reply => Self::UnexpectedReply(reply.into()),
+        }
+    }
+}
+
+/// `timeout` limits the wait for each reply.
+impl DispatcherClient {
+    /// Proposes `change`. Returns whether that confirmed another dispatcher's proposal: the change
+    /// is then applied, and [`Self::publish_change`] must follow.
+    pub fn propose_change(
+        &mut self,
+        change: &Change,
+        timeout: Duration,
+    ) -> Result<bool, ConsoleError> {
+        let mut reply = ClusterReply::PartStored;
+        for command in ClusterCommand::split_change(change) {
+            if reply == ClusterReply::PartStored {
+                reply = self.send_cluster_command(&command, timeout)?.reply;
+            }
+        }
+        match reply {
+            ClusterReply::AwaitingConfirmation => Ok(false),
+            ClusterReply::Pending { .. } | ClusterReply::Current { .. } => Ok(true),
+            reply => Err(reply.into()),
+        }
+    }
+
+    /// Waits until the newest change is in force, and publishes its link unless that has been done.
+    /// Returns its number.
+    pub fn publish_change(&mut self, timeout: Duration) -> Result<u32, ConsoleError> {
+        let deadline = Instant::now() + ACTIVATION_TIMEOUT;
+        let mut command = ClusterCommand::ShowConfiguration;
+        loop {
+            let answer = self.send_cluster_command(&command, timeout)?;
+            match answer.reply {
+                ClusterReply::Published { number } => return Ok(number),
+                ClusterReply::Pending { .. } if Instant::now() < deadline => {
+                    std::thread::sleep(ACTIVATION_POLL_INTERVAL);
+                }
+                ClusterReply::Current { .. } => {
+                    let certificate = answer.certificate;
+                    command = ClusterCommand::PublishLink { certificate };
+                }
+                reply => return Err(reply.into()),
+            }
+        }
+    }
+
+    /// Reads the published change that led to configuration `number`.
+    pub fn fetch_change(
+        &mut self,
+        number: u32,
+        timeout: Duration,
+    ) -> Result<PublishedChange, ConsoleError> {
+        let mut encoding = Vec::new();
+        loop {
+            let offset = encoding.len() as u32;
+            let command = ClusterCommand::ReadChange { number, offset };
+            match self.send_cluster_command(&command, timeout)?.reply {
+                ClusterReply::ChangePart {
+                    byte_count,
+                    signed_link,
+                    bytes,
+                } => {
+                    encoding.extend(bytes);
+                    if encoding.len() >= byte_count as usize {
+                        let layout =
+                            Some(Change::decode(&encoding).map_err(ClientError::from)?.layout);
+                        return Ok(PublishedChange {
+                            signed_link,
+                            layout,
+                        });
+                    }
+                }
+                reply => return Err(reply.into()),
+            }
+        }
+    }
+
+    /// Lists all devices, in order of their identifiers.
+    pub fn list_devices(&mut self, timeout: Duration) -> Result<Vec<DeviceSummary>, ConsoleError> {
+        let (mut devices, mut next) = (Vec::new(), Some(DeviceId(0)));
+        while let Some(first_device) = next {
+            let command = ClusterCommand::ListDevices { first_device };
+            match self.send_cluster_command(&command, timeout)?.reply {
+                ClusterReply::Devices {
+                    entries,
+                    next_device,
+                } => {
+                    devices.extend(entries);
+                    next = next_device;
+                }
+                reply => return Err(reply.into()),
+            }
+        }
+        Ok(devices)
+    }
+}

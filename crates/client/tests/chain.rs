@@ -1,0 +1,147 @@
+//! The client follows signed links, and then counts only the new keys.
+
+mod support;
+
+use support::*;
+use vumara_authority::{Encoding, Parameters};
+use vumara_change::{Amendment, ClusterReply, Link, ReplicaAddresses, ReplicaChange, SignedLink};
+use vumara_client::{ConnectionError, DeviceHandle, Endpoint, Event};
+use vumara_protocol::frame::{LinkFrame, write_answer_frame};
+use vumara_protocol::{
+    Answer, AnswerCertificate, AnswerProof, Digest, Signature, SignatureDomain, Signer, SigningKey,
+};
+
+fn get_new_key(index: usize) -> SigningKey {
+    SigningKey::from_seed([100 + index as u8; 32])
+}
+
+/// Signs `answer` as replica `index` of configuration `number`, which has replaced `number` keys.
+fn sign_answer(mock: &MockCluster, index: usize, number: u32, answer: &Answer) -> Signature {
+    let root = answer.compute_leaf();
+    let message = (mock.cluster).encode_message(SignatureDomain::AnswerRoot, &root);
+    match index < number as usize {
+        true => get_new_key(index).sign_message(&message),
+        false => mock.sign_root(index, root),
+    }
+}
+
+/// The link that replaces the key and address of replica `number - 1`, signed by `signers` of
+/// configuration `signer_number`.
+fn encode_link(mock: &MockCluster, number: u32, signers: &[usize], signer_number: u32) -> Vec<u8> {
+    let (index, address) = (number as usize - 1, ([127, 0, 0, 1], number as u16).into());
+    let amendment = Amendment {
+        cluster_id: mock.cluster.id,
+        number,
+        layout_digest: Digest(LAYOUT_DIGEST),
+        device_counts: ROSTER.counts(),
+        parameters: Parameters::default(),
+        replica: Some(ReplicaChange {
+            index: get_replica(index),
+            public_key: Some(get_new_key(index).public_key()),
+            implementation: None,
+            addresses: (number == 1).then_some(ReplicaAddresses {
+                peer: address,
+                device: address,
+                follower: address,
+                http: address,
+            }),
+        }),
+    };
+    let link = Link {
+        amendment,
+        epoch: EPOCH,
+        height: 1,
+        first_tick: 1,
+    };
+    let answer = create_answer(&Default::default(), ClusterReply::Current { link }.encode());
+    let create_proof = |&signer: &usize| AnswerProof {
+        replica: get_replica(signer),
+        signature: sign_answer(mock, signer, signer_number, &answer),
+        path: Vec::new(),
+    };
+    let proofs = signers.iter().map(create_proof).collect();
+    let signed_link = SignedLink {
+        epoch: EPOCH,
+        certificate: AnswerCertificate { answer, proofs },
+    };
+    let (mut frame, encoding) = (Vec::new(), &signed_link.encode());
+    LinkFrame { number, encoding }.write_frame(&mut frame);
+    frame
+}
+
+#[test]
+fn all_old_keys_together_certify_nothing_after_the_links() {
+    let mut mock = MockCluster::new();
+    let train = mock.add_train(0);
+    for number in 1..=7 {
+        mock.send_bytes(6, &encode_link(&mock, number, &[0, 1, 2], number - 1));
+    }
+    let events = mock.take_events();
+    assert_eq!(
+        events
+            .iter()
+            .filter(|it| matches!(it, Event::Reconfigured(_)))
+            .count(),
+        7
+    );
+    let address = mock.client.get_moved_address(get_replica(0));
+    assert_eq!(address.map(|address| address.port()), Some(1));
+    mock.run_for(100 * MS);
+    assert_eq!(mock.connect_counts, [2, 1, 1, 1, 1, 1, 1]);
+
+    let answer = mock.request_path(train, &[0, 2]);
+    mock.send_answer(&[0, 1, 2, 3, 4, 5, 6], &answer);
+    assert_eq!(mock.take_certificates(), []);
+    mock.run_for(200 * MS);
+    for index in 0..3 {
+        let (mut frame, signature) = (Vec::new(), sign_answer(&mock, index, 7, &answer));
+        write_answer_frame(
+            &mut frame,
+            &answer,
+            get_replica(index),
+            &signature,
+            [].iter(),
+        );
+        mock.send_bytes(index, &frame);
+    }
+    assert!(
+        mock.take_events()
+            .iter()
+            .any(|event| matches!(event, Event::Answered { .. }))
+    );
+}
+
+#[test]
+fn a_link_needs_three_keys_of_the_previous_configuration() {
+    for (signers, signer_number) in [(&[1, 2][..], 1), (&[1, 1, 2], 1), (&[0, 1, 2], 0)] {
+        let mut mock = MockCluster::new();
+        mock.send_bytes(6, &encode_link(&mock, 1, &[0, 1, 2], 0));
+        mock.send_bytes(6, &encode_link(&mock, 2, signers, signer_number));
+        assert_eq!(mock.client.get_cluster().configuration_number, 1);
+        let error = &mock.client.get_replica_statuses()[6].last_error;
+        assert_eq!(*error, Some(ConnectionError::InvalidSignature));
+    }
+}
+
+#[test]
+fn a_train_keeps_its_permission_and_its_request_across_a_rotation() {
+    let mut mock = MockCluster::new();
+    let train = mock.add_train(0);
+    let answer = mock.request_path(train, &[0, 2]);
+    mock.send_answer(&[0, 1, 2], &answer);
+    mock.request_path(train, &[0, 2, 4]);
+    let keys = derive_keys(answer.device.0, 1);
+    (mock
+        .client
+        .replace_keys(mock.now, DeviceHandle::Train(train), keys))
+    .unwrap();
+    let mut description = create_grant(&[0, 2]);
+    description.outcome = vumara_authority::Outcome::Described;
+    description.authority[1].detection = vumara_authority::Detection::Unknown;
+    mock.answer_last_input(&description);
+    let blocks = (mock.client).get_permitted_blocks(mock.now, train, |segment| segment.0 == 0);
+    assert_eq!(blocks.len(), 2);
+    let request = mock.get_last_input();
+    assert_eq!(request.header.generation, 1);
+    assert_eq!(request.payload(), create_move(&[0, 2, 4]).encode());
+}

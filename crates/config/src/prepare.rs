@@ -1,0 +1,108 @@
+//! Prepares a change offline, and checks it as far as that needs no running cluster.
+
+use std::fs;
+use std::io::Write;
+use std::path::Path;
+use std::sync::Arc;
+
+use vumara_authority::Encoding;
+use vumara_change::{Amendment, Change, ChangeRefusal, MAX_CHANGE_BYTES, derive_configuration};
+use vumara_layout::Layout;
+use vumara_protocol::Digest;
+
+use crate::{ClusterConfig, ConfigError, Visibility, create_file};
+
+/// The magic and the format version. The encoded [`Change`] follows.
+const PREAMBLE: &[u8] = b"VUMARAPC\x01\0\0\0";
+
+/// Creates the file of a prepared change. Refuses to overwrite one.
+pub fn write_change_file(path: &Path, change: &Change) -> Result<(), ConfigError> {
+    create_file(path, Visibility::Public, |writer| {
+        writer.write_all(&[PREAMBLE, &change.encode()].concat())
+    })
+}
+
+/// Reads the file of a prepared change.
+pub fn read_change_file(path: &Path) -> Result<Change, ConfigError> {
+    let bytes = fs::read(path).map_err(|error| ConfigError::new(path, error))?;
+    let body = (bytes.strip_prefix(PREAMBLE))
+        .ok_or_else(|| ConfigError::new(path, "expected the output of `vumara change prepare`"))?;
+    Change::decode(body).map_err(|error| ConfigError::new(path, error))
+}
+
+impl ClusterConfig {
+    /// Returns the change from `layout`, this configuration's, to the track of `target`. The caller
+    /// edits the rest of its amendment, and then calls [`Self::check_change`].
+    pub fn prepare_change(&self, layout: &Layout, target: &Layout) -> Result<Change, ConfigError> {
+        let difference = layout.compute_change(target);
+        let next = (layout.apply_changes([&difference]))
+            .map_err(|error| ConfigError::new(&self.path, error))?;
+        let [_, train_count, dispatcher_count] = self.roster.counts();
+        Ok(Change {
+            amendment: Amendment {
+                cluster_id: self.cluster_id,
+                number: self.number() + 1,
+                layout_digest: Digest(next.digest()),
+                device_counts: [next.block_count(), train_count, dispatcher_count],
+                parameters: self.parameters,
+                replica: None,
+            },
+            layout: difference,
+        })
+    }
+
+    /// Checks that `change` can follow this configuration, whose layout is `layout`. Returns the
+    /// next configuration, for display only, and the next layout.
+    pub fn check_change(
+        &self,
+        layout: &Arc<Layout>,
+        change: &Change,
+    ) -> Result<(Self, Arc<Layout>), String> {
+        let (amendment, chain, number) = (&change.amendment, self.to_chain(), self.number());
+        let byte_count = change.encode().len();
+        if amendment.cluster_id != self.cluster_id {
+            return Err(ChangeRefusal::WrongCluster.to_string());
+        } else if amendment.number != number + 1 {
+            return Err(format!(
+                "the change leads to configuration_number={}, but the cluster has {number}; prepare it again",
+                amendment.number
+            ));
+        } else if byte_count > MAX_CHANGE_BYTES {
+            return Err(format!(
+                "byte_count={byte_count} exceeds {MAX_CHANGE_BYTES}; divide the change"
+            ));
+        }
+        let (counts, current_counts) = (amendment.device_counts, self.roster.counts());
+        let roster = self.roster.grow_to(counts).ok_or_else(|| {
+            format!(
+                "the counts of sensors, trains and dispatchers cannot go from {current_counts:?} to \
+                 {counts:?}: they only grow, to {} identifiers in all",
+                vumara_protocol::DeviceRoster::MAX_DEVICE_COUNT
+            )
+        })?;
+        let mut next = self.clone();
+        next.apply_amendment(amendment, roster);
+        (next.validate().and_then(|()| next.check_diversity())).map_err(|error| error.message)?;
+        if let Some((replica, key)) = amendment.get_new_key()
+            && chain
+                .current()
+                .verifier
+                .replace_key(replica, &key)
+                .is_none()
+        {
+            return Err(format!(
+                "public_key={} has been in use before",
+                hex::encode(key.0)
+            ));
+        }
+        let current = self.to_authority_configuration(layout.clone());
+        let configuration = derive_configuration(
+            &current,
+            change,
+            &self.initial().parameters,
+            chain.iter_links(),
+        )
+        .map_err(|refusal| refusal.to_string())?;
+        Ok((next, configuration.layout))
+    }
+}

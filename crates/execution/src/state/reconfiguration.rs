@@ -1,0 +1,192 @@
+//! Executes the commands about the cluster itself, and applies a confirmed change.
+
+use super::StateMachine;
+use super::clock::convert_to_logical_time;
+use crate::{ExecutionError, Implementation};
+use vumara_authority::{
+    Command, CommandRefusal, Configuration, Layout, Request, Restriction, SafetyMonitor, SegmentId,
+    Snapshot,
+};
+use vumara_change::{
+    Chain, ChangeLog, ChangeRefusal, ClusterCommand, ClusterReply, CommandContext,
+    DEVICE_PAGE_LENGTH, DeviceSummary, Transition,
+};
+use vumara_protocol::DeviceId;
+
+/// No layout has this segment.
+const UNKNOWN_SEGMENT: SegmentId = SegmentId(u32::MAX);
+
+/// Keeps retired blocks out of the movement-authority rules, which do not know the concept.
+#[derive(Default)]
+pub(super) struct RetiredTrack {
+    /// By segment, and by block. Both are empty if no block is retired.
+    segment_flags: Vec<bool>,
+    block_flags: Vec<bool>,
+}
+
+impl RetiredTrack {
+    pub(super) fn new(layout: &Layout) -> Self {
+        let block_flags: Vec<_> = layout
+            .blocks()
+            .map(|block| layout.is_retired(block))
+            .collect();
+        if !block_flags.contains(&true) {
+            return Self::default();
+        }
+        let is_retired = |segment| block_flags[layout.segment_block(segment).index()];
+        Self {
+            segment_flags: layout.segments().map(is_retired).collect(),
+            block_flags,
+        }
+    }
+
+    /// Replaces the retired segments of `request`, so that the rules refuse it with `UnknownSegment`.
+    #[inline]
+    pub(super) fn hide_segments(&self, request: &mut Request) {
+        let (Request::Register { path } | Request::Move { path, .. }) = request;
+        if !self.segment_flags.is_empty() {
+            let is_retired =
+                |it: &&mut SegmentId| self.segment_flags.get(it.index()) == Some(&true);
+            (path.iter_mut().filter(is_retired)).for_each(|segment| *segment = UNKNOWN_SEGMENT);
+        }
+    }
+
+    /// A console with an old layout must not believe that it has restricted a block.
+    pub(super) fn find_refusal(&self, command: &Command) -> Option<CommandRefusal> {
+        let (Command::Impose { restriction, .. } | Command::ImposeWithReason { restriction, .. }) =
+            command
+        else {
+            return None;
+        };
+        let (Restriction::Closure { blocks }
+        | Restriction::StopBlocks { blocks }
+        | Restriction::SpeedLimit { blocks, .. }) = restriction
+        else {
+            return None;
+        };
+        (blocks.iter().copied())
+            .find(|block| self.block_flags.get(block.index()) == Some(&true))
+            .map(|block| CommandRefusal::UnknownBlock { block })
+    }
+}
+
+impl StateMachine {
+    /// The current layout, parameters and device counts.
+    pub fn configuration(&self) -> &Configuration {
+        self.configurations.current()
+    }
+
+    /// The links of all applied changes.
+    pub fn chain(&self) -> &Chain {
+        self.configurations.chain()
+    }
+
+    /// The applied changes, with their layouts' differences.
+    pub fn change_log(&self) -> &ChangeLog {
+        self.configurations.log()
+    }
+
+    /// Continues with `implementation`. It takes linear time.
+    pub(crate) fn replace_implementation(
+        &mut self,
+        implementation: Implementation,
+    ) -> Result<(), ExecutionError> {
+        self.implementation = implementation;
+        let result = crate::error::catch_panic(|| {
+            let snapshot = self.export_checked_snapshot()?;
+            self.import_snapshot(&snapshot);
+            Ok(())
+        });
+        self.failure.record_error(self.last_batch.height, result)
+    }
+
+    pub(super) fn execute_cluster_command(
+        &mut self,
+        context: &CommandContext,
+        command: ClusterCommand,
+    ) -> Result<ClusterReply, ExecutionError> {
+        let (configurations, batch) = (&mut self.configurations, self.last_batch);
+        Ok(match command {
+            ClusterCommand::ProposeChange {
+                byte_count,
+                offset,
+                bytes,
+            } => {
+                match configurations.add_part(
+                    context,
+                    self.configuration.parameters.confirmation_window_ms,
+                    (byte_count, offset, &bytes),
+                ) {
+                    Ok(transition) => self.apply_transition(transition)?,
+                    Err(reply) => *reply,
+                }
+            }
+            ClusterCommand::ShowConfiguration => configurations.show_configuration(batch),
+            ClusterCommand::PublishLink { certificate } => configurations.publish_link(certificate),
+            ClusterCommand::ReadChange { number, offset } => {
+                configurations.read_change(number, offset)
+            }
+            ClusterCommand::ListDevices { first_device } => self.list_devices(first_device),
+        })
+    }
+
+    fn apply_transition(&mut self, transition: Transition) -> Result<ClusterReply, ExecutionError> {
+        let replica = transition.change().amendment.replica.as_ref();
+        let name = replica.and_then(|replica| replica.implementation.as_deref());
+        if name.is_some_and(|name| Implementation::find(name).is_err()) {
+            return Ok(ClusterReply::Refused(ChangeRefusal::InvalidReplica));
+        }
+        let snapshot = self.export_checked_snapshot()?;
+        let snapshot = match self.configurations.apply_transition(
+            transition,
+            snapshot,
+            convert_to_logical_time,
+        ) {
+            Ok(snapshot) => snapshot,
+            Err(refusal) => return Ok(ClusterReply::Refused(refusal)),
+        };
+        self.configuration = convert_to_logical_time(self.configurations.current());
+        self.import_snapshot(&snapshot);
+        self.layout_tags = self.configurations.list_layout_tags();
+        self.roster = self.chain().current().roster;
+        self.retired_track = RetiredTrack::new(&self.configuration().layout);
+        self.table = self.table.resize(self.roster.device_count());
+        let answer_count = self.roster.device_count() - self.roster.initial_counts()[0];
+        self.last_answers.resize(answer_count as usize, None);
+        Ok(self.configurations.show_configuration(self.last_batch))
+    }
+
+    pub(super) fn export_checked_snapshot(&self) -> Result<Snapshot, ExecutionError> {
+        let snapshot = self.authority.export_snapshot();
+        self.monitor.check_snapshot(&snapshot)?;
+        Ok(snapshot)
+    }
+
+    pub(super) fn import_snapshot(&mut self, snapshot: &Snapshot) {
+        let configuration = &self.configuration;
+        self.authority = self.implementation.restore(configuration, snapshot);
+        self.monitor = SafetyMonitor::restore(configuration, snapshot);
+    }
+
+    fn list_devices(&self, first_device: DeviceId) -> ClusterReply {
+        let mut devices = ((first_device.0..self.roster.device_count()).map(DeviceId))
+            .filter(|&device| self.roster.classify_device(device).is_some());
+        let summarize_device = |device| {
+            let session = self.table.load_session(device);
+            DeviceSummary {
+                device,
+                generation: session.last_input.generation,
+                session: session.number(),
+                last_input_ms: session.batch_time_ms,
+            }
+        };
+        ClusterReply::Devices {
+            entries: (devices
+                .by_ref()
+                .take(DEVICE_PAGE_LENGTH)
+                .map(summarize_device))
+            .collect(),
+            next_device: devices.next(),
+        }
+    }
+}

@@ -1,0 +1,380 @@
+//! Changes of the layout, the roster, the parameters and a replica.
+
+use crate::driver::*;
+use crate::inputs::*;
+use std::collections::BTreeMap;
+use vumara_authority::{
+    AuthorityEnd, BlockId, Command, CommandRefusal, CommandReply, Device, DispatcherId, Encoding,
+    Obstacle, Outcome, RequestRefusal, Restriction, RestrictionId, SensorState, TrainId,
+    TrainReply,
+};
+use vumara_change::{
+    Amendment, Change, ChangeRefusal, ClusterCommand, ClusterReply, ReplicaChange,
+};
+use vumara_execution::{Implementation, StateMachine};
+use vumara_layout::{BlockDefinition, LayoutChange};
+use vumara_protocol::{
+    AnswerCertificate, AnswerProof, DeviceClass, DeviceId, Digest, Input, InputKind,
+    KEY_ACTIVATION_TICKS, ReplicaId, SignatureDomain, SigningKey,
+};
+
+/// A populated replica: trains 0 and 1 hold blocks 0 and 4 of a line of 8.
+struct Fixture {
+    replica: Replica,
+    sequences: BTreeMap<u32, u32>,
+}
+
+impl Fixture {
+    fn start(implementation: Implementation) -> Self {
+        Self {
+            replica: Replica::start_with(ROSTER, implementation).populate(),
+            sequences: BTreeMap::new(),
+        }
+    }
+
+    fn get_state(&self) -> &StateMachine {
+        self.replica.executor.state().unwrap()
+    }
+
+    fn take_sequence(&mut self, device: u32) -> u32 {
+        let sequence = self.sequences.entry(device).or_insert(1);
+        *sequence += 1;
+        *sequence
+    }
+
+    fn execute_input<Reply: Encoding>(&mut self, input: Input) -> Reply {
+        self.replica.execute_batch([input.clone()]);
+        let answer = self
+            .get_state()
+            .get_last_answer(input.header.device)
+            .unwrap();
+        assert_eq!(answer.input_digest, input.compute_digest());
+        Reply::decode(&answer.decision).unwrap()
+    }
+
+    fn send_command<Reply: Encoding>(&mut self, index: usize, command: &impl Encoding) -> Reply {
+        let (device, payload) = (DISPATCHERS[index], command.encode());
+        let sequence = self.take_sequence(device);
+        self.execute_input(create_input(device, sequence, InputKind::Command, &payload))
+    }
+
+    fn request_blocks(&mut self, device: u32, blocks: &[u32]) -> TrainReply {
+        let sequence = self.take_sequence(device);
+        self.execute_input(create_move(device, sequence, blocks))
+    }
+
+    fn impose_restriction(&mut self, id: u32, restriction: Restriction) -> CommandReply {
+        let id = RestrictionId(id);
+        self.send_command(0, &Command::Impose { id, restriction })
+    }
+
+    fn close_block(&mut self, id: u32, block: u32) -> CommandReply {
+        let blocks = vec![BlockId(block)];
+        self.impose_restriction(id, Restriction::Closure { blocks })
+    }
+
+    fn prepare_change(&self, layout: LayoutChange, edit: impl FnOnce(&mut Amendment)) -> Change {
+        let (state, current) = (self.get_state(), self.get_state().configuration());
+        let next = current.layout.apply_changes([&layout]).unwrap();
+        let mut amendment = Amendment {
+            cluster_id: state.chain().current().id,
+            number: state.chain().number() + 1,
+            layout_digest: Digest(next.digest()),
+            device_counts: [
+                next.block_count(),
+                current.train_count,
+                current.dispatcher_count,
+            ],
+            parameters: current.parameters,
+            replica: None,
+        };
+        edit(&mut amendment);
+        Change { amendment, layout }
+    }
+
+    fn propose_change(&mut self, index: usize, change: &Change) -> ClusterReply {
+        let commands = ClusterCommand::split_change(change);
+        let replies = commands.iter().map(|it| self.send_command(index, it));
+        replies.collect::<Vec<_>>().pop().unwrap()
+    }
+
+    fn confirm_change(&mut self, change: &Change) -> ClusterReply {
+        self.propose_change(0, change);
+        self.propose_change(1, change)
+    }
+
+    /// Certifies the last answer to dispatcher 1 with the initial keys of `signers`.
+    fn publish_link(&mut self, signers: &[usize]) -> ClusterReply {
+        let answer = self.get_state().get_last_answer(DeviceId(DISPATCHERS[1]));
+        let answer = (**answer.unwrap()).clone();
+        let sign_answer = |&index: &usize| {
+            let identity = (self.replica.deployment).get_identity(ReplicaId::new(index).unwrap());
+            AnswerProof {
+                replica: identity.replica,
+                signature: identity
+                    .sign_payload(SignatureDomain::AnswerRoot, &answer.compute_leaf()),
+                path: Vec::new(),
+            }
+        };
+        let proofs = signers.iter().map(sign_answer).collect();
+        let certificate = AnswerCertificate { answer, proofs };
+        self.send_command(0, &ClusterCommand::PublishLink { certificate })
+    }
+
+    fn apply_change(&mut self, change: &Change) {
+        let reply = self.confirm_change(change);
+        assert!(matches!(reply, ClusterReply::Current { .. }), "{reply:?}");
+        let number = change.amendment.number;
+        assert_eq!(
+            self.publish_link(&[4, 5, 6]),
+            ClusterReply::Published { number }
+        );
+    }
+
+    fn get_device(&self, class: DeviceClass) -> u32 {
+        let roster = self.get_state().chain().current().roster;
+        roster.get_device_id(class).unwrap().0
+    }
+
+    fn report_state(&mut self, block: u32, state: SensorState) {
+        let device = self.get_device(DeviceClass::Sensor(block));
+        self.replica.execute_batch([create_open(device, 0, 1)]);
+        let sequence = self.take_sequence(device);
+        (self.replica).execute_batch([create_report(device, sequence, state)]);
+    }
+}
+
+/// Replaces `block` of the initial line by the blocks 8 and 9.
+fn split_block(block: u32) -> LayoutChange {
+    let define_block = |(name, link): (&str, _)| BlockDefinition {
+        name: name.into(),
+        length_m: 250,
+        links: vec![link],
+        labels: Default::default(),
+    };
+    LayoutChange {
+        retired_blocks: [BlockId(block)].into(),
+        added_boundaries_dm: vec![[0, 10]],
+        added_blocks: [("a", (block, 9)), ("b", (9, block + 1))]
+            .map(define_block)
+            .into(),
+        ..LayoutChange::default()
+    }
+}
+
+fn create_obstruction(block: u32, obstacle: Obstacle) -> Outcome {
+    let block = BlockId(block);
+    Outcome::Accepted(AuthorityEnd::Obstructed { block, obstacle })
+}
+
+#[test]
+fn a_split_keeps_grants_sessions_and_restrictions_in_every_implementation() {
+    let mut roots = Vec::new();
+    for implementation in Implementation::list_all() {
+        let mut fixture = Fixture::start(implementation.clone());
+        let (blocks, speed_kmh) = (vec![BlockId(1)], 40);
+        fixture.impose_restriction(2, Restriction::SpeedLimit { blocks, speed_kmh });
+        fixture.close_block(1, 1);
+        let earlier_job = fixture.replica.begin_checkpoint();
+        let change = fixture.prepare_change(split_block(1), |it| it.device_counts[1] += 1);
+        fixture.apply_change(&change);
+
+        let refusal = RequestRefusal::UnknownSegment { index: 1 };
+        let reply = fixture.request_blocks(TRAINS[0], &[0, 1, 2]);
+        assert_eq!(
+            (reply.outcome, reply.authority.len()),
+            (Outcome::Refused(refusal), 1)
+        );
+        let block = BlockId(1);
+        let refusal = CommandRefusal::UnknownBlock { block };
+        assert_eq!(fixture.close_block(3, 1), CommandReply::Refused(refusal));
+
+        let (id, path) = (RestrictionId(1), [0, 8, 9, 2]);
+        let outcome = fixture.request_blocks(TRAINS[0], &path).outcome;
+        assert_eq!(outcome, create_obstruction(8, Obstacle::Closed { id }));
+        fixture.send_command::<CommandReply>(0, &Command::Lift { id });
+        let outcome = fixture.request_blocks(TRAINS[0], &path).outcome;
+        assert_eq!(outcome, create_obstruction(8, Obstacle::Unknown));
+
+        // A replica with a lost disk knows only the initial configuration.
+        let image = fixture.replica.take_snapshot();
+        fixture.replica = Replica::start_with(ROSTER, implementation);
+        fixture.replica.restore_image(image);
+        assert_eq!(
+            fixture
+                .replica
+                .executor
+                .poll(0)
+                .chain
+                .as_ref()
+                .unwrap()
+                .number(),
+            1
+        );
+        for block in [8, 9] {
+            fixture.report_state(block, SensorState::Clear);
+        }
+        let authority = fixture.request_blocks(TRAINS[0], &path).authority;
+        let limits: Vec<_> = authority.iter().map(|held| held.speed_limit_kmh).collect();
+        assert_eq!(limits, [None, Some(40), Some(40), None]);
+
+        let added_train = fixture.get_device(DeviceClass::Train(3));
+        fixture.report_state(6, SensorState::Occupied);
+        fixture
+            .replica
+            .execute_batch([create_open(added_train, 0, 1)]);
+        let reply: TrainReply = fixture.execute_input(create_registration(added_train, 1, 6));
+        assert_eq!(reply.outcome, Outcome::Accepted(AuthorityEnd::PathEnd));
+        roots.push(fixture.replica.take_snapshot().checkpoint.root);
+
+        fixture
+            .replica
+            .restore_image(earlier_job.run().unwrap().into());
+        assert_eq!(fixture.get_state().configuration().layout.block_count(), 8);
+    }
+    assert!(roots.iter().all(|root| *root == roots[0]));
+}
+
+#[test]
+fn a_bad_change_is_refused_with_its_cause_and_changes_nothing() {
+    use ChangeRefusal::*;
+    let mut fixture = Fixture::start(get_tables());
+    fixture.close_block(1, 4);
+    fixture.close_block(2, 6);
+    let change_replica = |public_key, implementation: Option<&str>| {
+        Some(ReplicaChange {
+            index: REPLICA,
+            public_key,
+            implementation: implementation.map(String::from),
+            addresses: None,
+        })
+    };
+    let used_key = Some(SigningKey::from_seed([2; 32]).public_key());
+    let edit = |edit: &dyn Fn(&mut Amendment)| fixture.prepare_change(split_block(6), edit);
+    let split = |block| fixture.prepare_change(split_block(block), |_| {});
+    let (block, holder) = (BlockId(4), TrainId(1));
+    let cases = [
+        (split(2), BlockNotClosed { block: BlockId(2) }),
+        (split(4), BlockHeld { block, holder }),
+        (edit(&|it| it.number = 2), Outdated { number: 0 }),
+        (edit(&|it| it.cluster_id.0[0] = 0), WrongCluster),
+        (edit(&|it| it.layout_digest.0[0] ^= 1), InvalidLayout),
+        (edit(&|it| it.device_counts[0] += 1), InvalidRoster),
+        (edit(&|it| it.device_counts[1] -= 1), InvalidRoster),
+        (
+            edit(&|it| it.parameters.report_max_age_ms = 0),
+            InvalidParameters,
+        ),
+        (
+            edit(&|it| it.parameters.max_restrictions_per_dispatcher = 1),
+            QuotaExceeded,
+        ),
+        (
+            edit(&|it| it.replica = change_replica(used_key, None)),
+            InvalidReplica,
+        ),
+        (
+            edit(&|it| it.replica = change_replica(None, Some("other"))),
+            InvalidReplica,
+        ),
+        (
+            edit(&|it| {
+                it.parameters.permission_lifetime_ms = 1_000;
+                it.parameters.removal_wait_ms = 5_000;
+            }),
+            RemovalWaitTooShort { minimum_ms: 21_000 },
+        ),
+    ];
+    let restrictions = fixture.get_state().export_snapshot().unwrap().restrictions;
+    for (change, refusal) in cases {
+        assert_eq!(
+            fixture.confirm_change(&change),
+            ClusterReply::Refused(refusal)
+        );
+        let state = fixture.get_state();
+        assert!(state.change_log().is_empty());
+        assert_eq!(state.export_snapshot().unwrap().restrictions, restrictions);
+    }
+}
+
+#[test]
+fn a_change_needs_two_dispatchers_with_the_same_bytes() {
+    let mut fixture = Fixture::start(get_tables());
+    let layout = LayoutChange {
+        added_boundaries_dm: vec![[0, 0]; 5_000],
+        ..LayoutChange::default()
+    };
+    let change = fixture.prepare_change(layout.clone(), |_| {});
+    let other = fixture.prepare_change(layout, |it| it.device_counts[2] += 1);
+    let parts = ClusterCommand::split_change(&change);
+    let reply: ClusterReply = fixture.send_command(0, &parts[1]);
+    assert_eq!(reply, ClusterReply::Refused(ChangeRefusal::UnexpectedPart));
+    let is_waiting = |reply| reply == ClusterReply::AwaitingConfirmation;
+    for (index, change) in [(0, &change), (0, &change), (1, &other)] {
+        assert!(is_waiting(fixture.propose_change(index, change)));
+    }
+    let image = fixture.replica.take_snapshot();
+
+    let device = Device::Dispatcher(DispatcherId(0));
+    for index in [0, 1] {
+        fixture.send_command::<CommandReply>(index, &Command::RevokeKeys { device });
+    }
+    assert!(is_waiting(fixture.propose_change(1, &change)));
+    let first_device = DeviceId(DISPATCHERS[0]);
+    let reply = fixture.send_command(1, &ClusterCommand::ListDevices { first_device });
+    let ClusterReply::Devices { entries, .. } = reply else {
+        panic!("reply={reply:?}");
+    };
+    let generations: Vec<_> = entries
+        .iter()
+        .map(|it| (it.generation, it.session))
+        .collect();
+    assert_eq!(generations, [(1, 0), (0, 1)]);
+
+    fixture.replica.restore_image(image);
+    let reply = fixture.propose_change(1, &change);
+    assert!(matches!(reply, ClusterReply::Current { .. }), "{reply:?}");
+}
+
+#[test]
+fn a_key_counts_from_a_later_tick_and_its_link_needs_the_previous_keys() {
+    let mut fixture = Fixture::start(get_tables());
+    let change = fixture.prepare_change(LayoutChange::default(), |amendment| {
+        amendment.replica = Some(ReplicaChange {
+            index: REPLICA,
+            public_key: Some(SigningKey::from_seed([99; 32]).public_key()),
+            implementation: Some("bitsets".into()),
+            addresses: None,
+        });
+    });
+    let ClusterReply::Pending { link } = fixture.confirm_change(&change) else {
+        panic!("a key change is pending at first");
+    };
+    let first_tick = fixture.replica.last_batch.view + KEY_ACTIVATION_TICKS + 1;
+    assert_eq!(link.first_tick, first_tick);
+    let invalid = ClusterReply::Refused(ChangeRefusal::InvalidCertificate);
+    assert_eq!(fixture.publish_link(&[4, 5, 6]), invalid);
+    let next = fixture.prepare_change(LayoutChange::default(), |_| {});
+    let refusal = ChangeRefusal::Unpublished { number: 1 };
+    assert_eq!(
+        fixture.confirm_change(&next),
+        ClusterReply::Refused(refusal)
+    );
+
+    while fixture.replica.last_batch.view + 1 < first_tick {
+        fixture.replica.execute_batch([]);
+    }
+    assert!(fixture.replica.executor.is_replying());
+    let reply: ClusterReply = fixture.send_command(1, &ClusterCommand::ShowConfiguration);
+    assert_eq!(reply, ClusterReply::Current { link });
+    fixture.replica.set_replying(true);
+    assert!(!fixture.replica.executor.is_replying());
+    assert_eq!(fixture.publish_link(&[5, 6]), invalid);
+    assert_eq!(
+        fixture.publish_link(&[4, 5, 6]),
+        ClusterReply::Published { number: 1 }
+    );
+    let chain = fixture.get_state().chain();
+    let numbers = [first_tick - 1, first_tick].map(|tick| chain.find_number_at_tick(tick));
+    assert_eq!(numbers, [0, 1]);
+}

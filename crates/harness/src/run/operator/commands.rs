@@ -1,0 +1,156 @@
+//! Runs the `vumara` binary as operators and dispatchers do.
+
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use vumara_config::{ClusterConfig, ClusterDirectory, ProvisioningKeys};
+use vumara_launcher::supervise_command;
+use vumara_protocol::{DeviceClass, DeviceKeys, ReplicaId};
+use vumara_server::Shutdown;
+
+use super::STEP_TIMEOUT;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+pub struct Commands {
+    binary: PathBuf,
+    pub directory: ClusterDirectory,
+    stop: Shutdown,
+}
+
+impl Commands {
+    pub fn new(binary: &Path, directory: &ClusterDirectory, stop: Shutdown) -> Self {
+        Self {
+            binary: binary.to_owned(),
+            directory: directory.clone(),
+            stop,
+        }
+    }
+
+    pub fn load_config(&self) -> Result<ClusterConfig> {
+        Ok(ClusterConfig::load(&self.directory.0)?)
+    }
+
+    pub fn derive_keys(&self, config: &ClusterConfig, class: DeviceClass) -> Result<DeviceKeys> {
+        let keys =
+            ProvisioningKeys::load(&self.directory.get_provisioning_file(), config.cluster_id)?;
+        let device = config.roster.get_device_id(class);
+        Ok(keys.derive_keys(
+            device.with_context(|| format!("{class:?} does not exist"))?,
+            0,
+        ))
+    }
+
+    /// Calls `is_done` until it returns true.
+    pub fn wait_until(
+        &self,
+        description: &str,
+        mut is_done: impl FnMut() -> Result<bool>,
+    ) -> Result<()> {
+        let deadline = Instant::now() + STEP_TIMEOUT;
+        while !is_done()? {
+            ensure!(!self.stop.is_requested(), "the run has ended");
+            ensure!(
+                Instant::now() < deadline,
+                "timeout={STEP_TIMEOUT:?} expired before {description}"
+            );
+            std::thread::sleep(RETRY_INTERVAL);
+        }
+        Ok(())
+    }
+
+    /// Runs `vumara` in the cluster's directory.
+    fn run_command(&self, arguments: &[&str]) -> Result<Output> {
+        let mut command = Command::new(std::path::absolute(&self.binary)?);
+        command
+            .current_dir(&self.directory.0)
+            .args(arguments)
+            .args(["--cluster", "."]);
+        supervise_command(command.env_remove("VUMARA_DISPATCHER_KEYS"), &[]);
+        Ok(command.output()?)
+    }
+
+    /// Runs a command that needs no cluster, and returns its output.
+    fn run_offline(&self, arguments: &[&str]) -> Result<String> {
+        let output = self.run_command(arguments)?;
+        let error = String::from_utf8_lossy(&output.stderr);
+        ensure!(
+            output.status.success(),
+            "vumara {arguments:?} failed: {error}"
+        );
+        Ok(String::from_utf8(output.stdout)?)
+    }
+
+    /// Repeats a command of dispatcher 0 until it gets a reply. If that is a refusal, an earlier
+    /// attempt has taken effect.
+    pub fn dispatch(&self, arguments: &[&str]) -> Result<()> {
+        self.wait_until(
+            &format!("vumara dispatch {arguments:?} is answered"),
+            || {
+                let status = self
+                    .run_command(&[&["dispatch"], arguments].concat())?
+                    .status;
+                ensure!(
+                    status.code() != Some(2),
+                    "vumara dispatch {arguments:?} has invalid arguments"
+                );
+                Ok(matches!(status.code(), Some(0 | 3)))
+            },
+        )
+    }
+
+    pub fn issue_dispatcher_keys(&self) -> Result<()> {
+        std::fs::create_dir_all(self.directory.get_device_directory())?;
+        for index in (0..2).filter(|&index| !self.directory.get_dispatcher_key_file(index).exists())
+        {
+            let (index, path) = (
+                index.to_string(),
+                format!("devices/dispatcher-{index}.keys"),
+            );
+            self.run_offline(&["keys", "issue", "--dispatcher", &index, "--output", &path])?;
+        }
+        Ok(())
+    }
+
+    /// Returns the new key file of `replica`, and its public key.
+    pub fn renew_key(&self, replica: ReplicaId) -> Result<(PathBuf, String)> {
+        let (index, name) = (replica.to_string(), "renewed.key");
+        let output = self.run_offline(&[
+            "keys",
+            "renew-replica",
+            "--replica",
+            &index,
+            "--output",
+            name,
+        ])?;
+        let (_, public_key) = output
+            .split_once("public_key=")
+            .context("no public key was printed")?;
+        Ok((self.directory.0.join(name), public_key.trim().into()))
+    }
+
+    /// Prepares a change with `options`, and has two dispatchers confirm it.
+    pub fn apply_change(&self, options: &[&str]) -> Result<()> {
+        let number = self.load_config()?.number() + 1;
+        let file = format!("change-{number}");
+        self.run_offline(&[&["change", "prepare", "--output", &file], options].concat())?;
+        let mut dispatchers = ["0", "1"].into_iter().cycle();
+        self.wait_until(
+            &format!("configuration_number={number} is in force"),
+            || {
+                let dispatcher = dispatchers.next().unwrap_or_default();
+                let output =
+                    self.run_command(&["change", "confirm", &file, "--dispatcher", dispatcher])?;
+                let is_applied = self.load_config()?.number() == number;
+                let text = String::from_utf8_lossy(&output.stdout);
+                // A confirmation whose reply was lost can make the next one outdated.
+                let is_refused =
+                    output.status.code() == Some(3) && !text.contains("prepare it again");
+                ensure!(is_applied || !is_refused, "{file}: {text}");
+                Ok(is_applied)
+            },
+        )
+    }
+}

@@ -1,0 +1,212 @@
+//! `change_layout` and `replace_replica_key`: one thread runs the operators' commands, one change
+//! at a time, and retries them until the cluster has answered.
+
+mod added_line;
+mod commands;
+mod impostor;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use vumara_config::ClusterDirectory;
+use vumara_protocol::{ReplicaId, ReplicaMask};
+
+use super::cluster::{Binaries, TestCluster};
+use crate::scenario::{FaultKind, Occurrence, Scenario};
+use commands::Commands;
+use impostor::Impostors;
+
+/// The dispatchers that the operator uses, from index 0. Their inputs are not recorded.
+pub const OPERATOR_DISPATCHER_COUNT: u32 = 3;
+/// The limit for each step, outages included.
+const STEP_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Runs the occurrences of both kinds.
+pub struct Operator {
+    occurrences: Option<Sender<(usize, Occurrence)>>,
+    thread: Option<JoinHandle<Result<()>>>,
+    shared: Arc<Shared>,
+    renewals: Receiver<Renewal>,
+    effects: Receiver<(usize, u64)>,
+}
+
+#[derive(Default)]
+struct Shared {
+    /// The [`ReplicaMask`] of the replica whose key is being replaced.
+    replacing: AtomicU8,
+    stop: vumara_server::Shutdown,
+}
+
+/// A replica that must be restarted with `key_file`.
+struct Renewal {
+    replica: ReplicaId,
+    key_file: PathBuf,
+    done: Sender<()>,
+}
+
+struct Worker {
+    commands: Commands,
+    history_directory: PathBuf,
+    impostors: Impostors,
+    shared: Arc<Shared>,
+    renewals: Sender<Renewal>,
+}
+
+impl Operator {
+    pub fn start(
+        scenario: &Scenario,
+        directory: &ClusterDirectory,
+        binaries: &Binaries,
+        history_directory: &Path,
+    ) -> Result<Self> {
+        let (occurrence_sender, occurrences) = mpsc::channel::<(usize, Occurrence)>();
+        let ((renewal_sender, renewals), (effect_sender, effects)) =
+            (mpsc::channel(), mpsc::channel());
+        let shared = Arc::<Shared>::default();
+        let kinds: Vec<_> = scenario.faults.iter().map(|fault| fault.kind).collect();
+        let mut worker = Worker {
+            commands: Commands::new(&binaries.product, directory, shared.stop.clone()),
+            history_directory: history_directory.to_owned(),
+            impostors: Impostors::new(&binaries.harness),
+            shared: shared.clone(),
+            renewals: renewal_sender,
+        };
+        let thread = thread::Builder::new()
+            .name("operator".into())
+            .spawn(move || {
+                for (index, occurrence) in occurrences {
+                    let (fault_index, kind) =
+                        (occurrence.fault_index, kinds[occurrence.fault_index]);
+                    let effect_count = (worker.perform_change(kind, occurrence.replicas))
+                        .with_context(|| format!("faults[{fault_index}] (kind={kind}) failed"))?;
+                    effect_sender.send((index, effect_count))?;
+                }
+                Ok(())
+            })?;
+        Ok(Self {
+            occurrences: Some(occurrence_sender),
+            thread: Some(thread),
+            shared,
+            renewals,
+            effects,
+        })
+    }
+
+    /// Queues the occurrence at `index`.
+    pub fn add_occurrence(&self, index: usize, occurrence: &Occurrence) {
+        if let Some(sender) = &self.occurrences {
+            // The thread has failed otherwise, which `poll_end` reports.
+            let _ = sender.send((index, occurrence.clone()));
+        }
+    }
+
+    /// The replicas whose process may exit, because its key is being replaced.
+    pub fn get_replacing(&self) -> ReplicaMask {
+        ReplicaMask(self.shared.replacing.load(Ordering::SeqCst))
+    }
+
+    /// Stops a replica whose new key is in force, and installs that key. Returns whether it did.
+    pub fn install_key(&self, cluster: &mut TestCluster) -> Result<bool> {
+        let Ok(Renewal {
+            replica,
+            key_file,
+            done,
+        }) = self.renewals.try_recv()
+        else {
+            return Ok(false);
+        };
+        cluster.get_process(replica).sample_usage();
+        cluster.get_process(replica).reap();
+        let directory = cluster.directory.get_replica_directory(replica);
+        let changes_file = ClusterDirectory::CHANGES_FILE;
+        std::fs::rename(key_file, directory.join("replica.key"))?;
+        std::fs::copy(
+            cluster.directory.0.join(changes_file),
+            directory.join(changes_file),
+        )?;
+        self.shared.replacing.store(0, Ordering::SeqCst);
+        done.send(())?;
+        Ok(true)
+    }
+
+    /// Accepts no more occurrences. Once all are done, returns their indexes and effect counts.
+    pub fn poll_end(&mut self) -> Result<Option<Vec<(usize, u64)>>> {
+        self.occurrences = None;
+        let Some(thread) = self.thread.take_if(|thread| thread.is_finished()) else {
+            return Ok(None);
+        };
+        thread
+            .join()
+            .map_err(|_| anyhow!("the operator thread panicked"))??;
+        Ok(Some(self.effects.try_iter().collect()))
+    }
+}
+
+impl Drop for Operator {
+    /// Waits for the thread, which ends the processes that it started.
+    fn drop(&mut self) {
+        self.shared.stop.request();
+        self.occurrences = None;
+        self.renewals = mpsc::channel().1;
+        let _ = self.thread.take().map(JoinHandle::join);
+    }
+}
+
+impl Worker {
+    /// Returns the effect count.
+    fn perform_change(&mut self, kind: FaultKind, replicas: ReplicaMask) -> Result<u64> {
+        self.commands.issue_dispatcher_keys()?;
+        let effect_count = match kind {
+            FaultKind::ChangeLayout => {
+                added_line::change_layout(&self.commands, &self.history_directory)?
+            }
+            _ => replicas
+                .iter()
+                .map(|replica| self.replace_key(replica))
+                .sum::<Result<_>>()?,
+        };
+        let changes_file = self.history_directory.join(ClusterDirectory::CHANGES_FILE);
+        self.commands.load_config()?.write_changes(&changes_file)?;
+        Ok(effect_count)
+    }
+
+    /// Returns 1 once the replica is ready with its new key, and the old one has lied in vain.
+    fn replace_key(&mut self, replica: ReplicaId) -> Result<u64> {
+        let commands = &self.commands;
+        self.impostors.copy_files(commands, replica)?;
+        let (key_file, public_key) = commands.renew_key(replica)?;
+        self.shared
+            .replacing
+            .store(ReplicaMask::of(replica).0, Ordering::SeqCst);
+        commands.apply_change(&[
+            "--replica",
+            &replica.to_string(),
+            "--public-key",
+            &public_key,
+        ])?;
+        let (done, is_done) = mpsc::channel();
+        (self.renewals.send(Renewal {
+            replica,
+            key_file,
+            done,
+        }))
+        .or(Err(anyhow!("the run has ended")))?;
+        is_done.recv()?;
+        self.impostors.start_process(replica)?;
+        let address = commands.load_config()?.get_replica(replica).addresses.http;
+        commands.wait_until(
+            &format!("replica={replica} is ready with its new key"),
+            || {
+                let status = vumara_server::fetch_status(address, Duration::from_secs(1));
+                Ok(status.is_ok_and(|status| status.is_ready))
+            },
+        )?;
+        self.impostors.check_forgeries(commands)?;
+        Ok(1)
+    }
+}

@@ -1,0 +1,70 @@
+//! Fetches the chain of configurations from the replicas' device ports. It needs no keys.
+
+use std::io::{self, Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use vumara_change::SignedLink;
+use vumara_config::ClusterConfig;
+use vumara_protocol::ReplicaId;
+use vumara_protocol::frame::{PING_FRAME, ReplicaFrame, write_link_request_frame};
+
+/// For connecting to one replica, and for each of its responses.
+const RESPONSE_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Adds to `config` the verified links that any reachable replica has. Returns whether there were
+/// any. One correct replica at a known address suffices.
+pub fn fetch_links(config: &mut ClusterConfig) -> bool {
+    let number = config.number();
+    for replica in ReplicaId::all() {
+        let address = config.get_replica(replica).addresses.device;
+        if let Err(error) = fetch_from(address, config) {
+            tracing::debug!(%replica, %error, "cannot fetch links");
+        }
+    }
+    config.number() > number
+}
+
+fn fetch_from(address: SocketAddr, config: &mut ClusterConfig) -> Result<()> {
+    let mut stream = TcpStream::connect_timeout(&address, RESPONSE_TIMEOUT)?;
+    let mut buffer = Vec::new();
+    loop {
+        let number = config.number();
+        let mut request = Vec::new();
+        write_link_request_frame(&mut request, number + 1);
+        // The pong marks the end of the response.
+        stream.write_all(&[&request[..], &PING_FRAME].concat())?;
+        let deadline = Instant::now() + RESPONSE_TIMEOUT;
+        while !add_links(&mut buffer, config)? {
+            let remaining = deadline.checked_duration_since(Instant::now());
+            stream.set_read_timeout(Some(
+                remaining.ok_or(io::Error::from(io::ErrorKind::TimedOut))?,
+            ))?;
+            let mut bytes = [0; 16 << 10];
+            match stream.read(&mut bytes)? {
+                0 => bail!("the replica closed the connection"),
+                length => buffer.extend_from_slice(&bytes[..length]),
+            }
+        }
+        if config.number() == number {
+            return Ok(());
+        }
+    }
+}
+
+/// Removes the complete frames from `buffer`, and returns whether one was a pong.
+fn add_links(buffer: &mut Vec<u8>, config: &mut ClusterConfig) -> Result<bool> {
+    let (mut remainder, mut has_pong) = (&buffer[..], false);
+    while let Some(frame) = ReplicaFrame::parse(&mut remainder)? {
+        match frame {
+            ReplicaFrame::Link(link) if link.number == config.number() + 1 => {
+                config.add_change(borsh::from_slice::<SignedLink>(link.encoding)?.into())?;
+            }
+            ReplicaFrame::Pong => has_pong = true,
+            _ => {}
+        }
+    }
+    *buffer = remainder.to_vec();
+    Ok(has_pong)
+}

@@ -1,0 +1,86 @@
+"""The client across configuration changes of 7 replica processes."""
+
+import hashlib
+import json
+import subprocess
+
+import pytest
+from local_cluster import TIMEOUT_S, LocalCluster, build_programs
+from mock_replicas import SIGNING_KEYS
+from nacl import bindings
+from test_cluster import LAYOUT, PARAMETERS, register_train, request_path
+
+from vumara import Client, ConfigError, load_cluster, load_device_keys, movement
+from vumara.crypto import verify_cofactored_signature, verify_signature
+
+
+def run_vumara(cluster, line, expected_status=0):
+    command = [build_programs()["vumara"], *line.split(), "--cluster=."]
+    result = subprocess.run(command, cwd=cluster.directory, capture_output=True, text=True)
+    assert result.returncode == expected_status, result
+    return result.stdout
+
+
+def apply_change(cluster, name, options):
+    run_vumara(cluster, f"change prepare {options} --output {name}")
+    run_vumara(cluster, f"change confirm {name} --dispatcher 0", 4)
+    run_vumara(cluster, f"change confirm {name} --dispatcher 1")
+
+
+def test_a_client_follows_changes_and_rotates_its_keys(tmp_path):
+    with LocalCluster(tmp_path, LAYOUT, PARAMETERS) as cluster, cluster.connect_client() as client:
+        train = register_train(client)
+        longer = json.loads(json.dumps(LAYOUT))
+        longer["boundaries"].append({"name": "end", "x_m": 9000, "y_m": 0})
+        longer["blocks"].append({"name": "new", "length_m": 9, "links": [["n6", "end"]]})
+        (cluster.directory / "longer.json").write_text(json.dumps(longer))
+        apply_change(cluster, "first", "--layout longer.json --add-trains 1")
+        output = run_vumara(cluster, "keys renew-replica --replica 0 --output renewed.key")
+        public_key = output.split("public_key=")[1].strip()
+        apply_change(cluster, "second", f"--replica 0 --public-key {public_key} --address [::1]:2")
+
+        config = load_cluster(cluster.directory)
+        assert config.replicas[0].public_key.hex() == public_key
+        assert config.replicas[0].address == ("::1", 3)
+        with cluster.connect_client() as late_client:
+            for follower in (client, late_client):
+                follower.wait_until(lambda it=follower: it.cluster == config, TIMEOUT_S)
+        assert request_path(client, train, [0, 2]) == [0, 2]
+
+        run_vumara(cluster, "keys issue --train 0 --generation 1 --output next.keys")
+        train.replace_keys(*load_device_keys(cluster.directory / "next.keys", config).values())
+        client.wait_for_answers(train, timeout_s=TIMEOUT_S)
+        assert len(train.get_permitted_path([0])) == 2
+        assert request_path(client, train, [0, 2, 4]) == [0, 2, 4]
+
+        added_train = config.train_count - 1
+        run_vumara(cluster, f"keys issue --train {added_train} --sensor new --output added.keys")
+        run_vumara(cluster, "change export-layout --output longer.bin")
+        with Client(config, load_device_keys(cluster.directory / "added.keys", config)) as added:
+            sensor = added.add_sensor(6)
+            sensor.report_state(1)
+            added.wait_for_answers(sensor, timeout_s=TIMEOUT_S)
+            other = added.add_train(added_train, cluster.directory / "longer.bin")
+            other.send_registration([12])
+            added.wait_for_answers(other, timeout_s=TIMEOUT_S)
+            assert other.reply.outcome == movement.Accepted(movement.PathEnd())
+
+    changes = cluster.directory / "changes.bin"
+    changes.write_bytes(changes.read_bytes().replace(bytes.fromhex(public_key), bytes(32)))
+    with pytest.raises(ConfigError, match="link number=2 has signer_count=0"):
+        load_cluster(cluster.directory)
+
+
+def test_a_signature_with_a_small_order_component_counts_in_a_link():
+    key, nonce = SIGNING_KEYS[0], (7).to_bytes(32, "little")
+    public_key = bytes(key.verify_key)
+    secret = bindings.crypto_sign_ed25519_sk_to_curve25519(bytes(key) + public_key)
+    point = bindings.crypto_scalarmult_ed25519_base_noclamp(nonce)
+    point = bindings.crypto_core_ed25519_add(point, (2**255 - 20).to_bytes(32, "little"))
+    digest = hashlib.sha512(point + public_key + b"link").digest()
+    challenge = bindings.crypto_core_ed25519_scalar_reduce(digest)
+    product = bindings.crypto_core_ed25519_scalar_mul(challenge, secret)
+    signature = point + bindings.crypto_core_ed25519_scalar_add(nonce, product)
+    assert not verify_signature(public_key, b"link", signature)
+    assert verify_cofactored_signature(public_key, b"link", signature)
+    assert not verify_cofactored_signature(public_key, b"other", signature)

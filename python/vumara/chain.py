@@ -1,0 +1,169 @@
+"""Follows the signed chain of configurations from a cluster file."""
+
+import dataclasses
+import ipaddress
+import os
+from pathlib import Path
+from typing import Annotated, TypeAlias
+
+from .borsh import U8, U16, U32, U64, Record, decode_value, encode_value
+from .config import REPLICA_COUNT, Cluster, Replica, load_initial_cluster
+from .crypto import verify_cofactored_signature
+from .errors import ConfigError, EncodingError
+from .voter import QUORUM_SIZE
+from .wire import Proof
+
+CHANGES_PREAMBLE = b"VUMARACH\x01\0\0\0"
+CURRENT_LINK_TAG = 132
+
+# Byte arrays, as little-endian integers.
+Bytes4: TypeAlias = Annotated[int, 4]
+Bytes16: TypeAlias = Annotated[int, 16]
+Bytes32: TypeAlias = Annotated[int, 32]
+Bytes64: TypeAlias = Annotated[int, 64]
+
+
+class _Ipv4Address(Record):
+    octets: Bytes4
+    port: U16
+
+
+class _Ipv6Address(Record):
+    octets: Bytes16
+    port: U16
+
+
+class _Addresses(Record):
+    peer: _Ipv4Address | _Ipv6Address
+    device: _Ipv4Address | _Ipv6Address
+    follower: _Ipv4Address | _Ipv6Address
+    http: _Ipv4Address | _Ipv6Address
+
+
+class _ReplicaChange(Record):
+    index: U8
+    public_key: Bytes32 | None
+    implementation: tuple[U8, ...] | None
+    addresses: _Addresses | None
+
+
+class _Link(Record):
+    tag: U8
+    cluster_id: Bytes16
+    number: U32
+    layout_digest: Bytes32
+    sensor_count: U32
+    train_count: U32
+    dispatcher_count: U32
+    report_interval_ms: U64
+    report_max_age_ms: U64
+    report_max_lead_ms: U64
+    permission_lifetime_ms: U64
+    removal_wait_ms: U64
+    max_batch_step_ms: U64
+    confirmation_window_ms: U64
+    max_restrictions_per_dispatcher: U32
+    max_proposals_per_dispatcher: U32
+    replica: _ReplicaChange | None
+    epoch: U32
+    height: U64
+    first_tick: U64
+
+
+class _Contents(Record):
+    device: U32
+    input_digest: Bytes32
+    outcome: U8
+    session: U32
+    height: U64
+    batch_time_ms: U64
+    decision: tuple[U8, ...]
+
+
+class _Proof(Record):
+    replica: U8
+    signature: Bytes64
+    path: tuple[Bytes32, ...]
+
+
+class _SignedLink(Record):
+    epoch: U32
+    contents: _Contents
+    proofs: tuple[_Proof, ...]
+
+
+def follow_link(cluster: Cluster, encoding: bytes) -> Cluster:
+    """Return the next configuration. Raises `EncodingError` unless 3 keys of `cluster` agree."""
+    signed: _SignedLink = decode_value(_SignedLink, encoding)
+    link: _Link = decode_value(_Link, bytes(signed.contents.decision))
+    number = cluster.configuration_number + 1
+    if (link.tag, link.number) != (CURRENT_LINK_TAG, number) or signed.epoch > cluster.epoch:
+        raise EncodingError(f"the link does not lead to configuration_number={number}")
+    if (signer_count := _count_signers(cluster, signed)) < QUORUM_SIZE:
+        raise EncodingError(f"link number={number} has signer_count={signer_count}")
+    replicas = list(cluster.replicas)
+    if change := link.replica:
+        replicas[change.index] = _change_replica(replicas[change.index], change)
+    return dataclasses.replace(
+        cluster,
+        configuration_number=number,
+        initial_counts=cluster.get_initial_counts(),
+        sensor_count=link.sensor_count,
+        train_count=link.train_count,
+        dispatcher_count=link.dispatcher_count,
+        report_interval_ms=link.report_interval_ms,
+        report_max_age_ms=link.report_max_age_ms,
+        permission_lifetime_ms=link.permission_lifetime_ms,
+        layout_digest=link.layout_digest.to_bytes(32, "little"),
+        replicas=tuple(replicas),
+    )
+
+
+def load_cluster(path: str | os.PathLike[str]) -> Cluster:
+    """Read a `cluster.toml` file, or the one in the directory `path`, and the changes beside it."""
+    cluster = load_initial_cluster(path)
+    file = Path(path, "changes.bin") if Path(path).is_dir() else Path(path).with_name("changes.bin")
+    try:
+        data = file.read_bytes() if file.exists() else CHANGES_PREAMBLE
+        if not data.startswith(CHANGES_PREAMBLE):
+            raise EncodingError("expected a file of changes in format version 1")
+        offset, strings = len(CHANGES_PREAMBLE) + 4, []
+        while offset < len(data):
+            start = offset + 4
+            offset = start + int.from_bytes(data[offset:start], "little")
+            strings.append(data[start:offset])
+        # Links alternate with the layouts' differences.
+        for encoding in strings[::2]:
+            cluster = follow_link(cluster, encoding)
+    except (OSError, EncodingError) as error:
+        raise ConfigError(f"{file}: {error}") from None
+    return cluster
+
+
+def _count_signers(cluster: Cluster, signed: _SignedLink) -> int:
+    contents = encode_value(_Contents, signed.contents)
+    signers = dataclasses.replace(cluster, epoch=signed.epoch)
+    proofs = (
+        Proof(
+            proof.replica,
+            proof.signature.to_bytes(64, "little"),
+            tuple(sibling.to_bytes(32, "little") for sibling in proof.path),
+        )
+        for proof in signed.proofs[:REPLICA_COUNT]
+    )
+    # Another client collected them, so one may be valid only by the replicas' rules.
+    verify = verify_cofactored_signature
+    return len(
+        {proof.replica for proof in proofs if proof.verify_contents(signers, contents, verify)}
+    )
+
+
+def _change_replica(replica: Replica, change: _ReplicaChange) -> Replica:
+    public_key, address = replica.public_key, replica.address
+    if change.public_key is not None:
+        public_key = change.public_key.to_bytes(32, "little")
+    if change.addresses is not None:
+        device = change.addresses.device
+        octets = device.octets.to_bytes(4 if isinstance(device, _Ipv4Address) else 16, "little")
+        address = (str(ipaddress.ip_address(octets)), device.port)
+    return Replica(public_key, address)
