@@ -6,7 +6,6 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
 use vumara_protocol::ReplicaId;
 
 use crate::budget::{Budget, HANDSHAKE_NS};
@@ -34,10 +33,10 @@ pub(crate) struct Peer<S> {
     address: SocketAddr,
     max_message_bytes: usize,
     pub budget: Budget,
-    /// The session that sends, and the two whose handshake is incomplete.
     pub active: Option<Session<S>>,
-    accepted: Option<Session<S>>,
-    dialed: Option<Session<S>>,
+    /// The connections whose handshake is incomplete.
+    accepted: Option<Connection<S>>,
+    dialed: Option<Connection<S>>,
     accepted_id: DialId,
     next_dial_at: Instant,
     /// What the caller was last told.
@@ -68,24 +67,25 @@ impl<S> Peer<S> {
         }
     }
 
-    fn iter_sessions(&self) -> impl Iterator<Item = &Session<S>> {
-        [&self.accepted, &self.dialed, &self.active]
-            .into_iter()
-            .flatten()
+    fn iter_connections(&self) -> impl Iterator<Item = &Connection<S>> {
+        let active = self.active.iter().map(|session| &session.connection);
+        active.chain(&self.accepted).chain(&self.dialed)
     }
 
-    fn iter_sessions_mut(&mut self) -> impl Iterator<Item = &mut Session<S>> {
-        [&mut self.accepted, &mut self.dialed, &mut self.active]
-            .into_iter()
-            .flatten()
+    fn iter_connections_mut(&mut self) -> impl Iterator<Item = &mut Connection<S>> {
+        let active = self
+            .active
+            .iter_mut()
+            .map(|session| &mut session.connection);
+        active.chain(&mut self.accepted).chain(&mut self.dialed)
     }
 
     pub fn has_remote(&self, remote: SocketAddr) -> bool {
-        (self.iter_sessions()).any(|session| session.connection.quic.remote_address() == remote)
+        (self.iter_connections()).any(|connection| connection.quic.remote_address() == remote)
     }
 
     pub fn mark_readable(&mut self) {
-        (self.iter_sessions_mut()).for_each(|session| session.connection.is_readable = true);
+        (self.iter_connections_mut()).for_each(|connection| connection.is_readable = true);
     }
 
     pub fn set_identity(&mut self, keys: PeerKeys, address: SocketAddr) {
@@ -97,21 +97,13 @@ impl<S> Peer<S> {
 
     pub fn set_max_message_bytes(&mut self, max_message_bytes: usize) {
         self.max_message_bytes = max_message_bytes;
-        (self.iter_sessions_mut())
-            .for_each(|session| session.link.max_message_bytes = max_message_bytes);
+        if let Some(session) = &mut self.active {
+            session.link.max_message_bytes = max_message_bytes;
+        }
     }
 
-    fn create_session(&self, now: Instant, result: Result<Connection<S>>) -> Option<Session<S>> {
-        let connection = result
-            .inspect_err(
-                |error| tracing::debug!(peer = %self.id, %error, "cannot start a handshake"),
-            )
-            .ok()?;
-        Some(Session {
-            connection,
-            link: Link::new(now, Duration::ZERO, self.max_message_bytes),
-            established_at: now,
-        })
+    fn log_failure(&self, error: &anyhow::Error) {
+        tracing::debug!(peer = %self.id, %error, "cannot start a handshake");
     }
 
     pub fn accept_connection(
@@ -129,8 +121,8 @@ impl<S> Peer<S> {
         let result = (network.accept_peer(self.id, first.source, first.local_ip))
             .map_err(Into::into)
             .and_then(|socket| Connection::accept(now, socket, &self.keys, first));
-        if let Some(session) = self.create_session(now, result) {
-            (self.accepted, self.accepted_id) = (Some(session), id);
+        if let Ok(connection) = result.inspect_err(|error| self.log_failure(error)) {
+            (self.accepted, self.accepted_id) = (Some(connection), id);
         }
     }
 
@@ -194,7 +186,7 @@ impl<S> Peer<S> {
         } else {
             &mut self.accepted
         };
-        let Some(Session { connection, .. }) = slot else {
+        let Some(connection) = slot else {
             return;
         };
         // They follow the peer's last handshake packet, and must reach the caller after `Up`.
@@ -208,26 +200,27 @@ impl<S> Peer<S> {
             tracing::debug!(peer = %self.id, %error, "the handshake has failed");
             *slot = None;
         } else if !connection.is_established() {
-            slot.take_if(|session| now >= session.connection.started_at + HANDSHAKE_TIMEOUT);
-        } else if let Some(mut session) = slot.take()
-            && (is_dialed || !self.has_crossed_dial(&session.connection))
+            slot.take_if(|connection| now >= connection.started_at + HANDSHAKE_TIMEOUT);
+        } else if let Some(connection) = slot.take()
+            && (is_dialed || !self.has_crossed_dial(&connection))
         {
             if is_dialed {
                 self.budget.charge_work(HANDSHAKE_NS);
             }
             self.report_state(false, handle_event);
             self.report_state(true, handle_event);
-            session.established_at = now;
-            session.link = Link::new(now, session.connection.quic.rtt(), self.max_message_bytes);
+            let mut link = Link::new(now, connection.quic.rtt(), self.max_message_bytes);
             for frame in frames {
                 if !self.budget.is_overdrawn() {
                     let deliver = |bytes: &[u8]| handle_event(Event::Message(self.id, bytes));
-                    session
-                        .link
-                        .handle_frame(now, &frame, &mut self.budget, deliver);
+                    link.handle_frame(now, &frame, &mut self.budget, deliver);
                 }
             }
-            self.active = Some(session);
+            self.active = Some(Session {
+                connection,
+                link,
+                established_at: now,
+            });
         }
     }
 
@@ -245,7 +238,7 @@ impl<S> Peer<S> {
     }
 
     /// Dials if needed, and sends what is due. Returns the number of bytes sent.
-    pub fn flush_sessions(
+    pub fn flush_connections(
         &mut self,
         now: Instant,
         network: &mut impl Network<Socket = S>,
@@ -258,7 +251,7 @@ impl<S> Peer<S> {
                 .and_then(|socket| {
                     Connection::dial(now, socket, (&self.keys, self.own_id), self.address)
                 });
-            self.dialed = self.create_session(now, result);
+            self.dialed = result.inspect_err(|error| self.log_failure(error)).ok();
         }
         if let Some(Session {
             connection, link, ..
@@ -273,22 +266,19 @@ impl<S> Peer<S> {
                 let _ = datagrams.send(frame, true);
             });
         }
-        (self.iter_sessions_mut())
-            .filter(|session| now >= session.connection.deadline)
-            .map(|session| session.connection.flush_packets(now, network, buffer))
+        (self.iter_connections_mut())
+            .filter(|connection| now >= connection.deadline)
+            .map(|connection| connection.flush_packets(now, network, buffer))
             .sum()
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
-        let is_readable = (self.iter_sessions()).any(|session| session.connection.is_readable);
+        let is_readable = (self.iter_connections()).any(|connection| connection.is_readable);
+        let link = self.active.as_ref().map(|session| &session.link);
         (self
-            .iter_sessions()
-            .map(|session| session.connection.deadline))
-        .chain(
-            self.active
-                .as_ref()
-                .map(|session| session.link.get_deadline()),
-        )
+            .iter_connections()
+            .map(|connection| connection.deadline))
+        .chain(link.map(Link::get_deadline))
         .chain(is_readable.then(|| self.budget.get_resume_time()))
         .chain(self.is_dial_needed().then_some(self.next_dial_at))
         .min()

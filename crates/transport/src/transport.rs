@@ -188,7 +188,7 @@ impl<N: Network> Transport<N> {
     /// Sends what congestion control allows, and returns the number of bytes.
     pub fn flush_links(&mut self, now: Instant) -> usize {
         (self.peers.iter_mut())
-            .map(|peer| peer.flush_sessions(now, &mut self.network, &mut self.buffer))
+            .map(|peer| peer.flush_connections(now, &mut self.network, &mut self.buffer))
             .sum()
     }
 

@@ -44,12 +44,21 @@ impl Fixture {
     }
 
     fn start_endpoint(&self, index: usize) -> Result<Endpoint> {
+        self.start_endpoint_at(index, self.addresses[index], self.addresses)
+    }
+
+    fn start_endpoint_at(
+        &self,
+        index: usize,
+        listen_address: SocketAddr,
+        dial_addresses: [SocketAddr; REPLICA_COUNT],
+    ) -> Result<Endpoint> {
         let endpoint = PeerEndpoint {
             cluster: &self.cluster.config,
             replica: get_id(index),
             signing_seed: self.cluster.load_keys(get_id(index)).signing_seed,
-            listen_address: self.addresses[index],
-            dial_addresses: self.addresses,
+            listen_address,
+            dial_addresses,
             max_message_bytes: 4 << 20,
         };
         let poll = Poll::new()?;
@@ -117,6 +126,16 @@ fn short_and_long_messages_pass_both_ways_after_a_restart() {
         fixture.deliver_message(sender, create_chunk(0));
         fixture.deliver_message(sender, create_chunk(3 << 20));
     }
+}
+
+#[test]
+fn a_wildcard_listener_accepts_a_peer_that_it_cannot_dial() {
+    let mut fixture = Fixture::new();
+    fixture.endpoints.pop();
+    let wildcard = SocketAddr::from(([0, 0, 0, 0], fixture.addresses[1].port()));
+    let endpoint = fixture.start_endpoint_at(1, wildcard, [fixture.addresses[6]; REPLICA_COUNT]);
+    fixture.endpoints.push(endpoint.unwrap());
+    fixture.deliver_message(1, create_chunk(100_000));
 }
 
 #[test]
