@@ -16,7 +16,7 @@ const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(50);
 /// Windows change once per round trip, and at most this often.
 const MIN_ROUND_DURATION: Duration = Duration::from_millis(10);
 /// The base round trip is the minimum of the last one or two such periods, so it follows a new route.
-const BASE_PERIOD: Duration = Duration::from_secs(10);
+const BASE_PERIOD: Duration = Duration::from_secs(30);
 /// A delay up to this comes from thread scheduling rather than from a queue.
 const SCHEDULING_DELAY: Duration = Duration::from_millis(1);
 const MIN_WINDOW_BYTES: f64 = 32_768.0;
