@@ -65,7 +65,12 @@ fn list_seeds() -> Vec<Vec<u8>> {
     let create_seed = |message_bytes| {
         let frames = create_frames(&mut create_link(now), now, &vec![7; message_bytes]);
         (encode_step(FIRST_MESSAGE_SELECTOR, &[7; 100]).into_iter())
-            .chain(frames.iter().skip(1).flat_map(|frame| encode_step(1, frame)))
+            .chain(
+                frames
+                    .iter()
+                    .skip(1)
+                    .flat_map(|frame| encode_step(1, frame)),
+            )
             .collect()
     };
     [10, 1_200].map(create_seed).into()
