@@ -8,8 +8,8 @@
     allow(dead_code, unused_imports, reason = "only the checker decodes")
 )]
 
-#[cfg(feature = "check")]
 mod changes;
+#[cfg(feature = "check")]
 mod check;
 mod error;
 #[cfg(feature = "check")]
@@ -20,8 +20,8 @@ mod header;
 mod history;
 mod recorder;
 
-#[cfg(feature = "check")]
 pub use changes::RecordedChange;
+#[cfg(feature = "check")]
 pub use check::{CheckOptions, CheckReport, Promise, Statistics, Violation, check_history};
 pub use error::HistoryError;
 #[cfg(feature = "check")]
