@@ -22,6 +22,10 @@ use crate::timer::{Clock, WAKER_TOKEN};
 
 /// One read per connection per turn, so a busy connection delays the others by at most this much.
 const READ_BUFFER_BYTES: usize = 16 << 10;
+/// A round with this many inputs per read has served gateways. They batch for milliseconds anyway,
+/// so the next pause is [`GATEWAY_PAUSE_FACTOR`] times as long (journal/gateway-frames.md).
+const GATEWAY_INPUTS_PER_READ: usize = 4;
+const GATEWAY_PAUSE_FACTOR: u32 = 5;
 const SWEEP_INTERVAL_US: Micros = 250_000;
 /// The longest time without a received byte. Devices send pings far more often.
 const IDLE_TIMEOUT_US: Micros = 60_000_000;
@@ -138,7 +142,7 @@ impl DeviceThread {
                 self.ready
                     .push_connection(id, self.endpoint.is_authenticated(id));
             }
-            self.read_connections(now);
+            let pause = self.read_connections(now);
             self.write_deliveries(&mut deliveries, now);
             if now >= next_sweep {
                 next_sweep = now + SWEEP_INTERVAL_US;
@@ -146,9 +150,7 @@ impl DeviceThread {
             }
             // An input is not used before the next input set, so the thread need not wake for each
             // packet (journal/server-threads.md). Answers end the pause.
-            if self.ready.is_empty()
-                && !events.is_empty()
-                && self.pause_until(round_start + self.shared.poll_interval)
+            if self.ready.is_empty() && !events.is_empty() && self.pause_until(round_start + pause)
             {
                 self.write_deliveries(&mut deliveries, now);
             }
@@ -245,8 +247,9 @@ impl DeviceThread {
         });
     }
 
-    fn read_connections(&mut self, now: Micros) {
-        let (mut byte_count, mut received_bytes) = (0, 0);
+    /// Returns the least time between the start of this round and the next poll.
+    fn read_connections(&mut self, now: Micros) -> Duration {
+        let (mut byte_count, mut received_bytes, mut read_count) = (0, 0, 0);
         let initial_shed_count = self.endpoint.statistics().shed_input_count;
         self.ready.start_round();
         self.received.is_shedding =
@@ -258,7 +261,7 @@ impl DeviceThread {
             match self.read_connection(id, now) {
                 // A group frame is several times shorter than the work that it causes.
                 Ok(length) => {
-                    received_bytes += length as u64;
+                    (received_bytes, read_count) = (received_bytes + length as u64, read_count + 1);
                     byte_count += length.max(self.received.inputs.as_bytes().len() - decoded_length)
                 }
                 Err(error) => self.close_connection(id, &error),
@@ -277,6 +280,7 @@ impl DeviceThread {
         let Received {
             inputs, arrivals, ..
         } = &mut self.received;
+        let is_gateway_round = inputs.len() >= GATEWAY_INPUTS_PER_READ * read_count.max(1);
         if !inputs.is_empty() {
             let byte_count = inputs.as_bytes().len();
             self.shared.metrics.input_count.inc_by(inputs.len() as u64);
@@ -284,6 +288,12 @@ impl DeviceThread {
             (self.shared.arrivals).append_items(byte_count, |queued| queued.append(arrivals));
             (self.shared.inputs).append_items(byte_count, |queued| queued.append(inputs));
         }
+        self.shared.poll_interval
+            * if is_gateway_round {
+                GATEWAY_PAUSE_FACTOR
+            } else {
+                1
+            }
     }
 
     fn read_connection(&mut self, id: ConnectionId, now: Micros) -> io::Result<usize> {
