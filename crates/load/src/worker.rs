@@ -1,6 +1,8 @@
 //! The loop of one thread.
 
 use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender, TryRecvError};
 use vumara_client::{Micros, Transport, read_monotonic_us};
@@ -13,6 +15,8 @@ use crate::setup::{IndexedRegion, Setup};
 
 /// The longest that a thread sleeps without looking for a command.
 const COMMAND_POLL_INTERVAL_US: Micros = 20_000;
+/// How often sockets are read within one send interval.
+const READS_PER_SEND: Micros = 6;
 
 pub(crate) struct Worker {
     setup: Arc<Setup>,
@@ -67,7 +71,8 @@ impl Worker {
                 Err(TryRecvError::Empty) => {}
             }
             let (now, fleet) = (read_monotonic_us(), &mut self.network.application);
-            if now >= next_send_us {
+            let has_sent = now >= next_send_us;
+            if has_sent {
                 let next_due_us = fleet.send_due_inputs(now)?;
                 // A backlog is sent in portions, without pausing between them.
                 next_send_us = if next_due_us <= now {
@@ -78,6 +83,13 @@ impl Worker {
             }
             if drain_deadline.is_some_and(|deadline| fleet.is_drained() || now >= deadline) {
                 break;
+            }
+            // Answers that arrive during this pause wake nobody, and are then read together.
+            let resume_us = next_send_us.min(now + self.setup.send_interval_us / READS_PER_SEND);
+            if !has_sent {
+                thread::sleep(Duration::from_micros(
+                    resume_us.saturating_sub(read_monotonic_us()),
+                ));
             }
             let deadline = next_send_us.min(now + COMMAND_POLL_INTERVAL_US);
             self.transport.run_once(&mut self.network, deadline)?;
