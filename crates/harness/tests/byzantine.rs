@@ -45,6 +45,21 @@ fn wrong_replies_are_outvoted() {
 }
 
 #[test]
+fn wrong_group_frames_are_outvoted() {
+    let faults = [("0", "contents"), ("1", "invalid_signatures")].map(|(replica, variant)| {
+        format_fault(
+            "wrong_replies",
+            replica,
+            &format!("{TIMING}; variant = '{variant}'"),
+        )
+    });
+    let gateways = "[connections]\ntrains_per_connection = 20\nsensors_per_connection = 300\n";
+    let report = run_scenario(DURATION_S, &[gateways.into(), faults.concat()]);
+    assert_service(&report);
+    assert_ne!(report["replicas"][0]["outvoted_count"], 0);
+}
+
+#[test]
 fn true_answers_with_costly_signatures_are_tolerated() {
     assert_tolerated(&[
         ("wrong_replies", "2", "variant = 'invalid_signatures'"),

@@ -18,8 +18,8 @@ use crate::mac::compute_tags;
 use crate::reader::Reader;
 use crate::{
     Answer, AnswerProof, Challenge, ClusterId, DecodeError, DeviceId, Digest, INPUT_HEADER_BYTES,
-    Input, InputHeader, InputList, InputRef, MAX_COMMAND_BYTES, MAX_MERKLE_PATH_LENGTH, MacKey,
-    MacTag, MasterSecret, Outcome, REPLICA_COUNT, ReplicaId, Signature, TAG_BATCH_LENGTH,
+    Input, InputHeader, InputList, InputRef, LayoutTag, MAX_COMMAND_BYTES, MAX_MERKLE_PATH_LENGTH,
+    MacKey, MacTag, MasterSecret, Outcome, REPLICA_COUNT, ReplicaId, Signature, TAG_BATCH_LENGTH,
 };
 use arrayvec::ArrayVec;
 use borsh::BorshDeserialize;
@@ -199,6 +199,14 @@ pub fn compute_input_tags(
         compute_tags(
             connections.map(|&(key, challenge)| (key, encode_tag_prefix(challenge, header))),
         )
+    } else if let Ok(layout_tag) = <&LayoutTag>::try_from(payload) {
+        compute_tags(connections.map(|&(key, challenge)| {
+            let mut message = [0; 9 + INPUT_HEADER_BYTES + size_of::<LayoutTag>()];
+            let (prefix, suffix) = message.split_at_mut(9 + INPUT_HEADER_BYTES);
+            prefix.copy_from_slice(&encode_tag_prefix(challenge, header));
+            suffix.copy_from_slice(layout_tag);
+            (key, message)
+        }))
     } else {
         connections
             .map(|(key, challenge)| compute_input_tag(key, *challenge, header, payload))
