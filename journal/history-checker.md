@@ -46,7 +46,7 @@ devices that are ignored, so that their opens expose the loss, and fails a run w
 
 ## Size and speed
 
-The totals are in [the manual](../docs/history.md#cost). The parts were not measured separately, except by
+The totals are at the end. The parts were not measured separately, except by
 these counts:
 
 - Each distinct signature is verified once. At 50x that is 51,975 instead of 8.9 million, which at 22 µs
