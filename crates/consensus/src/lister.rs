@@ -42,9 +42,10 @@ impl Lister {
     /// Returns the inputs of this replica's set for `tick`.
     pub(crate) fn list_inputs(&mut self, now: Micros, tick: u64, interval: Micros) -> PackedInputs {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.listed_at, now));
-        let budget = (self.window).compute_budget(elapsed.clamp(interval, 2 * MAX_TICK_INTERVAL));
+        let budget =
+            (self.window).compute_budget(now, elapsed.clamp(interval, 2 * MAX_TICK_INTERVAL));
         let inputs = self.pool.take_inputs(tick, budget);
-        self.window.record_listed(tick, inputs.len());
+        self.window.record_listed(now, tick, inputs.len());
         self.backlog_since =
             (self.pool.count_waiting() > 0).then(|| self.backlog_since.unwrap_or(now));
         let replaced_count = std::mem::take(&mut self.pool.replaced_count);
@@ -64,7 +65,7 @@ impl Lister {
         applied: AppliedTick,
     ) {
         if let Some(share) = &mut self.pool.share {
-            share.record_tick(applied.counted_owners);
+            share.record_tick(applied.sharing_owners);
         }
         // Half of a latency covers the difference between the arrivals at two replicas.
         self.pool.promote_deferred(tick - TICKS_IN_FLIGHT / 2);

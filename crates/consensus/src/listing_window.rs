@@ -26,8 +26,8 @@ pub(crate) struct SetBudget {
 
 #[derive(Debug, Default)]
 pub(crate) struct ListingWindow {
-    /// `(tick, input_count)` of this replica's sets that are not yet executed.
-    in_flight: VecDeque<(u64, usize)>,
+    /// `(tick, input_count, listed_at)` of this replica's sets that are not yet executed.
+    in_flight: VecDeque<(u64, usize, Micros)>,
     in_flight_count: usize,
     /// `(time, input_count)` of those that were executed within the target latency.
     completed: VecDeque<(Micros, usize)>,
@@ -38,20 +38,21 @@ pub(crate) struct ListingWindow {
 }
 
 impl ListingWindow {
-    pub(crate) fn record_listed(&mut self, tick: u64, input_count: usize) {
-        self.in_flight.push_back((tick, input_count));
+    pub(crate) fn record_listed(&mut self, now: Micros, tick: u64, input_count: usize) {
+        self.in_flight.push_back((tick, input_count, now));
         self.in_flight_count += input_count;
     }
 
     /// Forgets the sets of `ticks`, which did not count.
     pub(crate) fn record_excluded(&mut self, ticks: std::ops::RangeInclusive<u64>) {
-        for (_, input_count) in (self.in_flight.iter_mut()).filter(|set| ticks.contains(&set.0)) {
+        for (_, input_count, _) in (self.in_flight.iter_mut()).filter(|set| ticks.contains(&set.0))
+        {
             self.in_flight_count -= std::mem::take(input_count);
         }
     }
 
     pub(crate) fn complete_through(&mut self, now: Micros, tick: u64) {
-        while let Some((_, input_count)) = self.in_flight.pop_front_if(|set| set.0 <= tick) {
+        while let Some((_, input_count, _)) = self.in_flight.pop_front_if(|set| set.0 <= tick) {
             self.in_flight_count -= input_count;
             self.completed.push_back((now, input_count));
             self.completed_count += input_count;
@@ -68,11 +69,20 @@ impl ListingWindow {
     }
 
     /// Returns the budget of a set that covers `tick_interval`.
-    pub(crate) fn compute_budget(&self, tick_interval: Micros) -> SetBudget {
+    pub(crate) fn compute_budget(&self, now: Micros, tick_interval: Micros) -> SetBudget {
         let window = MIN_WINDOW.max(self.peaks[0]).max(self.peaks[1]);
+        // Sets that are still this young cannot exceed the target, even at the burst rate.
+        let is_queueing = self
+            .in_flight
+            .front()
+            .is_some_and(|set| set.2 + TARGET_LATENCY / BURST_FACTOR as Micros <= now);
         SetBudget {
             input_count: BURST_FACTOR * window * tick_interval as usize / TARGET_LATENCY as usize,
-            regular_count: window.saturating_sub(self.in_flight_count),
+            regular_count: if is_queueing {
+                window.saturating_sub(self.in_flight_count)
+            } else {
+                usize::MAX
+            },
         }
     }
 }
@@ -89,9 +99,9 @@ mod tests {
         let (mut window, mut queue) = (ListingWindow::default(), VecDeque::new());
         let (mut credit, mut served_count, mut max_latency) = (0, 0, 0);
         for tick in 1..=1_000 {
-            let budget = window.compute_budget(INTERVAL);
+            let budget = window.compute_budget(tick * INTERVAL, INTERVAL);
             let input_count = budget.input_count.min(budget.regular_count);
-            window.record_listed(tick, input_count);
+            window.record_listed(tick * INTERVAL, tick, input_count);
             queue.push_back((tick, input_count));
             credit += capacity;
             while let Some((served_tick, count)) = queue.pop_front_if(|set| set.1 <= credit) {

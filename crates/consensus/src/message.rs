@@ -102,6 +102,8 @@ pub struct InputSet {
     pub wall_clock_ms: u64,
     /// See [`Batch::aged_height`].
     pub aged_height: u64,
+    /// Whether the owner has caught up, and so can list a share of the unchanged reports.
+    pub takes_share: bool,
     /// The nonces of the peers that are starting.
     pub restart_nonces: Vec<u64>,
     /// Until the epoch has a batch, the owner's highest stored certificate of version 1.

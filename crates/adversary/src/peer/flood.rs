@@ -117,6 +117,7 @@ fn create_set(context: &Context<'_>, tick: u64, byte_count: usize) -> Message {
         owner: context.knowledge.identity.replica,
         wall_clock_ms: u64::MAX,
         aged_height: u64::MAX,
+        takes_share: true,
         restart_nonces: vec![tick],
         predecessor: None,
         inputs: PackedInputs {

@@ -73,6 +73,7 @@ impl SetContents {
         Arc::new(InputSet {
             wall_clock_ms: reading,
             aged_height: reading,
+            takes_share: true,
             restart_nonces: vec![set.tick],
             predecessor: None,
             inputs,

@@ -12,7 +12,7 @@ pub mod transfer;
 use crate::ledger::is_period_end;
 use crate::message::Message;
 use crate::outbox::{Deferred, Outbox};
-use crate::timing::{FIRST_TICK, HEARTBEAT_INTERVAL};
+use crate::timing::{FIRST_TICK, HEARTBEAT_INTERVAL, WINDOW_TICKS};
 use crate::{ExecutionCommand, ExecutionEvent, Limits, LogRecord, Micros, Settings};
 use chain::Chain;
 use checkpoints::Checkpoints;
@@ -99,6 +99,11 @@ impl History {
             && self.execution.dispatched.is_some()
             && self.transfer.is_none()
             && self.unsaved_height.is_none()
+    }
+
+    /// Returns whether execution is within a window of the newest batch.
+    pub(crate) fn is_current(&self) -> bool {
+        self.execution.executed.view + WINDOW_TICKS >= self.chain.get_highest().view
     }
 
     /// Returns the highest tick that this replica may sign: it must know that tick's keys, and its

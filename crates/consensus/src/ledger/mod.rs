@@ -28,6 +28,8 @@ pub(crate) fn is_period_end(tick: u64) -> bool {
 pub(crate) struct AppliedTick {
     /// The owners whose listings were counted.
     pub(crate) counted_owners: ReplicaMask,
+    /// Those of them that take a share of the unchanged reports.
+    pub(crate) sharing_owners: ReplicaMask,
     pub(crate) batch: Option<Arc<Batch>>,
     /// At the end of a period, the inputs that this replica listed without 2 others.
     pub(crate) unmatched_inputs: Vec<InputHeader>,
@@ -97,6 +99,9 @@ impl Ledger {
         }
         let mut applied = AppliedTick {
             counted_owners: sets.iter().map(|set| set.owner).collect(),
+            sharing_owners: (sets.iter().filter(|set| set.takes_share))
+                .map(|set| set.owner)
+                .collect(),
             ..AppliedTick::default()
         };
         let ends_period = is_period_end(self.applied_tick);

@@ -8,6 +8,7 @@ fn create_set(owner: usize, inputs: &[Input]) -> InputSet {
         owner: get_replica(owner),
         wall_clock_ms: 0,
         aged_height: 0,
+        takes_share: true,
         restart_nonces: Vec::new(),
         predecessor: None,
         inputs: PackedInputs::pack(inputs.iter().map(InputRef::from)),

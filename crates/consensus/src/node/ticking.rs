@@ -125,6 +125,7 @@ impl Node {
                 owner: own,
                 wall_clock_ms: self.wall_clock.read_ms(now),
                 aged_height: self.height_ages.get_aged_height(),
+                takes_share: self.history.is_current(),
                 restart_nonces: nonces.collect(),
                 predecessor: self
                     .predecessor

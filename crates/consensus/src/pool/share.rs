@@ -14,7 +14,7 @@ const RESIDUE_COUNT: usize = 5 * 6 * 7;
 #[derive(Debug)]
 pub(crate) struct Share {
     own: ReplicaId,
-    /// By owner, one bit for each of the last 16 ticks that included its set.
+    /// By owner, one bit for each of the last 16 ticks that included such an offer.
     inclusions: [u16; REPLICA_COUNT],
     active: ReplicaMask,
     /// By device modulo `RESIDUE_COUNT`, whether this replica is one of its 3 owners.
@@ -38,7 +38,7 @@ impl Share {
         self.residues[device.0 as usize % RESIDUE_COUNT]
     }
 
-    /// Records the owners that a tick included. All replicas apply the same ticks, and so agree.
+    /// Records the owners that offered to take a share in a tick. All replicas apply the same ticks, and so agree.
     pub(crate) fn record_tick(&mut self, included: ReplicaMask) {
         for (owner, bits) in ReplicaId::all().zip(&mut self.inclusions) {
             *bits = *bits << 1 | u16::from(included.contains(owner));
