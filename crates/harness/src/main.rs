@@ -7,6 +7,7 @@ mod replica;
 mod report;
 mod run;
 mod scenario;
+mod search;
 mod simulate;
 
 use std::process::ExitCode;
@@ -37,6 +38,8 @@ enum Command {
     Check(check::CheckArguments),
     /// Simulate the cluster under faults, deterministically from seeds
     Simulate(simulate::SimulateArguments),
+    /// Search, in simulation, for the attack of 2 replicas that causes the longest wait
+    Search(search::SearchArguments),
     /// Run one replica of an existing cluster with a scenario's faults
     FaultyReplica(replica::StandaloneArguments),
     /// Run a faulty replica that `run` controls through standard input
@@ -54,6 +57,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
         Command::Load(arguments) => return load::run_load(arguments),
         Command::Check(arguments) => return check::run_check(arguments),
         Command::Simulate(arguments) => return simulate::run_simulation(arguments),
+        Command::Search(arguments) => return search::run_search(arguments),
         Command::FaultyReplica(arguments) => replica::run_standalone(arguments)?,
         Command::ServeReplica => replica::serve_control()?,
         Command::ServeLoad => vumara_load::serve_stdio()?,

@@ -1,6 +1,6 @@
 //! What is fixed for one simulation.
 
-use crate::{MILLISECOND, Micros, Random};
+use crate::{MILLISECOND, Micros, Random, Topology};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use vumara_consensus::Settings;
@@ -17,19 +17,21 @@ pub struct Config {
     pub has_twins: bool,
     /// The settings of every replica.
     pub settings: Settings,
-    /// The one-way delay between sites, which hold the replicas 2+2+2+1.
-    pub site_delay_us: Micros,
+    /// The sites and their links.
+    pub topology: Topology,
     /// The one-way delay between a client and a replica.
     pub device_delay_us: Micros,
-    /// The most random delay that is added to a message.
-    pub jitter_us: Micros,
+    /// The processor time of messages, signatures and inputs, in percent of a current server's.
+    pub processor_percent: u64,
+    /// Exempts reports from the deadline, for a load above the capacity.
+    pub is_overloaded: bool,
     /// The mean duration of a log sync.
     pub sync_us: Micros,
     /// The mean duration of executing one batch.
     pub execution_us: Micros,
     /// The mean duration of writing and syncing one snapshot.
     pub snapshot_us: Micros,
-    /// Blocks that no train reaches. They make a snapshot span several chunks.
+    /// Blocks that no train reaches. Their sensors send [`crate::Fault::Load`].
     pub spare_block_count: u32,
 }
 
@@ -43,9 +45,10 @@ impl Default for Config {
                 checkpoint_interval_ms: 400,
                 ..Settings::default()
             },
-            site_delay_us: MILLISECOND,
+            topology: Topology::with_delay(MILLISECOND),
             device_delay_us: MILLISECOND,
-            jitter_us: 100,
+            processor_percent: 0,
+            is_overloaded: false,
             sync_us: 500,
             execution_us: 200,
             snapshot_us: 5 * MILLISECOND,
@@ -66,9 +69,16 @@ impl Config {
                 checkpoint_interval_ms: choose(&[50, 200, 200, 500, 2_000]),
                 ..Settings::default()
             },
-            site_delay_us: choose(&[100, 2_000, 5_000, 10_000]),
+            topology: match choose(&[100, 2_000, 5_000, 10_000, 0]) {
+                0 => Topology::NATIONAL,
+                delay_us => Topology {
+                    jitter_us: choose(&[20, 200, 1_000]),
+                    ..Topology::with_delay(delay_us)
+                },
+            },
             device_delay_us: choose(&[100, 5_000]),
-            jitter_us: choose(&[20, 200, 1_000]),
+            processor_percent: choose(&[0, 100]),
+            is_overloaded: false,
             sync_us: choose(&[300, 1_000, 3_000]),
             execution_us: choose(&[50, 300, 2_000]),
             snapshot_us: choose(&[1_000, 20_000, 100_000]),

@@ -1,9 +1,11 @@
 //! What `vumara init` would create: keys, the track and the genesis snapshot.
 
+use crate::host::processor::{SIGNING_NS, VERIFICATION_NS};
 use crate::railway::{DISPATCHER_COUNT, LINE_BLOCK_COUNT, REPORT_INTERVAL_MS, TRAIN_COUNT};
 use crate::{Config, Random};
 use rand::Rng;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use vumara_authority::{Configuration, Layout, Parameters};
 use vumara_execution::create_genesis;
 use vumara_history::Header;
@@ -14,15 +16,26 @@ use vumara_protocol::{
 
 /// Signs with keyed BLAKE3, at a hundredth of the cost of Ed25519. Faulty replicas get only their
 /// own [`Signer`], so they cannot forge.
-#[derive(Clone, Copy)]
-struct HashKey([u8; 32]);
+#[derive(Clone)]
+struct HashKey {
+    key: [u8; 32],
+    /// See [`Deployment::take_signature_cost`].
+    cost_ns: Arc<AtomicU64>,
+}
+
+impl HashKey {
+    fn compute_signature(&self, message: &[u8], cost_ns: u64) -> Signature {
+        self.cost_ns.fetch_add(cost_ns, Ordering::Relaxed);
+        let mut bytes = [0; 64];
+        bytes[..32].copy_from_slice(blake3::keyed_hash(&self.key, message).as_bytes());
+        bytes.copy_within(..32, 32);
+        Signature(bytes)
+    }
+}
 
 impl Signer for HashKey {
     fn sign_message(&self, message: &[u8]) -> Signature {
-        let mut bytes = [0; 64];
-        bytes[..32].copy_from_slice(blake3::keyed_hash(&self.0, message).as_bytes());
-        bytes.copy_within(..32, 32);
-        Signature(bytes)
+        self.compute_signature(message, SIGNING_NS)
     }
 }
 
@@ -30,8 +43,10 @@ struct HashVerifier([HashKey; REPLICA_COUNT]);
 
 impl Verifier for HashVerifier {
     fn verify_signatures(&self, items: &[SignedMessage<'_>]) -> bool {
-        (items.iter())
-            .all(|item| self.0[item.signer.index()].sign_message(item.message) == *item.signature)
+        (items.iter()).all(|item| {
+            self.0[item.signer.index()].compute_signature(item.message, VERIFICATION_NS)
+                == *item.signature
+        })
     }
 }
 
@@ -61,7 +76,11 @@ impl Deployment {
             dispatcher_count: DISPATCHER_COUNT,
         };
         let genesis = Arc::new(create_genesis(&configuration));
-        let signing_keys = std::array::from_fn(|_| HashKey(random.random()));
+        let cost_ns = Arc::<AtomicU64>::default();
+        let signing_keys = std::array::from_fn(|_| HashKey {
+            key: random.random(),
+            cost_ns: cost_ns.clone(),
+        });
         Self {
             cluster: Arc::new(Cluster {
                 id: ClusterId(random.random()),
@@ -74,7 +93,7 @@ impl Deployment {
                     ..DeviceRoster::EMPTY
                 },
                 genesis: genesis.checkpoint,
-                verifier: Arc::new(HashVerifier(signing_keys)),
+                verifier: Arc::new(HashVerifier(signing_keys.clone())),
             }),
             configuration,
             genesis,
@@ -83,11 +102,16 @@ impl Deployment {
         }
     }
 
+    /// Returns the nanoseconds that Ed25519 would have taken for all keys since the last call.
+    pub(crate) fn take_signature_cost(&self) -> u64 {
+        self.signing_keys[0].cost_ns.swap(0, Ordering::Relaxed)
+    }
+
     pub(crate) fn get_identity(&self, replica: ReplicaId) -> Identity {
         Identity {
             cluster: self.cluster.clone(),
             replica,
-            signer: Arc::new(self.signing_keys[replica.index()]),
+            signer: Arc::new(self.signing_keys[replica.index()].clone()),
         }
     }
 

@@ -48,7 +48,7 @@ impl World {
             return None;
         }
         let distance = ((socket.client_index * 3 + replica.index()) % 4) as Micros;
-        Some(self.now + self.config.device_delay_us + distance * self.config.jitter_us)
+        Some(self.now + self.config.device_delay_us + distance * self.config.topology.jitter_us)
     }
 
     pub(crate) fn send_to_replica(&mut self, socket: Socket, segment: Segment) {

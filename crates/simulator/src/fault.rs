@@ -235,6 +235,8 @@ pub enum Fault {
         replicas: ReplicaMask,
         defect: Defect,
     },
+    /// The sensors of the spare blocks send `reports_per_s` in all, in steps of 1,000.
+    Load { reports_per_s: u64 },
     /// Nothing passes between the client at `client_index` and `replicas`.
     DeviceIsolation {
         client_index: usize,

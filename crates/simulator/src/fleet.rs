@@ -164,10 +164,10 @@ impl Fleet {
 
     pub(crate) fn check_waits(&self, world: &mut World) {
         for (client_index, process) in self.clients.iter().enumerate() {
-            let waits = (process.devices.iter())
-                .filter_map(|device| Some((device.waits.front()?.1, device.class)));
-            if let Some((scheduled_at, class)) = waits.min_by_key(|wait| wait.0) {
-                world.check_wait(client_index, scheduled_at, &class);
+            for device in &process.devices {
+                if let Some((_, scheduled_at)) = device.waits.front() {
+                    world.check_wait(client_index, *scheduled_at, device.class);
+                }
             }
         }
     }
@@ -354,7 +354,7 @@ impl Fleet {
                 .find(|device| device.handle == handle))
             .expect("the client has only these devices");
             while let Some((_, scheduled_at)) = device.waits.pop_front_if(|wait| wait.0 <= ticket) {
-                world.check_wait(client_index, scheduled_at, &device.class);
+                world.check_wait(client_index, scheduled_at, device.class);
             }
         }
     }

@@ -47,6 +47,7 @@ impl Simulation {
                     switch,
                 });
             }
+            Fault::Load { .. } => self.world.load.due_at = self.world.now,
             Fault::Defect { replicas, .. } => replicas
                 .iter()
                 .for_each(|replica| self.world.safety.record_armed_defect(replica)),

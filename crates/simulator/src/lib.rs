@@ -12,6 +12,7 @@ mod fault;
 mod fleet;
 mod host;
 mod injection;
+mod load;
 mod mailbox;
 mod mutation;
 mod network;
@@ -19,16 +20,20 @@ mod oracle;
 mod railway;
 mod report;
 mod schedule;
+mod search;
 mod simulation;
+mod topology;
 mod world;
 
 pub use campaign::{Summary, run_campaign};
 pub use config::Config;
 pub use fault::{Behaviour, Damage, Fault, FaultId, Healing, LinkSet, MessageKind, Stop};
 pub use network::Delivery;
-pub use report::{Check, Effect, Report, Violation};
+pub use report::{Check, Effect, Report, Violation, Waits};
 pub use schedule::{MIN_FAULTY_TICK_COUNT, run_seed};
+pub use search::{Attack, Outcome, Profile, climb_strategies};
 pub use simulation::Simulation;
+pub use topology::Topology;
 pub use vumara_consensus::Micros;
 
 /// One millisecond of virtual time.

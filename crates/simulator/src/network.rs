@@ -1,6 +1,7 @@
 //! The links between replicas.
 
 use crate::mailbox::Mailbox;
+use crate::topology::SiteQueues;
 use crate::world::{HOST_COUNT, HostId, World};
 use crate::{Effect, Fault, FaultId, Healing, MILLISECOND, MessageKind, Micros};
 use rand::Rng;
@@ -8,7 +9,6 @@ use std::rc::Rc;
 use vumara_consensus::message::Message;
 use vumara_protocol::{ReplicaId, ReplicaMask};
 
-const LOCAL_DELAY_US: Micros = 100;
 /// The server dials a missing peer this often.
 const DIAL_INTERVAL_US: Micros = 75 * MILLISECOND;
 
@@ -40,6 +40,7 @@ pub(crate) struct Network {
     /// The replicas whose timeliness `filter` affects.
     pub(crate) filtered_replicas: ReplicaMask,
     links: [[Link; HOST_COUNT]; HOST_COUNT],
+    queues: SiteQueues,
     /// Messages that wait for a partition to end.
     held: Vec<(FaultId, HostId, HostId, Rc<Message>)>,
 }
@@ -151,6 +152,16 @@ impl World {
                 return self.report.count_effects(effect, 1);
             }
         }
+        let (topology, queues) = (&self.config.topology, &mut self.network.queues);
+        let Some(transfer) =
+            queues.enqueue_message(self.now, topology, (from, to), &message, &mut self.random)
+        else {
+            return;
+        };
+        (self.report).count_effects(
+            Effect::Retransmission,
+            (transfer.retransmission_us > 0).into(),
+        );
         let mut arrival = self.now + self.draw_link_delay(from, to) + extra_delay_us;
         let link = &mut self.network.links[sender.index()][recipient.index()];
         match delay_effect {
@@ -164,6 +175,7 @@ impl World {
         if extra_delay_us == 0 || delay_effect.is_some() {
             link.last_arrival = arrival.min(self.now + 20 * MILLISECOND);
         }
+        arrival += transfer.queueing_us + transfer.retransmission_us;
         let mailbox = &mut self.network.mailboxes[recipient.index()];
         if copy_count == 2 {
             self.report.count_effects(Effect::Duplication, 1);
@@ -174,13 +186,7 @@ impl World {
     }
 
     fn draw_link_delay(&mut self, sender: ReplicaId, recipient: ReplicaId) -> Micros {
-        let is_local = sender.index() / 2 == recipient.index() / 2;
-        let delay_us = if is_local {
-            LOCAL_DELAY_US
-        } else {
-            self.config.site_delay_us
-        };
-        delay_us + self.random.random_range(0..=self.config.jitter_us)
+        (self.config.topology).draw_delay(sender, recipient, &mut self.random)
     }
 
     /// Establishes a new connection between two running hosts.

@@ -202,6 +202,11 @@ impl Scheduler {
 
     /// These stay in place to the end, and the deadline holds in spite of them.
     fn begin_lasting_faults(&mut self) {
+        if self.simulation.world.config.spare_block_count > 0 {
+            self.simulation.begin_fault(Fault::Load {
+                reports_per_s: 15_000,
+            });
+        }
         if !self.faulty.is_empty() && self.random.random_ratio(1, 3) {
             let percent = self.choose(&[2, 10, 30, 100]);
             self.simulation.begin_fault(Fault::Mutation { percent });

@@ -4,7 +4,7 @@ use crate::fleet::Fleet;
 use crate::host::Host;
 use crate::injection::Injections;
 use crate::world::{HostId, World};
-use crate::{CLIENT_COUNT, Check, Config, Delivery, MILLISECOND, Micros, Report, SECOND};
+use crate::{CLIENT_COUNT, Check, Config, Delivery, MILLISECOND, Micros, Report, SECOND, Waits};
 use std::rc::Rc;
 use vumara_consensus::message::Message;
 use vumara_consensus::timing::FIRST_TICK;
@@ -61,6 +61,15 @@ impl Simulation {
     /// The results so far, without those of the history checker.
     pub fn report(&self) -> &Report {
         &self.world.report
+    }
+
+    /// Returns the longest waits that have ended since the last call, or still last.
+    pub fn take_waits(&mut self) -> Waits {
+        let world = &mut self.world;
+        self.fleet.check_waits(world);
+        let load_wait_us = world.now.saturating_sub(world.load.find_oldest_wait());
+        world.waits.report_us = world.waits.report_us.max(load_wait_us);
+        std::mem::take(&mut world.waits)
     }
 
     /// The highest batch that a correct replica has passed to execution.
@@ -154,7 +163,7 @@ impl Simulation {
         let world = &self.world;
         let deadlines = (self.hosts.iter().map(|host| host.next_deadline(world)))
             .chain((0..CLIENT_COUNT).map(|index| self.fleet.next_deadline(index, world)))
-            .chain([self.next_check_at]);
+            .chain([self.next_check_at, world.load.due_at]);
         let (index, time) = (deadlines.enumerate().min_by_key(|(_, time)| *time))
             .expect("there is always a next check");
         if time > end {
@@ -179,7 +188,10 @@ impl Simulation {
                 }
             }
             Some(CLIENT_COUNT) => self.check_progress(),
-            Some(client_index) => self.fleet.run_client(client_index, &mut self.world),
+            Some(client_index @ ..CLIENT_COUNT) => {
+                self.fleet.run_client(client_index, &mut self.world)
+            }
+            Some(_) => self.world.run_load(),
         }
         true
     }

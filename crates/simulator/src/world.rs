@@ -3,10 +3,13 @@
 use crate::deployment::Deployment;
 use crate::device_network::DeviceNetwork;
 use crate::fault::ActiveFaults;
+use crate::load::Load;
 use crate::mutation::Mutator;
 use crate::network::Network;
 use crate::oracle::{LivenessOracle, SafetyOracle, SigningOracle, TimeOracle};
-use crate::{Behaviour, Check, Config, Effect, FaultId, MILLISECOND, Micros, Random, Report};
+use crate::{
+    Behaviour, Check, Config, Effect, FaultId, MILLISECOND, Micros, Random, Report, Waits,
+};
 use rand::{Rng, SeedableRng};
 use std::sync::Arc;
 use vumara_adversary::FaultSwitch;
@@ -57,10 +60,13 @@ pub(crate) struct World {
     pub(crate) behaviours: Vec<BehaviourEntry>,
     pub(crate) network: Network,
     pub(crate) device_network: DeviceNetwork,
+    pub(crate) load: Load,
     pub(crate) mutator: Mutator,
     pub(crate) safety: SafetyOracle,
     pub(crate) signing: SigningOracle,
     pub(crate) liveness: LivenessOracle,
+    /// Since the last [`crate::Simulation::take_waits`].
+    pub(crate) waits: Waits,
     pub(crate) report: Report,
     pub(crate) time: TimeOracle,
 }
@@ -82,6 +88,8 @@ impl World {
             behaviours: Vec::new(),
             network: Network::default(),
             device_network: DeviceNetwork::default(),
+            load: Load::new(config.spare_block_count),
+            waits: Waits::default(),
             mutator: Mutator::new(&deployment, config.faulty),
             safety: SafetyOracle::new(config.faulty),
             signing: SigningOracle::default(),
@@ -121,6 +129,11 @@ impl World {
     /// Draws from half to one and a half times `mean_us`.
     pub(crate) fn draw_duration(&mut self, mean_us: Micros) -> Micros {
         self.random.random_range(mean_us / 2..=mean_us * 3 / 2)
+    }
+
+    /// Converts processor time on a current server to virtual time.
+    pub(crate) fn scale_cost(&self, cost_ns: u64) -> Micros {
+        cost_ns * self.config.processor_percent / 100_000
     }
 
     pub(crate) fn count_effect(&mut self, effect: Effect) {

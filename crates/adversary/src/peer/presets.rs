@@ -13,6 +13,7 @@ const UNHELPFUL: Strategy = Strategy {
     other_sets: OtherSets::Nothing,
     echo: Delivery::new(0, 6, 50),
     denies_correct_sets: true,
+    swaps_echoes: false,
     absent_echo: Delivery::NEVER,
     vote_move: VoteMove::EarlyNo,
     votes: Delivery::IMMEDIATE,

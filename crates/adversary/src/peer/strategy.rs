@@ -101,7 +101,7 @@ impl HeartbeatLies {
     };
 }
 
-/// What the colluders do in a tick that starts at T, with the hop bound Δ. They never relay.
+/// What the colluders do in a tick that starts at T, with the hop bound Δ.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Strategy {
     /// Ticks that are multiples of this are attacked. In the others the colluders are correct.
@@ -117,6 +117,8 @@ pub struct Strategy {
     pub echo: Delivery,
     /// Whether that echo calls the correct replicas' sets absent.
     pub denies_correct_sets: bool,
+    /// Whether each colluder sends the other's `echo` instead of its own, as if it relayed it.
+    pub swaps_echoes: bool,
     /// A conflicting echo that calls every set absent, timed like `echo`.
     pub absent_echo: Delivery,
     /// How the colluders vote.
@@ -140,6 +142,7 @@ impl Strategy {
         other_sets: OtherSets::Nothing,
         echo: Delivery::new(0, 1, 280),
         denies_correct_sets: true,
+        swaps_echoes: false,
         absent_echo: Delivery::NEVER,
         vote_move: VoteMove::LateNo,
         votes: Delivery::new(1, 2, 95),
@@ -164,7 +167,7 @@ impl Strategy {
         use {OtherSets as O, SetContents as C, VoteMove as V};
         const EXTREMES: [Option<u32>; 3] = [None, Some(0), Some(u32::MAX)];
         let lies = &mut self.heartbeats;
-        match random.random_range(0..19) {
+        match random.random_range(0..20) {
             0 => self.period_ticks = select_option(random, &[1, 1, 2, 3, 7, 16, 64]),
             1 => {
                 let padded = C::Padded(random.random_range(50..=150));
@@ -187,6 +190,7 @@ impl Strategy {
             15 => lies.clock_offset_ticks = select_option(random, &[0, 1, -1, 4, -4, 200, -200]),
             16 => lies.round_trip_percent = select_option(random, &[10, 100, 200, 1_000, 60_000]),
             17 => lies.tick_interval_us = select_option(random, &EXTREMES),
+            18 => self.swaps_echoes ^= true,
             _ => lies.hop_bound_us = select_option(random, &EXTREMES),
         }
     }

@@ -149,6 +149,7 @@ impl TickAttack {
         let Some(state) = self.open_tick(context, tick) else {
             return;
         };
+        state.digests[set.owner.index()].get_or_insert_with(|| set.compute_digest());
         let is_first = state.started_at.is_none();
         let start = *state.started_at.get_or_insert(context.now);
         if is_first {
@@ -193,10 +194,22 @@ impl TickAttack {
         if strategy.denies_correct_sets {
             (knowledge.list_correct().iter()).for_each(|owner| digests[owner.index()] = None);
         }
+        let colluder = knowledge
+            .iter_identities()
+            .nth(1)
+            .filter(|_| strategy.swaps_echoes);
+        let signer = colluder.unwrap_or(&knowledge.identity);
         // This entry counts for nothing, but makes the echo conflict with the absent one.
-        digests[knowledge.identity.replica.index()] = Some(Digest::default());
-        let timing = (start, knowledge.hop_bound);
-        deliver_claim(context, timing, strategy.echo, tick, Claim::Echo(digests));
+        digests[signer.replica.index()] = Some(Digest::default());
+        let echo = TickStatement::sign(signer, tick, Claim::Echo(digests));
+        let arrives_at = start + scale_duration(knowledge.hop_bound, strategy.echo.delay_percent);
+        let recipients = select_recipients(context, strategy.echo);
+        deliver_message(
+            context,
+            arrives_at,
+            recipients,
+            &Message::Statements(vec![echo.into()]),
+        );
     }
 
     /// Reacts to a statement that its correct signer sent.

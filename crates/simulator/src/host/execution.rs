@@ -1,6 +1,7 @@
 //! The execution thread. A command takes virtual time, and has its effects at the end.
 
 use super::Process;
+use super::processor::EXECUTED_INPUT_NS;
 use crate::world::{HostId, World};
 use crate::{Effect, Fault, MILLISECOND, Micros, NEVER};
 use std::collections::VecDeque;
@@ -63,7 +64,7 @@ impl ExecutionThread {
 
     fn begin_command(&mut self, host: HostId, world: &mut World) {
         let duration_us = match self.commands.front() {
-            Some(ExecutionCommand::Execute { .. }) => {
+            Some(ExecutionCommand::Execute { batch, .. }) => {
                 let slow_us = world.faults.find_newest(|fault| match fault {
                     Fault::SlowExecution { replicas, delay_us }
                         if replicas.contains(host.replica) =>
@@ -73,7 +74,9 @@ impl ExecutionThread {
                     _ => None,
                 });
                 (world.report).count_effects(Effect::SlowExecution, slow_us.is_some().into());
+                let cost_ns = u64::from(batch.inputs().input_count) * EXECUTED_INPUT_NS;
                 slow_us.unwrap_or_else(|| world.draw_duration(world.config.execution_us))
+                    + world.scale_cost(cost_ns)
             }
             Some(ExecutionCommand::Restore(_)) => world.draw_duration(world.config.snapshot_us / 2),
             _ => 0,

@@ -7,6 +7,7 @@ mod execution;
 mod log;
 mod operation_limit;
 mod ordering;
+pub(crate) mod processor;
 mod snapshots;
 
 use crate::world::{HostId, World};
@@ -167,6 +168,7 @@ impl Host {
         world.is_running[self.id.index()] = false;
         world.network.mailboxes[self.id.index()].clear();
         world.device_network.host_mailboxes[self.id.index()].clear();
+        world.load.mailboxes[self.id.index()].clear();
         process
             .log
             .abandon_writes(self.id, stop, &mut self.disk, world);

@@ -1,5 +1,6 @@
 //! The ordering thread: polls the `Node`, and performs its actions strictly in order.
 
+use super::processor::{POOLED_INPUT_NS, compute_message_cost};
 use super::{Disk, Halt, Process};
 use crate::world::{HostId, World};
 use crate::{Effect, Micros, NEVER};
@@ -18,7 +19,10 @@ pub(super) struct OrderingThread {
     pub(super) inputs: InputList,
     events: Vec<ExecutionEvent>,
     woken_at: Micros,
+    /// When the last poll ends, given its processor time.
     polled_at: Micros,
+    /// The result of a poll that has not ended.
+    actions: Option<Vec<Action>>,
 }
 
 impl OrderingThread {
@@ -29,6 +33,7 @@ impl OrderingThread {
             events: Vec::new(),
             woken_at: NEVER,
             polled_at: 0,
+            actions: None,
         }
     }
 
@@ -48,6 +53,9 @@ impl Process {
     pub(super) fn compute_ordering_deadline(&self, host: HostId, world: &World) -> Micros {
         let thread = &self.ordering;
 
+        if thread.actions.is_some() {
+            return thread.polled_at;
+        }
         let adversary_deadline = (self.byzantine.as_ref())
             .map_or(NEVER, |byzantine| byzantine.adversary.next_deadline());
         let arrival = world.network.mailboxes[host.index()].next_arrival();
@@ -63,7 +71,18 @@ impl Process {
         remaining_action_count: &mut Option<u32>,
         world: &mut World,
     ) -> Result<(), Halt> {
-        let mut actions = self.poll_node(host, world).into_iter();
+        if self.ordering.actions.is_none() {
+            self.poll_node(host, world);
+        }
+        let has_ended = self.ordering.polled_at <= world.now;
+        let Some(mut actions) = self
+            .ordering
+            .actions
+            .take_if(|_| has_ended)
+            .map(Vec::into_iter)
+        else {
+            return Ok(());
+        };
         while let Some(mut action) = actions.next() {
             let is_last = *remaining_action_count == Some(1);
             *remaining_action_count = remaining_action_count.map(|count| count - 1);
@@ -95,18 +114,21 @@ impl Process {
         }
     }
 
-    fn poll_node(&mut self, host: HostId, world: &mut World) -> Vec<Action> {
+    fn poll_node(&mut self, host: HostId, world: &mut World) {
         let now = self.read_clock(world);
         let thread = &mut self.ordering;
         let wall_clock_ms = world.read_wall_clock_ms(host.replica);
         thread
             .node
             .set_wall_clock(now, wall_clock_ms.saturating_add_signed(self.clock_skew_ms));
+        world.deployment.take_signature_cost();
+        let mut cost_ns = 0;
         let mailbox_index = host.index();
         while let Some((peer, message)) =
             world.network.mailboxes[mailbox_index].pop_arrived(world.now)
         {
             world.mutator.observe_message(host.replica, &message);
+            cost_ns += compute_message_cost(&message);
             let message = Rc::unwrap_or_clone(message);
             match &mut self.byzantine {
                 Some(byzantine) => {
@@ -123,8 +145,27 @@ impl Process {
             thread.node.add_inputs(&thread.inputs);
             thread.inputs.clear();
         }
-        (thread.woken_at, thread.polled_at) = (NEVER, world.now);
-        thread.node.poll(now)
+        while let Some(inputs) = world.load.mailboxes[mailbox_index].pop_arrived(world.now) {
+            cost_ns += inputs.len() as u64 * POOLED_INPUT_NS;
+            thread.node.add_inputs(&inputs);
+        }
+        for action in thread.actions.insert(thread.node.poll(now)) {
+            if let Action::Send {
+                recipients,
+                message,
+            } = action
+            {
+                cost_ns += recipients.len() as u64 * compute_message_cost(message);
+            }
+        }
+        cost_ns += world.deployment.take_signature_cost();
+        // A faulty replica may have any number of processors.
+        let cost_us = if self.byzantine.is_some() {
+            0
+        } else {
+            world.scale_cost(cost_ns)
+        };
+        (thread.woken_at, thread.polled_at) = (NEVER, world.now + cost_us);
     }
 
     fn perform_action(

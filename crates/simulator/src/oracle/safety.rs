@@ -168,16 +168,18 @@ impl World {
         (self.report).extend_trace(u64::from_le_bytes(std::array::from_fn(|index| {
             id.digest.0[index]
         })));
-        let inputs = batch.inputs().decode();
-        let is_authentic = (inputs.as_ref()).is_ok_and(|inputs| {
-            inputs.iter().all(|input| {
-                self.safety.sent_inputs.contains(input)
-                    && self.safety.received_inputs.contains(input)
-            })
+        let mut forged_input = None;
+        let result = batch.inputs().visit_inputs(|input| {
+            if !self.load.record_final(id.height, &input.header) {
+                let (input, safety) = (Input::from(input), &self.safety);
+                if !safety.sent_inputs.contains(&input) || !safety.received_inputs.contains(&input)
+                {
+                    forged_input = Some(input);
+                }
+            }
         });
-        if !is_authentic {
-            let message =
-                format!("{id:?} has an input that no correct replica received: {inputs:?}");
+        if result.is_err() || forged_input.is_some() {
+            let message = format!("{id:?} has {forged_input:?}, which no correct replica received");
             self.add_violation(Check::InputAuthenticity, message);
         }
         (self.time).record_final_batch(self.now, id.height, inputs.as_deref().unwrap_or_default());
@@ -219,6 +221,7 @@ impl World {
         match event {
             ExecutionEvent::Executed { .. } | ExecutionEvent::Failed { .. } if is_defective => {}
             ExecutionEvent::Executed { batch, result } => {
+                self.record_load_executed(replica, batch.height);
                 if self.safety.results.entry(batch.height).or_insert(*result) != result {
                     let message = format!("replica={replica} has other answers for {batch:?}");
                     self.add_violation(Check::Execution, message);

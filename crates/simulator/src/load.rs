@@ -1,0 +1,133 @@
+//! [`Fault::Load`]: unchanged reports of the spare blocks' sensors, which fill the sets.
+//!
+//! They enter the pools without clients, sessions or resends, so that a national load fits into one
+//! thread. A report counts as answered one device hop after 3 correct replicas have executed it.
+
+use crate::mailbox::Mailbox;
+use crate::railway::LINE_BLOCK_COUNT;
+use crate::world::{HOST_COUNT, World};
+use crate::{Effect, Fault, MILLISECOND, Micros, NEVER, SECOND};
+use rand::Rng;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use vumara_protocol::{
+    DeviceId, InputHeader, InputKind, InputList, InputRef, MATCH_QUORUM, ReplicaId, ReplicaMask,
+};
+
+const SENDING_INTERVAL_US: Micros = MILLISECOND;
+/// A prime, so that consecutive reports come from distant sensors, and all sensors in turn.
+const SENSOR_STRIDE: usize = 1_299_709;
+
+#[derive(Clone, Copy)]
+struct Sensor {
+    sequence: u32,
+    sent_at: Micros,
+    /// When its oldest report that no batch has superseded was sent.
+    waiting_since: Micros,
+}
+
+pub(crate) struct Load {
+    pub(crate) mailboxes: [Mailbox<Rc<InputList>>; HOST_COUNT],
+    pub(crate) due_at: Micros,
+    sensors: Vec<Sensor>,
+    sensor_index: usize,
+    /// By height, when the batch's oldest report was sent, and the replicas that have executed it.
+    unanswered: BTreeMap<u64, (Micros, ReplicaMask)>,
+}
+
+impl Load {
+    pub(crate) fn new(sensor_count: u32) -> Self {
+        let sensor = Sensor {
+            sequence: 0,
+            sent_at: 0,
+            waiting_since: NEVER,
+        };
+        Self {
+            mailboxes: Default::default(),
+            due_at: NEVER,
+            sensors: vec![sensor; sensor_count as usize],
+            sensor_index: 0,
+            unanswered: BTreeMap::new(),
+        }
+    }
+
+    /// Records an input of the final batch at `height`, and returns whether the load sent it.
+    pub(crate) fn record_final(&mut self, height: u64, header: &InputHeader) -> bool {
+        let index = header.device.0.wrapping_sub(LINE_BLOCK_COUNT) as usize;
+        let is_sent = |sensor: &&mut Sensor| (1..=sensor.sequence).contains(&header.sequence);
+        let Some(sensor) = self.sensors.get_mut(index).filter(is_sent) else {
+            return false;
+        };
+        let (oldest, _) =
+            (self.unanswered.entry(height)).or_insert((NEVER, ReplicaMask::default()));
+        *oldest = sensor.waiting_since.min(*oldest);
+        if header.sequence == sensor.sequence {
+            sensor.waiting_since = NEVER;
+        } else if sensor.waiting_since != NEVER {
+            sensor.waiting_since = sensor.sent_at;
+        }
+        true
+    }
+
+    /// When the oldest unanswered report was sent.
+    pub(crate) fn find_oldest_wait(&self) -> Micros {
+        let waits = self.sensors.iter().map(|sensor| sensor.waiting_since);
+        waits
+            .chain(self.unanswered.values().map(|batch| batch.0))
+            .min()
+            .unwrap_or(NEVER)
+    }
+}
+
+impl World {
+    /// Sends the reports of one interval, with another delay to each replica.
+    pub(crate) fn run_load(&mut self) {
+        let load = &mut self.load;
+        let rate = self.faults.find_newest(|fault| match fault {
+            Fault::Load { reports_per_s } if !load.sensors.is_empty() => Some(*reports_per_s),
+            _ => None,
+        });
+        load.due_at = rate.map_or(NEVER, |_| self.now + SENDING_INTERVAL_US);
+        let report_count = rate.unwrap_or(0) * SENDING_INTERVAL_US / SECOND;
+        let mut inputs = InputList::default();
+        for _ in 0..report_count {
+            load.sensor_index = (load.sensor_index + SENSOR_STRIDE) % load.sensors.len();
+            let sensor = &mut load.sensors[load.sensor_index];
+            (sensor.sequence, sensor.sent_at) = (sensor.sequence + 1, self.now);
+            sensor.waiting_since = sensor.waiting_since.min(self.now);
+            let header = InputHeader {
+                device: DeviceId(LINE_BLOCK_COUNT + load.sensor_index as u32),
+                kind: InputKind::Report,
+                session: 1,
+                sequence: sensor.sequence,
+                ..InputHeader::default()
+            };
+            inputs.push(InputRef {
+                header,
+                payload: &[],
+            });
+        }
+        self.report.count_effects(Effect::Load, report_count);
+        let (inputs, delay_us) = (Rc::new(inputs), self.config.device_delay_us);
+        for host in self
+            .hosts
+            .iter()
+            .filter(|host| self.is_running[host.index()])
+        {
+            let arrival = self.now + self.random.random_range(delay_us * 4 / 5..=delay_us);
+            load.mailboxes[host.index()].push_item(arrival, inputs.clone());
+        }
+    }
+
+    /// Records that the correct `replica` has executed the batches through `height`.
+    pub(crate) fn record_load_executed(&mut self, replica: ReplicaId, height: u64) {
+        let is_answered = |_: &u64, (_, replicas): &mut (Micros, ReplicaMask)| {
+            replicas.insert(replica);
+            replicas.len() >= MATCH_QUORUM
+        };
+        for (_, (sent_at, _)) in self.load.unanswered.extract_if(..=height, is_answered) {
+            let wait_us = (self.now + self.config.device_delay_us).saturating_sub(sent_at);
+            self.waits.report_us = self.waits.report_us.max(wait_us);
+        }
+    }
+}
