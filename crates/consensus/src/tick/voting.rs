@@ -24,7 +24,7 @@ impl Tick {
             let ballots = match decision {
                 Some(Decision::Absent) => continue,
                 Some(Decision::Ballot(ballot)) => ballot..=ballot,
-                None => 1..=instance.get_current_ballot(),
+                None => 1..=self.find_last_useful_ballot(owner),
             };
             let progress = &mut self.progress[owner.index()];
             let entered_count = usize::from(*ballots.end() - 1);
@@ -84,6 +84,19 @@ impl Tick {
         let instance = self.statements.get_instance(owner);
         let set = (instance.get_notarized()).and_then(|digest| self.sets.find_set(owner, digest));
         instance.has_evidence(ballot) && (set.is_some() || !proposes_inclusion(ballot))
+    }
+
+    /// Returns the current ballot, but no coordinated one while this replica could vote for neither
+    /// proposal. It then lacks votes or a set that a correct replica will send, and more ballots
+    /// would only double the timeouts that the first timely one starts with.
+    fn find_last_useful_ballot(&self, owner: ReplicaId) -> Ballot {
+        let current_ballot = self.statements.get_instance(owner).get_current_ballot();
+        let is_useful = |ballot: &Ballot| {
+            *ballot < FIRST_COORDINATED_BALLOT
+                || self.is_yes_safe(owner, *ballot)
+                || self.is_yes_safe(owner, ballot - 1)
+        };
+        (1..=current_ballot).rfind(is_useful).unwrap_or(1)
     }
 
     fn is_yes_timely(&self, context: &Context<'_>, owner: ReplicaId, ballot: Ballot) -> bool {
