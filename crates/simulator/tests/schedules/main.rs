@@ -1,0 +1,10 @@
+//! Exact schedules: those that break simpler designs, and those in which seeds found bugs.
+
+mod agreement;
+mod attacks;
+mod collusion;
+mod load;
+mod restarts;
+mod slow_replicas;
+mod state_transfer;
+mod support;

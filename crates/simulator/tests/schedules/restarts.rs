@@ -1,0 +1,278 @@
+//! The start-up rule, with intact, old and lost disks.
+
+use crate::support::*;
+use std::cell::Cell;
+use std::rc::Rc;
+use vumara_adversary::peer::{PeerFault, SetFault};
+use vumara_consensus::Phase;
+use vumara_consensus::message::{Message, Response};
+use vumara_consensus::timing::WINDOW_TICKS;
+use vumara_protocol::{Certificate, Claim, ReplicaId, ReplicaMask, Vote};
+use vumara_simulator::{Config, Damage, Delivery, Effect, Fault, Healing, LinkSet, MILLISECOND, SECOND, Stop};
+
+fn remove_evidence(message: &Message) -> Option<Delivery> {
+    let Message::StartAnswer { nonce, .. } = *message else {
+        return None;
+    };
+    Some(replace_with(Message::StartAnswer { nonce, last_vote: None, last_echo: None }))
+}
+
+/// No vote is durable for a while, so the logs lack the last echoes, which X and Y show. As in
+/// Malachite, a restarted replica could also send a second set, which the oracle would report.
+#[test]
+fn unsynced_echoes_are_no_evidence_of_an_old_disk() {
+    let mut cluster = Cluster::start(create_config());
+    let slow_disks = cluster.slow_down_disks(&CORRECT, 100);
+    cluster.run_for_ms(50);
+    let outage = cluster.stop_replicas(&CORRECT);
+    cluster.simulation.end_fault(slow_disks);
+    cluster.set_filter(&[], |from, _, message| {
+        drop_if(is_faulty(from) && !matches!(message, Message::StartAnswer { .. }))
+    });
+    cluster.simulation.end_fault(outage);
+    cluster.run_for_ms(600);
+    let shown = cluster.log.select_all(|from, _, message| match message {
+        Message::StartAnswer { last_echo, .. } if from == X => last_echo.clone(),
+        _ => None,
+    });
+    assert!(shown.len() >= CORRECT.len());
+    assert!(cluster.log.list_statements(A).iter().any(|held| held.claim == Claim::Abstain));
+    assert!(cluster.finish().get_effect_count(Effect::UnsyncedRecordLoss) > 0);
+}
+
+/// The oracle checks that nothing is contradicted, and that no horizon is lowered.
+#[test]
+fn crash_before_a_sync_and_then_a_power_loss_contradict_nothing() {
+    for delay_ms in [0, 15, 190, 200, 215, 240] {
+        let mut cluster = Cluster::start(create_config());
+        cluster.stop_replicas(&[X, Y]);
+        cluster.slow_down_disks(&CORRECT, 20);
+        cluster.run_for_ms(100 + delay_ms % 20);
+        let crash = cluster.crash_replicas(&[A, B], Stop::Kill);
+        cluster.simulation.end_fault(crash);
+        cluster.run_for_ms(delay_ms);
+        cluster.restart_replicas(&CORRECT);
+        assert!(cluster.finish().get_effect_count(Effect::UnsyncedRecordLoss) > 0);
+    }
+}
+
+/// Most ticks of the window are open, because their votes are lost.
+#[test]
+fn two_disks_that_are_lost_within_a_window_cause_no_conflict() {
+    for damage in [Damage::Wipe, Damage::Rollback] {
+        let mut cluster = Cluster::start(Config::default());
+        cluster.simulation.copy_disks();
+        cluster.set_filter(&ALL, |from, _, message| drop_if(from > B && has_vote(message)));
+        cluster.run_for_ms(100);
+        [A, B].into_iter().for_each(|replica| cluster.simulation.damage_disk(replica, damage));
+        cluster.run_for_ms(400);
+        cluster.clear_filter();
+        let duration_us = cluster.wait_for_phase(A, Phase::Voting) + cluster.wait_for_phase(B, Phase::Voting);
+        assert!(duration_us < SECOND, "duration_us={duration_us}");
+        cluster.run_for_ms(300);
+        assert_eq!(cluster.finish().get_effect_count(Effect::RejoinByNonce), 2);
+    }
+}
+
+/// X and Y help to decide the nonce of A, and fall silent before A may sign.
+#[test]
+fn ordering_resumes_if_two_replicas_stop_just_after_a_nonce_is_included() {
+    let mut cluster = Cluster::start(create_config());
+    cluster.clear_filter();
+    cluster.restart_replicas(&[A]);
+    let find_nonce_tick = |cluster: &Cluster| {
+        let ticks = cluster.log.select_all(|_, _, message| match message {
+            Message::Set(set) if !set.restart_nonces.is_empty() => Some(set.tick),
+            _ => None,
+        });
+        ticks.first().copied()
+    };
+    cluster.wait_until(|cluster| find_nonce_tick(cluster).is_some());
+    let tick = find_nonce_tick(&cluster).unwrap();
+    cluster.wait_until(|cluster| cluster.get_status(A).tick > tick + 8);
+    assert!(cluster.get_status(B).tick < tick + WINDOW_TICKS);
+    cluster.stop_replicas(&[X, Y]);
+    cluster.run_for_ms(1_000);
+    cluster.finish_within(500);
+}
+
+#[test]
+fn pair_that_restarts_every_300_ms_keeps_the_deadline_and_the_hop_bound() {
+    let mut cluster = Cluster::start_loaded(create_site_config(20, &[]));
+    let hop_bound_us = cluster.get_status(Y).hop_bound_us;
+    for pair in [[A, B], [C, D], [E, X]].iter().cycle().take(29) {
+        let crash = cluster.crash_replicas(pair, Stop::Kill);
+        cluster.run_for_ms(50);
+        cluster.simulation.end_fault(crash);
+        cluster.run_for_ms(250);
+        assert!(cluster.get_status(Y).hop_bound_us < 2 * hop_bound_us);
+    }
+    cluster.run_for_ms(1_000);
+    cluster.finish_within(1_000);
+}
+
+/// After a full restart, X shows each replica a genuine vote that it pruned long ago.
+#[test]
+fn pruned_vote_is_no_evidence_of_an_old_disk() {
+    let mut cluster = Cluster::start(create_config());
+    cluster.clear_filter();
+    cluster.run_for_ms(20);
+    let old_votes = ALL.map(|id| cluster.log.list_statements(id).into_iter().find(|held| is_vote(&held.claim)).unwrap());
+    cluster.run_for_ms(1_000);
+    let shown_count = Rc::new(Cell::new(0));
+    let counter = shown_count.clone();
+    cluster.set_filter(&[], move |from, to, message| match *message {
+        Message::StartAnswer { nonce, .. } if from == X => {
+            counter.set(counter.get() + 1);
+            let last_vote = Some(old_votes[to.index()].clone());
+            replace_with(Message::StartAnswer { nonce, last_vote, last_echo: None })
+        }
+        _ => drop_if(is_faulty(from)),
+    });
+    cluster.restart_replicas(&ALL);
+    cluster.finish();
+    assert!(shown_count.get() >= CORRECT.len());
+}
+
+/// A, B, C, X and Y decide some ticks. A restarts with an old disk, and D, E, X and Y answer it
+/// first. With A's votes, those four would exclude sets that are included.
+#[test]
+fn old_disk_does_not_vote_on_the_first_four_answers() {
+    let mut cluster = Cluster::start(create_config());
+    cluster.simulation.copy_disks();
+    let partition = cluster.partition_replicas(&[D, E], Healing::Silent);
+    cluster.wait_for_batches(10);
+    let crash = cluster.stop_replicas(&[A]);
+    cluster.run_for_ms(20);
+    cluster.set_filter(&CORRECT, |from, to, message| {
+        let is_informed = [B, C].contains(&from);
+        match remove_evidence(message) {
+            Some(delivery) if is_faulty(from) => delivery,
+            _ if is_informed && to == A => Delivery::Delay(100 * MILLISECOND),
+            _ => drop_if(is_faulty(from) || is_informed),
+        }
+    });
+    cluster.simulation.end_fault(partition);
+    cluster.simulation.damage_disk(A, Damage::Rollback);
+    cluster.simulation.end_fault(crash);
+    cluster.run_for_ms(2_000);
+    assert_eq!(cluster.get_status(A).phase, Phase::HistoryLost);
+    assert!(!cluster.simulation.find_unreliable_replicas().is_empty());
+    let tick = cluster.get_status(D).tick;
+    assert!(cluster.log.list_statements(A).iter().all(|held| held.tick <= tick + 8 && held.claim != Claim::Abstain));
+    cluster.clear_filter();
+    cluster.finish();
+}
+
+/// In Sui, restoring an old snapshot bypassed the recovery for lost disks. Here the cluster needs
+/// A, and A restarts a second time when no peer shows the evidence any more.
+#[test]
+fn restored_old_disk_stays_silent_across_restarts() {
+    let mut cluster = Cluster::start(create_config());
+    cluster.simulation.copy_disks();
+    cluster.wait_for_batches(10);
+    let outage = cluster.stop_replicas(&[X, Y]);
+    cluster.simulation.damage_disk(A, Damage::Rollback);
+    cluster.clear_filter();
+    cluster.wait_for_phase(A, Phase::HistoryLost);
+    cluster.run_for_ms(1_000);
+    assert_eq!(cluster.log.list_statements(A), []);
+
+    cluster.set_filter(&[A], |_, to, message| remove_evidence(message).unwrap_or(drop_if(to == A)));
+    cluster.restart_replicas(&[A]);
+    cluster.run_for_ms(2_000);
+    assert_eq!(cluster.get_status(A).phase, Phase::HistoryLost);
+    assert_eq!(cluster.log.list_statements(A), []);
+    cluster.clear_filter();
+    cluster.simulation.end_fault(outage);
+    cluster.wait_for_phase(A, Phase::Voting);
+    cluster.finish();
+}
+
+/// E starts behind a partition, and the quorum needs it. What it learns when the partition ends
+/// is new to it, but no sign of progress.
+#[test]
+fn old_progress_does_not_restart_the_wait_of_a_starting_replica() {
+    let mut cluster = Cluster::start(create_config_with_checkpoints(8_000));
+    let partition = cluster.partition_replicas(&[E], Healing::Silent);
+    cluster.wait_for_batches(5);
+    cluster.stop_replicas(&[X, Y]);
+    cluster.restart_replicas(&[E]);
+    cluster.run_for_ms(2_000);
+    cluster.simulation.end_fault(partition);
+    cluster.run_for_ms(300);
+    assert_eq!(cluster.get_status(E).phase, Phase::Voting);
+    cluster.finish();
+}
+
+/// E returns after an outage, the quorum needs it, and X sends it the certificates that it missed,
+/// one every 100 ms.
+#[test]
+fn old_finalizations_do_not_delay_a_restart() {
+    for outage_ms in [2_000, 10_000] {
+        let mut cluster = Cluster::start(create_config_with_checkpoints(8_000));
+        let outage = cluster.stop_replicas(&[E]);
+        cluster.clear_filter();
+        cluster.run_for_ms(outage_ms);
+        let votes: Vec<Vote> = cluster.log.select_all(|_, to, message| match message {
+            Message::Finalize(vote) if to == Y => Some(*vote),
+            _ => None,
+        });
+        let create_certificate = |first: &Vote| {
+            let equal = votes.iter().filter(|vote| vote.statement == first.statement);
+            let signatures = equal.map(|vote| (vote.signer, vote.signature)).collect();
+            Certificate { statement: first.statement, signatures }
+        };
+        let mut certificates = votes.iter().filter(|vote| vote.signer == A).map(create_certificate);
+        cluster.silence_faulty_replicas();
+        cluster.simulation.end_fault(outage);
+        let start = cluster.simulation.now();
+        while cluster.get_status(E).phase != Phase::Voting {
+            assert!(cluster.simulation.now() < start + SECOND, "outage_ms={outage_ms}");
+            let response = Response::Certificates(vec![certificates.next().unwrap()]);
+            (cluster.simulation).inject_message(X, E, Message::Response(response));
+            cluster.run_for_ms(100);
+        }
+        assert_eq!(cluster.get_status(E).peers[X.index()].violation_count, 0);
+        cluster.finish_within(1_000);
+    }
+}
+
+/// Devices probe their sessions in a long outage, and no ticks pile up.
+#[test]
+fn partition_of_ten_minutes_leaves_no_backlog() {
+    let mut cluster = Cluster::start(create_config());
+    let links = LinkSet::between(ReplicaMask::ALL, ReplicaMask::ALL);
+    let outage = (cluster.simulation).begin_fault(Fault::Partition { links, healing: Healing::Reconnect });
+    cluster.run_for_ms(10_000);
+    let pause = (cluster.simulation).begin_fault(Fault::Pause { replicas: ReplicaMask::ALL });
+    cluster.run_for_ms(589_000);
+    cluster.simulation.end_fault(pause);
+    cluster.run_for_ms(1_000);
+    let tick = cluster.get_status(A).tick;
+    cluster.simulation.end_fault(outage);
+    cluster.run_for_ms(1_000);
+    assert!(cluster.get_status(A).tick <= tick + WINDOW_TICKS + 500);
+    cluster.simulation.take_waits();
+    cluster.run_for_ms(2_000);
+    cluster.finish_within(200);
+}
+
+/// A window of sets waits for 30 s, X and Y state false readings, and then all restart with slow
+/// wall clocks. The history checker judges the age of every report that a grant relies on.
+#[test]
+fn old_sets_and_slow_wall_clocks_make_no_report_fresh() {
+    let mut cluster = Cluster::start(create_config());
+    cluster.begin_attack(&[X, Y], PeerFault::FalseInputSets(Some(SetFault::Replay)));
+    let (client_index, replicas) = (1, ReplicaMask::ALL);
+    let isolation = (cluster.simulation).begin_fault(Fault::DeviceIsolation { client_index, replicas });
+    cluster.simulation.set_filter(ReplicaId::all().collect(), |_, _, message| drop_if(has_vote(message)));
+    cluster.run_for_ms(30_000);
+    cluster.simulation.clear_filter();
+    cluster.wait_for_batches(20);
+    (cluster.simulation).begin_fault(Fault::ClockStep { replicas, offset_ms: -60_000 });
+    cluster.restart_replicas(&ALL);
+    cluster.run_for_ms(2_000);
+    cluster.simulation.end_fault(isolation);
+    assert!(cluster.finish().get_effect_count(Effect::GrantedBlock) > 0);
+}

@@ -1,0 +1,176 @@
+//! Correct replicas with slow links, disks or execution.
+
+use crate::support::*;
+use vumara_adversary::peer::PeerFault;
+use vumara_consensus::message::Message;
+use vumara_protocol::ReplicaId;
+use vumara_simulator::{Behaviour, Config, Delivery, Fault, FaultId, Healing, MILLISECOND, Stop};
+
+/// Everything from and to C takes 4 hop bounds, so its sets are late unless it sends them early.
+#[test]
+fn device_with_three_replicas_is_answered_while_one_is_distant() {
+    let mut cluster = Cluster::start(create_config());
+    cluster.isolate_client();
+    cluster.simulation.set_filter(to_mask(&[]), |from, to, _| match from == C || to == C {
+        true => Delivery::Delay(32 * MILLISECOND),
+        false => Delivery::Deliver,
+    });
+    cluster.run_for_ms(4_000);
+    cluster.finish_within(600);
+}
+
+#[test]
+fn device_with_three_replicas_is_answered_while_one_executes_slowly() {
+    let mut cluster = Cluster::start(create_config_with_checkpoints(8_000));
+    cluster.isolate_client();
+    cluster.slow_down_execution(C, 20);
+    cluster.run_for_ms(6_000);
+    cluster.finish_within(600);
+}
+
+#[test]
+fn device_with_three_replicas_is_answered_while_one_needs_50_ms_per_batch() {
+    let mut cluster = Cluster::start_loaded(create_config_with_checkpoints(8_000));
+    cluster.isolate_client();
+    cluster.slow_down_execution(C, 50);
+    cluster.run_for_ms(11_000);
+    cluster.finish_within(1_000);
+}
+
+#[test]
+fn replica_that_executes_slowly_delays_nobody_even_in_a_quorum_of_five() {
+    let mut cluster = Cluster::start_loaded(create_config_with_checkpoints(8_000));
+    cluster.slow_down_execution(C, 150);
+    cluster.run_for_ms(5_000);
+    cluster.stop_replicas(&[X, Y]);
+    cluster.run_for_ms(6_000);
+    cluster.finish_within(50);
+}
+
+/// Executing the backlog of C would take a second.
+#[test]
+fn slow_replica_restores_a_checkpoint_instead_of_executing_its_backlog() {
+    let mut cluster = Cluster::start(create_config());
+    cluster.isolate_client();
+    cluster.slow_down_execution(C, 20);
+    cluster.run_for_ms(1_000);
+    let partition = cluster.partition_replicas(&[C], Healing::Silent);
+    cluster.wait_for_batches(55);
+    cluster.simulation.end_fault(partition);
+    cluster.run_for_ms(2_000);
+    cluster.finish_recovery_within(700);
+}
+
+#[test]
+fn frequent_checkpoints_keep_the_backlog_of_a_slow_replica_short() {
+    let mut cluster = Cluster::start(create_config_with_checkpoints(50));
+    cluster.slow_down_execution(C, 20);
+    for _ in 0..300 {
+        cluster.run_for_ms(10);
+        let status = cluster.get_status(C);
+        assert!(status.final_height - status.executed_height <= 22, "{status:?}");
+    }
+    cluster.finish();
+}
+
+/// Every checkpoint of the slow period is worth restoring, but only the last one is needed.
+#[test]
+fn restores_do_not_queue_behind_slow_batches() {
+    let mut cluster = Cluster::start(Config {
+        snapshot_us: 100 * MILLISECOND,
+        ..create_config_with_checkpoints(200)
+    });
+    let fault = cluster.slow_down_execution(C, 250);
+    cluster.run_for_ms(3_000);
+    cluster.simulation.end_fault(fault);
+    let height = cluster.simulation.get_final_batch().height;
+    let duration_us = cluster.wait_until(|cluster| cluster.get_status(C).executed_height >= height);
+    assert!(duration_us <= 500 * MILLISECOND, "duration_us={duration_us}");
+    cluster.finish();
+}
+
+/// With X and Y down, no tick starts without the set of B.
+#[test]
+fn one_late_set_among_exactly_five_costs_only_its_delay() {
+    let mut cluster = Cluster::start(create_config());
+    cluster.stop_replicas(&[X, Y]);
+    cluster.run_for_ms(1_000);
+    let tick = cluster.find_future_tick();
+    cluster.set_filter(&[], move |_, _, message| match message {
+        Message::Set(set) if (set.owner, set.tick) == (B, tick) => Delivery::Delay(220 * MILLISECOND),
+        _ => Delivery::Deliver,
+    });
+    cluster.run_for_ms(1_000);
+    cluster.finish_within(250);
+}
+
+/// X and Y look healthy but never vote. A vote waits for one sync in progress, and then for its own.
+#[test]
+fn slow_syncs_of_exactly_five_replicas_cause_no_backlog() {
+    for (slow, delay_ms) in [(&CORRECT[..], 20), (&CORRECT, 100), (&CORRECT, 250), (&[E], 250)] {
+        let mut cluster = Cluster::start(create_config());
+        cluster.silence_faulty_replicas();
+        cluster.slow_down_disks(slow, delay_ms);
+        cluster.run_for_ms(10_000);
+        cluster.finish_within(3 * delay_ms + 50);
+    }
+}
+
+/// X and Y fall silent when the slow syncs end.
+#[test]
+fn timeouts_of_a_slow_period_do_not_outlast_it() {
+    for (slow, limit_ms) in [(&[A, B, C, D][..], 700), (&ALL, 450)] {
+        for duration_ms in (4_000..8_000).step_by(530) {
+            let mut cluster = Cluster::start(create_config());
+            let fault = cluster.slow_down_disks(slow, 250);
+            cluster.run_for_ms(duration_ms);
+            cluster.silence_faulty_replicas();
+            cluster.simulation.end_fault(fault);
+            cluster.run_for_ms(500);
+            cluster.finish_recovery_within(limit_ms);
+        }
+    }
+}
+
+/// Four sites, where the disks of `replicas` have had 50 operations a second for 3 s.
+fn start_limited_cluster(seed: u64, replicas: &[ReplicaId]) -> (Cluster, FaultId) {
+    let mut cluster = Cluster::start(Config { seed, ..create_site_config(20, &[X, Y]) });
+    let (replicas, operations_per_s) = (to_mask(replicas), 50);
+    let fault = (cluster.simulation).begin_fault(Fault::LimitedDisk { replicas, operations_per_s });
+    cluster.run_for_ms(3_000);
+    (cluster, fault)
+}
+
+/// The fault of X and Y spans two checkpoints, and their restart a third.
+#[test]
+fn limited_disks_and_two_faulty_replicas_leave_a_margin_to_the_deadline() {
+    let replicas = to_mask(&[X, Y]);
+    let create_attack = |fault| Fault::Byzantine { replicas, behaviour: Behaviour::Peer(fault) };
+    let faults = [
+        Fault::Crash { replicas, stop: Stop::Kill, action_count: 0 },
+        Fault::Pause { replicas },
+        create_attack(PeerFault::LateProposal(None)),
+        create_attack(PeerFault::Equivocate),
+    ];
+    for (seed, limited) in (0..).zip([&[D, E, X, Y][..], &[A, B, C, D], &ALL]) {
+        for fault in &faults {
+            let (mut cluster, _) = start_limited_cluster(seed, limited);
+            let fault_id = cluster.simulation.begin_fault(fault.clone());
+            cluster.run_for_ms(16_000);
+            cluster.simulation.end_fault(fault_id);
+            cluster.restart_replicas(&[X, Y]);
+            cluster.run_for_ms(8_000);
+            cluster.finish_recovery_within(850);
+        }
+    }
+}
+
+#[test]
+fn waits_are_short_again_once_disks_are_unlimited() {
+    let (mut cluster, fault) = start_limited_cluster(0, &ALL);
+    cluster.simulation.end_fault(fault);
+    cluster.run_for_ms(500);
+    cluster.simulation.take_waits();
+    cluster.run_for_ms(1_000);
+    cluster.finish_within(60);
+}
