@@ -5,7 +5,8 @@ use std::sync::Arc;
 use vumara_adversary::peer::{Delivery as Timing, OtherSets, PeerFault, SetFault, Strategy};
 use vumara_consensus::message::{InputSet, Message, Response};
 use vumara_protocol::{
-    BatchId, Certificate, Claim, Digest, PackedInputs, REPLICA_COUNT, ReplicaId, ReplicaMask, Statement, Vote,
+    BatchId, Certificate, Claim, Digest, PackedInputs, REPLICA_COUNT, ReplicaId, ReplicaMask,
+    Statement, Vote,
 };
 use vumara_simulator::{Delivery, Effect, Fault, Healing, MILLISECOND};
 
@@ -49,14 +50,22 @@ fn forged_set_that_precedes_the_genuine_one_is_not_echoed() {
     let tick = cluster.find_future_tick();
     let forged = Arc::new(create_set(tick, A));
     for signer in [X, Y] {
-        cluster.inject_claim(signer, &CORRECT, tick, create_echo(A, forged.compute_digest()));
+        cluster.inject_claim(
+            signer,
+            &CORRECT,
+            tick,
+            create_echo(A, forged.compute_digest()),
+        );
         for recipient in CORRECT {
             (cluster.simulation).inject_message(signer, recipient, Message::Set(forged.clone()));
         }
     }
     let excluded_count = cluster.get_status(B).peers[A.index()].excluded_set_count;
     cluster.wait_until(|cluster| cluster.get_status(B).tick >= tick);
-    assert_eq!(cluster.get_status(B).peers[A.index()].excluded_set_count, excluded_count);
+    assert_eq!(
+        cluster.get_status(B).peers[A.index()].excluded_set_count,
+        excluded_count
+    );
     cluster.finish_within(50);
 }
 
@@ -83,7 +92,10 @@ fn first_ballot_is_unanimous_whenever_the_fourth_echo_is_revealed() {
         }
     }
     let mut values = std::collections::BTreeMap::new();
-    for statement in CORRECT.iter().flat_map(|voter| cluster.log.list_statements(*voter)) {
+    for statement in CORRECT
+        .iter()
+        .flat_map(|voter| cluster.log.list_statements(*voter))
+    {
         if let Claim::Votes { ballot: 1, yes, no } = statement.claim {
             let masks: &mut [ReplicaMask; 2] = values.entry(statement.tick).or_default();
             *masks = [masks[0].union(yes), masks[1].union(no)];
@@ -91,7 +103,13 @@ fn first_ballot_is_unanimous_whenever_the_fourth_echo_is_revealed() {
         }
     }
     for index in [0, 1] {
-        assert!(values.range(first_tick..).filter(|(_, masks)| masks[index].contains(X)).count() > 50);
+        assert!(
+            values
+                .range(first_tick..)
+                .filter(|(_, masks)| masks[index].contains(X))
+                .count()
+                > 50
+        );
     }
     cluster.finish_within(150);
 }
@@ -101,14 +119,19 @@ fn first_ballot_is_unanimous_whenever_the_fourth_echo_is_revealed() {
 #[test]
 fn decision_that_one_replica_saw_survives_a_power_loss_of_all() {
     // The deciding ballot, 0 for absent echoes, and the recipients of the set.
-    for (ballot, recipients) in [(0, &[A][..]), (1, &[A, B, C]), (2, &[A, B]), (3, &[A, B, C])] {
+    for (ballot, recipients) in [
+        (0, &[A][..]),
+        (1, &[A, B, C]),
+        (2, &[A, B]),
+        (3, &[A, B, C]),
+    ] {
         let mut cluster = Cluster::start(create_config());
         let tick = cluster.find_future_tick();
-        let is_last_vote = move |claim: &Claim| {
-            matches!(claim, Claim::Votes { ballot: other, yes, .. } if *other == ballot && yes.contains(X))
-        };
+        let is_last_vote = move |claim: &Claim| matches!(claim, Claim::Votes { ballot: other, yes, .. } if *other == ballot && yes.contains(X));
         cluster.set_filter(&CORRECT, move |from, to, message| {
-            let is_last = get_statements(message).iter().any(|held| is_last_vote(&held.claim));
+            let is_last = get_statements(message)
+                .iter()
+                .any(|held| is_last_vote(&held.claim));
             drop_if(match get_tick(message) {
                 Some(other) if other == tick => is_faulty(from) || (is_last && to != A),
                 _ => matches!(message, Message::Repair(_)),
@@ -116,7 +139,13 @@ fn decision_that_one_replica_saw_survives_a_power_loss_of_all() {
         });
         let digest = inject_set(&mut cluster, tick, recipients);
         let has_voted = |cluster: &Cluster, ballot: u8| {
-            (CORRECT.iter()).all(|voter| cluster.log.list_votes(*voter, tick, X).iter().any(|vote| vote.0 == ballot))
+            (CORRECT.iter()).all(|voter| {
+                cluster
+                    .log
+                    .list_votes(*voter, tick, X)
+                    .iter()
+                    .any(|vote| vote.0 == ballot)
+            })
         };
         match ballot {
             0 => cluster.inject_claim(Y, &[A], tick, Claim::Echo([None; REPLICA_COUNT])),
@@ -125,7 +154,9 @@ fn decision_that_one_replica_saw_survives_a_power_loss_of_all() {
             _ => {
                 // A relays nothing in time, so ballot 1 splits, and ballot 2 is rejected.
                 cluster.wait_until(|cluster| cluster.get_status(A).tick == tick - 1);
-                let pause = (cluster.simulation).begin_fault(Fault::Pause { replicas: to_mask(&[D]) });
+                let pause = (cluster.simulation).begin_fault(Fault::Pause {
+                    replicas: to_mask(&[D]),
+                });
                 cluster.run_for_ms(2);
                 cluster.simulation.end_fault(pause);
                 let slow_disk = cluster.slow_down_disks(&[D], 10);
@@ -134,8 +165,14 @@ fn decision_that_one_replica_saw_survives_a_power_loss_of_all() {
             }
         }
         cluster.wait_until(|cluster| cluster.get_status(A).tick >= tick);
-        assert!(ballot == 0 || has_voted(&cluster, ballot), "ballot={ballot}");
-        assert!(ballot == 0 || cluster.get_status(B).tick < tick, "ballot={ballot}");
+        assert!(
+            ballot == 0 || has_voted(&cluster, ballot),
+            "ballot={ballot}"
+        );
+        assert!(
+            ballot == 0 || cluster.get_status(B).tick < tick,
+            "ballot={ballot}"
+        );
         cluster.stop_replicas(&[X, Y]);
         cluster.restart_replicas(&CORRECT);
         cluster.clear_filter();
@@ -144,14 +181,21 @@ fn decision_that_one_replica_saw_survives_a_power_loss_of_all() {
 }
 
 /// Y shows the fourth echo to A alone, and no relay arrives before the others have voted no.
-fn split_first_ballot(cluster: &mut Cluster, tick: u64, digest: Digest, is_withheld: impl Fn(&Claim) -> bool + 'static) {
+fn split_first_ballot(
+    cluster: &mut Cluster,
+    tick: u64,
+    digest: Digest,
+    is_withheld: impl Fn(&Claim) -> bool + 'static,
+) {
     cluster.set_filter(&CORRECT, move |from, to, message| {
         let statements = get_statements(message);
         drop_if(match get_tick(message) {
             Some(other) if other == tick => {
                 is_faulty(from)
                     || (statements.len() > 1 && !has_vote(message))
-                    || (to != A && statements.iter().any(|held| is_withheld(&held.claim)) && from != A)
+                    || (to != A
+                        && statements.iter().any(|held| is_withheld(&held.claim))
+                        && from != A)
             }
             _ => matches!(message, Message::Repair(_)),
         })
@@ -168,7 +212,10 @@ fn set_that_no_disk_holds_is_excluded() {
     cluster.set_filter(&CORRECT, move |from, _, message| {
         drop_if(match message {
             Message::SetRequest { .. } | Message::Repair(_) => true,
-            _ => get_tick(message) == Some(tick) && (is_faulty(from) || get_statements(message).len() > 1),
+            _ => {
+                get_tick(message) == Some(tick)
+                    && (is_faulty(from) || get_statements(message).len() > 1)
+            }
         })
     });
     let digest = inject_set(&mut cluster, tick, &[A, B, C]);
@@ -188,10 +235,13 @@ fn ballots_that_cannot_decide_leave_no_long_timeout() {
     let tick = cluster.find_future_tick();
     cluster.partition_replicas(&[Y], Healing::Silent);
     let partition = cluster.partition_replicas(&[E], Healing::Silent);
-    let is_about_own_set = |claim: &Claim| matches!(claim, Claim::Votes { yes, no, .. } if yes.union(*no).contains(X));
+    let is_about_own_set =
+        |claim: &Claim| matches!(claim, Claim::Votes { yes, no, .. } if yes.union(*no).contains(X));
     cluster.set_filter(&[], move |from, _, message| {
         let is_withheld = matches!(message, Message::Set(_))
-            || get_statements(message).iter().any(|held| is_about_own_set(&held.claim));
+            || get_statements(message)
+                .iter()
+                .any(|held| is_about_own_set(&held.claim));
         drop_if(from == X && get_tick(message) == Some(tick) && is_withheld)
     });
     inject_set(&mut cluster, tick, &[A, B]);
@@ -210,10 +260,12 @@ fn ballots_that_cannot_decide_leave_no_long_timeout() {
 fn ticks_are_decided_while_a_needed_replica_is_later_than_any_first_timeout() {
     let mut cluster = Cluster::start(create_config());
     cluster.stop_replicas(&[X, Y]);
-    cluster.simulation.set_filter(to_mask(&[E]), |from, _, message| match message {
-        Message::Statements(_) if from == E => Delivery::Delay(350 * MILLISECOND),
-        _ => Delivery::Deliver,
-    });
+    cluster
+        .simulation
+        .set_filter(to_mask(&[E]), |from, _, message| match message {
+            Message::Statements(_) if from == E => Delivery::Delay(350 * MILLISECOND),
+            _ => Delivery::Deliver,
+        });
     cluster.run_for_ms(5_000);
     cluster.wait_for_batches(3);
     cluster.clear_filter();
@@ -225,11 +277,18 @@ fn loss_of_one_kind_of_message_leaves_no_backlog_or_long_timeout() {
     let selectors: [fn(&Message) -> bool; 3] = [
         |message| matches!(message, Message::Set(_)),
         has_vote,
-        |message| matches!(message, Message::Finalize(_) | Message::Checkpoint(_) | Message::Response(_)),
+        |message| {
+            matches!(
+                message,
+                Message::Finalize(_) | Message::Checkpoint(_) | Message::Response(_)
+            )
+        },
     ];
     for is_lost in selectors {
         let mut cluster = Cluster::start(create_config());
-        (cluster.simulation).set_filter(to_mask(&CORRECT), move |_, _, message| drop_if(is_lost(message)));
+        (cluster.simulation).set_filter(to_mask(&CORRECT), move |_, _, message| {
+            drop_if(is_lost(message))
+        });
         cluster.run_for_ms(10_000);
         cluster.silence_faulty_replicas();
         cluster.finish_recovery_within(500);
@@ -270,7 +329,10 @@ fn useless_listings_and_statements_cause_little_traffic() {
     let normal = measure_traffic(None);
     for variant in [SetFault::Pad, SetFault::Stall] {
         let attacked = measure_traffic(Some(PeerFault::FalseInputSets(Some(variant))));
-        assert!(attacked[0] <= 8 * normal[0] && attacked[1] <= 3 * normal[1], "{attacked:?} {normal:?}");
+        assert!(
+            attacked[0] <= 8 * normal[0] && attacked[1] <= 3 * normal[1],
+            "{attacked:?} {normal:?}"
+        );
     }
 }
 
@@ -280,13 +342,20 @@ fn certificate_with_repeated_signers_is_refused() {
     let mut cluster = Cluster::start(create_config());
     let batch = cluster.simulation.get_final_batch();
     let view = (batch.view + 1_000).next_multiple_of(64);
-    let statement = Statement::Finalize(BatchId { view, height: batch.height + 100, ..batch });
+    let statement = Statement::Finalize(BatchId {
+        view,
+        height: batch.height + 100,
+        ..batch
+    });
     let sign = |signer| {
         let identity = cluster.simulation.get_faulty_identity(signer);
         (signer, Vote::sign(&identity, statement).signature)
     };
     let signatures = [X, Y, X, Y, X].map(sign).to_vec();
-    let response = Response::Certificates(vec![Certificate { statement, signatures }]);
+    let response = Response::Certificates(vec![Certificate {
+        statement,
+        signatures,
+    }]);
     (cluster.simulation).inject_message(X, A, Message::Response(response));
     cluster.wait_until(|cluster| cluster.get_status(A).peers[X.index()].violation_count == 1);
     assert!(cluster.get_status(A).tick < view);
@@ -298,15 +367,23 @@ fn certificate_with_repeated_signers_is_refused() {
 fn restarted_replica_counts_its_own_logged_vote() {
     let mut cluster = Cluster::start(create_config());
     let tick = cluster.find_future_tick();
-    let is_tick_vote = move |message: &Message| get_tick(message) == Some(tick) && has_vote(message);
+    let is_tick_vote =
+        move |message: &Message| get_tick(message) == Some(tick) && has_vote(message);
     cluster.stop_replicas(&[X, Y]);
-    cluster.set_filter(&CORRECT, move |_, _, message| drop_if(is_tick_vote(message)));
+    cluster.set_filter(&CORRECT, move |_, _, message| {
+        drop_if(is_tick_vote(message))
+    });
     cluster.wait_until(|cluster| !cluster.log.list_votes(A, tick, B).is_empty());
     cluster.restart_replicas(&[A]);
-    cluster.set_filter(&CORRECT, move |from, _, message| drop_if(from == A && is_tick_vote(message)));
+    cluster.set_filter(&CORRECT, move |from, _, message| {
+        drop_if(from == A && is_tick_vote(message))
+    });
     cluster.wait_until(|cluster| cluster.get_status(A).tick >= tick);
     cluster.clear_filter();
-    assert_eq!(cluster.finish().get_effect_count(Effect::EquivocationProof), 0);
+    assert_eq!(
+        cluster.finish().get_effect_count(Effect::EquivocationProof),
+        0
+    );
 }
 
 /// As in commonware. A logs the echo of one set of X, and another one is included.
@@ -321,7 +398,9 @@ fn own_echo_does_not_override_the_notarized_set() {
         Message::Set(set) => drop_if((to, set.owner, set.tick) == (A, X, tick)),
         _ => drop_if(to == A && matches!(message, Message::Response(_))),
     });
-    cluster.wait_until(|cluster| cluster.get_status(B).tick > tick && !cluster.log.list_votes(A, tick, B).is_empty());
+    cluster.wait_until(|cluster| {
+        cluster.get_status(B).tick > tick && !cluster.log.list_votes(A, tick, B).is_empty()
+    });
     assert!(cluster.get_status(A).tick < tick);
     cluster.stop_replicas(&[X, Y]);
     cluster.restart_replicas(&[A]);

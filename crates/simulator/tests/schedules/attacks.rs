@@ -6,8 +6,8 @@ use vumara_adversary::peer::{FloodFault, HeartbeatLies, Lateness, PeerFault, Str
 use vumara_consensus::message::{Heartbeat, Message};
 use vumara_protocol::ReplicaId;
 use vumara_simulator::{
-    Attack, Behaviour, CLIENT_COUNT, Config, Delivery, Fault, Healing, LinkSet, MILLISECOND, Profile, Topology,
-    climb_strategies,
+    Attack, Behaviour, CLIENT_COUNT, Config, Delivery, Fault, Healing, LinkSet, MILLISECOND,
+    Profile, Topology, climb_strategies,
 };
 
 const WITHHELD: PeerFault = PeerFault::LateProposal(Some(Lateness::Withheld));
@@ -23,8 +23,17 @@ fn best_known_strategy_stays_within_the_bound_and_the_targets() {
     for (profile, limit_ms) in TARGETS_MS {
         for (seed, pair) in (0..).zip([[A, B], [B, C], [E, Y]]) {
             let (faulty, strategy) = (to_mask(&pair), Strategy::BEST_KNOWN);
-            let outcome = Attack { profile, seed, faulty, strategy }.run();
-            assert!(!outcome.is_failure() && outcome.bound_us <= limit_ms * MILLISECOND, "{outcome:?}");
+            let outcome = Attack {
+                profile,
+                seed,
+                faulty,
+                strategy,
+            }
+            .run();
+            assert!(
+                !outcome.is_failure() && outcome.bound_us <= limit_ms * MILLISECOND,
+                "{outcome:?}"
+            );
             assert!(outcome.wait_us > outcome.bound_us * 3 / 4, "{outcome:?}");
         }
     }
@@ -63,7 +72,13 @@ fn former_equivocators_do_not_help_two_others_that_withhold() {
 fn forged_future_statements_do_not_outlast_their_flood() {
     let mut cluster = Cluster::start_loaded(create_site_config(20, &[A, B]));
     let (variant, bytes_per_s) = (Some(FloodFault::FarFuture), 2_000_000);
-    let attack = cluster.begin_attack(&[A, B], PeerFault::Flood { variant, bytes_per_s });
+    let attack = cluster.begin_attack(
+        &[A, B],
+        PeerFault::Flood {
+            variant,
+            bytes_per_s,
+        },
+    );
     cluster.run_for_ms(3_000);
     cluster.simulation.end_fault(attack);
     cluster.run_for_ms(1_000);
@@ -88,13 +103,19 @@ fn withholding_that_moves_between_pairs_gains_nothing() {
 #[test]
 fn distant_site_takes_over_from_two_faulty_replicas() {
     let config = create_site_config(150, &[A, B]);
-    let topology = Topology { sites: [0, 0, 0, 0, 0, 1, 1], ..config.topology };
+    let topology = Topology {
+        sites: [0, 0, 0, 0, 0, 1, 1],
+        ..config.topology
+    };
     let mut cluster = Cluster::start_loaded(Config { topology, ..config });
     cluster.run_for_ms(2_000);
     cluster.begin_attack(&[A, B], WITHHELD);
     cluster.begin_attack(&[A, B], PeerFault::WithheldVotes);
     let (replicas, behaviour) = (to_mask(&[A, B]), Behaviour::Replies(ReplyFault::Contents));
-    (cluster.simulation).begin_fault(Fault::Byzantine { replicas, behaviour });
+    (cluster.simulation).begin_fault(Fault::Byzantine {
+        replicas,
+        behaviour,
+    });
     cluster.run_for_ms(9_000);
     cluster.finish_within(1_000);
 }
@@ -102,9 +123,15 @@ fn distant_site_takes_over_from_two_faulty_replicas() {
 #[test]
 fn faulty_replicas_with_cut_links_cost_no_more_than_silent_ones() {
     let faulty = to_mask(&[X, Y]);
-    for links in [LinkSet::between(faulty, to_mask(&[A, B, C])), LinkSet::one_way(to_mask(&ALL), faulty)] {
+    for links in [
+        LinkSet::between(faulty, to_mask(&[A, B, C])),
+        LinkSet::one_way(to_mask(&ALL), faulty),
+    ] {
         let mut cluster = Cluster::start_loaded(create_config());
-        (cluster.simulation).begin_fault(Fault::Partition { links, healing: Healing::Silent });
+        (cluster.simulation).begin_fault(Fault::Partition {
+            links,
+            healing: Healing::Silent,
+        });
         cluster.run_for_ms(3_000);
         cluster.finish_within(50);
     }
@@ -114,9 +141,20 @@ fn faulty_replicas_with_cut_links_cost_no_more_than_silent_ones() {
 #[test]
 fn split_clock_readings_do_not_accumulate_skew() {
     let mut cluster = Cluster::start(create_site_config(20, &[X, Y]));
-    let heartbeats = HeartbeatLies { clock_offset_ticks: 200, ..HeartbeatLies::NONE };
-    cluster.begin_attack(&[X, Y], PeerFault::Adaptive(Strategy { heartbeats, ..Strategy::BEST_KNOWN }));
-    let count_exclusions = |cluster: &Cluster| CORRECT.map(|id| cluster.get_status(A).peers[id.index()].excluded_set_count);
+    let heartbeats = HeartbeatLies {
+        clock_offset_ticks: 200,
+        ..HeartbeatLies::NONE
+    };
+    cluster.begin_attack(
+        &[X, Y],
+        PeerFault::Adaptive(Strategy {
+            heartbeats,
+            ..Strategy::BEST_KNOWN
+        }),
+    );
+    let count_exclusions = |cluster: &Cluster| {
+        CORRECT.map(|id| cluster.get_status(A).peers[id.index()].excluded_set_count)
+    };
     let exclusion_counts = count_exclusions(&cluster);
     cluster.run_for_ms(60_000);
     assert_eq!(count_exclusions(&cluster), exclusion_counts);
@@ -129,15 +167,24 @@ fn peer_cannot_make_a_replica_flood_the_others_with_heartbeats() {
     let heartbeat_count = std::rc::Rc::new(std::cell::Cell::new(0));
     let counter = heartbeat_count.clone();
     cluster.set_filter(&[], move |from, to, message| {
-        counter.set(counter.get() + usize::from((from, to) == (A, B) && matches!(message, Message::Heartbeat(_))));
+        counter.set(
+            counter.get()
+                + usize::from((from, to) == (A, B) && matches!(message, Message::Heartbeat(_))),
+        );
         Delivery::Deliver
     });
     for index in 0..2_000 {
-        let heartbeat = Heartbeat { restart_nonce: (index % 2 == 0).then_some(index), ..Heartbeat::default() };
+        let heartbeat = Heartbeat {
+            restart_nonce: (index % 2 == 0).then_some(index),
+            ..Heartbeat::default()
+        };
         (cluster.simulation).inject_message(X, A, Message::Heartbeat(heartbeat));
         cluster.simulation.run_for(100);
     }
-    assert!(heartbeat_count.get() <= 21, "heartbeat_count={heartbeat_count:?}");
+    assert!(
+        heartbeat_count.get() <= 21,
+        "heartbeat_count={heartbeat_count:?}"
+    );
     cluster.finish_within(50);
 }
 
@@ -148,7 +195,10 @@ fn late_sets_count_when_the_first_five_would_starve_an_input() {
     let mut cluster = Cluster::start(create_config());
     for client_index in 0..CLIENT_COUNT {
         let replicas = to_mask(&[A, X, Y]);
-        (cluster.simulation).begin_fault(Fault::DeviceIsolation { client_index, replicas });
+        (cluster.simulation).begin_fault(Fault::DeviceIsolation {
+            client_index,
+            replicas,
+        });
     }
     cluster.set_filter(&[], |from: ReplicaId, to, message| {
         let is_late = from == D || from == E || (from == C && (to == D || to == E));

@@ -19,9 +19,13 @@ fn create_national_config(reports_per_s: u64) -> Config {
 fn tenfold_load_keeps_the_deadline_while_a_site_fails_and_returns() {
     let reports_per_s = 10 * NATIONAL_REPORTS_PER_S;
     let mut cluster = Cluster::start(create_national_config(reports_per_s));
-    cluster.simulation.begin_fault(Fault::Load { reports_per_s });
+    cluster
+        .simulation
+        .begin_fault(Fault::Load { reports_per_s });
     cluster.run_for_ms(1_500);
-    let pause = (cluster.simulation).begin_fault(Fault::Pause { replicas: to_mask(&[A, B]) });
+    let pause = (cluster.simulation).begin_fault(Fault::Pause {
+        replicas: to_mask(&[A, B]),
+    });
     cluster.run_for_ms(3_000);
     cluster.simulation.end_fault(pause);
     cluster.run_for_ms(3_000);
@@ -31,15 +35,25 @@ fn tenfold_load_keeps_the_deadline_while_a_site_fails_and_returns() {
 /// Runs `reports_per_s` for 6 s, which is far above the capacity, and then a tenth of it.
 #[track_caller]
 fn run_overload(config: Config, reports_per_s: u64) {
-    let mut cluster = Cluster::start(Config { is_overloaded: true, ..config });
-    cluster.simulation.begin_fault(Fault::Load { reports_per_s });
+    let mut cluster = Cluster::start(Config {
+        is_overloaded: true,
+        ..config
+    });
+    cluster
+        .simulation
+        .begin_fault(Fault::Load { reports_per_s });
     cluster.run_for_ms(6_000);
     assert!(cluster.get_status(A).is_overloaded);
-    (cluster.simulation).begin_fault(Fault::Load { reports_per_s: reports_per_s / 10 });
+    (cluster.simulation).begin_fault(Fault::Load {
+        reports_per_s: reports_per_s / 10,
+    });
     cluster.run_for_ms(3_000);
     let waits = cluster.simulation.take_waits();
     println!("{waits:?}");
-    assert!(waits.request_us < SECOND && waits.report_us > 1_500 * MILLISECOND, "{waits:?}");
+    assert!(
+        waits.request_us < SECOND && waits.report_us > 1_500 * MILLISECOND,
+        "{waits:?}"
+    );
     cluster.run_for_ms(1_000);
     cluster.finish_within(1_000);
 }
@@ -48,12 +62,21 @@ fn run_overload(config: Config, reports_per_s: u64) {
 #[test]
 fn requests_keep_the_deadline_while_the_links_are_overloaded() {
     let config = create_national_config(100_000);
-    let topology = Topology { bytes_per_s: Some(3_000_000), ..config.topology };
+    let topology = Topology {
+        bytes_per_s: Some(3_000_000),
+        ..config.topology
+    };
     run_overload(Config { topology, ..config }, 300_000);
 }
 
 #[test]
 fn requests_keep_the_deadline_while_the_processors_are_overloaded() {
     let config = create_national_config(100_000);
-    run_overload(Config { processor_percent: 1_200, ..config }, 300_000);
+    run_overload(
+        Config {
+            processor_percent: 1_200,
+            ..config
+        },
+        300_000,
+    );
 }

@@ -8,13 +8,19 @@ use vumara_consensus::Phase;
 use vumara_consensus::message::{Message, Response};
 use vumara_consensus::timing::WINDOW_TICKS;
 use vumara_protocol::{Certificate, Claim, ReplicaId, ReplicaMask, Vote};
-use vumara_simulator::{Config, Damage, Delivery, Effect, Fault, Healing, LinkSet, MILLISECOND, SECOND, Stop};
+use vumara_simulator::{
+    Config, Damage, Delivery, Effect, Fault, Healing, LinkSet, MILLISECOND, SECOND, Stop,
+};
 
 fn remove_evidence(message: &Message) -> Option<Delivery> {
     let Message::StartAnswer { nonce, .. } = *message else {
         return None;
     };
-    Some(replace_with(Message::StartAnswer { nonce, last_vote: None, last_echo: None }))
+    Some(replace_with(Message::StartAnswer {
+        nonce,
+        last_vote: None,
+        last_echo: None,
+    }))
 }
 
 /// No vote is durable for a while, so the logs lack the last echoes, which X and Y show. As in
@@ -36,8 +42,19 @@ fn unsynced_echoes_are_no_evidence_of_an_old_disk() {
         _ => None,
     });
     assert!(shown.len() >= CORRECT.len());
-    assert!(cluster.log.list_statements(A).iter().any(|held| held.claim == Claim::Abstain));
-    assert!(cluster.finish().get_effect_count(Effect::UnsyncedRecordLoss) > 0);
+    assert!(
+        cluster
+            .log
+            .list_statements(A)
+            .iter()
+            .any(|held| held.claim == Claim::Abstain)
+    );
+    assert!(
+        cluster
+            .finish()
+            .get_effect_count(Effect::UnsyncedRecordLoss)
+            > 0
+    );
 }
 
 /// The oracle checks that nothing is contradicted, and that no horizon is lowered.
@@ -52,7 +69,12 @@ fn crash_before_a_sync_and_then_a_power_loss_contradict_nothing() {
         cluster.simulation.end_fault(crash);
         cluster.run_for_ms(delay_ms);
         cluster.restart_replicas(&CORRECT);
-        assert!(cluster.finish().get_effect_count(Effect::UnsyncedRecordLoss) > 0);
+        assert!(
+            cluster
+                .finish()
+                .get_effect_count(Effect::UnsyncedRecordLoss)
+                > 0
+        );
     }
 }
 
@@ -62,12 +84,17 @@ fn two_disks_that_are_lost_within_a_window_cause_no_conflict() {
     for damage in [Damage::Wipe, Damage::Rollback] {
         let mut cluster = Cluster::start(Config::default());
         cluster.simulation.copy_disks();
-        cluster.set_filter(&ALL, |from, _, message| drop_if(from > B && has_vote(message)));
+        cluster.set_filter(&ALL, |from, _, message| {
+            drop_if(from > B && has_vote(message))
+        });
         cluster.run_for_ms(100);
-        [A, B].into_iter().for_each(|replica| cluster.simulation.damage_disk(replica, damage));
+        [A, B]
+            .into_iter()
+            .for_each(|replica| cluster.simulation.damage_disk(replica, damage));
         cluster.run_for_ms(400);
         cluster.clear_filter();
-        let duration_us = cluster.wait_for_phase(A, Phase::Voting) + cluster.wait_for_phase(B, Phase::Voting);
+        let duration_us =
+            cluster.wait_for_phase(A, Phase::Voting) + cluster.wait_for_phase(B, Phase::Voting);
         assert!(duration_us < SECOND, "duration_us={duration_us}");
         cluster.run_for_ms(300);
         assert_eq!(cluster.finish().get_effect_count(Effect::RejoinByNonce), 2);
@@ -117,7 +144,14 @@ fn pruned_vote_is_no_evidence_of_an_old_disk() {
     let mut cluster = Cluster::start(create_config());
     cluster.clear_filter();
     cluster.run_for_ms(20);
-    let old_votes = ALL.map(|id| cluster.log.list_statements(id).into_iter().find(|held| is_vote(&held.claim)).unwrap());
+    let old_votes = ALL.map(|id| {
+        cluster
+            .log
+            .list_statements(id)
+            .into_iter()
+            .find(|held| is_vote(&held.claim))
+            .unwrap()
+    });
     cluster.run_for_ms(1_000);
     let shown_count = Rc::new(Cell::new(0));
     let counter = shown_count.clone();
@@ -125,7 +159,11 @@ fn pruned_vote_is_no_evidence_of_an_old_disk() {
         Message::StartAnswer { nonce, .. } if from == X => {
             counter.set(counter.get() + 1);
             let last_vote = Some(old_votes[to.index()].clone());
-            replace_with(Message::StartAnswer { nonce, last_vote, last_echo: None })
+            replace_with(Message::StartAnswer {
+                nonce,
+                last_vote,
+                last_echo: None,
+            })
         }
         _ => drop_if(is_faulty(from)),
     });
@@ -159,7 +197,13 @@ fn old_disk_does_not_vote_on_the_first_four_answers() {
     assert_eq!(cluster.get_status(A).phase, Phase::HistoryLost);
     assert!(!cluster.simulation.find_unreliable_replicas().is_empty());
     let tick = cluster.get_status(D).tick;
-    assert!(cluster.log.list_statements(A).iter().all(|held| held.tick <= tick + 8 && held.claim != Claim::Abstain));
+    assert!(
+        cluster
+            .log
+            .list_statements(A)
+            .iter()
+            .all(|held| held.tick <= tick + 8 && held.claim != Claim::Abstain)
+    );
     cluster.clear_filter();
     cluster.finish();
 }
@@ -178,7 +222,9 @@ fn restored_old_disk_stays_silent_across_restarts() {
     cluster.run_for_ms(1_000);
     assert_eq!(cluster.log.list_statements(A), []);
 
-    cluster.set_filter(&[A], |_, to, message| remove_evidence(message).unwrap_or(drop_if(to == A)));
+    cluster.set_filter(&[A], |_, to, message| {
+        remove_evidence(message).unwrap_or(drop_if(to == A))
+    });
     cluster.restart_replicas(&[A]);
     cluster.run_for_ms(2_000);
     assert_eq!(cluster.get_status(A).phase, Phase::HistoryLost);
@@ -219,16 +265,27 @@ fn old_finalizations_do_not_delay_a_restart() {
             _ => None,
         });
         let create_certificate = |first: &Vote| {
-            let equal = votes.iter().filter(|vote| vote.statement == first.statement);
+            let equal = votes
+                .iter()
+                .filter(|vote| vote.statement == first.statement);
             let signatures = equal.map(|vote| (vote.signer, vote.signature)).collect();
-            Certificate { statement: first.statement, signatures }
+            Certificate {
+                statement: first.statement,
+                signatures,
+            }
         };
-        let mut certificates = votes.iter().filter(|vote| vote.signer == A).map(create_certificate);
+        let mut certificates = votes
+            .iter()
+            .filter(|vote| vote.signer == A)
+            .map(create_certificate);
         cluster.silence_faulty_replicas();
         cluster.simulation.end_fault(outage);
         let start = cluster.simulation.now();
         while cluster.get_status(E).phase != Phase::Voting {
-            assert!(cluster.simulation.now() < start + SECOND, "outage_ms={outage_ms}");
+            assert!(
+                cluster.simulation.now() < start + SECOND,
+                "outage_ms={outage_ms}"
+            );
             let response = Response::Certificates(vec![certificates.next().unwrap()]);
             (cluster.simulation).inject_message(X, E, Message::Response(response));
             cluster.run_for_ms(100);
@@ -243,9 +300,14 @@ fn old_finalizations_do_not_delay_a_restart() {
 fn partition_of_ten_minutes_leaves_no_backlog() {
     let mut cluster = Cluster::start(create_config());
     let links = LinkSet::between(ReplicaMask::ALL, ReplicaMask::ALL);
-    let outage = (cluster.simulation).begin_fault(Fault::Partition { links, healing: Healing::Reconnect });
+    let outage = (cluster.simulation).begin_fault(Fault::Partition {
+        links,
+        healing: Healing::Reconnect,
+    });
     cluster.run_for_ms(10_000);
-    let pause = (cluster.simulation).begin_fault(Fault::Pause { replicas: ReplicaMask::ALL });
+    let pause = (cluster.simulation).begin_fault(Fault::Pause {
+        replicas: ReplicaMask::ALL,
+    });
     cluster.run_for_ms(589_000);
     cluster.simulation.end_fault(pause);
     cluster.run_for_ms(1_000);
@@ -265,12 +327,22 @@ fn old_sets_and_slow_wall_clocks_make_no_report_fresh() {
     let mut cluster = Cluster::start(create_config());
     cluster.begin_attack(&[X, Y], PeerFault::FalseInputSets(Some(SetFault::Replay)));
     let (client_index, replicas) = (1, ReplicaMask::ALL);
-    let isolation = (cluster.simulation).begin_fault(Fault::DeviceIsolation { client_index, replicas });
-    cluster.simulation.set_filter(ReplicaId::all().collect(), |_, _, message| drop_if(has_vote(message)));
+    let isolation = (cluster.simulation).begin_fault(Fault::DeviceIsolation {
+        client_index,
+        replicas,
+    });
+    cluster
+        .simulation
+        .set_filter(ReplicaId::all().collect(), |_, _, message| {
+            drop_if(has_vote(message))
+        });
     cluster.run_for_ms(30_000);
     cluster.simulation.clear_filter();
     cluster.wait_for_batches(20);
-    (cluster.simulation).begin_fault(Fault::ClockStep { replicas, offset_ms: -60_000 });
+    (cluster.simulation).begin_fault(Fault::ClockStep {
+        replicas,
+        offset_ms: -60_000,
+    });
     cluster.restart_replicas(&ALL);
     cluster.run_for_ms(2_000);
     cluster.simulation.end_fault(isolation);

@@ -11,10 +11,12 @@ use vumara_simulator::{Behaviour, Config, Delivery, Fault, FaultId, Healing, MIL
 fn device_with_three_replicas_is_answered_while_one_is_distant() {
     let mut cluster = Cluster::start(create_config());
     cluster.isolate_client();
-    cluster.simulation.set_filter(to_mask(&[]), |from, to, _| match from == C || to == C {
-        true => Delivery::Delay(32 * MILLISECOND),
-        false => Delivery::Deliver,
-    });
+    cluster
+        .simulation
+        .set_filter(to_mask(&[]), |from, to, _| match from == C || to == C {
+            true => Delivery::Delay(32 * MILLISECOND),
+            false => Delivery::Deliver,
+        });
     cluster.run_for_ms(4_000);
     cluster.finish_within(600);
 }
@@ -68,7 +70,10 @@ fn frequent_checkpoints_keep_the_backlog_of_a_slow_replica_short() {
     for _ in 0..300 {
         cluster.run_for_ms(10);
         let status = cluster.get_status(C);
-        assert!(status.final_height - status.executed_height <= 22, "{status:?}");
+        assert!(
+            status.final_height - status.executed_height <= 22,
+            "{status:?}"
+        );
     }
     cluster.finish();
 }
@@ -85,7 +90,10 @@ fn restores_do_not_queue_behind_slow_batches() {
     cluster.simulation.end_fault(fault);
     let height = cluster.simulation.get_final_batch().height;
     let duration_us = cluster.wait_until(|cluster| cluster.get_status(C).executed_height >= height);
-    assert!(duration_us <= 500 * MILLISECOND, "duration_us={duration_us}");
+    assert!(
+        duration_us <= 500 * MILLISECOND,
+        "duration_us={duration_us}"
+    );
     cluster.finish();
 }
 
@@ -97,7 +105,9 @@ fn one_late_set_among_exactly_five_costs_only_its_delay() {
     cluster.run_for_ms(1_000);
     let tick = cluster.find_future_tick();
     cluster.set_filter(&[], move |_, _, message| match message {
-        Message::Set(set) if (set.owner, set.tick) == (B, tick) => Delivery::Delay(220 * MILLISECOND),
+        Message::Set(set) if (set.owner, set.tick) == (B, tick) => {
+            Delivery::Delay(220 * MILLISECOND)
+        }
         _ => Delivery::Deliver,
     });
     cluster.run_for_ms(1_000);
@@ -107,7 +117,12 @@ fn one_late_set_among_exactly_five_costs_only_its_delay() {
 /// X and Y look healthy but never vote. A vote waits for one sync in progress, and then for its own.
 #[test]
 fn slow_syncs_of_exactly_five_replicas_cause_no_backlog() {
-    for (slow, delay_ms) in [(&CORRECT[..], 20), (&CORRECT, 100), (&CORRECT, 250), (&[E], 250)] {
+    for (slow, delay_ms) in [
+        (&CORRECT[..], 20),
+        (&CORRECT, 100),
+        (&CORRECT, 250),
+        (&[E], 250),
+    ] {
         let mut cluster = Cluster::start(create_config());
         cluster.silence_faulty_replicas();
         cluster.slow_down_disks(slow, delay_ms);
@@ -134,9 +149,15 @@ fn timeouts_of_a_slow_period_do_not_outlast_it() {
 
 /// Four sites, where the disks of `replicas` have had 50 operations a second for 3 s.
 fn start_limited_cluster(seed: u64, replicas: &[ReplicaId]) -> (Cluster, FaultId) {
-    let mut cluster = Cluster::start(Config { seed, ..create_site_config(20, &[X, Y]) });
+    let mut cluster = Cluster::start(Config {
+        seed,
+        ..create_site_config(20, &[X, Y])
+    });
     let (replicas, operations_per_s) = (to_mask(replicas), 50);
-    let fault = (cluster.simulation).begin_fault(Fault::LimitedDisk { replicas, operations_per_s });
+    let fault = (cluster.simulation).begin_fault(Fault::LimitedDisk {
+        replicas,
+        operations_per_s,
+    });
     cluster.run_for_ms(3_000);
     (cluster, fault)
 }
@@ -145,9 +166,16 @@ fn start_limited_cluster(seed: u64, replicas: &[ReplicaId]) -> (Cluster, FaultId
 #[test]
 fn limited_disks_and_two_faulty_replicas_leave_a_margin_to_the_deadline() {
     let replicas = to_mask(&[X, Y]);
-    let create_attack = |fault| Fault::Byzantine { replicas, behaviour: Behaviour::Peer(fault) };
+    let create_attack = |fault| Fault::Byzantine {
+        replicas,
+        behaviour: Behaviour::Peer(fault),
+    };
     let faults = [
-        Fault::Crash { replicas, stop: Stop::Kill, action_count: 0 },
+        Fault::Crash {
+            replicas,
+            stop: Stop::Kill,
+            action_count: 0,
+        },
         Fault::Pause { replicas },
         create_attack(PeerFault::LateProposal(None)),
         create_attack(PeerFault::Equivocate),

@@ -7,7 +7,9 @@ use vumara_adversary::Defect;
 use vumara_consensus::Phase;
 use vumara_consensus::message::{Heartbeat, Message, Request, Response};
 use vumara_protocol::{Checkpoint, CheckpointVote, ReplicaId};
-use vumara_simulator::{Config, Damage, Delivery, Effect, Fault, Healing, MILLISECOND, SECOND, Topology};
+use vumara_simulator::{
+    Config, Damage, Delivery, Effect, Fault, Healing, MILLISECOND, SECOND, Topology,
+};
 
 /// If replicas signed a checkpoint from memory, all would prune, and a power loss before the
 /// snapshots are synced would leave neither log nor snapshot.
@@ -234,14 +236,23 @@ fn replica_far_behind_catches_up_after_all_others_restart_at_a_checkpoint() {
         let mut cluster = Cluster::start(create_config());
         let outage = cluster.stop_replicas(&[E]);
         cluster.simulation.run_for(SECOND);
-        let faults: Vec<_> = (slow.iter()).map(|replica| cluster.slow_down_execution(*replica, 500)).collect();
+        let faults: Vec<_> = (slow.iter())
+            .map(|replica| cluster.slow_down_execution(*replica, 500))
+            .collect();
         cluster.set_filter(&CORRECT, |_, _, message| {
-            drop_if(matches!(message, Message::Checkpoint(_) | Message::Finalize(_) | Message::Response(_)))
+            drop_if(matches!(
+                message,
+                Message::Checkpoint(_) | Message::Finalize(_) | Message::Response(_)
+            ))
         });
         cluster.wait_until(|cluster| {
-            let is_vote = |from, _, message: &Message| matches!(message, Message::Checkpoint(_)).then_some(from);
+            let is_vote = |from, _, message: &Message| {
+                matches!(message, Message::Checkpoint(_)).then_some(from)
+            };
             let signers = cluster.log.select_all(is_vote);
-            [A, B, C, D].iter().all(|signer| slow.contains(signer) || signers.contains(signer))
+            [A, B, C, D]
+                .iter()
+                .all(|signer| slow.contains(signer) || signers.contains(signer))
         });
         cluster.stop_replicas(&[X, Y]);
         cluster.restart_replicas(&[A, B, C, D]);

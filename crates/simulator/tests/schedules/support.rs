@@ -8,8 +8,8 @@ use vumara_consensus::message::Message;
 use vumara_consensus::{NodeStatus, Phase};
 use vumara_protocol::{Claim, ReplicaId, ReplicaMask, TickStatement};
 use vumara_simulator::{
-    Behaviour, Config, Delivery, Fault, FaultId, Healing, LinkSet, MILLISECOND, Micros, Profile, Report,
-    SECOND, Simulation, Stop, Topology,
+    Behaviour, Config, Delivery, Fault, FaultId, Healing, LinkSet, MILLISECOND, Micros, Profile,
+    Report, SECOND, Simulation, Stop, Topology,
 };
 
 pub const A: ReplicaId = ReplicaId::FIRST;
@@ -92,9 +92,14 @@ pub struct MessageLog(Rc<RefCell<Vec<(ReplicaId, ReplicaId, Message)>>>);
 
 impl MessageLog {
     /// Returns what `select` yields for each message, from its sender and recipient.
-    pub fn select_all<T>(&self, select: impl Fn(ReplicaId, ReplicaId, &Message) -> Option<T>) -> Vec<T> {
+    pub fn select_all<T>(
+        &self,
+        select: impl Fn(ReplicaId, ReplicaId, &Message) -> Option<T>,
+    ) -> Vec<T> {
         let entries = self.0.borrow();
-        (entries.iter()).filter_map(|(from, to, message)| select(*from, *to, message)).collect()
+        (entries.iter())
+            .filter_map(|(from, to, message)| select(*from, *to, message))
+            .collect()
     }
 
     /// The distinct statements that `signer` has sent as its own.
@@ -111,12 +116,17 @@ impl MessageLog {
     /// The ballots and values of the votes of `voter` on the set of `owner`.
     pub fn list_votes(&self, voter: ReplicaId, tick: u64, owner: ReplicaId) -> Vec<(u8, bool)> {
         let get_vote = |held: Arc<TickStatement>| match held.claim {
-            Claim::Votes { ballot, yes, no } if held.tick == tick && yes.union(no).contains(owner) => {
+            Claim::Votes { ballot, yes, no }
+                if held.tick == tick && yes.union(no).contains(owner) =>
+            {
                 Some((ballot, yes.contains(owner)))
             }
             _ => None,
         };
-        self.list_statements(voter).into_iter().filter_map(get_vote).collect()
+        self.list_statements(voter)
+            .into_iter()
+            .filter_map(get_vote)
+            .collect()
     }
 }
 
@@ -144,7 +154,9 @@ impl Cluster {
             spare_block_count: 6_000,
             ..config
         });
-        (cluster.simulation).begin_fault(Fault::Load { reports_per_s: 3_000 });
+        (cluster.simulation).begin_fault(Fault::Load {
+            reports_per_s: 3_000,
+        });
         cluster
     }
 
@@ -156,12 +168,13 @@ impl Cluster {
     ) {
         self.log = MessageLog::default();
         let log = self.log.clone();
-        self.simulation.set_filter(to_mask(delayed), move |from, to, message| {
-            if !matches!(message, Message::Heartbeat(_)) {
-                log.0.borrow_mut().push((from, to, message.clone()));
-            }
-            filter(from, to, message)
-        });
+        self.simulation
+            .set_filter(to_mask(delayed), move |from, to, message| {
+                if !matches!(message, Message::Heartbeat(_)) {
+                    log.0.borrow_mut().push((from, to, message.clone()));
+                }
+                filter(from, to, message)
+            });
     }
 
     pub fn clear_filter(&mut self) {
@@ -170,9 +183,10 @@ impl Cluster {
 
     /// X and Y look healthy, but send nothing else.
     pub fn silence_faulty_replicas(&mut self) {
-        self.simulation.set_filter(ReplicaMask::default(), |from, _, message| {
-            drop_if(is_faulty(from) && !matches!(message, Message::Heartbeat(_)))
-        });
+        self.simulation
+            .set_filter(ReplicaMask::default(), |from, _, message| {
+                drop_if(is_faulty(from) && !matches!(message, Message::Heartbeat(_)))
+            });
     }
 
     pub fn get_status(&self, replica: ReplicaId) -> NodeStatus {
@@ -194,7 +208,10 @@ impl Cluster {
         let start = self.simulation.now();
         while !condition(self) {
             let violations = &self.simulation.report().violations;
-            assert!(self.simulation.now() < start + 5 * SECOND, "timeout: {violations:?}");
+            assert!(
+                self.simulation.now() < start + 5 * SECOND,
+                "timeout: {violations:?}"
+            );
             self.simulation.run_for(500);
         }
         self.simulation.now() - start
@@ -217,7 +234,11 @@ impl Cluster {
 
     pub fn crash_replicas(&mut self, replicas: &[ReplicaId], stop: Stop) -> FaultId {
         let replicas = to_mask(replicas);
-        (self.simulation).begin_fault(Fault::Crash { replicas, stop, action_count: 0 })
+        (self.simulation).begin_fault(Fault::Crash {
+            replicas,
+            stop,
+            action_count: 0,
+        })
     }
 
     pub fn restart_replicas(&mut self, replicas: &[ReplicaId]) {
@@ -227,7 +248,8 @@ impl Cluster {
 
     pub fn partition_replicas(&mut self, replicas: &[ReplicaId], healing: Healing) -> FaultId {
         let links = LinkSet::around(to_mask(replicas));
-        self.simulation.begin_fault(Fault::Partition { links, healing })
+        self.simulation
+            .begin_fault(Fault::Partition { links, healing })
     }
 
     pub fn slow_down_disks(&mut self, replicas: &[ReplicaId], delay_ms: u64) -> FaultId {
@@ -242,18 +264,31 @@ impl Cluster {
 
     pub fn begin_attack(&mut self, replicas: &[ReplicaId], fault: PeerFault) -> FaultId {
         let (replicas, behaviour) = (to_mask(replicas), Behaviour::Peer(fault));
-        (self.simulation).begin_fault(Fault::Byzantine { replicas, behaviour })
+        (self.simulation).begin_fault(Fault::Byzantine {
+            replicas,
+            behaviour,
+        })
     }
 
     /// Lets the first client reach only A, B and C.
     pub fn isolate_client(&mut self) {
         let (client_index, replicas) = (0, to_mask(&[D, E, X, Y]));
-        (self.simulation).begin_fault(Fault::DeviceIsolation { client_index, replicas });
+        (self.simulation).begin_fault(Fault::DeviceIsolation {
+            client_index,
+            replicas,
+        });
     }
 
     /// Sends `claim` from the faulty `signer` to each of `recipients`.
-    pub fn inject_claim(&mut self, signer: ReplicaId, recipients: &[ReplicaId], tick: u64, claim: Claim) {
-        let statement = TickStatement::sign(&self.simulation.get_faulty_identity(signer), tick, claim);
+    pub fn inject_claim(
+        &mut self,
+        signer: ReplicaId,
+        recipients: &[ReplicaId],
+        tick: u64,
+        claim: Claim,
+    ) {
+        let statement =
+            TickStatement::sign(&self.simulation.get_faulty_identity(signer), tick, claim);
         let message = Message::Statements(vec![statement.into()]);
         for recipient in recipients {
             (self.simulation).inject_message(signer, *recipient, message.clone());
@@ -273,7 +308,10 @@ impl Cluster {
     pub fn finish_within(mut self, limit_ms: u64) -> Report {
         let waits = self.simulation.take_waits();
         println!("{waits:?} limit_ms={limit_ms}");
-        assert!(waits.get_longest() <= limit_ms * MILLISECOND, "{waits:?} limit_ms={limit_ms}");
+        assert!(
+            waits.get_longest() <= limit_ms * MILLISECOND,
+            "{waits:?} limit_ms={limit_ms}"
+        );
         self.finish()
     }
 
