@@ -103,6 +103,10 @@ impl Peer {
         (held_duration < SILENCE_TIMEOUT).then_some((held_duration + self.get_hop(), heartbeat))
     }
 
+    pub(crate) fn is_voting(&self, now: Micros) -> bool {
+        (self.get_heartbeat(now)).is_some_and(|(_, heartbeat)| heartbeat.restart_nonce.is_none())
+    }
+
     pub(crate) fn get_hop(&self) -> Micros {
         self.round_trip / 2
     }

@@ -68,14 +68,13 @@ pub fn compute_stall_timeout(hop_bound: Micros) -> Micros {
     SILENCE_TIMEOUT + compute_repair_interval(hop_bound)
 }
 
-/// How long a replica waits for evidence in `ballot`, from 2 on. Ballots 2 and 3 need one hop and
-/// the skew. Later ones have a coordinator, and so need two hops. One of the first 3 coordinators is
-/// correct, and after them the timeouts double until they exceed any delay.
+/// The last ballot of the first 3 coordinators, of which one is correct.
+pub const LAST_SHORT_BALLOT: Ballot = 9;
+
+/// How long a replica waits for evidence in `ballot`, or for its coordinator. That takes one hop and
+/// the skew. After [`LAST_SHORT_BALLOT`] the timeouts double with each coordinator, until they
+/// exceed any delay.
 pub fn compute_ballot_timeout(hop_bound: Micros, ballot: Ballot) -> Micros {
-    let exponent = match ballot / 2 {
-        0 | 1 => 1,
-        2..=4 => 2,
-        pair_index => (pair_index - 2).min(20),
-    };
-    hop_bound << exponent
+    let doubling_count = ballot.saturating_sub(LAST_SHORT_BALLOT).div_ceil(2);
+    (2 * hop_bound) << doubling_count.min(20)
 }

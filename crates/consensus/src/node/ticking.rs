@@ -148,6 +148,9 @@ impl Node {
             role: Role::Observer,
             hop_bound: self.clock.hop_bound,
             nearest_peers: live,
+            voting_peers: (live.iter().copied())
+                .filter(|id| self.peers[*id].is_voting(now))
+                .collect(),
             outbox: &mut self.outbox,
             forgers: ReplicaMask::default(),
             deadline: Micros::MAX,

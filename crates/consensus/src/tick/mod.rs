@@ -42,6 +42,8 @@ pub(crate) struct Context<'a> {
     pub(crate) hop_bound: Micros,
     /// The peers, nearest first.
     pub(crate) nearest_peers: &'a [ReplicaId],
+    /// Those of them that are not starting.
+    pub(crate) voting_peers: ReplicaMask,
     pub(crate) outbox: &'a mut Outbox,
     /// Collects the peers that sent invalid signatures.
     pub(crate) forgers: ReplicaMask,
@@ -64,6 +66,7 @@ impl Context<'_> {
 struct Progress {
     /// Bit `b` is set if this replica has voted in ballot `b`, even if the vote is not yet durable.
     voted_ballots: u64,
+    first_ballot_ended_at: Option<Micros>,
     /// When it entered each ballot, from 2 on.
     entered_at: SmallVec<[Micros; 2]>,
     is_notarization_relayed: bool,

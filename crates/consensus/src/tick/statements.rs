@@ -80,10 +80,10 @@ fn is_part_of_quorum(
         }
         Claim::Votes { ballot, yes, no } if yes.union(*no).contains(owner) => {
             let (own, all) = (held.get_tally(*ballot), possible.get_tally(*ballot));
-            let is_proposal = yes.contains(owner)
-                && (FIRST_COORDINATED_BALLOT..=possible.get_current_ballot()).contains(ballot)
+            let is_proposal = (FIRST_COORDINATED_BALLOT..=possible.get_current_ballot())
+                .contains(ballot)
                 && signer == get_coordinator(statement.tick, *ballot)
-                && !own.yes.contains(signer);
+                && !own.yes.union(own.no).contains(signer);
             let is_same_value = match yes.contains(owner) {
                 true => is_needed(own.yes, all.yes, AGREEMENT_QUORUM),
                 false => is_needed(own.no, all.no, AGREEMENT_QUORUM),

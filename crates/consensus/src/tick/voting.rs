@@ -4,7 +4,7 @@ use super::{Context, Role, Tick};
 use crate::agreement::{Decision, FIRST_COORDINATED_BALLOT, get_coordinator, proposes_inclusion};
 use crate::message::Message;
 use crate::outbox::{Deferred, Outbox};
-use crate::timing::compute_ballot_timeout;
+use crate::timing::{LAST_SHORT_BALLOT, compute_ballot_timeout};
 use crate::{LogRecord, Micros};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -27,6 +27,9 @@ impl Tick {
                 None => 1..=self.find_last_useful_ballot(owner),
             };
             let progress = &mut self.progress[owner.index()];
+            if instance.get_current_ballot() > 1 {
+                progress.first_ballot_ended_at.get_or_insert(context.now);
+            }
             let entered_count = usize::from(*ballots.end() - 1);
             if progress.entered_at.len() < entered_count {
                 progress.entered_at.resize(entered_count, context.now);
@@ -34,8 +37,8 @@ impl Tick {
             let voted_ballots = progress.voted_ballots;
             for ballot in ballots.filter(|ballot| voted_ballots >> ballot & 1 == 0) {
                 let is_yes = self.is_yes_safe(owner, ballot)
-                    && (decision.is_some() || self.is_yes_timely(context, owner, ballot));
-                let timeout_at = self.get_timeout(context.hop_bound, owner, ballot);
+                    && (decision.is_some() || self.is_yes_timely(owner, ballot));
+                let timeout_at = self.get_timeout(context, owner, ballot);
                 if is_yes || (decision.is_none() && timeout_at.is_some_and(|at| context.is_due(at)))
                 {
                     votes.entry(ballot).or_default()[usize::from(is_yes)].insert(owner);
@@ -86,47 +89,58 @@ impl Tick {
         instance.has_evidence(ballot) && (set.is_some() || !proposes_inclusion(ballot))
     }
 
-    /// Returns the current ballot, but no coordinated one while this replica could vote for neither
-    /// proposal. It then lacks votes or a set that a correct replica will send, and more ballots
-    /// would only double the timeouts that the first timely one starts with.
+    /// Returns the highest ballot that has begun and that this replica has evidence for, or for its
+    /// predecessor. Without any, it lacks votes or a set that a correct replica will send. Timing out
+    /// meanwhile would only split ballots, and double the timeouts that a timely one starts with.
     fn find_last_useful_ballot(&self, owner: ReplicaId) -> Ballot {
         let current_ballot = self.statements.get_instance(owner).get_current_ballot();
         let is_useful = |ballot: &Ballot| {
-            *ballot < FIRST_COORDINATED_BALLOT
-                || self.is_yes_safe(owner, *ballot)
-                || self.is_yes_safe(owner, ballot - 1)
+            self.is_yes_safe(owner, *ballot) || self.is_yes_safe(owner, ballot - 1)
         };
-        (1..=current_ballot).rfind(is_useful).unwrap_or(1)
+        (2..=current_ballot).rfind(is_useful).unwrap_or(1)
     }
 
-    fn is_yes_timely(&self, context: &Context<'_>, owner: ReplicaId, ballot: Ballot) -> bool {
+    fn is_yes_timely(&self, owner: ReplicaId, ballot: Ballot) -> bool {
         if ballot == 1 {
             return self.acceptance_deadline.is_some() && self.statements.is_accepted(owner);
         }
         let coordinator = get_coordinator(self.number, ballot);
-        if ballot < FIRST_COORDINATED_BALLOT {
-            true
-        } else if coordinator == self.own {
-            // The other half of the timeout lets the evidence reach every replica.
-            let half_timeout = compute_ballot_timeout(context.hop_bound, ballot) / 2;
-            (self.get_entry_time(owner, ballot)).is_some_and(|at| context.now <= at + half_timeout)
-        } else {
-            let tally = self.statements.get_instance(owner).get_tally(ballot);
-            tally.yes.contains(coordinator)
-        }
+        let tally = self.statements.get_instance(owner).get_tally(ballot);
+        ballot < FIRST_COORDINATED_BALLOT
+            || coordinator == self.own
+            || tally.yes.contains(coordinator)
     }
 
-    fn get_entry_time(&self, owner: ReplicaId, ballot: Ballot) -> Option<Micros> {
-        let entered_at = &self.progress[owner.index()].entered_at;
-        entered_at.get(usize::from(ballot) - 2).copied()
+    /// Returns whether the coordinator of `ballot` will not vote yes. Its silence counts only in the
+    /// first ballots, because lost heartbeats must not use up all of them.
+    fn is_coordinator_lacking(
+        &self,
+        context: &Context<'_>,
+        owner: ReplicaId,
+        ballot: Ballot,
+    ) -> bool {
+        let coordinator = get_coordinator(self.number, ballot);
+        let tally = self.statements.get_instance(owner).get_tally(ballot);
+        ballot >= FIRST_COORDINATED_BALLOT
+            && (coordinator == self.own
+                || tally.no.contains(coordinator)
+                || (ballot <= LAST_SHORT_BALLOT && !context.voting_peers.contains(coordinator)))
     }
 
-    /// Returns when to vote no. A replica that never got 5 echoes times ballot 1 like ballot 2.
-    fn get_timeout(&self, hop_bound: Micros, owner: ReplicaId, ballot: Ballot) -> Option<Micros> {
-        if let Some(deadline) = self.acceptance_deadline.filter(|_| ballot == 1) {
-            return Some(deadline + hop_bound);
-        }
-        let ballot = ballot.max(2);
-        Some(self.get_entry_time(owner, ballot)? + compute_ballot_timeout(hop_bound, ballot))
+    /// Returns when to vote no. A replica that never got 5 echoes times ballot 1 from its end.
+    fn get_timeout(
+        &self,
+        context: &Context<'_>,
+        owner: ReplicaId,
+        ballot: Ballot,
+    ) -> Option<Micros> {
+        let progress = &self.progress[owner.index()];
+        let start = match (ballot, self.acceptance_deadline) {
+            (1, Some(deadline)) => return Some(deadline + context.hop_bound),
+            (1, None) => progress.first_ballot_ended_at?,
+            _ if self.is_coordinator_lacking(context, owner, ballot) => return Some(context.now),
+            _ => *progress.entered_at.get(usize::from(ballot) - 2)?,
+        };
+        Some(start + compute_ballot_timeout(context.hop_bound, ballot))
     }
 }
