@@ -103,10 +103,6 @@ impl Peer {
         (held_duration < SILENCE_TIMEOUT).then_some((held_duration + self.get_hop(), heartbeat))
     }
 
-    pub(crate) fn is_voting(&self, now: Micros) -> bool {
-        (self.get_heartbeat(now)).is_some_and(|(_, heartbeat)| heartbeat.restart_nonce.is_none())
-    }
-
     pub(crate) fn get_hop(&self) -> Micros {
         self.round_trip / 2
     }
@@ -187,6 +183,15 @@ impl Peers {
         self.peers
             .iter()
             .filter_map(move |peer| peer.get_heartbeat(now))
+    }
+
+    /// Returns the peers that are neither silent nor starting.
+    pub(crate) fn find_voters(&self, now: Micros) -> ReplicaMask {
+        let is_voting = |id: &ReplicaId| {
+            (self[*id].get_heartbeat(now))
+                .is_some_and(|(_, heartbeat)| heartbeat.restart_nonce.is_none())
+        };
+        self.iter_ids().filter(is_voting).collect()
     }
 
     /// Returns the peers that are not silent, nearest first.

@@ -6,11 +6,12 @@ use crate::outbox::Deferred;
 use crate::peers::find_third_highest;
 use crate::tick::{Context, Role};
 use crate::timing::{
-    FIRST_TICK, HEARTBEAT_INTERVAL, WINDOW_TICKS, compute_repair_interval, compute_stall_timeout,
+    FIRST_TICK, HEARTBEAT_INTERVAL, TICKS_IN_FLIGHT, WINDOW_TICKS, compute_repair_interval,
+    compute_stall_timeout,
 };
 use crate::{Action, LogRecord, Micros};
 use std::sync::Arc;
-use vumara_protocol::{PackedInputs, ReplicaId, ReplicaMask, Statement, Vote};
+use vumara_protocol::{AGREEMENT_QUORUM, PackedInputs, ReplicaId, ReplicaMask, Statement, Vote};
 
 /// Ticks stay in memory until a period's certificate replaces them, so at most this many may pass
 /// without one.
@@ -148,9 +149,7 @@ impl Node {
             role: Role::Observer,
             hop_bound: self.clock.hop_bound,
             nearest_peers: live,
-            voting_peers: (live.iter().copied())
-                .filter(|id| self.peers[*id].is_voting(now))
-                .collect(),
+            voting_peers: self.peers.find_voters(now),
             outbox: &mut self.outbox,
             forgers: ReplicaMask::default(),
             deadline: Micros::MAX,
@@ -165,13 +164,25 @@ impl Node {
         }
     }
 
+    /// Returns whether the peers that vote are too few to decide a tick.
+    fn is_quorum_lacking(&self, now: Micros) -> bool {
+        self.peers.find_voters(now).len() < AGREEMENT_QUORUM
+    }
+
     pub(super) fn advance_startup(&mut self, now: Micros) {
         let applied_tick = self.ledger.get_applied_tick();
         let tip_height = self.ledger.get_tip().map_or(0, |tip| tip.height);
         if self.participation.get_nonce().is_some() {
             let peers_tick = self.get_peers_applied_tick(now);
-            let is_needed = self.get_waiting_time(now)
+            // The timeout lets evidence of an old disk arrive, so it is void once every peer has answered.
+            let is_stalled = self.get_waiting_time(now)
                 >= compute_stall_timeout(self.clock.hop_bound)
+                || (self.is_quorum_lacking(now)
+                    && self
+                        .peers
+                        .iter_ids()
+                        .all(|id| self.participation.has_answered(id)));
+            let is_needed = is_stalled
                 && applied_tick >= peers_tick
                 && self.history.is_complete_through(tip_height);
             let plausible_tick = applied_tick
@@ -196,7 +207,15 @@ impl Node {
 
     /// Asks all peers for what is missing of the ticks that are overdue.
     pub(super) fn repair_ticks(&mut self, now: Micros, live: &[ReplicaId]) {
-        let interval = compute_repair_interval(self.clock.hop_bound);
+        // A starting replica has certainly missed messages, so it waits only for the responses.
+        let is_behind = self.participation.get_nonce().is_some()
+            && (self.is_quorum_lacking(now)
+                || self.get_peers_applied_tick(now)
+                    > self.ledger.get_applied_tick() + TICKS_IN_FLIGHT);
+        let interval = match is_behind {
+            true => self.clock.hop_bound,
+            false => compute_repair_interval(self.clock.hop_bound),
+        };
         if self.get_waiting_time(now) < interval || now < self.cursors.repaired_at + interval {
             return;
         }
