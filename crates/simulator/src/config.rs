@@ -11,7 +11,8 @@ use vumara_protocol::{MAX_FAULTY_COUNT, ReplicaId, ReplicaMask};
 pub struct Config {
     /// Determines the keys, and every delay and random choice.
     pub seed: u64,
-    /// The replicas that may lie. Nothing is required of them.
+    /// The replicas that may lie. Nothing is required of them. More than 2 are for schedules in
+    /// which the faults move, or in which the checks must fail.
     pub faulty: ReplicaMask,
     /// Runs a second process with the key of each faulty replica.
     pub has_twins: bool,

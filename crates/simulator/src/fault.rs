@@ -276,6 +276,15 @@ impl ActiveFaults {
         self.iter().rev().find_map(select)
     }
 
+    /// The replicas that have a Byzantine behaviour now.
+    pub(crate) fn find_attackers(&self) -> ReplicaMask {
+        self.iter()
+            .fold(ReplicaMask::default(), |attackers, fault| match fault {
+                Fault::Byzantine { replicas, .. } => attackers.union(*replicas),
+                _ => attackers,
+            })
+    }
+
     pub(crate) fn is_paused(&self, replica: ReplicaId) -> bool {
         (self.iter())
             .any(|fault| matches!(fault, Fault::Pause { replicas } if replicas.contains(replica)))

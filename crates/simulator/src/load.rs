@@ -1,6 +1,6 @@
 //! [`Fault::Load`]: unchanged reports of the spare blocks' sensors, which fill the sets.
 //!
-//! They enter the pools without clients, sessions or resends, so that a national load fits into one
+//! They enter the pools without clients or sessions, so that a national load fits into one
 //! thread. A report counts as answered one device hop after 3 correct replicas have executed it.
 
 use crate::mailbox::Mailbox;
@@ -14,6 +14,9 @@ use vumara_protocol::{
     DeviceId, InputHeader, InputKind, InputList, InputRef, MATCH_QUORUM, ReplicaId, ReplicaMask,
 };
 
+/// Like the client's, resends add at most a fifth to a high load. This many per interval always pass.
+const MIN_RESEND_COUNT: usize = 64;
+const RESEND_TIMEOUT_US: Micros = 250 * MILLISECOND;
 const SENDING_INTERVAL_US: Micros = MILLISECOND;
 /// A prime, so that consecutive reports come from distant sensors, and all sensors in turn.
 const SENSOR_STRIDE: usize = 1_299_709;
@@ -31,6 +34,8 @@ pub(crate) struct Load {
     pub(crate) due_at: Micros,
     sensors: Vec<Sensor>,
     sensor_index: usize,
+    /// What was sent, by the time at which the part that is not final is sent again.
+    resends: Mailbox<Rc<InputList>>,
     /// By height, when the batch's oldest report was sent, and the replicas that have executed it.
     unanswered: BTreeMap<u64, (Micros, ReplicaMask)>,
 }
@@ -47,6 +52,7 @@ impl Load {
             due_at: NEVER,
             sensors: vec![sensor; sensor_count as usize],
             sensor_index: 0,
+            resends: Mailbox::default(),
             unanswered: BTreeMap::new(),
         }
     }
@@ -90,6 +96,18 @@ impl World {
         load.due_at = rate.map_or(NEVER, |_| self.now + SENDING_INTERVAL_US);
         let report_count = rate.unwrap_or(0) * SENDING_INTERVAL_US / SECOND;
         let mut inputs = InputList::default();
+        while let Some(sent) = load.resends.pop_arrived(self.now) {
+            let is_open = |input: &InputRef<'_>| {
+                let sensor = load.sensors[(input.header.device.0 - LINE_BLOCK_COUNT) as usize];
+                sensor.waiting_since != NEVER && sensor.sequence == input.header.sequence
+            };
+            let budget =
+                (MIN_RESEND_COUNT.max(report_count as usize / 5)).saturating_sub(inputs.len());
+            sent.iter()
+                .filter(is_open)
+                .take(budget)
+                .for_each(|input| inputs.push(input));
+        }
         for _ in 0..report_count {
             load.sensor_index = (load.sensor_index + SENSOR_STRIDE) % load.sensors.len();
             let sensor = &mut load.sensors[load.sensor_index];
@@ -98,7 +116,8 @@ impl World {
             let header = InputHeader {
                 device: DeviceId(LINE_BLOCK_COUNT + load.sensor_index as u32),
                 kind: InputKind::Report,
-                session: 1,
+                // Unequal sessions make a listing take about 4 bytes, as a real one does.
+                session: 1 + (load.sensor_index as u32).wrapping_mul(0x9e37_79b9) % 1_000,
                 sequence: sensor.sequence,
                 ..InputHeader::default()
             };
@@ -109,6 +128,7 @@ impl World {
         }
         self.report.count_effects(Effect::Load, report_count);
         let (inputs, delay_us) = (Rc::new(inputs), self.config.device_delay_us);
+        (load.resends).push_item(self.now + RESEND_TIMEOUT_US, inputs.clone());
         for host in self
             .hosts
             .iter()
@@ -119,14 +139,18 @@ impl World {
         }
     }
 
-    /// Records that the correct `replica` has executed the batches through `height`.
+    /// Records that `replica` has executed the batches through `height`.
     pub(crate) fn record_load_executed(&mut self, replica: ReplicaId, height: u64) {
+        if self.faults.find_attackers().contains(replica) {
+            return;
+        }
         let is_answered = |_: &u64, (_, replicas): &mut (Micros, ReplicaMask)| {
             replicas.insert(replica);
             replicas.len() >= MATCH_QUORUM
         };
         for (_, (sent_at, _)) in self.load.unanswered.extract_if(..=height, is_answered) {
             let wait_us = (self.now + self.config.device_delay_us).saturating_sub(sent_at);
+            tracing::debug!(sent_at, wait_us, height, "load answered");
             self.waits.report_us = self.waits.report_us.max(wait_us);
         }
     }

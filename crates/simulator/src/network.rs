@@ -209,7 +209,10 @@ impl World {
             .extract_if(.., |entry| entry.0 == id)
             .collect();
         for (_, sender, recipient, message) in released {
+            // The transport keeps no backlog, so these late messages take none of its bandwidth.
+            let bytes_per_s = self.config.topology.bytes_per_s.take();
             self.transmit_message(sender, recipient, message, 0);
+            self.config.topology.bytes_per_s = bytes_per_s;
         }
     }
 }

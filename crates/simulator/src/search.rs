@@ -34,7 +34,7 @@ pub enum Profile {
 }
 
 impl Profile {
-    /// Returns the configuration. [`Self::list_faults`] completes it.
+    /// Returns the configuration, which does not include the slow syncs.
     pub fn create_config(self, seed: u64, faulty: ReplicaMask) -> Config {
         let (site_delay_us, device_delay_us) = match self {
             Self::OneSite => (100, 100),
@@ -54,7 +54,7 @@ impl Profile {
     }
 
     /// Returns the conditions that hold throughout.
-    pub fn list_faults(self) -> impl Iterator<Item = Fault> {
+    fn list_faults(self) -> impl Iterator<Item = Fault> {
         let (replicas, delay_us, reports_per_s) = (ReplicaMask::ALL, SLOW_SYNC_US, REPORTS_PER_S);
         let slow_disks =
             (self == Self::SlowSyncs).then_some(Fault::SlowDisk { replicas, delay_us });
@@ -114,9 +114,9 @@ impl Attack {
         let mut simulation = Simulation::new(config.clone());
         let duration_us = self.profile.get_phase_duration();
         simulation.run_for(duration_us);
-        self.profile
-            .list_faults()
-            .for_each(|fault| drop(simulation.begin_fault(fault)));
+        for fault in self.profile.list_faults() {
+            simulation.begin_fault(fault);
+        }
         simulation.take_waits();
         simulation.begin_fault(Fault::Byzantine {
             replicas: self.faulty,

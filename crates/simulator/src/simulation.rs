@@ -245,10 +245,11 @@ impl Simulation {
         }
     }
 
-    /// A correct replica that does not yet answer from above `height`.
+    /// A running, correct replica that does not yet answer from above `height`.
     fn find_lagging_replica(&self, height: u64) -> Option<ReplicaId> {
         ReplicaId::all().find(|replica| {
             !self.world.safety.faulty.contains(*replica)
+                && self.hosts[replica.index()].is_running()
                 && self.hosts[replica.index()].get_replying_height() <= Some(height)
         })
     }

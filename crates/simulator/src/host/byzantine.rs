@@ -7,6 +7,7 @@ use std::sync::Arc;
 use vumara_adversary::peer::{Adversary, PeerFault};
 use vumara_adversary::{Defect, DefectiveAuthority, FaultSwitch, WrongReplies};
 use vumara_execution::Implementation;
+use vumara_protocol::MAX_FAULTY_COUNT;
 
 /// The behaviours of one faulty process.
 pub(super) struct Byzantine {
@@ -40,6 +41,9 @@ impl Byzantine {
 
     /// Adds the behaviours that began since the last call.
     pub(super) fn add_behaviours(&mut self, host: HostId, world: &World) {
+        if world.config.faulty.len() > MAX_FAULTY_COUNT {
+            (self.adversary).set_active_colluders(world.faults.find_attackers());
+        }
         let added = &world.behaviours[self.known_count..];
         self.known_count = world.behaviours.len();
         for entry in added

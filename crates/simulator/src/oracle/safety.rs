@@ -214,6 +214,9 @@ impl World {
     }
 
     pub(crate) fn check_execution_event(&mut self, replica: ReplicaId, event: &ExecutionEvent) {
+        if let ExecutionEvent::Executed { batch, .. } = event {
+            self.record_load_executed(replica, batch.height);
+        }
         if self.config.faulty.contains(replica) {
             return;
         }
@@ -221,7 +224,6 @@ impl World {
         match event {
             ExecutionEvent::Executed { .. } | ExecutionEvent::Failed { .. } if is_defective => {}
             ExecutionEvent::Executed { batch, result } => {
-                self.record_load_executed(replica, batch.height);
                 if self.safety.results.entry(batch.height).or_insert(*result) != result {
                     let message = format!("replica={replica} has other answers for {batch:?}");
                     self.add_violation(Check::Execution, message);

@@ -5,7 +5,7 @@
 
 use crate::Check;
 use std::collections::BTreeMap;
-use vumara_protocol::{Claim, Digest, REPLICA_COUNT, ReplicaId, ReplicaMask};
+use vumara_protocol::{Claim, Digest, MAX_FAULTY_COUNT, REPLICA_COUNT, ReplicaId, ReplicaMask};
 
 const VOTE_QUORUM: usize = 5;
 const ABSENCE_QUORUM: usize = 5;
@@ -132,7 +132,10 @@ impl SentStatements {
             let message = format!("replica={signer} echoed a forged set of {owner} in tick={tick}");
             return Err((Check::InputAuthenticity, message));
         }
-        let disputed = record.find_disputed_owners();
+        let disputed = match faulty.len() {
+            ..=MAX_FAULTY_COUNT => record.find_disputed_owners(),
+            _ => ReplicaMask::default(),
+        };
         match (disputed.iter()).find(|owner| record.is_ambiguous(faulty, *owner)) {
             Some(owner) => Err((
                 Check::CertificateConflict,

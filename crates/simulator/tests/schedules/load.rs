@@ -6,11 +6,11 @@ use vumara_simulator::{Config, Fault, MILLISECOND, SECOND, Topology};
 /// A railway of 4,000 trains and 60,000 sensors.
 const NATIONAL_REPORTS_PER_S: u64 = 32_000;
 
-/// Each sensor reports every 2 s at `reports_per_s`.
+/// Each sensor reports every 2 s at `reports_per_s`, as far as one line has room for them.
 fn create_national_config(reports_per_s: u64) -> Config {
     Config {
         topology: Topology::NATIONAL,
-        spare_block_count: 2 * reports_per_s as u32,
+        spare_block_count: (2 * reports_per_s as u32).min(390_000),
         ..create_site_config(0, &[])
     }
 }

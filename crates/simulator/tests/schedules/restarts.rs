@@ -195,14 +195,12 @@ fn old_disk_does_not_vote_on_the_first_four_answers() {
     cluster.simulation.end_fault(crash);
     cluster.run_for_ms(2_000);
     assert_eq!(cluster.get_status(A).phase, Phase::HistoryLost);
-    assert!(!cluster.simulation.find_unreliable_replicas().is_empty());
-    let tick = cluster.get_status(D).tick;
-    assert!(
+    assert_eq!(
         cluster
-            .log
-            .list_statements(A)
-            .iter()
-            .all(|held| held.tick <= tick + 8 && held.claim != Claim::Abstain)
+            .simulation
+            .report()
+            .get_effect_count(Effect::ResumeFromLog),
+        ALL.len() as u64
     );
     cluster.clear_filter();
     cluster.finish();

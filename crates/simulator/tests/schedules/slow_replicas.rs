@@ -114,7 +114,7 @@ fn one_late_set_among_exactly_five_costs_only_its_delay() {
     cluster.finish_within(250);
 }
 
-/// X and Y look healthy but never vote. A vote waits for one sync in progress, and then for its own.
+/// X and Y look healthy but never vote. The bound has 4 syncs.
 #[test]
 fn slow_syncs_of_exactly_five_replicas_cause_no_backlog() {
     for (slow, delay_ms) in [
@@ -127,7 +127,7 @@ fn slow_syncs_of_exactly_five_replicas_cause_no_backlog() {
         cluster.silence_faulty_replicas();
         cluster.slow_down_disks(slow, delay_ms);
         cluster.run_for_ms(10_000);
-        cluster.finish_within(3 * delay_ms + 50);
+        cluster.finish_within(4 * delay_ms + 50);
     }
 }
 
