@@ -84,8 +84,9 @@ impl TickClock {
         interval.clamp(self.settings.min_tick_interval_us, MAX_TICK_INTERVAL)
     }
 
-    /// Adopts the median interval and the third highest hop bound, and moves to the midpoint of the
-    /// third highest and third lowest clocks, which halves the skew between correct replicas.
+    /// Adopts the median interval and the third highest hop bound, and moves halfway to the
+    /// midpoint of the third highest and third lowest clocks. Those readings are one hop old, so with
+    /// whole steps any jump of the clocks would return after every hop, and never decay.
     pub(crate) fn synchronize(&mut self, now: Micros, peers: &Peers, quorum_round_trip: Micros) {
         let list_sorted = |own: u64, get_value: &dyn Fn(Micros, &Heartbeat) -> u64| {
             let values =
@@ -112,7 +113,8 @@ impl TickClock {
         self.lead = self.own_hop_bound.saturating_sub(common_bound) * 2 / 3;
         if positions.len() >= AGREEMENT_QUORUM {
             let third_highest = positions[positions.len() - 1 - MAX_FAULTY_COUNT];
-            self.position = positions[MAX_FAULTY_COUNT].midpoint(third_highest);
+            let target = positions[MAX_FAULTY_COUNT].midpoint(third_highest);
+            self.position = self.position.midpoint(target);
             self.interval = self.limit_interval(intervals[intervals.len() / 2]);
         }
     }
