@@ -4,8 +4,8 @@ use crate::Micros;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 use vumara_protocol::{
-    Batch, BatchId, Certificate, Checkpoint, CheckpointVote, Digest, EquivocationProof, HashDomain,
-    PackedInputs, Priority, ReplicaId, ReplicaMask, TickStatement, Vote,
+    Ballot, Batch, BatchId, Certificate, Checkpoint, CheckpointVote, Digest, EquivocationProof,
+    HashDomain, PackedInputs, Priority, ReplicaId, ReplicaMask, TickStatement, Vote,
 };
 
 /// The version of this encoding. Links refuse a peer that uses another.
@@ -60,6 +60,18 @@ pub enum Message {
     Request(Request),
     /// The response to a `Request`.
     Response(Response),
+    /// How the coordinator of a ballot will vote. It precedes the sync, so that no timeout has to
+    /// cover the coordinator's disk.
+    Proposal {
+        /// The tick.
+        tick: u64,
+        /// The ballot.
+        ballot: Ballot,
+        /// The owners for which it has evidence, which it has just sent.
+        yes: ReplicaMask,
+        /// The owners for which it has none.
+        no: ReplicaMask,
+    },
 }
 
 impl Message {

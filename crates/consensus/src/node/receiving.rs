@@ -2,6 +2,7 @@
 
 use super::Node;
 use crate::Micros;
+use crate::agreement::get_coordinator;
 use crate::history::serving::MAX_CERTIFICATES_PER_RESPONSE;
 use crate::history::{MAX_IMAGE_COUNT, MAX_RESULTS_PER_HEARTBEAT};
 use crate::message::{
@@ -12,8 +13,8 @@ use crate::tick::Tick;
 use crate::timing::{FIRST_TICK, PERIOD_TICKS, WINDOW_TICKS};
 use std::sync::Arc;
 use vumara_protocol::{
-    AGREEMENT_QUORUM, Certificate, CheckpointVote, EquivocationProof, REPLICA_COUNT, ReplicaId,
-    ReplicaMask, Statement, TickStatement, Vote,
+    AGREEMENT_QUORUM, Certificate, CheckpointVote, EquivocationProof, MAX_BALLOT, REPLICA_COUNT,
+    ReplicaId, ReplicaMask, Statement, TickStatement, Vote,
 };
 
 /// What a request costs of a peer's budget, besides its response.
@@ -55,6 +56,17 @@ impl Node {
                 self.serve_tick(now, sender, tick, |tick, outbox| {
                     tick.serve_set(sender, owner, digest, outbox)
                 });
+            }
+            Message::Proposal {
+                tick,
+                ballot,
+                yes,
+                no,
+            } => {
+                require(ballot <= MAX_BALLOT, "a malformed proposal")?;
+                if sender == get_coordinator(tick, ballot) && self.is_tick_expected(now, tick) {
+                    self.ticks.update_tick(tick).add_proposal(ballot, yes, no);
+                }
             }
             Message::Repair(requests) => self.handle_repair(now, sender, &requests)?,
             Message::Finalize(vote) => self.handle_finality_vote(now, sender, vote)?,

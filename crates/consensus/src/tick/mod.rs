@@ -66,6 +66,8 @@ impl Context<'_> {
 struct Progress {
     /// Bit `b` is set if this replica has voted in ballot `b`, even if the vote is not yet durable.
     voted_ballots: u64,
+    /// Bit `b` is set if the coordinator of ballot `b` has proposed no, and if it has proposed yes.
+    proposed_ballots: [u64; 2],
     first_ballot_ended_at: Option<Micros>,
     /// When it entered each ballot, from 2 on.
     entered_at: SmallVec<[Micros; 2]>,

@@ -49,6 +49,16 @@ impl Tick {
             self.append_to_log(context.outbox);
         }
         for (ballot, [no, yes]) in votes {
+            let tick = self.number;
+            if ballot >= FIRST_COORDINATED_BALLOT && get_coordinator(tick, ballot) == self.own {
+                self.send_statements(ReplicaMask::ALL, context.outbox, |_| true);
+                (context.outbox).broadcast(Message::Proposal {
+                    tick,
+                    ballot,
+                    yes,
+                    no,
+                });
+            }
             let claim = Claim::Votes { ballot, yes, no };
             self.mark_voted(&claim);
             let vote = Arc::new(TickStatement::sign(context.identity, self.number, claim));
@@ -63,14 +73,30 @@ impl Tick {
         let is_first_ballot = matches!(vote.claim, Claim::Votes { ballot: 1, .. });
         self.add_logged_statement(vote.clone());
         let is_vote = |held: &TickStatement| matches!(held.claim, Claim::Votes { .. });
-        let needs_echoes = matches!(vote.claim, Claim::Votes { ballot, yes, .. }
-            if proposes_inclusion(ballot) && !yes.is_empty());
+        let needs_echoes = matches!(vote.claim, Claim::Votes { ballot, no, .. }
+            if proposes_inclusion(ballot) || !no.is_empty());
         match is_first_ballot {
             true => outbox.broadcast(Message::Statements(vec![vote])),
             false => self.send_statements(ReplicaMask::ALL, outbox, |held| {
                 needs_echoes || is_vote(held)
             }),
         }
+    }
+
+    /// Records a proposal from the coordinator of `ballot`.
+    pub(crate) fn add_proposal(&mut self, ballot: Ballot, yes: ReplicaMask, no: ReplicaMask) {
+        for owner in yes.union(no).iter() {
+            let proposed_ballots = &mut self.progress[owner.index()].proposed_ballots;
+            proposed_ballots[usize::from(yes.contains(owner))] |= 1 << ballot;
+        }
+    }
+
+    /// Returns whether the coordinator of `ballot` has proposed `is_yes`, or its vote shows that.
+    fn is_proposed(&self, owner: ReplicaId, ballot: Ballot, is_yes: bool) -> bool {
+        let tally = self.statements.get_instance(owner).get_tally(ballot);
+        let voters = if is_yes { tally.yes } else { tally.no };
+        voters.contains(get_coordinator(self.number, ballot))
+            || self.progress[owner.index()].proposed_ballots[usize::from(is_yes)] >> ballot & 1 == 1
     }
 
     pub(super) fn mark_voted(&mut self, claim: &Claim) {
@@ -105,10 +131,9 @@ impl Tick {
             return self.acceptance_deadline.is_some() && self.statements.is_accepted(owner);
         }
         let coordinator = get_coordinator(self.number, ballot);
-        let tally = self.statements.get_instance(owner).get_tally(ballot);
         ballot < FIRST_COORDINATED_BALLOT
             || coordinator == self.own
-            || tally.yes.contains(coordinator)
+            || self.is_proposed(owner, ballot, true)
     }
 
     /// Returns whether the coordinator of `ballot` will not vote yes. Its silence counts only in the
@@ -120,10 +145,9 @@ impl Tick {
         ballot: Ballot,
     ) -> bool {
         let coordinator = get_coordinator(self.number, ballot);
-        let tally = self.statements.get_instance(owner).get_tally(ballot);
         ballot >= FIRST_COORDINATED_BALLOT
             && (coordinator == self.own
-                || tally.no.contains(coordinator)
+                || self.is_proposed(owner, ballot, false)
                 || (ballot <= LAST_SHORT_BALLOT && !context.voting_peers.contains(coordinator)))
     }
 
