@@ -60,10 +60,23 @@ impl Node {
         let applied_tick = self.ledger.get_applied_tick();
         let last_tick = applied_tick + WINDOW_TICKS;
         // While a needed replica abstains, no set can be notarized, so those ticks pass at once.
+        // It is needed if the others are too few, or if faulty ones among them block the ticks.
         let is_blocked = self.cursors.is_applied_tick_empty
             || self.get_waiting_time(now) >= compute_stall_timeout(self.clock.hop_bound);
-        let abstained_ticks = ReplicaId::all().map(|id| self.peers[id].abstained_tick);
-        let skipped_tick = abstained_ticks.max().filter(|_| is_blocked).unwrap_or(0);
+        let get_abstained_tick = |id: ReplicaId| self.peers[id].abstained_tick;
+        let skipped_tick = if is_blocked {
+            ReplicaId::all().map(get_abstained_tick).max()
+        } else {
+            let voters = self
+                .peers
+                .find_voters(now)
+                .iter()
+                .chain([self.identity.replica]);
+            let mut ticks: Vec<_> = voters.map(get_abstained_tick).collect();
+            ticks.sort_unstable();
+            ticks.get(AGREEMENT_QUORUM - 1).copied()
+        };
+        let skipped_tick = skipped_tick.unwrap_or(0);
         let ticks = skipped_tick.clamp(applied_tick, last_tick)..=last_tick;
         self.clock.advance(now, ticks.clone());
         if self.outbox.is_due(now, self.cursors.heartbeat_at) {
