@@ -129,7 +129,7 @@ impl Node {
     /// Reads the log newest first, so that batches below the snapshot also stay consecutive.
     fn restore_records(&mut self, records: Vec<LogRecord>) {
         let base = self.participation.get_base();
-        let chain = &mut self.history.chain;
+        let (chain, mut certified) = (&mut self.history.chain, base);
         for record in &records {
             self.ticks.restore_record(base.view, record);
             if let LogRecord::Version1Batch(batch) = record {
@@ -151,12 +151,15 @@ impl Node {
                     }
                     if let Statement::Finalize(batch) = certificate.statement {
                         chain.add_certificate(batch, certificate);
+                        certified = certified.max(batch);
                     }
                 }
                 _ => {}
             }
         }
         chain.mark_final(base);
+        // The base is logged only with the next horizon, and a held certificate is not taken again.
+        self.raise_base(certified);
     }
 
     /// Pools `inputs`, which are authenticated and passed [`vumara_protocol::Input::validate`].
