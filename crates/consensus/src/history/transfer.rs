@@ -51,6 +51,8 @@ pub struct SnapshotTransfer {
     cursor: usize,
     sources: [Source; REPLICA_COUNT],
     manifest_due_at: Micros,
+    /// The peers whose response is expected by then.
+    asked: ReplicaMask,
     /// The peers that answered that they lack the snapshot.
     lacking: ReplicaMask,
     progressed_at: Micros,
@@ -70,6 +72,7 @@ impl SnapshotTransfer {
             cursor: 0,
             sources: Default::default(),
             manifest_due_at: now,
+            asked: ReplicaMask::default(),
             lacking: ReplicaMask::default(),
             progressed_at: now,
         }
@@ -104,14 +107,19 @@ impl SnapshotTransfer {
     /// milliseconds.
     pub fn poll_requests(&mut self, now: Micros, peers: ReplicaMask) -> Vec<(ReplicaId, Request)> {
         if self.chunks.is_empty() {
-            if now < self.manifest_due_at || peers.is_empty() {
-                return Vec::new();
+            if now >= self.manifest_due_at {
+                (self.manifest_due_at, self.asked) =
+                    (now + SILENCE_TIMEOUT, ReplicaMask::default());
             }
-            self.manifest_due_at = now + SILENCE_TIMEOUT;
-            return (peers
+            let (new_peers, request) = (
+                peers.difference(self.asked),
+                Request::Manifest(self.checkpoint()),
+            );
+            self.asked = self.asked.union(peers);
+            return new_peers
                 .iter()
-                .map(|peer| (peer, Request::Manifest(self.checkpoint()))))
-            .collect();
+                .map(|peer| (peer, request.clone()))
+                .collect();
         }
         let root = self.checkpoint().root;
         let mut requests = Vec::new();
