@@ -91,7 +91,7 @@ pub enum MessageKind {
     Set,
     /// The sender's echo or abstention, alone.
     Echo,
-    /// One vote, alone.
+    /// One vote alone, or a proposal.
     Vote,
     /// Several statements.
     Relay,
@@ -115,6 +115,7 @@ impl MessageKind {
                 [_] => Self::Echo,
                 _ => Self::Relay,
             },
+            Message::Proposal { .. } => Self::Vote,
             Message::Finalize(_) => Self::Finalize,
             Message::Checkpoint(_) => Self::Checkpoint,
             Message::Heartbeat(_) => Self::Heartbeat,

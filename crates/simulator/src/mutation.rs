@@ -262,6 +262,16 @@ impl Mutator {
                     false => Message::Finalize(Vote::sign(identity, statement)),
                 }
             }
+            Message::Proposal { tick, .. } => Message::Proposal {
+                tick: *tick,
+                ballot: if may_be_invalid {
+                    random.random()
+                } else {
+                    random.random_range(0..12)
+                },
+                yes: draw_mask(random),
+                no: draw_mask(random),
+            },
             Message::Checkpoint(vote) => {
                 let mut checkpoint = vote.checkpoint;
                 match random.random_range(0..3) {

@@ -10,7 +10,7 @@ use vumara_consensus::message::Message;
 use vumara_protocol::{ReplicaId, ReplicaMask};
 
 /// The server dials a missing peer this often.
-const DIAL_INTERVAL_US: Micros = 75 * MILLISECOND;
+const DIAL_INTERVAL_US: Micros = 25 * MILLISECOND;
 
 /// What a test's filter does with one message.
 #[derive(Clone, Debug)]

@@ -93,8 +93,9 @@ pub struct Outcome {
     pub attack: Attack,
     /// The longest wait of any input.
     pub wait_us: Micros,
-    /// The device round trip + I + 3Δ + 2d + 4s + execution. I and Δ are the highest values of any
-    /// correct replica, and d includes the processor time of a step.
+    /// The device round trip + I + σ + 3Δ + 2d + 4s + execution. I and Δ are the highest values of
+    /// any correct replica, σ is the skew of their tick clocks but at most Δ - d, and d includes the
+    /// processor time of a step.
     pub bound_us: Micros,
     /// The checks that failed.
     pub violations: Vec<Violation>,
@@ -118,6 +119,7 @@ impl Attack {
             simulation.begin_fault(fault);
         }
         simulation.take_waits();
+        simulation.world.signing.max_skew_us = 0;
         simulation.begin_fault(Fault::Byzantine {
             replicas: self.faulty,
             behaviour: Behaviour::Peer(PeerFault::Adaptive(self.strategy)),
@@ -136,11 +138,18 @@ impl Attack {
             _ => config.sync_us * 3 / 2,
         };
         let hop_us = config.topology.compute_max_delay() + STEP_US;
+        let skew_us =
+            (simulation.world.signing.max_skew_us).min(hop_bound_us.saturating_sub(hop_us));
         let fixed_us = 2 * (config.device_delay_us + STEP_US) + config.execution_us * 3 / 2;
         Outcome {
             attack: self,
             wait_us: simulation.take_waits().get_longest(),
-            bound_us: fixed_us + interval_us + 3 * hop_bound_us + 2 * hop_us + 4 * sync_us,
+            bound_us: fixed_us
+                + interval_us
+                + skew_us
+                + 3 * hop_bound_us
+                + 2 * hop_us
+                + 4 * sync_us,
             violations: simulation.report().violations.clone(),
         }
     }

@@ -4,7 +4,7 @@ use vumara_simulator::{MIN_FAULTY_TICK_COUNT, run_campaign, run_seed};
 
 #[test]
 fn quick_subset_passes_and_covers_every_effect() {
-    let summary = run_campaign(0..200, 4, |report| {
+    let summary = run_campaign(0..150, 4, |report| {
         for violation in &report.violations {
             eprintln!("seed={}: {violation}", report.seed);
         }

@@ -168,21 +168,20 @@ impl World {
         (self.report).extend_trace(u64::from_le_bytes(std::array::from_fn(|index| {
             id.digest.0[index]
         })));
-        let mut forged_input = None;
+        let mut inputs = Vec::new();
         let result = batch.inputs().visit_inputs(|input| {
             if !self.load.record_final(id.height, &input.header) {
-                let (input, safety) = (Input::from(input), &self.safety);
-                if !safety.sent_inputs.contains(&input) || !safety.received_inputs.contains(&input)
-                {
-                    forged_input = Some(input);
-                }
+                inputs.push(Input::from(input));
             }
+        });
+        let forged_input = inputs.iter().find(|input| {
+            !self.safety.sent_inputs.contains(input) || !self.safety.received_inputs.contains(input)
         });
         if result.is_err() || forged_input.is_some() {
             let message = format!("{id:?} has {forged_input:?}, which no correct replica received");
             self.add_violation(Check::InputAuthenticity, message);
         }
-        (self.time).record_final_batch(self.now, id.height, inputs.as_deref().unwrap_or_default());
+        self.time.record_final_batch(self.now, id.height, &inputs);
         let wrong_clocks = self.safety.fast_clocks.union(self.config.faulty);
         let latest_ms = self.read_true_time_ms() + MAX_CLOCK_SKEW_MS as u64 + ROUNDING_ALLOWANCE_MS;
         if wrong_clocks.len() <= MAX_FAULTY_COUNT && id.time_ms > latest_ms {

@@ -4,7 +4,7 @@
 use super::statements::{Failure, SentStatements};
 use crate::host::Disk;
 use crate::world::World;
-use crate::{Check, Damage, Effect};
+use crate::{Check, Damage, Effect, Micros};
 use std::collections::{BTreeMap, HashSet};
 use vumara_consensus::agreement::FIRST_COORDINATED_BALLOT;
 use vumara_consensus::message::{InputSet, Message};
@@ -29,6 +29,10 @@ pub(crate) struct SigningOracle {
     sent: SentStatements,
     /// By restart nonce, the lowest tick of a set that holds it.
     nonce_ticks: BTreeMap<u64, u64>,
+    /// By tick, when a correct replica first sent a set.
+    start_times: BTreeMap<u64, Micros>,
+    /// The most time between the sets of two correct replicas for one tick.
+    pub(crate) max_skew_us: Micros,
 }
 
 impl SigningOracle {
@@ -166,6 +170,8 @@ impl World {
         let (tick, owner, digest) = (set.tick, set.owner, set.compute_digest());
         if self.signing.sent.get_set(tick, owner) != Some(digest) {
             self.check_horizon(owner, tick);
+            let started_at = *self.signing.start_times.entry(tick).or_insert(self.now);
+            self.signing.max_skew_us = self.signing.max_skew_us.max(self.now - started_at);
             let result = self.signing.sent.add_set(tick, owner, digest);
             if self.is_correct(owner) {
                 self.record_result(result);

@@ -8,7 +8,7 @@ use vumara_protocol::{
     BatchId, Certificate, Claim, Digest, PackedInputs, REPLICA_COUNT, ReplicaId, ReplicaMask,
     Statement, Vote,
 };
-use vumara_simulator::{Delivery, Effect, Fault, Healing, MILLISECOND};
+use vumara_simulator::{Delivery, Effect, Healing, MILLISECOND};
 
 fn create_set(tick: u64, owner: ReplicaId) -> InputSet {
     InputSet {
@@ -132,8 +132,10 @@ fn decision_that_one_replica_saw_survives_a_power_loss_of_all() {
             let is_last = get_statements(message)
                 .iter()
                 .any(|held| is_last_vote(&held.claim));
+            // Without the relay, an echo that only A receives splits ballot 1.
+            let is_relay = get_statements(message).len() > 1 && !has_vote(message);
             drop_if(match get_tick(message) {
-                Some(other) if other == tick => is_faulty(from) || (is_last && to != A),
+                Some(other) if other == tick => is_faulty(from) || is_relay || (is_last && to != A),
                 _ => matches!(message, Message::Repair(_)),
             })
         });
@@ -151,18 +153,7 @@ fn decision_that_one_replica_saw_survives_a_power_loss_of_all() {
             0 => cluster.inject_claim(Y, &[A], tick, Claim::Echo([None; REPLICA_COUNT])),
             1 => cluster.inject_claim(Y, &CORRECT, tick, create_echo(X, digest)),
             2 => {}
-            _ => {
-                // A relays nothing in time, so ballot 1 splits, and ballot 2 is rejected.
-                cluster.wait_until(|cluster| cluster.get_status(A).tick == tick - 1);
-                let pause = (cluster.simulation).begin_fault(Fault::Pause {
-                    replicas: to_mask(&[D]),
-                });
-                cluster.run_for_ms(2);
-                cluster.simulation.end_fault(pause);
-                let slow_disk = cluster.slow_down_disks(&[D], 10);
-                split_first_ballot(&mut cluster, tick, digest, is_last_vote);
-                cluster.simulation.end_fault(slow_disk);
-            }
+            _ => cluster.inject_claim(Y, &[A], tick, create_echo(X, digest)),
         }
         cluster.wait_until(|cluster| cluster.get_status(A).tick >= tick);
         assert!(
@@ -178,29 +169,6 @@ fn decision_that_one_replica_saw_survives_a_power_loss_of_all() {
         cluster.clear_filter();
         cluster.finish();
     }
-}
-
-/// Y shows the fourth echo to A alone, and no relay arrives before the others have voted no.
-fn split_first_ballot(
-    cluster: &mut Cluster,
-    tick: u64,
-    digest: Digest,
-    is_withheld: impl Fn(&Claim) -> bool + 'static,
-) {
-    cluster.set_filter(&CORRECT, move |from, to, message| {
-        let statements = get_statements(message);
-        drop_if(match get_tick(message) {
-            Some(other) if other == tick => {
-                is_faulty(from)
-                    || (statements.len() > 1 && !has_vote(message))
-                    || (to != A
-                        && statements.iter().any(|held| is_withheld(&held.claim))
-                        && from != A)
-            }
-            _ => matches!(message, Message::Repair(_)),
-        })
-    });
-    cluster.inject_claim(Y, &[A], tick, create_echo(X, digest));
 }
 
 /// E sees a notarization of a set that it lacks. If it voted yes, ballot 1 could never be rejected,

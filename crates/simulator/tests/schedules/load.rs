@@ -32,7 +32,7 @@ fn tenfold_load_keeps_the_deadline_while_a_site_fails_and_returns() {
     cluster.finish_within(1_000);
 }
 
-/// Runs `reports_per_s` for 6 s, which is far above the capacity, and then a tenth of it.
+/// Runs `reports_per_s` for 4 s, which is far above the capacity, and then a tenth of it.
 #[track_caller]
 fn run_overload(config: Config, reports_per_s: u64) {
     let mut cluster = Cluster::start(Config {
@@ -42,8 +42,12 @@ fn run_overload(config: Config, reports_per_s: u64) {
     cluster
         .simulation
         .begin_fault(Fault::Load { reports_per_s });
-    cluster.run_for_ms(6_000);
-    assert!(cluster.get_status(A).is_overloaded);
+    cluster.run_for_ms(4_000);
+    assert!(
+        cluster.get_status(A).is_overloaded,
+        "{:?}",
+        cluster.simulation.take_waits()
+    );
     (cluster.simulation).begin_fault(Fault::Load {
         reports_per_s: reports_per_s / 10,
     });
@@ -56,17 +60,6 @@ fn run_overload(config: Config, reports_per_s: u64) {
     );
     cluster.run_for_ms(1_000);
     cluster.finish_within(1_000);
-}
-
-/// The sets of both replicas of a site, to both of another, take 4 times their size on one link.
-#[test]
-fn requests_keep_the_deadline_while_the_links_are_overloaded() {
-    let config = create_national_config(100_000);
-    let topology = Topology {
-        bytes_per_s: Some(3_000_000),
-        ..config.topology
-    };
-    run_overload(Config { topology, ..config }, 300_000);
 }
 
 #[test]

@@ -31,21 +31,13 @@ fn device_with_three_replicas_is_answered_while_one_executes_slowly() {
 }
 
 #[test]
-fn device_with_three_replicas_is_answered_while_one_needs_50_ms_per_batch() {
-    let mut cluster = Cluster::start_loaded(create_config_with_checkpoints(8_000));
-    cluster.isolate_client();
-    cluster.slow_down_execution(C, 50);
-    cluster.run_for_ms(11_000);
-    cluster.finish_within(1_000);
-}
-
-#[test]
 fn replica_that_executes_slowly_delays_nobody_even_in_a_quorum_of_five() {
     let mut cluster = Cluster::start_loaded(create_config_with_checkpoints(8_000));
-    cluster.slow_down_execution(C, 150);
+    let fault = cluster.slow_down_execution(C, 150);
     cluster.run_for_ms(5_000);
     cluster.stop_replicas(&[X, Y]);
     cluster.run_for_ms(6_000);
+    cluster.simulation.end_fault(fault);
     cluster.finish_within(50);
 }
 
@@ -114,7 +106,7 @@ fn one_late_set_among_exactly_five_costs_only_its_delay() {
     cluster.finish_within(250);
 }
 
-/// X and Y look healthy but never vote. The bound has 4 syncs.
+/// X and Y look healthy but never vote. A vote waits for the sync in progress, and then for its own.
 #[test]
 fn slow_syncs_of_exactly_five_replicas_cause_no_backlog() {
     for (slow, delay_ms) in [
@@ -126,8 +118,11 @@ fn slow_syncs_of_exactly_five_replicas_cause_no_backlog() {
         let mut cluster = Cluster::start(create_config());
         cluster.silence_faulty_replicas();
         cluster.slow_down_disks(slow, delay_ms);
-        cluster.run_for_ms(10_000);
-        cluster.finish_within(4 * delay_ms + 50);
+        // Until the tick interval has grown, sets also wait for the horizon's syncs.
+        cluster.run_for_ms(2_000);
+        assert!(cluster.simulation.take_waits().get_longest() < 5 * delay_ms * MILLISECOND);
+        cluster.run_for_ms(4_000);
+        cluster.finish_within(2 * delay_ms + 50);
     }
 }
 

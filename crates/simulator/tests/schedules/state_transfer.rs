@@ -206,7 +206,10 @@ fn replica_that_missed_the_checkpoint_votes_asks_for_them() {
 /// The peers no longer hold the first snapshot that A asks for, and the next one is certified soon.
 #[test]
 fn transfer_leaves_a_snapshot_that_the_peers_lack() {
-    let mut cluster = Cluster::start(create_config_with_checkpoints(50));
+    let mut config = create_config_with_checkpoints(50);
+    // A checkpoint needs the end of a period.
+    config.settings.min_tick_interval_us = 750;
+    let mut cluster = Cluster::start(config);
     let first_root = Rc::new(Cell::new(None));
     let found_root = first_root.clone();
     cluster.set_filter(&[], move |_, _, message| match *message {
@@ -223,8 +226,11 @@ fn transfer_leaves_a_snapshot_that_the_peers_lack() {
     });
     cluster.simulation.damage_disk(A, Damage::Wipe);
     cluster.wait_until(|_| first_root.get().is_some());
-    cluster.simulation.run_for(120 * MILLISECOND);
-    assert_eq!(cluster.get_status(A).transfer_count, 1);
+    let duration_us = cluster.wait_until(|cluster| cluster.get_status(A).transfer_count > 0);
+    assert!(
+        duration_us <= 120 * MILLISECOND,
+        "duration_us={duration_us}"
+    );
     cluster.finish();
 }
 
