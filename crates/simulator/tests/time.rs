@@ -120,7 +120,7 @@ fn check_old_sets(outage: Fault) {
     let (faulty, replicas) = (ReplicaId::all().skip(5).collect(), ReplicaMask::ALL);
     let mut simulation = Simulation::new(Config {
         faulty,
-        site_delay_us: 10 * MILLISECOND,
+        topology: vumara_simulator::Topology::with_delay(10 * MILLISECOND),
         ..Config::default()
     });
     let behaviour = Behaviour::Peer(PeerFault::FalseInputSets(None));
