@@ -18,6 +18,7 @@ fn create_set(tick: u64, owner: ReplicaId) -> InputSet {
         aged_height: 0,
         restart_nonces: Vec::new(),
         predecessor: None,
+        takes_share: false,
         inputs: PackedInputs::default(),
     }
 }

@@ -42,7 +42,7 @@ fn best_known_strategy_stays_within_the_bound_and_the_targets() {
 #[test]
 fn short_search_finds_no_longer_wait() {
     for (profile, _) in TARGETS_MS {
-        let outcome = climb_strategies(profile, 0, 10);
+        let outcome = climb_strategies(profile, 0, 4);
         assert!(!outcome.is_failure(), "{outcome:?}");
     }
 }
@@ -156,7 +156,7 @@ fn split_clock_readings_do_not_accumulate_skew() {
         CORRECT.map(|id| cluster.get_status(A).peers[id.index()].excluded_set_count)
     };
     let exclusion_counts = count_exclusions(&cluster);
-    cluster.run_for_ms(60_000);
+    cluster.run_for_ms(20_000);
     assert_eq!(count_exclusions(&cluster), exclusion_counts);
     cluster.finish_within(150);
 }

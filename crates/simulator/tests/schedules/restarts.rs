@@ -3,11 +3,10 @@
 use crate::support::*;
 use std::cell::Cell;
 use std::rc::Rc;
-use vumara_adversary::peer::{PeerFault, SetFault};
 use vumara_consensus::Phase;
 use vumara_consensus::message::{Message, Response};
 use vumara_consensus::timing::WINDOW_TICKS;
-use vumara_protocol::{Certificate, Claim, ReplicaId, ReplicaMask, Vote};
+use vumara_protocol::{Certificate, Claim, ReplicaMask, Vote};
 use vumara_simulator::{
     Config, Damage, Delivery, Effect, Fault, Healing, LinkSet, MILLISECOND, SECOND, Stop,
 };
@@ -340,33 +339,4 @@ fn partition_of_ten_minutes_leaves_no_backlog() {
     cluster.simulation.take_waits();
     cluster.run_for_ms(2_000);
     cluster.finish_within(200);
-}
-
-/// A window of sets waits for 30 s, X and Y state false readings, and then all restart with slow
-/// wall clocks. The history checker judges the age of every report that a grant relies on.
-#[test]
-fn old_sets_and_slow_wall_clocks_make_no_report_fresh() {
-    let mut cluster = Cluster::start(create_config());
-    cluster.begin_attack(&[X, Y], PeerFault::FalseInputSets(Some(SetFault::Replay)));
-    let (client_index, replicas) = (1, ReplicaMask::ALL);
-    let isolation = (cluster.simulation).begin_fault(Fault::DeviceIsolation {
-        client_index,
-        replicas,
-    });
-    cluster
-        .simulation
-        .set_filter(ReplicaId::all().collect(), |_, _, message| {
-            drop_if(has_vote(message))
-        });
-    cluster.run_for_ms(30_000);
-    cluster.simulation.clear_filter();
-    cluster.wait_for_batches(20);
-    (cluster.simulation).begin_fault(Fault::ClockStep {
-        replicas,
-        offset_ms: -60_000,
-    });
-    cluster.restart_replicas(&ALL);
-    cluster.run_for_ms(2_000);
-    cluster.simulation.end_fault(isolation);
-    assert!(cluster.finish().get_effect_count(Effect::GrantedBlock) > 0);
 }

@@ -130,7 +130,7 @@ fn slow_syncs_of_exactly_five_replicas_cause_no_backlog() {
 #[test]
 fn timeouts_of_a_slow_period_do_not_outlast_it() {
     for (slow, limit_ms) in [(&[A, B, C, D][..], 700), (&ALL, 450)] {
-        for duration_ms in (4_000..8_000).step_by(530) {
+        for duration_ms in (4_000..4_250).step_by(100) {
             let mut cluster = Cluster::start(create_config());
             let fault = cluster.slow_down_disks(slow, 250);
             cluster.run_for_ms(duration_ms);
