@@ -294,3 +294,24 @@ fn a_clock_offset_lasts_across_a_restart() {
         );
     }
 }
+
+#[test]
+fn a_train_runs_over_a_split_block_while_two_replicas_lie() {
+    let report = run_scenario(
+        6.0,
+        &[
+            format_fault("change_layout", "", "at_s = 1"),
+            format_fault("wrong_replies", "0, 1", "at_s = 0.5"),
+        ],
+    );
+    assert_service(&report);
+    assert_no_outage(&report);
+    assert_eq!(report["faults"][0]["effect_count"], 5);
+}
+
+#[test]
+fn a_replaced_key_lies_in_vain() {
+    let report = run_scenario(4.0, &[format_fault("replace_replica_key", "3", "at_s = 1")]);
+    assert_service(&report);
+    assert_eq!(report["faults"][0]["effect_count"], 1);
+}

@@ -51,13 +51,7 @@ pub fn change_layout(commands: &Commands, history_directory: &Path) -> Result<u6
         BlockId(first_block.0 + SPLIT_INDEX as u32),
     );
     let closure_id = (2_000_000 + number).to_string();
-    commands.dispatch(&[
-        "close",
-        "--block",
-        layout.block_name(split_block),
-        "--id",
-        &closure_id,
-    ])?;
+    commands.dispatch(&["close", layout.block_name(split_block), "--id", &closure_id])?;
     line.run_to(commands, SPLIT_INDEX - 1)?;
 
     let (from, to) = layout

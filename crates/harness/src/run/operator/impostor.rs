@@ -76,7 +76,7 @@ impl Impostors {
         )?;
         let config = ReplicaConfig {
             listen: ListenAddresses {
-                peer: Some(self.ports.reserve_address()?),
+                peer: Some(self.ports.reserve_peer_address()?),
                 device: Some(device),
                 follower: Some(self.ports.reserve_address()?),
                 http: Some(self.ports.reserve_address()?),
