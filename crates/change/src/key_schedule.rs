@@ -38,6 +38,17 @@ impl KeySchedule {
         is_ahead
     }
 
+    /// Returns the cluster that a starting replica orders with: this schedule's keys, the number of
+    /// the configuration that has the replica's key, and the initial roster, whose limits all share.
+    pub fn create_ordering_cluster(self: &Arc<Self>) -> Arc<Cluster> {
+        let chain = self.get_chain();
+        Arc::new(Cluster {
+            verifier: self.clone(),
+            configuration_number: chain.published_number(),
+            ..Cluster::clone(chain.get_cluster(0))
+        })
+    }
+
     /// Returns the newest cluster of `chain`, for those who check what replicas have signed.
     ///
     /// They learn of a new key only after its tick. What they have accepted and stored meanwhile
@@ -77,6 +88,14 @@ impl Verifier for KeySchedule {
         (first..=last)
             .rev()
             .any(|number| chain.get_cluster(number).verifier.verify_signatures(items))
+    }
+
+    fn find_last_tick(&self, replica: ReplicaId, number: u32) -> Option<u64> {
+        let chain = self.chain.read();
+        let mut later_links = chain.iter_links().skip(number as usize);
+        let link = later_links
+            .find(|link| (link.amendment.get_new_key()).is_some_and(|key| key.0 == replica))?;
+        Some(link.first_tick.saturating_sub(1))
     }
 
     fn is_tick_obsolete(&self, tick: u64) -> bool {

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use vumara_change::KeySchedule;
 use vumara_config::{ClusterConfig, ClusterDirectory, ReplicaKeys};
-use vumara_protocol::{Cluster, ReplicaId};
+use vumara_protocol::ReplicaId;
 use vumara_service::{Shutdown, fetch_links};
 
 use crate::ReplicaConfig;
@@ -49,18 +49,6 @@ pub(crate) fn load_cluster(config: &ReplicaConfig, keys: &ReplicaKeys) -> Result
 
 fn get_changes_file(config: &ReplicaConfig) -> PathBuf {
     config.data_directory.join(ClusterDirectory::CHANGES_FILE)
-}
-
-/// Returns the cluster that ordering uses: the initial one, whose limits all replicas share, with
-/// the keys of `schedule`.
-pub(crate) fn create_ordering_cluster(
-    cluster: &ClusterConfig,
-    schedule: &Arc<KeySchedule>,
-) -> Arc<Cluster> {
-    Arc::new(Cluster {
-        verifier: schedule.clone(),
-        ..Cluster::clone(&cluster.initial().to_cluster())
-    })
 }
 
 pub(crate) struct ConfigurationThread {

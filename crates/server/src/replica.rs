@@ -27,7 +27,7 @@ use crate::peer::{PeerEndpoint, PeerLinks};
 use crate::persistence::{
     choose_start_snapshot, get_storage_identity, read_data_directory, replace_lost_log,
 };
-use crate::reconfiguration::{ConfigurationThread, create_ordering_cluster, load_cluster};
+use crate::reconfiguration::{ConfigurationThread, load_cluster};
 use crate::service::ServiceThread;
 use crate::socket::bind_listener;
 use crate::status::StatusBoard;
@@ -130,7 +130,7 @@ fn start_threads(
     let schedule = KeySchedule::new(cluster.to_chain());
     let node = Node::new(
         Identity {
-            cluster: create_ordering_cluster(cluster, &schedule),
+            cluster: schedule.create_ordering_cluster(),
             ..identity.clone()
         },
         config.consensus,

@@ -117,7 +117,10 @@ impl History {
             .view;
         let must_prune = self.chain.get_byte_count() > self.limits.max_retained_bytes
             && self.period_end.1 > self.stable_height;
-        known_tick.max(FIRST_TICK) + if must_prune { 0 } else { KEY_ACTIVATION_TICKS }
+        let (cluster, own) = (&self.identity.cluster, self.identity.replica);
+        let last_key_tick = (cluster.verifier).find_last_tick(own, cluster.configuration_number);
+        (known_tick.max(FIRST_TICK) + if must_prune { 0 } else { KEY_ACTIVATION_TICKS })
+            .min(last_key_tick.unwrap_or(u64::MAX))
     }
 
     /// Commits the next batch, and returns it with the headers of its inputs.

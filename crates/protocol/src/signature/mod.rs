@@ -86,6 +86,11 @@ pub trait Verifier: Send + Sync {
         self.verify_signatures(items)
     }
 
+    /// Returns the last tick of the key that `replica` has in configuration `number`, if it is known.
+    fn find_last_tick(&self, _replica: ReplicaId, _number: u32) -> Option<u64> {
+        None
+    }
+
     /// Returns whether 2 keys of `tick` are known to have been replaced. More than 2 of its keys may
     /// then be hostile, so a replica accepts no new evidence about it.
     fn is_tick_obsolete(&self, _tick: u64) -> bool {
