@@ -59,6 +59,7 @@ def check_history(
             )
             checker.check_operations(own_operations)
     holdings.check_exclusion()
+    holdings.check_passages()
     holdings.check_obstacles(detections)
     check_freshness(order, detections, report)
 

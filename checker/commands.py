@@ -9,7 +9,8 @@ from .encoding import COMMAND, COMMAND_REPLY, DecodeError, Variant, decode_messa
 from .model import INFINITY, Header, Operation, Report
 
 TWO_DISPATCHER_COMMANDS = {
-    "PermitOnSight", "BeginRemoval", "CompleteRemoval", "ReinstateTrain", "RevokeKeys",
+    "PermitOnSight", "PermitPassage", "BeginRemoval", "CompleteRemoval", "ReinstateTrain",
+    "RevokeKeys",
 }  # fmt: skip
 UNKNOWN_RESTRICTION = ("Refused", ("UnknownRestriction",))
 
@@ -112,6 +113,11 @@ class CommandEffects:
                 if decision is not None:
                     self.report.add_violation("rules", f"{operation.describe()}: {error}")
                 continue
+            # A reason affects no grant.
+            if command[0] == "ImposeWithReason":
+                command = ("Impose", *command[1:3])
+            if reply and reply[0] == "Reasons":
+                reply = ("Restrictions", [summary for summary, _ in reply[1]], reply[2])
             yield Command(operation, command, reply)
 
     def find_effective_commands(self, name: str, target: int) -> list[Command]:

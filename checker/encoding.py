@@ -64,6 +64,11 @@ def decode_identifiers(data: bytes, offset: int) -> tuple[Any, int]:
     return struct.unpack_from(f"<{count}I", data, offset), offset + 4 * count
 
 
+def decode_text(data: bytes, offset: int) -> tuple[Any, int]:
+    count, offset = U32(data, offset)
+    return struct.unpack_from(f"{count}s", data, offset)[0].decode(), offset + count
+
+
 def decode_held_block(data: bytes, offset: int) -> tuple[Any, int]:
     """Returns (segment, detection, speed_limit_kmh, is_stopped, is_on_sight)."""
     if data[offset + 5] == 0:
@@ -77,6 +82,8 @@ def decode_message(decode_value: Decoder, data: bytes) -> Variant:
         value, offset = decode_value(data, 0)
     except (IndexError, struct.error):
         raise DecodeError(f"{data.hex()} is truncated or has an unknown tag") from None
+    except UnicodeDecodeError:
+        raise DecodeError(f"{data.hex()} has text that is not UTF-8") from None
     if offset != len(data):
         raise DecodeError(f"{data.hex()} has trailing bytes")
     return tuple(value)
@@ -85,7 +92,7 @@ def decode_message(decode_value: Decoder, data: bytes) -> Variant:
 UNLIMITED_BLOCK = struct.Struct("<IBx??")
 LIMITED_BLOCK = struct.Struct("<IBxH??")
 BOOL, U8, U16, U32, U64 = (define_scalar(code) for code in "?BHIQ")
-IDS = decode_identifiers
+IDS, TEXT, OPTIONAL_ID = decode_identifiers, decode_text, define_option(U32)
 CLEAR, OCCUPIED, UNKNOWN = range(3)
 
 REQUEST = define_variants(Register=[IDS], Move=[IDS, U64])
@@ -98,7 +105,7 @@ REQUEST_REFUSAL = define_variants(
     SegmentMismatch=[U8],
 )  # fmt: skip
 OUTCOME = define_variants(Accepted=[AUTHORITY_END], Refused=[REQUEST_REFUSAL], Described=[])
-TRAIN_REPLY = define_structure(OUTCOME, BOOL, define_option(U32), define_list(decode_held_block))
+TRAIN_REPLY = define_structure(OUTCOME, BOOL, OPTIONAL_ID, define_list(decode_held_block))
 
 RESTRICTION = define_variants(
     Closure=[IDS], StopBlocks=[IDS], StopTrain=[U32], StopAll=[], SpeedLimit=[IDS, U16]
@@ -108,12 +115,17 @@ COMMAND = define_variants(
     Impose=[U32, RESTRICTION], Lift=[U32], PermitOnSight=[U32, IDS], WithdrawOnSight=[U32],
     BeginRemoval=[U32], CompleteRemoval=[U32], ReinstateTrain=[U32], RevokeKeys=[DEVICE],
     ListRestrictions=[U32], ShowRestriction=[U32], ShowTrain=[U32], ShowBlock=[U32],
+    PermitPassage=[U32, IDS, U16, OPTIONAL_ID, OPTIONAL_ID], NameTrain=[U32, TEXT],
+    ImposeWithReason=[U32, RESTRICTION, TEXT], ListReasons=[U32], ListTrains=[U32],
+    ListPassages=[U32], ListProposals=[U32],
 )  # fmt: skip
 COMMAND_REFUSAL = define_variants(
     UnknownTrain=[], UnknownDevice=[], EmptyBlockList=[], TooManyBlocks=[], UnsortedBlocks=[],
     UnknownBlock=[U32], ZeroSpeed=[], IdentifierInUse=[], TooManyRestrictions=[],
     UnknownRestriction=[], TrainRemoved=[], NotRegistered=[], BlockNotUnknown=[U32], NoRemoval=[],
-    RemovalTooEarly=[U64], TooManyProposals=[],
+    RemovalTooEarly=[U64], TooManyProposals=[], SpeedTooHigh=[], UnknownClosure=[], InvalidGiver=[],
+    BlockNotHeld=[U32], HandoverPending=[U32, U32], TextTooLong=[], UnprintableText=[],
+    NameInUse=[U32],
 )  # fmt: skip
 RESTRICTION_KIND = define_variants(
     Closure=[], StopBlocks=[], StopTrain=[U32], StopAll=[], SpeedLimit=[U16]
@@ -122,9 +134,13 @@ SUMMARY = define_structure(U32, U32, RESTRICTION_KIND, U16, BOOL)
 TRAIN_RECORD = define_structure(define_variants(Active=[], Removing=[U64], Removed=[]), IDS, IDS)
 COMMAND_REPLY = define_variants(
     Refused=[COMMAND_REFUSAL], AwaitingConfirmation=[U64], Applied=[], Imposed=[SUMMARY],
-    KeysRevoked=[DEVICE], Restrictions=[define_list(SUMMARY), define_option(U32)],
+    KeysRevoked=[DEVICE], Restrictions=[define_list(SUMMARY), OPTIONAL_ID],
     Restriction=[SUMMARY, RESTRICTION], Train=[TRAIN_RECORD, U64],
-    Block=[define_option(U32), U8, define_option(U32), define_option(U16), BOOL],
+    Block=[OPTIONAL_ID, U8, OPTIONAL_ID, define_option(U16), BOOL],
+    Reasons=[define_list(define_structure(SUMMARY, TEXT)), OPTIONAL_ID],
+    Trains=[define_list(define_structure(U32, TEXT, TRAIN_RECORD, U8)), OPTIONAL_ID],
+    Passages=[define_list(define_structure(U32, U32, U16, OPTIONAL_ID, BOOL))],
+    Proposals=[define_list(define_structure(U32, COMMAND, U64)), OPTIONAL_ID],
 )  # fmt: skip
 
 

@@ -8,15 +8,8 @@ from typing import NamedTuple
 from .commands import CommandEffects, check_lowest_value
 from .encoding import CLEAR, OCCUPIED, UNKNOWN, Variant
 from .freshness import DetectionClaims
-from .model import INFINITY, RANK_BITS, Operation, Report
-
-
-class Holding(NamedTuple):
-    """A train's hold on a block, from position `start` until position `end`."""
-
-    start: int
-    end: int
-    train: int
+from .model import INFINITY, RANK_BITS, Holding, Operation, Report
+from .passages import Passages, apply_exemptions
 
 
 class ObstacleClaim(NamedTuple):
@@ -24,7 +17,7 @@ class ObstacleClaim(NamedTuple):
 
     operation: Operation
     block: int
-    # Also "NotOccupied", for a refused registration.
+    # Also "NotOccupied", for a refused registration, and "Registered", for an accepted one.
     obstacle: Variant | None
 
 
@@ -35,6 +28,13 @@ class Holdings:
         self.certain: dict[int, list[Holding]] = defaultdict(list)
         self.possible: dict[int, list[Holding]] = defaultdict(list)
         self.claims: list[ObstacleClaim] = []
+        self.passages = Passages(effects, report)
+
+    def check_passages(self) -> None:
+        """Follows the checks of all trains."""
+        self.passages.add_passages(self.certain, self.possible)
+        for arguments in self.passages.deferred_blocks:
+            self.passages.check_held_block(*arguments)
 
     def check_exclusion(self) -> None:
         for block, holdings in self.certain.items():
@@ -49,7 +49,7 @@ class Holdings:
                     )
 
     def check_obstacles(self, detections: DetectionClaims) -> None:
-        """Follows `check_exclusion`. Adds what each claim implies for the block's report."""
+        """Follows the two checks above. Adds what each claim implies for the block's report."""
         for operation, block, obstacle in self.claims:
             position, name = operation.earliest, obstacle and obstacle[0]
             if obstacle and name == "Held":
@@ -62,10 +62,23 @@ class Holdings:
                 message = f"it ignores that train={previous.train} holds block={block}"
                 self.report.add_violation("durability", f"{operation.describe()}: {message}")
                 continue
+            train = operation.device - self.effects.header.sensor_count
+            own = []
+            for passage in self.passages.find_passages(block, position):
+                if passage.train == train:
+                    own.append(passage)
+                elif passage.is_handover and position in passage.lifetime.certain:
+                    message = f"it ignores that block={block} is reserved for train={passage.train}"
+                    self.report.add_violation("exclusion", f"{operation.describe()}: {message}")
             closure = obstacle[1] if obstacle and name == "Closed" else None
-            closures = self.effects.closures.get(block, ())
+            closures = apply_exemptions(self.effects.closures.get(block, []), own, position)
             check_lowest_value(closures, closure, f"block={block} closure", operation, self.report)
-            if name == "Occupied":
+            if name in ("Occupied", "NotOccupied", "Unknown") and any(
+                position in passage.lifetime.certain for passage in own
+            ):
+                message = f"it ignores the passage on block={block}"
+                self.report.add_violation("durability", f"{operation.describe()}: {message}")
+            elif name == "Occupied" or (name == "Registered" and not own):
                 detections.add_claim(operation, block, 1 << OCCUPIED)
             elif name == "NotOccupied":
                 detections.add_claim(operation, block, 1 << CLEAR | 1 << UNKNOWN)
@@ -75,9 +88,10 @@ class Holdings:
                 release_height = self.find_latest_release_height(block, position)
                 detections.add_dated_claim(operation, block, 1 << CLEAR, 0, release_height - 1)
             elif name is None:
-                train = operation.device - self.effects.header.sensor_count
-                has_permit = self.effects.is_permit_possible(train, block, position)
-                allowed = 1 << CLEAR | has_permit << UNKNOWN
+                may_be_unknown = bool(own) or self.effects.is_permit_possible(
+                    train, block, position
+                )
+                allowed = 1 << CLEAR | bool(own) << OCCUPIED | may_be_unknown << UNKNOWN
                 min_height = previous.end >> RANK_BITS if previous else 0
                 detections.add_dated_claim(operation, block, allowed, min_height, INFINITY)
 
@@ -86,6 +100,9 @@ class Holdings:
         if not any(
             train == holder and start < position < end
             for start, end, train in self.possible.get(block, ())
+        ) and not any(
+            passage.train == holder and passage.is_handover
+            for passage in self.passages.find_passages(block, position)
         ):
             message = f"train={holder} did not hold block={block}"
             self.report.add_violation("justification", f"{operation.describe()}: {message}")

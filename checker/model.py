@@ -105,6 +105,14 @@ class Operation(NamedTuple):
         )
 
 
+class Holding(NamedTuple):
+    """A train's hold on a block, from position `start` until position `end`."""
+
+    start: int
+    end: int
+    train: int
+
+
 @dataclass
 class Report:
     """The result of a check."""

@@ -5,8 +5,8 @@ from collections.abc import Iterable
 from .commands import CommandEffects, check_lowest_value
 from .encoding import UNKNOWN, DecodeError, Variant, decode_request, decode_train_reply
 from .freshness import DetectionClaims
-from .holdings import Holding, Holdings, ObstacleClaim
-from .model import INFINITY, Kind, Operation, Promise, Report
+from .holdings import Holdings, ObstacleClaim
+from .model import INFINITY, Holding, Kind, Operation, Promise, Report
 from .paths import Path, judge_request, list_results
 
 # The refusals of a registration that depend on a block's state, as obstacles.
@@ -32,6 +32,8 @@ class TrainChecker:
         self.stops = [*effects.train_stops.get(train, ()), *effects.general_stops]
         completions = effects.find_effective_commands("CompleteRemoval", train)
         self.completions = [command.operation for command in completions]
+        passages = effects.find_effective_commands("PermitPassage", train)
+        self.passage_blocks = {block for passage in passages for block in passage.command[2]}
         self.last_position = 0
         # The paths that the train may have, given its unanswered requests.
         self.candidates: set[Path] = {()}
@@ -73,7 +75,12 @@ class TrainChecker:
                 self.candidates.add(())
                 self.release_blocks(self.certain, set(), completion.earliest)
 
+    def note_deregistration(self, operation: Operation, request: Variant) -> None:
+        if request[:2] == ("Move", ()):
+            self.holdings.passages.deregistrations[self.train].append(operation)
+
     def add_unanswered_request(self, operation: Operation, request: Variant) -> None:
+        self.note_deregistration(operation, request)
         for held in list(self.candidates):
             retained_count = judge_request(self.header, held, request)
             if not isinstance(retained_count, int):
@@ -124,20 +131,17 @@ class TrainChecker:
 
     def check_held_blocks(self, operation: Operation, authority: Iterable[Variant]) -> None:
         effects, report = self.effects, self.report
-        for segment, detection, speed_limit_kmh, is_stopped, is_on_sight in authority:
+        for held_block in authority:
+            segment, detection, speed_limit_kmh, is_stopped, is_on_sight = held_block
             block = self.header.segment_blocks[segment]
             self.detections.add_claim(operation, block, 1 << min(detection, UNKNOWN + 1))
-            if speed_limit_kmh is not None or block in effects.speed_limits:
-                limits = effects.speed_limits.get(block, ())
-                check_lowest_value(limits, speed_limit_kmh, "speed_limit_kmh", operation, report)
+            if block in self.passage_blocks:
+                self.holdings.passages.deferred_blocks.append((operation, block, held_block))
+            elif is_on_sight or speed_limit_kmh is not None or block in effects.speed_limits:
+                self.holdings.passages.check_held_block(operation, block, held_block)
             if is_stopped or block in effects.stopped_blocks:
                 stops = effects.stopped_blocks.get(block, ())
                 check_lowest_value(stops, is_stopped or None, "is_stopped", operation, report)
-            if is_on_sight and not (
-                detection == UNKNOWN
-                and effects.is_permit_possible(self.train, block, operation.earliest)
-            ):
-                self.add_violation("rules", operation, f"block={block} must not be on sight")
 
     def report_wrong_path(self, operation: Operation, outcome: Variant, path: Path) -> None:
         self.add_violation(
@@ -169,6 +173,7 @@ class TrainChecker:
 
     def check_acceptance(self, operation: Operation, outcome: Variant, path: Path) -> None:
         request = decode_request(operation.payload)
+        self.note_deregistration(operation, request)
         verdicts = [judge_request(self.header, held, request) for held in self.candidates]
         retained_counts = [verdict for verdict in verdicts if isinstance(verdict, int)]
         if not retained_counts:
@@ -186,7 +191,7 @@ class TrainChecker:
             self.add_violation("rules", operation, f"a registration has outcome={outcome}")
         else:
             for block in self.collect_blocks(path):
-                self.holdings.claims.append(ObstacleClaim(operation, block, ("Occupied",)))
+                self.holdings.claims.append(ObstacleClaim(operation, block, ("Registered",)))
 
     def check_extension(
         self, operation: Operation, request: Variant, retained_count: int, end: Variant, length: int

@@ -423,6 +423,10 @@ def stay_silent_outside_outage(history: HistoryBuilder, is_faulty: bool) -> None
 def test_only_the_faulty_history_fails(
     tmp_path: Path, promise: str, case: Case, is_faulty: bool
 ) -> None:
+    assert_verdict(tmp_path, promise, case, is_faulty)
+
+
+def assert_verdict(tmp_path: Path, promise: str, case: Case, is_faulty: bool) -> None:
     history = build_railway()
     case(history, is_faulty)
     report = check_history(history.write_history(tmp_path / "history.jsonl"))

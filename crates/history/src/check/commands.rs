@@ -183,8 +183,8 @@ impl<'a> CommandCheck<'a> {
             "{reason}: command={:?} reply={:?}",
             self.step.command, self.reply
         );
-        // Block lists can have thousands of entries. The text is ASCII.
-        reason.truncate(600);
+        // Block lists can have thousands of entries.
+        reason.truncate(reason.floor_char_boundary(600));
         self.known_state
             .context
             .report_violation(promise, &self.read_point.subject, reason);
@@ -249,7 +249,7 @@ impl<'a> CommandCheck<'a> {
         };
         let negate = |result: Option<bool>| result.map(|it| !it);
         match &self.step.command {
-            Command::Impose { id, .. } => vec![
+            Command::Impose { id, .. } | Command::ImposeWithReason { id, .. } => vec![
                 (CommandRefusal::IdentifierInUse, negate(is_free(*id))),
                 (
                     CommandRefusal::TooManyRestrictions,
@@ -282,6 +282,47 @@ impl<'a> CommandCheck<'a> {
                     )
                 }));
                 checks
+            }
+            Command::PermitPassage {
+                train,
+                blocks,
+                closure,
+                giver,
+                ..
+            } => {
+                let mut checks = vec![(
+                    CommandRefusal::TrainRemoved,
+                    directives.is_removed(*train, position),
+                )];
+                checks.extend(closure.map(|id| {
+                    let candidates = directives.get_restriction(id, position);
+                    let is_closure = candidates
+                        .evaluate(|it| matches!(it.value, Some((_, Restriction::Closure { .. }))));
+                    (CommandRefusal::UnknownClosure, negate(is_closure))
+                }));
+                checks.extend(
+                    giver
+                        .iter()
+                        .flat_map(|giver| self.list_handover_checks(*train, *giver, blocks)),
+                );
+                checks
+            }
+            Command::NameTrain { train, name } if !name.is_empty() => {
+                let claimed = match self.reply {
+                    CommandReply::Refused(CommandRefusal::NameInUse { train }) => Some(*train),
+                    _ => None,
+                };
+                let others = claimed
+                    .into_iter()
+                    .chain(directives.texts.iter_named_trains(name));
+                (others.filter(|other| other != train))
+                    .map(|train| {
+                        (
+                            CommandRefusal::NameInUse { train },
+                            directives.texts.has_name(train, name, position),
+                        )
+                    })
+                    .collect()
             }
             Command::BeginRemoval { train } => {
                 vec![(
@@ -320,6 +361,51 @@ impl<'a> CommandCheck<'a> {
         }
     }
 
+    /// Checks 7 to 9 of rule 20, in the form of [`Self::list_checks`].
+    fn list_handover_checks(
+        &self,
+        train: TrainId,
+        giver: TrainId,
+        blocks: &[BlockId],
+    ) -> Vec<(CommandRefusal, Option<bool>)> {
+        if giver == train || giver.0 as usize >= self.trains.len() {
+            return vec![(CommandRefusal::InvalidGiver, Some(true))];
+        }
+        let KnownState {
+            holdings, passages, ..
+        } = self.known_state;
+        let position = self.read_point.position;
+        let check_held = |&block| {
+            let is_held = holdings.is_held_by(giver, block, position);
+            (
+                CommandRefusal::BlockNotHeld { block },
+                is_held.map(|it| !it),
+            )
+        };
+        let mut checks: Vec<_> = blocks.iter().map(check_held).collect();
+        if let CommandReply::Refused(refusal @ CommandRefusal::HandoverPending { .. }) = self.reply
+            && passages.is_unknown
+        {
+            checks.push((*refusal, None));
+        }
+        let handovers = (blocks.iter()).flat_map(|block| passages.iter_handovers(*block, position));
+        // A handover to the giver is complete, because the giver holds the block.
+        checks.extend(
+            handovers
+                .filter(|it| it.train != train && it.train != giver)
+                .map(|it| {
+                    (
+                        CommandRefusal::HandoverPending {
+                            block: it.block,
+                            receiver: it.train,
+                        },
+                        it.is_certain(position).then_some(true),
+                    )
+                }),
+        );
+        checks
+    }
+
     /// Whether the command needs a second dispatcher, or `None` if that is uncertain.
     fn needs_confirmation(&self) -> Option<bool> {
         match &self.step.command {
@@ -333,6 +419,7 @@ impl<'a> CommandCheck<'a> {
                     .is_some_and(|(owner, _)| owner != self.step.dispatcher)
             }),
             Command::PermitOnSight { .. }
+            | Command::PermitPassage { .. }
             | Command::BeginRemoval { .. }
             | Command::CompleteRemoval { .. }
             | Command::ReinstateTrain { .. }

@@ -1,10 +1,12 @@
-//! What dispatchers may have put in force: restrictions, removals and on-sight permits.
+//! What dispatchers may have put in force: restrictions, removals, permits, passages and texts.
 
 use super::commands::CommandStep;
 use super::intervals::{Interval, IntervalIndex};
+use super::passages::PassageCandidates;
 use super::position::{Position, Window};
 use super::register::{Candidates, Registers, Write};
 use super::report::Subject;
+use super::texts::Texts;
 use super::{Context, Promise};
 use std::collections::BTreeSet;
 use vumara_authority::{
@@ -66,6 +68,12 @@ pub(super) fn get_blocks(restriction: &Restriction) -> Option<&[BlockId]> {
     }
 }
 
+/// A command that withdraws the passages of a train, and may write new ones.
+pub(super) struct PassageCommand<'a> {
+    pub command: &'a Command,
+    pub is_certain: bool,
+}
+
 pub(super) struct Directives<'a> {
     context: &'a Context<'a>,
     restrictions: Registers<Slot<'a>>,
@@ -74,6 +82,9 @@ pub(super) struct Directives<'a> {
     pub statuses: Registers<Status>,
     /// The blocks that the last command put into each train's permit.
     pub permits: Registers<&'a [BlockId]>,
+    /// By train.
+    pub passage_commands: IntervalIndex<PassageCommand<'a>>,
+    pub texts: Texts<'a>,
     pub has_unrecorded_dispatcher: bool,
 }
 
@@ -130,13 +141,17 @@ impl<'a> Directives<'a> {
     ) -> Self {
         let has_unrecorded_dispatcher = context.header.has_unrecorded_dispatcher();
         let (mut restrictions, mut statuses, mut permits) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut passage_commands, mut names, mut reasons) = (Vec::new(), Vec::new(), Vec::new());
         for step in steps {
             let observed = (step.window, true);
             let timing = match (&step.command, &step.reply) {
                 (_, Some(CommandReply::Applied | CommandReply::Imposed(_))) => observed,
-                (Command::Impose { .. } | Command::WithdrawOnSight { .. }, None) => {
-                    (step.window, false)
-                }
+                (
+                    Command::Impose { .. }
+                    | Command::ImposeWithReason { .. }
+                    | Command::WithdrawOnSight { .. },
+                    None,
+                ) => (step.window, false),
                 // The unrecorded dispatcher may confirm the proposal, whose expiry has no bound in real time.
                 (_, None | Some(CommandReply::AwaitingConfirmation { .. }))
                     if has_unrecorded_dispatcher =>
@@ -168,8 +183,33 @@ impl<'a> Directives<'a> {
                 }
                 _ => continue,
             };
+            if let Command::PermitPassage { train, .. }
+            | Command::WithdrawOnSight { train }
+            | Command::BeginRemoval { train } = step.command
+            {
+                let (command, (window, is_certain)) = (&step.command, timing);
+                passage_commands.push(Write {
+                    key: train.0,
+                    window,
+                    value: PassageCommand {
+                        command,
+                        is_certain,
+                    },
+                });
+            }
             match &step.command {
-                Command::Impose { id, restriction } => {
+                Command::NameTrain { train, name } => {
+                    add_write(&mut names, train.0, timing, &name[..])
+                }
+                Command::Impose { id, restriction }
+                | Command::ImposeWithReason {
+                    id, restriction, ..
+                } => {
+                    let reason = match &step.command {
+                        Command::ImposeWithReason { reason, .. } => reason,
+                        _ => "",
+                    };
+                    add_write(&mut reasons, id.0, timing, reason);
                     add_write(
                         &mut restrictions,
                         id.0,
@@ -215,6 +255,12 @@ impl<'a> Directives<'a> {
             restrictions,
             statuses: Registers::new(is_genesis.then_some(Status::Active), statuses),
             permits: Registers::new(is_genesis.then_some(&[]), permits),
+            passage_commands: IntervalIndex::new(passage_commands),
+            texts: Texts {
+                names: Registers::new(is_genesis.then_some(""), names),
+                reasons: Registers::new(None, reasons),
+                is_unknown: has_unrecorded_dispatcher || context.options.recovery_count > 0,
+            },
             has_unrecorded_dispatcher,
         }
     }
@@ -261,29 +307,59 @@ impl<'a> Directives<'a> {
         })
     }
 
-    /// Checks that `claimed` is the lowest value of `effect` at `position`.
+    /// Iterates over the windows from `position` on in which restriction `id` may have been lifted,
+    /// each with whether it is certainly absent afterwards.
+    pub fn iter_lifts(
+        &self,
+        id: RestrictionId,
+        position: Position,
+    ) -> impl Iterator<Item = (Window, bool)> {
+        let certain = self.restrictions.iter_certain_from(id.0, position);
+        let optional = (self.restrictions.optional)
+            .iter_overlapping(id.0, Window::new(position, Position::END));
+        (certain
+            .map(|it| (it, true))
+            .chain(optional.map(|it| (it, false))))
+        .filter(|(write, _)| write.value.is_none())
+        .map(|(write, is_certain)| (write.window, is_certain))
+    }
+
+    /// Checks that `claimed` is the lowest value of `effect` at `position` for a train with `passage`.
     pub fn check_effect(
         &self,
         subject: &Subject,
         position: Position,
         effect: Effect,
         claimed: Option<u32>,
+        passage: &PassageCandidates<'_>,
     ) {
         let mut is_explained = match (effect, claimed) {
             (_, None) => true,
+            (Effect::SpeedLimit(_), Some(speed_kmh))
+                if passage.may_have_ceiling(speed_kmh as u16) =>
+            {
+                true
+            }
             (Effect::Closure(_) | Effect::StopOrder(_), Some(id)) => {
                 self.get_restriction(RestrictionId(id), position).is_unknown
             }
             _ => self.has_unrecorded_dispatcher || self.context.has_unknown_restrictions(),
         };
         for id in self.iter_ids(effect, position) {
+            let is_exempt = match effect {
+                Effect::Closure(_) => passage.is_exempt(RestrictionId(id), position),
+                _ => Some(false),
+            };
+            if is_exempt == Some(true) {
+                continue;
+            }
             let candidates = self.get_restriction(RestrictionId(id), position);
             let get_value = |write: &Write<Slot<'_>>| effect.get_value(id, &write.value);
             is_explained |= candidates.writes.iter().any(|it| get_value(it) == claimed);
             let is_lower = |write: &Write<Slot<'_>>| {
                 get_value(write).is_some_and(|value| claimed.is_none_or(|claimed| value < claimed))
             };
-            if candidates.evaluate(is_lower) == Some(true) {
+            if is_exempt.is_some() && candidates.evaluate(is_lower) == Some(true) {
                 let reason = format!(
                     "the answer has {effect:?}={claimed:?}, which ignores restriction={id} in force at height={}",
                     candidates.writes[0].window.from.height
@@ -304,6 +380,14 @@ impl<'a> Directives<'a> {
     pub fn is_removed(&self, train: TrainId, position: Position) -> Option<bool> {
         let candidates = self.statuses.get_candidates(train.0, position);
         candidates.evaluate(|write| write.value != Status::Active)
+    }
+
+    /// Whether `train` may have got a passage on `block` by `position`.
+    pub fn may_have_passage(&self, train: TrainId, block: BlockId, position: Position) -> bool {
+        let mut earlier = (self.passage_commands)
+            .iter_overlapping(train.0, Window::new(Position::START, position));
+        !self.context.header.starts_at_genesis
+            || earlier.any(|it| matches!(it.value.command, Command::PermitPassage { blocks, .. } if blocks.contains(&block)))
     }
 
     /// Whether `block` may be in the permit of `train` somewhere in `window`, releases aside.

@@ -139,6 +139,12 @@ impl Holdings {
                 .any(|it| it == train)
     }
 
+    /// Whether `block` is in the path of `train`, or `None` if that is uncertain.
+    pub fn is_held_by(&self, train: TrainId, block: BlockId, position: Position) -> Option<bool> {
+        let is_certain = (self.iter_certain_holders(block, position)).any(|it| it.value == train);
+        (is_certain || !self.may_hold(train, block, position)).then_some(is_certain)
+    }
+
     /// Whether any train holds `block`, or `None` if that is uncertain.
     pub fn is_held(&self, block: BlockId, position: Position) -> Option<bool> {
         if self.iter_certain_holders(block, position).next().is_some() {

@@ -9,8 +9,10 @@ mod deadline;
 mod directives;
 mod holdings;
 mod intervals;
+mod lists;
 mod operations;
 mod partition;
+mod passages;
 mod paths;
 mod position;
 mod proposals;
@@ -31,6 +33,7 @@ use commands::CommandStep;
 use directives::Directives;
 use holdings::Holdings;
 use partition::Partition;
+use passages::Passages;
 use rayon::prelude::*;
 use report::{Subject, ViolationCollector};
 use sensors::{SensorShard, Sensors};
@@ -105,6 +108,7 @@ struct KnownState<'a> {
     sensors: Sensors<'a>,
     directives: Directives<'a>,
     holdings: Holdings,
+    passages: Passages,
 }
 
 /// Verifies every certificate of `history` and checks the promises, on rayon's current pool.
@@ -144,11 +148,13 @@ pub fn check_history(
     let extensions = directives::list_extensions(context, &commands);
     let directives = Directives::build(context, &commands, &extensions);
     let holdings = Holdings::build(context, &sensors, &directives, &mut trains);
+    let passages = Passages::build(context, &directives, &holdings, &trains);
     let known_state = KnownState {
         context,
         sensors,
         directives,
         holdings,
+        passages,
     };
     commands::check_commands(&known_state, &trains, &commands);
     let check_train = |train: Train| replies::check_replies(&known_state, &train);

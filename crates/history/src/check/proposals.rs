@@ -5,7 +5,8 @@ use super::sensors::ReadPoint;
 use super::{Context, Promise};
 use std::collections::BTreeMap;
 use vumara_authority::{
-    Command, CommandRefusal, CommandReply, Device, DispatcherId, RestrictionId,
+    Command, CommandRefusal, CommandReply, Device, DispatcherId, PAGE_LENGTH, Proposal,
+    RestrictionId,
 };
 
 /// Follows the commands in order.
@@ -42,6 +43,10 @@ impl<'a> ProposalTracker<'a> {
         if !matches!(
             step.command,
             Command::ListRestrictions { .. }
+                | Command::ListReasons { .. }
+                | Command::ListTrains { .. }
+                | Command::ListPassages { .. }
+                | Command::ListProposals { .. }
                 | Command::ShowRestriction { .. }
                 | Command::ShowTrain { .. }
                 | Command::ShowBlock { .. }
@@ -146,6 +151,48 @@ impl<'a> ProposalTracker<'a> {
         }
     }
 
+    /// Checks a page of proposals. Returns false if it has the wrong form.
+    pub fn check_page(
+        &self,
+        read_point: &ReadPoint,
+        first_index: u32,
+        entries: &[Proposal],
+        next_index: Option<u32>,
+    ) -> bool {
+        let (context, header) = (self.context, self.context.header);
+        let is_entry_of = |entry: &Proposal, step: &CommandStep| {
+            (entry.dispatcher, &entry.command) == (step.dispatcher, &step.command)
+        };
+        let possible = || self.proposals.values().chain(&self.unanswered);
+        if header.starts_at_genesis
+            && !header.has_unrecorded_dispatcher()
+            && let Some(entry) =
+                (entries.iter()).find(|entry| !possible().any(|step| is_entry_of(entry, step)))
+        {
+            let reason = format!("no command explains {entry:?}");
+            context.report_violation(Promise::Justification, &read_point.subject, reason);
+        }
+        let is_omitted = |step: &&&CommandStep| {
+            self.is_certainly_live(step, read_point.position.height)
+                && !entries.iter().any(|entry| is_entry_of(entry, step))
+        };
+        if (first_index, next_index) == (0, None)
+            && let Some(step) = self.proposals.values().find(is_omitted)
+        {
+            let reason = format!("the proposal of {:?} is not listed", step.command);
+            context.report_violation(Promise::Durability, &read_point.subject, reason);
+        }
+        entries.is_sorted_by(|first, second| {
+            (first.dispatcher, &first.command) < (second.dispatcher, &second.command)
+        }) && match next_index {
+            Some(index) => {
+                entries.len() == PAGE_LENGTH
+                    && first_index.checked_add(PAGE_LENGTH as u32) == Some(index)
+            }
+            None => entries.len() <= PAGE_LENGTH,
+        }
+    }
+
     /// Notes the effects of an answered command on proposals and owners.
     pub fn apply_reply(&mut self, step: &CommandStep, reply: &CommandReply) {
         match (&step.command, reply) {
@@ -159,7 +206,9 @@ impl<'a> ProposalTracker<'a> {
                 let target = get_removal_target(command);
                 self.proposals.retain(|(other, dispatcher), _| {
                     let device = Device::Dispatcher(*dispatcher);
+                    let names_lifted_closure = matches!((command, other), (Command::Lift { id }, Command::PermitPassage { closure, .. }) if *closure == Some(*id));
                     *other != command
+                        && !names_lifted_closure
                         && (target.is_none() || get_removal_target(other) != target)
                         && *command != Command::RevokeKeys { device }
                 });

@@ -2,12 +2,13 @@
 
 use super::commands::CommandCheck;
 use super::directives::{self, Status};
+use super::passages::PassageCandidates;
 use super::position::Window;
 use super::proposals::ProposalTracker;
 use super::{Promise, trains};
 use vumara_authority::{
-    Command, CommandReply, DispatcherId, PAGE_LENGTH, Restriction, RestrictionId, RestrictionKind,
-    RestrictionSummary, SegmentId, TrainId, TrainRecord, TrainStatus,
+    BlockId, Command, CommandReply, DispatcherId, PAGE_LENGTH, Restriction, RestrictionId,
+    RestrictionKind, RestrictionSummary, SegmentId, TrainId, TrainRecord, TrainStatus,
 };
 
 impl CommandCheck<'_> {
@@ -28,6 +29,18 @@ impl CommandCheck<'_> {
         (last.reply.as_ref().filter(|_| !may_be_removed)).map(trains::collect_path)
     }
 
+    /// Whether a train holds `block` or has it reserved, or `None` if that is uncertain.
+    fn has_holder(&self, block: BlockId) -> Option<bool> {
+        let (passages, position) = (&self.known_state.passages, self.read_point.position);
+        if passages.find_certain_handover(block, position).is_some() {
+            return Some(true);
+        }
+        let may_be_reserved =
+            passages.is_unknown || passages.iter_handovers(block, position).next().is_some();
+        (self.known_state.holdings.is_held(block, position))
+            .filter(|is_held| *is_held || !may_be_reserved)
+    }
+
     /// Whether `summary` may describe `restriction` of `owner` at this position.
     fn is_summary_of(
         &self,
@@ -43,12 +56,8 @@ impl CommandCheck<'_> {
             Restriction::SpeedLimit { speed_kmh, .. } => RestrictionKind::SpeedLimit { speed_kmh },
         };
         let blocks = directives::get_blocks(restriction).unwrap_or_default();
-        let mut are_held =
-            (blocks.iter().filter(|_| kind == RestrictionKind::Closure)).map(|block| {
-                self.known_state
-                    .holdings
-                    .is_held(*block, self.read_point.position)
-            });
+        let mut are_held = (blocks.iter().filter(|_| kind == RestrictionKind::Closure))
+            .map(|block| self.has_holder(*block));
         (summary.owner, summary.kind, summary.block_count.into()) == (owner, kind, blocks.len())
             && match summary.is_in_force {
                 true => are_held.all(|is_held| is_held != Some(true)),
@@ -76,7 +85,7 @@ impl CommandCheck<'_> {
         }
     }
 
-    fn check_page(
+    pub fn check_page(
         &self,
         tracker: &ProposalTracker<'_>,
         first_id: RestrictionId,
@@ -112,7 +121,12 @@ impl CommandCheck<'_> {
             }
     }
 
-    fn check_train_record(&self, train: TrainId, record: &TrainRecord, remaining_wait_ms: u64) {
+    pub fn check_train_record(
+        &self,
+        train: TrainId,
+        record: &TrainRecord,
+        remaining_wait_ms: Option<u64>,
+    ) {
         let (directives, position) = (&self.known_state.directives, self.read_point.position);
         let (status, (min_wait_ms, max_wait_ms)) = match record.status {
             TrainStatus::Active => (Status::Active, (0, 0)),
@@ -121,7 +135,7 @@ impl CommandCheck<'_> {
         };
         let statuses = directives.statuses.get_candidates(train.0, position);
         let is_possible = statuses.evaluate(|write| write.value == status) != Some(false)
-            && (min_wait_ms..=max_wait_ms).contains(&remaining_wait_ms)
+            && remaining_wait_ms.is_none_or(|it| (min_wait_ms..=max_wait_ms).contains(&it))
             && self
                 .find_certain_path(train)
                 .is_none_or(|path| path == record.path)
@@ -144,9 +158,13 @@ pub(super) fn check_result(check: &CommandCheck<'_>, tracker: &ProposalTracker<'
         ..
     } = check;
     match (&check.step.command, check.reply) {
-        (Command::Impose { id, restriction }, CommandReply::Imposed(summary)) => {
-            summary.id == *id && check.is_summary_of(summary, check.step.dispatcher, restriction)
-        }
+        (
+            Command::Impose { id, restriction }
+            | Command::ImposeWithReason {
+                id, restriction, ..
+            },
+            CommandReply::Imposed(summary),
+        ) => summary.id == *id && check.is_summary_of(summary, check.step.dispatcher, restriction),
         (Command::RevokeKeys { device }, CommandReply::KeysRevoked { device: revoked }) => {
             device == revoked
         }
@@ -154,6 +172,26 @@ pub(super) fn check_result(check: &CommandCheck<'_>, tracker: &ProposalTracker<'
             Command::ListRestrictions { first_id },
             CommandReply::Restrictions { entries, next_id },
         ) => check.check_page(tracker, *first_id, entries, *next_id),
+        (Command::ListReasons { first_id }, CommandReply::Reasons { entries, next_id }) => {
+            check.check_reasons(tracker, *first_id, entries, *next_id)
+        }
+        (
+            Command::ListTrains { first_train },
+            CommandReply::Trains {
+                entries,
+                next_train,
+            },
+        ) => check.check_trains(*first_train, entries, *next_train),
+        (Command::ListPassages { train }, CommandReply::Passages { entries }) => {
+            check.check_passages(*train, entries)
+        }
+        (
+            Command::ListProposals { first_index },
+            CommandReply::Proposals {
+                entries,
+                next_index,
+            },
+        ) => tracker.check_page(read_point, *first_index, entries, *next_index),
         (
             Command::ShowRestriction { id },
             CommandReply::Restriction {
@@ -171,7 +209,7 @@ pub(super) fn check_result(check: &CommandCheck<'_>, tracker: &ProposalTracker<'
                 remaining_wait_ms,
             },
         ) => {
-            check.check_train_record(*train, record, *remaining_wait_ms);
+            check.check_train_record(*train, record, Some(*remaining_wait_ms));
             true
         }
         (
@@ -184,15 +222,18 @@ pub(super) fn check_result(check: &CommandCheck<'_>, tracker: &ProposalTracker<'
                 is_stopped,
             },
         ) => {
-            known_state.check_holder(read_point, block, holder);
+            let no_passage = &PassageCandidates::default();
+            known_state.check_holder(read_point, block, holder, None);
             known_state.check_detection(read_point, block, detection);
-            known_state.check_closure(read_point, block, closure);
-            known_state.check_limits(read_point, block, speed_limit_kmh, is_stopped);
+            known_state.check_closure(read_point, block, closure, no_passage);
+            known_state.check_limits(read_point, block, speed_limit_kmh, is_stopped, no_passage);
             true
         }
         (
             Command::Lift { .. }
             | Command::PermitOnSight { .. }
+            | Command::PermitPassage { .. }
+            | Command::NameTrain { .. }
             | Command::WithdrawOnSight { .. }
             | Command::BeginRemoval { .. }
             | Command::CompleteRemoval { .. }

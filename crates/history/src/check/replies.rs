@@ -1,14 +1,15 @@
 //! Checks what each reply to a train says about the track and the dispatchers' orders.
 
 use super::directives::Effect;
+use super::passages::PassageCandidates;
 use super::position::{Position, Window};
 use super::register::Write;
 use super::sensors::{Claim, Observation, ReadPoint};
-use super::trains::{Train, TrainStep};
+use super::trains::Train;
 use super::{KnownState, Promise, Statistics, paths};
 use vumara_authority::{
-    AuthorityEnd, BlockId, Detection, Obstacle, Outcome, Request, RequestRefusal, RestrictionId,
-    TrainId, TrainReply,
+    AuthorityEnd, BlockId, Detection, HeldBlock, Obstacle, Outcome, Request, RequestRefusal,
+    RestrictionId, TrainId, TrainReply,
 };
 
 impl KnownState<'_> {
@@ -32,16 +33,24 @@ impl KnownState<'_> {
         self.sensors.check_observation(read_point, observation);
     }
 
-    /// Checks that the input at `read_point` may find `block` with `holder`.
+    /// Checks that the input at `read_point` may find `block` with `holder`. A reservation for
+    /// `sender` does not count.
     pub(super) fn check_holder(
         &self,
         read_point: &ReadPoint,
         block: BlockId,
         holder: Option<TrainId>,
+        sender: Option<TrainId>,
     ) {
         let ReadPoint {
             subject, position, ..
         } = read_point;
+        let may_be_holder = |train: TrainId| {
+            self.holdings.may_hold(train, block, *position)
+                || self.passages.is_unknown
+                || (self.passages.iter_handovers(block, *position)).any(|it| it.train == train)
+        };
+        let handover = self.passages.find_certain_handover(block, *position);
         let mut holders = self.holdings.iter_certain_holders(block, *position);
         if let Some(actual) = holders.find(|actual| Some(actual.value) != holder) {
             let reason = format!(
@@ -53,9 +62,16 @@ impl KnownState<'_> {
             );
             self.context
                 .report_violation(Promise::Durability, subject, reason);
-        } else if let Some(holder) =
-            holder.filter(|it| !self.holdings.may_hold(*it, block, *position))
+        } else if let Some(handover) =
+            handover.filter(|it| holder.is_none() && sender != Some(it.train))
         {
+            let reason = format!(
+                "the answer ignores the handover of block={} to train={}",
+                block.0, handover.train.0
+            );
+            self.context
+                .report_violation(Promise::Durability, subject, reason);
+        } else if let Some(holder) = holder.filter(|it| !may_be_holder(*it)) {
             let reason = format!("train={} does not hold block={}", holder.0, block.0);
             self.context
                 .report_violation(Promise::Justification, subject, reason);
@@ -67,8 +83,15 @@ impl KnownState<'_> {
         read_point: &ReadPoint,
         effect: Effect,
         claimed: Option<u32>,
+        passage: &PassageCandidates<'_>,
     ) {
-        (self.directives).check_effect(&read_point.subject, read_point.position, effect, claimed);
+        (self.directives).check_effect(
+            &read_point.subject,
+            read_point.position,
+            effect,
+            claimed,
+            passage,
+        );
     }
 
     pub(super) fn check_closure(
@@ -76,8 +99,14 @@ impl KnownState<'_> {
         read_point: &ReadPoint,
         block: BlockId,
         id: Option<RestrictionId>,
+        passage: &PassageCandidates<'_>,
     ) {
-        self.check_effect(read_point, Effect::Closure(block), id.map(|id| id.0));
+        self.check_effect(
+            read_point,
+            Effect::Closure(block),
+            id.map(|id| id.0),
+            passage,
+        );
     }
 
     pub(super) fn check_limits(
@@ -86,16 +115,29 @@ impl KnownState<'_> {
         block: BlockId,
         speed_kmh: Option<u16>,
         is_stopped: bool,
+        passage: &PassageCandidates<'_>,
     ) {
+        if let Some(ceiling_kmh) = passage.get_max_ceiling()
+            && speed_kmh.is_none_or(|it| it > ceiling_kmh)
+        {
+            let reason = format!(
+                "speed_limit_kmh={speed_kmh:?} for block={} ignores the passage's ceiling_kmh={ceiling_kmh}",
+                block.0
+            );
+            self.context
+                .report_violation(Promise::Durability, &read_point.subject, reason);
+        }
         self.check_effect(
             read_point,
             Effect::SpeedLimit(block),
             speed_kmh.map(u32::from),
+            passage,
         );
         self.check_effect(
             read_point,
             Effect::BlockStop(block),
             is_stopped.then_some(0),
+            passage,
         );
     }
 }
@@ -122,6 +164,34 @@ impl ReplyCheck<'_> {
         self.known_state
             .context
             .report_violation(promise, &self.read_point.subject, reason);
+    }
+
+    /// The passages that the train may have on `block`, given that the reply lists it as `held`.
+    fn get_passage(&self, block: BlockId, held: Option<&HeldBlock>) -> PassageCandidates<'_> {
+        let mut passage =
+            (self.known_state.passages).get_candidates(self.train, block, self.read_point.position);
+        if let Some(held) = held
+            && (!held.is_on_sight || held.detection != Detection::Unknown)
+        {
+            passage.assume_existence(held.is_on_sight);
+        }
+        passage
+    }
+
+    /// Checks that the train, which holds `block`, is not kept from it by a handover.
+    fn check_reservation(&self, block: BlockId, is_new: bool) {
+        let handover =
+            (self.known_state.passages).find_certain_handover(block, self.read_point.position);
+        if let Some(handover) = handover
+            && handover.train != self.train
+            && (is_new || handover.giver != Some(self.train))
+        {
+            let reason = format!(
+                "it holds block={}, which is reserved for train={}",
+                block.0, handover.train.0
+            );
+            self.report_violation(Promise::Exclusion, reason);
+        }
     }
 
     /// Whether `block` is in the train's permit, or `None` if that is uncertain.
@@ -180,29 +250,47 @@ impl ReplyCheck<'_> {
         }
     }
 
-    fn check_held_blocks(&self) {
+    fn check_held_blocks(&self, retained_count: Option<usize>) {
         let Self {
             known_state,
             read_point,
             ..
         } = self;
         let stop_order = self.reply.stop_order.map(|id| id.0);
-        known_state.check_effect(read_point, Effect::StopOrder(self.train), stop_order);
-        for held in &self.reply.authority {
+        known_state.check_effect(
+            read_point,
+            Effect::StopOrder(self.train),
+            stop_order,
+            &PassageCandidates::default(),
+        );
+        for (index, held) in self.reply.authority.iter().enumerate() {
             let block = known_state
                 .context
                 .header
                 .layout
                 .segment_block(held.segment);
             known_state.check_detection(read_point, block, held.detection);
-            known_state.check_limits(read_point, block, held.speed_limit_kmh, held.is_stopped);
-            let expected = match held.detection {
+            let passage = self.get_passage(block, Some(held));
+            known_state.check_limits(
+                read_point,
+                block,
+                held.speed_limit_kmh,
+                held.is_stopped,
+                &passage,
+            );
+            self.check_reservation(block, retained_count.is_some_and(|count| index >= count));
+            let by_permit = match held.detection {
                 // The reply to an open shows a clear block as unknown, and not as on sight.
                 Detection::Unknown if self.reply.outcome == Outcome::Described => self
                     .is_permitted(block)
                     .filter(|is_permitted| !is_permitted),
                 Detection::Unknown => self.is_permitted(block),
                 _ => Some(false),
+            };
+            let expected = match passage.exists {
+                Some(true) => Some(true),
+                Some(false) => by_permit,
+                None => by_permit.filter(|it| *it),
             };
             if expected == Some(!held.is_on_sight) {
                 let promise = if held.is_on_sight {
@@ -211,7 +299,7 @@ impl ReplyCheck<'_> {
                     Promise::Durability
                 };
                 let reason = format!(
-                    "is_on_sight={} for block={} contradicts the permit",
+                    "is_on_sight={} for block={} contradicts the permit and the passages",
                     held.is_on_sight, block.0
                 );
                 self.report_violation(promise, reason);
@@ -238,22 +326,22 @@ impl ReplyCheck<'_> {
     }
 
     /// Checks that an extension may take `block`, which is at `index` in the request.
-    fn check_extensible(&self, index: usize, block: BlockId) {
+    fn check_extensible(&self, index: usize, block: BlockId, may_pass: bool) {
         let holdings = &self.known_state.holdings;
         let held = self.reply.authority.get(index);
         let may_have = |detection| held.is_none_or(|held| held.detection == detection);
         let release_height = holdings.find_certain_release(block, self.read_point.position);
         let claim = Claim {
-            allows_occupied: false,
+            allows_occupied: may_pass && may_have(Detection::Occupied),
             allows_unknown: may_have(Detection::Unknown)
                 && held.map_or_else(
-                    || self.is_permitted(block) != Some(false),
+                    || may_pass || self.is_permitted(block) != Some(false),
                     |it| it.is_on_sight,
                 ),
             clear_heights: may_have(Detection::Clear)
                 .then_some(release_height.unwrap_or(0)..=u64::MAX),
         };
-        let description = "said to be grantable, which needs a permit or a clear report dated after its last release,";
+        let description = "said to be grantable, which needs a permit, a passage or a clear report dated after its last release,";
         self.check_claim(block, claim, Promise::Rules, description);
     }
 
@@ -288,13 +376,18 @@ impl ReplyCheck<'_> {
                     format!("the train itself is said to obstruct block={}", block.0),
                 );
             }
-            return known_state.check_holder(read_point, block, Some(holder));
+            return known_state.check_holder(read_point, block, Some(holder), None);
         }
-        known_state.check_holder(read_point, block, None);
+        known_state.check_holder(read_point, block, None, Some(self.train));
+        let passage = self.get_passage(block, None);
         if let Some(Obstacle::Closed { id }) = obstacle {
-            return known_state.check_closure(read_point, block, Some(id));
+            return known_state.check_closure(read_point, block, Some(id), &passage);
         }
-        known_state.check_closure(read_point, block, None);
+        known_state.check_closure(read_point, block, None, &passage);
+        if passage.exists == Some(true) && obstacle != Some(Obstacle::AwaitingClear) {
+            let reason = format!("the passage on block={} is ignored", block.0);
+            self.report_violation(Promise::Durability, reason);
+        }
         match obstacle {
             Some(Obstacle::Occupied) => {
                 known_state.check_detection(read_point, block, Detection::Occupied)
@@ -342,11 +435,14 @@ impl ReplyCheck<'_> {
             // The check of exclusion covers the holders of granted blocks.
             match index < reply.authority.len() {
                 true => statistics.granted_block_count += 1,
-                false => known_state.check_holder(read_point, block, None),
+                false => known_state.check_holder(read_point, block, None, Some(self.train)),
             }
-            known_state.check_closure(read_point, block, None);
+            let passage = self.get_passage(block, reply.authority.get(index));
+            let may_pass = passage.exists != Some(false);
+            known_state.check_closure(read_point, block, None, &passage);
             match request {
-                Request::Move { .. } => self.check_extensible(index, block),
+                Request::Move { .. } => self.check_extensible(index, block, may_pass),
+                Request::Register { .. } if may_pass => {}
                 Request::Register { .. } => {
                     let claim = Claim::from_detections(&[Detection::Occupied]);
                     self.check_claim(
@@ -375,10 +471,6 @@ impl ReplyCheck<'_> {
     }
 }
 
-fn is_deregistration(step: &TrainStep) -> bool {
-    matches!(&step.request, Some(Request::Move { path, .. }) if path.is_empty())
-}
-
 pub(super) fn check_replies(known_state: &KnownState<'_>, train: &Train) -> Statistics {
     let mut statistics = Statistics::default();
     let mut past = Past {
@@ -388,7 +480,7 @@ pub(super) fn check_replies(known_state: &KnownState<'_>, train: &Train) -> Stat
     };
     for step in &train.steps {
         let Some(reply) = &step.reply else {
-            if is_deregistration(step) {
+            if step.is_deregistration() {
                 past.possible_deregistration = Some(step.window.to);
             }
             continue;
@@ -407,7 +499,7 @@ pub(super) fn check_replies(known_state: &KnownState<'_>, train: &Train) -> Stat
             reply,
         };
         check.check_status(step.request.is_some());
-        check.check_held_blocks();
+        check.check_held_blocks(step.retained_count.filter(|_| step.request.is_some()));
         if let (Some(request), Some(retained_count)) = (&step.request, step.retained_count) {
             check.check_new_blocks(request, retained_count, &mut statistics);
         }
@@ -416,7 +508,7 @@ pub(super) fn check_replies(known_state: &KnownState<'_>, train: &Train) -> Stat
             Outcome::Refused(_) | Outcome::Accepted(AuthorityEnd::Obstructed { .. }) => {
                 statistics.obstructed_request_count += 1;
             }
-            Outcome::Accepted(_) if is_deregistration(step) => {
+            Outcome::Accepted(_) if step.is_deregistration() => {
                 past.certain_deregistration = Some(position)
             }
             _ => {}

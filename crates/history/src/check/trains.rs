@@ -31,6 +31,12 @@ pub(super) struct TrainStep {
     pub retained_count: Option<usize>,
 }
 
+impl TrainStep {
+    pub fn is_deregistration(&self) -> bool {
+        matches!(&self.request, Some(Request::Move { path, .. }) if path.is_empty())
+    }
+}
+
 pub(super) struct Train {
     pub id: TrainId,
     /// In execution order.
@@ -160,11 +166,18 @@ impl<'a> PathTracker<'a> {
         };
         let path = paths::get_path(request);
         let blocks = path.iter().map(|segment| layout.segment_block(*segment));
+        let may_pass = |block| {
+            self.directives
+                .may_have_passage(self.train, block, window.to)
+        };
         let mut open_blocks = (blocks.skip(retained_count)).map(|block| {
-            Some(block).filter(|it| !self.directives.is_closed_throughout(*it, window))
+            Some(block)
+                .filter(|it| may_pass(*it) || !self.directives.is_closed_throughout(*it, window))
         });
         let Request::Move { marks, .. } = request else {
-            if open_blocks.all(|it| it.is_some_and(|it| self.sensors.may_be_occupied(it, window))) {
+            if open_blocks.all(|it| {
+                it.is_some_and(|it| may_pass(it) || self.sensors.may_be_occupied(it, window))
+            }) {
                 results.push(path.to_vec());
             }
             return;
@@ -173,6 +186,7 @@ impl<'a> PathTracker<'a> {
             self.sensors
                 .may_be_clear(block, window, step.reference_height)
                 || self.directives.may_be_permitted(self.train, block, window)
+                || may_pass(block)
         };
         let free_count = open_blocks
             .take_while(|it| it.is_some_and(may_be_granted))

@@ -1,5 +1,6 @@
 //! Tests of the checker, on histories that the real state machine produces.
 
+mod degraded_working;
 mod random_histories;
 mod script;
 mod seeded_violations;

@@ -59,7 +59,8 @@ fn correct_histories_with_lost_answers_and_superseded_inputs_pass() {
         AwaitingClear|is_on_sight: true|is_stopped: true|is_removed: true|BlockHeld|BlockClosed|\
         BlockNotOccupied|FirstBlockNotHeld|SegmentMismatch|Disconnected|RemovalTooEarly|\
         status: Removed|TooManyProposals|TooManyRestrictions|is_in_force: false|KeysRevoked|SessionMismatch|\
-        LayoutMismatch";
+        LayoutMismatch|UnknownClosure|InvalidGiver|BlockNotHeld|HandoverPending|NameInUse|UnprintableText|\
+        SpeedTooHigh|is_handover: true|detection: Occupied, speed_limit_kmh: Some(21)|[Proposal|reason: \"a";
     for case in cases.split('|') {
         assert!(
             decisions.iter().any(|it| it.contains(case)),

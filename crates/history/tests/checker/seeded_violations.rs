@@ -12,7 +12,7 @@ use vumara_protocol::{AnswerCertificate, InputHeader};
 /// Asserts that `scenario` passes on a correct service, and breaks `promise` on a faulty one with a
 /// message that contains `expected`.
 #[track_caller]
-fn assert_detected(promise: Promise, expected: &str, scenario: impl Fn(&mut Script)) {
+pub fn assert_detected(promise: Promise, expected: &str, scenario: impl Fn(&mut Script)) {
     let [correct, faulty] = [false, true].map(|is_faulty| {
         let mut script = Script::new(is_faulty);
         scenario(&mut script);

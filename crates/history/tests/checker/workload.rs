@@ -127,7 +127,39 @@ impl Workload {
         }
     }
 
-    fn create_command(&mut self) -> Command {
+    fn create_passage(
+        &mut self,
+        train: TrainId,
+        mut blocks: Vec<BlockId>,
+        held_paths: &[Vec<SegmentId>],
+    ) -> Command {
+        let closure = RestrictionId(self.choose_id(5));
+        let giver =
+            Some(TrainId(self.choose_id(TRAIN_COUNT))).filter(|_| self.random.random_bool(0.4));
+        let layout = &self.service.header.layout;
+        match giver.map(|giver| held_paths.get(giver.0 as usize)) {
+            Some(Some(path)) if self.random.random_bool(0.9) => {
+                blocks = path.iter().map(|it| layout.segment_block(*it)).collect();
+                blocks.sort();
+            }
+            None if self.random.random() => {
+                blocks = (0..layout.block_count())
+                    .map(BlockId)
+                    .filter(|_| self.random.random())
+                    .collect();
+            }
+            _ => {}
+        }
+        Command::PermitPassage {
+            train,
+            blocks,
+            speed_kmh: 10 + 11 * self.choose_id(3) as u16,
+            closure: self.random.random_bool(0.3).then_some(closure),
+            giver,
+        }
+    }
+
+    fn create_command(&mut self, held_paths: &[Vec<SegmentId>]) -> Command {
         let block_count = self.service.header.roster.sensor_count;
         let (id, train) = (
             RestrictionId(self.choose_id(5)),
@@ -140,13 +172,14 @@ impl Workload {
             blocks.sort();
         }
         let speed_kmh = self.choose_id(4) as u16 * 20;
+        let text = ["", "a", "é", "\n"][self.choose_id(3) as usize].to_owned();
         let impose = |restriction| Command::Impose { id, restriction };
         let devices = [
             Device::Sensor(block),
             Device::Train(train),
             Device::Dispatcher(DispatcherId(id.0)),
         ];
-        self.last_command = match self.random.random_range(0..44) {
+        self.last_command = match self.random.random_range(0..72) {
             0 | 1 => impose(Restriction::Closure { blocks }),
             2 => impose(Restriction::StopBlocks { blocks }),
             3 => impose(Restriction::SpeedLimit { blocks, speed_kmh }),
@@ -165,6 +198,19 @@ impl Workload {
             26 => Command::ShowRestriction { id },
             27 => Command::ShowTrain { train },
             28 => Command::ShowBlock { block },
+            29..=36 => self.create_passage(train, blocks, held_paths),
+            37 | 38 => Command::NameTrain { train, name: text },
+            39 => Command::ImposeWithReason {
+                id,
+                restriction: Restriction::Closure { blocks },
+                reason: text,
+            },
+            40 => Command::ListReasons { first_id: id },
+            41 => Command::ListTrains { first_train: train },
+            42 | 43 => Command::ListPassages { train },
+            44 => Command::ListProposals {
+                first_index: id.0 / 4,
+            },
             _ => self.last_command.clone(),
         };
         self.last_command.clone()
@@ -215,7 +261,7 @@ impl Workload {
             }
             DeviceClass::Dispatcher(_) => {
                 header.kind = InputKind::Command;
-                payload = self.create_command().encode();
+                payload = self.create_command(held_paths).encode();
             }
         }
         Input::new(header, &payload)

@@ -1,0 +1,130 @@
+"""When each passage was in force (rules 20 and 21), and what replies must show of it."""
+
+from collections import defaultdict
+from dataclasses import replace
+from typing import NamedTuple
+
+from .commands import Command, CommandEffects, Lifetime, build_lifetime, check_lowest_value
+from .encoding import UNKNOWN, Variant
+from .model import INFINITY, Holding, Operation, Report
+
+
+class Passage(NamedTuple):
+    train: int
+    # Its value is the speed ceiling.
+    lifetime: Lifetime
+    # Its value is the closure that does not apply.
+    exemption: Lifetime | None
+    is_handover: bool
+
+
+def shorten_lifetime(lifetime: Lifetime, certain_end: int, possible_end: int) -> Lifetime:
+    """Both ends are exclusive."""
+    certain, possible = lifetime.certain, lifetime.possible
+    return replace(
+        lifetime,
+        certain=range(certain.start, min(certain.stop, certain_end)),
+        possible=range(possible.start, min(possible.stop, possible_end)),
+    )
+
+
+class Passages:
+    """Collects evidence while the trains are checked. `add_passages` then derives the lifetimes."""
+
+    def __init__(self, effects: CommandEffects, report: Report) -> None:
+        self.effects = effects
+        self.report = report
+        self.by_block: dict[int, list[Passage]] = defaultdict(list)
+        # By train: the deregistrations that were accepted or are unanswered.
+        self.deregistrations: dict[int, list[Operation]] = defaultdict(list)
+        # Arguments for `check_held_block`, where the train may have a passage.
+        self.deferred_blocks: list[tuple[Operation, int, Variant]] = []
+
+    def add_passages(
+        self, certain: dict[int, list[Holding]], possible: dict[int, list[Holding]]
+    ) -> None:
+        """`certain` and `possible` are the holdings by block."""
+        for origin in self.effects.commands:
+            if origin.command[0] != "PermitPassage" or not origin.may_have_effect:
+                continue
+            _, train, blocks, _, closure, giver = origin.command
+            exemption = None
+            if closure is not None:
+                lifts = self.effects.find_effective_commands("Lift", closure)
+                absences = [lift.operation.earliest for lift in lifts if lift.reply]
+                exemption = build_lifetime(origin, closure, lifts, absences)
+            for block in blocks:
+                own_certain = [each for each in certain.get(block, ()) if each.train == train]
+                own_possible = [each for each in possible.get(block, ()) if each.train == train]
+                lifetime = self.build_passage_lifetime(origin, block, own_certain, own_possible)
+                self.by_block[block].append(Passage(train, lifetime, exemption, giver is not None))
+
+    def build_passage_lifetime(
+        self, origin: Command, block: int, certain: list[Holding], possible: list[Holding]
+    ) -> Lifetime:
+        """`certain` and `possible` are the holdings of `block` by the passage's train."""
+        _, train, _, speed_kmh, *_ = origin.command
+        start, latest = origin.operation.earliest, origin.operation.latest
+        undoers, absences = [], []
+        for name in ("PermitPassage", "WithdrawOnSight", "BeginRemoval"):
+            for other in self.effects.find_effective_commands(name, train):
+                position = other.operation.earliest
+                is_overwritten = name == "PermitPassage" and block in other.command[2]
+                is_held = any(each.start < position < each.end for each in certain)
+                if other is origin or (is_held and not is_overwritten):
+                    continue
+                undoers.append(other)
+                may_be_held = any(each.start <= position <= each.end for each in possible)
+                if other.reply and (is_overwritten or not may_be_held):
+                    absences.append(position)
+        ends = [INFINITY]
+        for deregistration in self.deregistrations.get(train, ()):
+            if deregistration.latest > start:
+                ends.append(deregistration.earliest)
+            if deregistration.decision is not None:
+                absences.append(deregistration.earliest)
+        for holding in possible:
+            if holding.end > start:
+                # The first possible release: at once, unless the train certainly holds the block.
+                since = max(start, holding.start)
+                held_until = (each.end for each in certain if each.start <= since < each.end)
+                ends.append(next(held_until, since))
+            if any(max(latest, holding.start) < each.end <= holding.end for each in certain):
+                absences.append(holding.end)
+        lifetime = build_lifetime(origin, speed_kmh, undoers, absences)
+        return shorten_lifetime(lifetime, min(ends), INFINITY)
+
+    def find_passages(self, block: int, position: int) -> list[Passage]:
+        """Returns the passages of all trains that `block` may have."""
+        return [each for each in self.by_block.get(block, ()) if position in each.lifetime.possible]
+
+    def check_held_block(self, operation: Operation, block: int, held_block: Variant) -> None:
+        """Checks `speed_limit_kmh` and `is_on_sight`."""
+        _, detection, speed_limit_kmh, _, is_on_sight = held_block
+        effects, position = self.effects, operation.earliest
+        train = operation.device - effects.header.sensor_count
+        own = [each.lifetime for each in self.find_passages(block, position) if each.train == train]
+        limits = [*effects.speed_limits.get(block, ()), *own]
+        check_lowest_value(limits, speed_limit_kmh, "speed_limit_kmh", operation, self.report)
+        subject = f"train={train} {operation.describe()}: block={block}"
+        has_permit = detection == UNKNOWN and effects.is_permit_possible(train, block, position)
+        has_ceiling = any((speed_limit_kmh or INFINITY) <= each.value for each in own)
+        if not is_on_sight and any(position in each.certain for each in own):
+            self.report.add_violation("durability", f"{subject} must be on sight")
+        elif is_on_sight and not has_permit and not has_ceiling:
+            message = f"is on sight, and no passage allows speed_limit_kmh={speed_limit_kmh}"
+            self.report.add_violation("rules", f"{subject} {message}")
+
+
+def apply_exemptions(closures: list[Lifetime], own: list[Passage], position: int) -> list[Lifetime]:
+    """Returns `closures` as they apply to a train whose passages may be `own`."""
+    for passage in own:
+        exemption = passage.exemption
+        if exemption and position in exemption.possible:
+            is_certain = position in exemption.certain and position in passage.lifetime.certain
+            possible_end = 0 if is_certain else INFINITY
+            closures = [
+                shorten_lifetime(each, 0, possible_end) if each.value == exemption.value else each
+                for each in closures
+            ]
+    return closures

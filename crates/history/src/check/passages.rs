@@ -1,0 +1,317 @@
+//! Rules 20 and 21: when each passage certainly, and when it possibly, existed.
+
+use super::Context;
+use super::directives::{Directives, PassageCommand};
+use super::holdings::Holdings;
+use super::intervals::{Interval, IntervalIndex};
+use super::position::{Position, Window};
+use super::register::Write;
+use super::trains::Train;
+use vumara_authority::{BlockId, Command, MAX_PASSAGE_SPEED_KMH, Outcome, RestrictionId, TrainId};
+
+/// The last positions at which something certainly, and possibly, holds.
+#[derive(Clone, Copy)]
+struct Ends {
+    certain: Position,
+    possible: Position,
+}
+
+impl Ends {
+    /// Allows for an event in `event` that ends what was written in `origin`, if it comes later.
+    fn apply_event(&mut self, origin: Window, event: Window, is_certain: bool) {
+        if event.to > origin.from {
+            self.certain = self.certain.min(event.from);
+        }
+        if is_certain && event.from > origin.to {
+            self.possible = self.possible.min(event.to);
+        }
+    }
+
+    fn evaluate(self, position: Position) -> Option<bool> {
+        match position > self.possible {
+            true => Some(false),
+            false => (position <= self.certain).then_some(true),
+        }
+    }
+}
+
+/// What one `PermitPassage` wrote for one block.
+pub(super) struct Passage {
+    pub train: TrainId,
+    pub block: BlockId,
+    pub speed_kmh: u16,
+    pub closure: Option<RestrictionId>,
+    /// While a passage with a giver exists, the holder is the giver or else `train`.
+    pub giver: Option<TrainId>,
+    existence: Ends,
+    /// For `closure`, which `Lift` resets.
+    exemption: Ends,
+}
+
+impl Passage {
+    pub fn is_certain(&self, position: Position) -> bool {
+        self.existence.evaluate(position) == Some(true)
+    }
+
+    /// Whether the stored `closure` is `id`, if the passage exists. `None` if that is uncertain.
+    pub fn names_closure(&self, id: RestrictionId, position: Position) -> Option<bool> {
+        match self.closure == Some(id) {
+            true => self.exemption.evaluate(position),
+            false => Some(false),
+        }
+    }
+}
+
+/// The passages that one train may have on one block at one position.
+#[derive(Default)]
+pub(super) struct PassageCandidates<'a> {
+    passages: Vec<&'a Passage>,
+    /// Whether it may also have one from before the history.
+    is_unknown: bool,
+    /// Whether it has one, or `None` if that is uncertain.
+    pub exists: Option<bool>,
+}
+
+impl PassageCandidates<'_> {
+    /// Resolves an uncertain `exists` by what a reply implies.
+    pub fn assume_existence(&mut self, exists: bool) {
+        if self.exists.is_none() && !exists {
+            *self = Self::default();
+        }
+        self.exists.get_or_insert(exists);
+    }
+
+    /// Whether the train is exempt from closure `id`, or `None` if that is uncertain.
+    pub fn is_exempt(&self, id: RestrictionId, position: Position) -> Option<bool> {
+        let mut results = (self.passages.iter()).map(|it| it.names_closure(id, position));
+        let expected = self.exists == Some(true) && results.clone().next() == Some(Some(true));
+        (!self.is_unknown && results.all(|it| it == Some(expected))).then_some(expected)
+    }
+
+    pub fn may_have_ceiling(&self, speed_kmh: u16) -> bool {
+        self.is_unknown || self.passages.iter().any(|it| it.speed_kmh == speed_kmh)
+    }
+
+    /// The highest speed that a reply may state, if the train certainly has a passage.
+    pub fn get_max_ceiling(&self) -> Option<u16> {
+        let ceilings = self.passages.iter().map(|it| it.speed_kmh);
+        let ceilings = ceilings.chain(self.is_unknown.then_some(MAX_PASSAGE_SPEED_KMH));
+        ceilings.max().filter(|_| self.exists == Some(true))
+    }
+}
+
+pub(super) struct Passages {
+    /// The windows in which they may exist.
+    by_block: IntervalIndex<Passage>,
+    /// Whether passages from before the history may exist.
+    pub is_unknown: bool,
+}
+
+impl Passages {
+    pub fn build(
+        context: &Context<'_>,
+        directives: &Directives<'_>,
+        holdings: &Holdings,
+        trains: &[Train],
+    ) -> Self {
+        let mut intervals = Vec::new();
+        let commands = directives.passage_commands.as_slice();
+        for commands in commands.chunk_by(|first, second| first.key == second.key) {
+            let history = TrainHistory::new(
+                directives,
+                holdings,
+                &trains[commands[0].key as usize],
+                commands,
+            );
+            for origin in commands {
+                let &Command::PermitPassage {
+                    train,
+                    ref blocks,
+                    speed_kmh,
+                    closure,
+                    giver,
+                } = origin.value.command
+                else {
+                    continue;
+                };
+                intervals.extend(blocks.iter().map(|&block| {
+                    let existence = history.find_existence(origin, block);
+                    let exemption = history.find_exemption(origin, closure);
+                    Interval {
+                        key: block.0,
+                        window: Window::new(origin.window.from, existence.possible),
+                        value: Passage {
+                            train,
+                            block,
+                            speed_kmh,
+                            closure,
+                            giver,
+                            existence,
+                            exemption,
+                        },
+                    }
+                }));
+            }
+        }
+        Self {
+            by_block: IntervalIndex::new(intervals),
+            is_unknown: !context.header.starts_at_genesis,
+        }
+    }
+
+    /// Iterates over the recorded passages that the input at `position` may find on `block`.
+    pub fn iter_on_block(
+        &self,
+        block: BlockId,
+        position: Position,
+    ) -> impl Iterator<Item = &Passage> {
+        (self
+            .by_block
+            .iter_overlapping(block.0, Window::at(position)))
+        .filter(move |it| it.window.from < position)
+        .map(|it| &it.value)
+    }
+
+    pub fn iter_handovers(
+        &self,
+        block: BlockId,
+        position: Position,
+    ) -> impl Iterator<Item = &Passage> {
+        (self.iter_on_block(block, position)).filter(|it| it.giver.is_some())
+    }
+
+    /// Iterates over the recorded passages that `train` may have, by ascending block.
+    pub fn iter_of_train(
+        &self,
+        train: TrainId,
+        position: Position,
+    ) -> impl Iterator<Item = &Passage> {
+        (self.by_block.as_slice().iter())
+            .filter(move |it| it.value.train == train)
+            .filter(move |it| it.window.from < position && position <= it.window.to)
+            .map(|it| &it.value)
+    }
+
+    pub fn find_certain_handover(&self, block: BlockId, position: Position) -> Option<&Passage> {
+        (self.iter_handovers(block, position)).find(|it| it.is_certain(position))
+    }
+
+    pub fn get_candidates(
+        &self,
+        train: TrainId,
+        block: BlockId,
+        position: Position,
+    ) -> PassageCandidates<'_> {
+        let own = (self.iter_on_block(block, position)).filter(|it| it.train == train);
+        let passages: Vec<_> = own.collect();
+        let is_certain = passages.iter().any(|it| it.is_certain(position));
+        let is_unknown = self.is_unknown && !is_certain;
+        let is_absent = passages.is_empty() && !is_unknown;
+        PassageCandidates {
+            passages,
+            is_unknown,
+            exists: (is_certain || is_absent).then_some(is_certain),
+        }
+    }
+}
+
+/// Everything that can end the passages of one train.
+struct TrainHistory<'a> {
+    directives: &'a Directives<'a>,
+    holdings: &'a Holdings,
+    train: TrainId,
+    commands: &'a [Write<PassageCommand<'a>>],
+    /// Each with whether it certainly happened.
+    deregistrations: Vec<(Window, bool)>,
+}
+
+impl<'a> TrainHistory<'a> {
+    fn new(
+        directives: &'a Directives<'a>,
+        holdings: &'a Holdings,
+        train: &Train,
+        commands: &'a [Write<PassageCommand<'a>>],
+    ) -> Self {
+        let steps = train.steps.iter().filter(|step| step.is_deregistration());
+        let deregistrations = steps.filter_map(|step| match &step.reply {
+            Some(reply) => {
+                matches!(reply.outcome, Outcome::Accepted(_)).then_some((step.window, true))
+            }
+            None => Some((step.window, false)),
+        });
+        Self {
+            directives,
+            holdings,
+            train: train.id,
+            commands,
+            deregistrations: deregistrations.collect(),
+        }
+    }
+
+    /// An unrecorded dispatcher may withdraw or lift at any position.
+    fn get_initial_ends(&self, origin: &Write<PassageCommand<'_>>) -> Ends {
+        let is_certain = origin.value.is_certain
+            && !self.directives.has_unrecorded_dispatcher
+            && !self
+                .holdings
+                .is_unknown_after(self.train, origin.window.from);
+        Ends {
+            certain: if is_certain {
+                Position::END
+            } else {
+                Position::START
+            },
+            possible: Position::END,
+        }
+    }
+
+    fn find_existence(&self, origin: &Write<PassageCommand<'_>>, block: BlockId) -> Ends {
+        let mut ends = self.get_initial_ends(origin);
+        for other in self.commands.iter().filter(|it| !std::ptr::eq(*it, origin)) {
+            let position = other.window.from.max(origin.window.from);
+            let deletes = match other.value.command {
+                Command::PermitPassage { blocks, .. } if blocks.contains(&block) => Some(true),
+                _ => self
+                    .holdings
+                    .is_held_by(self.train, block, position)
+                    .map(|it| !it),
+            };
+            // An unanswered withdrawal may also come after a later release, which ends the passage itself.
+            if deletes != Some(false) {
+                ends.apply_event(
+                    origin.window,
+                    other.window,
+                    other.value.is_certain && deletes.is_some(),
+                );
+            }
+        }
+        for &(window, is_certain) in &self.deregistrations {
+            ends.apply_event(origin.window, window, is_certain);
+        }
+        let later = Window::new(origin.window.from, Position::END);
+        let releases = self.holdings.iter_transitions(block, later);
+        for release in releases.filter(|it| it.value.train == self.train) {
+            ends.apply_event(
+                origin.window,
+                release.window,
+                release.value.is_release_certain,
+            );
+        }
+        ends
+    }
+
+    fn find_exemption(
+        &self,
+        origin: &Write<PassageCommand<'_>>,
+        closure: Option<RestrictionId>,
+    ) -> Ends {
+        let mut ends = self.get_initial_ends(origin);
+        let lifts = closure
+            .into_iter()
+            .flat_map(|id| self.directives.iter_lifts(id, origin.window.from));
+        for (window, is_certain) in lifts {
+            ends.apply_event(origin.window, window, is_certain);
+        }
+        ends
+    }
+}
