@@ -20,7 +20,8 @@ const BLOCK_COUNT: u32 = 4;
 
 #[test]
 fn devices_work_across_restarts_of_the_cluster_and_of_a_train() {
-    let mut cluster = LocalCluster::create(Layout::straight_line(BLOCK_COUNT), 1);
+    let mut cluster =
+        LocalCluster::create(Layout::straight_line(BLOCK_COUNT), 1, Default::default());
     let service = ServiceConfig::from(&cluster.config);
     let secrets = ProvisioningKeys::load(
         &cluster.directory.get_provisioning_file(),

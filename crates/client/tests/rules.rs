@@ -97,7 +97,7 @@ fn session_reply_describes_the_authority_but_permits_nothing() {
 #[test]
 fn train_stops_as_rule_12_requires() {
     type Change = fn(&mut TrainReply);
-    let cases: [(Change, &[u32]); 10] = [
+    let cases: [(Change, &[u32]); 12] = [
         (|_| {}, &[2, 4, 6, 8]),
         (
             |reply| {
@@ -121,6 +121,22 @@ fn train_stops_as_rule_12_requires() {
                     (Detection::Unknown, true)
             },
             &[2, 4, 6, 8],
+        ),
+        (
+            |reply| {
+                (reply.authority[3].detection, reply.authority[3].is_on_sight) =
+                    (Detection::Occupied, true)
+            },
+            &[2, 4, 6, 8],
+        ),
+        (
+            |reply| {
+                (
+                    reply.authority[3].is_stopped,
+                    reply.authority[3].is_on_sight,
+                ) = (true, true)
+            },
+            &[2, 4],
         ),
         (|reply| reply.authority[0].is_stopped = true, &[2, 4, 6, 8]),
         (|reply| reply.authority[1].is_stopped = true, &[]),

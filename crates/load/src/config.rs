@@ -103,6 +103,12 @@ pub struct LoadConfig {
     /// With it, the roster's last dispatcher imposes, lists and lifts restrictions during the
     /// measurement, one command per interval.
     pub dispatcher_interval_ms: Option<u64>,
+    /// With it, a sensor ahead of a train sticks on `Occupied` once per interval, until the train
+    /// has passed it. The two dispatchers before the last permit the passage.
+    pub stuck_sensor_interval_ms: Option<u64>,
+    /// With it, a standing train fails once per interval. The same dispatchers remove it and hand
+    /// its block over to the next train, which couples to it. Such a run cannot be resumed.
+    pub rescue_interval_ms: Option<u64>,
     /// With it, each thread records a history stream there. The caller writes the header.
     pub history_directory: Option<PathBuf>,
     /// How far this machine's clock may be from the history's reference clock.
@@ -132,6 +138,8 @@ impl LoadConfig {
             initial_load_factor: 1.0,
             load_steps: Vec::new(),
             dispatcher_interval_ms: None,
+            stuck_sensor_interval_ms: None,
+            rescue_interval_ms: None,
             history_directory: None,
             clock_uncertainty_us: 0,
             history_clock_offset_us: 0,
@@ -191,13 +199,19 @@ impl LoadConfig {
             let counts = vumara_protocol::MATCH_QUORUM..=REPLICA_COUNT;
             check_range("partial_reach.replica_count", replicas.len(), counts)?;
         }
-        if let Some(interval_ms) = self.dispatcher_interval_ms {
-            check_range("dispatcher_interval_ms", interval_ms, 1..=3_600_000)?;
-            check_range(
-                "roster.dispatcher_count",
-                roster.dispatcher_count,
-                1..=u32::MAX,
-            )?;
+        for (field, interval_ms, dispatcher_count) in [
+            ("dispatcher_interval_ms", self.dispatcher_interval_ms, 1),
+            ("stuck_sensor_interval_ms", self.stuck_sensor_interval_ms, 3),
+            ("rescue_interval_ms", self.rescue_interval_ms, 3),
+        ] {
+            if let Some(interval_ms) = interval_ms {
+                check_range(field, interval_ms, 1..=3_600_000)?;
+                check_range(
+                    "roster.dispatcher_count",
+                    roster.dispatcher_count,
+                    dispatcher_count..=u32::MAX,
+                )?;
+            }
         }
         Ok(())
     }

@@ -9,6 +9,7 @@ mod dispatcher;
 mod error;
 mod fleet;
 mod generator;
+mod incidents;
 mod member;
 mod network;
 mod result;

@@ -28,6 +28,10 @@ pub struct Progress {
     pub collision_count: u64,
     /// How often a train entered a block.
     pub blocks_entered: u64,
+    /// The stuck sensors that a train passed.
+    pub passed_sensor_count: u64,
+    /// The failed trains that a rescuer coupled to.
+    pub rescued_train_count: u64,
     /// The established connections, by replica.
     pub connected_counts: [u64; REPLICA_COUNT],
 }
@@ -42,6 +46,8 @@ impl Progress {
         self.recent_waits.merge(&other.recent_waits);
         self.collision_count += other.collision_count;
         self.blocks_entered += other.blocks_entered;
+        self.passed_sensor_count += other.passed_sensor_count;
+        self.rescued_train_count += other.rescued_train_count;
         for (total, count) in self.connected_counts.iter_mut().zip(other.connected_counts) {
             *total += count;
         }
@@ -117,10 +123,14 @@ pub struct LoadResult {
     pub requests: WaitLog,
     /// The sensors' reports.
     pub reports: WaitLog,
-    /// The dispatcher's commands.
+    /// The dispatchers' commands.
     pub commands: WaitLog,
     /// The measured requests whose answer granted at least one more block.
     pub extended_count: u64,
+    /// The stuck sensors that a train passed.
+    pub passed_sensor_count: u64,
+    /// The failed trains that a rescuer coupled to.
+    pub rescued_train_count: u64,
     /// The physical railway at the end.
     pub railway: Statistics,
     /// By replica index.
@@ -151,6 +161,8 @@ impl LoadResult {
         self.reports.merge(&other.reports);
         self.commands.merge(&other.commands);
         self.extended_count += other.extended_count;
+        self.passed_sensor_count += other.passed_sensor_count;
+        self.rescued_train_count += other.rescued_train_count;
         self.railway = [self.railway, other.railway].into_iter().sum();
         for (total, part) in self.replicas.iter_mut().zip(other.replicas) {
             total.outvoted_count += part.outvoted_count;

@@ -6,6 +6,7 @@ mod replicas;
 use std::time::{Duration, Instant};
 
 use replicas::LocalCluster;
+use vumara_authority::Parameters;
 use vumara_client::read_monotonic_us;
 use vumara_history::{CheckOptions, Header, History, check_history};
 use vumara_layout::{GeneratorConfig, generate_layout};
@@ -20,12 +21,16 @@ const TRAIN_COUNT: u32 = 12;
 const SENSOR_COUNT: u32 = 200;
 
 fn create_cluster() -> (LocalCluster, LoadConfig) {
+    create_cluster_with_parameters(Parameters::default())
+}
+
+fn create_cluster_with_parameters(parameters: Parameters) -> (LocalCluster, LoadConfig) {
     let sizes = GeneratorConfig {
         train_count: TRAIN_COUNT,
         sensor_count: SENSOR_COUNT,
         ..Default::default()
     };
-    let cluster = LocalCluster::create(generate_layout(&sizes).unwrap(), TRAIN_COUNT);
+    let cluster = LocalCluster::create(generate_layout(&sizes).unwrap(), TRAIN_COUNT, parameters);
     let directory = &cluster.directory;
     let config = LoadConfig {
         motion_speedup: 20.0,
@@ -51,14 +56,14 @@ fn wait_until(generator: &mut LoadGenerator, condition: impl Fn(&Progress) -> bo
     }
 }
 
-/// Measures for at least 4 s, and until a train has entered a block.
-fn measure_load(mut generator: LoadGenerator) -> LoadResult {
+/// Measures for at least 4 s, and until `condition` holds.
+fn measure_load(mut generator: LoadGenerator, condition: impl Fn(&Progress) -> bool) -> LoadResult {
     wait_until(&mut generator, |progress| progress.is_ready);
     generator
         .begin_measurement(read_monotonic_us() + 500_000)
         .unwrap();
     std::thread::sleep(Duration::from_millis(4500));
-    wait_until(&mut generator, |progress| progress.blocks_entered > 0);
+    wait_until(&mut generator, condition);
     let result = generator.finish(TIMEOUT).unwrap();
     for log in [&result.requests, &result.reports, &result.commands] {
         let summary = log.summarize(|_, _| true);
@@ -69,6 +74,10 @@ fn measure_load(mut generator: LoadGenerator) -> LoadResult {
         (0, &[][..])
     );
     result
+}
+
+fn has_moved(progress: &Progress) -> bool {
+    progress.blocks_entered > 0
 }
 
 fn assert_history_is_valid(cluster: &LocalCluster) {
@@ -99,7 +108,7 @@ fn second_run_resumes_the_railway_after_a_restart_of_the_cluster() {
         })
         .unwrap();
         cluster.start_replicas();
-        let result = measure_load(generator);
+        let result = measure_load(generator, has_moved);
         cluster.stop_replicas();
         let count_inputs = |log: &vumara_load::WaitLog| log.summarize(|_, _| true).offered;
         assert!(count_inputs(&result.reports) >= u64::from(SENSOR_COUNT));
@@ -141,7 +150,7 @@ fn emulated_network_delays_and_isolates_devices() {
     wait_until(&mut generator, |progress| {
         progress.connected_counts == [5, 5, 5, 3, 3, 3, 3]
     });
-    let result = measure_load(generator);
+    let result = measure_load(generator, has_moved);
 
     let slots = &result.reports.slots;
     assert!(slots.values().all(|slot| slot.histogram.0[0].0 >= 30_000));
@@ -153,6 +162,23 @@ fn emulated_network_delays_and_isolates_devices() {
     );
     assert!(result.reports.summarize(|_, _| true).offered >= 7 * u64::from(SENSOR_COUNT));
     assert!(result.dropped_byte_count > 0 && result.replicas[0].connection_failure_count > 0);
+    assert_history_is_valid(&cluster);
+}
+
+#[test]
+fn trains_pass_a_stuck_sensor_and_rescue_a_failed_train_without_a_collision() {
+    let (mut cluster, mut config) = create_cluster_with_parameters(Parameters {
+        permission_lifetime_ms: 6000,
+        removal_wait_ms: 7000,
+        ..Parameters::default()
+    });
+    (config.stuck_sensor_interval_ms, config.rescue_interval_ms) = (Some(3000), Some(100));
+    (config.motion_speedup, config.thread_count) = (100.0, Some(1));
+    cluster.start_replicas();
+    let result = measure_load(LoadGenerator::start(config).unwrap(), |progress| {
+        progress.passed_sensor_count > 0 && progress.rescued_train_count > 0
+    });
+    assert!(result.passed_sensor_count > 0 && result.rescued_train_count > 0);
     assert_history_is_valid(&cluster);
 }
 

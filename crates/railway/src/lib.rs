@@ -24,5 +24,5 @@ mod train;
 pub use error::RailwayError;
 pub use plan::{Plan, count_train_capacity, suggest_train_count};
 pub use region::Region;
-pub use simulation::Railway;
+pub use simulation::{Railway, Rescue};
 pub use statistics::Statistics;

@@ -7,6 +7,13 @@ struct BlockState {
     train_count: u32,
     /// The train that entered last.
     last_train: Option<u32>,
+    is_sensor_stuck: bool,
+}
+
+impl BlockState {
+    fn is_reported_occupied(&self) -> bool {
+        self.train_count > 0 || self.is_sensor_stuck
+    }
 }
 
 pub(crate) struct Occupancy {
@@ -30,22 +37,25 @@ impl Occupancy {
     }
 
     /// Returns whether this is a handover: another train was in `block` last, and has left it.
-    pub fn enter_block(&mut self, block: BlockId, train: u32) -> bool {
+    /// Sharing the block with `sighted_train` is no collision.
+    pub fn enter_block(&mut self, block: BlockId, train: u32, sighted_train: Option<u32>) -> bool {
         let state = &mut self.blocks[block.index() - self.first_block_index];
         let previous_train = state.last_train.replace(train);
         state.train_count += 1;
         if state.train_count > 1 {
-            self.collision_count += 1;
+            self.collision_count += u64::from(previous_train != sighted_train);
             return false;
         }
-        self.sensor_changes.push((block, true));
+        if !state.is_sensor_stuck {
+            self.sensor_changes.push((block, true));
+        }
         previous_train.is_some_and(|previous| previous != train)
     }
 
     pub fn leave_block(&mut self, block: BlockId) {
         let state = &mut self.blocks[block.index() - self.first_block_index];
         state.train_count -= 1;
-        if state.train_count == 0 {
+        if !state.is_reported_occupied() {
             self.sensor_changes.push((block, false));
         }
     }
@@ -54,6 +64,17 @@ impl Occupancy {
     pub fn reset_block(&mut self, block: BlockId) {
         self.leave_block(block);
         self.blocks[block.index() - self.first_block_index].last_train = None;
+    }
+
+    pub fn set_sensor_stuck(&mut self, block: BlockId, is_stuck: bool) {
+        let state = &mut self.blocks[block.index() - self.first_block_index];
+        state.is_sensor_stuck = is_stuck;
+        self.sensor_changes
+            .push((block, state.is_reported_occupied()));
+    }
+
+    pub fn is_reported_occupied(&self, block: BlockId) -> bool {
+        self.blocks[block.index() - self.first_block_index].is_reported_occupied()
     }
 
     pub fn get_occupant(&self, block: BlockId) -> Option<u32> {

@@ -9,7 +9,8 @@ pub struct Statistics {
     pub train_count: u64,
     /// How often a train's head crossed into a block.
     pub blocks_entered: u64,
-    /// How often a train entered a block that another train physically occupied.
+    /// How often a train entered a block that another train physically occupied, other than to
+    /// couple on sight, or ran into the train that it was to couple to.
     pub collision_count: u64,
     /// Trains that entered at least one block.
     pub moved_train_count: u64,

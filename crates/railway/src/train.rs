@@ -8,13 +8,29 @@ use crate::route::{Circuit, MAX_PATH_LENGTH};
 
 /// A train that is this close to its stopping point has reached it.
 const STOP_TOLERANCE_M: f64 = 0.01;
+/// 20 km/h, from which a train can stop short of anything that it sees.
+const ON_SIGHT_SPEED_M_S: f64 = 20.0 / 3.6;
 /// How early a train asks for shared track: one request period and a margin, in real time.
 const REQUEST_LEAD_TIME_S: f64 = 3.0;
 /// A standing train asks for shared track that starts within this distance.
 const MIN_APPROACH_DISTANCE_M: f64 = 100.0;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Condition {
+    Working,
+    /// It stands until it is rescued.
+    Failed,
+    /// It is part of its rescuer, whose length stays the same.
+    Coupled,
+}
+
 pub(crate) struct Train {
     index: u32,
+    pub condition: Condition,
+    /// Whether its permitted path has an on-sight block.
+    pub is_on_sight: bool,
+    /// The failed train that it approaches on sight, and the distance within which it must stop.
+    pub sighted_train: Option<(u32, f64)>,
     pub specification: TrainSpecification,
     rear_position: u64,
     head_position: u64,
@@ -61,10 +77,13 @@ impl Train {
             (position, margin_m + length_m, margin_m)
         };
         for position in rear_position..=position {
-            occupancy.enter_block(circuit.get_step(position).block, index);
+            occupancy.enter_block(circuit.get_step(position).block, index, None);
         }
         Self {
             index,
+            condition: Condition::Working,
+            is_on_sight: false,
+            sighted_train: None,
             specification,
             rear_position,
             head_position: position,
@@ -125,11 +144,18 @@ impl Train {
 
     /// Simulates `interval_s`. Without permission the train brakes; it never stops instantly.
     pub fn advance(&mut self, interval_s: f64, circuit: &Circuit, occupancy: &mut Occupancy) {
+        if self.condition != Condition::Working {
+            return;
+        }
+        let sight_distance_m = self
+            .sighted_train
+            .map_or(f64::INFINITY, |(_, distance_m)| distance_m);
+        let stop_distance_m = self.stop_distance_m.min(sight_distance_m);
         let specification = &self.specification;
         let speed_loss_m_s = specification.deceleration_m_s2 * interval_s;
         // The highest speed that can be held for this interval and still leaves room to brake.
-        let safe_speed_m_s = if self.stop_distance_m > STOP_TOLERANCE_M {
-            (speed_loss_m_s.powi(2) + 2.0 * specification.deceleration_m_s2 * self.stop_distance_m)
+        let safe_speed_m_s = if stop_distance_m > STOP_TOLERANCE_M {
+            (speed_loss_m_s.powi(2) + 2.0 * specification.deceleration_m_s2 * stop_distance_m)
                 .sqrt()
                 - speed_loss_m_s
         } else {
@@ -138,6 +164,11 @@ impl Train {
         self.speed_m_s = (self.speed_m_s + specification.acceleration_m_s2 * interval_s)
             .min(specification.max_speed_m_s)
             .min(self.speed_limit_m_s)
+            .min(if self.is_on_sight {
+                ON_SIGHT_SPEED_M_S
+            } else {
+                f64::INFINITY
+            })
             .min(safe_speed_m_s)
             .max(self.speed_m_s - speed_loss_m_s);
         if self.speed_m_s > 0.0 {
@@ -158,7 +189,8 @@ impl Train {
             let step = circuit.get_step(self.head_position);
             self.head_remaining_m += f64::from(step.length_m);
             self.entered_block_count += 1;
-            self.has_handover |= occupancy.enter_block(step.block, self.index);
+            let sighted_train = self.sighted_train.map(|(train, _)| train);
+            self.has_handover |= occupancy.enter_block(step.block, self.index, sighted_train);
         }
         while self.rear_remaining_m < 0.0 {
             occupancy.leave_block(circuit.get_step(self.rear_position).block);
@@ -248,6 +280,47 @@ impl Train {
             }
         }
         path
+    }
+
+    pub fn is_standing(&self) -> bool {
+        self.speed_m_s == 0.0
+    }
+
+    pub fn find_block_beyond_authority(&self, circuit: &Circuit) -> Option<BlockId> {
+        let position = self.permitted_end_position;
+        (self.condition == Condition::Working
+            && position > self.head_position
+            && !circuit.get_step(position - 1).reverses)
+            .then(|| circuit.get_step(position).block)
+    }
+
+    /// The berth in which the whole train stands after it has moved, unless trains reverse there.
+    pub fn find_through_berth(&self, circuit: &Circuit) -> Option<BlockId> {
+        let step = circuit.get_step(self.head_position);
+        let is_inside = self.entered_block_count > 0 && self.rear_position == self.head_position;
+        let is_through = || !step.reverses && !circuit.get_step(self.head_position - 1).reverses;
+        (self.condition == Condition::Working
+            && self.is_standing()
+            && is_inside
+            && step.is_berth
+            && is_through())
+        .then_some(step.block)
+    }
+
+    /// The positions from this train's head forward to the rear of `ahead`, on their common `circuit`.
+    pub fn count_steps_to(&self, ahead: &Self, circuit: &Circuit) -> u64 {
+        let length = circuit.steps.len() as u64;
+        (ahead.rear_position % length + length - self.head_position % length) % length
+    }
+
+    /// The distance from this train's head to the rear of `ahead`, which is negative if they overlap.
+    pub fn compute_gap_m(&self, ahead: &Self, circuit: &Circuit) -> f64 {
+        let positions =
+            self.head_position + 1..=self.head_position + self.count_steps_to(ahead, circuit);
+        let length_m: f64 = positions
+            .map(|position| f64::from(circuit.get_step(position).length_m))
+            .sum();
+        self.head_remaining_m + length_m - ahead.rear_remaining_m
     }
 
     /// If the train stands at the end of its block, the nearest train between it and its next berth.

@@ -330,3 +330,26 @@ fn trains_run_on_third_party_layouts() {
         assert!(capacity >= min_capacity, "{name}: capacity={capacity}");
     }
 }
+
+#[test]
+fn rescuer_couples_only_if_it_runs_on_sight() {
+    for (is_on_sight, has_collided) in [(true, false), (false, true)] {
+        let mut model = create_model(20, 20.0);
+        let rescue = loop {
+            model.run(1);
+            if let Some(rescue) = (0..20).find_map(|train| model.railway.plan_rescue(train)) {
+                break rescue;
+            }
+        };
+        model.railway.fail_train(rescue);
+        model.railway.set_on_sight(rescue.rescuer, is_on_sight);
+        model.hand_over_berth(rescue);
+        let statistics = model.run(600);
+        assert!(model.railway.is_rescue_complete(&rescue));
+        assert_eq!(
+            statistics.collision_count > 0,
+            has_collided,
+            "{statistics:?}"
+        );
+    }
+}

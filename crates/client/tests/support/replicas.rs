@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use tempfile::TempDir;
-use vumara_authority::Layout;
+use vumara_authority::{Layout, Parameters};
 use vumara_config::{ClusterConfig, ClusterDirectory};
 use vumara_launcher::PortReservations;
 use vumara_protocol::ReplicaId;
@@ -20,10 +20,13 @@ pub struct LocalCluster {
 
 impl LocalCluster {
     /// Creates the files of a cluster, and starts no replica.
-    pub fn create(layout: Layout, train_count: u32) -> Self {
+    pub fn create(layout: Layout, train_count: u32, parameters: Parameters) -> Self {
         let (temporary, mut ports) = (tempfile::tempdir().unwrap(), PortReservations::default());
         let addresses = ports.reserve_replica_addresses().unwrap();
-        let options = InitOptions::new(Arc::new(layout), train_count, addresses);
+        let options = InitOptions {
+            parameters,
+            ..InitOptions::new(Arc::new(layout), train_count, addresses)
+        };
         Self {
             directory: ClusterDirectory(temporary.path().to_owned()),
             config: initialize_cluster(temporary.path(), &options).unwrap(),

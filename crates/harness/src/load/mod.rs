@@ -56,6 +56,8 @@ pub fn build_load_config(
         }),
         load_steps: scenario.load.steps.clone(),
         dispatcher_interval_ms: scenario.load.dispatcher_interval_ms,
+        stuck_sensor_interval_ms: scenario.load.stuck_sensor_interval_ms,
+        rescue_interval_ms: scenario.load.rescue_interval_ms,
         history_directory: Some(history_directory.to_owned()),
         ..LoadConfig::new(
             directory.get_cluster_file(),

@@ -79,6 +79,8 @@ pub struct RailwayReport {
     pub statistics: vumara_railway::Statistics,
     /// The share of trains that entered a block which another train had released.
     pub handover_share: f64,
+    pub passed_sensor_count: u64,
+    pub rescued_train_count: u64,
 }
 
 #[derive(Serialize)]
@@ -195,6 +197,8 @@ impl Report {
             reports: summarize_waits(&load.reports, outages),
             railway: RailwayReport {
                 statistics: railway,
+                passed_sensor_count: load.passed_sensor_count,
+                rescued_train_count: load.rescued_train_count,
                 handover_share: railway.handover_train_count as f64
                     / railway.train_count.max(1) as f64,
             },

@@ -169,6 +169,8 @@ pub struct Load {
     pub thread_count: Option<usize>,
     pub send_interval_us: Option<u64>,
     pub dispatcher_interval_ms: Option<u64>,
+    pub stuck_sensor_interval_ms: Option<u64>,
+    pub rescue_interval_ms: Option<u64>,
     pub steps: Vec<LoadStep>,
 }
 
@@ -255,8 +257,19 @@ impl Scenario {
             self.load.send_interval_us,
             0..=100_000,
         )?;
-        let interval_ms = self.load.dispatcher_interval_ms;
-        check_option("load.dispatcher_interval_ms", interval_ms, 1..=3_600_000)?;
+        for (name, interval_ms) in [
+            (
+                "load.dispatcher_interval_ms",
+                self.load.dispatcher_interval_ms,
+            ),
+            (
+                "load.stuck_sensor_interval_ms",
+                self.load.stuck_sensor_interval_ms,
+            ),
+            ("load.rescue_interval_ms", self.load.rescue_interval_ms),
+        ] {
+            check_option(name, interval_ms, 1..=3_600_000)?;
+        }
         let mut previous_s = 0.0;
         for (index, step) in self.load.steps.iter().enumerate() {
             let name = |field| format!("load.steps[{index}].{field}");

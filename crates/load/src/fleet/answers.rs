@@ -3,7 +3,8 @@
 use smallvec::SmallVec;
 use vumara_authority::{CommandReply, Encoding, SegmentId};
 use vumara_client::{
-    Client, DeviceHandle, Event, Micros, SensorHandle, Ticket, TrainHandle, read_monotonic_us,
+    Client, DeviceHandle, DispatcherHandle, Event, Micros, SensorHandle, Ticket, TrainHandle,
+    read_monotonic_us,
 };
 use vumara_protocol::prefetch::prefetch_item;
 use vumara_protocol::{Answer, DeviceId, Outcome};
@@ -11,9 +12,6 @@ use vumara_protocol::{Answer, DeviceId, Outcome};
 use super::Fleet;
 use crate::CatchUp;
 use crate::network::Application;
-
-/// The speed of a train whose permitted path has an on-sight block.
-const ON_SIGHT_SPEED_KMH: u16 = 20;
 
 impl Application for Fleet {
     fn client(&self) -> &Client {
@@ -49,13 +47,12 @@ impl Fleet {
                 input,
             } => {
                 let pending = match device {
-                    DeviceHandle::Sensor(handle) => Some(&self.sensors[handle.0 as usize].pending),
-                    DeviceHandle::Train(handle) => Some(&self.trains[handle.0 as usize].pending),
-                    DeviceHandle::Dispatcher(_) => self.dispatcher.as_ref().map(|own| &own.pending),
+                    DeviceHandle::Sensor(handle) => &self.sensors[handle.0 as usize].pending,
+                    DeviceHandle::Train(handle) => &self.trains[handle.0 as usize].pending,
+                    DeviceHandle::Dispatcher(handle) => &self.pending_commands[handle.0 as usize],
                 };
                 if let Some((recorder, _)) = &mut self.history {
-                    let scheduled_us =
-                        pending.and_then(|pending| pending.get_scheduled_time(ticket));
+                    let scheduled_us = pending.get_scheduled_time(ticket);
                     recorder.record_input(&input, scheduled_us.unwrap_or(now), now);
                 }
             }
@@ -97,7 +94,10 @@ impl Fleet {
                     DeviceHandle::Train(train) => {
                         self.handle_train_answer(now, train, ticket, is_superseded)
                     }
-                    _ => self.handle_dispatcher_answer(now, ticket, &certificate.answer),
+                    DeviceHandle::Dispatcher(handle) if ticket != Ticket::OPEN => {
+                        self.handle_dispatcher_answer(now, handle, ticket, &certificate.answer)
+                    }
+                    _ => {}
                 }
             }
             Event::ReplicaCurrent {
@@ -197,22 +197,25 @@ impl Fleet {
             .map(|held| held.segment)
             .collect();
         self.railway.set_permitted_path(train.index, &path);
-        let limits = permitted.iter().filter_map(|held| {
-            held.speed_limit_kmh
-                .into_iter()
-                .chain(held.is_on_sight.then_some(ON_SIGHT_SPEED_KMH))
-                .min()
-        });
+        let limits = permitted.iter().filter_map(|held| held.speed_limit_kmh);
         self.railway.set_speed_limit(train.index, limits.min());
+        let is_on_sight = permitted.iter().any(|held| held.is_on_sight);
+        self.railway.set_on_sight(train.index, is_on_sight);
     }
 
-    fn handle_dispatcher_answer(&mut self, now: Micros, ticket: Ticket, answer: &Answer) {
-        if let Some(dispatcher) = self.dispatcher.as_mut().filter(|_| ticket != Ticket::OPEN) {
-            self.commands
-                .end_waits(now, &mut dispatcher.pending, ticket);
-            dispatcher
-                .script
-                .handle_reply(answer.height, CommandReply::decode(&answer.decision).ok());
+    fn handle_dispatcher_answer(
+        &mut self,
+        now: Micros,
+        handle: DispatcherHandle,
+        ticket: Ticket,
+        answer: &Answer,
+    ) {
+        (self.commands).end_waits(now, &mut self.pending_commands[handle.0 as usize], ticket);
+        let reply = CommandReply::decode(&answer.decision).ok();
+        if let Some(dispatcher) = self.dispatcher.as_mut().filter(|it| it.handle == handle) {
+            dispatcher.script.handle_reply(answer.height, reply);
+        } else if let Some(incidents) = &mut self.incidents {
+            incidents.script.handle_reply(now, reply);
         }
     }
 }

@@ -11,8 +11,11 @@ use vumara_history::Recorder;
 use vumara_protocol::{DeviceId, ReplicaMask};
 use vumara_railway::Railway;
 
-use super::{Fleet, SimulatedDispatcher, SimulatedSensor, SimulatedTrain, Stage};
+use super::{
+    Fleet, IncidentDispatchers, SimulatedDispatcher, SimulatedSensor, SimulatedTrain, Stage,
+};
 use crate::dispatcher::DispatcherScript;
+use crate::incidents::IncidentScript;
 use crate::schedule::Schedule;
 use crate::setup::{IndexedRegion, REQUEST_PERIOD_US, Setup};
 use crate::wait_recorder::{PendingWaits, WaitRecorder};
@@ -149,9 +152,24 @@ impl Fleet {
             dispatcher = Some(SimulatedDispatcher {
                 handle: client.add_dispatcher(group, derive_keys(roster.device_count() - 1))?,
                 script: DispatcherScript::new(id, roster.sensor_count, train_count, config.seed),
-                pending: PendingWaits::default(),
                 interval_us: interval_ms * 1000,
                 next_due_us: Micros::MAX,
+            });
+        }
+
+        let mut incidents = None;
+        if region_index == 0
+            && config
+                .stuck_sensor_interval_ms
+                .or(config.rescue_interval_ms)
+                .is_some()
+        {
+            let group = client.add_group(ReplicaMask::ALL);
+            let mut add_dispatcher =
+                |offset| client.add_dispatcher(group, derive_keys(roster.device_count() - offset));
+            incidents = Some(IncidentDispatchers {
+                handles: [add_dispatcher(2)?, add_dispatcher(3)?],
+                script: IncidentScript::new(config),
             });
         }
 
@@ -173,6 +191,8 @@ impl Fleet {
             block_sensors,
             trains,
             dispatcher,
+            incidents,
+            pending_commands: Default::default(),
             stage: Stage::Opening,
             opening_count: 0,
             opened_count: 0,

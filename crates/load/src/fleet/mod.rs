@@ -18,6 +18,7 @@ use vumara_railway::{Railway, Region};
 
 use crate::config::convert_to_us;
 use crate::dispatcher::DispatcherScript;
+use crate::incidents::IncidentScript;
 use crate::schedule::Schedule;
 use crate::setup::Setup;
 use crate::wait_recorder::{PendingWaits, WaitRecorder};
@@ -53,10 +54,15 @@ struct SimulatedTrain {
     is_ready: bool,
 }
 
+/// The two dispatchers who resolve incidents.
+struct IncidentDispatchers {
+    handles: [DispatcherHandle; 2],
+    script: IncidentScript,
+}
+
 struct SimulatedDispatcher {
     handle: DispatcherHandle,
     script: DispatcherScript,
-    pending: PendingWaits,
     interval_us: Micros,
     next_due_us: Micros,
 }
@@ -72,6 +78,9 @@ pub(crate) struct Fleet {
     block_sensors: Vec<SensorHandle>,
     trains: Vec<SimulatedTrain>,
     dispatcher: Option<SimulatedDispatcher>,
+    incidents: Option<IncidentDispatchers>,
+    /// By dispatcher handle.
+    pending_commands: [PendingWaits; 3],
 
     stage: Stage,
     /// The trains and then sensors whose open has been sent.
@@ -153,7 +162,10 @@ impl Fleet {
         let mut recent_waits = self.reports.take_live_waits();
         recent_waits.merge(&self.requests.take_live_waits());
         let statuses = self.client.get_replica_statuses();
+        let script = self.incidents.as_ref().map(|incidents| &incidents.script);
         Progress {
+            passed_sensor_count: script.map_or(0, |script| script.passed_sensor_count),
+            rescued_train_count: script.map_or(0, |script| script.rescued_train_count),
             device_count: (self.sensors.len() + self.trains.len()) as u64,
             ready_device_count: (self.ready_sensor_count + self.ready_train_count) as u64,
             request_count: self.requests.answered_count,
@@ -179,9 +191,14 @@ impl Fleet {
         result.requests = self
             .requests
             .finish(now, self.trains.iter().map(|train| &train.pending));
+        result.commands = self.commands.finish(now, self.pending_commands.iter());
         if let Some(dispatcher) = self.dispatcher {
-            result.commands = self.commands.finish(now, [&dispatcher.pending].into_iter());
             result.violations = dispatcher.script.violations;
+        }
+        if let Some(IncidentDispatchers { script, .. }) = self.incidents {
+            result.passed_sensor_count = script.passed_sensor_count;
+            result.rescued_train_count = script.rescued_train_count;
+            result.violations.extend(script.violations);
         }
         result.railway = self.railway.collect_statistics();
         let statuses = self

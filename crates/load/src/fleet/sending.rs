@@ -39,6 +39,7 @@ impl Fleet {
                 next_due_us = next_due_us.min(self.simulated_until_us + SIMULATION_STEP_US);
             }
             next_due_us = next_due_us.min(self.send_due_command(now)?);
+            self.advance_incidents(now)?;
         }
 
         let next_step = self.load_steps.front().copied();
@@ -222,6 +223,21 @@ impl Fleet {
         Ok(())
     }
 
+    /// Runs at least once per step of the simulation, which reports the sensors that it changes.
+    fn advance_incidents(&mut self, now: Micros) -> Result<(), LoadError> {
+        let is_measuring = self.stage == Stage::Running && now >= self.result.start_us;
+        let Some(incidents) = self.incidents.as_mut().filter(|_| is_measuring) else {
+            return Ok(());
+        };
+        incidents.script.advance_incidents(now, &mut self.railway);
+        if let Some((index, command)) = incidents.script.create_command(now) {
+            let handle = incidents.handles[index];
+            (self.commands).begin_wait(&mut self.pending_commands[handle.0 as usize], now);
+            self.client.send_command(now, handle, command)?;
+        }
+        Ok(())
+    }
+
     /// Returns when the next command is due. A dispatcher that is still waiting skips its turn.
     fn send_due_command(&mut self, now: Micros) -> Result<Micros, LoadError> {
         let Some(dispatcher) = &mut self.dispatcher else {
@@ -229,8 +245,10 @@ impl Fleet {
         };
         if dispatcher.next_due_us <= now {
             if let Some(command) = dispatcher.script.create_command() {
-                self.commands
-                    .begin_wait(&mut dispatcher.pending, dispatcher.next_due_us);
+                self.commands.begin_wait(
+                    &mut self.pending_commands[dispatcher.handle.0 as usize],
+                    dispatcher.next_due_us,
+                );
                 self.client.send_command(now, dispatcher.handle, command)?;
             }
             dispatcher.next_due_us += dispatcher.interval_us;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use vumara_layout::{Layout, SegmentId};
-use vumara_railway::{Plan, Railway, Region, Statistics};
+use vumara_railway::{Plan, Railway, Region, Rescue, Statistics};
 
 const TICK: Duration = Duration::from_millis(100);
 const TICKS_PER_PERIOD: u32 = 20;
@@ -34,6 +34,7 @@ pub struct Model {
     motion_speedup: f64,
     holders: Vec<Option<u32>>,
     is_clear: Vec<bool>,
+    rescue: Option<Rescue>,
     tick_count: u32,
     random: ChaCha8Rng,
 }
@@ -56,6 +57,7 @@ impl Model {
             motion_speedup,
             holders: vec![None; block_count],
             is_clear: vec![false; block_count],
+            rescue: None,
             tick_count: 0,
             random: ChaCha8Rng::seed_from_u64(1),
         };
@@ -95,6 +97,13 @@ impl Model {
         }
     }
 
+    /// Removes the failed train, and lets the rescuer take its berth although that is occupied.
+    pub fn hand_over_berth(&mut self, rescue: Rescue) {
+        let path = std::mem::take(&mut self.held_paths[rescue.failed_train as usize]);
+        self.release_blocks(rescue.failed_train, &path);
+        self.rescue = Some(rescue);
+    }
+
     pub fn run(&mut self, duration_s: u32) -> Statistics {
         for _ in 0..10 * duration_s {
             self.tick_count += 1;
@@ -125,6 +134,12 @@ impl Model {
     }
 
     fn serve_train(&mut self, train: u32) {
+        if self
+            .rescue
+            .is_some_and(|rescue| rescue.failed_train == train)
+        {
+            return;
+        }
         let (path, marks): (Vec<_>, Vec<_>) = self.railway.requested_path(train).unzip();
         self.path_length_counts[path.len()] += 1;
         if self.policy == Policy::IgnoreAuthority {
@@ -173,8 +188,10 @@ impl Model {
         self.release_blocks(train, &released);
         let mut granted_count = kept.len();
         for index in kept.len()..path.len() {
+            let has_passage =
+                (self.rescue).is_some_and(|it| (it.rescuer, it.block) == (train, blocks[index]));
             if self.holders[blocks[index].index()].is_some()
-                || !self.is_clear[blocks[index].index()]
+                || !self.is_clear[blocks[index].index()] && !has_passage
             {
                 break;
             }

@@ -1,5 +1,7 @@
 //! The physical simulation of one region.
 
+mod failures;
+
 use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,6 +14,8 @@ use crate::route::Circuit;
 use crate::statistics::count_deadlocked;
 use crate::train::Train;
 use crate::{Plan, RailwayError, Region, Statistics};
+
+pub use failures::Rescue;
 
 const MAX_MOTION_SPEEDUP: f64 = 1000.0;
 /// The longest integration step, in simulated time.
@@ -29,6 +33,8 @@ pub struct Railway {
     trains: Vec<Train>,
     occupancy: Occupancy,
     motion_speedup: f64,
+    /// Those that are not complete.
+    rescues: Vec<Rescue>,
 }
 
 impl Railway {
@@ -68,6 +74,7 @@ impl Railway {
             trains,
             occupancy,
             motion_speedup,
+            rescues: Vec::new(),
         })
     }
 
@@ -80,6 +87,7 @@ impl Railway {
         let simulated_s = elapsed.as_secs_f64() * self.motion_speedup;
         let interval_count = (simulated_s / MAX_INTERVAL_S).ceil();
         for _ in 0..interval_count as u64 {
+            self.advance_rescues();
             for train in &mut self.trains {
                 let circuit = &self.plan.circuits[train.specification.circuit_index as usize];
                 train.advance(simulated_s / interval_count, circuit, &mut self.occupancy);
@@ -92,7 +100,22 @@ impl Railway {
         self.occupancy.get_occupant(block).is_some()
     }
 
-    /// Removes the changes of [`Railway::is_occupied`] since the last call, oldest first.
+    /// Whether a train is in `block`, or its sensor is stuck.
+    pub fn is_reported_occupied(&self, block: BlockId) -> bool {
+        self.occupancy.is_reported_occupied(block)
+    }
+
+    /// The train that is in `block`. Of two, the one that entered last.
+    pub fn get_occupant(&self, block: BlockId) -> Option<u32> {
+        self.occupancy.get_occupant(block)
+    }
+
+    /// The trains of the region.
+    pub fn get_train_indexes(&self) -> Range<u32> {
+        self.train_indexes.clone()
+    }
+
+    /// Removes the changes of [`Railway::is_reported_occupied`] since the last call, oldest first.
     pub fn drain_sensor_changes(&mut self) -> std::vec::Drain<'_, (BlockId, bool)> {
         self.occupancy.sensor_changes.drain(..)
     }
@@ -127,6 +150,12 @@ impl Railway {
         let offset = self.get_offset(train);
         self.trains[offset].speed_limit_m_s =
             limit_km_h.map_or(f64::INFINITY, |limit| f64::from(limit) / 3.6);
+    }
+
+    /// Sets whether `train` runs on sight: at up to 20 km/h, and stopping short of a failed train.
+    pub fn set_on_sight(&mut self, train: u32, is_on_sight: bool) {
+        let offset = self.get_offset(train);
+        self.trains[offset].is_on_sight = is_on_sight;
     }
 
     /// Resumes an earlier run of the same plan, however it ended: the service holds all the state
