@@ -26,8 +26,8 @@ pub use reply::{
     ReasonEntry, RequestRefusal, RestrictionKind, RestrictionSummary, TrainEntry, TrainReply,
 };
 pub use snapshot::{
-    BlockRecord, NameRecord, Passage, Proposal, ReasonRecord, Release, RestrictionRecord, Snapshot,
-    TrainRecord, TrainStatus,
+    BlockRecord, Holder, NameRecord, Passage, Proposal, ReasonRecord, Release, RestrictionRecord,
+    Snapshot, TrainRecord, TrainStatus,
 };
 pub use validation::SnapshotError;
 pub use vumara_layout::{BlockId, Layout, SegmentId};

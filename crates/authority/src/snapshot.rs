@@ -4,7 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlockId, Command, Configuration, DispatcherId, Restriction, RestrictionId, SegmentId, TrainId,
+    BlockId, Command, Configuration, DispatcherId, Layout, Restriction, RestrictionId, SegmentId,
+    TrainId,
 };
 
 /// The whole state. Whatever can no longer affect a reply is omitted, so that equal states have
@@ -49,6 +50,49 @@ impl Snapshot {
             reasons: Vec::new(),
         }
     }
+
+    /// Returns the name of `train`, if it has one.
+    pub fn find_name(&self, train: TrainId) -> Option<&str> {
+        let index = self
+            .names
+            .binary_search_by_key(&train, |record| record.train);
+        Some(&self.names[index.ok()?].name)
+    }
+
+    /// Returns the reason of restriction `id`, if it has one.
+    pub fn find_reason(&self, id: RestrictionId) -> Option<&str> {
+        let index = self.reasons.binary_search_by_key(&id, |record| record.id);
+        Some(&self.reasons[index.ok()?].reason)
+    }
+
+    /// Returns each block's holder: the train that holds it, or else for which it is reserved.
+    pub fn list_holders(&self, layout: &Layout) -> Vec<Option<Holder>> {
+        let mut holders = vec![None; self.blocks.len()];
+        for passage in self.passages.iter().filter(|passage| passage.is_handover) {
+            holders[passage.block.index()] = Some(Holder {
+                train: passage.train,
+                is_reserved: true,
+            });
+        }
+        for (train, record) in (0..).map(TrainId).zip(&self.trains) {
+            for &segment in &record.path {
+                holders[layout.segment_block(segment).index()] = Some(Holder {
+                    train,
+                    is_reserved: false,
+                });
+            }
+        }
+        holders
+    }
+}
+
+/// The holder of a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Holder {
+    /// The train.
+    pub train: TrainId,
+    /// Whether the block is handed over to `train`, and not yet in its path.
+    pub is_reserved: bool,
 }
 
 /// A block's newest report.

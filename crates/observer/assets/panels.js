@@ -1,7 +1,7 @@
 // The header and the side panels.
 
 import { arrangeRows, updatePanel } from "./dom.js";
-import { SENSOR_ALARMS, TRAIN_STATES, createElement, formatCount, formatDuration, formatTime } from "./text.js";
+import { SENSOR_ALARMS, TRAIN_STATES, createElement, formatCount, formatDuration, formatTime, quoteText } from "./text.js";
 
 const MAX_LISTED_CYCLE_LENGTH = 20;
 
@@ -36,14 +36,17 @@ export function describeTrain(describer, view, timeMs) {
   const hasDuration = !["running", "unregistered"].includes(view.state) && sinceMs !== null;
   const prefix = view.state === "running" ? "Further ahead, " : "";
   return [
-    createRow([describer.linkTrain(view.train)], hasDuration ? `${label} ${isExact ? "" : "≥ "}${formatDuration(timeMs - sinceMs)}` : label, className),
+    createRow([describer.linkTrain(view.train), ...quoteText(view.name)], hasDuration ? `${label} ${isExact ? "" : "≥ "}${formatDuration(timeMs - sinceMs)}` : label, className),
     view.reason ? createElement("div", "muted", prefix, ...describer.describeReason(view.reason)) : "",
   ];
 }
 
 export function describeRestriction(describer, restriction) {
-  const { id, owner } = restriction;
-  return [createRow(describer.describeRestriction(restriction), [describer.linkRestriction(id, `#${id}`), ` · dispatcher ${owner}`])];
+  const { id, owner, reason } = restriction;
+  return [
+    createRow(describer.describeRestriction(restriction), [describer.linkRestriction(id, `#${id}`), ` · dispatcher ${owner}`]),
+    reason ? createElement("div", "muted", "Reason:", ...quoteText(reason)) : "",
+  ];
 }
 
 export function updateRailway(describer, railway) {

@@ -46,7 +46,8 @@ export const SELECTION_PANELS = {
       createElement("ol", "", ...train.chain.map((view) => createElement("li", "", ...describeTrain(describer, view, timeMs)))),
       train.is_cycle ? createElement("p", "critical", "Deadlock: this chain ends in a cycle.") : "",
       createBlockList(describer, "Holds, from its rear", blocks),
-      createBlockList(describer, "May enter on sight", train.permit));
+      createBlockList(describer, "May enter on sight", train.permit),
+      createBlockList(describer, "Passage on", train.passages.map(({ block }) => block)));
     return { blocks: [], chainLinks };
   },
 
@@ -56,7 +57,7 @@ export const SELECTION_PANELS = {
       createRow([`${formatCount(block.length_m)} m${block.is_platform ? ", platform" : ""}`],
         block.alarm ? SENSOR_ALARMS[block.alarm] : `Sensor: ${block.sensor}`, block.alarm ? "critical" : "muted"),
       station === undefined ? "" : createField("Station", describer.linkStation(station)),
-      createElement("p", "", ...(block.holder === null ? ["No train holds it."] : ["Held by ", describer.linkTrain(block.holder, "train")])),
+      createElement("p", "", ...(block.holder === null ? ["No train holds it."] : [block.is_reserved ? "Reserved for " : "Held by ", describer.linkTrain(block.holder, "train")])),
       createElement("ul", "", ...block.restrictions.map((restriction) => createElement("li", "", ...describeRestriction(describer, restriction)))));
     return { blocks: [block.block], chainLinks: [] };
   },

@@ -7,6 +7,11 @@ export function createElement(tag, className, ...children) {
   return element;
 }
 
+/** A dispatcher's text, in quotes and isolated, so that it cannot imitate or reorder its surroundings. */
+export function quoteText(text) {
+  return text ? [" “", createElement("bdi", "", text), "”"] : [];
+}
+
 /** A click selects the item. Its panel is the tab stop: see `moveFocusInPanel`. */
 export function createLink(kind, index, label) {
   const link = Object.assign(createElement("button", "link", label), { type: "button", tabIndex: -1 });

@@ -14,6 +14,10 @@ pub fn write_json(output: &mut impl Write, value: &impl Serialize) -> Result<()>
     Ok(writeln!(output)?)
 }
 
+fn quote_text(text: &str) -> String {
+    vumara_layout::escape_invisible(&format!("{text:?}")).to_string()
+}
+
 fn describe_batch(batch: BatchId) -> String {
     match batch.height {
         0 => "genesis".to_owned(),
@@ -93,6 +97,25 @@ fn describe_event(event: &Event) -> String {
         EventDetail::ClusterCommand { dispatcher, .. } => {
             format!("dispatcher {} changed the configuration", dispatcher.0)
         }
+        EventDetail::Command {
+            dispatcher,
+            command:
+                Command::PermitPassage {
+                    train,
+                    speed_kmh,
+                    giver,
+                    ..
+                },
+            ..
+        } => {
+            let handover = giver.map_or_else(String::new, |giver| {
+                format!(", handed over by train {}", giver.0)
+            });
+            format!(
+                "dispatcher {} permitted train {} a passage at {speed_kmh} km/h{handover}",
+                dispatcher.0, train.0
+            )
+        }
         EventDetail::Command { dispatcher, .. } => {
             format!("dispatcher {} confirmed the holder's removal", dispatcher.0)
         }
@@ -116,13 +139,20 @@ pub fn write_holder(output: &mut impl Write, report: &HolderReport) -> io::Resul
     let holder = report
         .holder
         .map_or("no train".to_owned(), |train| format!("train {}", train.0));
+    let name = (report.holder_name.as_ref())
+        .map_or_else(String::new, |name| format!(" {}", quote_text(name)));
+    let relation = if report.is_reserved {
+        "reserved for"
+    } else {
+        "held by"
+    };
     let batch = match report.is_time_disputed {
         true => format!("height {}, when the clocks were wrong", report.batch.height),
         false => describe_batch(report.batch),
     };
     writeln!(
         output,
-        "Block {:?} was held by {holder} at {batch}.",
+        "Block {:?} was {relation} {holder}{name} at {batch}.",
         report.block_name
     )?;
     let sensor = match report.sensor {
@@ -138,9 +168,11 @@ pub fn write_holder(output: &mut impl Write, report: &HolderReport) -> io::Resul
             Restriction::SpeedLimit { speed_kmh, .. } => format!("speed limit of {speed_kmh} km/h"),
             _ => "stop".to_owned(),
         };
+        let reason = (report.reasons.get(&record.id.0))
+            .map_or_else(String::new, |reason| format!(": {}", quote_text(reason)));
         writeln!(
             output,
-            "  Restriction:  {}, a {kind} by dispatcher {}",
+            "  Restriction:  {}, a {kind} by dispatcher {}{reason}",
             record.id.0, record.owner.0
         )?;
     }
@@ -156,9 +188,14 @@ pub fn write_holder(output: &mut impl Write, report: &HolderReport) -> io::Resul
         }
     }
     if report.is_on_sight {
-        writeln!(output, "  The grant was on sight, without a valid report.")?;
+        let basis = if report.passage.is_some() {
+            "whatever the sensor reported"
+        } else {
+            "without a valid report"
+        };
+        writeln!(output, "  The grant was on sight, {basis}.")?;
     }
-    if report.holder.is_some() && report.grant.is_none() {
+    if report.holder.is_some() && !report.is_reserved && report.grant.is_none() {
         let start = describe_batch(report.searched_from);
         writeln!(
             output,

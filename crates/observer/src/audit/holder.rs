@@ -1,9 +1,12 @@
 //! Who held a block at a time, and why.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, bail, ensure};
 use serde::Serialize;
 use vumara_authority::{
-    BlockId, BlockRecord, Command, CommandReply, Layout, RestrictionRecord, TrainId,
+    BlockId, BlockRecord, Command, CommandReply, HeldBlock, Layout, Passage, RestrictionRecord,
+    TrainId,
 };
 use vumara_execution::StateMachine;
 use vumara_protocol::BatchId;
@@ -19,19 +22,28 @@ pub struct HolderReport {
     pub block_name: String,
     /// The last batch at or before the requested time.
     pub batch: BatchId,
-    /// The train that held the block.
+    /// The train that held the block, or for which it was reserved.
     pub holder: Option<TrainId>,
+    /// Its name at that time.
+    pub holder_name: Option<String>,
+    /// Whether the block was handed over to `holder`, and not yet in its path.
+    pub is_reserved: bool,
+    /// The passage of `holder` on the block.
+    pub passage: Option<Passage>,
     /// The block's newest report.
     pub sensor: BlockRecord,
     /// The restrictions that listed the block.
     pub restrictions: Vec<RestrictionRecord>,
+    /// Their reasons, by identifier.
+    pub reasons: BTreeMap<u32, String>,
     /// The request by which `holder` got the block. Absent if that was before `searched_from`.
     pub grant: Option<Event>,
     /// The sensor's last report before `grant`, unless that was on sight.
     pub report: Option<Event>,
-    /// Whether `grant` rested on a permit instead of a report.
+    /// Whether `grant` rested on a permit or passage instead of a report.
     pub is_on_sight: bool,
-    /// The two dispatchers' commands that gave that permit, as far as they follow `searched_from`.
+    /// The two dispatchers' commands that gave it, or the reservation, as far as they
+    /// follow `searched_from`.
     pub permit: Vec<Event>,
     /// Whether the clocks were wrong, so that the time of `batch` is not the true time.
     pub is_time_disputed: bool,
@@ -117,19 +129,28 @@ impl AuditLog {
         let Some(block) = self.find_namesake(block, layout) else {
             bail!("no block has this name at {position}");
         };
-        let holder_index = (snapshot.trains.iter()).position(|train| {
-            train
-                .path
-                .iter()
-                .any(|&segment| layout.segment_block(segment) == block)
-        });
+        let holding = snapshot.list_holders(layout)[block.index()];
+        let holder = holding.map(|holding| holding.train);
+        let restrictions = || {
+            (snapshot.restrictions.iter())
+                .filter(|record| get_restricted_blocks(&record.restriction).contains(&block))
+        };
         let mut report = HolderReport {
             block_name: layout.block_name(block).to_owned(),
             batch: summary.last_batch,
-            holder: holder_index.map(|index| TrainId(index as u32)),
+            holder,
+            holder_name: holder
+                .and_then(|train| snapshot.find_name(train))
+                .map(str::to_owned),
+            is_reserved: holding.is_some_and(|holding| holding.is_reserved),
+            passage: (snapshot.passages.iter().copied())
+                .find(|passage| (Some(passage.train), passage.block) == (holder, block)),
             sensor: snapshot.blocks[block.0 as usize],
-            restrictions: (snapshot.restrictions.into_iter())
-                .filter(|record| get_restricted_blocks(&record.restriction).contains(&block))
+            restrictions: restrictions().cloned().collect(),
+            reasons: restrictions()
+                .filter_map(|record| {
+                    Some((record.id.0, snapshot.find_reason(record.id)?.to_owned()))
+                })
                 .collect(),
             grant: None,
             report: None,
@@ -139,8 +160,10 @@ impl AuditLog {
             release: None,
             searched_from: summary.first_batch,
         };
-        report.add_earlier_causes(block, causes);
-        let is_explained = |report: &HolderReport| match report.is_granted_on_sight(layout, block) {
+        report.add_earlier_causes(layout, block, causes);
+        let is_explained = |report: &HolderReport| match report.is_reserved
+            || report.find_on_sight_grant(layout, block).is_some()
+        {
             true => report.permit.len() == 2,
             false => report.holder.is_none() || report.report.is_some(),
         };
@@ -158,10 +181,10 @@ impl AuditLog {
                 break;
             }
             report.searched_from = summary.first_batch;
-            report.add_earlier_causes(block, causes);
+            report.add_earlier_causes(layout, block, causes);
         }
-        report.is_on_sight = report.is_granted_on_sight(layout, block);
-        match report.is_on_sight {
+        report.is_on_sight = report.find_on_sight_grant(layout, block).is_some();
+        match report.is_on_sight || report.is_reserved {
             true => report.report = None,
             false => report.permit.clear(),
         }
@@ -190,22 +213,31 @@ impl AuditLog {
 
 impl HolderReport {
     /// Adds `events`, which precede all that were added before.
-    fn add_earlier_causes(&mut self, block: BlockId, events: Vec<Event>) {
+    fn add_earlier_causes(&mut self, layout: &Layout, block: BlockId, events: Vec<Event>) {
         for event in events.into_iter().rev() {
             if event.released.contains(&self.block_name) && self.release.is_none() {
                 self.release = Some(event.clone());
             }
             let Some(holder) = self.holder else { continue };
+            // A passage lasts while the block is held, and puts its ceiling into the grant.
+            let grant = self.find_on_sight_grant(layout, block);
+            let is_by_passage =
+                self.passage.is_some() && grant.is_none_or(|held| held.speed_limit_kmh.is_some());
             match &event.detail {
-                _ if self.grant.is_none() => {
+                _ if self.grant.is_none() && !self.is_reserved => {
                     self.grant = event.granted.contains(&self.block_name).then_some(event)
                 }
                 EventDetail::Report { .. } => _ = self.report.get_or_insert(event),
                 EventDetail::Command {
-                    command: command @ Command::PermitOnSight { train, blocks },
+                    command:
+                        command @ (Command::PermitOnSight { train, blocks }
+                        | Command::PermitPassage { train, blocks, .. }),
                     dispatcher,
                     reply,
-                } if *train == holder && blocks.contains(&block) => {
+                } if *train == holder
+                    && blocks.contains(&block)
+                    && is_by_passage == matches!(command, Command::PermitPassage { .. }) =>
+                {
                     let is_cause = match self.permit.as_slice() {
                         [] => *reply == CommandReply::Applied,
                         [
@@ -234,16 +266,16 @@ impl HolderReport {
         }
     }
 
-    /// Returns whether `grant` gave `block` under an on-sight permit.
-    fn is_granted_on_sight(&self, layout: &Layout, block: BlockId) -> bool {
+    /// Returns the entry of `block` in the reply of `grant`, if it is on sight.
+    fn find_on_sight_grant(&self, layout: &Layout, block: BlockId) -> Option<HeldBlock> {
         let Some(Event {
             detail: EventDetail::Request { reply, .. },
             ..
         }) = &self.grant
         else {
-            return false;
+            return None;
         };
-        (reply.authority.iter())
-            .any(|held| held.is_on_sight && layout.segment_block(held.segment) == block)
+        (reply.authority.iter().copied())
+            .find(|held| held.is_on_sight && layout.segment_block(held.segment) == block)
     }
 }

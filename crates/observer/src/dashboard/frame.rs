@@ -6,7 +6,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use std::sync::Arc;
 use vumara_authority::{
-    BlockId, BlockRecord, Configuration, Encoding, Layout, Restriction, RestrictionId,
+    BlockId, BlockRecord, Configuration, Encoding, Holder, Layout, Restriction, RestrictionId,
     RestrictionRecord, SegmentId, Snapshot, TrainId, TrainReply,
 };
 use vumara_execution::StateMachine;
@@ -47,6 +47,8 @@ enum SensorAlarm {
 #[derive(Serialize)]
 struct TrainView {
     train: TrainId,
+    /// With invisible characters escaped, like a restriction's `reason`.
+    name: Option<String>,
     #[serde(flatten)]
     condition: TrainCondition,
     /// The segment with the train's front, as far as the sensors tell.
@@ -67,7 +69,7 @@ pub struct Frame {
     pub map: Bytes,
     layout: Arc<Layout>,
     snapshot: Snapshot,
-    holders: Vec<Option<TrainId>>,
+    holders: Vec<Option<Holder>>,
     trains: Vec<TrainView>,
     cycles: Vec<Vec<TrainId>>,
 }
@@ -84,12 +86,7 @@ impl Frame {
         for block in layout.blocks().filter(|&block| layout.is_retired(block)) {
             snapshot.blocks[block.index()] = BlockRecord::Clear { age_ms: 0 };
         }
-        let mut holders = vec![None; snapshot.blocks.len()];
-        for (index, record) in (0..).zip(&snapshot.trains) {
-            for &segment in &record.path {
-                holders[layout.segment_block(segment).0 as usize] = Some(TrainId(index));
-            }
-        }
+        let holders = snapshot.list_holders(&layout);
         let mut frame = Self {
             batch: state.last_batch(),
             overview: Value::Null,
@@ -133,7 +130,7 @@ impl Frame {
         // The reply is up to one request period old, and the holder may have moved on since.
         if let Some(Reason::Held { block, holder }) = &mut condition.reason {
             match self.holders[block.0 as usize] {
-                Some(current) => *holder = current,
+                Some(current) => *holder = current.train,
                 None => condition.reason = Some(Reason::AwaitingClear { block: *block }),
             }
         }
@@ -152,6 +149,7 @@ impl Frame {
         );
         Ok(TrainView {
             train,
+            name: self.snapshot.find_name(train).map(escape_text),
             condition,
             front,
             since: unchanged.map_or(new_since, |view| view.since),
@@ -292,6 +290,7 @@ impl Frame {
             }
         };
         description["id"] = json!(record.id);
+        description["reason"] = json!(self.snapshot.find_reason(record.id).map(escape_text));
         description["owner"] = json!(record.owner);
         description["first_block"] = json!(blocks.first());
         description["block_count"] = json!(blocks.len());
@@ -337,6 +336,7 @@ impl Frame {
             "is_cycle": is_cycle,
             "path": record.path,
             "permit": record.permit,
+            "passages": Vec::from_iter(self.snapshot.passages.iter().filter(|passage| passage.train == train)),
             "authority_ahead_m": authority_ahead_m,
             "speed_limits": chain[0].speed_limits,
         }))
@@ -356,16 +356,22 @@ impl Frame {
                     .is_ok()
             })
             .take(MAX_LIST_LENGTH);
+        let holder = self.holders[block.0 as usize];
         Some(json!({
             "block": block,
             "length_m": self.layout.block_length_m(block),
             "is_platform": self.layout.is_platform(block),
             "sensor": sensor,
             "alarm": self.find_alarm(block),
-            "holder": self.holders[block.0 as usize],
+            "holder": holder.map(|holder| holder.train),
+            "is_reserved": holder.is_some_and(|holder| holder.is_reserved),
             "restrictions": Vec::from_iter(restrictions.map(|record| self.describe_restriction(record))),
         }))
     }
+}
+
+fn escape_text(text: &str) -> String {
+    vumara_layout::escape_invisible(text).to_string()
 }
 
 fn limit_list<T>(items: &[T]) -> &[T] {
