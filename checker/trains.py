@@ -35,6 +35,8 @@ class TrainChecker:
         passages = effects.find_effective_commands("PermitPassage", train)
         self.passage_blocks = {block for passage in passages for block in passage.command[2]}
         self.last_position = 0
+        # The earliest position since the last reply at which a removal may have completed.
+        self.removed_from = INFINITY
         # The paths that the train may have, given its unanswered requests.
         self.candidates: set[Path] = {()}
         # By block, the position since which the train holds it.
@@ -64,6 +66,8 @@ class TrainChecker:
 
     def release_blocks(self, starts: dict[int, int], kept: set[int], position: int) -> None:
         by_block = self.holdings.certain if starts is self.certain else self.holdings.possible
+        if starts is self.certain:
+            position = min(position, self.removed_from)
         for block in starts.keys() - kept:
             start = starts.pop(block)
             by_block[block].append(Holding(start, max(start, position), self.train))
@@ -73,7 +77,7 @@ class TrainChecker:
         for completion in self.completions:
             if completion.latest > self.last_position and completion.earliest < until:
                 self.candidates.add(())
-                self.release_blocks(self.certain, set(), completion.earliest)
+                self.removed_from = min(self.removed_from, completion.earliest)
 
     def note_deregistration(self, operation: Operation, request: Variant) -> None:
         if request[:2] == ("Move", ()):
@@ -112,6 +116,9 @@ class TrainChecker:
 
         self.last_position = position = operation.earliest
         self.candidates = {path}
+        if self.removed_from < INFINITY:
+            self.release_blocks(self.certain, set(), position)
+            self.removed_from = INFINITY
         for starts in (self.certain, self.possible):
             if starts.keys() != blocks:
                 self.release_blocks(starts, blocks, position)

@@ -271,6 +271,34 @@ def test_shows_a_new_closure_and_a_stop_of_all_trains(cluster, page):
     expect(page.locator("#selection")).to_contain_text("does not exist, or was lifted")
 
 
+def test_shows_names_and_reasons_as_text_and_a_reserved_block(cluster, page):
+    with cluster.connect_client() as client:
+        sensor, giver = client.add_sensor(0), client.add_train(1)
+        sensor.report_state(SensorState.OCCUPIED)
+        client.wait_for_answers(sensor, timeout_s=TIMEOUT_S)
+        giver.send_registration([0])
+        client.wait_for_answers(giver, timeout_s=TIMEOUT_S)
+        first, second = client.add_dispatcher(0), client.add_dispatcher(1)
+        handover = commands.PermitPassage(0, (0,), 20, None, 1)
+        for dispatcher, command in [
+            (first, handover),
+            (second, handover),
+            (first, commands.NameTrain(0, "<b>IC\u200b7")),
+            (first, commands.ImposeWithReason(1, commands.StopAll(), MARKUP_NAME)),
+        ]:
+            client.execute_command(dispatcher, command, TIMEOUT_S)
+        giver.send_move([])
+        client.wait_for_answers(giver, timeout_s=TIMEOUT_S)
+    expect(page.locator("#restrictions")).to_contain_text(f"Reason: “{MARKUP_NAME}”")
+    selection = page.locator("#selection")
+    search_for(page, "West")
+    expect(selection).to_contain_text("Reserved for train 0")
+    selection.get_by_role("button", name="train 0").click()
+    expect(selection).to_contain_text(r"Train 0 “<b>IC\u{200b}7”")
+    expect(selection).to_contain_text("Passage on: West")
+    assert page.locator("img, aside b").count() == 0
+
+
 def test_shows_killed_replicas_and_becomes_stale_without_a_quorum(cluster, page):
     margin, banner = page.locator("#margin"), page.locator("#stale-banner")
     expect(margin).to_have_text("Fault margin 2 of 2")

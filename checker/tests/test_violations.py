@@ -259,6 +259,17 @@ def lose_removal(history: HistoryBuilder, is_faulty: bool) -> None:
     history.request_move(0, [0], STANDING if is_faulty else refusal)
 
 
+@expect_violation("exclusion")
+def grant_before_unanswered_removal(history: HistoryBuilder, is_faulty: bool) -> None:
+    grant = clear_second_rear(history)
+    history.send_move(1, [2] if is_faulty else [])
+    history.report_state(2, CLEAR)
+    history.report_state(2, CLEAR)
+    history.request_move(0, [0, 1, 2], grant)
+    history.report_state(2, CLEAR)
+    history.send_command(b"\x05" + encode_u32(1), None)
+
+
 @expect_violation("freshness")
 def ignore_acknowledged_report(history: HistoryBuilder, is_faulty: bool) -> None:
     history.report_state(1, OCCUPIED)

@@ -172,3 +172,22 @@ fn explains_an_on_sight_grant_by_its_permit_and_not_by_an_expired_report() {
     });
     assert_eq!(Vec::from_iter(permit), [(15, 0), (16, 1)]);
 }
+
+#[test]
+fn explains_a_reservation_and_its_grant_by_the_passage() {
+    let mut chain = Chain::create();
+    chain.build_batches(get_time_ms, crate::chain::list_handover_inputs);
+    chain.write_log(&[(0, 15), (15, 23), (23, 30)]);
+    let log = chain.open_log().unwrap();
+    for (height, is_reserved, grant_height) in [(23, true, None), (30, false, Some(26))] {
+        let report = log.find_holder_at_height(BlockId(2), height).unwrap();
+        assert_eq!(report.holder.map(|train| train.0), Some(1));
+        assert_eq!(report.holder_name.as_deref(), Some("IC 7"));
+        assert_eq!(report.is_reserved, is_reserved);
+        assert_eq!(report.grant.map(|event| event.height), grant_height);
+        assert_eq!(
+            Vec::from_iter(report.permit.iter().map(|event| event.height)),
+            [16, 17]
+        );
+    }
+}

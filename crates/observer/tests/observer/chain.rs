@@ -147,6 +147,35 @@ pub fn list_on_sight_inputs(height: u64) -> Vec<Input> {
     inputs
 }
 
+/// As [`list_inputs`], but train 1 is named, and dispatchers 0 and 1 hand block 2 over to it at
+/// heights 16 and 17.
+pub fn list_handover_inputs(height: u64) -> Vec<Input> {
+    let (train, second) = (vumara_authority::TrainId(1), BLOCK_COUNT + 3);
+    let passage = Command::PermitPassage {
+        train,
+        blocks: vec![BlockId(2)],
+        speed_kmh: 20,
+        closure: None,
+        giver: Some(vumara_authority::TrainId(0)),
+    };
+    let naming = Command::NameTrain {
+        train,
+        name: "IC 7".into(),
+    };
+    let create_command = |device, command: Command| {
+        create_input(height, device, InputKind::Command, 0, &command.encode())
+    };
+    let mut inputs = list_inputs(height);
+    inputs.extend(match height {
+        1 => Some(create_input(height, second, InputKind::Open, 0, &[])),
+        2 => Some(create_command(second, naming)),
+        16 => Some(create_command(second - 1, passage)),
+        17 => Some(create_command(second, passage)),
+        _ => None,
+    });
+    inputs
+}
+
 pub struct Chain {
     pub config: ClusterConfig,
     pub identities: Vec<Identity>,
