@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Applies each patch in this directory to a temporary copy of the source, and runs the simulator on
-# it. Fails unless the check that the patch names fails in at least one seed.
+# it. Fails unless the check that the patch names fails in at least one seed. The check `search`
+# runs one climb of the searching adversary for every 20 seeds instead.
 #
 # Usage: run.sh [SEED_COUNT [PATCH...]]
 #
@@ -19,9 +20,10 @@ cp -R "$directory"/../../{Cargo.toml,Cargo.lock,crates} "$copy"
 
 # A defect can make a replica loop and allocate for ever, so each seed is a process with limits.
 run_seed() {
-    local output status=0
-    output=$(ulimit -v 4000000 && timeout 20 "$1" simulate --seed "$2" --thread-count 1) || status=$?
-    [ "$status" -le 1 ] || echo "seed=$2: aborted with status=$status"
+    local output status=0 arguments=(simulate)
+    [ "$2" != search ] || arguments=(search --profile four_sites --count 1 --step-count 60)
+    output=$(ulimit -v 4000000 && timeout 120 "$1" "${arguments[@]}" --seed "$3" --thread-count 1) || status=$?
+    [ "$status" -le 1 ] || echo "seed=$3: aborted with status=$status"
     grep '^seed=' <<<"$output" | cut -c 1-200 || true
 }
 export -f run_seed
@@ -30,10 +32,13 @@ missed_count=0
 for patch_file in "${patch_files[@]}"; do
     check=$(sed -n 's/^Check: //p' "$patch_file")
     patch --quiet --strip=1 --directory="$copy" <"$patch_file"
-    RUSTFLAGS=-Awarnings cargo build --quiet --release --package vumara-harness \
+    RUSTFLAGS=-Awarnings CARGO_PROFILE_RELEASE_LTO=off CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16 \
+        cargo build --quiet --release --package vumara-harness \
         --manifest-path "$copy/Cargo.toml" --target-dir "$build_directory"
-    seq 0 $((seed_count - 1)) | xargs -P "$(nproc)" -n 1 bash -c 'run_seed "$0" "$1"' \
-        "$build_directory/release/vumara-harness" >"$copy/output"
+    run_count=$seed_count
+    [ "$check" != search ] || run_count=$(((seed_count + 19) / 20))
+    seq 0 $((run_count - 1)) | xargs -P "$(nproc)" -n 1 bash -c 'run_seed "$0" "$1" "$2"' \
+        "$build_directory/release/vumara-harness" "$check" >"$copy/output"
     patch --quiet --strip=1 --directory="$copy" --reverse <"$patch_file"
 
     first_seed=$(sed -n "s/^seed=\([0-9]*\): $check at .*/\1/p" "$copy/output" | sort -n | sed -n 1p)
