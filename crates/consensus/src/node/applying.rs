@@ -5,7 +5,7 @@ use crate::ledger::is_period_end;
 use crate::outbox::Deferred;
 use crate::timing::{PERIOD_TICKS, WINDOW_TICKS, compute_repair_interval};
 use crate::{LogRecord, Micros};
-use vumara_protocol::{BatchId, Certificate, ReplicaId, Statement, Vote};
+use vumara_protocol::{AGREEMENT_QUORUM, BatchId, Certificate, ReplicaId, Statement, Vote};
 
 /// A replica whose disk is this many effects behind stops following, so its queue stays bounded.
 const MAX_DEFERRED_COUNT: usize = 8 * WINDOW_TICKS as usize;
@@ -50,7 +50,7 @@ impl Node {
         }
         self.cursors.split_tick_count += u64::from(tick.get_highest_ballot() > 2);
         self.cursors.applied_at = now;
-        self.cursors.is_applied_tick_empty = sets.is_empty();
+        self.cursors.is_applied_tick_short = sets.len() < AGREEMENT_QUORUM;
         for owner in applied.counted_owners.complement().iter() {
             self.peers[owner].excluded_set_count += 1;
         }

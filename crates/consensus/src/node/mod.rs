@@ -31,9 +31,10 @@ struct Cursors {
     unsigned_batch: Option<BatchId>,
     /// Execution answers once it has reached this height, which was the newest at admission.
     min_reply_height: Option<u64>,
+    created_at: Micros,
     applied_at: Micros,
-    /// Whether the last applied tick counted no set.
-    is_applied_tick_empty: bool,
+    /// Whether the last applied tick counted under 5 sets, which need not match any input.
+    is_applied_tick_short: bool,
     heartbeat_at: Micros,
     repaired_at: Micros,
     repair_count: usize,
@@ -116,6 +117,7 @@ impl Node {
             history: History::new(identity.clone(), &settings, start.snapshot, &mut outbox),
             predecessor: None,
             cursors: Cursors {
+                created_at: now,
                 applied_at: now,
                 ..Cursors::default()
             },

@@ -61,7 +61,7 @@ impl Node {
         let last_tick = applied_tick + WINDOW_TICKS;
         // While a needed replica abstains, no set can be notarized, so those ticks pass at once.
         // It is needed if the others are too few, or if faulty ones among them block the ticks.
-        let is_blocked = self.cursors.is_applied_tick_empty
+        let is_blocked = self.cursors.is_applied_tick_short
             || self.get_waiting_time(now) >= compute_stall_timeout(self.clock.hop_bound);
         let get_abstained_tick = |id: ReplicaId| self.peers[id].abstained_tick;
         let skipped_tick = if is_blocked {
@@ -188,13 +188,12 @@ impl Node {
         if self.participation.get_nonce().is_some() {
             let peers_tick = self.get_peers_applied_tick(now);
             // The timeout lets evidence of an old disk arrive, so it is void once every peer has answered.
-            let is_stalled = self.get_waiting_time(now)
-                >= compute_stall_timeout(self.clock.hop_bound)
-                || (self.is_quorum_lacking(now)
-                    && self
-                        .peers
-                        .iter_ids()
-                        .all(|id| self.participation.has_answered(id)));
+            let timeout = compute_stall_timeout(self.clock.hop_bound);
+            let is_informed = now >= self.cursors.created_at + timeout
+                || (self.peers.iter_ids()).all(|id| self.participation.has_answered(id));
+            // Faulty replicas can help to decide every tick, and still keep all sets out of it.
+            let is_short = self.cursors.is_applied_tick_short || self.is_quorum_lacking(now);
+            let is_stalled = self.get_waiting_time(now) >= timeout || (is_short && is_informed);
             let is_needed = is_stalled
                 && applied_tick >= peers_tick
                 && self.history.is_complete_through(tip_height);

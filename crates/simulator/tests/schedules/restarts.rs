@@ -6,7 +6,7 @@ use std::rc::Rc;
 use vumara_consensus::Phase;
 use vumara_consensus::message::{Message, Response};
 use vumara_consensus::timing::WINDOW_TICKS;
-use vumara_protocol::{Certificate, Claim, ReplicaMask, Vote};
+use vumara_protocol::{Certificate, Claim, ReplicaMask, TickStatement, Vote};
 use vumara_simulator::{
     Config, Damage, Delivery, Effect, Fault, Healing, LinkSet, MILLISECOND, SECOND, Stop,
 };
@@ -124,6 +124,41 @@ fn ordering_resumes_if_two_replicas_stop_just_after_a_nonce_is_included() {
     assert!(cluster.get_status(B).tick < tick + WINDOW_TICKS);
     cluster.stop_replicas(&[X, Y]);
     cluster.run_for_ms(1_000);
+    cluster.finish_within(500);
+}
+
+/// X and Y vote, so ticks are decided. But they echo no correct set, so none holds the nonce of A.
+#[test]
+fn replica_resumes_while_faulty_replicas_exclude_every_set() {
+    let mut cluster = Cluster::start(create_config());
+    let identities = [X, Y].map(|replica| cluster.simulation.get_faulty_identity(replica));
+    cluster.set_filter(&[], move |from, _, message| match get_statements(message) {
+        [echo] if is_faulty(from) && matches!(echo.claim, Claim::Echo(_)) => {
+            let (identity, claim) = (
+                &identities[from.index() - X.index()],
+                Claim::Echo([None; 7]),
+            );
+            replace_with(Message::Statements(vec![
+                TickStatement::sign(identity, echo.tick, claim).into(),
+            ]))
+        }
+        [.., last] if is_faulty(from) => {
+            let (none, all) = (ReplicaMask::default(), ReplicaMask::ALL);
+            let sign = |(ballot, yes, no)| {
+                let (identity, claim) = (
+                    &identities[from.index() - X.index()],
+                    Claim::Votes { ballot, yes, no },
+                );
+                TickStatement::sign(identity, last.tick, claim).into()
+            };
+            replace_with(Message::Statements(
+                [(1, none, all), (2, all, none)].map(sign).to_vec(),
+            ))
+        }
+        _ => Delivery::Deliver,
+    });
+    cluster.restart_replicas(&[A]);
+    cluster.run_for_ms(2_000);
     cluster.finish_within(500);
 }
 
