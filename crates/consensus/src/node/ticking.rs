@@ -77,7 +77,9 @@ impl Node {
             ticks.get(AGREEMENT_QUORUM - 1).copied()
         };
         let skipped_tick = skipped_tick.unwrap_or(0);
-        let ticks = skipped_tick.clamp(applied_tick, last_tick)..=last_tick;
+        // A started tick has its set, so turning the clock back would leave new inputs unlisted.
+        let first_tick = skipped_tick.max(self.cursors.started_tick);
+        let ticks = first_tick.clamp(applied_tick, last_tick)..=last_tick;
         self.clock.advance(now, ticks.clone());
         if self.outbox.is_due(now, self.cursors.heartbeat_at) {
             (self.clock).synchronize(now, &self.peers, self.peers.compute_quorum_round_trip(live));
