@@ -23,6 +23,7 @@ struct VerifiedStatement {
     /// Whether it arrived before the acceptance deadline.
     is_timely: bool,
     is_logged: bool,
+    is_forwarded: bool,
 }
 
 /// A statement as a peer sent it.
@@ -149,6 +150,7 @@ impl Statements {
                 statement,
                 is_timely: timely_owners == ReplicaMask::ALL,
                 is_logged,
+                is_forwarded: false,
             });
         }
         self.has_new_candidates = true;
@@ -276,6 +278,21 @@ impl Statements {
     pub(crate) fn list_verified_ids(&self) -> Vec<StatementId> {
         let ids = self.iter_verified().map(|held| get_statement_id(held));
         ids.take(MAX_STATEMENTS_PER_MESSAGE).collect()
+    }
+
+    /// Returns the selected statements that this method has not returned before.
+    pub(crate) fn take_unforwarded(
+        &mut self,
+        is_selected: impl Fn(&TickStatement) -> bool,
+    ) -> Vec<Arc<TickStatement>> {
+        let selected = self
+            .verified
+            .iter_mut()
+            .filter(|held| is_selected(&held.statement));
+        let take = |held: &mut VerifiedStatement| {
+            (!std::mem::replace(&mut held.is_forwarded, true)).then(|| held.statement.clone())
+        };
+        selected.filter_map(take).collect()
     }
 
     /// Returns the verified statements that the log lacks, and marks them as logged.

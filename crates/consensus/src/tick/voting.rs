@@ -2,7 +2,7 @@
 
 use super::{Context, Role, Tick};
 use crate::agreement::{Decision, FIRST_COORDINATED_BALLOT, get_coordinator, proposes_inclusion};
-use crate::message::Message;
+use crate::message::{MAX_STATEMENTS_PER_MESSAGE, Message};
 use crate::outbox::{Deferred, Outbox};
 use crate::timing::{LAST_SHORT_BALLOT, compute_ballot_timeout};
 use crate::{LogRecord, Micros};
@@ -51,7 +51,7 @@ impl Tick {
         for (ballot, [no, yes]) in votes {
             let tick = self.number;
             if ballot >= FIRST_COORDINATED_BALLOT && get_coordinator(tick, ballot) == self.own {
-                self.send_statements(ReplicaMask::ALL, context.outbox, |_| true);
+                self.forward_evidence(context.outbox, |_| true);
                 (context.outbox).broadcast(Message::Proposal {
                     tick,
                     ballot,
@@ -77,9 +77,19 @@ impl Tick {
             if proposes_inclusion(ballot) || !no.is_empty());
         match is_first_ballot {
             true => outbox.broadcast(Message::Statements(vec![vote])),
-            false => self.send_statements(ReplicaMask::ALL, outbox, |held| {
-                needs_echoes || is_vote(held)
-            }),
+            false => self.forward_evidence(outbox, |held| needs_echoes || is_vote(held)),
+        }
+    }
+
+    /// Broadcasts each selected statement only once, so that traffic stays linear in the ballots.
+    fn forward_evidence(
+        &mut self,
+        outbox: &mut Outbox,
+        is_selected: impl Fn(&TickStatement) -> bool,
+    ) {
+        let statements = self.statements.take_unforwarded(is_selected);
+        for chunk in statements.chunks(MAX_STATEMENTS_PER_MESSAGE) {
+            outbox.broadcast(Message::Statements(chunk.to_vec()));
         }
     }
 
