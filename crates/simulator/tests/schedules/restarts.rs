@@ -162,6 +162,19 @@ fn replica_resumes_while_faulty_replicas_exclude_every_set() {
     cluster.finish_within(500);
 }
 
+/// The clocks of the four others have reached the end of the window, and their sets are all sent.
+#[test]
+fn restarted_replicas_do_not_turn_the_other_clocks_back() {
+    let mut cluster = Cluster::start(create_site_config(10, &[]));
+    let outage = cluster.stop_replicas(&[A, B, C]);
+    cluster.run_for_ms(3_000);
+    cluster.simulation.end_fault(outage);
+    cluster.run_for_ms(500);
+    cluster.simulation.take_waits();
+    cluster.run_for_ms(1_000);
+    cluster.finish_within(100);
+}
+
 #[test]
 fn pair_that_restarts_every_300_ms_keeps_the_deadline_and_the_hop_bound() {
     let mut cluster = Cluster::start_loaded(create_site_config(20, &[]));
