@@ -9,7 +9,7 @@ use crate::{CLIENT_COUNT, Check, Effect, MILLISECOND, Micros, NEVER};
 use rand::Rng;
 use std::collections::VecDeque;
 use std::io::ErrorKind;
-use vumara_authority::{CommandReply, Encoding};
+use vumara_authority::{CommandReply, Encoding, SensorState};
 use vumara_client::{
     Action, Client, ConnectionError, DeviceHandle, Endpoint, Event, Ticket, TrainHandle,
 };
@@ -125,6 +125,7 @@ pub(crate) struct Fleet {
     recorder: Recorder,
     pub(crate) answers: Vec<Answer>,
     pub(crate) removal_step: RemovalStep,
+    pub(crate) has_handovers: bool,
 }
 
 impl Fleet {
@@ -137,6 +138,7 @@ impl Fleet {
             recorder: Recorder::in_memory(),
             answers: Vec::new(),
             removal_step: RemovalStep::None,
+            has_handovers: false,
         }
     }
 
@@ -233,7 +235,10 @@ impl Fleet {
                     DeviceClass::Dispatcher(0) => Some(railway::draw_command(&mut world.random)),
                     _ => {
                         device.removal_step = self.removal_step;
-                        self.removal_step.get_command()
+                        let handover = self
+                            .has_handovers
+                            .then(|| self.railway.create_handover(now));
+                        self.removal_step.get_command().or(handover)
                     }
                 };
                 let ticket = command.map(|command| {
@@ -262,7 +267,12 @@ impl Fleet {
         let next = client
             .get_permitted_blocks(world.now, handle, is_occupying)
             .get(1)
-            .copied();
+            .copied()
+            // On sight, a train stops short of another.
+            .filter(|held| {
+                !held.is_on_sight
+                    || self.railway.read_sensor(held.segment.0 / 2) == SensorState::Clear
+            });
         match next.map(|held| self.railway.move_train(train, held.segment)) {
             Some(Ok(blocks)) => {
                 world.count_effect(Effect::TrainMovement);

@@ -1,7 +1,7 @@
 //! The workload: trains that shuttle on one line and contend for the blocks between them, a
 //! dispatcher that imposes, lifts and reads restrictions, and two that remove a train on demand.
 
-use crate::Random;
+use crate::{Micros, Random, SECOND};
 use rand::Rng;
 use vumara_authority::{
     BlockId, Command, CommandReply, Request, Restriction, RestrictionId, SegmentId, SensorState,
@@ -53,6 +53,18 @@ impl Railway {
                 std::mem::replace(&mut self.positions[train as usize], block),
                 block,
             ]),
+        }
+    }
+
+    /// A passage for one train onto the block of a neighbour. The pair changes every 2 s.
+    pub(crate) fn create_handover(&self, now: Micros) -> Command {
+        let (train, giver) = [(0, 1), (2, 1), (1, 0), (1, 2)][(now / (2 * SECOND) % 4) as usize];
+        Command::PermitPassage {
+            train: TrainId(train),
+            blocks: vec![BlockId(self.positions[giver as usize])],
+            speed_kmh: 20,
+            closure: None,
+            giver: Some(TrainId(giver)),
         }
     }
 

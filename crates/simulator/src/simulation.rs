@@ -89,6 +89,11 @@ impl Simulation {
         }
     }
 
+    /// Has two dispatchers keep handing each train's block over to a neighbour, except during a removal.
+    pub fn start_handovers(&mut self) {
+        self.fleet.has_handovers = true;
+    }
+
     /// Returns whether the train of [`Self::start_removal`] is not reinstated yet.
     pub fn is_removing(&self) -> bool {
         self.fleet.removal_step.get_command().is_some()
