@@ -7,7 +7,7 @@ use vumara_fuzz::fixture::{self, CLUSTER};
 use vumara_fuzz::{create_directory, write_file};
 use vumara_observer::audit::describe_answer;
 use vumara_observer::{format_time, parse_time};
-use vumara_protocol::{AnswerCertificate, EquivocationProof, ReplicaId, Statement, Vote};
+use vumara_protocol::{AnswerCertificate, Claim, EquivocationProof, ReplicaId, TickStatement};
 use vumara_server::{ReplicaConfig, ReplicaStatus, initialize_cluster};
 
 fn run_input(data: &[u8]) {
@@ -46,19 +46,15 @@ fn list_seeds() -> Vec<Vec<u8>> {
         "replica-0/replica.key",
         "devices/trains.keys",
     ];
-    let settings = "[consensus]\nmin_timeout_ms = 50\n[devices]\nthread_count = 2\n[dial_addresses]\n3 = \"127.0.0.1:1\"\n";
-    let vote = Vote::sign(
-        &fixture::create_identity(ReplicaId::new(2).unwrap()),
-        Statement::Nullify(1),
-    );
-    let proof = serde_json::to_string(&EquivocationProof {
-        first: vote,
-        second: vote,
-    })
-    .unwrap();
+    let settings = "[consensus]\nmin_hop_bound_us = 5000\n[devices]\nthread_count = 2\n[dial_addresses]\n3 = \"127.0.0.1:1\"\n";
+    let identity = fixture::create_identity(ReplicaId::new(2).unwrap());
+    let [first, second] = [None, Some(Default::default())]
+        .map(|digest| TickStatement::sign(&identity, 1, Claim::Echo([digest; _])));
+    let signature = first.signature;
+    let proof = serde_json::to_string(&EquivocationProof { first, second }).unwrap();
     let (_, executed, _) = fixture::execute_rounds().remove(2);
     let certificates = executed.iter_answers().map(|(_, answer)| {
-        let proof = serde_json::json!({"replica": 2, "signature": vote.signature, "path": []});
+        let proof = serde_json::json!({"replica": 2, "signature": signature, "path": []});
         let json = serde_json::json!({"answer": answer, "proofs": vec![proof; 3]});
         serde_json::to_string(&serde_json::from_value::<AnswerCertificate>(json).unwrap()).unwrap()
     });

@@ -1,40 +1,63 @@
-//! Input sets and proposals. Every replica signs what the fuzzer chose for it.
+//! Input voting. One tick includes the sets that the fuzzer chose for up to 7 owners.
 
 #![no_main]
 
-use vumara_consensus::Limits;
-use vumara_consensus::input_voting::{DecodedSet, MergedSets};
-use vumara_consensus::message::{InputSet, Proposal};
+use std::sync::Arc;
+
+use vumara_consensus::message::InputSet;
+use vumara_consensus::timing::FIRST_TICK;
+use vumara_consensus::{LogRecord, MAX_SET_INPUTS, replay_ticks};
 use vumara_fuzz::fixture::{self, CLUSTER, create_identity};
-use vumara_fuzz::{encode_step, encode_value, iter_steps};
-use vumara_protocol::input_codec::EncodedInputs;
-use vumara_protocol::{AGREEMENT_QUORUM, BatchId, Input, MATCH_QUORUM, ReplicaId};
+use vumara_fuzz::{encode_step, iter_steps};
+use vumara_protocol::{
+    AGREEMENT_QUORUM, Claim, Input, MATCH_QUORUM, PackedInputs, ReplicaId, ReplicaMask,
+    TickStatement,
+};
 
-const VIEW: u64 = 7;
-
-/// Returns the sets of the steps that decode. A step's selector is its input count.
-fn sign_sets(data: &[u8], limits: &Limits) -> Vec<DecodedSet> {
-    let sign_set = |(replica, (input_count, bytes)): (_, (u8, &[u8]))| {
-        let identity = create_identity(replica);
-        let set = InputSet {
-            inputs: EncodedInputs {
-                input_count: input_count.into(),
+/// A step's selector is the owner's clock reading, and its bytes are the packed inputs.
+fn create_sets(data: &[u8]) -> Vec<Arc<InputSet>> {
+    let create_set = |(owner, (selector, bytes)): (_, (u8, &[u8]))| {
+        Arc::new(InputSet {
+            tick: FIRST_TICK,
+            owner,
+            wall_clock_ms: selector.into(),
+            aged_height: 0,
+            restart_nonces: Vec::new(),
+            predecessor: None,
+            inputs: PackedInputs {
                 bytes: bytes.to_vec(),
             },
-            ..DecodedSet::sign(&identity, VIEW, 0, Vec::new(), Vec::new()).encode()
-        };
-        let inputs = DecodedSet::decode(&CLUSTER, limits, &set).ok()?.inputs;
-        assert_eq!(Ok(inputs.to_vec()), set.inputs.decode());
-        Some(DecodedSet::sign(&identity, VIEW, 0, Vec::new(), inputs))
+        })
     };
-    (ReplicaId::all().zip(iter_steps(data)))
-        .filter_map(sign_set)
-        .collect()
+    (ReplicaId::all().zip(iter_steps(data)).map(create_set)).collect()
 }
 
-/// Returns, per slot, the first input in voting order that 3 sets list.
-fn list_expected_inputs(sets: &[DecodedSet]) -> Vec<Input> {
-    let mut listings: Vec<_> = sets.iter().flat_map(|set| set.inputs.to_vec()).collect();
+/// Returns the log of a tick that includes exactly `sets`.
+fn create_records(sets: &[Arc<InputSet>]) -> Vec<LogRecord> {
+    let digests = std::array::from_fn(|index| sets.get(index).map(|set| set.compute_digest()));
+    let (yes, no) = (
+        sets.iter().map(|set| set.owner).collect(),
+        ReplicaMask::default(),
+    );
+    let sign_claims = |replica| {
+        [Claim::Echo(digests), Claim::Votes { ballot: 1, yes, no }].map(|claim| {
+            Arc::new(TickStatement::sign(
+                &create_identity(replica),
+                FIRST_TICK,
+                claim,
+            ))
+        })
+    };
+    let statements = LogRecord::Statements(ReplicaId::all().flat_map(sign_claims).collect());
+    (sets.iter().cloned().map(LogRecord::Set).chain([statements])).collect()
+}
+
+/// Returns, per slot, the first input in voting order that 3 well-formed sets list.
+fn list_expected_inputs(sets: &[Arc<InputSet>]) -> Vec<Input> {
+    let lists = sets
+        .iter()
+        .flat_map(|set| set.inputs.unpack(MAX_SET_INPUTS));
+    let mut listings: Vec<_> = lists.flat_map(|inputs| inputs.to_vec()).collect();
     listings.sort_by(Input::compare_for_voting);
     let mut inputs: Vec<_> = (listings.chunk_by(Input::eq))
         .filter_map(|equal| equal.get(MATCH_QUORUM - 1).cloned())
@@ -43,48 +66,28 @@ fn list_expected_inputs(sets: &[DecodedSet]) -> Vec<Input> {
     inputs
 }
 
-fn propose_sets(data: &[u8], limits: &Limits) -> Option<Proposal> {
-    let sets = sign_sets(data, limits);
-    if sets.len() < AGREEMENT_QUORUM {
-        return None;
-    }
-    let leader = create_identity(ReplicaId::leader_of(VIEW));
-    let merged = MergedSets::merge(&Vec::from_iter(&sets));
-    let (proposal, voted) = merged.create_proposal(&leader, BatchId::default(), VIEW);
-    assert_eq!(
-        voted.batch.inputs().decode(),
-        Ok(list_expected_inputs(&sets))
-    );
-    // No faulty set may make a correct leader's proposal invalid.
-    let decoded = MergedSets::decode(&proposal, limits).unwrap();
-    (decoded.derive_proposed_batch(&proposal, Some(&CLUSTER))).unwrap();
-    Some(proposal)
-}
-
 fn run_input(data: &[u8]) {
-    let limits = Limits::new(&CLUSTER.roster);
-    propose_sets(data, &limits);
-    if let Ok(proposal) = borsh::from_slice(data)
-        && let Ok(merged) = MergedSets::decode(&proposal, &limits)
-    {
-        let _ = merged.derive_proposed_batch(&proposal, Some(&CLUSTER));
+    let sets = create_sets(data);
+    let batches = replay_ticks(
+        &CLUSTER,
+        CLUSTER.genesis.batch,
+        create_records(&sets).iter(),
+    );
+    assert_eq!(batches.len(), usize::from(sets.len() >= AGREEMENT_QUORUM));
+    for batch in batches {
+        assert_eq!(batch.inputs().decode(), Ok(list_expected_inputs(&sets)));
     }
 }
 
 fn list_seeds() -> Vec<Vec<u8>> {
     let rounds = fixture::list_rounds();
-    let create_seeds = |round_indexes: [usize; 7]| {
-        let encode_round = |index: usize| {
-            let inputs = &rounds[index];
-            encode_step(inputs.len() as u8, &EncodedInputs::encode(inputs).bytes)
-        };
-        let sets = round_indexes.map(encode_round).concat();
-        let proposal = propose_sets(&sets, &Limits::new(&CLUSTER.roster)).unwrap();
-        [sets, encode_value(&proposal)]
+    let encode_round = |index: usize| {
+        let inputs = vumara_protocol::InputList::from(rounds[index].clone());
+        encode_step(index as u8, &PackedInputs::pack(inputs.iter()).bytes)
     };
     [[1; 7], [0, 0, 0, 1, 1, 1, 2], [2, 3, 2, 3, 2, 3, 4]]
-        .map(create_seeds)
-        .concat()
+        .map(|round_indexes| round_indexes.map(encode_round).concat())
+        .into()
 }
 
 libfuzzer_sys::fuzz_target!(

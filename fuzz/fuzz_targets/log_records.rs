@@ -2,13 +2,14 @@
 
 #![no_main]
 
-use vumara_consensus::LogRecord;
+use vumara_consensus::{LogRecord, MAX_SET_INPUTS};
 use vumara_fuzz::{decode_canonical, encode_value, fixture};
 
 fn run_input(data: &[u8]) {
     match decode_canonical(data) {
         Some(LogRecord::Batch(batch)) => drop(batch.inputs().decode()),
         Some(LogRecord::Certificate(certificate)) => drop(certificate.verify(&fixture::CLUSTER)),
+        Some(LogRecord::Set(set)) => drop(set.inputs.unpack(MAX_SET_INPUTS)),
         _ => {}
     }
 }
@@ -18,7 +19,7 @@ fn list_seeds() -> Vec<Vec<u8>> {
         .into_iter()
         .map(|(batch, ..)| LogRecord::Batch(batch.into()));
     (batches
-        .chain([LogRecord::HISTORY_LOST])
+        .chain([LogRecord::create_history_lost()])
         .map(|record| encode_value(&record)))
     .collect()
 }

@@ -24,7 +24,7 @@ fn list_seeds() -> Vec<Vec<u8>> {
         .map(|(batch, ..)| batch.into());
     let mut seed = Vec::new();
     for message in [
-        Message::Start { nonce: 1 },
+        Message::Heartbeat(Default::default()),
         Message::Response(Response::Ancestors(batches.collect())),
     ] {
         write_frame(&mut seed, &encode_value(&message));

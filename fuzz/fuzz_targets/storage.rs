@@ -81,7 +81,10 @@ fn list_seeds() -> Vec<Vec<u8>> {
     let LogState::Intact { mut log, .. } = directory.open_log(OPTIONS).unwrap() else {
         panic!("a new log must be intact");
     };
-    log.append(1, &encode_value(&vumara_consensus::LogRecord::HISTORY_LOST));
+    log.append(
+        1,
+        &encode_value(&vumara_consensus::LogRecord::create_history_lost()),
+    );
     log.sync().unwrap();
     let encode_file = |(index, name): (usize, &&str)| {
         let original = std::fs::read(path.path().join(name)).unwrap();
