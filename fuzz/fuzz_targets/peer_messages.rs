@@ -158,7 +158,7 @@ fn run_input(data: &[u8]) {
 /// Records what the 2 replicas send when they are correct, and adds each kind of request.
 fn list_seeds() -> Vec<Vec<u8>> {
     let (mut network, mut seeds) = (Network::start(ReplicaId::all()), Vec::new());
-    for time_step in [0, 20, 16].into_iter().chain([2, 0, 0, 0].repeat(6)) {
+    for time_step in [0, 4, 20, 16].into_iter().chain([2, 0, 0, 0].repeat(6)) {
         network.run_round(time_step);
         seeds.push(network.recorded_steps.clone());
     }

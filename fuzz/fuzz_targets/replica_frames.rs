@@ -27,7 +27,12 @@ struct Driver {
 
 impl Driver {
     fn start() -> Self {
-        let mut client = Client::new(CLUSTER.clone(), &CONFIGURATION.parameters, &CONFIGURATION.layout.digest(), [0; 32]);
+        let mut client = Client::new(
+            CLUSTER.clone(),
+            &CONFIGURATION.parameters,
+            &CONFIGURATION.layout.digest(),
+            [0; 32],
+        );
         let group = client.add_group(ReplicaMask::ALL);
         let sensor = client.add_sensor(group, derive_keys(0)).unwrap();
         let train = client.add_train(group, derive_keys(4)).unwrap();

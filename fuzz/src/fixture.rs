@@ -129,7 +129,10 @@ pub fn list_rounds() -> Vec<Vec<Input>> {
     let create_input = |sequence: u32, device: u32| {
         let index = sequence as usize;
         let (kind, payload) = match (sequence, device) {
-            (0, _) => (InputKind::Open, vumara_protocol::get_layout_tag(&CONFIGURATION.layout.digest()).to_vec()),
+            (0, _) => (
+                InputKind::Open,
+                vumara_protocol::get_layout_tag(&CONFIGURATION.layout.digest()).to_vec(),
+            ),
             (_, 0..4) => (InputKind::Report, Vec::new()),
             (_, 4..6) => (
                 InputKind::Request,
