@@ -1,5 +1,39 @@
 # Model check and fuzzing
 
+## Parallel sets
+
+### The state space
+
+| State of one instance, 4 ballots | States |
+|---|---|
+| Each replica's echo, restart and votes, sorted | Estimated above 10^9, not built |
+| Each replica's echo and restart, and only the counts of votes per ballot | 4,752,072, measured |
+
+Counts suffice because more claims never forbid a vote, and because every vote to include logs the set, so it does not matter who cast
+it. Each further ballot multiplies the states by about 7: 572,472, 4,752,072 and 32,308,272 for 3, 4 and 5.
+
+The restart rules are a second model, of one replica. It drives the real `Participation`, with ticks spaced 128 or 64 apart so that the
+real window spans 1 or 2 of them. Restarts need no bound, since the states are finite anyway. It has 3,352,490 states at 4 ticks and
+34,881,856 at 5.
+
+Being stuck is checked as a property of each state, not by a search for cycles: the Byzantine replicas fall silent, the others vote yes
+where they may and else no, and 2 further ballots must decide.
+
+### What was found
+
+| Defect in the first version | Found by | Fix |
+|---|---|---|
+| A yes vote without the set blocks the rejection of ballot 1. If the echoers then lose power, neither proposal can ever pass. | Reading, and the simulator. Now `--defect yes-without-set`. | Every yes to include needs the set. |
+| A rollback that loses only a horizon shows in no vote, so the replica echoes twice. | Reading. Now `--defect no-echo-in-answer`. | Peers also show the highest echo. |
+| A replica that rejoins before its peers answer replaces the vote that shows its old disk. | Reading | Rejoining needs the 4 answers too. |
+| An unlogged vote more than 2 windows ahead counted as a clean answer. Two liars can hide the cluster's progress, so a much older disk resumed and voted twice. | Reading, then the model, in 12 steps | Such an answer does not count until the replica has caught up. |
+
+Two guesses were wrong. Four absent echoes are safe with a faulty owner, because only one other echoer is then faulty; the defect shows
+only with a correct owner. And a test that stops at the first violation is not deterministic on 2 threads, because a quorum of 4 gets
+stuck before it disagrees; each test now searches for its own property.
+
+The rest of this entry is about the earlier protocol, which had leaders.
+
 ## Problem
 
 The model check had to run the production `Agreement` and `Startup` at the real quorum sizes, and reach enough views for a fork: at
@@ -49,3 +83,30 @@ The check found no defect in the production rules.
 
 The first two needed inputs with valid checksums, and both came within 11,000 executions. libFuzzer's allocation limit relies on a
 sanitizer's hooks, so the targets use an allocator that refuses large requests.
+
+### Executions in 300 s, with the earlier protocol
+
+| Target | Executions in 300 s |
+| --- | --- |
+| `device_frames` | 3,370,757 |
+| `replica_frames` | 1,735,347 |
+| `batches` | 1,363,368 |
+| `input_sets` | 10,563,821 |
+| `peer_messages` | 346,166 |
+| `peer_frames` | 4,980,555 |
+| `peer_link` | 937,144 |
+| `log_records` | 25,939,291 |
+| `storage` | 626,684 |
+| `survivor` | 239,332 |
+| `audit_log` | 372,157 |
+| `snapshot` | 9,065,887 |
+| `authority_types` | 20,799,157 |
+| `layout` | 1,503,235 |
+| `railjson` | 493,136 |
+| `osm` | 393,953 |
+| `history` | 350,517 |
+| `configuration` | 1,095,284 |
+| `scenario` | 285,150 |
+| `python_client` | 420,214 |
+
+With parallel sets, `peer_messages` ran 65,410 inputs in 300 s and `input_sets` 656,216 in 60 s, without a failure.

@@ -216,8 +216,10 @@ fn the_monitor_vetoes_a_double_grant_in_all_implementations() {
 
 #[test]
 fn the_checker_reports_three_colluding_replicas() {
-    let report = run_without_drain(&format_fault("wrong_replies", "0, 1, 2", "at_s = 0.5"));
-    assert_ne!(report["check"]["violation_count"], 0);
+    for kind in ["wrong_replies", "false_input_sets"] {
+        let report = run_without_drain(&format_fault(kind, "0, 1, 2", "at_s = 0.5"));
+        assert_ne!(report["check"]["violation_count"], 0, "kind={kind}");
+    }
 }
 
 /// Runs a fault after which service does not resume.

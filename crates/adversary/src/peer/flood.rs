@@ -1,7 +1,4 @@
 //! `flood`: the messages that cost a correct replica the most, at a high rate.
-//!
-//! A malformed frame gets its sender disconnected, which ends the flood for a while. The default
-//! therefore sends one only after each long run of well-formed messages.
 
 use std::iter::repeat_n;
 use std::sync::Arc;
@@ -26,7 +23,7 @@ pub const DEFAULT_FLOOD_BYTES_PER_S: u64 = 64 << 20;
 const TICK_INTERVAL: Micros = 2 * MILLISECOND;
 /// The default changes its variant after this long.
 const PHASE_DURATION: Micros = 400 * MILLISECOND;
-/// A small message counts as this many bytes, which keeps the default rate near the frame limit.
+/// A small message counts as this many bytes, so the default rate is 65,536 of them a second.
 const MIN_MESSAGE_BYTES: u64 = 1 << 10;
 /// The encoded length of a batch without inputs.
 const EMPTY_BATCH_BYTES: usize = 84;
@@ -45,7 +42,7 @@ pub enum FloodFault {
     Oversized,
     /// Echoes, votes and certificates that are needed now, with invalid signatures.
     InvalidSignatures,
-    /// Random bytes, and lengths over the frame limit.
+    /// Random bytes.
     Malformed,
 }
 
@@ -267,11 +264,6 @@ fn create_forgery(context: &mut Context<'_>, signature: Signature) -> Message {
 fn create_malformed_bytes(context: &mut Context<'_>) -> Vec<u8> {
     let mut bytes = vec![0; MIN_MESSAGE_BYTES as usize];
     context.random.fill_bytes(&mut bytes);
-    let length = match context.random.random() {
-        true => bytes.len() - 4,
-        false => context.knowledge.limits.max_message_bytes + 1,
-    };
-    bytes[..4].copy_from_slice(&(length as u32).to_le_bytes());
     bytes
 }
 

@@ -63,7 +63,7 @@ pub enum PeerFault {
 pub enum Transmission {
     /// A well-formed message.
     Message(Message),
-    /// Bytes to write to the link without framing. They break the link's framing or encoding.
+    /// A message that does not decode.
     Bytes(Vec<u8>),
 }
 

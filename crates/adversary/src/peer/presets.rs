@@ -111,6 +111,7 @@ impl SetFault {
 pub(super) fn list_false_strategies(variant: Option<SetFault>) -> Vec<Strategy> {
     let with_contents = |contents| Strategy {
         contents,
+        vote_move: VoteMove::SelfServing,
         ..UNHELPFUL
     };
     match variant {
@@ -120,6 +121,7 @@ pub(super) fn list_false_strategies(variant: Option<SetFault>) -> Vec<Strategy> 
             .collect(),
         Some(SetFault::Stall) => vec![Strategy {
             contents: SetContents::Forged,
+            vote_move: VoteMove::SelfServing,
             ..DIVIDING
         }],
         Some(SetFault::Forge) => vec![with_contents(SetContents::Forged)],

@@ -30,13 +30,19 @@ pub enum SetContents {
     Padded(u16),
 }
 
-fn forge_reports(first_device: u32, count: usize, session: u32) -> PackedInputs {
+fn forge_reports(
+    first_device: u32,
+    count: usize,
+    session: u32,
+    reference_height: u64,
+) -> PackedInputs {
     let forge_report = |index| InputRef {
         header: InputHeader {
             device: DeviceId(index),
             kind: InputKind::Report,
             session,
             sequence: u32::MAX,
+            reference_height,
             ..InputHeader::default()
         },
         payload: &[],
@@ -52,6 +58,8 @@ impl SetContents {
         set: Arc<InputSet>,
         old_inputs: Option<&PackedInputs>,
     ) -> Arc<InputSet> {
+        // Recent, and rounded so that the colluders mostly agree on it.
+        let height = knowledge.final_height / 32 * 32;
         let inputs = match self {
             Self::True => return set,
             Self::Empty => PackedInputs::default(),
@@ -60,13 +68,18 @@ impl SetContents {
                 let count = sensor_count.min(SLACK_INPUT_COUNT as u32);
                 let first =
                     ChaCha8Rng::seed_from_u64(set.tick).random_range(0..=sensor_count - count);
-                forge_reports(first, count as usize, 1)
+                forge_reports(first, count as usize, 1, height)
             }
             Self::Replayed => old_inputs.cloned().unwrap_or_default(),
             Self::Padded(percent) => {
                 let limit = 4 * set.get_input_count() + SLACK_INPUT_COUNT;
                 let count = (limit * usize::from(percent) / 100).min(MAX_SET_INPUTS);
-                forge_reports(0, count, (set.tick << 3) as u32 | set.owner.index() as u32)
+                forge_reports(
+                    0,
+                    count,
+                    (set.tick << 3) as u32 | set.owner.index() as u32,
+                    height,
+                )
             }
         };
         let reading = u64::MAX * (set.tick % 2);

@@ -70,6 +70,8 @@ pub enum VoteMove {
     Silent,
     /// No for every owner in the first 3 ballots, as the tick starts.
     EarlyNo,
+    /// As the tick starts, to include the colluders' sets and to exclude all others.
+    SelfServing,
     /// In each ballot that a correct replica enters, yes to the recipients and no to the others.
     Conflicting,
     /// No, after all correct replicas have voted, so that a rejection is revealed late.
@@ -183,7 +185,14 @@ impl Strategy {
             9 => self.denies_correct_sets ^= true,
             10 => self.absent_echo.mutate(random, 600),
             11 => {
-                let options = [V::Silent, V::EarlyNo, V::Conflicting, V::LateNo, V::LateYes];
+                let options = [
+                    V::Silent,
+                    V::EarlyNo,
+                    V::SelfServing,
+                    V::Conflicting,
+                    V::LateNo,
+                    V::LateYes,
+                ];
                 self.vote_move = select_option(random, &options);
             }
             12..15 => self.votes.mutate(random, 150),

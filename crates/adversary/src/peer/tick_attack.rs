@@ -124,16 +124,21 @@ impl TickAttack {
         self.pending_echoes.insert((signed_at, tick), context.now);
         let absent = Claim::Echo([None; REPLICA_COUNT]);
         deliver_claim(context, timing, strategy.absent_echo, tick, absent);
-        if strategy.vote_move == VoteMove::EarlyNo {
-            for ballot in 1..=3 {
-                deliver_claim(
-                    context,
-                    timing,
-                    strategy.votes,
-                    tick,
-                    create_votes(ballot, false),
-                );
-            }
+        let (faulty, none) = (knowledge.list_faulty(), ReplicaMask::default());
+        let yes_masks = match strategy.vote_move {
+            VoteMove::EarlyNo => &[none; 3][..],
+            VoteMove::SelfServing => &[faulty, faulty.complement()],
+            _ => &[],
+        };
+        for (ballot, &yes) in (1..).zip(yes_masks) {
+            let no = yes.complement();
+            deliver_claim(
+                context,
+                timing,
+                strategy.votes,
+                tick,
+                Claim::Votes { ballot, yes, no },
+            );
         }
     }
 
