@@ -66,7 +66,7 @@ fn list_seeds() -> Vec<Vec<u8>> {
         layout: CONFIGURATION.layout.clone(),
         starts_at_genesis: true,
         unrecorded_devices: Vec::new(),
-changes: Vec::new(),
+        changes: Vec::new(),
     };
     header.save(directory.path()).unwrap();
     let mut recorder = Recorder::create(directory.path(), "fuzz").unwrap();

@@ -23,6 +23,7 @@ fn create_sets(data: &[u8]) -> Vec<Arc<InputSet>> {
             wall_clock_ms: selector.into(),
             aged_height: 0,
             restart_nonces: Vec::new(),
+            takes_share: false,
             predecessor: None,
             inputs: PackedInputs {
                 bytes: bytes.to_vec(),

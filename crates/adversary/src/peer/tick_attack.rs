@@ -10,10 +10,12 @@ use vumara_consensus::Micros;
 use vumara_consensus::message::{Heartbeat, InputSet, Message};
 use vumara_consensus::timing::{WINDOW_TICKS, compute_ballot_timeout};
 use vumara_protocol::{
-    Ballot, Claim, Digest, PackedInputs, REPLICA_COUNT, ReplicaId, ReplicaMask, TickStatement,
+    Ballot, Claim, Digest, MAX_FAULTY_COUNT, PackedInputs, REPLICA_COUNT, ReplicaId, ReplicaMask,
+    TickStatement,
 };
 
 use super::context::{Behaviour, Context};
+use super::knowledge::Knowledge;
 use super::{Delivery, OtherSets, Strategy, VoteMove};
 
 /// Just after the echo deadline, in percent of the hop bound.
@@ -39,6 +41,12 @@ pub(super) struct TickAttack {
 
 fn select_recipients(context: &Context<'_>, delivery: Delivery) -> ReplicaMask {
     (context.knowledge).select_victims(delivery.first_index, delivery.count)
+}
+
+/// Three colluders who voted only for each other would halt the cluster, which would hide their
+/// forgeries. They leave echoes and votes to their nodes instead.
+fn keeps_node_statements(strategy: Strategy, knowledge: &Knowledge) -> bool {
+    strategy.vote_move == VoteMove::SelfServing && knowledge.list_faulty().len() > MAX_FAULTY_COUNT
 }
 
 fn scale_duration(duration: Micros, percent: u16) -> Micros {
@@ -112,6 +120,9 @@ impl TickAttack {
     /// Schedules the moves that depend only on the start of `tick`.
     fn start_tick(&mut self, context: &mut Context<'_>, tick: u64) {
         let (strategy, knowledge) = (self.get_strategy(tick), context.knowledge);
+        if keeps_node_statements(strategy, knowledge) {
+            return;
+        }
         let timing = (context.now, knowledge.hop_bound);
         let longest_hop = knowledge
             .round_trips
@@ -308,9 +319,10 @@ impl Behaviour for TickAttack {
                 self.replace_set(context, recipients, set);
             }
             Message::Statements(statements)
-                if statements
-                    .first()
-                    .is_some_and(|held| self.is_attacked(held.tick)) => {}
+                if statements.first().is_some_and(|held| {
+                    self.is_attacked(held.tick)
+                        && !keeps_node_statements(self.get_strategy(held.tick), context.knowledge)
+                }) => {}
             Message::Equivocation(_) | Message::Finalize(_) => {}
             Message::Heartbeat(heartbeat) => {
                 for peer in recipients.iter() {
