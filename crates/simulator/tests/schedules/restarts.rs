@@ -127,38 +127,30 @@ fn ordering_resumes_if_two_replicas_stop_just_after_a_nonce_is_included() {
     cluster.finish_within(500);
 }
 
-/// X and Y vote, so ticks are decided. But they echo no correct set, so none holds the nonce of A.
+/// X votes, so ticks are decided. But it echoes no correct set, so none holds the nonce of A.
 #[test]
-fn replica_resumes_while_faulty_replicas_exclude_every_set() {
-    let mut cluster = Cluster::start(create_config());
-    let identities = [X, Y].map(|replica| cluster.simulation.get_faulty_identity(replica));
-    cluster.set_filter(&[], move |from, _, message| match get_statements(message) {
-        [echo] if is_faulty(from) && matches!(echo.claim, Claim::Echo(_)) => {
-            let (identity, claim) = (
-                &identities[from.index() - X.index()],
-                Claim::Echo([None; 7]),
-            );
-            replace_with(Message::Statements(vec![
-                TickStatement::sign(identity, echo.tick, claim).into(),
-            ]))
-        }
-        [.., last] if is_faulty(from) => {
+fn replica_resumes_while_a_faulty_one_excludes_every_set() {
+    let mut cluster = Cluster::start(create_site_config(20, &[X, Y]));
+    let identity = cluster.simulation.get_faulty_identity(X);
+    // Earlier ticks get every vote, so that none of them stalls.
+    let first_tick = cluster.find_future_tick();
+    cluster.set_filter(&[], move |from, _, message| match get_tick(message) {
+        Some(tick) if tick < first_tick => Delivery::Deliver,
+        Some(tick) if from == X => {
             let (none, all) = (ReplicaMask::default(), ReplicaMask::ALL);
-            let sign = |(ballot, yes, no)| {
-                let (identity, claim) = (
-                    &identities[from.index() - X.index()],
-                    Claim::Votes { ballot, yes, no },
-                );
-                TickStatement::sign(identity, last.tick, claim).into()
-            };
-            replace_with(Message::Statements(
-                [(1, none, all), (2, all, none)].map(sign).to_vec(),
-            ))
+            let votes = [(1, none, all), (2, all, none)].map(|(ballot, yes, no)| Claim::Votes {
+                ballot,
+                yes,
+                no,
+            });
+            let claims = votes.into_iter().chain([Claim::Abstain]);
+            let sign = |claim| TickStatement::sign(&identity, tick, claim).into();
+            replace_with(Message::Statements(claims.map(sign).collect()))
         }
-        _ => Delivery::Deliver,
+        _ => drop_if(from == Y && !matches!(message, Message::Heartbeat(_))),
     });
     cluster.restart_replicas(&[A]);
-    cluster.run_for_ms(2_000);
+    cluster.run_for_ms(3_000);
     cluster.finish_within(500);
 }
 
@@ -166,13 +158,17 @@ fn replica_resumes_while_faulty_replicas_exclude_every_set() {
 #[test]
 fn restarted_replicas_do_not_turn_the_other_clocks_back() {
     let mut cluster = Cluster::start(create_site_config(10, &[]));
-    let outage = cluster.stop_replicas(&[A, B, C]);
-    cluster.run_for_ms(3_000);
-    cluster.simulation.end_fault(outage);
+    let first_outage = cluster.stop_replicas(&[C]);
     cluster.run_for_ms(500);
-    cluster.simulation.take_waits();
+    let second_outage = cluster.stop_replicas(&[A, B]);
+    for replica in [A, B] {
+        cluster.simulation.damage_disk(replica, Damage::CorruptLog);
+    }
+    cluster.run_for_ms(3_000);
+    cluster.simulation.end_fault(first_outage);
+    cluster.simulation.end_fault(second_outage);
     cluster.run_for_ms(1_000);
-    cluster.finish_within(100);
+    cluster.finish_recovery_within(200);
 }
 
 #[test]
