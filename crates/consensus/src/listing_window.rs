@@ -1,7 +1,7 @@
 //! Limits the inputs that a replica has listed and not yet executed, so that an overload waits in
 //! the pool, where requests can pass reports, and not in links, disks and execution.
 //!
-//! The window is the most inputs that were recently completed within one `TARGET_LATENCY`. Below
+//! The window is `TARGET_LATENCY` times the highest recent rate of completed inputs. Below
 //! capacity it exceeds what is in flight. At capacity it holds the latency at that target.
 
 use crate::Micros;
@@ -10,6 +10,9 @@ use std::collections::VecDeque;
 
 /// One processor core completes this many inputs well within `TARGET_LATENCY`.
 const MIN_WINDOW: usize = 32_768;
+/// The rate is measured over this many target latencies. Over one, a whole window that completes at
+/// once after a stall would double the next window, and with it the latency.
+const RATE_LATENCY_COUNT: u64 = 4;
 /// The peak is remembered for one to two times this many target latencies, which outlasts a stall.
 const PEAK_LATENCY_COUNT: u64 = 5;
 /// A set holds at most this multiple of the window's mean rate, so a backlog is not sent at once.
@@ -29,10 +32,10 @@ pub(crate) struct ListingWindow {
     /// `(tick, input_count, listed_at)` of this replica's sets that are not yet executed.
     in_flight: VecDeque<(u64, usize, Micros)>,
     in_flight_count: usize,
-    /// `(time, input_count)` of those that were executed within the target latency.
+    /// `(time, input_count)` of those that were executed within the rate's interval.
     completed: VecDeque<(Micros, usize)>,
     completed_count: usize,
-    /// The highest `completed_count` of the previous and the current interval.
+    /// The highest window of the previous and the current interval.
     peaks: [usize; 2],
     interval_index: u64,
 }
@@ -57,7 +60,7 @@ impl ListingWindow {
             self.completed.push_back((now, input_count));
             self.completed_count += input_count;
         }
-        let is_old = |set: &mut (Micros, usize)| set.0 + TARGET_LATENCY < now;
+        let is_old = |set: &mut (Micros, usize)| set.0 + RATE_LATENCY_COUNT * TARGET_LATENCY < now;
         while let Some((_, input_count)) = self.completed.pop_front_if(is_old) {
             self.completed_count -= input_count;
         }
@@ -65,7 +68,7 @@ impl ListingWindow {
         if std::mem::replace(&mut self.interval_index, interval_index) != interval_index {
             self.peaks = [self.peaks[1], 0];
         }
-        self.peaks[1] = self.peaks[1].max(self.completed_count);
+        self.peaks[1] = self.peaks[1].max(self.completed_count / RATE_LATENCY_COUNT as usize);
     }
 
     /// Returns the budget of a set that covers `tick_interval`.
@@ -98,7 +101,7 @@ mod tests {
         const INTERVAL: Micros = 10 * MILLISECOND;
         let (mut window, mut queue) = (ListingWindow::default(), VecDeque::new());
         let (mut credit, mut served_count, mut max_latency) = (0, 0, 0);
-        for tick in 1..=1_000 {
+        for tick in 1..=3_000 {
             let budget = window.compute_budget(tick * INTERVAL, INTERVAL);
             let input_count = budget.input_count.min(budget.regular_count);
             window.record_listed(tick * INTERVAL, tick, input_count);
@@ -107,7 +110,7 @@ mod tests {
             while let Some((served_tick, count)) = queue.pop_front_if(|set| set.1 <= credit) {
                 credit -= count;
                 window.complete_through(tick * INTERVAL, served_tick);
-                if tick > 900 {
+                if tick > 2_900 {
                     served_count += count;
                     max_latency = max_latency.max((tick - served_tick) * INTERVAL);
                 }

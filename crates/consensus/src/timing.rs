@@ -37,7 +37,7 @@ pub const SILENCE_TIMEOUT: Micros = 150 * MILLISECOND;
 
 /// A replica lists only as many inputs as it completed in this time, so that under overload a
 /// request waits about this long. It exceeds the latency of a tick on a national network.
-pub const TARGET_LATENCY: Micros = 400 * MILLISECOND;
+pub const TARGET_LATENCY: Micros = 350 * MILLISECOND;
 
 /// A peer that sent an invalid signature is ignored for this long, which limits the verifications
 /// that it wastes to 10 batches a second, and hardly delays a repaired replica.

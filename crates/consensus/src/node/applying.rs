@@ -9,19 +9,21 @@ use vumara_protocol::{AGREEMENT_QUORUM, BatchId, Certificate, ReplicaId, Stateme
 
 /// A replica whose disk is this many effects behind stops following, so its queue stays bounded.
 const MAX_DEFERRED_COUNT: usize = 8 * WINDOW_TICKS as usize;
-/// One poll applies at most this many ticks, so that catching up does not delay its messages.
-const MAX_TICKS_PER_POLL: usize = 4;
 
 impl Node {
     pub(super) fn apply_ticks(&mut self, now: Micros) {
         if self.outbox.count_deferred() > MAX_DEFERRED_COUNT {
             return;
         }
-        if (0..MAX_TICKS_PER_POLL).all(|_| self.apply_next_tick(now)) {
+        // One tick per poll: a replica that is short of processor time still votes promptly, and its
+        // backlog does not lengthen the round trips from which the timeouts follow.
+        let is_applied = self.apply_next_tick(now);
+        let next_tick = self.ticks.get_tick(self.ledger.get_applied_tick() + 1);
+        let is_next_decided = next_tick.is_some_and(|tick| tick.list_included_sets().is_some());
+        if is_next_decided {
             self.outbox.wake_at(now);
-        } else {
-            self.skip_to_proven_batch(now);
         }
+        self.skip_to_proven_batch(now, !is_applied);
         let base_tick = self.participation.get_base().view;
         // One more period stays, for peers that lag a little.
         (self.ticks).prune_through(
@@ -71,7 +73,7 @@ impl Node {
     }
 
     /// Continues after the end of a later period, if the ticks before it are gone or overdue.
-    fn skip_to_proven_batch(&mut self, now: Micros) {
+    fn skip_to_proven_batch(&mut self, now: Micros, is_incomplete: bool) {
         let certified = self
             .history
             .checkpoints
@@ -82,8 +84,8 @@ impl Node {
             .get_base()
             .max(certified.unwrap_or_default());
         let applied_tick = self.ledger.get_applied_tick();
-        let is_overdue =
-            self.get_waiting_time(now) >= compute_repair_interval(self.clock.hop_bound);
+        let is_overdue = is_incomplete
+            && self.get_waiting_time(now) >= compute_repair_interval(self.clock.hop_bound);
         let min_gap = if is_overdue { 0 } else { PERIOD_TICKS };
         if is_period_end(target.view) && target.view > applied_tick + min_gap {
             tracing::debug!(

@@ -35,14 +35,30 @@ struct Entry {
     listed_tick: u32,
     unmatched_count: u8,
     is_listed: bool,
-    /// Whether other owners are expected to list it first.
-    is_deferred: bool,
+    /// The set of slots in which it waits.
+    queue: Queue,
+    /// The reports in a row that a newer one replaced before they were final.
+    replaced_count: u8,
     /// False once the input is final, and in a slot that never had one.
     is_open: bool,
 }
 
-/// The index of the deferred slots in [`Pool::waiting`].
-const DEFERRED: usize = 2;
+/// A sensor whose reports were replaced this often goes before the others, so that an overload is
+/// shared evenly, and no block becomes unknown while half of the reports are served.
+const MAX_REPLACED_COUNT: u8 = 2;
+
+/// Why an input waits, in the order in which inputs are listed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Queue {
+    /// Everything but unchanged reports and the opens of sensors.
+    Urgent,
+    /// Its sensor's last reports were shed.
+    Starved,
+    #[default]
+    Regular,
+    /// Other owners are expected to list it first.
+    Deferred,
+}
 
 /// Holds a typical request without an allocation.
 type Payload = SmallVec<[u8; 56]>;
@@ -92,8 +108,8 @@ pub(crate) struct Pool {
     entries: [Vec<Entry>; 2],
     /// By slot, of the open entries.
     payloads: HashMap<u32, Payload>,
-    /// The slots that wait to be listed: without priority, with priority, and deferred.
-    waiting: [SlotSet; 3],
+    /// By [`Queue`], the slots that wait to be listed.
+    waiting: [SlotSet; 4],
     /// `None` if this replica lists everything at once.
     pub(crate) share: Option<Share>,
     /// The slots that were deferred since the last set that left no backlog.
@@ -129,10 +145,12 @@ impl Pool {
 
     /// The number of inputs that wait to be listed.
     pub(crate) fn count_waiting(&self) -> usize {
-        self.waiting[..DEFERRED].iter().map(SlotSet::len).sum()
+        self.waiting[..Queue::Deferred as usize]
+            .iter()
+            .map(SlotSet::len)
+            .sum()
     }
 
-    /// Everything has priority but unchanged reports and the opens of sensors.
     #[inline]
     fn has_priority(&self, header: &InputHeader) -> bool {
         match header.kind {
@@ -148,8 +166,8 @@ impl Pool {
     #[inline]
     fn prefetch_entry(&self, slot: usize) {
         prefetch_item(&self.entries[slot % 2], slot / 2);
-        self.waiting[0].prefetch_slot(slot);
-        self.waiting[DEFERRED].prefetch_slot(slot);
+        self.waiting[Queue::Regular as usize].prefetch_slot(slot);
+        self.waiting[Queue::Deferred as usize].prefetch_slot(slot);
     }
 
     /// Calls `visit` with each input, and its slot's entry if it has one. The cache misses overlap.
@@ -175,8 +193,7 @@ impl Pool {
 
     #[inline]
     fn get_waiting(&mut self, entry: &Entry) -> &mut SlotSet {
-        let index = usize::from(self.has_priority(&entry.header));
-        &mut self.waiting[if entry.is_deferred { DEFERRED } else { index }]
+        &mut self.waiting[entry.queue as usize]
     }
 
     /// Replaces the entry of `slot`, and returns whether the previous input was still waiting.
@@ -194,7 +211,7 @@ impl Pool {
         // A lasting backlog would otherwise grow this list. The devices resend what it loses.
         if self.new_deferrals.len() > 2 * self.entries[0].len() {
             self.new_deferrals.clear();
-            self.waiting[DEFERRED].clear();
+            self.waiting[Queue::Deferred as usize].clear();
         }
         self.visit_inputs(inputs.iter(), |pool, input, held| {
             let (header, slot) = (input.header, get_slot(&input.header));
@@ -204,23 +221,34 @@ impl Pool {
                 None => pool.grow_to(slot / 2 + 1),
             }
             let is_newer = held.is_some_and(|held| held.header != header);
-            // A resent input keeps its turn.
-            let is_promoted =
-                held.is_some_and(|held| held.is_open && !held.is_deferred && !is_newer);
-            let is_deferred = !is_promoted
-                && !pool.has_priority(&header)
-                && pool
-                    .share
-                    .as_ref()
-                    .is_some_and(|share| !share.contains(header.device));
+            let held = held.unwrap_or_default();
+            let replaced_count = held
+                .replaced_count
+                .saturating_add((held.is_open && is_newer).into());
+            let is_shared = pool
+                .share
+                .as_ref()
+                .is_some_and(|share| !share.contains(header.device));
+            let queue = if held.is_open && !is_newer {
+                held.queue
+            } else if pool.has_priority(&header) {
+                Queue::Urgent
+            } else if replaced_count >= MAX_REPLACED_COUNT {
+                Queue::Starved
+            } else if is_shared {
+                Queue::Deferred
+            } else {
+                Queue::Regular
+            };
             let entry = Entry {
                 header,
+                queue,
+                replaced_count,
                 is_open: true,
-                is_deferred,
                 ..Entry::default()
             };
             let was_waiting = pool.replace_entry(slot, entry);
-            if is_deferred && !(was_waiting && held.is_some_and(|held| held.is_deferred)) {
+            if queue == Queue::Deferred && !(was_waiting && held.queue == Queue::Deferred) {
                 pool.new_deferrals.push(slot as u32);
             }
             pool.replaced_count +=
@@ -249,6 +277,8 @@ impl Pool {
                     ..Entry::default()
                 };
                 pool.replace_entry(slot, entry);
+            } else {
+                pool.get_entry(slot).replaced_count = 0;
             }
             // An input that was final before its session opened settles nothing in that session.
             if header.kind == InputKind::Open && !pool.get_entry(slot + 1).is_open {
@@ -284,9 +314,9 @@ impl Pool {
     pub(crate) fn promote_deferred(&mut self, tick: u64) {
         while let Some((_, slots)) = self.deferrals.pop_front_if(|deferral| deferral.0 <= tick) {
             for slot in slots.into_iter().map(|slot| slot as usize) {
-                if self.waiting[DEFERRED].remove(slot) {
-                    self.get_entry(slot).is_deferred = false;
-                    self.waiting[0].insert(slot);
+                if self.waiting[Queue::Deferred as usize].remove(slot) {
+                    self.get_entry(slot).queue = Queue::Regular;
+                    self.waiting[Queue::Regular as usize].insert(slot);
                 }
             }
         }
@@ -308,27 +338,28 @@ impl Pool {
         // Multiples of the golden ratio spread consecutive ticks evenly over the slots.
         let fraction = (tick.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32;
         let limit = budget.input_count.min(self.limits.max_set_inputs);
-        let [regular, urgent, _] = &mut self.waiting;
+        let [urgent, starved, regular, _] = &mut self.waiting;
         let mut payload_budget = self.limits.max_set_payload_bytes;
         let mut is_admitted = |slot: usize| {
             let length = (self.payloads.get(&(slot as u32))).map_or(0, |payload| payload.len());
             let remainder = payload_budget.checked_sub(length);
             remainder.inspect(|bytes| payload_budget = *bytes).is_some()
         };
-        let regular_count = budget.regular_count.min(regular.len());
+        let regular_count = budget.regular_count.min(starved.len() + regular.len());
         let urgent_limit = limit - regular_count.min(limit / REGULAR_SHARE_DIVISOR);
         let mut slots = urgent.take_slots(fraction, urgent_limit, &mut is_admitted);
-        let regular_limit = regular_count.min(limit - slots.len());
-        // Without priority, only opens have a payload, and they have the even slots.
-        slots.append(&mut regular.take_slots(fraction, regular_limit, |slot| {
-            slot % 2 == 1 || is_admitted(slot)
-        }));
+        let regular_limit = slots.len() + regular_count.min(limit - slots.len());
+        for queue in [&mut *starved, &mut *regular] {
+            // Without priority, only opens have a payload, and they have the even slots.
+            let is_admitted = |slot| slot % 2 == 1 || is_admitted(slot);
+            slots.append(&mut queue.take_slots(fraction, regular_limit - slots.len(), is_admitted));
+        }
         // With a backlog, the other owners have one too, and so have not listed their shares yet.
         if regular.len() == 0 && !self.new_deferrals.is_empty() {
             self.deferrals
                 .push_back((tick, std::mem::take(&mut self.new_deferrals)));
         }
-        // There are at most 4 ascending runs, which the stable sort merges in linear time.
+        // There are at most 6 ascending runs, which the stable sort merges in linear time.
         slots.sort();
         let mut inputs = InputList::with_byte_capacity(slots.len() * INPUT_HEADER_BYTES * 3 / 2);
         let prefetch = |pool: &Self, slot: usize| prefetch_item(&pool.entries[slot % 2], slot / 2);

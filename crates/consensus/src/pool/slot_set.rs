@@ -57,6 +57,9 @@ impl SlotSet {
     ) -> Vec<usize> {
         let limit = limit.min(self.length);
         let mut slots = Vec::with_capacity(limit);
+        if limit == 0 {
+            return slots;
+        }
         let start = ((u64::from(fraction) * self.words.len() as u64) >> 32) as usize;
         for range in [start..self.words.len(), 0..start] {
             for (index, word) in range.clone().zip(&mut self.words[range]) {

@@ -226,3 +226,21 @@ fn shared_reports_are_listed_by_3_active_owners_and_by_the_others_only_if_still_
         );
     }
 }
+
+#[test]
+fn overload_serves_every_sensor_within_4_reports() {
+    let mut pool = create_pool(&[]);
+    let mut served_sequences = [0; 2_048];
+    for sequence in 1..=50 {
+        let reports = Vec::from_iter((0..2_048).map(|device| create_report(device, sequence)));
+        pool.add_inputs(&reports.into(), 0);
+        let listed = take_inputs(&mut pool, 0);
+        (listed.iter())
+            .for_each(|input| served_sequences[input.header.device.0 as usize] = sequence);
+        mark_final(&mut pool, &listed);
+        assert!(
+            served_sequences.iter().all(|served| sequence - served < 4),
+            "sequence={sequence}"
+        );
+    }
+}
