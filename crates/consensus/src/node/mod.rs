@@ -37,6 +37,8 @@ struct Cursors {
     is_applied_tick_short: bool,
     heartbeat_at: Micros,
     repaired_at: Micros,
+    /// The highest hop bound that a timer of a tick may be based on.
+    timer_hop_bound: Micros,
     repair_count: usize,
     split_tick_count: u64,
 }

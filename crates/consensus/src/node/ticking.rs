@@ -85,6 +85,13 @@ impl Node {
             (self.clock).synchronize(now, &self.peers, self.peers.compute_quorum_round_trip(live));
             self.clock.advance(now, ticks);
             self.send_heartbeats(now);
+            // Faulty peers can raise the hop bound during a partition, and that must end with it.
+            let (hop_bound, highest) = (self.clock.hop_bound, &mut self.cursors.timer_hop_bound);
+            *highest = hop_bound.max(*highest);
+            if hop_bound < *highest / 2 {
+                *highest = hop_bound;
+                self.ticks.wake_ticks(applied_tick + 1..=last_tick);
+            }
         }
         let started_tick = self.clock.get_started_tick();
         for number in self.cursors.started_tick.max(applied_tick) + 1..=started_tick {

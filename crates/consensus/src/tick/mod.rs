@@ -89,7 +89,9 @@ pub(crate) struct Tick {
     statements: Statements,
     /// The replicas whose echo or abstention came on their own link, including this one.
     echo_senders: ReplicaMask,
-    /// The end of the second round, which is known once 5 echoes have arrived.
+    /// Once 5 echoes have arrived, the start of the tick and the time of the fifth.
+    echo_quorum_at: Option<(Micros, Micros)>,
+    /// The end of the second round, by the hop bound of the last step.
     acceptance_deadline: Option<Micros>,
     progress: [Progress; REPLICA_COUNT],
 }
@@ -103,6 +105,7 @@ impl Tick {
             sets: Sets::default(),
             statements: Statements::new(),
             echo_senders: ReplicaMask::default(),
+            echo_quorum_at: None,
             acceptance_deadline: None,
             progress: Default::default(),
         }
@@ -211,15 +214,14 @@ impl Tick {
     /// Does everything that the held messages and the time allow.
     pub(crate) fn advance(&mut self, context: &mut Context<'_>) {
         self.send_echo(context);
-        if self.acceptance_deadline.is_none() && self.echo_senders.len() >= AGREEMENT_QUORUM {
-            let start = self
-                .sets
-                .get_start()
-                .map_or(context.now, |(start, _)| start);
-            let earliest = context.now + context.hop_bound / 4;
-            self.acceptance_deadline = Some(earliest.max(start + 2 * context.hop_bound));
+        if self.echo_quorum_at.is_none() && self.echo_senders.len() >= AGREEMENT_QUORUM {
+            let start = (self.sets.get_start()).map_or(context.now, |(start, _)| start);
+            self.echo_quorum_at = Some((start, context.now));
             self.statements.request_verification();
         }
+        self.acceptance_deadline = self.echo_quorum_at.map(|(start, quorum_at)| {
+            (start + 2 * context.hop_bound).max(quorum_at + context.hop_bound / 4)
+        });
         let has_echo_quorum = self.acceptance_deadline.is_some();
         let forgers = (self.statements).verify_needed(&context.identity.cluster, has_echo_quorum);
         context.forgers = context.forgers.union(forgers);

@@ -166,8 +166,17 @@ impl Statements {
         if self.iter_verified().any(|held| *held == arrival.statement) {
             return self.add_trusted(arrival.statement, arrival.timely_owners, false);
         }
-        self.has_new_candidates = true;
-        self.unverified.push(arrival);
+        // Each repair sends an unverified statement again, and the copies must not displace others.
+        let is_copy =
+            |held: &Arrival| held.sender == arrival.sender && held.statement == arrival.statement;
+        let mut retained = self
+            .unverified
+            .iter()
+            .take(REPLICA_COUNT * MAX_RETAINED_COUNT);
+        if arrival.sender != arrival.statement.signer || !retained.any(is_copy) {
+            self.has_new_candidates = true;
+            self.unverified.push(arrival);
+        }
     }
 
     /// Keeps each signer's newest own statements. What a correct replica passes on is a whole
