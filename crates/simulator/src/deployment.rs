@@ -48,6 +48,13 @@ impl Verifier for HashVerifier {
                 == *item.signature
         })
     }
+
+    /// The public key is the secret one.
+    fn replace_key(&self, replica: ReplicaId, key: &PublicKey) -> Option<Arc<dyn Verifier>> {
+        let mut keys = self.0.clone();
+        keys[replica.index()].key = key.0;
+        Some(Arc::new(Self(keys)))
+    }
 }
 
 pub(crate) struct Deployment {
@@ -105,6 +112,10 @@ impl Deployment {
     /// Returns the nanoseconds that Ed25519 would have taken for all keys since the last call.
     pub(crate) fn take_signature_cost(&self) -> u64 {
         self.signing_keys[0].cost_ns.swap(0, Ordering::Relaxed)
+    }
+
+    pub(crate) fn replace_key(&mut self, replica: ReplicaId, key: &PublicKey) {
+        self.signing_keys[replica.index()].key = key.0;
     }
 
     pub(crate) fn get_identity(&self, replica: ReplicaId) -> Identity {

@@ -1,6 +1,7 @@
 //! The client processes, their devices, and the record of what they saw.
 
 use crate::device_network::{Segment, Socket};
+use crate::operator::ChangeStep;
 use crate::railway::{
     self, DISPATCHER_COUNT, LINE_BLOCK_COUNT, REPORT_INTERVAL_MS, Railway, RemovalStep, TRAIN_COUNT,
 };
@@ -9,9 +10,9 @@ use crate::{CLIENT_COUNT, Check, Effect, MILLISECOND, Micros, NEVER};
 use rand::Rng;
 use std::collections::VecDeque;
 use std::io::ErrorKind;
-use vumara_authority::{CommandReply, Encoding, SensorState};
+use vumara_authority::{BlockId, CommandReply, Encoding, SensorState};
 use vumara_client::{
-    Action, Client, ConnectionError, DeviceHandle, Endpoint, Event, Ticket, TrainHandle,
+    Action, Client, ConnectionError, DeviceHandle, Endpoint, Event, GroupId, Ticket, TrainHandle,
 };
 use vumara_history::{CheckOptions, History, Recorder, check_history};
 use vumara_protocol::{
@@ -33,10 +34,12 @@ struct Device {
     issue_times: Vec<Micros>,
     /// What the last command of a removing dispatcher was for.
     removal_step: RemovalStep,
+    change_step: ChangeStep,
 }
 
 struct ClientProcess {
     client: Client,
+    group: GroupId,
     incarnation: u32,
     devices: Vec<Device>,
     deadline: Micros,
@@ -78,6 +81,7 @@ impl ClientProcess {
                 waits: VecDeque::new(),
                 issue_times: Vec::new(),
                 removal_step: RemovalStep::None,
+                change_step: ChangeStep::default(),
             }
         };
         let devices = classes
@@ -87,9 +91,26 @@ impl ClientProcess {
             .collect();
         Self {
             client,
+            group,
             incarnation,
             devices,
             deadline: world.now,
+        }
+    }
+
+    /// Gives an idle sensor the identity of its block's replacement, once the client knows that.
+    fn replace_sensor(&mut self, device_index: usize, railway: &Railway, world: &World) {
+        let device = &mut self.devices[device_index];
+        if let DeviceClass::Sensor(block) = device.class
+            && let class = DeviceClass::Sensor(railway.get_block(railway.get_position(block)).0)
+            && class != device.class
+            && device.waits.is_empty()
+            && let Some(id) = self.client.get_cluster().roster.get_device_id(class)
+        {
+            let keys = DeviceKeys::derive(&world.deployment.master_secrets, id, 0);
+            let handle = self.client.add_sensor(self.group, keys);
+            device.handle = DeviceHandle::Sensor(handle.expect("each device is added once"));
+            (device.class, device.issue_times) = (class, Vec::new());
         }
     }
 
@@ -121,7 +142,7 @@ impl ClientProcess {
 
 pub(crate) struct Fleet {
     clients: Vec<ClientProcess>,
-    railway: Railway,
+    pub(crate) railway: Railway,
     recorder: Recorder,
     pub(crate) answers: Vec<Answer>,
     pub(crate) removal_step: RemovalStep,
@@ -214,6 +235,7 @@ impl Fleet {
 
     fn run_device(&mut self, client_index: usize, device_index: usize, world: &mut World) {
         let now = world.now;
+        self.clients[client_index].replace_sensor(device_index, &self.railway, world);
         let ClientProcess {
             client, devices, ..
         } = &mut self.clients[client_index];
@@ -235,6 +257,7 @@ impl Fleet {
                     DeviceClass::Dispatcher(0) => Some(railway::draw_command(&mut world.random)),
                     _ => {
                         device.removal_step = self.removal_step;
+device.change_step = ChangeStep::default();
                         let handover = self
                             .has_handovers
                             .then(|| self.railway.create_handover(now));
@@ -243,6 +266,11 @@ impl Fleet {
                 };
                 let ticket = command.map(|command| {
                     (client.send_command(now, handle, &command)).expect("no command is outstanding")
+                });
+                let ticket = ticket.or_else(|| {
+                    last_scheduled_at.is_none().then_some(())?;
+                    device.change_step = world.operator.get_step();
+                    world.operator.send_command(now, client, handle)
                 });
                 (ticket, world.draw_duration(COMMAND_INTERVAL_US))
             }
@@ -276,6 +304,8 @@ impl Fleet {
         match next.map(|held| self.railway.move_train(train, held.segment)) {
             Some(Ok(blocks)) => {
                 world.count_effect(Effect::TrainMovement);
+                let is_added = self.railway.get_block(blocks[1]).0 >= LINE_BLOCK_COUNT;
+                (world.report).count_effects(Effect::MovementOnAddedBlock, is_added.into());
                 blocks
                     .into_iter()
                     .for_each(|block| self.wake_sensor(block, world.now));
@@ -348,6 +378,16 @@ impl Fleet {
                     {
                         self.removal_step.apply_reply(sender.removal_step, &reply);
                     }
+                    if let Some(sender) = process.devices.iter().find(|it| it.handle == device)
+                        && let Some(change) = world
+                            .operator
+                            .apply_answer(sender.change_step, &certificate)
+                        && let Some(&retired) = change.layout.retired_blocks.first()
+                    {
+                        let added = BlockId(change.amendment.device_counts[0] - 1);
+                        self.railway.replace_block(retired, added);
+                        world.count_effect(Effect::LayoutChange);
+                    }
                     self.answers.push(certificate.answer);
                     (device, ticket)
                 }
@@ -377,7 +417,10 @@ impl Fleet {
             verifier: Some(world.deployment.cluster.verifier.clone()),
             ..CheckOptions::default()
         };
-        let header = world.deployment.create_history_header();
+        let mut header = world.deployment.create_history_header();
+        for (link, change) in (world.operator.chain.iter_links()).zip(&world.operator.changes) {
+            (header.add_change(link.clone(), &change.layout)).expect("the change was applied");
+        }
         let result = (self.recorder.finish(world.now))
             .and_then(|stream| History::new(header, vec![stream]))
             .and_then(|history| check_history(&history, &options))

@@ -103,11 +103,13 @@ impl Simulation {
         self.hosts.iter_mut().for_each(Host::copy_disk);
     }
 
-    /// The replicas that are faulty, had a defect, or have not recovered from damage. Safety is
-    /// promised while they are at most 2.
+    /// The replicas that are faulty, had a defect, have not recovered from damage, or wait for a
+    /// new key. Safety is promised while they are at most 2.
     pub fn find_unreliable_replicas(&self) -> ReplicaMask {
         let safety = &self.world.safety;
-        (safety.faulty.union(safety.find_damaged())).union(safety.find_defective())
+        (safety.faulty.union(safety.find_damaged()))
+            .union(safety.find_defective())
+            .union(self.world.operator.replacing)
     }
 
     /// Stops `replica` and damages its disk. It restarts at once unless a fault keeps it stopped.
@@ -132,6 +134,10 @@ impl Simulation {
             Halt::WriteFailed => {
                 host.stop_process(&mut self.world, Stop::Kill);
                 self.world.count_effect(Effect::FullDisk);
+            }
+            Halt::KeyRetired => {
+                host.stop_process(&mut self.world, Stop::Kill);
+                host.is_key_retired = true;
             }
             Halt::CrashDue => {
                 host.remaining_action_count = None;
@@ -169,7 +175,10 @@ impl Simulation {
                     Stop::Kill => Effect::Crash,
                     Stop::PowerLoss => Effect::PowerLoss,
                 }),
-                None if !host.is_running() && !world.faults.is_disk_full(replica) => {
+                None if !host.is_running()
+                    && !host.is_key_retired
+                    && !world.faults.is_disk_full(replica) =>
+                {
                     host.start_process(world)
                 }
                 _ => {}

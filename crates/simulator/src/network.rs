@@ -109,6 +109,7 @@ impl World {
     ) {
         if !self.is_running[recipient.index()]
             || self.now < self.network.links[sender.index()][recipient.index()].established_at
+            || !self.operator.is_authenticated(sender, recipient)
             || !self.is_twin_link_open(sender, recipient, &message)
         {
             return;

@@ -18,17 +18,34 @@ const RESTRICTION_ID_COUNT: u32 = 3;
 /// Each train stands on one block. Segment `2b` runs up the line through block `b`, `2b + 1` down.
 pub(crate) struct Railway {
     positions: [u32; TRAIN_COUNT as usize],
+    /// Every block that the line has had, oldest first, with its position.
+    blocks: Vec<(u32, u32)>,
 }
 
 impl Railway {
     pub(crate) fn new() -> Self {
         Self {
             positions: [1, 4, 6],
+            blocks: (0..LINE_BLOCK_COUNT).zip(0..).collect(),
         }
     }
 
+    pub(crate) fn get_block(&self, position: u32) -> BlockId {
+        let entry = self.blocks.iter().rfind(|entry| entry.1 == position);
+        BlockId(entry.expect("the position is on the line").0)
+    }
+
+    pub(crate) fn get_position(&self, block: u32) -> u32 {
+        let entry = self.blocks.iter().find(|entry| entry.0 == block);
+        entry.expect("the block has been on the line").1
+    }
+
+    pub(crate) fn replace_block(&mut self, retired: BlockId, added: BlockId) {
+        self.blocks.push((added.0, self.get_position(retired.0)));
+    }
+
     pub(crate) fn read_sensor(&self, block: u32) -> SensorState {
-        if self.positions.contains(&block) {
+        if self.positions.contains(&self.get_position(block)) {
             SensorState::Occupied
         } else {
             SensorState::Clear
@@ -36,13 +53,13 @@ impl Railway {
     }
 
     pub(crate) fn is_occupying(&self, train: u32, segment: SegmentId) -> bool {
-        self.positions[train as usize] == segment.0 / 2
+        self.positions[train as usize] == self.get_position(segment.0 / 2)
     }
 
-    /// Moves `train` onto `segment`. Returns the block that it left and the one that it entered,
+    /// Moves `train` onto `segment`. Returns the position that it left and the one that it entered,
     /// or the train that it would hit.
     pub(crate) fn move_train(&mut self, train: u32, segment: SegmentId) -> Result<[u32; 2], usize> {
-        let block = segment.0 / 2;
+        let block = self.get_position(segment.0 / 2);
         match self
             .positions
             .iter()
@@ -77,19 +94,19 @@ impl Railway {
         let position = self.positions[train as usize];
         if !is_registered {
             return Request::Register {
-                path: vec![SegmentId(2 * position)],
+                path: vec![SegmentId(2 * self.get_block(position).0)],
             };
         }
         let length = random.random_range(1..=MAX_REQUESTED_BLOCK_COUNT) as usize;
         let path = if random.random() {
             (position..LINE_BLOCK_COUNT)
-                .map(|block| SegmentId(2 * block))
+                .map(|position| SegmentId(2 * self.get_block(position).0))
                 .take(length)
                 .collect()
         } else {
             (0..=position)
                 .rev()
-                .map(|block| SegmentId(2 * block + 1))
+                .map(|position| SegmentId(2 * self.get_block(position).0 + 1))
                 .take(length)
                 .collect()
         };

@@ -1,6 +1,7 @@
 //! Draws a fault schedule from a seed, and runs it.
 
 use crate::fault::MAX_TOLERATED_SLOWNESS_US;
+use crate::railway::LINE_BLOCK_COUNT;
 use crate::{
     Behaviour, CLIENT_COUNT, Check, Config, Damage, Fault, FaultId, Healing, LinkSet, MILLISECOND,
     MessageKind, Micros, Random, Report, SECOND, Simulation, Stop,
@@ -15,6 +16,10 @@ use vumara_protocol::{MATCH_QUORUM, MAX_FAULTY_COUNT, REPLICA_COUNT, ReplicaId, 
 
 /// A schedule goes on until this many ticks have ended under faults.
 pub const MIN_FAULTY_TICK_COUNT: u64 = 100;
+/// Every seed from this one on also changes the layout or replaces keys.
+pub const FIRST_CHANGE_SEED: u64 = 1_000_000_000;
+/// Faults go on for at most this long during a key change, and a quarter of it during another.
+const MAX_CHANGE_DURATION_US: Micros = 40 * SECOND;
 const CLOCK_OFFSETS_MS: [i64; 5] = [-86_400_000, -5_000, 300, 5_000, 86_400_000];
 const FLOOD_BYTES_PER_S: u64 = 100_000;
 const MAX_DURATION_US: Micros = 120 * SECOND;
@@ -94,11 +99,15 @@ impl Scheduler {
             self.advance_time(START_UP_US);
         }
         self.begin_lasting_faults();
+        if self.simulation.world.config.seed >= FIRST_CHANGE_SEED {
+            self.run_changes(kinds.clone(), max_gap_us);
+        }
+        let started_at = self.simulation.now();
         while self.simulation.report().violations.is_empty()
             && (self.simulation.now() < min_duration_us
                 || self.simulation.report().faulty_tick_count < MIN_FAULTY_TICK_COUNT)
         {
-            if self.simulation.now() > MAX_DURATION_US {
+            if self.simulation.now() > started_at + MAX_DURATION_US {
                 let message =
                     format!("fewer than {MIN_FAULTY_TICK_COUNT} ticks ended under faults");
                 self.simulation
@@ -128,10 +137,70 @@ impl Scheduler {
             self.advance_time(last_end.unwrap_or(0).saturating_sub(self.simulation.now()));
         }
         (self.expiries.drain(..)).for_each(|(_, id)| self.simulation.end_fault(id));
+        let has_keys = |simulation: &Simulation| simulation.world.operator.replacing.is_empty();
+        if self.simulation.report().violations.is_empty()
+            && !self.simulation.run_until(MAX_DURATION_US, has_keys)
+        {
+            let message = "a key change is unfinished".into();
+            (self.simulation.world).add_violation(Check::Progress, message);
+        }
         if self.random.random_ratio(1, 3) {
             self.inject_event(Event::Silence);
         }
         self.simulation.finish()
+    }
+
+    /// Makes up to 3 changes under faults of `kinds`, and under power losses, partitions or catch-up.
+    fn run_changes(&mut self, mut kinds: Vec<Event>, max_gap_us: Micros) {
+        kinds.push(self.choose(&[Event::TotalOutage, Event::Partition, Event::Damage]));
+        let mut key_count = self.choose(&[0, 0, 0, 0, 0, 1, 1, 2]);
+        let mut remaining_count = key_count + u32::from(key_count == 0 || self.random.random());
+        // A replica that is down throughout crosses all changes at once.
+        let absence = self.random.random_ratio(1, 3).then(|| {
+            let replicas = self.draw_subset(self.faulty.complement(), 1);
+            let crash = self.draw_crash(replicas);
+            (crash, replicas)
+        });
+        let absence = absence.filter(|_| self.faulty.len() < MAX_FAULTY_COUNT);
+        let absent = absence
+            .as_ref()
+            .map_or(ReplicaMask::default(), |entry| entry.1);
+        let absence = absence.map(|entry| self.simulation.begin_fault(entry.0));
+        let mut end = self.simulation.now() + SECOND;
+        while self.simulation.report().violations.is_empty()
+            && (remaining_count > 0 || self.simulation.is_changing())
+            && self.simulation.now() < end
+        {
+            if !self.simulation.is_changing() {
+                let is_key = self.random.random_ratio(key_count, remaining_count);
+                let replica = self
+                    .choose_damageable_replica(absent.complement())
+                    .filter(|_| is_key);
+                match replica {
+                    Some(replica) => self.simulation.start_key_change(replica),
+                    None => {
+                        let position = self.random.random_range(0..LINE_BLOCK_COUNT);
+                        self.simulation.start_layout_change(position)
+                    }
+                }
+                key_count -= u32::from(is_key);
+                remaining_count -= 1;
+                end = self.simulation.now() + MAX_CHANGE_DURATION_US / if is_key { 1 } else { 4 };
+            }
+            // Faults that overlap without end would let no tick pass.
+            if self.expiries.len() < 2 {
+                let event = self.choose(&kinds);
+                self.inject_event(event);
+            }
+            if self.random.random_ratio(1, 4) {
+                self.simulation.copy_disks();
+            }
+            let gap_us = self.random.random_range(0..max_gap_us + SECOND);
+            self.advance_time(gap_us);
+        }
+        absence
+            .into_iter()
+            .for_each(|id| self.simulation.end_fault(id));
     }
 
     fn advance_time(&mut self, duration_us: Micros) {

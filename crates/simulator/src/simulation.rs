@@ -202,6 +202,8 @@ impl Simulation {
     }
 
     fn check_progress(&mut self) {
+        self.install_key();
+        self.run_configuration_threads(CHECK_INTERVAL_US);
         let world = &mut self.world;
         self.next_check_at = world.now + CHECK_INTERVAL_US;
         for host in &self.hosts {

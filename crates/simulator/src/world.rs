@@ -6,6 +6,7 @@ use crate::fault::ActiveFaults;
 use crate::load::Load;
 use crate::mutation::Mutator;
 use crate::network::Network;
+use crate::operator::Operator;
 use crate::oracle::{LivenessOracle, SafetyOracle, SigningOracle, TimeOracle};
 use crate::{
     Behaviour, Check, Config, Effect, FaultId, MILLISECOND, Micros, Random, Report, Waits,
@@ -62,6 +63,7 @@ pub(crate) struct World {
     pub(crate) device_network: DeviceNetwork,
     pub(crate) load: Load,
     pub(crate) mutator: Mutator,
+    pub(crate) operator: Operator,
     pub(crate) safety: SafetyOracle,
     pub(crate) signing: SigningOracle,
     pub(crate) liveness: LivenessOracle,
@@ -90,6 +92,7 @@ impl World {
             device_network: DeviceNetwork::default(),
             load: Load::new(config.spare_block_count),
             waits: Waits::default(),
+            operator: Operator::new(&deployment),
             mutator: Mutator::new(&deployment, config.faulty),
             safety: SafetyOracle::new(config.faulty),
             signing: SigningOracle::default(),

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use vumara_change::Chain;
 use vumara_consensus::LogRecord;
 use vumara_protocol::{BatchId, SnapshotImage};
 
@@ -12,6 +13,8 @@ pub(crate) type Records = Vec<(u64, LogRecord)>;
 pub(crate) struct Disk {
     log: VecDeque<(u64, LogRecord)>,
     pub(crate) snapshots: BTreeMap<u64, Arc<SnapshotImage>>,
+    /// The published links.
+    pub(crate) chain: Option<Chain>,
 }
 
 impl Disk {

@@ -1,7 +1,7 @@
 //! The execution thread. A command takes virtual time, and has its effects at the end.
 
-use super::Process;
 use super::processor::EXECUTED_INPUT_NS;
+use super::{Halt, Process};
 use crate::world::{HostId, World};
 use crate::{Effect, Fault, MILLISECOND, Micros, NEVER};
 use std::collections::VecDeque;
@@ -86,7 +86,7 @@ impl ExecutionThread {
 }
 
 impl Process {
-    pub(super) fn run_execution(&mut self, host: HostId, world: &mut World) {
+    pub(super) fn run_execution(&mut self, host: HostId, world: &mut World) -> Result<(), Halt> {
         let now = self.read_clock(world);
         let thread = &mut self.execution;
         thread.executor.add_arrivals(&mut thread.arrivals);
@@ -95,6 +95,13 @@ impl Process {
             thread.begin_command(host, world);
         }
         let output = thread.executor.poll(now);
+        if let Some(chain) = output.chain.take() {
+            self.schedule.advance_to(&chain);
+            world.record_chain(host.replica, &chain);
+        }
+        if output.is_key_retired {
+            return Err(Halt::KeyRetired);
+        }
         if !output.outboxes[0].is_empty() {
             self.devices
                 .send_answers(host, world, &mut output.outboxes[0], &mut self.byzantine);
@@ -112,5 +119,6 @@ impl Process {
         }
         let deadline = thread.executor.next_deadline().unwrap_or(NEVER);
         self.execution.idle_deadline = self.to_world_time(deadline).max(world.now + 1);
+        Ok(())
     }
 }

@@ -4,6 +4,7 @@ mod byzantine;
 mod devices;
 mod disk;
 mod execution;
+mod keys;
 mod log;
 mod operation_limit;
 mod ordering;
@@ -21,20 +22,25 @@ use operation_limit::OperationLimit;
 use ordering::OrderingThread;
 use rand::Rng;
 use snapshots::SnapshotThread;
+use std::sync::Arc;
+use vumara_change::{Chain, KeySchedule};
 use vumara_consensus::{Node, NodeStatus, StartState};
 use vumara_execution::{DeviceEndpoint, Executor, Implementation};
+use vumara_protocol::Identity;
 
 /// How far a correct wall clock may be from the true time.
 pub(crate) const MAX_CLOCK_SKEW_MS: i64 = 20;
 
-/// The process must stop, because a write failed or a scheduled crash is due.
+/// The process must stop, because a write failed, its key is replaced or a scheduled crash is due.
 pub(crate) enum Halt {
+    KeyRetired,
     WriteFailed,
     CrashDue,
 }
 
 struct Process {
     started_at: Micros,
+    schedule: Arc<KeySchedule>,
     clock_skew_ms: i64,
     ordering: OrderingThread,
     log: LogThread,
@@ -60,6 +66,10 @@ impl Process {
 pub(crate) struct Host {
     pub(crate) id: HostId,
     pub(crate) is_paused: bool,
+    /// Whether a process would exit at once, because it has the old key.
+    pub(crate) is_key_retired: bool,
+    /// The links that were copied along with the newest key.
+    installed_chain: Option<Chain>,
     /// The actions that the process performs before it halts with [`Halt::CrashDue`].
     pub(crate) remaining_action_count: Option<u32>,
     pub(crate) defects: DefectSwitches,
@@ -73,6 +83,8 @@ impl Host {
         Self {
             id,
             is_paused: false,
+            is_key_retired: false,
+            installed_chain: None,
             remaining_action_count: None,
             defects: DefectSwitches::new(),
             disk: Disk::default(),
@@ -117,8 +129,14 @@ impl Host {
         let implementation = self.defects.wrap_implementation(implementation);
         let configuration = deployment.configuration.clone();
         let secret = deployment.master_secrets[replica.index()];
+        let schedule = self.load_schedule(deployment);
+        let ordering_identity = Identity {
+            cluster: schedule.create_ordering_cluster(),
+            ..identity.clone()
+        };
         self.process = Some(Box::new(Process {
             started_at: world.now,
+            schedule,
             clock_skew_ms: skew_ms,
             devices: DeviceThread::new(DeviceEndpoint::new(
                 identity.cluster.clone(),
@@ -127,7 +145,7 @@ impl Host {
                 0,
             )),
             ordering: OrderingThread::new(Node::new(
-                identity.clone(),
+                ordering_identity,
                 world.config.settings,
                 start,
                 0,
@@ -145,6 +163,7 @@ impl Host {
                 .then(|| Byzantine::new(self.id, world)),
         }));
         world.is_running[self.id.index()] = true;
+        self.store_links(world);
         let is_disk_damaged = world.safety.find_damaged().contains(replica);
         let height = world.safety.get_final_height();
         world
@@ -236,7 +255,7 @@ impl Host {
         process.receive_segments(self.id, world);
         if process.execution.next_deadline() <= world.now {
             let effect_count = self.defects.count_effects();
-            process.run_execution(self.id, world);
+            process.run_execution(self.id, world)?;
             if self.defects.count_effects() > effect_count {
                 world.record_defect(self.id.replica);
             }

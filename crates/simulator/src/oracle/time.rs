@@ -46,8 +46,8 @@ impl World {
     pub(crate) fn check_real_times(&mut self, answers: &[Answer]) {
         let oracle = std::mem::take(&mut self.time);
         let (roster, layout) = (
-            self.deployment.cluster.roster,
-            self.deployment.configuration.layout.clone(),
+            self.operator.chain.current().roster,
+            self.operator.layout.clone(),
         );
         let parameters = self.deployment.configuration.parameters;
         let (mut shown_clear, mut renewals, mut removals) = (Vec::new(), Vec::new(), Vec::new());
@@ -90,9 +90,8 @@ impl World {
             }
         }
         for (BlockId(block), answer, sent_at) in shown_clear {
-            let reports = oracle
-                .clear_reports
-                .get(&DeviceId(block))
+            let reports = (roster.get_device_id(DeviceClass::Sensor(block)))
+                .and_then(|sensor| oracle.clear_reports.get(&sensor))
                 .into_iter()
                 .flatten();
             let observed_at = reports

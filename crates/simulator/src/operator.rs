@@ -1,0 +1,241 @@
+//! Configuration changes, one at a time: dispatchers 1 and 2 both send each step's command until
+//! one reply shows that the step is done.
+
+use crate::deployment::Deployment;
+use crate::world::{HOST_COUNT, HostId, World};
+use crate::{Effect, Simulation};
+use rand::Rng;
+use std::sync::Arc;
+use vumara_authority::{BlockId, Command, Encoding, Layout, Restriction, RestrictionId};
+use vumara_change::{Amendment, Chain, Change, ClusterCommand, ClusterReply, ReplicaChange};
+use vumara_client::{Client, DispatcherHandle, Ticket};
+use vumara_layout::{BlockDefinition, LayoutChange};
+use vumara_protocol::{
+    AnswerCertificate, Digest, PublicKey, REPLICA_COUNT, ReplicaId, ReplicaMask,
+};
+
+/// Above the identifiers that dispatcher 0 uses.
+const FIRST_CLOSURE_ID: u32 = 100;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Step {
+    #[default]
+    None,
+    Close,
+    Propose,
+    Show,
+    Publish,
+    Lift,
+}
+
+/// A change's number and one of its steps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct ChangeStep(u32, Step);
+
+pub(crate) struct Operator {
+    step: Step,
+    /// From number 1. Only the last can be unfinished.
+    pub(crate) changes: Vec<Change>,
+    /// After the last change.
+    pub(crate) layout: Arc<Layout>,
+    certificate: Option<AnswerCertificate>,
+    /// The longest chain that a reliable replica has executed.
+    pub(crate) chain: Chain,
+    /// The replica whose new key is prepared and not yet installed.
+    pub(crate) replacing: ReplicaMask,
+    /// By replica, the configuration that introduced its installed key.
+    key_numbers: [u32; REPLICA_COUNT],
+    /// By host, the newest published configuration that its process knows.
+    pub(crate) known_numbers: [u32; HOST_COUNT],
+}
+
+impl Operator {
+    pub(crate) fn new(deployment: &Deployment) -> Self {
+        Self {
+            step: Step::None,
+            changes: Vec::new(),
+            layout: deployment.configuration.layout.clone(),
+            certificate: None,
+            chain: Chain::new(deployment.cluster.clone()),
+            replacing: ReplicaMask::default(),
+            key_numbers: [0; REPLICA_COUNT],
+            known_numbers: [0; HOST_COUNT],
+        }
+    }
+
+    /// Returns whether each host knows the other's key, without which they have no link.
+    pub(crate) fn is_authenticated(&self, first: HostId, second: HostId) -> bool {
+        [(first, second), (second, first)]
+            .iter()
+            .all(|(host, peer)| {
+                self.known_numbers[host.index()] >= self.key_numbers[peer.replica.index()]
+            })
+    }
+
+    pub(crate) fn get_step(&self) -> ChangeStep {
+        ChangeStep(self.changes.len() as u32, self.step)
+    }
+
+    /// Sends the command of the current step, if there is one.
+    pub(crate) fn send_command(
+        &self,
+        now: u64,
+        client: &mut Client,
+        handle: DispatcherHandle,
+    ) -> Option<Ticket> {
+        let change = self.changes.last()?;
+        let id = RestrictionId(FIRST_CLOSURE_ID + change.amendment.number);
+        let result = match self.step {
+            Step::None => return None,
+            Step::Close => {
+                let blocks = change.layout.retired_blocks.iter().copied().collect();
+                let restriction = Restriction::Closure { blocks };
+                client.send_command(now, handle, &Command::Impose { id, restriction })
+            }
+            Step::Lift => client.send_command(now, handle, &Command::Lift { id }),
+            Step::Propose => {
+                client.send_cluster_command(now, handle, &ClusterCommand::split_change(change)[0])
+            }
+            Step::Show => {
+                client.send_cluster_command(now, handle, &ClusterCommand::ShowConfiguration)
+            }
+            Step::Publish => {
+                let certificate = self.certificate.clone()?;
+                let command = ClusterCommand::PublishLink { certificate };
+                client.send_cluster_command(now, handle, &command)
+            }
+        };
+        Some(result.expect("no command is outstanding"))
+    }
+
+    /// Handles the answer to the command of step `answered`. Returns the change that it publishes.
+    pub(crate) fn apply_answer(
+        &mut self,
+        answered: ChangeStep,
+        certificate: &AnswerCertificate,
+    ) -> Option<&Change> {
+        use vumara_change::ChangeRefusal::Outdated;
+        let change = self.changes.last()?;
+        if answered != self.get_step() {
+            return None;
+        }
+        let reply = ClusterReply::decode(&certificate.answer.decision);
+        let is_published = matches!(reply, Ok(ClusterReply::Published { .. }));
+        self.step = match (self.step, reply) {
+            (Step::Close, _) => Step::Propose,
+            (Step::Lift, _) => Step::None,
+            (_, Ok(ClusterReply::Pending { .. } | ClusterReply::Refused(Outdated { .. }))) => {
+                Step::Show
+            }
+            (_, Ok(ClusterReply::Current { .. })) => {
+                self.certificate = Some(certificate.clone());
+                Step::Publish
+            }
+            _ if is_published => Step::Lift,
+            (step, _) => step,
+        };
+        is_published.then_some(change)
+    }
+}
+
+impl World {
+    fn start_change(&mut self, layout: LayoutChange, replica: Option<ReplicaChange>) {
+        let (operator, deployment) = (&mut self.operator, &self.deployment);
+        let next = operator.layout.apply_changes([&layout]);
+        operator.layout = Arc::new(next.expect("the difference is valid"));
+        let number = operator.changes.len() as u32 + 1;
+        let [_, train_count, dispatcher_count] = deployment.cluster.roster.counts();
+        let amendment = Amendment {
+            cluster_id: deployment.cluster.id,
+            number,
+            layout_digest: Digest(operator.layout.digest()),
+            device_counts: [
+                operator.layout.block_count(),
+                train_count + number,
+                dispatcher_count,
+            ],
+            parameters: deployment.configuration.parameters,
+            replica,
+        };
+        tracing::info!(time_us = self.now, ?amendment, "change");
+        operator.step = match amendment.replica {
+            Some(_) => Step::Propose,
+            None => Step::Close,
+        };
+        operator.changes.push(Change { amendment, layout });
+    }
+
+    /// Records the chain that `replica` has executed.
+    pub(crate) fn record_chain(&mut self, replica: ReplicaId, chain: &Chain) {
+        if self.is_correct(replica) && chain.is_ahead_of(&self.operator.chain) {
+            self.operator.chain = chain.clone();
+        }
+    }
+}
+
+impl Simulation {
+    /// Returns whether a change is unfinished.
+    pub fn is_changing(&self) -> bool {
+        let operator = &self.world.operator;
+        operator.step != Step::None || !operator.replacing.is_empty()
+    }
+
+    /// Starts to replace the block at `position` of the line, and to add a train. The change waits
+    /// until no train holds that block.
+    pub fn start_layout_change(&mut self, position: u32) {
+        assert!(!self.is_changing(), "a change is unfinished");
+        let block: BlockId = self.fleet.railway.get_block(position);
+        let layout = &self.world.operator.layout;
+        let change = LayoutChange {
+            retired_blocks: [block].into(),
+            added_blocks: vec![BlockDefinition {
+                name: format!("added-{}", layout.block_count()),
+                length_m: 400,
+                links: layout.block_links(block).collect(),
+                labels: Default::default(),
+            }],
+            ..LayoutChange::default()
+        };
+        self.world.start_change(change, None);
+    }
+
+    /// Starts to replace the key of `replica`, which is unreliable until it runs with the new one.
+    pub fn start_key_change(&mut self, replica: ReplicaId) {
+        assert!(!self.is_changing(), "a change is unfinished");
+        let change = ReplicaChange {
+            index: replica,
+            public_key: Some(PublicKey(self.world.random.random())),
+            implementation: None,
+            addresses: None,
+        };
+        self.world.operator.replacing = ReplicaMask::of(replica);
+        self.world.update_connectivity();
+        self.world
+            .start_change(LayoutChange::default(), Some(change));
+    }
+
+    /// Restarts a replica with its new key once the link is published.
+    pub(crate) fn install_key(&mut self) {
+        let world = &mut self.world;
+        let (operator, number) = (&world.operator, world.operator.changes.len() as u32);
+        if !operator.replacing.is_empty()
+            && operator.chain.published_number() == number
+            && let Some(change) = operator.changes.last()
+            && let Some((replica, key)) = change.amendment.get_new_key()
+        {
+            let chain = operator.chain.clone();
+            world.deployment.replace_key(replica, &key);
+            world.operator.key_numbers[replica.index()] = number;
+            for host in self
+                .hosts
+                .iter_mut()
+                .filter(|host| host.id.replica == replica)
+            {
+                host.install_key(world, &chain);
+            }
+            world.operator.replacing = ReplicaMask::default();
+            world.count_effect(Effect::KeyChange);
+            self.reconcile_hosts();
+        }
+    }
+}
