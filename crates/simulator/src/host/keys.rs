@@ -32,7 +32,7 @@ impl Host {
     pub(super) fn store_links(&mut self, world: &mut World) {
         if let Some(chain) = self.process.as_ref().map(|it| it.schedule.get_chain()) {
             let number = chain.published_number();
-            world.operator.known_numbers[self.id.index()] = number;
+            world.operator.record_known_number(self.id, number);
             if number > self.disk.chain.as_ref().map_or(0, Chain::number) {
                 self.disk.chain = Some(copy_published_links(&chain));
             }
@@ -50,7 +50,7 @@ impl Simulation {
     /// Call it every `interval_us`.
     pub(crate) fn run_configuration_threads(&mut self, interval_us: Micros) {
         let world = &mut self.world;
-        for host in self.hosts.iter_mut().filter(|host| !host.is_paused) {
+        for host in &mut self.hosts {
             host.store_links(world);
         }
         let final_height = world.safety.get_final_height();
@@ -58,7 +58,8 @@ impl Simulation {
             let is_ready = (host.get_replying_height())
                 .is_some_and(|height| height + MAX_READY_LAG_HEIGHT > final_height);
             let Some(process) = (host.process.as_ref()).filter(|process| {
-                !is_ready && process.read_clock(world) % FETCH_INTERVAL_US < interval_us
+                let clock = process.read_clock(world);
+                !is_ready && clock >= FETCH_INTERVAL_US && clock % FETCH_INTERVAL_US < interval_us
             }) else {
                 continue;
             };

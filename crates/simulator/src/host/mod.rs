@@ -163,6 +163,7 @@ impl Host {
                 .then(|| Byzantine::new(self.id, world)),
         }));
         world.is_running[self.id.index()] = true;
+        world.operator.has_lacked_key[self.id.index()] = false;
         self.store_links(world);
         let is_disk_damaged = world.safety.find_damaged().contains(replica);
         let height = world.safety.get_final_height();
