@@ -11,7 +11,7 @@ use vumara_change::{Amendment, Chain, Change, ClusterCommand, ClusterReply, Repl
 use vumara_client::{Client, DispatcherHandle, Ticket};
 use vumara_layout::{BlockDefinition, LayoutChange};
 use vumara_protocol::{
-    AnswerCertificate, Digest, PublicKey, REPLICA_COUNT, ReplicaId, ReplicaMask,
+    AnswerCertificate, Digest, Identity, PublicKey, REPLICA_COUNT, ReplicaId, ReplicaMask,
 };
 
 /// Above the identifiers that dispatcher 0 uses.
@@ -208,7 +208,8 @@ impl Simulation {
     }
 
     /// Starts to replace the key of `replica`, which is unreliable until it runs with the new one.
-    pub fn start_key_change(&mut self, replica: ReplicaId) {
+    /// Returns the old key.
+    pub fn start_key_change(&mut self, replica: ReplicaId) -> Identity {
         assert!(!self.is_changing(), "a change is unfinished");
         let change = ReplicaChange {
             index: replica,
@@ -220,6 +221,7 @@ impl Simulation {
         self.world.update_connectivity();
         self.world
             .start_change(LayoutChange::default(), Some(change));
+        self.world.deployment.get_identity(replica)
     }
 
     /// Restarts a replica with its new key once the link is published.

@@ -177,7 +177,7 @@ impl Scheduler {
                     .choose_damageable_replica(absent.complement())
                     .filter(|_| is_key);
                 match replica {
-                    Some(replica) => self.simulation.start_key_change(replica),
+                    Some(replica) => _ = self.simulation.start_key_change(replica),
                     None => {
                         let position = self.random.random_range(0..LINE_BLOCK_COUNT);
                         self.simulation.start_layout_change(position)

@@ -2,6 +2,7 @@
 
 mod agreement;
 mod attacks;
+mod changes;
 mod collusion;
 mod load;
 mod restarts;
