@@ -257,7 +257,7 @@ impl Fleet {
                     DeviceClass::Dispatcher(0) => Some(railway::draw_command(&mut world.random)),
                     _ => {
                         device.removal_step = self.removal_step;
-device.change_step = ChangeStep::default();
+                        device.change_step = ChangeStep::default();
                         let handover = self
                             .has_handovers
                             .then(|| self.railway.create_handover(now));

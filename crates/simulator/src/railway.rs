@@ -78,7 +78,7 @@ impl Railway {
         let (train, giver) = [(0, 1), (2, 1), (1, 0), (1, 2)][(now / (2 * SECOND) % 4) as usize];
         Command::PermitPassage {
             train: TrainId(train),
-            blocks: vec![BlockId(self.positions[giver as usize])],
+            blocks: vec![self.get_block(self.positions[giver as usize])],
             speed_kmh: 20,
             closure: None,
             giver: Some(TrainId(giver)),
