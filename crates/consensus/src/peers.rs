@@ -202,6 +202,15 @@ impl Peers {
         live
     }
 
+    /// Returns the high round trip to the farthest peer that is not silent.
+    pub(crate) fn compute_longest_round_trip(&self, now: Micros) -> Micros {
+        let live = self
+            .peers
+            .iter()
+            .filter(|peer| peer.get_heartbeat(now).is_some());
+        live.map(|peer| peer.high_round_trip).max().unwrap_or(0)
+    }
+
     /// Returns the high round trip to the fourth nearest `live` peer, which a quorum needs.
     pub(crate) fn compute_quorum_round_trip(&self, live: &[ReplicaId]) -> Micros {
         let mut round_trips: Vec<_> = live.iter().map(|id| self[*id].high_round_trip).collect();

@@ -13,6 +13,10 @@ use vumara_protocol::{AGREEMENT_QUORUM, MAX_FAULTY_COUNT};
 const FRACTION_BITS: u32 = 20;
 /// The latency is averaged over about this many ticks.
 const LATENCY_WEIGHT: Micros = 8;
+/// The extension of the hop bound decays over about this many heartbeats.
+const EXTENSION_WEIGHT: Micros = 256;
+/// A faulty peer can claim any distance, so the extension is also at most this multiple of the bound.
+const MAX_EXTENSION_FACTOR: Micros = 2;
 
 #[derive(Debug)]
 pub(crate) struct TickClock {
@@ -23,6 +27,8 @@ pub(crate) struct TickClock {
     latency: Micros,
     /// The hop bound that this replica's own links call for.
     own_hop_bound: Micros,
+    /// The part of `own_hop_bound` that is there because this replica's sets were excluded.
+    extension: Micros,
     pub(crate) interval: Micros,
     pub(crate) hop_bound: Micros,
     /// How early this replica sends its sets, because it is further away than the others expect.
@@ -37,6 +43,7 @@ impl TickClock {
             updated_at: now,
             latency: 0,
             own_hop_bound: settings.min_hop_bound_us,
+            extension: 0,
             interval: settings.min_tick_interval_us,
             hop_bound: settings.min_hop_bound_us,
             lead: 0,
@@ -76,6 +83,12 @@ impl TickClock {
         self.latency = (self.latency * (LATENCY_WEIGHT - 1) + sample) / LATENCY_WEIGHT;
     }
 
+    /// Records that a tick excluded this replica's set. While the hop bound holds, that never happens,
+    /// so the bound is too low: faulty peers that are near, or claim to be, hide the distant ones.
+    pub(crate) fn record_exclusion(&mut self) {
+        self.extension += self.own_hop_bound / LATENCY_WEIGHT;
+    }
+
     fn compute_own_interval(&self) -> Micros {
         self.limit_interval(self.latency / TICKS_IN_FLIGHT)
     }
@@ -103,7 +116,15 @@ impl TickClock {
         let intervals = list_sorted(self.compute_own_interval(), &|_, heartbeat| {
             heartbeat.tick_interval_us.into()
         });
-        self.own_hop_bound = compute_hop_bound(self.settings.min_hop_bound_us, quorum_round_trip);
+        let [quorum_bound, farthest_bound] =
+            [quorum_round_trip, peers.compute_longest_round_trip(now)]
+                .map(|round_trip| compute_hop_bound(self.settings.min_hop_bound_us, round_trip));
+        let max_extension = farthest_bound
+            .saturating_sub(quorum_bound)
+            .min(MAX_EXTENSION_FACTOR * quorum_bound);
+        self.extension =
+            (self.extension - self.extension.div_ceil(EXTENSION_WEIGHT)).min(max_extension);
+        self.own_hop_bound = quorum_bound + self.extension;
         let bounds = list_sorted(self.own_hop_bound, &|_, heartbeat| {
             heartbeat.hop_bound_us.into()
         });

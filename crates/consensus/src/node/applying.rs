@@ -57,6 +57,9 @@ impl Node {
             self.peers[owner].excluded_set_count += 1;
         }
         let own_set = tick.get_own_set().cloned();
+        if own_set.is_some() && sets.iter().all(|set| set.owner != own) {
+            self.clock.record_exclusion();
+        }
         self.ticks.open_tick(number).append_to_log(&mut self.outbox);
         if let Some(batch) = applied.batch.take() {
             tracing::trace!(tick = number, stage = "applied");
