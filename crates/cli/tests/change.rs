@@ -337,3 +337,69 @@ fn a_train_rotates_its_keys_and_keeps_its_permission() {
         "{error:?}"
     );
 }
+
+#[test]
+fn recovery_carries_a_split_and_a_new_key_into_the_next_epoch() {
+    let mut cluster = LocalCluster::start();
+    cluster.grant_path();
+    let root = cluster.directory.0.clone();
+    create_split_layout()
+        .save(root.join("network.json"))
+        .unwrap();
+    let output = expect_status(
+        &cluster,
+        "vumara keys renew-replica --replica 6 --output renewed.key",
+        0,
+    );
+    let public_key = output.split_once("public_key=").unwrap().1.trim();
+    let options = format!("--layout network.json --replica 6 --public-key {public_key}");
+    expect_status(
+        &cluster,
+        &format!("vumara change prepare {options} --output both.change"),
+        0,
+    );
+    expect_status(&cluster, "vumara dispatch close B5 --id 7", 0);
+    confirm_change(&cluster, "both.change", 0);
+    cluster.wait_for_exit(6);
+    fs::rename(
+        root.join("renewed.key"),
+        cluster.get_replica_path(6, "replica.key"),
+    )
+    .unwrap();
+    cluster.start_replicas([6]);
+    (0..2).for_each(|index| _ = cluster.stop_replica(index, Signal::KILL));
+    expect_status(&cluster, "vumara dispatch close B5b --id 8", 0);
+    (2..7).for_each(|index| _ = cluster.stop_replica(index, Signal::KILL));
+
+    fs::remove_file(root.join(ClusterDirectory::CHANGES_FILE)).unwrap();
+    let survivors = "replica-4/data replica-5/data replica-6/data";
+    expect_status(
+        &cluster,
+        &format!("vumara recover --output epoch-1 {survivors}"),
+        0,
+    );
+    fs::create_dir(root.join("epoch-0")).unwrap();
+    for entry in fs::read_dir(root.join("epoch-1")).unwrap() {
+        let name = entry.unwrap().file_name();
+        let (old, current) = (root.join("epoch-0").join(&name), root.join(&name));
+        _ = fs::rename(&current, &old);
+        fs::rename(root.join("epoch-1").join(&name), &current).unwrap();
+        for file in ["replica.toml", "replica.key"]
+            .iter()
+            .filter(|_| current.is_dir())
+        {
+            fs::copy(old.join(file), current.join(file)).unwrap();
+        }
+    }
+    cluster.config = ClusterConfig::load(&root).unwrap();
+    cluster.start_replicas(2..7);
+    for id in [7, 8] {
+        let output = expect_status(
+            &cluster,
+            &format!("vumara dispatch show-restriction {id}"),
+            0,
+        );
+        assert!(output.contains("B5b"), "{output}");
+    }
+    assert!(expect_status(&cluster, "vumara dispatch show-train 0", 0).contains("B2"));
+}

@@ -6,11 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use vumara_client::{Micros, read_monotonic_us};
-use vumara_config::ClusterConfig;
 
 use crate::control::{Command, Response};
 use crate::member::{Assignment, Member, read_message, write_message};
-use crate::setup::{Setup, Sizing, raise_open_file_limit};
+use crate::setup::{Setup, Sizing, load_cluster, raise_open_file_limit};
 use crate::{LoadConfig, LoadError, LoadResult, Progress};
 
 /// More processes than this mean that the limit on open files is too low for the configuration.
@@ -141,7 +140,7 @@ fn compute_sizing(
     config: &LoadConfig,
     process_file_limit: Option<u64>,
 ) -> Result<Sizing, LoadError> {
-    let cluster = ClusterConfig::load(&config.cluster_file)?;
+    let cluster = load_cluster(config)?;
     config.validate(&cluster.roster)?;
     Ok(Sizing::compute(config, &cluster, process_file_limit))
 }

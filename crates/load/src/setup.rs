@@ -89,6 +89,12 @@ pub(crate) fn raise_open_file_limit() -> std::io::Result<u64> {
     Ok(maximum.unwrap_or(u64::MAX))
 }
 
+/// Loads the configuration before any change, so that a resumed railway has the same routes. Its
+/// clients then follow the chain.
+pub(crate) fn load_cluster(config: &LoadConfig) -> Result<ClusterConfig, LoadError> {
+    Ok(ClusterConfig::load(&config.cluster_file)?.initial().clone())
+}
+
 /// What the threads of one process share.
 pub(crate) struct Setup {
     pub(crate) config: LoadConfig,
@@ -110,7 +116,7 @@ impl Setup {
         sizing: Sizing,
         process_index: usize,
     ) -> Result<(Self, Vec<IndexedRegion>), LoadError> {
-        let cluster = ClusterConfig::load(&config.cluster_file)?;
+        let cluster = load_cluster(&config)?;
         let keys = ProvisioningKeys::load(&config.provisioning_file, cluster.cluster_id)?;
         let train_count = config.train_count.unwrap_or(cluster.roster.train_count);
         let plan = Arc::new(Plan::new(cluster.load_layout()?, train_count, config.seed)?);

@@ -4,6 +4,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use vumara_config::ClusterConfig;
 
+use crate::changes::list_retired_blocks;
 use crate::follower::FollowerStatus;
 
 /// Returns the OpenMetrics text.
@@ -48,8 +49,8 @@ pub fn encode_metrics(
         ),
         (
             "sensors",
-            "Sensors in the roster",
-            config.roster.sensor_count.into(),
+            "Sensors in the roster whose blocks are not retired",
+            u64::from(config.roster.sensor_count) - list_retired_blocks(config).len() as u64,
         ),
         (
             "active_sensors",

@@ -148,7 +148,9 @@ fn reopen_cluster(
     requested_count: Option<u32>,
     ports: &mut PortReservations,
 ) -> Result<(ClusterConfig, u32)> {
-    let config = ClusterConfig::load(&directory.get_cluster_file())?;
+    let config = ClusterConfig::load(&directory.get_cluster_file())?
+        .initial()
+        .clone();
     let path = directory.0.display();
     ensure!(
         layout.is_none_or(|layout| {

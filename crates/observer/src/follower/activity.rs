@@ -1,12 +1,13 @@
 //! Counts the devices that the cluster serves, from verified batches instead of replicas' reports.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::time::{Duration, Instant};
 
 use vumara_config::ClusterConfig;
 use vumara_protocol::{DeviceClass, DeviceId, DeviceRoster};
 
 use crate::FinalRun;
+use crate::changes::list_retired_blocks;
 
 const COUNT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -19,6 +20,7 @@ pub struct ActiveDevices {
 
 pub struct ActivityCounter {
     roster: DeviceRoster,
+    retired_blocks: BTreeSet<u32>,
     window: Duration,
     seen_at: HashMap<DeviceId, Instant>,
     counted: (Instant, ActiveDevices),
@@ -28,6 +30,7 @@ impl ActivityCounter {
     pub fn new(config: &ClusterConfig) -> Self {
         Self {
             roster: config.roster,
+            retired_blocks: list_retired_blocks(config),
             window: Duration::from_millis(config.parameters.report_max_age_ms),
             seen_at: HashMap::new(),
             counted: (Instant::now(), ActiveDevices::default()),
@@ -50,7 +53,9 @@ impl ActivityCounter {
             let mut active = ActiveDevices::default();
             for &device in self.seen_at.keys() {
                 match self.roster.classify_device(device) {
-                    Some(DeviceClass::Sensor(_)) => active.sensor_count += 1,
+                    Some(DeviceClass::Sensor(block)) if !self.retired_blocks.contains(&block) => {
+                        active.sensor_count += 1
+                    }
                     Some(DeviceClass::Train(_)) => active.train_count += 1,
                     _ => {}
                 }
