@@ -149,3 +149,80 @@ It does not help a device that comes to depend on a replica which already lags.
 - With votes sent before their sync, no seed shows conflicting votes, because a run ends soon after its
   first violation. The direct check of durability finds that defect.
 - The long timeouts after an outage were expected to dominate the tail. The start-up rule did.
+
+## Parallel sets
+
+Everything above concerns the protocol with leaders. The simulator was ported on the day that parallel sets replaced it, before they
+had run under any fault. It gained a log thread, link rates and loss, processor time, a load of up to 390,000 sensors, and a
+searching adversary.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Conflicts | Count quorums as if the faulty replicas had signed everything | Wait for two real certificates: they need an adversary that hits the gap. |
+| Load | Reports enter the pools directly | Real clients and sessions: estimated at 5 s of CPU per virtual second at 10x. |
+| Link queues | One end time per priority | A packet scheduler: an event per packet. A vote does not delay sets that are already queued. |
+| Search | Hill climbing that accepts a loss of 3% | Nothing else was tried. Most parameters have no effect until another changes. |
+
+### Bugs found
+
+No seed broke safety. A bug without a named test is covered only by seeds.
+
+| # | Found by | Bug | Fix |
+|---|---|---|---|
+| 26 | 1 of 600 seeds, and by reading | A yes vote without the set made ballot 1 unrejectable. After a power loss nobody had the set. **Permanent halt.** | A yes needs the set. Later ballots fetch it from the yes voters. |
+| 27 | 2 of 200 | A backlog of heartbeats raised Δ to 256 ms, and the next repair then waited 1 s. | One sample per burst. The repair timer follows the current Δ. |
+| 28 | 1 of 600 | A peer with an earlier process's echo but not its set was never sent the abstention. | It is resent. |
+| 29 | 2 of 3,000 | Four correct replicas and a faulty one passed through 15 ballots that none could decide. The fifth returned to timeouts of seconds. | A ballot is timed only with evidence for it or its predecessor. |
+| 30 | 15 of about 2,100, at round trips of 50 ms | After a partition, ballot 2 timed out during the repair, and each stopped coordinator cost 8Δ. | Bug 29's rule from ballot 2 on, timeouts of 2Δ, and no wait for a silent or refusing coordinator. |
+| 31 | The search: 691 ms against a bound of 651 | Clocks that jump to their peers' delayed readings oscillate for ever. At 150 ms they stood still for 60 ms, then started 4 ticks at once. | They move halfway. |
+| 32 | Rolling restarts: 1,149 ms | Two repair intervals and a stall timeout exceed the 300 ms between restarts. | Repair after Δ while starting, and resume at once when all have answered: 552 to 1,139 ms over 10 seeds. With abstained ticks skipped at once, and the transport's dial interval of 25 instead of 75 ms in the model: 349 to 579 ms. |
+| 33 | Limited disks: up to 1,537 ms in 10 seeds | Coordinated ballots timed out until they had outgrown a sync. | The coordinator proposes before its sync. The same seeds then gave 463 ms, but reached no such ballot, so the gain by itself is not measured. |
+| 34 | 1 of 2,400 | A replica that had logged a certificate but no horizon ignored that certificate after a restart. **Permanent halt.** | It raises its base from the log. |
+| 35 | A named test: 153 ms against 120 | A manifest was requested only from the peers that were up first. | Each new peer is asked. |
+| 36 | 1 of about 300 | A faulty fifth voter kept every tick empty, so a restarted replica saw neither its nonce nor a stall. **Permanent halt.** | Ticks with under 5 sets count as a stall. |
+| 37 | 1 of about 300 | Restarted replicas pulled the clocks back into ticks whose sets were already sent. | A clock never passes a started tick backwards. |
+| 38 | 1 of about 300 | Every later vote carried all statements of its tick, which filled 150 Mbit/s after a partition. | Each is forwarded once. |
+| 39 | 2 of about 1,000 | Deadlines that were set at Δ = 256 ms during a partition outlasted it. | Open ticks follow a falling Δ. |
+
+### Open
+
+OPEN
+
+### Wrong guesses
+
+- The first campaign halted in 139 of 200 seeds. The simulator was at fault: its signatures were half zeros, and repairs name a
+  statement by that half.
+- The search's first waits were 50% over the bound. They were a `Clear` behind its `Occupied`, which has since been removed.
+- The bound first lacked the clock skew, which reaches 8 ms while the tick interval changes. The search exceeded it by 6 ms.
+- The first tests for bugs 36 and 37 passed without their fixes.
+
+### Replaced tests
+
+No limit was raised, except where the table says so. A test that is not listed kept its name and limit.
+
+| Before | Now | Limit |
+|---|---|---|
+| `views_without_a_proposal_end_sooner…` | `withheld_sets_cost_one_hop_bound` | 80 ms for the whole wait, where it was per view |
+| `exactly_five_replicas_keep_the_full_timeout`, `late_proposal_gets_no_nullify_vote…` | `one_late_set_among_exactly_five_costs_only_its_delay` | 250 ms for a delay of 220 |
+| `a_leader_that_three_replicas_lost…`, `leaders_that_receive_nothing…`, `replica_that_is_catching_up_asks_to_be_skipped` | `faulty_replicas_with_cut_links_cost_no_more_than_silent_ones` | 50 ms |
+| `a_peer_cannot_make_a_replica_flood…` | The same | 21 heartbeats, from 101 |
+| `a_restarted_replica_is_not_blamed…` | `forged_future_statements_do_not_outlast_their_flood` | 1 s. It asserts the wait, not the absence of blame. |
+| `neither_a_lagging_replica_nor_two_liars_slow_views…` | `replica_that_executes_slowly_delays_nobody…` | 50 ms |
+| `timeouts_of_a_slow_cluster…` | Part of `timeouts_of_a_slow_period…` | 700 and 450 ms as before, at 3 end times within one sync instead of 20 |
+| `backoff_lets_views_finalize…`, `finalize_votes_share_the_next_sync…`, `a_batch_is_finalized_before…` | `slow_syncs_of_exactly_five_replicas_cause_no_backlog` | 2 syncs + 50 ms, from any progress |
+| `views_are_paced_only_while_disks_stall` | `waits_are_short_again_once_disks_are_unlimited` | 60 ms |
+| `equivocating_leaders_do_not_exhaust…` | Part of `limited_disks_and_two_faulty_replicas…` | 850 ms, from 1 s, with one seed per case instead of 2 or 3 |
+| `restores_do_not_queue_behind_slow_batches` | The same | Catches up in 500 ms, instead of at most 3 transfers |
+| `timeout_grows_while_views_are_notarized…` | `ticks_are_decided_while_a_needed_replica_is_later…` | Progress, as before |
+| `timeout_does_not_grow…`, `notarization_slows_down…` | `loss_of_one_kind_of_message_leaves_no_backlog…` | 500 ms |
+| `nullification_that_a_vote_depends_on…`, `missing_certificate_is_fetched…` | `decision_that_one_replica_saw_survives…`, `set_that_no_disk_holds_is_excluded` | All checks |
+| `logged_vote_does_not_override…` | `own_echo_does_not_override_the_notarized_set` | All checks |
+| `restarted_leader_does_not_propose…` | `unsynced_echoes_are_no_evidence…`, `crash_before_a_sync…` | All checks |
+| `rejoining_replica_nullifies…` | `ordering_resumes_if_two_replicas_stop…` | 500 ms |
+| `old_finalization_does_not_restart…` | `old_progress_does_not_restart…`, `old_finalizations_do_not_delay_a_restart` | 300 ms, 1 s |
+| `old_disk_does_not_vote_on_the_first_four_answers` | The same | **Weaker:** the evidence is 100 ms late, not 300, because a replica now resumes after 150 ms + 4Δ, not 500 ms. |
+| `certified_checkpoint_replaces…`, `snapshot_is_never_synced…` | `replica_far_behind_catches_up_after_all_others_restart…` | All checks |
+| `leader_waits_for_late_sets…` | `late_sets_count_when_the_first_five…` | 200 ms |
+| `session_probe_does_not_delay…` | `partition_of_ten_minutes_leaves_no_backlog` | 200 ms. The processes are paused for 589 s of it. |
+| `old_clear_report_is_not_fresh…` | `tests/time.rs` | True report ages |
+| `proposal_that_skips_a_checkpoint…` | None: a tick has no parent to skip | |
