@@ -35,6 +35,10 @@ pub const MAX_HOP_BOUND: Micros = 256 * MILLISECOND;
 /// the time slices and disk stalls of a busy machine, and leaves most of the deadline.
 pub const SILENCE_TIMEOUT: Micros = 150 * MILLISECOND;
 
+/// A new process resumes from its log without the answers of all peers only after this long, since
+/// a missing one may show that its disk is old. It leaves half of the deadline for the ticks.
+pub const ANSWER_TIMEOUT: Micros = 500 * MILLISECOND;
+
 /// A replica lists only as many inputs as it completed in this time, so that under overload a
 /// request waits about this long. It exceeds the latency of a tick on a national network.
 pub const TARGET_LATENCY: Micros = 350 * MILLISECOND;

@@ -6,8 +6,8 @@ use crate::outbox::Deferred;
 use crate::peers::find_third_highest;
 use crate::tick::{Context, Role};
 use crate::timing::{
-    FIRST_TICK, HEARTBEAT_INTERVAL, TICKS_IN_FLIGHT, WINDOW_TICKS, compute_repair_interval,
-    compute_stall_timeout,
+    ANSWER_TIMEOUT, FIRST_TICK, HEARTBEAT_INTERVAL, TICKS_IN_FLIGHT, WINDOW_TICKS,
+    compute_repair_interval, compute_stall_timeout,
 };
 use crate::{Action, LogRecord, Micros};
 use std::sync::Arc;
@@ -196,14 +196,15 @@ impl Node {
         let tip_height = self.ledger.get_tip().map_or(0, |tip| tip.height);
         if self.participation.get_nonce().is_some() {
             let peers_tick = self.get_peers_applied_tick(now);
-            // The timeout lets evidence of an old disk arrive, so it is void once every peer has answered.
-            let timeout = compute_stall_timeout(self.clock.hop_bound);
-            let is_informed = now >= self.cursors.created_at + timeout
+            let is_informed = now >= self.cursors.created_at + ANSWER_TIMEOUT
                 || (self.peers.iter_ids()).all(|id| self.participation.has_answered(id));
             // Faulty replicas can help to decide every tick, and still keep all sets out of it.
-            let is_short = self.cursors.is_applied_tick_short || self.is_quorum_lacking(now);
-            let is_stalled = self.get_waiting_time(now) >= timeout || (is_short && is_informed);
+            let is_stalled = self.get_waiting_time(now)
+                >= compute_stall_timeout(self.clock.hop_bound)
+                || self.cursors.is_applied_tick_short
+                || self.is_quorum_lacking(now);
             let is_needed = is_stalled
+                && is_informed
                 && applied_tick >= peers_tick
                 && self.history.is_complete_through(tip_height);
             let plausible_tick = applied_tick
