@@ -8,6 +8,8 @@ use vumara_protocol::{Priority, REPLICA_COUNT, ReplicaId};
 const SITE_COUNT: usize = 4;
 const LOCAL_DELAY_US: Micros = 100;
 const PACKET_PAYLOAD_BYTES: u64 = 1_200;
+/// What the congestion control of a saturated connection keeps in the queue that all of them share.
+const ROUTER_BYTES_PER_CONNECTION: u64 = 128 << 10;
 const PACKET_HEADER_BYTES: u64 = 70;
 
 /// Where the replicas are, and the links between their sites.
@@ -91,9 +93,10 @@ impl Topology {
     }
 }
 
-/// By pair of sites and priority, until when the link is busy with that priority and higher ones.
+/// By sender, recipient and priority, until when the connection is busy with that priority and
+/// higher ones. The busy connections between two sites share its rate equally.
 #[derive(Default)]
-pub(crate) struct SiteQueues([[[Micros; 3]; SITE_COUNT]; SITE_COUNT]);
+pub(crate) struct SiteQueues([[[Micros; 3]; REPLICA_COUNT]; REPLICA_COUNT]);
 
 /// What the link between two sites adds to the delay of one message.
 #[derive(Default)]
@@ -125,16 +128,30 @@ impl SiteQueues {
                 Priority::Set => (1, SECOND),
                 Priority::Bulk => (2, 5 * SECOND),
             };
-            let queues = &mut self.0[from][to][index..];
+            let pairs =
+                ReplicaId::all().flat_map(|from| ReplicaId::all().map(move |to| (from, to)));
+            let backlogs = pairs
+                .filter(|pair| {
+                    *pair != (sender, recipient)
+                        && topology.find_route(pair.0, pair.1) == Some((from, to))
+                })
+                .map(|(from, to)| self.0[from.index()][to.index()][2].saturating_sub(now));
+            let (mut share_count, mut router_us) = (1, 0);
+            for backlog_us in backlogs.filter(|backlog_us| *backlog_us > 0) {
+                share_count += 1;
+                router_us += backlog_us.min(ROUTER_BYTES_PER_CONNECTION * SECOND / bytes_per_s);
+            }
+            let queues = &mut self.0[sender.index()][recipient.index()][index..];
             if queues[0] > now + max_wait_us {
                 return None;
             }
             let duration_us =
-                (byte_count + packet_count * PACKET_HEADER_BYTES) * SECOND / bytes_per_s;
+                (byte_count + packet_count * PACKET_HEADER_BYTES) * SECOND * share_count
+                    / bytes_per_s;
             queues
                 .iter_mut()
                 .for_each(|end| *end = now.max(*end) + duration_us);
-            transfer.queueing_us = queues[0] - now;
+            transfer.queueing_us = queues[0] - now + router_us;
         }
         let mut count_losses = |count| {
             (0..count)

@@ -19,7 +19,7 @@ fn quick_subset_with_changes_passes() {
 
 #[test]
 fn quick_subset_passes_and_covers_every_other_effect() {
-    let summary = run_campaign(0..150, 4, |report| {
+    let summary = run_campaign(0..200, 4, |report| {
         for violation in &report.violations {
             eprintln!("seed={}: {violation}", report.seed);
         }

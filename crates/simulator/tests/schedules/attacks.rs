@@ -2,7 +2,7 @@
 
 use crate::support::*;
 use vumara_adversary::ReplyFault;
-use vumara_adversary::peer::{FloodFault, HeartbeatLies, Lateness, PeerFault, Strategy};
+use vumara_adversary::peer::{FloodFault, HeartbeatLies, Lateness, PeerFault, SetFault, Strategy};
 use vumara_consensus::message::{Heartbeat, Message};
 use vumara_protocol::ReplicaId;
 use vumara_simulator::{
@@ -45,6 +45,65 @@ fn short_search_finds_no_longer_wait() {
         let outcome = climb_strategies(profile, 0, 4);
         assert!(!outcome.is_failure(), "{outcome:?}");
     }
+}
+
+/// One client reaches only A, B and C, which leaves no listing or reply to spare.
+#[test]
+fn no_named_attack_exceeds_the_targets_or_censors_a_device_with_three_replicas() {
+    let late = (Lateness::VARIANTS.iter()).map(|entry| PeerFault::LateProposal(Some(entry.1)));
+    let false_sets =
+        (SetFault::VARIANTS.iter()).map(|entry| PeerFault::FalseInputSets(Some(entry.1)));
+    let others = [
+        PeerFault::WithheldVotes,
+        PeerFault::Equivocate,
+        PeerFault::PartialProposal,
+        PeerFault::LateProposal(None),
+    ];
+    let faults: Vec<_> = others.into_iter().chain(late).chain(false_sets).collect();
+    let equal_pairs = faults.iter().map(|fault| [*fault; 2]);
+    let pairs: Vec<_> = equal_pairs
+        .chain(faults[..5].windows(2).map(|pair| [pair[0], pair[1]]))
+        .collect();
+    for (profile, limit_ms) in &TARGETS_MS[..2] {
+        let mut cluster = Cluster::start_loaded(profile.create_config(0, to_mask(&[X, Y])));
+        cluster.isolate_client();
+        for pair in &pairs {
+            let attacks = [
+                cluster.begin_attack(&[X], pair[0]),
+                cluster.begin_attack(&[Y], pair[1]),
+            ];
+            cluster.run_for_ms(4 * limit_ms);
+            let waits = cluster.simulation.take_waits();
+            assert!(
+                waits.get_longest() <= limit_ms * MILLISECOND,
+                "{profile} {pair:?} {waits:?}"
+            );
+            attacks
+                .into_iter()
+                .for_each(|id| cluster.simulation.end_fault(id));
+        }
+        cluster.finish();
+    }
+}
+
+#[test]
+fn requests_cannot_fill_a_slow_link() {
+    let config = Profile::OneSite.create_config(0, to_mask(&[B, X]));
+    let topology = Topology {
+        bytes_per_s: Some(100_000_000 / 8),
+        ..config.topology
+    };
+    let mut cluster = Cluster::start_loaded(Config { topology, ..config });
+    let (variant, bytes_per_s) = (Some(FloodFault::Requests), 1 << 20);
+    cluster.begin_attack(
+        &[B, X],
+        PeerFault::Flood {
+            variant,
+            bytes_per_s,
+        },
+    );
+    cluster.run_for_ms(2_000);
+    cluster.finish_within(120);
 }
 
 #[test]

@@ -147,7 +147,9 @@ fn replica_resumes_while_a_faulty_one_excludes_every_set() {
             let sign = |claim| TickStatement::sign(&identity, tick, claim).into();
             replace_with(Message::Statements(claims.map(sign).collect()))
         }
-        _ => drop_if(from == Y && !matches!(message, Message::Heartbeat(_))),
+        _ => drop_if(
+            from == Y && !matches!(message, Message::Heartbeat(_) | Message::StartAnswer { .. }),
+        ),
     });
     cluster.restart_replicas(&[A]);
     cluster.run_for_ms(3_000);
@@ -235,7 +237,7 @@ fn old_disk_does_not_vote_on_the_first_four_answers() {
         let is_informed = [B, C].contains(&from);
         match remove_evidence(message) {
             Some(delivery) if is_faulty(from) => delivery,
-            _ if is_informed && to == A => Delivery::Delay(100 * MILLISECOND),
+            _ if is_informed && to == A => Delivery::Delay(300 * MILLISECOND),
             _ => drop_if(is_faulty(from) || is_informed),
         }
     });

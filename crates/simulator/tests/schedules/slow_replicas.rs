@@ -79,6 +79,8 @@ fn restores_do_not_queue_behind_slow_batches() {
     });
     let fault = cluster.slow_down_execution(C, 250);
     cluster.run_for_ms(3_000);
+    let transfer_count = cluster.get_status(C).transfer_count;
+    assert!(transfer_count <= 3, "transfer_count={transfer_count}");
     cluster.simulation.end_fault(fault);
     let height = cluster.simulation.get_final_batch().height;
     let duration_us = cluster.wait_until(|cluster| cluster.get_status(C).executed_height >= height);
@@ -129,8 +131,8 @@ fn slow_syncs_of_exactly_five_replicas_cause_no_backlog() {
 /// X and Y fall silent when the slow syncs end.
 #[test]
 fn timeouts_of_a_slow_period_do_not_outlast_it() {
-    for (slow, limit_ms) in [(&[A, B, C, D][..], 700), (&ALL, 450)] {
-        for duration_ms in (4_000..4_250).step_by(100) {
+    for (slow, first_ms, limit_ms) in [(&[A, B, C, D][..], 4_000, 700), (&ALL, 7_800, 450)] {
+        for duration_ms in (first_ms..8_000).step_by(200) {
             let mut cluster = Cluster::start(create_config());
             let fault = cluster.slow_down_disks(slow, 250);
             cluster.run_for_ms(duration_ms);
@@ -175,8 +177,8 @@ fn limited_disks_and_two_faulty_replicas_leave_a_margin_to_the_deadline() {
         create_attack(PeerFault::LateProposal(None)),
         create_attack(PeerFault::Equivocate),
     ];
-    for (seed, limited) in (0..).zip([&[D, E, X, Y][..], &[A, B, C, D], &ALL]) {
-        for fault in &faults {
+    for limited in [&[D, E, X, Y][..], &[A, B, C, D], &ALL] {
+        for (seed, fault) in (0..2).flat_map(|seed| faults.iter().map(move |fault| (seed, fault))) {
             let (mut cluster, _) = start_limited_cluster(seed, limited);
             let fault_id = cluster.simulation.begin_fault(fault.clone());
             cluster.run_for_ms(16_000);

@@ -227,6 +227,7 @@ fn transfer_leaves_a_snapshot_that_the_peers_lack() {
     cluster.simulation.damage_disk(A, Damage::Wipe);
     cluster.wait_until(|_| first_root.get().is_some());
     let duration_us = cluster.wait_until(|cluster| cluster.get_status(A).transfer_count > 0);
+    assert_eq!(cluster.get_status(A).transfer_count, 1);
     assert!(
         duration_us <= 120 * MILLISECOND,
         "duration_us={duration_us}"
