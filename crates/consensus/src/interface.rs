@@ -1,10 +1,11 @@
 //! What a driver gives to a `Node`, and what it must do for it.
 
-use crate::message::{InputSet, Message};
+use crate::message::{InputSet, Message, RelayMessage};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 use vumara_protocol::{
-    Batch, BatchId, Certificate, CheckpointVote, ReplicaMask, SnapshotImage, TickStatement, Vote,
+    Batch, BatchId, Certificate, CheckpointVote, ReplicaId, ReplicaMask, SnapshotImage,
+    TickStatement, Vote,
 };
 
 /// Microseconds on the driver's monotonic clock, or a difference between two readings.
@@ -94,6 +95,8 @@ pub enum Action {
     Persist(u64),
     /// Pass a command to execution, which handles commands in order.
     Execution(ExecutionCommand),
+    /// Pass a command to execution, ahead of the queued [`ExecutionCommand`]s. It may be dropped.
+    Relay(RelayCommand),
     /// Write and sync a snapshot that came from peers, replacing one of the same height, then
     /// report [`ExecutionEvent::SnapshotSynced`].
     SaveSnapshot(Arc<SnapshotImage>),
@@ -121,6 +124,23 @@ pub enum ExecutionCommand {
     SetReplying(bool),
 }
 
+/// What execution needs to exchange results with its peers.
+#[derive(Clone, Debug)]
+pub enum RelayCommand {
+    /// 3 peers have executed further, by [`crate::timing::MAX_EXECUTION_LAG`]. Repeated with every
+    /// heartbeat while that holds.
+    ReportLag,
+    /// A peer's message.
+    Message {
+        /// The peer, which its link has authenticated.
+        sender: ReplicaId,
+        /// When ordering received the message.
+        received_at: Micros,
+        /// The message.
+        message: RelayMessage,
+    },
+}
+
 /// A report from execution or from the snapshot writer. The driver need not wake ordering for it.
 #[derive(Clone, Debug)]
 pub enum ExecutionEvent {
@@ -134,6 +154,8 @@ pub enum ExecutionEvent {
         /// not they were sent. `None` if it has none.
         result: Option<u64>,
     },
+    /// Send this message to this peer.
+    Relay(ReplicaId, RelayMessage),
     /// This snapshot is durable.
     SnapshotSynced(Arc<SnapshotImage>),
     /// The implementation panicked or the safety monitor vetoed. Execution signs nothing, and

@@ -16,6 +16,7 @@ mod node;
 mod outbox;
 mod peers;
 mod pool;
+mod relay;
 mod replay;
 pub mod reservation;
 mod settings;
@@ -30,7 +31,8 @@ mod token_bucket;
 
 pub use history::transfer;
 pub use interface::{
-    Action, ExecutionCommand, ExecutionEvent, LogRecord, Micros, Reservation, StartState,
+    Action, ExecutionCommand, ExecutionEvent, LogRecord, Micros, RelayCommand, Reservation,
+    StartState,
 };
 pub use node::Node;
 pub use replay::replay_ticks;

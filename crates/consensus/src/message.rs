@@ -4,8 +4,9 @@ use crate::Micros;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 use vumara_protocol::{
-    Ballot, Batch, BatchId, Certificate, Checkpoint, CheckpointVote, Digest, EquivocationProof,
-    HashDomain, PackedInputs, Priority, ReplicaId, ReplicaMask, TickStatement, Vote,
+    Answer, Ballot, Batch, BatchId, Certificate, Checkpoint, CheckpointVote, Digest,
+    EquivocationProof, HashDomain, InputHeader, Outcome, PackedInputs, Priority, ReplicaId,
+    ReplicaMask, TickStatement, Vote,
 };
 
 /// The version of this encoding. Links refuse a peer that uses another.
@@ -72,6 +73,8 @@ pub enum Message {
         /// The owners for which it has none.
         no: ReplicaMask,
     },
+    /// From the sender's execution to the recipient's.
+    Relay(RelayMessage),
 }
 
 impl Message {
@@ -79,7 +82,7 @@ impl Message {
     /// their round trip measures what a set takes.
     pub fn get_priority(&self) -> Priority {
         match self {
-            Self::Set(_) | Self::Heartbeat(_) | Self::Repair(_) => Priority::Set,
+            Self::Set(_) | Self::Heartbeat(_) | Self::Repair(_) | Self::Relay(_) => Priority::Set,
             Self::Response(Response::Certificates(_) | Response::Checkpoints(_)) => Priority::Set,
             Self::Response(_) => Priority::Bulk,
             _ => Priority::Vote,
@@ -166,6 +169,8 @@ pub struct Heartbeat {
     pub hop_bound_us: u32,
     /// The sender's last applied tick.
     pub applied_tick: u64,
+    /// The last tick that the sender has applied and executed.
+    pub executed_tick: u64,
     /// The lowest height whose batch the sender serves.
     pub retained_height: u64,
     /// The sender's wall clock, in Unix time.
@@ -174,6 +179,57 @@ pub struct Heartbeat {
     pub restart_nonce: Option<u64>,
     /// `(height, result)` of the batches that the sender executed since its last heartbeat.
     pub results: Vec<(u64, u64)>,
+}
+
+/// How a replica whose execution lags obtains results from its peers.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum RelayMessage {
+    /// Asks for the results of `inputs`, now or when the recipient executes them.
+    Request {
+        /// The newest configuration that the sender has executed.
+        configuration_number: u32,
+        /// The inputs that devices wait for, the most urgent first.
+        inputs: Vec<InputHeader>,
+    },
+    /// Results that the sender has computed itself.
+    Results(Vec<InputResult>),
+}
+
+/// Everything that a replica needs to answer an input.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct InputResult {
+    /// The input.
+    pub input: InputHeader,
+    /// What the answer says.
+    pub contents: ResultContents,
+}
+
+/// An answer without its tag or signature.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ResultContents {
+    /// To a sensor.
+    Acknowledgement {
+        /// What the session layer did with the input.
+        outcome: Outcome,
+        /// The sensor's session after the input.
+        session: u32,
+        /// The height of the batch that executed the input.
+        height: u64,
+        /// The time of that batch.
+        batch_time_ms: u64,
+    },
+    /// To a train or a dispatcher.
+    Answer(Arc<Answer>),
+}
+
+impl InputResult {
+    /// Returns what the session layer did with the input.
+    pub fn get_outcome(&self) -> Outcome {
+        match &self.contents {
+            ResultContents::Acknowledgement { outcome, .. } => *outcome,
+            ResultContents::Answer(answer) => answer.outcome,
+        }
+    }
 }
 
 /// A request for data, from a peer or an observer. Every response can be verified.

@@ -43,6 +43,10 @@ pub const ANSWER_TIMEOUT: Micros = 500 * MILLISECOND;
 /// request waits about this long. It exceeds the latency of a tick on a national network.
 pub const TARGET_LATENCY: Micros = 350 * MILLISECOND;
 
+/// A replica that has executed this much less than 3 peers asks them for results. A device resends
+/// after 250 ms, so the lag is known by then.
+pub const MAX_EXECUTION_LAG: Micros = SILENCE_TIMEOUT / 2;
+
 /// A peer that sent an invalid signature is ignored for this long, which limits the verifications
 /// that it wastes to 10 batches a second, and hardly delays a repaired replica.
 pub const IGNORE_DURATION: Micros = 100 * MILLISECOND;

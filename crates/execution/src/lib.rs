@@ -27,7 +27,7 @@ pub use device::{
 pub use error::ExecutionError;
 pub use executor::{
     Executor, ExecutorStatistics, MAX_ROUTES_PER_DEVICE, Output, RESIGN_INTERVAL_US,
-    find_retirement_tick,
+    VOTE_LIFETIME_US, find_retirement_tick,
 };
 pub use handoff::{Arrival, ConnectionId, Outbox, Received};
 pub use registry::{Implementation, UnknownImplementation};

@@ -90,6 +90,19 @@ pub struct InputHeader {
     pub reference_height: u64,
 }
 
+impl borsh::BorshSerialize for InputHeader {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        writer.write_all(&self.to_bytes())
+    }
+}
+
+impl borsh::BorshDeserialize for InputHeader {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        Self::from_bytes(&borsh::BorshDeserialize::deserialize_reader(reader)?)
+            .map_err(std::io::Error::other)
+    }
+}
+
 impl InputHeader {
     /// The position of this input among the inputs of its device.
     #[inline]

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use parking_lot::{Condvar, Mutex};
 use vumara_change::KeySchedule;
-use vumara_consensus::{ExecutionCommand, ExecutionEvent};
+use vumara_consensus::{ExecutionCommand, ExecutionEvent, RelayCommand};
 use vumara_execution::{Arrival, CheckpointJob, Executor, SnapshotRound, SnapshotWork};
 use vumara_protocol::Batch;
 use vumara_storage::SnapshotStore;
@@ -31,6 +31,7 @@ pub(crate) struct ExecutionThread {
     pub schedule: Arc<KeySchedule>,
     pub commands: Receiver<ExecutionCommand>,
     pub arrivals: Arc<Inbox<Vec<Arrival>>>,
+    pub relay_commands: Arc<Inbox<Vec<RelayCommand>>>,
     pub events: EventSender,
     pub mailboxes: Vec<Arc<DeviceMailbox>>,
     pub snapshots: Arc<SnapshotQueue>,
@@ -44,7 +45,7 @@ impl ExecutionThread {
         mut before_execution: impl FnMut(&Batch),
         shutdown: &Shutdown,
     ) -> Result<()> {
-        let mut arrivals = Vec::new();
+        let (mut arrivals, mut relay_commands) = (Vec::new(), Vec::new());
         while !shutdown.is_requested() {
             let executor_deadline = self.executor.next_deadline().unwrap_or(u64::MAX);
             let deadline = self
@@ -67,6 +68,17 @@ impl ExecutionThread {
             }
             self.arrivals.swap_items(&mut arrivals);
             self.executor.add_arrivals(&mut arrivals);
+            self.relay_commands.swap_items(&mut relay_commands);
+            if !relay_commands.is_empty() {
+                let now = self.clock.read_micros();
+                for command in relay_commands.drain(..) {
+                    self.executor.handle_relay_command(now, command);
+                }
+                self.deliver_output()?;
+                let answer_count = self.executor.statistics().relayed_answer_count;
+                let counter = &self.metrics.relayed_answer_count;
+                counter.inc_by(answer_count - counter.get());
+            }
             let start = Instant::now();
             let is_batch = matches!(command, Some(ExecutionCommand::Execute { .. }));
             if let Some(command) = command {

@@ -20,6 +20,7 @@ pub(crate) struct Metrics {
     pub peer_penalty_count: Counter,
     pub device_sent_bytes: Counter,
     pub device_received_bytes: Counter,
+    pub relayed_answer_count: Counter,
     pub device_shed_count: Counter,
     pub device_refusal_count: Counter,
     pub device_eviction_count: Counter,
@@ -45,6 +46,7 @@ impl Default for Metrics {
             peer_penalty_count: Counter::default(),
             device_sent_bytes: Counter::default(),
             device_received_bytes: Counter::default(),
+            relayed_answer_count: Counter::default(),
             device_shed_count: Counter::default(),
             device_refusal_count: Counter::default(),
             device_eviction_count: Counter::default(),
@@ -109,6 +111,11 @@ impl Metrics {
                 "device_shed_reports",
                 "Unchanged reports dropped on arrival, because ordering or execution was behind",
                 &self.device_shed_count,
+            ),
+            (
+                "relayed_answers",
+                "Answers with a result from peers, because this replica's execution lagged",
+                &self.relayed_answer_count,
             ),
             (
                 "device_sent_bytes",

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use mio::{Events, Waker};
-use vumara_consensus::{Action, ExecutionCommand, ExecutionEvent, Micros, Node};
+use vumara_consensus::{Action, ExecutionCommand, ExecutionEvent, Micros, Node, RelayCommand};
 use vumara_protocol::{InputList, REPLICA_COUNT};
 
 use crate::execution::SnapshotQueue;
@@ -58,6 +58,7 @@ pub(crate) struct OrderingThread {
     pub log: LogQueue,
     pub inputs: Arc<Inbox<InputList>>,
     pub commands: Sender<ExecutionCommand>,
+    pub relay_commands: Arc<Inbox<Vec<RelayCommand>>>,
     pub execution_events: Receiver<ExecutionEvent>,
     pub snapshots: Arc<SnapshotQueue>,
     pub follower_requests: Receiver<FollowerRequest>,
@@ -157,6 +158,9 @@ impl OrderingThread {
             Action::Persist(sequence) => self.log.push_command(LogCommand::Persist(sequence)),
             // The receiver is gone only during a shutdown.
             Action::Execution(command) => drop(self.commands.send(command)),
+            Action::Relay(_) if self.relay_commands.is_full() => {}
+            Action::Relay(command) => (self.relay_commands)
+                .append_items(command.measure_bytes(), |queued| queued.push(command)),
             Action::SaveSnapshot(image) => self
                 .snapshots
                 .update_work(|work| work.fetched_image = Some(image)),

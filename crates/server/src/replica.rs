@@ -37,6 +37,9 @@ use crate::{Hooks, ReplicaConfig};
 /// About the memory that batches and checkpoints add to the state under load.
 const RESERVED_BYTES_PER_DEVICE: usize = 512;
 
+/// What 2 flooding peers can send for execution in 2 s.
+const RELAY_QUEUE_BYTES: usize = 8 << 20;
+
 /// Runs the replica that `config_path` configures, until `shutdown` is requested or a thread fails.
 pub fn run_replica(config_path: &Path, hooks: Hooks, shutdown: Shutdown) -> Result<()> {
     let config = ReplicaConfig::load(config_path)?.resolve_paths(config_path);
@@ -270,6 +273,7 @@ fn start_threads(
     };
     threads.spawn_thread("service", |shutdown| service.run(shutdown))?;
 
+    let relay_commands = Arc::new(Inbox::new(RELAY_QUEUE_BYTES));
     let execution = ExecutionThread {
         clock,
         executor: Executor::new(
@@ -281,6 +285,7 @@ fn start_threads(
         schedule,
         commands,
         arrivals: shared.arrivals,
+        relay_commands: Arc::clone(&relay_commands),
         events,
         mailboxes,
         snapshots: Arc::clone(&snapshots),
@@ -305,6 +310,7 @@ fn start_threads(
         log,
         inputs: shared.inputs,
         commands: command_sender,
+        relay_commands,
         execution_events,
         snapshots,
         follower_requests,

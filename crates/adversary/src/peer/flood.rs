@@ -155,6 +155,7 @@ fn create_future_message(context: &mut Context<'_>, signature: Signature) -> Mes
             tick_interval_us: u32::MAX,
             hop_bound_us: u32::MAX,
             applied_tick: tick,
+            executed_tick: tick,
             retained_height: 0,
             wall_clock_ms: u64::MAX,
             restart_nonce: Some(tick),

@@ -164,6 +164,7 @@ impl History {
                 }
             }
             ExecutionEvent::SnapshotSynced(image) => self.announce_snapshot(image, outbox),
+            ExecutionEvent::Relay(..) => {}
             ExecutionEvent::Failed { height, reason } => {
                 // A failure is reported before the restore that follows it, unless the restore failed.
                 let is_restore_failure = execution.pending_restore_count > 0

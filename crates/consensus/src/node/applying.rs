@@ -3,6 +3,7 @@
 use super::Node;
 use crate::ledger::is_period_end;
 use crate::outbox::Deferred;
+use crate::peers::find_third_highest;
 use crate::timing::{PERIOD_TICKS, WINDOW_TICKS, compute_repair_interval};
 use crate::{LogRecord, Micros};
 use vumara_protocol::{AGREEMENT_QUORUM, BatchId, Certificate, ReplicaId, Statement, Vote};
@@ -130,14 +131,25 @@ impl Node {
         (self.history).catch_up(now, applied_tick, (&self.peers, live), &mut self.outbox);
         self.commit_batches();
         (self.history).dispatch_batches(now, self.cursors.min_reply_height, &mut self.outbox);
-        let execution = &self.history.execution;
-        let is_behind = execution.is_running() && Some(execution.executed) != self.ledger.get_tip();
-        let completed_tick = if is_behind {
-            execution.executed.view
-        } else {
-            applied_tick
-        };
+        // An input is complete once this replica can answer it, with its own result or its peers'.
+        let relayed_tick = self.get_peers_executed_tick(now).min(applied_tick);
+        let completed_tick = self.get_executed_tick().max(relayed_tick);
         self.lister.window.complete_through(now, completed_tick);
+    }
+
+    /// Returns the last applied tick whose inputs do not wait for execution.
+    pub(super) fn get_executed_tick(&self) -> u64 {
+        let execution = &self.history.execution;
+        match execution.is_running() && Some(execution.executed) != self.ledger.get_tip() {
+            true => execution.executed.view,
+            false => self.ledger.get_applied_tick(),
+        }
+    }
+
+    /// Returns the highest tick that 3 peers, and so a correct one, have executed.
+    pub(super) fn get_peers_executed_tick(&self, now: Micros) -> u64 {
+        let heartbeats = self.peers.iter_heartbeats(now);
+        find_third_highest(heartbeats.map(|(_, heartbeat)| heartbeat.executed_tick)).unwrap_or(0)
     }
 
     /// Counts a verified vote on the last batch of a period.

@@ -13,6 +13,7 @@ use crate::lister::Lister;
 use crate::message::{Request, Response};
 use crate::outbox::Outbox;
 use crate::peers::Peers;
+use crate::relay::RelayBudgets;
 use crate::reservation::Participation;
 use crate::tick_clock::TickClock;
 use crate::tick_table::TickTable;
@@ -63,6 +64,7 @@ pub struct Node {
     ledger: Ledger,
     finality: FinalityVotes,
     history: History,
+    relay: RelayBudgets,
     /// See [`crate::message::InputSet::predecessor`].
     predecessor: Option<Certificate>,
     cursors: Cursors,
@@ -117,6 +119,7 @@ impl Node {
             ledger: Ledger::new(reservation.base, seed),
             finality: FinalityVotes::default(),
             history: History::new(identity.clone(), &settings, start.snapshot, &mut outbox),
+            relay: RelayBudgets::new(),
             predecessor: None,
             cursors: Cursors {
                 created_at: now,
@@ -180,7 +183,12 @@ impl Node {
 
     /// Handles a report from execution or from the snapshot writer.
     pub fn handle_execution_event(&mut self, now: Micros, event: ExecutionEvent) {
-        (self.history).handle_execution_event(now, event, &mut self.outbox);
+        match event {
+            ExecutionEvent::Relay(peer, message) => {
+                (self.relay).send_message(now, peer, message, &mut self.outbox)
+            }
+            event => (self.history).handle_execution_event(now, event, &mut self.outbox),
+        }
     }
 
     /// Records a reading of the wall clock, in Unix time. It only labels batches.

@@ -88,6 +88,9 @@ impl Node {
                 last_vote,
                 last_echo,
             } => self.handle_start_answer(sender, nonce, [last_vote, last_echo]),
+            Message::Relay(message) => {
+                (self.relay).receive_message(now, sender, message, &mut self.outbox)
+            }
             Message::Request(request) => self.answer_request(now, sender, &request),
             Message::Response(response) => self.handle_response(now, sender, response)?,
         }

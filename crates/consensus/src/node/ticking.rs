@@ -6,10 +6,10 @@ use crate::outbox::Deferred;
 use crate::peers::find_third_highest;
 use crate::tick::{Context, Role};
 use crate::timing::{
-    ANSWER_TIMEOUT, FIRST_TICK, HEARTBEAT_INTERVAL, TICKS_IN_FLIGHT, WINDOW_TICKS,
-    compute_repair_interval, compute_stall_timeout,
+    ANSWER_TIMEOUT, FIRST_TICK, HEARTBEAT_INTERVAL, MAX_EXECUTION_LAG, TICKS_IN_FLIGHT,
+    WINDOW_TICKS, compute_repair_interval, compute_stall_timeout,
 };
-use crate::{Action, LogRecord, Micros};
+use crate::{Action, LogRecord, Micros, RelayCommand};
 use std::sync::Arc;
 use vumara_protocol::{AGREEMENT_QUORUM, PackedInputs, ReplicaId, ReplicaMask, Statement, Vote};
 
@@ -106,8 +106,14 @@ impl Node {
     fn send_heartbeats(&mut self, now: Micros) {
         self.cursors.heartbeat_at = now + HEARTBEAT_INTERVAL;
         self.outbox.wake_at(self.cursors.heartbeat_at);
+        let executed_tick = self.get_executed_tick();
+        let lag_ticks = (self.get_peers_executed_tick(now)).saturating_sub(executed_tick);
+        if lag_ticks > MAX_EXECUTION_LAG / self.clock.interval {
+            (self.outbox).push_action(Action::Relay(RelayCommand::ReportLag));
+        }
         let heartbeat = Heartbeat {
             applied_tick: self.ledger.get_applied_tick(),
+            executed_tick,
             retained_height: self.history.chain.get_retained_height(),
             wall_clock_ms: self.wall_clock.read_ms(now),
             restart_nonce: self.participation.get_nonce(),

@@ -1,16 +1,19 @@
 //! The execution thread's logic: commands from ordering in, events and answers out.
 
 mod reconfiguration;
+mod relay;
 mod replies;
 mod routes;
 
 pub use reconfiguration::find_retirement_tick;
+pub use relay::VOTE_LIFETIME_US;
 pub use replies::RESIGN_INTERVAL_US;
 pub use routes::MAX_ROUTES_PER_DEVICE;
 
 use crate::state::get_roster;
 use crate::state::table::DeviceTable;
 use crate::{Arrival, CheckpointJob, ExecutionError, Implementation, Outbox, StateMachine};
+use relay::{Requester, Responder};
 use replies::{Replies, build_tree};
 use routes::Routes;
 use std::sync::Arc;
@@ -46,6 +49,8 @@ pub struct ExecutorStatistics {
     pub ignored_input_count: u64,
     /// Inputs that were answered from the stored last answer.
     pub stored_answer_count: u64,
+    /// Inputs that were answered with the result of peers.
+    pub relayed_answer_count: u64,
     /// Signed Merkle roots.
     pub signature_count: u64,
     /// Panics, vetoes and invalid snapshots.
@@ -62,6 +67,8 @@ pub struct Executor {
     is_reply_enabled: bool,
     routes: Routes,
     replies: Replies,
+    requester: Requester,
+    responder: Responder,
     output: Output,
     statistics: ExecutorStatistics,
     /// The longest chain that any state has had.
@@ -93,6 +100,8 @@ impl Executor {
             chain: Chain::new(identity.cluster.clone()),
             retirement_tick: None,
             replies: Replies::new(identity),
+            requester: Requester::default(),
+            responder: Responder::default(),
             output,
             statistics: ExecutorStatistics::default(),
         }
@@ -116,7 +125,8 @@ impl Executor {
                 let outboxes = &mut self.output.outboxes;
                 (self.replies).answer_from_state(state, &session, arrival.connection, outboxes);
             } else if !session.is_superseded(&arrival.header) {
-                self.routes.add_route(arrival);
+                let is_resent = self.routes.add_route(arrival);
+                self.requester.record_arrival(arrival, is_resent);
             }
         }
         arrivals.clear();
@@ -149,6 +159,7 @@ impl Executor {
     /// Signs the stored answers that are due, and returns everything not yet drained.
     pub fn poll(&mut self, now: Micros) -> &mut Output {
         self.check_failure();
+        self.poll_relay(now);
         self.replies.sign_resends(now, &mut self.output.outboxes);
         &mut self.output
     }
@@ -220,6 +231,7 @@ impl Executor {
             result: root_prefix.map(u64::from_le_bytes),
         });
         if self.is_reply_enabled {
+            self.responder.record_batch(&executed);
             let outboxes = &mut self.output.outboxes;
             (self.replies).answer_batch(executed, tree, &self.table, &mut self.routes, outboxes);
         }

@@ -41,6 +41,8 @@ impl Executor {
         let identity = &self.replies.identity;
         if state.chain().is_ahead_of(&self.chain) {
             self.chain = state.chain().clone();
+            // Peers must ask again, since the change may replace their key.
+            self.responder = Default::default();
             self.output.chain = Some(self.chain.clone());
             for outbox in &mut self.output.outboxes {
                 outbox.chain = Some(self.chain.clone());

@@ -8,6 +8,7 @@ use crate::{Arrival, ConnectionId, ExecutedBatch, Outbox, StateMachine};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use vumara_consensus::Micros;
+use vumara_consensus::message::{InputResult, ResultContents};
 use vumara_protocol::{Answer, AnswerTree, DeviceId, Identity, SignatureDomain};
 
 /// The shortest time between two signatures on stored answers.
@@ -95,19 +96,36 @@ impl Replies {
         outboxes: &mut [Outbox],
     ) {
         self.stored_answer_count += 1;
-        let header = session.last_input;
-        if let Some(answer) = state.get_last_answer(header.device) {
-            (self.resends).insert((header.device, connection), answer.clone());
-            return;
+        self.send_result(&state.get_last_result(session), connection, outboxes);
+    }
+
+    /// Answers `connection` outside the tree of a batch.
+    pub(super) fn send_result(
+        &mut self,
+        result: &InputResult,
+        connection: ConnectionId,
+        outboxes: &mut [Outbox],
+    ) {
+        let header = result.input;
+        match result.contents {
+            ResultContents::Answer(ref answer) => {
+                (self.resends).insert((header.device, connection), answer.clone());
+            }
+            ResultContents::Acknowledgement {
+                outcome,
+                session,
+                height,
+                batch_time_ms,
+            } => (outboxes[connection.thread_index()].acknowledgements).push(
+                OutgoingAcknowledgement {
+                    arrival: Arrival { header, connection },
+                    outcome,
+                    session,
+                    height,
+                    batch_time_ms,
+                },
+            ),
         }
-        let acknowledgement = OutgoingAcknowledgement {
-            arrival: Arrival { header, connection },
-            outcome: session.last_outcome(),
-            session: session.number(),
-            height: session.height,
-            batch_time_ms: session.batch_time_ms,
-        };
-        (outboxes[connection.thread_index()].acknowledgements).push(acknowledgement);
     }
 
     pub(super) fn next_deadline(&self) -> Option<Micros> {

@@ -72,8 +72,19 @@ impl Routes {
         self.table = table;
     }
 
+    pub(super) fn device_count(&self) -> u32 {
+        self.table.device_count()
+    }
+
+    /// Iterates over the route of each device that arrived last.
+    pub(super) fn iter_last_routes(&self) -> impl Iterator<Item = Arrival> {
+        let devices = (0..self.device_count()).map(DeviceId);
+        devices.filter_map(|device| load_route(self.table.get_record(device), device))
+    }
+
+    /// Returns whether the same input was already waiting on the same connection.
     #[inline]
-    pub(super) fn add_route(&mut self, arrival: &Arrival) {
+    pub(super) fn add_route(&mut self, arrival: &Arrival) -> bool {
         let header = &arrival.header;
         let record = self.table.get_record(header.device);
         let previous = load_route(record, header.device);
@@ -84,19 +95,22 @@ impl Routes {
             && header.kind != InputKind::Open
             && header.version() < previous.header.version()
         {
-            return;
+            return false;
         }
+        let mut is_resent = previous == Some(*arrival);
         record.route_input.store(header);
         store_connection(record, Some(arrival.connection));
         let displaced = previous.filter(|route| !is_same_source(route));
         if displaced.is_some() || self.has_earlier_routes(record, header) {
             self.edit_earlier_routes(header.device, |routes| {
+                is_resent |= routes.contains(arrival);
                 routes.extend(displaced);
                 routes.retain(|route| !is_same_source(route));
                 routes.sort_by_key(|route| Reverse(get_priority(route)));
                 routes.truncate(MAX_ROUTES_PER_DEVICE - 1);
             });
         }
+        is_resent
     }
 
     /// Calls `deliver` for each route that waits for the answer to `input`. If `input`

@@ -20,6 +20,7 @@ use std::sync::{Arc, OnceLock};
 use table::DeviceTable;
 use vumara_authority::{Authority, Configuration, SafetyMonitor, Snapshot};
 use vumara_change::Configurations;
+use vumara_consensus::message::{InputResult, ResultContents};
 use vumara_protocol::{
     Answer, Batch, BatchId, Cluster, DeviceId, DeviceRoster, LayoutTag, SnapshotImage,
 };
@@ -237,6 +238,21 @@ impl StateMachine {
     pub fn get_last_answer(&self, device: DeviceId) -> Option<&Arc<Answer>> {
         let index = device.0.checked_sub(self.roster.initial_counts()[0])?;
         self.last_answers.get(index as usize)?.as_ref()
+    }
+
+    /// Returns the result of the last input of `session`, which is open.
+    pub(crate) fn get_last_result(&self, session: &session::Session) -> InputResult {
+        let input = session.last_input;
+        let contents = match self.get_last_answer(input.device) {
+            Some(answer) => ResultContents::Answer(answer.clone()),
+            None => ResultContents::Acknowledgement {
+                outcome: session.last_outcome(),
+                session: session.number(),
+                height: session.height,
+                batch_time_ms: session.batch_time_ms,
+            },
+        };
+        InputResult { input, contents }
     }
 
     fn call_authority<T>(

@@ -7,6 +7,7 @@ mod groups;
 mod inputs;
 mod keys;
 mod reconfiguration;
+mod relay;
 mod routing;
 mod sessions;
 mod snapshots;

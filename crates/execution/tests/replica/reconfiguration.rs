@@ -378,3 +378,26 @@ fn a_key_counts_from_a_later_tick_and_its_link_needs_the_previous_keys() {
     let numbers = [first_tick - 1, first_tick].map(|tick| chain.find_number_at_tick(tick));
     assert_eq!(numbers, [0, 1]);
 }
+
+#[test]
+fn a_peer_that_has_not_executed_the_change_of_its_key_gets_no_results() {
+    let mut fixture = Fixture::start(get_tables());
+    let change = fixture.prepare_change(LayoutChange::default(), |amendment| {
+        amendment.replica = Some(ReplicaChange {
+            index: ReplicaId::new(1).unwrap(),
+            public_key: Some(SigningKey::from_seed([99; 32]).public_key()),
+            implementation: None,
+            addresses: None,
+        });
+    });
+    fixture.confirm_change(&change);
+    for (configuration_number, expected_count) in [(0, 0), (1, 1)] {
+        let request = vumara_consensus::message::RelayMessage::Request {
+            configuration_number,
+            inputs: vec![create_report(1, 1, SensorState::Clear).header],
+        };
+        crate::relay::deliver_message(&mut fixture.replica, 1, request);
+        let messages = crate::relay::take_messages(&mut fixture.replica);
+        assert_eq!(messages.len(), expected_count);
+    }
+}

@@ -5,7 +5,7 @@ use super::{Halt, Process};
 use crate::world::{HostId, World};
 use crate::{Effect, Fault, MILLISECOND, Micros, NEVER};
 use std::collections::VecDeque;
-use vumara_consensus::{ExecutionCommand, ExecutionEvent};
+use vumara_consensus::{ExecutionCommand, ExecutionEvent, RelayCommand};
 use vumara_execution::{Arrival, Executor};
 
 /// Without commands, the server looks for arrivals this often.
@@ -14,6 +14,7 @@ const ARRIVAL_INTERVAL_US: Micros = 10 * MILLISECOND;
 pub(super) struct ExecutionThread {
     executor: Executor,
     arrivals: Vec<Arrival>,
+    relay_commands: Vec<RelayCommand>,
     commands: VecDeque<ExecutionCommand>,
     /// The end of the first command.
     command_ends_at: Micros,
@@ -26,6 +27,7 @@ impl ExecutionThread {
         Self {
             executor,
             arrivals: Vec::new(),
+            relay_commands: Vec::new(),
             commands: VecDeque::new(),
             command_ends_at: NEVER,
             idle_deadline: NEVER,
@@ -47,6 +49,11 @@ impl ExecutionThread {
 
     pub(super) fn post_arrivals(&mut self, now: Micros, arrivals: &mut Vec<Arrival>) {
         self.arrivals.append(arrivals);
+        self.idle_deadline = self.idle_deadline.min(now + ARRIVAL_INTERVAL_US);
+    }
+
+    pub(super) fn post_relay_command(&mut self, now: Micros, command: RelayCommand) {
+        self.relay_commands.push(command);
         self.idle_deadline = self.idle_deadline.min(now + ARRIVAL_INTERVAL_US);
     }
 
@@ -90,6 +97,9 @@ impl Process {
         let now = self.read_clock(world);
         let thread = &mut self.execution;
         thread.executor.add_arrivals(&mut thread.arrivals);
+        for command in thread.relay_commands.drain(..) {
+            thread.executor.handle_relay_command(now, command);
+        }
         if let Some(command) = thread.commands.pop_front() {
             thread.executor.handle_command(command);
             thread.begin_command(host, world);

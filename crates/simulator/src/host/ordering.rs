@@ -201,6 +201,7 @@ impl Process {
                 world.check_command(host.replica, &command);
                 self.execution.post_command(host, world, command);
             }
+            Action::Relay(command) => self.execution.post_relay_command(world.now, command),
             Action::SaveSnapshot(image) => self.snapshots.work.fetched_image = Some(image),
             Action::Prune(batch) => {
                 world.count_effect(Effect::LogPruning);

@@ -235,7 +235,7 @@ impl World {
                 let message = format!("replica={replica} failed at height={height}: {reason}");
                 self.add_violation(Check::Execution, message);
             }
-            ExecutionEvent::Restored(_) => {}
+            ExecutionEvent::Restored(_) | ExecutionEvent::Relay(..) => {}
         }
     }
 

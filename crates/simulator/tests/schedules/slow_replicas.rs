@@ -30,6 +30,30 @@ fn device_with_three_replicas_is_answered_while_one_executes_slowly() {
     cluster.finish_within(600);
 }
 
+/// C falls behind by almost a second each second. The first inputs wait for one resend.
+#[test]
+fn replica_that_cannot_keep_up_answers_with_the_results_of_its_peers() {
+    for (delay_ms, limit_ms) in [(50, 600), (150, 900)] {
+        let mut cluster = Cluster::start_loaded(create_config_with_checkpoints(8_000));
+        cluster.isolate_client();
+        cluster.stop_replicas(&[X, Y]);
+        let fault = cluster.slow_down_execution(C, delay_ms);
+        cluster.run_for_ms(12_000);
+        cluster.simulation.end_fault(fault);
+        cluster.finish_within(limit_ms);
+    }
+}
+
+#[test]
+fn no_results_are_relayed_while_no_device_needs_the_slow_replica() {
+    let mut cluster = Cluster::start_loaded(create_config_with_checkpoints(8_000));
+    cluster.clear_filter();
+    cluster.slow_down_execution(C, 50);
+    cluster.run_for_ms(2_000);
+    let is_relay = |_, _, message: &Message| matches!(message, Message::Relay(_)).then_some(());
+    assert_eq!(cluster.log.select_all(is_relay).len(), 0);
+}
+
 #[test]
 fn replica_that_executes_slowly_delays_nobody_even_in_a_quorum_of_five() {
     let mut cluster = Cluster::start_loaded(create_config_with_checkpoints(8_000));
