@@ -2,6 +2,7 @@
 
 use crate::message::{InputSet, Message, RelayMessage};
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use vumara_protocol::{
     Batch, BatchId, Certificate, CheckpointVote, ReplicaId, ReplicaMask, SnapshotImage,
@@ -122,6 +123,17 @@ pub enum ExecutionCommand {
     /// Start or stop sending answers. Execution starts stopped. On a start, it answers the inputs
     /// that arrived and were executed in the meantime.
     SetReplying(bool),
+}
+
+impl ExecutionCommand {
+    /// Appends the command to those that execution has not begun. A restore replaces the batches
+    /// among them, since ordering cannot learn the current keys until it is done.
+    pub fn append_to(self, queue: &mut VecDeque<Self>) {
+        if matches!(self, Self::Restore(_)) {
+            queue.retain(|command| !matches!(command, Self::Execute { .. }));
+        }
+        queue.push_back(self);
+    }
 }
 
 /// What execution needs to exchange results with its peers.

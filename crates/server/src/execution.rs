@@ -1,5 +1,6 @@
 //! The execution thread and the snapshot thread.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
@@ -46,19 +47,22 @@ impl ExecutionThread {
         shutdown: &Shutdown,
     ) -> Result<()> {
         let (mut arrivals, mut relay_commands) = (Vec::new(), Vec::new());
+        let mut queue = VecDeque::new();
         while !shutdown.is_requested() {
             let executor_deadline = self.executor.next_deadline().unwrap_or(u64::MAX);
             let deadline = self
                 .clock
                 .limit_deadline(Instant::now() + ARRIVAL_INTERVAL, executor_deadline);
-            let command = match self
-                .commands
-                .recv_timeout(deadline.saturating_duration_since(Instant::now()))
-            {
-                Ok(command) => Some(command),
-                Err(RecvTimeoutError::Timeout) => None,
-                Err(RecvTimeoutError::Disconnected) => break,
-            };
+            if queue.is_empty() {
+                let timeout = deadline.saturating_duration_since(Instant::now());
+                match self.commands.recv_timeout(timeout) {
+                    Ok(command) => queue.push_back(command),
+                    Err(RecvTimeoutError::Timeout) => {}
+                    Err(RecvTimeoutError::Disconnected) => break,
+                }
+            }
+            (self.commands.try_iter()).for_each(|command| command.append_to(&mut queue));
+            let command = queue.pop_front();
             match &command {
                 Some(ExecutionCommand::Execute { batch, .. }) => before_execution(batch),
                 Some(ExecutionCommand::SetReplying(is_replying)) => {

@@ -133,16 +133,19 @@ impl Node {
         (self.history).dispatch_batches(now, self.cursors.min_reply_height, &mut self.outbox);
         // An input is complete once this replica can answer it, with its own result or its peers'.
         let relayed_tick = self.get_peers_executed_tick(now).min(applied_tick);
-        let completed_tick = self.get_executed_tick().max(relayed_tick);
+        let completed_tick = match self.history.execution.is_running() {
+            true => self.get_executed_tick().max(relayed_tick),
+            false => applied_tick,
+        };
         self.lister.window.complete_through(now, completed_tick);
     }
 
     /// Returns the last applied tick whose inputs do not wait for execution.
     pub(super) fn get_executed_tick(&self) -> u64 {
-        let execution = &self.history.execution;
-        match execution.is_running() && Some(execution.executed) != self.ledger.get_tip() {
-            true => execution.executed.view,
-            false => self.ledger.get_applied_tick(),
+        let executed = self.history.execution.executed;
+        match Some(executed) == self.ledger.get_tip() {
+            true => self.ledger.get_applied_tick(),
+            false => executed.view,
         }
     }
 

@@ -63,9 +63,11 @@ impl ExecutionThread {
         world: &mut World,
         command: ExecutionCommand,
     ) {
-        self.commands.push_back(command);
-        if self.commands.len() == 1 {
-            self.begin_command(host, world);
+        let begun = self.commands.pop_front();
+        command.append_to(&mut self.commands);
+        match begun {
+            Some(begun) => self.commands.push_front(begun),
+            None => self.begin_command(host, world),
         }
     }
 

@@ -65,6 +65,19 @@ fn replica_that_executes_slowly_delays_nobody_even_in_a_quorum_of_five() {
     cluster.finish_within(50);
 }
 
+/// When C becomes slow, 64 batches are queued. A restore behind them would outlast the ticks for
+/// which C knows the keys.
+#[test]
+fn restore_of_a_slow_replica_does_not_stall_a_quorum_of_five() {
+    let mut cluster = Cluster::start_loaded(create_config_with_checkpoints(2_000));
+    cluster.stop_replicas(&[X, Y]);
+    cluster.run_for_ms(500);
+    let fault = cluster.slow_down_execution(C, 150);
+    cluster.run_for_ms(8_000);
+    cluster.simulation.end_fault(fault);
+    cluster.finish_within(300);
+}
+
 /// Executing the backlog of C would take a second.
 #[test]
 fn slow_replica_restores_a_checkpoint_instead_of_executing_its_backlog() {
