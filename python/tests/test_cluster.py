@@ -105,7 +105,7 @@ def test_train_with_another_layout_or_none_gets_no_session(cluster, client, tmp_
 
 
 def test_documented_example(cluster):
-    document = (REPOSITORY / "docs/python-client.md").read_text()
+    document = (REPOSITORY / "docs/clients.md").read_text()
     example = re.search("```python\n(.*?)```", document, re.DOTALL)[1]
     output = subprocess.check_output([sys.executable, "-c", example], cwd=cluster.directory.parent)
     assert output == b"[0, 2]\n"

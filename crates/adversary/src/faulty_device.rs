@@ -27,7 +27,7 @@ pub enum DeviceFault {
     Malformed,
     /// The longest requests, above the rate limit.
     Excessive,
-    /// Requests that reach only 1 to 3 replicas, so that leaders wait for their votes.
+    /// Requests that reach only 1 to 3 replicas, so that they may never gain 3 listings.
     PartialReach,
     /// A new open in every step, each with another nonce.
     Reopening,

@@ -1,5 +1,5 @@
 //! Byzantine behaviours without I/O, for the harness and the simulator. The `vumara` binary does
-//! not link this crate. `docs/byzantine-faults.md` describes each behaviour.
+//! not link this crate. `docs/testing.md` describes each behaviour.
 
 mod defect;
 mod faulty_device;

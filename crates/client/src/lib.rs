@@ -1,4 +1,4 @@
-//! Train, sensor and dispatcher clients, and the output voter. `docs/client.md` is the manual.
+//! Train, sensor and dispatcher clients, and the output voter. `docs/clients.md` is the manual.
 //!
 //! [`Client`] holds all logic and does no I/O. [`Transport`] connects it to sockets.
 //! [`TrainClient`], [`SensorClient`] and [`DispatcherClient`] combine the two into blocking calls.

@@ -1,7 +1,7 @@
 //! The open-loop load generator: the simulated railway, driven through the client library.
 //!
 //! Each thread simulates one region of the railway and owns its connections. All times are
-//! microseconds of [`vumara_client::read_monotonic_us`]. `docs/load-generator.md` is the manual.
+//! microseconds of [`vumara_client::read_monotonic_us`]. `docs/testing.md` is the manual.
 
 mod config;
 mod control;

@@ -31,7 +31,7 @@ const AGED_HEIGHT_FLAG: u32 = 1 << 31;
 )]
 #[serde(deny_unknown_fields)]
 pub struct BatchId {
-    /// The view in which the batch was proposed.
+    /// The tick that formed the batch, or its view if it is of version 1.
     pub view: u64,
     /// One more than the parent's height.
     pub height: u64,

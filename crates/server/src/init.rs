@@ -61,7 +61,7 @@ impl InitOptions {
     }
 }
 
-/// Assigns the 4 implementations 2+2+2+1. Consecutive leaders, which usually share a site, run
+/// Assigns the 4 implementations 2+2+2+1. Consecutive replicas, which usually share a site, run
 /// different ones.
 pub fn assign_implementations() -> [String; REPLICA_COUNT] {
     let implementations = Implementation::list_all();

@@ -9,7 +9,7 @@ use parking_lot::{Condvar, Mutex};
 /// proportional to the log's rate, so it keeps up at any load.
 const GAP_LOG_BYTES: usize = 512 << 10;
 const MAX_GAP_DURATION: Duration = Duration::from_secs(1);
-/// A checkpoint begins with an extra sync of the log. The views that it delays end within this time.
+/// A checkpoint begins with an extra sync of the log. The ticks that it delays end within this time.
 const SNAPSHOT_GAP_DURATION: Duration = Duration::from_millis(400);
 
 /// The interval after a background sync that belongs to the log.
