@@ -1,5 +1,7 @@
 # Agreement
 
+*This entry describes the leader-based ordering protocol of 0.1.0, which [parallel sets](../docs/design.md#agreement) replaced.*
+
 ## Problem
 
 Seven replicas must agree on one order of 32,000 inputs a second while any 2 lie, and the figure that
@@ -9,7 +11,7 @@ to be handled slowly: it is the benchmark.
 ## Options
 
 The latencies in this table come from a discrete-event model that preceded the code (LAN: 0.1 ms one way
-and 0.5 ms per sync; four sites: 20 ms round trip). Measured figures are in `docs/performance.md`.
+and 0.5 ms per sync; four sites: 20 ms round trip). [The figures of 0.1.0](figures-0.1.0.md) are the measured ones.
 
 | Option | Modelled p50, LAN and four sites | Verdict |
 |---|---|---|

@@ -1,5 +1,7 @@
 # The baseline
 
+*This entry describes the leader-based ordering protocol of 0.1.0, which [parallel sets](../docs/design.md#agreement) replaced.*
+
 Tag `baseline`, commit `b76cf6c58ff0e418b6cec50d9537c537af680af7`: the first commit on which the whole main job was shown to work on real
 processes. It has all four implementations and no tuning. Later versions are measured against it.
 

@@ -1,5 +1,7 @@
 # Byzantine faults
 
+*This entry describes the leader-based ordering protocol of 0.1.0, which [parallel sets](../docs/design.md#agreement) replaced.*
+
 ## Problem
 
 A faulty replica that only sends garbage is disconnected at once, and proves little. The behaviours in `crates/adversary` were

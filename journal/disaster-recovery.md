@@ -1,5 +1,7 @@
 # Disaster recovery
 
+*The views and branches in this entry belong to the leader-based ordering protocol of 0.1.0, which [parallel sets](../docs/design.md#agreement) replaced.*
+
 ## Problem
 
 Three lost logs halt the cluster. What remains may be one directory, which may be old, damaged or forged, and the operator cannot tell

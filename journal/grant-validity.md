@@ -1,5 +1,7 @@
 # When a grant is valid
 
+*Batch time no longer dates reports or counts removal waits: see [real time](real-time.md).*
+
 ## Problem
 
 "No two trains hold valid grants for one block" means nothing until "valid" has a start and an end.

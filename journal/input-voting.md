@@ -1,5 +1,7 @@
 # Input voting
 
+*This entry describes the leader-based ordering protocol of 0.1.0, which [parallel sets](../docs/design.md#agreement) replaced.*
+
 ## Problem
 
 Every replica must know that an input came from its device, and a leader must not be able to forge, alter

@@ -1,11 +1,13 @@
 # Latency at 1x
 
+*This entry describes the leader-based ordering protocol of 0.1.0, which [parallel sets](../docs/design.md#agreement) replaced.*
+
 All figures are from alternating runs of 4 or 5 s on an idle 32-core machine without AVX-512 IFMA, with one
 connection set per train. Each range covers 3 runs.
 
 ## Where the time goes
 
-`scripts/critical_path.py` gives the steps in `docs/performance.md`. Three syncs take 1.2 to 1.4 ms, and the
+A trace of each stage gave [the steps](figures-0.1.0.md#one-request). Three syncs take 1.2 to 1.4 ms, and the
 rest of a view is message delays and signatures in steps of 0.2 to 0.6 ms. A request also waits half a view
 for the next set. No single step is large enough to explain the distance to 3.5 ms.
 

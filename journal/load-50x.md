@@ -1,5 +1,7 @@
 # From 30x to 50x
 
+*This entry describes the leader-based ordering protocol of 0.1.0, which [parallel sets](../docs/design.md#agreement) replaced.*
+
 ## Problem
 
 At 50x a backlog of 2 million reports never drained, and reports waited 13 s. A view's serial steps took over

@@ -1,5 +1,7 @@
 # The longest wait
 
+*This entry describes the leader-based ordering protocol of 0.1.0, which [parallel sets](../docs/design.md#agreement) replaced.*
+
 ## Problem
 
 At 1x, three floods exceeded 1 s on 8-core machines. On four sites, `flood`, `duplicate_identity` and withheld proposals missed

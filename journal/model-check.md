@@ -1,5 +1,7 @@
 # Model check and fuzzing
 
+*From "Problem" on, this entry describes the leader-based ordering protocol of 0.1.0, which [parallel sets](../docs/design.md#agreement) replaced.*
+
 ## Parallel sets
 
 ### The state space
@@ -16,6 +18,16 @@ The restart rules are a second model, of one replica. It drives the real `Partic
 real window spans 1 or 2 of them. Restarts need no bound, since the states are finite anyway. It has 3,352,490 states at 4 ticks and
 34,881,856 at 5.
 
+| Arguments | States | Seconds on 4 busy threads |
+|---|---|---|
+| `instance --ballot-count 4 --owner correct` | 1,766,592 | 6 |
+| `instance --ballot-count 4` | 4,752,072 | 29 |
+| `instance --ballot-count 5 --owner correct` | 12,621,402 | 84 |
+| `instance --ballot-count 5` | 32,308,272 | 406 |
+| `restart --tick-count 6 --faults lost` | 9,574,304 | 131 |
+| `restart --tick-count 4 --window-ticks 2` | 7,052,876 | 94 |
+| `restart --tick-count 5` | 34,881,856 | 461 |
+
 Being stuck is checked as a property of each state, not by a search for cycles: the Byzantine replicas fall silent, the others vote yes
 where they may and else no, and 2 further ballots must decide.
 
@@ -31,8 +43,6 @@ where they may and else no, and 2 further ballots must decide.
 Two guesses were wrong. Four absent echoes are safe with a faulty owner, because only one other echoer is then faulty; the defect shows
 only with a correct owner. And a test that stops at the first violation is not deterministic on 2 threads, because a quorum of 4 gets
 stuck before it disagrees; each test now searches for its own property.
-
-The rest of this entry is about the earlier protocol, which had leaders.
 
 ## Problem
 

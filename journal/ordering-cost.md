@@ -1,5 +1,7 @@
 # The CPU cost of ordering
 
+*This entry describes the leader-based ordering protocol of 0.1.0, which [parallel sets](../docs/design.md#agreement) replaced.*
+
 ## Problem
 
 A view is serial: every replica builds a set, the leader merges the sets, and every replica verifies the

@@ -1,6 +1,8 @@
 # BFT-SMaRt's peak, and the commands outside the request path
 
-All runs are from the shared 32-core machine, at load averages of 13 to 100 including the runs themselves. `docs/performance.md` has the
+*The runs in this entry used the leader-based ordering protocol of 0.1.0, which [parallel sets](../docs/design.md#agreement) replaced.*
+
+All runs are from the shared 32-core machine, at load averages of 13 to 100 including the runs themselves. [The figures of 0.1.0](figures-0.1.0.md) has the
 final tables, for commit `7d2de0f`.
 
 ## Finding BFT-SMaRt's peak

@@ -1,5 +1,7 @@
 # First runs of the recovery and overload scenarios
 
+*The runs in this entry used the leader-based ordering protocol of 0.1.0, which [parallel sets](../docs/design.md#agreement) replaced.*
+
 One run each of `scenarios/NAME.toml`, shortly after the baseline, on a 32-core machine that was also compiling (load average 60 to 140),
 with a raised scheduler weight. The longest wait omits outages and their recovery.
 

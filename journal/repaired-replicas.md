@@ -1,5 +1,7 @@
 # Repaired replicas and returning sites
 
+*This entry describes the leader-based ordering protocol of 0.1.0, which [parallel sets](../docs/design.md#agreement) replaced.*
+
 ## The problem
 
 On separate machines, 2 replicas flooded their peers and were restarted as correct processes. When 2 others restarted 3 s later, a wait

@@ -1,5 +1,7 @@
 # Separate machines: packet loss and returning sites
 
+*This entry describes the leader-based ordering protocol of 0.1.0, which [parallel sets](../docs/design.md#agreement) replaced.*
+
 ## The problem
 
 The harness emulates delay and partitions on one machine, but no packet loss and no congestion control. The first run on separate virtual

@@ -1,5 +1,7 @@
 # Server: peer links and device threads
 
+*The TCP peer links in this entry belong to the leader-based 0.1.0. [QUIC](peer-transport.md) replaced them.*
+
 ## Replacing a silent link
 
 After a partition TCP retransmits with a backoff of seconds, so a silent link must be replaced. But replacing a link loses what is queued

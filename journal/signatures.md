@@ -1,5 +1,7 @@
 # Signatures
 
+*The views in this entry belong to the leader-based ordering protocol of 0.1.0, which [parallel sets](../docs/design.md#agreement) replaced.*
+
 ## Problem
 
 A view costs each replica 4 signatures and about 14 verifications, and nearly all of them are in sequence on

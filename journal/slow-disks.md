@@ -1,5 +1,7 @@
 # Slow disks: few operations per second
 
+*This entry describes the leader-based ordering protocol of 0.1.0, which [parallel sets](../docs/design.md#agreement) replaced.*
+
 ## Problem
 
 With every disk limited to 80 operations a second, waits reached 1.31 s, with a peak every 8 s. The runs below are 1x for 50 s on 7 virtual

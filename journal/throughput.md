@@ -1,5 +1,7 @@
 # CPU per input outside ordering
 
+*The runs in this entry used the leader-based ordering protocol of 0.1.0, which [parallel sets](../docs/design.md#agreement) replaced.*
+
 ## Problem
 
 At 50x on a quiet 32-core machine the run was invalid: the load generator fell 0.3 to 1.5 s behind

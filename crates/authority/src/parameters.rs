@@ -1,4 +1,4 @@
-//! Time limits and quotas, fixed when a cluster is created.
+//! Time limits and quotas, which `vumara init` sets and `vumara change` alters.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
