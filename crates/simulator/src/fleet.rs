@@ -252,8 +252,12 @@ impl Fleet {
                 (ticket, world.draw_duration(REQUEST_INTERVAL_US))
             }
             (class, DeviceHandle::Dispatcher(handle)) => {
+                // They alternate, because either can wait for a dispatcher that gets no answers.
+                let is_operator_turn = class != DeviceClass::Dispatcher(0)
+                    && device.change_step != world.operator.get_step()
+                    && world.operator.has_command();
                 let command = match class {
-                    _ if last_scheduled_at.is_some() => None,
+                    _ if last_scheduled_at.is_some() || is_operator_turn => None,
                     DeviceClass::Dispatcher(0) => Some(railway::draw_command(&mut world.random)),
                     _ => {
                         device.removal_step = self.removal_step;
@@ -269,6 +273,7 @@ impl Fleet {
                 });
                 let ticket = ticket.or_else(|| {
                     last_scheduled_at.is_none().then_some(())?;
+                    device.removal_step = RemovalStep::None;
                     device.change_step = world.operator.get_step();
                     world.operator.send_command(now, client, handle)
                 });

@@ -84,6 +84,10 @@ impl Operator {
         ChangeStep(self.changes.len() as u32, self.step)
     }
 
+    pub(crate) fn has_command(&self) -> bool {
+        self.step != Step::None
+    }
+
     /// Sends the command of the current step, if there is one.
     pub(crate) fn send_command(
         &self,
@@ -185,7 +189,7 @@ impl Simulation {
     /// Returns whether a change is unfinished.
     pub fn is_changing(&self) -> bool {
         let operator = &self.world.operator;
-        operator.step != Step::None || !operator.replacing.is_empty()
+        operator.has_command() || !operator.replacing.is_empty()
     }
 
     /// Starts to replace the block at `position` of the line, and to add a train. The change waits
