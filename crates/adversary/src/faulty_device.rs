@@ -2,8 +2,8 @@
 //!
 //! They never register, so they hold no block that a correct train needs.
 
-use rand::{Rng, RngCore, SeedableRng};
-use rand_chacha::ChaCha8Rng;
+use rand::rngs::ChaCha8Rng;
+use rand::{Rng, RngExt, SeedableRng};
 use vumara_authority::{Encoding, MAX_PATH_LENGTH, Request, SegmentId};
 use vumara_protocol::frame::{
     Grouping, InputGroup, PING_FRAME, compute_input_tags, write_input_frame,

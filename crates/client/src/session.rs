@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
-use rand::RngCore;
-use rand_chacha::ChaCha20Rng;
+use rand::Rng;
+use rand::rngs::ChaCha20Rng;
 use smallvec::SmallVec;
 use vumara_protocol::{
     DeviceKeys, Input, InputHeader, InputKind, LayoutTag, Outcome, ReplicaId, ReplicaMask,

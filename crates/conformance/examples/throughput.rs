@@ -89,7 +89,7 @@ impl Workload {
         let mut origins: Vec<_> = (0..block_count)
             .step_by(BLOCKS_PER_TRAIN as usize)
             .collect();
-        origins.shuffle(&mut rand_chacha::ChaCha8Rng::seed_from_u64(1));
+        origins.shuffle(&mut rand::rngs::ChaCha8Rng::seed_from_u64(1));
         Ok(Self {
             configuration,
             start,

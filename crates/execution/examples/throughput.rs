@@ -236,7 +236,7 @@ fn main() {
     };
 
     let mut devices: Vec<_> = (0..roster.device_count()).map(DeviceId).collect();
-    devices.shuffle(&mut rand_chacha::ChaCha8Rng::seed_from_u64(1));
+    devices.shuffle(&mut rand::rngs::ChaCha8Rng::seed_from_u64(1));
     let (sensors, trains): (Vec<_>, Vec<_>) =
         (devices.iter()).partition(|device| device.0 < roster.sensor_count);
     benchmark.run_round("opens", &devices);

@@ -7,8 +7,8 @@ use std::hint::black_box;
 use std::sync::Arc;
 use std::time::Instant;
 
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
+use rand::rngs::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
 use vumara_authority::{Encoding, Request};
 use vumara_layout::{GeneratorConfig, generate_layout};
 use vumara_protocol::input_codec::EncodedInputs;

@@ -3,8 +3,8 @@
 
 use std::collections::BTreeMap;
 
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
+use rand::rngs::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
 use vumara_authority::{
     BlockId, Command, CommandReply, DispatcherId, Restriction, RestrictionId, RestrictionKind,
     TrainId,

@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
+use rand::rngs::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
 use vumara_authority::{BlockId, Command, CommandRefusal, CommandReply, TrainId};
 use vumara_client::Micros;
 use vumara_railway::{Railway, Rescue};

@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
+use rand::rngs::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
 use vumara_layout::{BlockId, Layout};
 
 use crate::RailwayError;
@@ -156,7 +156,7 @@ impl Plan {
         Ok(plan)
     }
 
-    fn add_circuit(&mut self, circuit: Circuit, train_count: usize, random: &mut impl Rng) {
+    fn add_circuit(&mut self, circuit: Circuit, train_count: usize, random: &mut impl RngExt) {
         let berth_lengths_m = circuit
             .steps
             .iter()
@@ -198,7 +198,7 @@ impl Plan {
 fn choose_start_positions(
     circuit: &Circuit,
     train_count: usize,
-    random: &mut impl Rng,
+    random: &mut impl RngExt,
 ) -> Vec<(u64, bool)> {
     let mut berths: Vec<u64> = circuit.list_berths().collect();
     let first_index = random.random_range(0..berths.len());

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use model::{Model, Policy};
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
+use rand::rngs::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
 use vumara_layout::{
     GeneratorConfig, Layout, LayoutBuilder, Point, Route, SegmentId, generate_layout,
 };
@@ -234,7 +234,7 @@ fn invalid_parameters_are_named() {
 
 /// Joins the ends of plain blocks, switches and crossings at random, which gives rings, reversing
 /// loops and dead ends.
-fn build_random_layout(random: &mut impl Rng) -> Layout {
+fn build_random_layout(random: &mut impl RngExt) -> Layout {
     let mut builder = LayoutBuilder::default();
     let mut open_ends = Vec::new();
     let max_length_m = [5, 300, 900][random.random_range(0..3)];

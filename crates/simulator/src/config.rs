@@ -1,7 +1,7 @@
 //! What is fixed for one simulation.
 
 use crate::{MILLISECOND, Micros, Random, Topology};
-use rand::Rng;
+use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use vumara_consensus::Settings;
 use vumara_protocol::{MAX_FAULTY_COUNT, ReplicaId, ReplicaMask};
@@ -88,10 +88,7 @@ impl Config {
             } else {
                 0
             },
-            faulty: (ReplicaId::all()
-                .choose_multiple(random, faulty_count)
-                .into_iter())
-            .collect(),
+            faulty: (ReplicaId::all().sample(random, faulty_count).into_iter()).collect(),
         }
     }
 }

@@ -3,7 +3,7 @@
 use crate::host::processor::{SIGNING_NS, VERIFICATION_NS};
 use crate::railway::{DISPATCHER_COUNT, LINE_BLOCK_COUNT, REPORT_INTERVAL_MS, TRAIN_COUNT};
 use crate::{Config, Random};
-use rand::Rng;
+use rand::RngExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use vumara_authority::{Configuration, Layout, Parameters};

@@ -7,7 +7,7 @@ use crate::railway::{
 };
 use crate::world::World;
 use crate::{CLIENT_COUNT, Check, Effect, MILLISECOND, Micros, NEVER};
-use rand::Rng;
+use rand::RngExt;
 use std::collections::VecDeque;
 use std::io::ErrorKind;
 use vumara_authority::{BlockId, CommandReply, Encoding, SensorState};

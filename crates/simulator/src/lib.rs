@@ -47,4 +47,4 @@ pub const CLIENT_COUNT: usize = 3;
 /// The time of a timer that is not set.
 const NEVER: Micros = Micros::MAX;
 
-type Random = rand_chacha::ChaCha8Rng;
+type Random = rand::rngs::ChaCha8Rng;

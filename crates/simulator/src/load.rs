@@ -7,7 +7,7 @@ use crate::mailbox::Mailbox;
 use crate::railway::LINE_BLOCK_COUNT;
 use crate::world::{HOST_COUNT, World};
 use crate::{Effect, Fault, MILLISECOND, Micros, NEVER, SECOND};
-use rand::Rng;
+use rand::RngExt;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use vumara_protocol::{

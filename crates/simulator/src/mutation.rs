@@ -3,7 +3,7 @@
 use crate::deployment::Deployment;
 use crate::world::World;
 use crate::{Effect, Fault, Random};
-use rand::Rng;
+use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use std::sync::Arc;
 use vumara_consensus::MAX_SET_INPUTS;

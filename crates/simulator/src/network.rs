@@ -4,7 +4,7 @@ use crate::mailbox::Mailbox;
 use crate::topology::SiteQueues;
 use crate::world::{HOST_COUNT, HostId, World};
 use crate::{Effect, Fault, FaultId, Healing, MILLISECOND, MessageKind, Micros};
-use rand::Rng;
+use rand::RngExt;
 use std::rc::Rc;
 use vumara_consensus::message::Message;
 use vumara_protocol::{ReplicaId, ReplicaMask};

@@ -4,7 +4,7 @@
 use crate::deployment::Deployment;
 use crate::world::{HOST_COUNT, HostId, World};
 use crate::{Effect, Simulation};
-use rand::Rng;
+use rand::RngExt;
 use std::sync::Arc;
 use vumara_authority::{BlockId, Command, Encoding, Layout, Restriction, RestrictionId};
 use vumara_change::{Amendment, Chain, Change, ClusterCommand, ClusterReply, ReplicaChange};

@@ -2,7 +2,7 @@
 //! dispatcher that imposes, lifts and reads restrictions, and two that remove a train on demand.
 
 use crate::{Micros, Random, SECOND};
-use rand::Rng;
+use rand::RngExt;
 use vumara_authority::{
     BlockId, Command, CommandReply, Request, Restriction, RestrictionId, SegmentId, SensorState,
     TrainId,

@@ -7,7 +7,7 @@ use crate::{
     MessageKind, Micros, Random, Report, SECOND, Simulation, Stop,
 };
 use rand::seq::{IndexedRandom, IteratorRandom};
-use rand::{Rng, SeedableRng};
+use rand::{RngExt, SeedableRng};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use strum::{EnumIter, IntoEnumIterator};
 use vumara_adversary::peer::{FloodFault, Lateness, Lie, PeerFault, SetFault, Strategy};
@@ -91,8 +91,7 @@ impl Scheduler {
 
     fn run(mut self) -> Report {
         let kind_count = self.choose(&[2, 3, 5, 8, usize::MAX]);
-        let kinds =
-            Event::iter().choose_multiple(&mut self.random, kind_count.min(Event::iter().len()));
+        let kinds = Event::iter().sample(&mut self.random, kind_count.min(Event::iter().len()));
         let max_gap_us = self.choose(&[150, 400, 1_000]) * MILLISECOND;
         let min_duration_us = START_UP_US + self.random.random_range(SECOND..3 * SECOND);
         if self.random.random_ratio(7, 8) {
@@ -229,7 +228,7 @@ impl Scheduler {
     fn draw_subset(&mut self, candidates: ReplicaMask, count: usize) -> ReplicaMask {
         candidates
             .iter()
-            .choose_multiple(&mut self.random, count)
+            .sample(&mut self.random, count)
             .into_iter()
             .collect()
     }

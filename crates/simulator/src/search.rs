@@ -4,7 +4,7 @@ use crate::{
     Behaviour, Config, Fault, MILLISECOND, Micros, Random, SECOND, Simulation, Topology, Violation,
 };
 use rand::seq::IteratorRandom;
-use rand::{Rng, SeedableRng};
+use rand::{RngExt, SeedableRng};
 use strum::{Display, EnumIter, EnumString};
 use vumara_adversary::peer::{PeerFault, Strategy};
 use vumara_consensus::Settings;
@@ -170,7 +170,7 @@ impl Attack {
 
 fn draw_colluders(random: &mut Random) -> ReplicaMask {
     (ReplicaId::all()
-        .choose_multiple(random, MAX_FAULTY_COUNT)
+        .sample(random, MAX_FAULTY_COUNT)
         .into_iter())
     .collect()
 }

@@ -1,7 +1,7 @@
 //! The sites, and how long a message takes between them.
 
 use crate::{MILLISECOND, Micros, Random, SECOND};
-use rand::Rng;
+use rand::RngExt;
 use vumara_consensus::message::Message;
 use vumara_protocol::{Priority, REPLICA_COUNT, ReplicaId};
 

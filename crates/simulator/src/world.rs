@@ -11,7 +11,7 @@ use crate::oracle::{LivenessOracle, SafetyOracle, SigningOracle, TimeOracle};
 use crate::{
     Behaviour, Check, Config, Effect, FaultId, MILLISECOND, Micros, Random, Report, Waits,
 };
-use rand::{Rng, SeedableRng};
+use rand::{RngExt, SeedableRng};
 use std::sync::Arc;
 use vumara_adversary::FaultSwitch;
 use vumara_protocol::{REPLICA_COUNT, ReplicaId, ReplicaMask};

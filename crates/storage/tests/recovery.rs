@@ -6,8 +6,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
+use rand::rngs::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
 use support::{Inode, MemoryFileSystem};
 use vumara_storage::{
     DataDirectory, Identity, LogLoss, LogOptions, LogRecord, LogState, StorageError, WriteAheadLog,

@@ -1,6 +1,6 @@
 //! The interface between an [`super::Adversary`] and one behaviour.
 
-use rand_chacha::ChaCha8Rng;
+use rand::rngs::ChaCha8Rng;
 use vumara_consensus::message::Message;
 use vumara_consensus::{Micros, Node};
 use vumara_protocol::{ReplicaId, ReplicaMask};

@@ -3,7 +3,7 @@
 use std::iter::repeat_n;
 use std::sync::Arc;
 
-use rand::{Rng, RngCore};
+use rand::{Rng, RngExt};
 use vumara_consensus::Micros;
 use vumara_consensus::message::{
     Heartbeat, InputSet, MAX_STATEMENTS_PER_MESSAGE, Message, RepairRequest, Request, Response,

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rand::SeedableRng;
-use rand_chacha::ChaCha8Rng;
+use rand::rngs::ChaCha8Rng;
 use vumara_consensus::message::Message;
 use vumara_consensus::{Micros, Node};
 use vumara_protocol::{Identity, ReplicaId, ReplicaMask};

@@ -1,6 +1,6 @@
 //! The parameters of an attack on ticks, which a search can vary.
 
-use rand::Rng;
+use rand::RngExt;
 use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 
@@ -32,7 +32,7 @@ impl Delivery {
         }
     }
 
-    fn mutate(&mut self, random: &mut impl Rng, max_percent: u16) {
+    fn mutate(&mut self, random: &mut impl RngExt, max_percent: u16) {
         match random.random_range(0..4) {
             0 => self.first_index = random.random_range(0..5),
             1 => self.count = random.random_range(0..=5),
@@ -131,7 +131,7 @@ pub struct Strategy {
     pub heartbeats: HeartbeatLies,
 }
 
-fn select_option<T: Copy>(random: &mut impl Rng, options: &[T]) -> T {
+fn select_option<T: Copy>(random: &mut impl RngExt, options: &[T]) -> T {
     *options.choose(random).expect("options is not empty")
 }
 
@@ -158,14 +158,14 @@ impl Strategy {
 
     /// Returns a copy with 1 to 3 parameters drawn anew.
     #[must_use]
-    pub fn mutate(mut self, random: &mut impl Rng) -> Self {
+    pub fn mutate(mut self, random: &mut impl RngExt) -> Self {
         for _ in 0..random.random_range(1..=3) {
             self.mutate_parameter(random);
         }
         self
     }
 
-    fn mutate_parameter(&mut self, random: &mut impl Rng) {
+    fn mutate_parameter(&mut self, random: &mut impl RngExt) {
         use {OtherSets as O, SetContents as C, VoteMove as V};
         const EXTREMES: [Option<u32>; 3] = [None, Some(0), Some(u32::MAX)];
         let lies = &mut self.heartbeats;

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use rand::SeedableRng;
-use rand_chacha::ChaCha20Rng;
+use rand::rngs::ChaCha20Rng;
 use vumara_authority::{
     Command, Encoding, HeldBlock, Parameters, Request, SegmentId, SensorState, TrainReply,
 };

@@ -7,9 +7,9 @@ mod passages;
 mod requests;
 mod texts;
 
+use rand::rngs::ChaCha8Rng;
 use rand::seq::IndexedRandom;
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
 use vumara_authority::{BlockId, Report, SensorState};
 
 use crate::model::Model;

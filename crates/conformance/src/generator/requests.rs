@@ -1,6 +1,6 @@
 //! Train requests: a plausible intent, sometimes corrupted.
 
-use rand::Rng;
+use rand::RngExt;
 use vumara_authority::{Detection, Layout, Request, SegmentId, TrainId};
 
 use super::Generator;

@@ -6,6 +6,8 @@
 //! A device within the limit is never affected, and a flooding one is soon sampled.
 
 use foldhash::HashMap;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use vumara_consensus::Micros;
 use vumara_protocol::InputHeader;
 
@@ -35,7 +37,7 @@ pub(super) struct RateLimiter {
     window_end: Micros,
     /// The sender opens too many connections, so no input is admitted for the rest of the window.
     pub(super) is_suspended: bool,
-    sampler: fastrand::Rng,
+    sampler: SmallRng,
     /// By device and key generation, so that a holder of revoked keys has its own count.
     input_counts: HashMap<(u32, u16), u8>,
     ping_count: u8,
@@ -49,7 +51,7 @@ impl RateLimiter {
         Self {
             window_end: 0,
             is_suspended: false,
-            sampler: fastrand::Rng::with_seed(seed),
+            sampler: SmallRng::seed_from_u64(seed),
             input_counts: HashMap::default(),
             ping_count: 0,
             excess_bytes: 0,
@@ -79,7 +81,7 @@ impl RateLimiter {
             return admit_frame(count, &mut self.excess_bytes, payload_bytes);
         }
         if self.input_counts.len() < UNSAMPLED_DEVICE_COUNT
-            || self.sampler.u32(..).is_multiple_of(SAMPLING_INTERVAL)
+            || self.sampler.next_u32().is_multiple_of(SAMPLING_INTERVAL)
         {
             self.input_counts.insert(key, 1);
             self.peak_counter_count = self.peak_counter_count.max(self.input_counts.len());

@@ -2,8 +2,8 @@
 
 use crate::driver::{Replica, get_tables};
 use crate::inputs::*;
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
+use rand::rngs::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
 use std::sync::Arc;
 use vumara_authority::SensorState::{Clear, Disturbed, Occupied};
 use vumara_authority::{BlockId, Command, Device, Restriction, RestrictionId, TrainId};

@@ -11,7 +11,7 @@ use std::sync::atomic::AtomicU8;
 
 use anyhow::Result;
 use rand::SeedableRng;
-use rand_chacha::ChaCha8Rng;
+use rand::rngs::ChaCha8Rng;
 use vumara_server::{Hooks, LogFormat, Shutdown, install_logger, run_replica};
 use vumara_storage::{FileSystem, OsFileSystem};
 

@@ -4,7 +4,7 @@ use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use rand::Rng;
+use rand::RngExt;
 use rand::seq::SliceRandom;
 
 /// Returns the files of a data directory in name order. It has no subdirectories of its own.
@@ -51,7 +51,7 @@ pub fn copy_directory(source: &Path, destination: &Path) -> io::Result<u64> {
 /// Flips bits in a random, non-empty subset of the files, and returns the number of bits.
 ///
 /// Only non-zero bytes are chosen, because preallocated space holds no data to corrupt.
-pub fn corrupt_directory(directory: &Path, random: &mut impl Rng) -> io::Result<u64> {
+pub fn corrupt_directory(directory: &Path, random: &mut impl RngExt) -> io::Result<u64> {
     const MAX_BITS_PER_FILE: usize = 16;
     let mut paths = list_files(directory)?;
     paths.shuffle(random);

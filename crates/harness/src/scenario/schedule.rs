@@ -1,8 +1,8 @@
 //! Expands repeated and random faults into occurrences with fixed times and replicas.
 
+use rand::rngs::ChaCha8Rng;
 use rand::seq::IteratorRandom;
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
 use vumara_config::ReplicaEntry;
 use vumara_protocol::{MATCH_QUORUM, REPLICA_COUNT, ReplicaId, ReplicaMask};
 
@@ -60,7 +60,7 @@ fn draw_jitter(seed: u64, nominal_s: f64, fault: &Fault) -> f64 {
     random.random::<f64>() * fault.jitter_s.unwrap_or(0.0)
 }
 
-fn draw_replicas(fault: &Fault, random: &mut impl Rng) -> ReplicaMask {
+fn draw_replicas(fault: &Fault, random: &mut impl RngExt) -> ReplicaMask {
     let listed: ReplicaMask = fault.replicas.iter().copied().collect();
     let Some(count) = fault.random_replica_count else {
         return listed;
@@ -72,7 +72,7 @@ fn draw_replicas(fault: &Fault, random: &mut impl Rng) -> ReplicaMask {
     };
     candidates
         .iter()
-        .choose_multiple(random, count)
+        .sample(random, count)
         .into_iter()
         .collect()
 }

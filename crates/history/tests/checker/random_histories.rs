@@ -2,7 +2,7 @@
 
 use crate::service::{Entry, Service};
 use crate::workload::Workload;
-use rand::Rng;
+use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rayon::prelude::*;
 use std::collections::BTreeSet;

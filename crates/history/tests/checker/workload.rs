@@ -1,9 +1,9 @@
 //! Random devices that contend for a small layout, with every kind of input and mistake.
 
 use crate::service::{Entry, Service};
+use rand::rngs::ChaCha8Rng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
 use vumara_authority::{
     BlockId, Command, Device, DispatcherId, Encoding, Layout, Parameters, Request, Restriction,
     RestrictionId, SegmentId, TrainId,

@@ -1,5 +1,5 @@
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
+use rand::rngs::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
 use vumara_layout::Layout;
 
 use super::reader::{Map, Node, NodeKind};

@@ -1,6 +1,6 @@
 //! The part of a line between its hub and one terminus.
 
-use rand::Rng;
+use rand::RngExt;
 
 use super::geometry::{Curve, TRACK_SPACING_M};
 use super::track::{SWITCH_LENGTH_M, Track, TrackWriter};
@@ -28,7 +28,7 @@ struct Stage {
 }
 
 impl Stage {
-    fn new_plain(kind: StageKind, is_platform: bool, random: &mut impl Rng) -> Self {
+    fn new_plain(kind: StageKind, is_platform: bool, random: &mut impl RngExt) -> Self {
         Self {
             kind,
             length_m: random.random_range(PLAIN_LENGTHS_M),
@@ -46,7 +46,7 @@ impl Stage {
 }
 
 /// Lists stages with exactly `block_count` blocks, which must be at least 4.
-fn plan_stages(block_count: u32, random: &mut impl Rng) -> Vec<Stage> {
+fn plan_stages(block_count: u32, random: &mut impl RngExt) -> Vec<Stage> {
     let single_track_block_count = if random.random_bool(SINGLE_TRACK_PROBABILITY) {
         block_count * 2 / 3
     } else {
@@ -84,7 +84,7 @@ pub(super) fn build_arm(
     curve: &Curve,
     block_count: u32,
     writer: &mut TrackWriter,
-    random: &mut impl Rng,
+    random: &mut impl RngExt,
 ) -> Result<(), LayoutError> {
     let stages = plan_stages(block_count, random);
     let total_length_m: f64 = stages.iter().map(|stage| f64::from(stage.length_m)).sum();

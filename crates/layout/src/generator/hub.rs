@@ -2,7 +2,7 @@
 
 use std::f64::consts::{FRAC_PI_2, PI, TAU};
 
-use rand::Rng;
+use rand::RngExt;
 
 use super::HUB_SPACING_M;
 use super::arm::build_arm;
@@ -160,7 +160,7 @@ fn build_platforms(
 pub(super) fn build_hub(
     hub: &Hub,
     writer: &mut TrackWriter,
-    random: &mut impl Rng,
+    random: &mut impl RngExt,
 ) -> Result<[Option<u32>; 4], LayoutError> {
     let heading = random.random_range(0.0..TAU);
     let mut throats = build_platforms(hub, heading, writer)?;

@@ -9,9 +9,9 @@ mod geometry;
 mod hub;
 mod track;
 
+use rand::rngs::ChaCha8Rng;
 use rand::seq::SliceRandom;
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
 
 use crate::builder::MAX_BLOCK_COUNT;
 use crate::{Layout, LayoutBuilder, LayoutError, Point};

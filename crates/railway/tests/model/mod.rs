@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
+use rand::rngs::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
 use vumara_layout::{Layout, SegmentId};
 use vumara_railway::{Plan, Railway, Region, Rescue, Statistics};
 

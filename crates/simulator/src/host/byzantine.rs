@@ -2,7 +2,7 @@
 
 use crate::world::{HostId, World};
 use crate::{Behaviour, Effect};
-use rand::Rng;
+use rand::RngExt;
 use std::sync::Arc;
 use vumara_adversary::peer::{Adversary, PeerFault};
 use vumara_adversary::{Defect, DefectiveAuthority, FaultSwitch, WrongReplies};

@@ -3,7 +3,7 @@
 use super::{Byzantine, Process};
 use crate::device_network::{Segment, Socket};
 use crate::world::{HostId, World};
-use rand::Rng;
+use rand::RngExt;
 use std::collections::BTreeMap;
 use vumara_execution::{ConnectionId, DeviceEndpoint, Outbox, Received};
 use vumara_protocol::Challenge;

@@ -4,7 +4,7 @@ use super::disk::Records;
 use super::{Disk, Halt, Process, begin_write};
 use crate::world::{HostId, World};
 use crate::{Effect, Micros, NEVER, Stop};
-use rand::Rng;
+use rand::RngExt;
 
 struct Sync {
     ends_at: Micros,

@@ -20,7 +20,7 @@ use execution::ExecutionThread;
 use log::LogThread;
 use operation_limit::OperationLimit;
 use ordering::OrderingThread;
-use rand::Rng;
+use rand::RngExt;
 use snapshots::SnapshotThread;
 use std::sync::Arc;
 use vumara_change::{Chain, KeySchedule};

@@ -4,7 +4,7 @@ use super::processor::{POOLED_INPUT_NS, compute_message_cost};
 use super::{Disk, Halt, Process};
 use crate::world::{HostId, World};
 use crate::{Effect, Micros, NEVER};
-use rand::Rng;
+use rand::RngExt;
 use std::rc::Rc;
 use vumara_adversary::peer::Transmission;
 use vumara_consensus::{Action, ExecutionEvent, Node};

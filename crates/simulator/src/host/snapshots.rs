@@ -3,7 +3,7 @@
 use super::{Disk, Halt, Process, begin_write};
 use crate::world::{HostId, World};
 use crate::{Effect, Micros, NEVER};
-use rand::Rng;
+use rand::RngExt;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use vumara_consensus::ExecutionEvent;

@@ -8,7 +8,7 @@ use std::thread;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use rand::Rng;
+use rand::RngExt;
 use vumara_storage::{File, FileSystem, LockGuard, SECTOR_BYTES};
 
 #[derive(Default)]
@@ -58,7 +58,7 @@ impl MemoryFileSystem {
     }
 
     /// Keeps a random subset of the unsynced sectors and names.
-    pub fn lose_power(&self, random: &mut impl Rng) {
+    pub fn lose_power(&self, random: &mut impl RngExt) {
         let disk = &mut *self.0.lock();
         for inode in &mut disk.inodes {
             if random.random() {

@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use clap::Parser;
 use hdrhistogram::Histogram;
 use mio::{Events, Poll};
-use rand::RngCore;
+use rand::Rng;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::time::{ClockId, clock_gettime};
 use vumara_protocol::{Priority, REPLICA_COUNT, ReplicaId, ReplicaMask};

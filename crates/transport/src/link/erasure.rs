@@ -131,13 +131,13 @@ pub(super) fn recover_message(mut shards: BTreeMap<usize, Vec<u8>>, data_count: 
 
 #[cfg(test)]
 mod tests {
-    use rand::{Rng, SeedableRng};
+    use rand::{RngExt, SeedableRng};
 
     use super::*;
 
     #[test]
     fn any_data_count_shards_rebuild_the_message() {
-        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let mut random = rand::rngs::ChaCha8Rng::seed_from_u64(1);
         for (data_count, parity_count) in [(2, 3), (30, 2), (MAX_DATA_COUNT, MAX_PARITY_COUNT)] {
             let message: Vec<u8> = (0..data_count * 40 - 3).map(|_| random.random()).collect();
             let padded = [&message[..], &[0; 3]].concat();

@@ -7,8 +7,8 @@ use std::net::{IpAddr, SocketAddr};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use rand::{Rng, SeedableRng};
-use rand_chacha::ChaCha8Rng;
+use rand::rngs::ChaCha8Rng;
+use rand::{RngExt, SeedableRng};
 use vumara_protocol::{Priority, ReplicaId, ReplicaMask, SigningKey};
 
 use crate::{Credentials, Datagram, Event, Network, Transport};

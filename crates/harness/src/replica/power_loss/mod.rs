@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
-use rand::Rng;
+use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use vumara_storage::{File, FileSystem, LockGuard, OsFileSystem, SECTOR_BYTES};
 
@@ -106,7 +106,7 @@ impl PowerLossFileSystem {
 
     /// Blocks all further operations and undoes the unsynced ones. Each file's last write may be
     /// torn, and a prefix of the name changes may survive.
-    pub fn cut_power(&self, random: &mut impl Rng) -> io::Result<PowerLossCounts> {
+    pub fn cut_power(&self, random: &mut impl RngExt) -> io::Result<PowerLossCounts> {
         std::mem::forget(self.0.power.write());
         let mut name_changes = std::mem::take(&mut self.0.name_changes.lock().records);
         let is_replacing = |prefix| self.0.is_replacing_file(&name_changes, prefix);
@@ -202,7 +202,7 @@ impl State {
 }
 
 impl Inode {
-    fn undo_writes(&self, random: &mut impl Rng) -> io::Result<usize> {
+    fn undo_writes(&self, random: &mut impl RngExt) -> io::Result<usize> {
         let writes = std::mem::take(&mut self.writes.lock().records);
         let mut surviving_sectors = Vec::new();
         if let Some(last) = writes.last().filter(|_| random.random()) {
