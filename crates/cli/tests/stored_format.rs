@@ -14,7 +14,8 @@ use vumara_config::{ClusterConfig, ClusterDirectory};
 use vumara_consensus::LogRecord;
 use vumara_execution::{Implementation, StateMachine};
 use vumara_launcher::Signal;
-use vumara_server::{get_storage_identity, read_data_directory};
+use vumara_protocol::ReplicaId;
+use vumara_server::{ReplicaConfig, get_storage_identity, read_data_directory};
 use vumara_storage::{DataDirectory, FORMAT_VERSION, LogOptions, OsFileSystem};
 
 /// Saves the public files and the data directory of replica 0, after a grant and a checkpoint.
@@ -33,17 +34,27 @@ fn record_fixture(fixture: &Path) {
         options,
     )
     .unwrap();
+    // Long ticks keep the log small, and a long interval leaves batches after the checkpoint.
+    for replica in ReplicaId::all() {
+        ReplicaConfig::edit_file(&cluster.directory, replica, |config| {
+            config.consensus.min_tick_interval_us = 16_000;
+            config.consensus.checkpoint_interval_ms = 2_000;
+        })
+        .unwrap();
+    }
     cluster.start_replicas(0..7);
     cluster.grant_path();
     let granted_height =
         vumara_server::fetch_status(cluster.config.replicas[0].addresses.http, support::TIMEOUT)
             .unwrap()
             .node
-            .final_height
-            + 5;
+            .final_height;
     cluster.wait_for_status(0, "the grant is in a stable checkpoint", |status| {
         status.node.stable_height > granted_height
-            && status.node.final_height > status.node.stable_height + 3
+    });
+    cluster.assert_path_is_held();
+    cluster.wait_for_status(0, "batches follow the checkpoint", |status| {
+        status.node.final_height > status.node.stable_height + 1
     });
     cluster.stop_replica(0, Signal::TERM);
     let _ = fs::remove_dir_all(fixture);
@@ -65,6 +76,10 @@ fn the_fixture_of_each_format_version_is_restored_by_every_implementation() {
         record_fixture(&get_path(FORMAT_VERSION));
     }
     (1..=FORMAT_VERSION).for_each(|version| check_fixture(&get_path(version)));
+    assert!(
+        !get_path(FORMAT_VERSION + 1).exists(),
+        "FORMAT_VERSION={FORMAT_VERSION} is below the newest fixture's"
+    );
 }
 
 fn check_fixture(fixture: &Path) {

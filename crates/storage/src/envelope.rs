@@ -150,7 +150,7 @@ impl Volume {
             return Err(ReadError::Corrupt(format!("{name} has a wrong checksum")));
         }
         let found = u32::from_le_bytes(*content.last_chunk().expect("the trailer holds a version"));
-        if found != FORMAT_VERSION {
+        if !(1..=FORMAT_VERSION).contains(&found) {
             return Err(StorageError::UnsupportedVersion {
                 path: file.path,
                 found,

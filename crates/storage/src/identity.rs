@@ -4,8 +4,9 @@ use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// The version of every format in a data directory.
-pub const FORMAT_VERSION: u32 = 1;
+/// The version of every format in a data directory. Version 2 only added kinds of log records, so
+/// the files of version 1 are read as they are.
+pub const FORMAT_VERSION: u32 = 2;
 
 /// The owner of a data directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
