@@ -54,6 +54,12 @@ impl Node {
         self.cursors.split_tick_count += u64::from(tick.get_highest_ballot() > 2);
         self.cursors.applied_at = now;
         self.cursors.is_applied_tick_short = sets.len() < AGREEMENT_QUORUM;
+        let is_counted = self.cursors.is_applied_tick_short && number > self.cursors.skipped_tick;
+        self.cursors.short_tick_count = if is_counted {
+            self.cursors.short_tick_count + 1
+        } else {
+            0
+        };
         for owner in applied.counted_owners.complement().iter() {
             self.peers[owner].excluded_set_count += 1;
         }

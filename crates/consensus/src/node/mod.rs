@@ -36,6 +36,11 @@ struct Cursors {
     applied_at: Micros,
     /// Whether the last applied tick counted under 5 sets, which need not match any input.
     is_applied_tick_short: bool,
+    /// How many such ticks in a row were applied above `skipped_tick`. Skipped ones start in a burst,
+    /// which can itself make them short, so counting them would let a faulty abstainer repeat it for ever.
+    short_tick_count: u64,
+    /// The highest tick that was started early, because a needed replica abstains from it.
+    skipped_tick: u64,
     heartbeat_at: Micros,
     repaired_at: Micros,
     /// The highest hop bound that a timer of a tick may be based on.

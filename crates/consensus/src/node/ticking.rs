@@ -56,29 +56,32 @@ impl Node {
         find_third_highest(ticks).unwrap_or(0)
     }
 
+    /// While a needed replica abstains, too few sets can be notarized, so those ticks pass at once.
+    /// It is needed if the others are too few, or if faulty ones among them keep the ticks short.
+    fn skip_abstained_ticks(&mut self, now: Micros, last_tick: u64) {
+        let voters = self
+            .peers
+            .find_voters(now)
+            .iter()
+            .chain([self.identity.replica]);
+        let mut ticks: Vec<_> = voters.map(|id| self.peers[id].abstained_tick).collect();
+        ticks.sort_unstable();
+        let tick = match self.cursors.short_tick_count >= TICKS_IN_FLIGHT {
+            true => ticks.last(),
+            false => ticks.get(AGREEMENT_QUORUM - 1),
+        };
+        let tick = tick.map_or(0, |tick| last_tick.min(*tick));
+        if tick > self.cursors.skipped_tick.max(self.cursors.started_tick) {
+            (self.cursors.skipped_tick, self.cursors.short_tick_count) = (tick, 0);
+        }
+    }
+
     pub(super) fn advance_clock(&mut self, now: Micros, live: &[ReplicaId]) {
         let applied_tick = self.ledger.get_applied_tick();
         let last_tick = applied_tick + WINDOW_TICKS;
-        // While a needed replica abstains, no set can be notarized, so those ticks pass at once.
-        // It is needed if the others are too few, or if faulty ones among them block the ticks.
-        let is_blocked = self.cursors.is_applied_tick_short
-            || self.get_waiting_time(now) >= compute_stall_timeout(self.clock.hop_bound);
-        let get_abstained_tick = |id: ReplicaId| self.peers[id].abstained_tick;
-        let skipped_tick = if is_blocked {
-            ReplicaId::all().map(get_abstained_tick).max()
-        } else {
-            let voters = self
-                .peers
-                .find_voters(now)
-                .iter()
-                .chain([self.identity.replica]);
-            let mut ticks: Vec<_> = voters.map(get_abstained_tick).collect();
-            ticks.sort_unstable();
-            ticks.get(AGREEMENT_QUORUM - 1).copied()
-        };
-        let skipped_tick = skipped_tick.unwrap_or(0);
+        self.skip_abstained_ticks(now, last_tick);
         // A started tick has its set, so turning the clock back would leave new inputs unlisted.
-        let first_tick = skipped_tick.max(self.cursors.started_tick);
+        let first_tick = self.cursors.skipped_tick.max(self.cursors.started_tick);
         let ticks = first_tick.clamp(applied_tick, last_tick)..=last_tick;
         self.clock.advance(now, ticks.clone());
         if self.outbox.is_due(now, self.cursors.heartbeat_at) {

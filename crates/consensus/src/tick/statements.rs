@@ -179,13 +179,17 @@ impl Statements {
         }
     }
 
-    /// Keeps each signer's newest own statements. What a correct replica passes on is a whole
+    /// Keeps each signer's newest own statements, up to 2 ballots ahead. What a correct replica passes on is a whole
     /// quorum, so the rest of that is of no use later.
     fn trim_unverified(&mut self) {
         let mut counts = [0; REPLICA_COUNT];
+        let ballots = self.instances.iter().map(Instance::get_current_ballot);
+        let max_ballot = ballots.max().unwrap_or(1) + 2;
         self.unverified.reverse();
         self.unverified.retain(|held| {
-            let is_direct = held.sender == held.statement.signer;
+            let is_near =
+                !matches!(held.statement.claim, Claim::Votes { ballot, .. } if ballot > max_ballot);
+            let is_direct = is_near && held.sender == held.statement.signer;
             counts[held.sender.index()] += usize::from(is_direct);
             is_direct && counts[held.sender.index()] <= MAX_RETAINED_COUNT
         });
