@@ -187,7 +187,9 @@ impl Participation {
             self.record.floor_tick = self.record.floor_tick.max(rejoin_tick);
         }
         self.has_unlogged_change |= self.record != previous;
-        self.is_resumed = is_needed && !self.record.is_history_lost && startup.has_answer_quorum();
+        // Below its floor it cannot vote, and so must not tell its peers and operators that it does.
+        let can_vote = !self.record.is_history_lost && applied_tick >= self.record.floor_tick;
+        self.is_resumed = is_needed && can_vote && startup.has_answer_quorum();
         if self.is_resumed || applied_tick >= self.get_reserved_tick() {
             tracing::info!(applied_tick, is_resumed = self.is_resumed, "voting");
             self.startup = None;

@@ -92,7 +92,9 @@ fn old_disk_never_signs_up_to_its_rejoin_even_after_another_restart() {
     assert_eq!(roles, [Role::Observer, Role::Participant]);
 
     let mut participation = start_process(rejoined, 4, None);
-    assert!(participation.advance_startup(1_010, 1_300, true));
+    assert!(!participation.advance_startup(last_tick - 1, 1_300, true));
+    assert_eq!(participation.get_phase(), Phase::Starting);
+    assert!(participation.advance_startup(last_tick, 1_300, true));
     let roles = [last_tick, last_tick + 1].map(|tick| participation.get_role(tick));
     assert_eq!(roles, [Role::Observer, Role::Abstainer]);
 }
