@@ -19,6 +19,7 @@ mod pool;
 mod relay;
 mod replay;
 pub mod reservation;
+mod set_sizes;
 mod settings;
 mod status;
 #[cfg(test)]

@@ -4,6 +4,7 @@ use crate::ledger::AppliedTick;
 use crate::listing_window::ListingWindow;
 use crate::message::InputSet;
 use crate::pool::{Pool, Share};
+use crate::set_sizes::SetSizes;
 use crate::timing::{MAX_TICK_INTERVAL, TICKS_IN_FLIGHT};
 use crate::{Limits, MAX_SET_INPUTS, Micros, SECOND, Settings};
 use vumara_protocol::{DeviceRoster, PackedInputs, ReplicaId};
@@ -12,6 +13,7 @@ use vumara_protocol::{DeviceRoster, PackedInputs, ReplicaId};
 pub(crate) struct Lister {
     pub(crate) pool: Pool,
     pub(crate) window: ListingWindow,
+    pub(crate) set_sizes: SetSizes,
     listed_at: Micros,
     /// Since when every set has left inputs waiting.
     backlog_since: Option<Micros>,
@@ -28,6 +30,7 @@ impl Lister {
                 is_large.then(|| Share::new(own)),
             ),
             window: ListingWindow::default(),
+            set_sizes: SetSizes::default(),
             listed_at: 0,
             backlog_since: None,
             shed_count: 0,
@@ -42,8 +45,9 @@ impl Lister {
     /// Returns the inputs of this replica's set for `tick`.
     pub(crate) fn list_inputs(&mut self, now: Micros, tick: u64, interval: Micros) -> PackedInputs {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.listed_at, now));
-        let budget =
+        let mut budget =
             (self.window).compute_budget(now, elapsed.clamp(interval, 2 * MAX_TICK_INTERVAL));
+        budget.input_count = budget.input_count.min(self.set_sizes.get_max_input_count());
         let inputs = self.pool.take_inputs(tick, budget);
         self.window.record_listed(now, tick, inputs.len());
         self.backlog_since =

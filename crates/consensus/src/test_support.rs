@@ -1,9 +1,10 @@
 //! The identities and inputs of a small cluster, for unit tests.
 
+use crate::message::InputSet;
 use std::sync::Arc;
 use vumara_protocol::{
     BatchId, Checkpoint, Cluster, ClusterId, DeviceId, DeviceRoster, Digest, Ed25519Verifier,
-    Identity, Input, InputHeader, InputKind, ReplicaId, SigningKey,
+    Identity, Input, InputHeader, InputKind, InputRef, PackedInputs, ReplicaId, SigningKey,
 };
 
 pub(crate) fn create_identities() -> Vec<Identity> {
@@ -53,4 +54,17 @@ pub(crate) fn create_report(device: u32, sequence: u32) -> Input {
 
 pub(crate) fn get_replica(index: usize) -> ReplicaId {
     ReplicaId::new(index).unwrap()
+}
+
+pub(crate) fn create_set(owner: usize, inputs: &[Input]) -> InputSet {
+    InputSet {
+        tick: 0,
+        owner: get_replica(owner),
+        wall_clock_ms: 0,
+        aged_height: 0,
+        takes_share: true,
+        restart_nonces: Vec::new(),
+        predecessor: None,
+        inputs: PackedInputs::pack(inputs.iter().map(InputRef::from)),
+    }
 }

@@ -15,8 +15,6 @@ const FRACTION_BITS: u32 = 20;
 const LATENCY_WEIGHT: Micros = 8;
 /// The extension of the hop bound decays over about this many heartbeats.
 const EXTENSION_WEIGHT: Micros = 256;
-/// A faulty peer can claim any distance, so the extension is also at most this multiple of the bound.
-const MAX_EXTENSION_FACTOR: Micros = 2;
 
 #[derive(Debug)]
 pub(crate) struct TickClock {
@@ -119,9 +117,10 @@ impl TickClock {
         let [quorum_bound, farthest_bound] =
             [quorum_round_trip, peers.compute_longest_round_trip(now)]
                 .map(|round_trip| compute_hop_bound(self.settings.min_hop_bound_us, round_trip));
+        // A faulty peer can claim any distance, so the extension at most doubles the bound.
         let max_extension = farthest_bound
             .saturating_sub(quorum_bound)
-            .min(MAX_EXTENSION_FACTOR * quorum_bound);
+            .min(quorum_bound);
         self.extension =
             (self.extension - self.extension.div_ceil(EXTENSION_WEIGHT)).min(max_extension);
         self.own_hop_bound = quorum_bound + self.extension;

@@ -1,19 +1,8 @@
 use super::*;
-use crate::test_support::{create_identities, create_input, create_report, get_replica};
-use vumara_protocol::{Certificate, Input, InputKind, PackedInputs, Vote};
-
-fn create_set(owner: usize, inputs: &[Input]) -> InputSet {
-    InputSet {
-        tick: 0,
-        owner: get_replica(owner),
-        wall_clock_ms: 0,
-        aged_height: 0,
-        takes_share: true,
-        restart_nonces: Vec::new(),
-        predecessor: None,
-        inputs: PackedInputs::pack(inputs.iter().map(InputRef::from)),
-    }
-}
+use crate::test_support::{
+    create_identities, create_input, create_report, create_set, get_replica,
+};
+use vumara_protocol::{Certificate, Input, InputKind, Vote};
 
 fn apply_sets(ledger: &mut Ledger, sets: impl IntoIterator<Item = InputSet>) -> AppliedTick {
     let sets: Vec<_> = sets.into_iter().map(Arc::new).collect();

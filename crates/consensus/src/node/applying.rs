@@ -53,6 +53,9 @@ impl Node {
         }
         self.cursors.split_tick_count += u64::from(tick.get_highest_ballot() > 2);
         self.cursors.applied_at = now;
+        self.lister
+            .set_sizes
+            .record_sets(sets.iter().map(|set| &***set));
         self.cursors.is_applied_tick_short = sets.len() < AGREEMENT_QUORUM;
         let is_counted = self.cursors.is_applied_tick_short && number > self.cursors.skipped_tick;
         self.cursors.short_tick_count = if is_counted {

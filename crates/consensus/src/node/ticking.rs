@@ -179,6 +179,7 @@ impl Node {
             identity: &self.identity,
             role: Role::Observer,
             hop_bound: self.clock.hop_bound,
+            set_sizes: self.lister.set_sizes,
             nearest_peers: live,
             voting_peers: self.peers.find_voters(now),
             outbox: &mut self.outbox,

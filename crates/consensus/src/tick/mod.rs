@@ -13,6 +13,7 @@ mod voting;
 use crate::agreement::Decision;
 use crate::message::{InputSet, MAX_STATEMENTS_PER_MESSAGE, Message};
 use crate::outbox::Outbox;
+use crate::set_sizes::SetSizes;
 use crate::{LogRecord, Micros};
 use sets::Sets;
 use smallvec::SmallVec;
@@ -40,6 +41,7 @@ pub(crate) struct Context<'a> {
     pub(crate) identity: &'a Identity,
     pub(crate) role: Role,
     pub(crate) hop_bound: Micros,
+    pub(crate) set_sizes: SetSizes,
     /// The peers, nearest first.
     pub(crate) nearest_peers: &'a [ReplicaId],
     /// Those of them that are not starting.
@@ -247,7 +249,7 @@ impl Tick {
                 if self.sets.get_heard() != ReplicaMask::ALL && !context.is_due(deadline) {
                     return;
                 }
-                Claim::Echo(self.sets.take_echo(self.own))
+                Claim::Echo(self.sets.take_echo(self.own, context.set_sizes))
             }
             _ => return,
         };

@@ -2,17 +2,9 @@
 
 use crate::Micros;
 use crate::message::InputSet;
+use crate::set_sizes::SetSizes;
 use std::sync::Arc;
-use vumara_protocol::{
-    AGREEMENT_QUORUM, Digest, MAX_COMMAND_BYTES, MAX_FAULTY_COUNT, REPLICA_COUNT, ReplicaId,
-    ReplicaMask,
-};
-
-/// A set is padded if it exceeds this multiple of the third largest, plus the slack below. Correct
-/// replicas receive the same inputs, and the slack covers a burst that reaches one of them first.
-const PADDING_FACTOR: usize = 4;
-const SLACK_INPUT_COUNT: usize = 1_024;
-const SLACK_BYTES: usize = MAX_COMMAND_BYTES + 12 * SLACK_INPUT_COUNT;
+use vumara_protocol::{AGREEMENT_QUORUM, Digest, REPLICA_COUNT, ReplicaId, ReplicaMask};
 
 #[derive(Debug)]
 struct HeldSet {
@@ -106,21 +98,14 @@ impl Sets {
     }
 
     /// Drops the padded sets of other owners than `own`, and returns the digests to echo.
-    pub(crate) fn take_echo(&mut self, own: ReplicaId) -> [Option<Digest>; REPLICA_COUNT] {
-        type Measure = fn(&InputSet) -> usize;
-        let measures: [(Measure, usize); 2] = [
-            (InputSet::get_input_count, SLACK_INPUT_COUNT),
-            (|set| set.inputs.bytes.len(), SLACK_BYTES),
-        ];
-        for (measure, slack) in measures {
-            let sizes = (self.direct.each_ref())
-                .map(|held| held.as_ref().map_or(0, |held| measure(&held.set)));
-            let mut sorted = sizes;
-            sorted.sort_unstable();
-            let limit = PADDING_FACTOR * sorted[REPLICA_COUNT - 1 - MAX_FAULTY_COUNT] + slack;
-            for owner in ReplicaId::all().filter(|id| *id != own && sizes[id.index()] > limit) {
-                self.direct[owner.index()] = None;
-            }
+    pub(crate) fn take_echo(
+        &mut self,
+        own: ReplicaId,
+        mut sizes: SetSizes,
+    ) -> [Option<Digest>; REPLICA_COUNT] {
+        sizes.record_sets(self.direct.iter().flatten().map(|held| &*held.set));
+        for held in &mut self.direct {
+            held.take_if(|held| held.set.owner != own && sizes.is_padded(&held.set));
         }
         (self.direct.each_ref()).map(|held| held.as_ref().map(|held| held.digest))
     }
