@@ -37,3 +37,21 @@ read different connections and no input would get 3 votes.
 
 The shards and tags were replaced by one table, and lists became flat: see [From 30x to 50x](load-50x.md). With that table, a cluster
 at three times its capacity keeps ordering at close to that capacity.
+
+# With parallel sets
+
+Every replica now receives, logs and counts up to 7 listings per input. The first version collapsed at 20x on one machine (7.7 s), and did not
+start at 40x. The runs on one machine below are single ones of 9 s, while other work kept its load average above 50.
+
+| Change | Why | Effect |
+|---|---|---|
+| A table of listings with prefetching, instead of `hashbrown` | Two cache misses per listing were half of the ordering thread | With the next row: 20x went from 9.7 to 10.1 s to 0.43 s, and the ledger from 30% of the process to 5% |
+| Only 3 owners list an unchanged report at first | 3.4 listings per input instead of 7 | Bytes to peers at 20x: 16 to 11 MB/s, while throughput rose. Not timed without the row above. |
+| Only owners that have caught up take a share | A returning site was included, but its window let it list nothing | National network, 20x, longest wait after the return: 5,340 to 564 ms. The window's exemption for young sets came with it. |
+| One tick per poll; the window's rate over 4 target latencies; sensors go first after 2 shed reports | Applying 4 ticks at once lengthened round trips and so Δ, to 240 ms. The window doubled after a stall. A slow owner's share starved. | National network, 40x offered: requests 1,758 to 766 ms, reports 27.7 to 3.3 s. Measured together. |
+
+Tried and dropped at 40x offered, one run each: a target of 250 ms with bursts of 1.5 gave 1,392 ms for requests. Two runs with Δ limited to
+70 ms were void: their load started while the previous run's replicas were still up, and the checker rightly reported the lost sessions.
+
+Not tried: logging each distinct input once with a mask, and moving the pool and the ledger to a thread of their own. At its limit the ordering
+thread is the bottleneck, and about 30% of it is the kernel's cost per packet.
