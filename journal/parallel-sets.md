@@ -54,6 +54,6 @@ out one after the other, and a failure detector can be steered. The aim was a wa
 
 ## Timing rules
 
-`timing.rs` has 12 constants and 4 formulas. Counting as a rule each condition that reads a clock, `consensus` now has about 30: 3 deadlines
+`timing.rs` has 16 constants and 4 formulas. Counting as a rule each condition that reads a clock, `consensus` now has about 30: 3 deadlines
 and their 2 floors, 3 for later ballots, 6 for the clock, Δ and the lead, 5 for start-up and skipping, 3 for repair, 3 for the listing window,
 and about 6 for fetching. The first 5 and the clock decide the bound. The aim of under 15 was missed. Candidate A has 35 in the same crate.
