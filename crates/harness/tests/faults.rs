@@ -190,9 +190,10 @@ fn slow_disks_delay_every_answer() {
     assert!(get_number(&report["reports"]["p50_ms"]) > 60.0);
 }
 
+/// An answer needs a sync, which takes at least 3 operations: 200 ms at this limit.
 #[test]
 fn operation_limit_delays_every_answer() {
-    let options = "sync_ms = 0; operations_per_s = 30";
+    let options = "sync_ms = 0; operations_per_s = 15";
     let report = run_scenario(3.0, &[format_fault("slow_disk", ALL, options)]);
     assert_service(&report);
     assert!(get_number(&report["reports"]["p50_ms"]) > 200.0);
