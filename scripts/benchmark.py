@@ -1,10 +1,12 @@
 #!/usr/bin/env python3
 """Runs the cases of docs/performance.md, and prints one line of figures per case.
 
-A case is `NETWORK` or `NETWORK:FAULT`. NETWORK is `direct` or `four_sites` (1x, one connection set
-per train), or a load factor such as `50x` (64 connection sets). FAULT is a fault kind. It hits
-replicas 0 and 1 a third into the run, and a crash or pause ends after another third. `catch_up`
-wipes replica 2 while replicas 0 and 1 lie in state transfer.
+A case is `NETWORK` or `NETWORK:FAULT`. NETWORK is `direct`, `four_sites`, `slow_disks` (four sites
+with 20 ms per sync) or `distant` (a 150 ms round trip), all at 1x with one connection set per
+train, or a load factor such as `50x` (64 connection sets). FAULT is a fault kind. It hits replicas
+0 and 1 a third into the run, and a crash or pause ends after another third. Kinds that are joined
+by `+` follow each other, and each gets its own longest wait. `catch_up` wipes replica 2 while
+replicas 0 and 1 lie in state transfer.
 """
 
 import argparse
@@ -19,11 +21,17 @@ sites = [[0, 1], [2, 3], [4, 5], [6]]
 site_round_trip_ms = 20
 device_round_trip_ms = 10
 """
+NETWORKS = {
+    "direct": "",
+    "four_sites": FOUR_SITES,
+    "slow_disks": FOUR_SITES + '[[faults]]\nkind = "slow_disk"\nreplicas = [0, 1, 2, 3, 4, 5, 6]\n',
+    "distant": FOUR_SITES.replace("= 20", "= 150"),
+}
 
 
 def format_network(network: str) -> str:
-    if network in ("direct", "four_sites"):
-        return FOUR_SITES if network == "four_sites" else ""
+    if network in NETWORKS:
+        return NETWORKS[network]
     factor = int(network.removesuffix("x"))
     return f"""[railway]
 train_count = {4_000 * factor}
@@ -34,7 +42,30 @@ sensors_per_connection = {1_250 * factor}
 """
 
 
+def list_intervals(fault: str, duration_s: float) -> list[tuple[str, int, int]]:
+    """Divides the run after its first 2 s among the kinds of a joined `fault`."""
+    kinds = fault.split("+")
+    length_s = int(duration_s - 2) // len(kinds)
+    return [(kind, 2 + index * length_s, length_s) for index, kind in enumerate(kinds)]
+
+
+def format_interval_waits(fault: str, report: dict[str, Any]) -> str:
+    waits_ms = [
+        max(row["requests"]["max_ms"], row["reports"]["max_ms"]) for row in report["timeline"]
+    ]
+    return " ".join(
+        f"{kind}={max(waits_ms[start_s - 1 : start_s - 1 + length_s]):.0f}"
+        for kind, start_s, length_s in list_intervals(fault, report["duration_s"])
+    )
+
+
 def format_faults(fault: str, duration_s: float) -> str:
+    if "+" in fault:
+        return "".join(
+            f'[[faults]]\nkind = "{kind}"\nreplicas = [0, 1]\nat_s = {start_s}\n'
+            f"duration_s = {length_s - 3}\n" + 'variant = "withheld"\n' * (kind == "late_proposal")
+            for kind, start_s, length_s in list_intervals(fault, duration_s)
+        )
     start = f"at_s = {duration_s / 3}\n"
     if fault == "catch_up":
         return (
@@ -98,7 +129,9 @@ def main() -> None:
             command = [arguments.harness, "run", scenario, "--report", report]
             result = subprocess.run(command, capture_output=True, text=True, check=False)
             if result.returncode in (0, 1):
-                print(case, summarize_report(json.loads(report.read_text())), flush=True)
+                figures = json.loads(report.read_text())
+                waits = format_interval_waits(fault, figures) if "+" in fault else ""
+                print(network if waits else case, summarize_report(figures), waits, flush=True)
             else:
                 print(case, result.stderr.strip().splitlines()[-1][-120:], flush=True)
 
