@@ -68,7 +68,8 @@ class Supervisor:
         self.lock = threading.Lock()
         self.process: subprocess.Popen[bytes] | None = None
         self.twin: subprocess.Popen[bytes] | None = None
-        self.is_paused, self.clock_offset_s = False, 0.0
+        self.is_paused = False
+        self.clock_offset_s: float | None = None
 
     def get_config_file(self, replica: int) -> Path:
         return Path(self.arguments.cluster, f"replica-{replica}", "replica.toml")
