@@ -206,7 +206,7 @@ To repeat the loss schedule itself, run the replicas and
 `vumara-harness load` on separate machines with 20 ms between sites and 1% loss, and send SIGSTOP to the two replicas of one site.
 
 The 30-minute run with one replica down was made twice. Before the change to mimalloc, the replicas' memory went from 65 to 70 MiB in the
-first 5 minutes to 70 to 73 MiB in the last, and the longest wait was 337 ms. `docs/guarantees.md` has the second run, with twice the memory.
+first 5 minutes to 70 to 73 MiB in the last, and the longest wait was 337 ms. The last section has the second run, with twice the memory.
 
 ## The test network
 
@@ -218,3 +218,96 @@ connection set per train works, and so does 10x at a 1,500-byte MTU.
 
 On a 1x history the two checkers agree on the number of inputs and batches. The second one's longest wait was equal or up to 0.3 s shorter
 during the collapse. The likely cause, not confirmed, is that the load generator also counts inputs that the client held back and never sent.
+
+## The check of the first release
+
+These figures are for commit `f1c752c`. The cluster had 7 virtual machines (8 AMD EPYC cores each) in four sites, 2+2+2+1, with round trips
+of 20 ms between sites and 10 ms to the load generator, and a 1,500-byte MTU. The load was 1x with dispatcher traffic, multiplexed over 11
+connection sets. The machines are connected by tunnels, and both vary in speed between runs, by up to a factor of 2.
+[Testing](../docs/testing.md#separate-machines) has the commands.
+
+**No answer was wrong. The deadline held except on disks that were limited to 50 operations a second, where it was missed 5 times.**
+Each run drew its own schedule with every fault kind, and was made once.
+
+| | Run 1 | Run 2 |
+|---|---|---|
+| Duration | 501 s | 499 s |
+| Inputs checked by both checkers | 17,462,405 | 17,393,107 |
+| Safety violations, collisions, unexplained exits | **0** | **0** |
+| Waits over 1 s | 1,337 | 41 |
+| Recovery after a power loss of all 7, from the fifth process start | 1.5 s | 1.3 to 1.4 s |
+| Recovery after a 4 to 3 partition | 0.8 s | 0.8 s |
+
+| Waits outside the deliberate outages | Mean log sync | Median | Longest in run 1 | Longest in run 2 |
+|---|---|---|---|---|
+| Fast disks, also under 1% loss | 1 to 2 ms | 81 to 84 ms | **490 ms** | **418 ms** |
+| A constant 20 ms per sync on all 7 (`slow_disk`) | 20 ms; 37 ms on one replica | 202 to 207 ms | **658 ms** | **554 ms** |
+| 4 disks at 50 operations a second | 11 to 19 ms | 199 to 214 ms | **839 ms** | **1,015 ms** |
+| All 7 disks at 50 operations a second | 7 to 13 ms | 201 to 208 ms | **1,358 ms** | **1,225 ms** |
+
+A log sync takes about 3 operations, so that limit allows 17 syncs a second. Most are fast, and the rest stall for about 100 ms.
+
+| Missed deadline | Inputs over 1 s | Slow disks | Fault |
+|---|---|---|---|
+| 1,358 ms | 1,330 | 7 | 2 replicas were paused while 2 others were still starting after a power loss, so only 3 voted for about 0.4 s. Inputs that were due after that took under 1 s. |
+| 1,225 ms | 39 | 7 | 2 killed replicas had started again 0.7 s earlier. |
+| 1,062 ms | 7 | 7 | 2 replicas had restarted 0.8 s earlier. |
+| 1,015 ms | 1 | 4 | The 2 leaders of `partial_proposal` had fast disks, and had restarted 2 s earlier. |
+| 1,005 ms | 1 | 7 | 2 replicas had restarted 1 s earlier. |
+
+In the last four, 5 correct replicas were connected throughout.
+
+| Faults in both runs together | Count |
+|---|---|
+| Power loss, which drops unsynced writes: one replica, one site, all 7 | 2, 4, 4 |
+| Partition: one site, one site in one direction, two sites from each other, 4 to 3 | 4, 4, 2, 2 |
+| 1% loss of all that replicas send, during other faults | 257 s |
+| Limited disks on 4 replicas, on all 7, and 20 ms per sync, during other faults | 92 s, 157 s, 43 s |
+| Replica paused, or ended by SIGKILL with its disk intact | 12, 14 |
+| Disk full, emptied, rolled back, corrupted | 4, 10, 10, 12 |
+| Of those, one rolled-back and one corrupted disk at a power loss of all 7 | 2 times |
+| Wall-clock step of 30 s or 1 h, 10 of them across a power loss of all 7 | 16 |
+| Machine destroyed and replaced by an empty one | 2 |
+| Rolling restart of all 7 | 2 |
+| Replicas with `late_proposal`, `partial_proposal`, `implementation_bug`, `flood`, `duplicate_identity` | 10, 10, 10, 8, 6 |
+| Replicas with `equivocate`, `false_input_sets`, `lying_state_transfer`, `wrong_replies` | 4 each |
+| 105 faulty devices of all 7 variants, during other faults | 6 times 24 s |
+| Under loss, 2 flooders are repaired, and 2 others are killed 3 s later | 4 times; at most 452 ms |
+| With 4 limited disks, 2 late leaders are repaired, and 2 others fail 4 s later | 2 times; at most 839 ms |
+
+A fault usually began 3 to 6 s after the previous repair, and affected at most 2 replicas, except in the 6 deliberate outages. Only waits that
+overlap start-up, or one of those outages and its recovery, are excluded. One `late_proposal`, one `partial_proposal` and two
+`duplicate_identity` had no effect. The second process of `duplicate_identity` started from a copy of the first one's disk.
+
+Not run on this commit: one connection set per train, and a limit of 60 operations a second. Never run on separate machines: commands that
+need two dispatchers, devices that reach only 3 replicas, and loss together with slow disks. Earlier commits ran for another 200 minutes
+(420 million inputs) without a safety violation. The sections above have the missed deadlines that those runs found.
+
+### Higher loads while a site fails
+
+The same replica machines ran 10x (40,000 trains, 600,000 sensors) for 40 s, with about 60 connection sets from 6 load generators. One site
+was cut off for 15 s and returned. **2 of 3 runs collapsed, and did not recover before the load ended. These machines do not carry 10x reliably.**
+
+| Run | Inputs | Safety violations | Median wait | Longest wait before the cut | During it | After the return |
+|---|---|---|---|---|---|---|
+| 1 | 20,359,001 | 0 | 147 ms | 469 ms | 366 ms | 733 ms |
+| 2 | 20,040,808 | 0 | 2,261 ms | **15,616 ms** | **22,204 ms** | **16,785 ms** |
+| 3 | 19,357,713 | 0 | 1,958 ms | 446 ms | **26,172 ms** | **16,896 ms** |
+
+Run 2 collapsed without any fault, before the measurement began. In both, 3 or 4 replicas lost 10 to 30% of their CPU time to the
+host. Once a backlog has formed, batches hold the maximum of about 131,000 inputs, and complete too slowly for the 340,000 a second that arrive.
+
+Both checkers ran on all three histories. The load generators' clocks were set before each run, measured to be within 2 ms of the first
+generator's before and after it, and declared as uncertain by 10 ms.
+
+### Thirty minutes with one replica down
+
+This run was not repeated on `f1c752c`. It is `scenarios/soak_one_down.toml` on a build from just before commit `f76212b`,
+with 125 trains or 1,875 sensors per connection set, and all processes on one 8-core
+virtual machine: 62.4 million inputs, no violation, and a longest wait of 566 ms. Only the Rust checker ran, because the export would not fit
+the disk. Disk use is flat. Memory rises at first, and by at most 2 MiB per replica after minute 20.
+
+| Peak of each of the 6 replicas, MiB | Minutes 0 to 5 | 5 to 10 | 10 to 15 | 15 to 20 | 20 to 25 | 25 to 30 |
+|---|---|---|---|---|---|---|
+| Memory | 106 to 136 | 106 to 136 | 128 to 138 | 132 to 140 | 132 to 140 | 132 to 140 |
+| Disk | 22.1 to 22.4 | 22.5 | 22.5 | 22.4 | 22.5 | 22.5 |

@@ -36,13 +36,18 @@ CLOCK_OFFSETS_S = [-86_400, -3_600, -30, 30, 3_600, 86_400]
 REPAIR_S = 0.2
 # A key replacement takes 2,048 ticks, and its replica is one of the 2 faults meanwhile.
 KEY_REPLACEMENT_S = 25.0
-MAX_EPISODE_S = 13.0
+MAX_EPISODE_S = 16.0
+# A liar's log lacks what it signed, so its successor rejoins like a lost disk. Three such replicas
+# at once halt the cluster for good, which would waste the rest of the run.
+HISTORY_LOSING_KINDS = BYZANTINE_KINDS | DISK_DAMAGE_KINDS | {"change_layout"}
+HISTORY_MARGIN_S = 3.0
 
 
 class ScheduleDrawer:
     def __init__(self, seed: int, rejoin_s: float) -> None:
         self.random, self.rejoin_s = random.Random(seed), rejoin_s
         self.faults: list[Fault] = []
+        self.history_restored_s = 0.0
         self.variants = {kind: self.cycle_shuffled(names) for kind, names in VARIANTS.items()}
 
     def cycle_shuffled(self, names: list[str | None]) -> Iterator[str | None]:
@@ -103,10 +108,16 @@ class ScheduleDrawer:
         return end_s + (self.rejoin_s if kind in DISK_DAMAGE_KINDS else 0)
 
     def fill_interval(self, kinds: Iterator[str | None], start_s: float, end_s: float) -> None:
-        """Two of three episodes begin within 1 s of the previous one's end."""
+        """Episodes mostly begin within 1 s of the previous one's end."""
         while start_s + MAX_EPISODE_S < end_s:
             gap_s = self.random.choice([(2, 9), (2, 9), (10, 30)])
-            start_s = self.add_episode(str(next(kinds)), start_s) + self.random.randint(*gap_s) / 10
+            kind = str(next(kinds))
+            if kind in HISTORY_LOSING_KINDS:
+                start_s = max(start_s, self.history_restored_s)
+            start_s = self.add_episode(kind, start_s)
+            if kind in HISTORY_LOSING_KINDS:
+                self.history_restored_s = start_s + HISTORY_MARGIN_S
+            start_s += self.random.randint(*gap_s) / 10
 
 
 def parse_interval(text: str) -> tuple[float, float]:
