@@ -13,8 +13,8 @@ use vumara_protocol::{
 };
 
 const FILES: [(&str, &[u8; 12]); 2] = [
-    ("header", b"VUMHISTH\x01\0\0\0"),
-    ("fuzz.stream", b"VUMHISTS\x01\0\0\0"),
+    ("header", b"VUMHISTH\x02\0\0\0"),
+    ("fuzz.stream", b"VUMHISTS\x02\0\0\0"),
 ];
 
 /// Lets every answer reach the checks that follow the signatures'.
