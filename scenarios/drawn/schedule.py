@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Any
 
 Fault = dict[str, Any]
+Interval = tuple[float, float]
 
 REPLICAS = range(7)
 QUORUM = 5

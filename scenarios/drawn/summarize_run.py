@@ -13,10 +13,9 @@ from pathlib import Path
 from typing import Any
 
 from draw_schedule import parse_interval
-from schedule import QUORUM, REPLICAS, UNUSABLE_KINDS, Fault, get_end_s, load_schedule
+from schedule import QUORUM, REPLICAS, UNUSABLE_KINDS, Fault, Interval, get_end_s, load_schedule
 
 Event = dict[str, Any]
-Interval = tuple[float, float]
 
 HEAL_ALLOWANCE_S, START_ALLOWANCE_S, REJOIN_S = 1.0, 2.0, 2.0
 MIN_PARTITION_S = 1.0
