@@ -1,8 +1,9 @@
 //! Dispatcher commands (rules 13 to 22) and queries.
 
-use crate::mask::{build_prefix, find_lowest};
+use crate::mask::build_prefix;
 use crate::passages::PassageOrder;
 use crate::planes::Plane;
+use crate::refusals::{refuse_first_block, require};
 use crate::restrictions::{Entry, split_restriction};
 use crate::text::check_text;
 use crate::{BitsetAuthority, Train};
@@ -13,20 +14,6 @@ use vumara_authority::{
     MAX_REASON_BYTE_COUNT, MAX_RESTRICTION_BLOCK_COUNT, Restriction, RestrictionId,
     RestrictionKind, RestrictionRecord, TrainId, TrainStatus,
 };
-
-pub(crate) fn require(condition: bool, refusal: Refusal) -> Result<(), Refusal> {
-    condition.then_some(()).ok_or(refusal)
-}
-
-/// Refuses with the first of the `blocks` that `failures` selects, if there is one.
-pub(crate) fn refuse_first_block(
-    blocks: &[BlockId],
-    failures: u64,
-    refuse: impl Fn(BlockId) -> Refusal,
-) -> Result<(), Refusal> {
-    let block = find_lowest(failures).and_then(|index| blocks.get(usize::from(index)));
-    block.map_or(Ok(()), |block| Err(refuse(*block)))
-}
 
 impl BitsetAuthority {
     /// Each arm runs its checks, returns the reply of rule 19 if that defers it, and takes effect.

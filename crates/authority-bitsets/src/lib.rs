@@ -6,6 +6,7 @@ mod mask;
 mod pages;
 mod passages;
 mod planes;
+mod refusals;
 mod requests;
 mod restrictions;
 mod snapshot;

@@ -1,9 +1,9 @@
 //! Passages and handovers (rules 20 and 21). A reservation is a bit in `Plane::Held` whose holder
 //! has a passage with `is_handover` on that block.
 
-use crate::commands::{refuse_first_block, require};
 use crate::mask::{build_mask, iter_bits};
 use crate::planes::Plane;
+use crate::refusals::{refuse_first_block, require};
 use crate::{BitsetAuthority, Train};
 use std::sync::Arc;
 use vumara_authority::CommandRefusal as Refusal;

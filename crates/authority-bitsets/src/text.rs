@@ -1,6 +1,6 @@
 //! The text checks and the trains' names (rule 22).
 
-use crate::commands::require;
+use crate::refusals::require;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use vumara_authority::{CommandRefusal as Refusal, TrainId};

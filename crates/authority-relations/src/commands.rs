@@ -12,6 +12,7 @@ use crate::{
     schema::{Database, Effect, project_coverage},
     text::check_text,
 };
+use vumara_authority::CommandRefusal;
 
 type Check = Result<(), Refusal>;
 
@@ -318,5 +319,37 @@ impl Database {
         ] {
             self.proposes.delete_command(&command);
         }
+    }
+}
+
+impl Database {
+    /// Whether a dispatcher other than `sender` has a proposal that `command` confirms (row 1).
+    pub fn is_confirmed(&self, sender: DispatcherId, timestamp_ms: u64, command: &Command) -> bool {
+        let judged_at_ms = timestamp_ms.max(self.time_ms);
+        (self.proposes.select_command(command).into_iter()).any(|(dispatcher, expires_at_ms)| {
+            dispatcher != sender && expires_at_ms >= judged_at_ms
+        })
+    }
+
+    /// Rows 2 and 3.
+    pub fn propose_command(
+        &mut self,
+        sender: DispatcherId,
+        timestamp_ms: u64,
+        command: &Command,
+    ) -> Result<CommandReply, CommandRefusal> {
+        let (time_ms, parameters) = (self.time_ms, &self.configuration.parameters);
+        self.proposes
+            .delete_where(sender, |expires_at_ms| expires_at_ms < time_ms);
+        let other_count = (self.proposes.by_dispatcher.select(sender).iter())
+            .filter(|&proposed| **proposed != *command)
+            .count();
+        if other_count >= parameters.max_proposals_per_dispatcher as usize {
+            return Err(CommandRefusal::TooManyProposals);
+        }
+        let proposed_at_ms = timestamp_ms.min(time_ms);
+        let expires_at_ms = proposed_at_ms.saturating_add(parameters.confirmation_window_ms);
+        self.proposes.upsert(sender, command, expires_at_ms);
+        Ok(CommandReply::AwaitingConfirmation { expires_at_ms })
     }
 }

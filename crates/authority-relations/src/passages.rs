@@ -4,10 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use vumara_authority::{BlockId, Passage, RestrictionId, TrainId};
 
-use crate::{
-    relation::{GroupedRelation, UniqueRelation},
-    schema::Database,
-};
+use crate::relation::{GroupedRelation, UniqueRelation};
 
 /// The columns of a passage other than `train` and `is_handover`, ordered by block.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -126,12 +123,5 @@ impl Passages {
         for passage in updated {
             self.upsert(passage);
         }
-    }
-}
-
-impl Database {
-    /// Deletes the passages of `train` on blocks outside its path (rule 20).
-    pub fn withdraw_passages(&mut self, train: TrainId) {
-        (self.passages).delete_where(train, |block| self.held_by.get(block) != Some(&train));
     }
 }

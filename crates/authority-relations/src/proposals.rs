@@ -2,17 +2,15 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use vumara_authority::{
-    Command, CommandRefusal, CommandReply, DispatcherId, Proposal, RestrictionId,
-};
+use vumara_authority::{Command, DispatcherId, Proposal, RestrictionId};
 
-use crate::{relation::GroupedRelation, schema::Database};
+use crate::relation::GroupedRelation;
 
 /// Proposals. A dispatcher's expired tuples are deleted when it next proposes a command.
 #[derive(Clone, Default)]
 pub struct Proposes {
     expiries: BTreeMap<(Arc<Command>, DispatcherId), u64>,
-    by_dispatcher: GroupedRelation<DispatcherId, Arc<Command>>,
+    pub by_dispatcher: GroupedRelation<DispatcherId, Arc<Command>>,
 }
 
 impl Proposes {
@@ -23,7 +21,7 @@ impl Proposes {
     }
 
     /// Returns `(dispatcher, expires_at_ms)` for each proposal of `command`.
-    fn select_command(&self, command: &Command) -> Vec<(DispatcherId, u64)> {
+    pub fn select_command(&self, command: &Command) -> Vec<(DispatcherId, u64)> {
         let command = Arc::new(command.clone());
         let keys = (command.clone(), DispatcherId(0))..=(command, DispatcherId(u32::MAX));
         (self.expiries.range(keys))
@@ -81,37 +79,5 @@ impl Proposes {
         let (command, dispatcher) = key;
         self.by_dispatcher.delete(*dispatcher, command);
         self.expiries.remove(key);
-    }
-}
-
-impl Database {
-    /// Whether a dispatcher other than `sender` has a proposal that `command` confirms (row 1).
-    pub fn is_confirmed(&self, sender: DispatcherId, timestamp_ms: u64, command: &Command) -> bool {
-        let judged_at_ms = timestamp_ms.max(self.time_ms);
-        (self.proposes.select_command(command).into_iter()).any(|(dispatcher, expires_at_ms)| {
-            dispatcher != sender && expires_at_ms >= judged_at_ms
-        })
-    }
-
-    /// Rows 2 and 3.
-    pub fn propose_command(
-        &mut self,
-        sender: DispatcherId,
-        timestamp_ms: u64,
-        command: &Command,
-    ) -> Result<CommandReply, CommandRefusal> {
-        let (time_ms, parameters) = (self.time_ms, &self.configuration.parameters);
-        self.proposes
-            .delete_where(sender, |expires_at_ms| expires_at_ms < time_ms);
-        let other_count = (self.proposes.by_dispatcher.select(sender).iter())
-            .filter(|&proposed| **proposed != *command)
-            .count();
-        if other_count >= parameters.max_proposals_per_dispatcher as usize {
-            return Err(CommandRefusal::TooManyProposals);
-        }
-        let proposed_at_ms = timestamp_ms.min(time_ms);
-        let expires_at_ms = proposed_at_ms.saturating_add(parameters.confirmation_window_ms);
-        self.proposes.upsert(sender, command, expires_at_ms);
-        Ok(CommandReply::AwaitingConfirmation { expires_at_ms })
     }
 }

@@ -184,3 +184,10 @@ impl Database {
         }
     }
 }
+
+impl Database {
+    /// Deletes the passages of `train` on blocks outside its path (rule 20).
+    pub fn withdraw_passages(&mut self, train: TrainId) {
+        (self.passages).delete_where(train, |block| self.held_by.get(block) != Some(&train));
+    }
+}

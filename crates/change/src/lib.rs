@@ -8,17 +8,19 @@ mod chain;
 mod change;
 mod command;
 mod key_schedule;
+mod link;
 mod log;
 mod replica;
 mod transform;
 
-pub use chain::{Chain, ChainError, Link, PublishedChange, SignedLink};
+pub use chain::{Chain, ChainError, PublishedChange};
 pub use change::{Amendment, Change, MAX_CHANGE_BYTES};
 pub use command::{
     CHANGE_PART_BYTES, ChangeRefusal, ClusterCommand, ClusterReply, DEVICE_PAGE_LENGTH,
     DeviceSummary, is_cluster_payload,
 };
 pub use key_schedule::KeySchedule;
+pub use link::{Link, SignedLink};
 pub use log::{ChangeLog, CommandContext, Configurations, MAX_PROPOSAL_COUNT, Transition};
 pub use replica::{ReplicaAddresses, ReplicaChange};
 pub use transform::derive_configuration;

@@ -8,27 +8,12 @@ use std::{fs, process};
 use vumara_change::{Chain, ChainError, PublishedChange};
 use vumara_layout::Layout;
 
+use crate::ChangeHistory;
 use crate::{ClusterConfig, ConfigError, Visibility, create_file};
 
 /// The magic and the format version. A Borsh list follows, with two byte strings per change: its
 /// encoded link and its layout's difference. So a reader can skip the latter.
 const PREAMBLE: &[u8] = b"VUMARACH\x01\0\0\0";
-
-/// How a [`ClusterConfig`] follows from its cluster file.
-#[derive(Clone, Debug)]
-pub struct ChangeHistory {
-    initial: Arc<ClusterConfig>,
-    chain: Chain,
-    changes: Vec<Arc<PublishedChange>>,
-}
-
-impl PartialEq for ChangeHistory {
-    fn eq(&self, other: &Self) -> bool {
-        (&self.initial, &self.changes) == (&other.initial, &other.changes)
-    }
-}
-
-impl Eq for ChangeHistory {}
 
 /// Reads a file of changes without verifying them. A missing file has none.
 pub fn read_published_changes(path: &Path) -> Result<Vec<PublishedChange>, ConfigError> {

@@ -12,7 +12,24 @@ use vumara_protocol::{
     MAX_FAULTY_COUNT, PublicKey, REPLICA_COUNT, ReplicaId, SnapshotImage,
 };
 
-use crate::{ChangeHistory, ClusterDirectory, ConfigError, FormatVersion, Visibility, read_toml};
+use crate::{ClusterDirectory, ConfigError, FormatVersion, Visibility, read_toml};
+use vumara_change::{Chain, PublishedChange};
+
+/// How a [`ClusterConfig`] follows from its cluster file.
+#[derive(Clone, Debug)]
+pub struct ChangeHistory {
+    pub(crate) initial: Arc<ClusterConfig>,
+    pub(crate) chain: Chain,
+    pub(crate) changes: Vec<Arc<PublishedChange>>,
+}
+
+impl PartialEq for ChangeHistory {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.initial, &self.changes) == (&other.initial, &other.changes)
+    }
+}
+
+impl Eq for ChangeHistory {}
 
 /// The public facts of one replica.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,8 +9,8 @@ mod observer;
 mod pinned_keys;
 mod prepare;
 
-pub use changes::{ChangeHistory, read_published_changes};
-pub use cluster::{ClusterConfig, ReplicaEntry};
+pub use changes::read_published_changes;
+pub use cluster::{ChangeHistory, ClusterConfig, ReplicaEntry};
 pub use directory::ClusterDirectory;
 pub use file::{
     ConfigError, FORMAT_VERSION, FormatVersion, Visibility, create_file, read_toml, write_toml,

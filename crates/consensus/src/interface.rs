@@ -1,5 +1,6 @@
 //! What a driver gives to a `Node`, and what it must do for it.
 
+use crate::Micros;
 use crate::message::{InputSet, Message, RelayMessage};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::VecDeque;
@@ -8,9 +9,6 @@ use vumara_protocol::{
     Batch, BatchId, Certificate, CheckpointVote, ReplicaId, ReplicaMask, SnapshotImage,
     TickStatement, Vote,
 };
-
-/// Microseconds on the driver's monotonic clock, or a difference between two readings.
-pub type Micros = u64;
 
 /// What a replica finds when it starts.
 #[derive(Clone, Debug)]

@@ -32,14 +32,16 @@ mod token_bucket;
 
 pub use history::transfer;
 pub use interface::{
-    Action, ExecutionCommand, ExecutionEvent, LogRecord, Micros, RelayCommand, Reservation,
-    StartState,
+    Action, ExecutionCommand, ExecutionEvent, LogRecord, RelayCommand, Reservation, StartState,
 };
 pub use node::Node;
 pub use replay::replay_ticks;
 pub use settings::{Limits, MAX_SET_INPUTS, Settings};
 pub use status::{NodeStatus, PeerStatus, Phase};
 pub use tick::Role;
+
+/// Microseconds on the driver's monotonic clock, or a difference between two readings.
+pub type Micros = u64;
 
 const MILLISECOND: Micros = 1_000;
 const SECOND: Micros = 1_000_000;

@@ -1,19 +1,11 @@
 //! The configuration changes during a history.
 
+use crate::RecordedChange;
 use crate::{Header, HistoryError};
 use std::sync::Arc;
 use vumara_change::{Link, PublishedChange};
-use vumara_layout::{Layout, LayoutChange, Replacement};
+use vumara_layout::{Layout, LayoutChange};
 use vumara_protocol::DeviceRoster;
-
-/// A change, and the configuration that held up to the end of the batch at `link.height`.
-#[derive(Clone, Debug)]
-pub struct RecordedChange {
-    pub(crate) link: Link,
-    pub(crate) replacements: Vec<Replacement>,
-    roster: DeviceRoster,
-    layout: Arc<Layout>,
-}
 
 impl Header {
     /// Adds the next change. The checker supports all but changes of the parameters.

@@ -7,8 +7,10 @@ use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
 use vumara_authority::Parameters;
+use vumara_change::Link;
 use vumara_config::ClusterConfig;
 use vumara_layout::Layout;
+use vumara_layout::Replacement;
 use vumara_protocol::{
     BatchId, Cluster, ClusterId, DeviceClass, DeviceId, DeviceRoster, PublicKey, REPLICA_COUNT,
     SnapshotImage, Verifier,
@@ -154,4 +156,13 @@ impl Header {
             changes: Vec::new(),
         })
     }
+}
+
+/// A change, and the configuration that held up to the end of the batch at `link.height`.
+#[derive(Clone, Debug)]
+pub struct RecordedChange {
+    pub(crate) link: Link,
+    pub(crate) replacements: Vec<Replacement>,
+    pub(crate) roster: DeviceRoster,
+    pub(crate) layout: Arc<Layout>,
 }

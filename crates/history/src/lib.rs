@@ -20,14 +20,13 @@ mod header;
 mod history;
 mod recorder;
 
-pub use changes::RecordedChange;
 #[cfg(feature = "check")]
 pub use check::{CheckOptions, CheckReport, Promise, Statistics, Violation, check_history};
 pub use error::HistoryError;
 #[cfg(feature = "check")]
 pub use export::export_history;
 pub use format::{AcknowledgementEvent, Event};
-pub use header::Header;
+pub use header::{Header, RecordedChange};
 #[cfg(feature = "check")]
 pub use history::History;
 pub use recorder::{Recorder, Stream};

@@ -1,8 +1,9 @@
 //! Incremental construction and validation of a layout.
 
-use crate::model::{NO_BLOCK, normalize_name};
+use crate::error::check_visible;
+use crate::model::NO_BLOCK;
 use crate::names::{NameIndex, NameList};
-use crate::text::{MAX_NAME_BYTES, check_visible};
+use crate::text::{MAX_NAME_BYTES, normalize_name};
 use crate::{BlockId, Layout, LayoutError, Point, Route, SegmentId};
 
 pub(crate) const MAX_BLOCK_COUNT: u32 = 20_000_000;

@@ -1,6 +1,7 @@
 //! Validation errors. They quote files, so they are displayed with invisible characters escaped.
 
 use crate::escape_invisible;
+use crate::text::is_invisible;
 
 /// An invalid value in a layout.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -61,4 +62,19 @@ impl FileError {
             cause: cause.into(),
         }
     }
+}
+
+/// Refuses a `name` with an [invisible](is_invisible) character. `create_field` names it in the error.
+pub(crate) fn check_visible(
+    name: &str,
+    create_field: impl FnOnce() -> String,
+) -> Result<(), LayoutError> {
+    let Some(character) = name.chars().find(|&character| is_invisible(character)) else {
+        return Ok(());
+    };
+    let reason = format!(
+        "contains the invisible or direction-changing character U+{:04X}",
+        u32::from(character)
+    );
+    Err(LayoutError::new(create_field(), name, reason))
 }

@@ -38,6 +38,6 @@ pub use error::{FileError, FormatError, LayoutError};
 pub use generator::{GeneratorConfig, generate_layout};
 pub use ids::{BlockId, BoundaryId, SegmentId};
 pub use json::parse_json;
-pub use model::{Layout, Point, Route, normalize_name};
+pub use model::{Layout, Point, Route};
 pub use summary::LayoutSummary;
-pub use text::{escape_invisible, is_invisible, sanitize_name};
+pub use text::{escape_invisible, is_invisible, normalize_name, sanitize_name};

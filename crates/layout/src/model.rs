@@ -1,12 +1,10 @@
 //! The immutable layout, in flat arrays.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
-use unicode_normalization::UnicodeNormalization;
-
 use crate::names::NameList;
+use crate::normalize_name;
 use crate::{BlockId, BoundaryId, SegmentId};
 
 /// Marks a directed boundary that leads out of the layout.
@@ -71,15 +69,6 @@ pub struct Layout {
 fn get_range(ends: &[u32], index: usize) -> std::ops::Range<u32> {
     let start = index.checked_sub(1).map_or(0, |previous| ends[previous]);
     start..ends[index]
-}
-
-/// Converts to Unicode NFC, so that a name matches however its accents were typed.
-pub fn normalize_name(name: &str) -> Cow<'_, str> {
-    if name.is_ascii() {
-        name.into()
-    } else {
-        name.nfc().collect()
-    }
 }
 
 impl Layout {

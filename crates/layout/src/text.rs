@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use crate::{LayoutError, normalize_name};
+use unicode_normalization::UnicodeNormalization;
 
 pub(crate) const MAX_NAME_BYTES: usize = 200;
 
@@ -64,17 +64,11 @@ pub fn sanitize_name(text: &str) -> String {
         .to_owned()
 }
 
-/// Refuses a `name` with an [invisible](is_invisible) character. `create_field` names it in the error.
-pub(crate) fn check_visible(
-    name: &str,
-    create_field: impl FnOnce() -> String,
-) -> Result<(), LayoutError> {
-    let Some(character) = name.chars().find(|&character| is_invisible(character)) else {
-        return Ok(());
-    };
-    let reason = format!(
-        "contains the invisible or direction-changing character U+{:04X}",
-        u32::from(character)
-    );
-    Err(LayoutError::new(create_field(), name, reason))
+/// Converts to Unicode NFC, so that a name matches however its accents were typed.
+pub fn normalize_name(name: &str) -> Cow<'_, str> {
+    if name.is_ascii() {
+        name.into()
+    } else {
+        name.nfc().collect()
+    }
 }

@@ -5,9 +5,6 @@ use std::path::Path;
 
 use anyhow::Result;
 use vumara_config::{ClusterConfig, ClusterDirectory};
-use vumara_service::fetch_links;
-
-use crate::dashboard::Dashboard;
 
 /// Returns `config` with the changes that an observer has stored in `log_directory`.
 pub fn add_stored_changes(config: &ClusterConfig, log_directory: &Path) -> Result<ClusterConfig> {
@@ -32,17 +29,4 @@ pub fn store_changes(config: &ClusterConfig, log_directory: &Path) -> Result<()>
         config.write_changes(&log_directory.join(name))?;
     }
     Ok(())
-}
-
-/// Returns the dashboard's configuration with the changes that its state has executed. If the log
-/// `is_stalled`, unknown keys or addresses may be the cause, so the replicas are asked too.
-pub fn find_changes(dashboard: &Dashboard, is_stalled: bool) -> Result<ClusterConfig> {
-    let mut config = dashboard.config.clone();
-    for change in std::mem::take(&mut *dashboard.executed_changes.lock()) {
-        config.add_change(change)?;
-    }
-    if is_stalled {
-        fetch_links(&mut config);
-    }
-    Ok(config)
 }

@@ -18,9 +18,11 @@ mod evidence;
 mod follower;
 pub mod log;
 mod metrics;
+mod options;
 mod process;
 mod time;
 
 pub use evidence::{CertifiedCheckpoint, FinalRun};
-pub use process::{ObserverOptions, run_observer};
+pub use options::ObserverOptions;
+pub use process::run_observer;
 pub use time::{format_time, parse_time};

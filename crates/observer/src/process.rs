@@ -1,39 +1,24 @@
 //! Starts the observer's threads, and restarts them when the cluster file or the configuration changes.
 
 use std::net::TcpListener;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use vumara_config::{ClusterConfig, ObserverKeys};
-use vumara_execution::Implementation;
+use vumara_config::ClusterConfig;
 use vumara_service::{ClusterSummary, Shutdown, ThreadGroup};
 
-use crate::changes::{add_stored_changes, find_changes, store_changes};
+use crate::ObserverOptions;
+use crate::changes::{add_stored_changes, store_changes};
 use crate::dashboard::{Dashboard, run_viewer, serve_dashboard};
 use crate::follower::Follower;
-use crate::log::{LogWriter, Retention};
+use crate::log::LogWriter;
+use vumara_service::fetch_links;
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 const SHUTDOWN_POLL_INTERVAL: Duration = Duration::from_millis(50);
-
-/// The settings of an observer.
-#[derive(Clone, Debug)]
-pub struct ObserverOptions {
-    /// Authenticate the observer to the replicas.
-    pub keys: ObserverKeys,
-    /// The audit log's directory, which is created if it is missing.
-    pub log_directory: PathBuf,
-    /// The audit log's limits.
-    pub retention: Retention,
-    /// Computes the state that the dashboard shows. The audit log does not depend on it.
-    pub implementation: Implementation,
-    /// The names that the `Host` header may have, besides `localhost` and IP addresses.
-    pub allowed_hosts: Vec<String>,
-}
 
 /// Follows the cluster and serves the dashboard on `listener`, until `shutdown` or a failure.
 pub fn run_observer(
@@ -123,4 +108,17 @@ fn start_threads(
         serve_dashboard(dashboard, listener, stop)
     })?;
     Ok(threads)
+}
+
+/// Returns the dashboard's configuration with the changes that its state has executed. If the log
+/// `is_stalled`, unknown keys or addresses may be the cause, so the replicas are asked too.
+fn find_changes(dashboard: &Dashboard, is_stalled: bool) -> Result<ClusterConfig> {
+    let mut config = dashboard.config.clone();
+    for change in std::mem::take(&mut *dashboard.executed_changes.lock()) {
+        config.add_change(change)?;
+    }
+    if is_stalled {
+        fetch_links(&mut config);
+    }
+    Ok(config)
 }

@@ -1,8 +1,6 @@
 //! Checkpoints: signed digests of the replicated state after a batch.
 
-use crate::{
-    BatchId, Cluster, Digest, HashDomain, Identity, ReplicaId, Signature, SignatureDomain,
-};
+use crate::{BatchId, Digest, HashDomain};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -37,39 +35,6 @@ impl Checkpoint {
     pub fn compute_root(chunk_digests: &[Digest]) -> Digest {
         let bytes: Vec<u8> = chunk_digests.iter().flat_map(|digest| digest.0).collect();
         HashDomain::SNAPSHOT_ROOT.hash_bytes(&bytes)
-    }
-}
-
-/// One replica's statement that it has synced the snapshot that `checkpoint` names.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct CheckpointVote {
-    /// The signed checkpoint.
-    pub checkpoint: Checkpoint,
-    /// The claimed signer.
-    pub signer: ReplicaId,
-    /// The signature in [`SignatureDomain::Checkpoint`].
-    pub signature: Signature,
-}
-
-impl CheckpointVote {
-    /// Signs `checkpoint` as `identity`.
-    pub fn sign(identity: &Identity, checkpoint: Checkpoint) -> Self {
-        Self {
-            checkpoint,
-            signer: identity.replica,
-            signature: identity.sign_payload(SignatureDomain::Checkpoint, &checkpoint),
-        }
-    }
-
-    /// Returns whether the signature is the signer's.
-    pub fn is_valid(&self, cluster: &Cluster) -> bool {
-        cluster.verify_signature(
-            SignatureDomain::Checkpoint,
-            self.checkpoint.batch.view,
-            &self.checkpoint,
-            self.signer,
-            &self.signature,
-        )
     }
 }
 

@@ -5,6 +5,7 @@
 mod answer;
 mod batch;
 mod checkpoint;
+mod checkpoint_vote;
 mod cluster;
 mod columns;
 mod digest;
@@ -27,7 +28,8 @@ pub use answer::{
     Answer, AnswerCertificate, AnswerProof, AnswerTree, MAX_MERKLE_PATH_LENGTH, Outcome, RootCache,
 };
 pub use batch::{AGED_HEIGHT_INTERVAL_MS, Batch, BatchId};
-pub use checkpoint::{CHUNK_BYTES, Checkpoint, CheckpointVote, SnapshotImage};
+pub use checkpoint::{CHUNK_BYTES, Checkpoint, SnapshotImage};
+pub use checkpoint_vote::CheckpointVote;
 pub use cluster::{CertificateError, Cluster, ClusterId, Identity};
 pub use digest::{Digest, HashDomain};
 pub use ids::{

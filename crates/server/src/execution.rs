@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -17,10 +17,10 @@ use crate::device::DeviceMailbox;
 use crate::inbox::Inbox;
 use crate::lifecycle::Shutdown;
 use crate::metrics::Metrics;
-use crate::ordering::EventSender;
 use crate::persistence::save_snapshot;
 use crate::status::StatusBoard;
 use crate::timer::Clock;
+use mio::Waker;
 
 /// While no batch is final, resent inputs still get their stored answers this soon.
 const ARRIVAL_INTERVAL: Duration = Duration::from_millis(10);
@@ -174,6 +174,27 @@ impl SnapshotQueue {
                 );
                 events.send_event(ExecutionEvent::SnapshotSynced(image))?;
             }
+        }
+        Ok(())
+    }
+}
+
+/// Reports from the execution and snapshot threads to the ordering thread.
+#[derive(Clone)]
+pub(crate) struct EventSender {
+    pub sender: Sender<ExecutionEvent>,
+    pub waker: Arc<Waker>,
+}
+
+impl EventSender {
+    pub fn send_event(&self, event: ExecutionEvent) -> Result<()> {
+        if let ExecutionEvent::Executed { batch, .. } = &event {
+            tracing::trace!(tick = batch.view, stage = "executed");
+        }
+        let is_routine = matches!(event, ExecutionEvent::Executed { .. });
+        // The receiver is gone only during a shutdown.
+        if self.sender.send(event).is_ok() && !is_routine {
+            self.waker.wake()?;
         }
         Ok(())
     }

@@ -2,16 +2,13 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use borsh::BorshDeserialize;
-use mio::Waker;
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::oneshot;
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
 use vumara_config::derive_observer_key;
@@ -21,6 +18,7 @@ use vumara_service::follower::{Admission, Credential, Greeting, encode_frame};
 
 use crate::archive::Archive;
 use crate::metrics::Metrics;
+use crate::node_requester::NodeRequester;
 
 /// A further connection closes the oldest one that has not authenticated.
 const MAX_HANDSHAKE_COUNT: usize = 64;
@@ -34,34 +32,6 @@ const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(30);
 /// Each request is charged at least this much, which limits all followers to about 1,000 a second
 /// at the default rate.
 const MIN_CHARGED_BYTES: usize = 32 << 10;
-
-pub(crate) struct FollowerRequest {
-    pub request: Request,
-    pub responder: oneshot::Sender<Response>,
-}
-
-/// Passes requests to the ordering thread.
-#[derive(Clone)]
-pub(crate) struct NodeRequester {
-    pub requests: Sender<FollowerRequest>,
-    pub ordering_waker: Arc<Waker>,
-}
-
-impl NodeRequester {
-    /// The receiver fails if the replica is stopping.
-    pub fn send_request(&self, request: Request) -> oneshot::Receiver<Response> {
-        let (responder, response) = oneshot::channel();
-        if self
-            .requests
-            .send(FollowerRequest { request, responder })
-            .is_ok()
-        {
-            // The ordering thread's own timer also wakes it.
-            _ = self.ordering_waker.wake();
-        }
-        response
-    }
-}
 
 pub(crate) struct FollowerService {
     pub cluster: Arc<Cluster>,

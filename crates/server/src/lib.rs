@@ -22,6 +22,7 @@ mod inbox;
 mod init;
 mod log_writer;
 mod metrics;
+mod node_requester;
 mod ordering;
 mod peer;
 mod persistence;

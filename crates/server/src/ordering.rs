@@ -5,16 +5,16 @@ use std::sync::mpsc::{Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use mio::{Events, Waker};
+use mio::Events;
 use vumara_consensus::{Action, ExecutionCommand, ExecutionEvent, Micros, Node, RelayCommand};
 use vumara_protocol::{InputList, REPLICA_COUNT};
 
 use crate::execution::SnapshotQueue;
-use crate::follower::FollowerRequest;
 use crate::hooks::{PeerContext, PeerInterceptor};
 use crate::inbox::Inbox;
 use crate::lifecycle::Shutdown;
 use crate::log_writer::{LogCommand, LogQueue};
+use crate::node_requester::FollowerRequest;
 use crate::peer::{LinkEvent, PeerLinks};
 use crate::status::StatusBoard;
 use crate::timer::{Clock, PrecisePoll, WallClock};
@@ -23,27 +23,6 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(20);
 /// A peer with this many new violations in one status interval is penalized: each can cost a
 /// signature verification.
 const MAX_VIOLATIONS_PER_INTERVAL: u64 = 32;
-
-/// Reports from the execution and snapshot threads to the ordering thread.
-#[derive(Clone)]
-pub(crate) struct EventSender {
-    pub sender: Sender<ExecutionEvent>,
-    pub waker: Arc<Waker>,
-}
-
-impl EventSender {
-    pub fn send_event(&self, event: ExecutionEvent) -> Result<()> {
-        if let ExecutionEvent::Executed { batch, .. } = &event {
-            tracing::trace!(tick = batch.view, stage = "executed");
-        }
-        let is_routine = matches!(event, ExecutionEvent::Executed { .. });
-        // The receiver is gone only during a shutdown.
-        if self.sender.send(event).is_ok() && !is_routine {
-            self.waker.wake()?;
-        }
-        Ok(())
-    }
-}
 
 struct PassThrough;
 

@@ -16,13 +16,14 @@ use vumara_storage::{DataDirectory, FileSystem, OsFileSystem, SnapshotStore, Wri
 
 use crate::archive::Archive;
 use crate::device::{Acceptor, DeviceShared, DeviceThread, reserve_connections};
-use crate::execution::{ExecutionThread, SnapshotQueue};
-use crate::follower::{FollowerService, NodeRequester};
+use crate::execution::{EventSender, ExecutionThread, SnapshotQueue};
+use crate::follower::FollowerService;
 use crate::inbox::Inbox;
 use crate::lifecycle::{Shutdown, ThreadGroup};
 use crate::log_writer::create_log_writer;
 use crate::metrics::Metrics;
-use crate::ordering::{EventSender, OrderingThread};
+use crate::node_requester::NodeRequester;
+use crate::ordering::OrderingThread;
 use crate::peer::{PeerEndpoint, PeerLinks};
 use crate::persistence::{
     choose_start_snapshot, get_storage_identity, read_data_directory, replace_lost_log,

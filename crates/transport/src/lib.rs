@@ -20,5 +20,6 @@ pub use budget::Budget;
 pub use credentials::Credentials;
 pub use link::LinkStatus;
 pub use network::{Datagram, Network};
-pub use transport::{Event, Transport};
+pub use peer::Event;
+pub use transport::Transport;
 pub use udp::UdpNetwork;

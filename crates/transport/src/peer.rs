@@ -12,7 +12,18 @@ use crate::budget::{Budget, HANDSHAKE_NS};
 use crate::connection::Connection;
 use crate::credentials::{DialId, PeerKeys};
 use crate::link::{Link, MIN_FRAME_BYTES};
-use crate::{Datagram, Event, Network};
+use crate::{Datagram, Network};
+
+/// What [`crate::Transport::receive_events`] reports.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event<'a> {
+    /// The peer can be reached. Earlier messages to it may have been lost.
+    Up(ReplicaId),
+    /// The peer does not respond, or its connection is being replaced.
+    Down(ReplicaId),
+    /// A whole message. None is delivered twice.
+    Message(ReplicaId, &'a [u8]),
+}
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_REDIAL_INTERVAL: Duration = Duration::from_millis(50);

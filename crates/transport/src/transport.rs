@@ -7,6 +7,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use vumara_protocol::{Priority, PublicKey, REPLICA_COUNT, ReplicaId, ReplicaMask};
 
+use crate::Event;
 use crate::budget::{Budget, DATAGRAM_NS};
 use crate::credentials::{PeerKeys, parse_dial_id};
 use crate::peer::Peer;
@@ -15,17 +16,6 @@ use crate::{Credentials, Datagram, LinkStatus, Network};
 /// After this much work for the listener, the caller and the peers get their turn.
 const MAX_LISTENER_WORK_PER_CALL_NS: i64 = 500_000;
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
-
-/// What [`Transport::receive_events`] reports.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Event<'a> {
-    /// The peer can be reached. Earlier messages to it may have been lost.
-    Up(ReplicaId),
-    /// The peer does not respond, or its connection is being replaced.
-    Down(ReplicaId),
-    /// A whole message. None is delivered twice.
-    Message(ReplicaId, &'a [u8]),
-}
 
 /// Call [`Self::receive_events`] and then [`Self::flush_links`] after [`Self::mark_readable`], and
 /// at [`Self::get_deadline`].

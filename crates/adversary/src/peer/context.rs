@@ -5,9 +5,17 @@ use vumara_consensus::message::Message;
 use vumara_consensus::{Micros, Node};
 use vumara_protocol::{ReplicaId, ReplicaMask};
 
-use super::Transmission;
 use super::knowledge::Knowledge;
 use crate::FaultSwitch;
+
+/// What an [`super::Adversary`] sends.
+#[derive(Clone, Debug)]
+pub enum Transmission {
+    /// A well-formed message.
+    Message(Message),
+    /// A message that does not decode.
+    Bytes(Vec<u8>),
+}
 
 /// The methods are called only while the fault is active. By default they change nothing.
 #[allow(unused_variables, reason = "the defaults ignore most parameters")]

@@ -24,6 +24,7 @@ use context::{Behaviour, Context, Effect};
 use knowledge::Knowledge;
 use tick_attack::TickAttack;
 
+pub use context::Transmission;
 pub use flood::{DEFAULT_FLOOD_BYTES_PER_S, FloodFault};
 pub use lying_state_transfer::Lie;
 pub use presets::{Lateness, SetFault};
@@ -56,15 +57,6 @@ pub enum PeerFault {
         /// The rate to each correct replica.
         bytes_per_s: u64,
     },
-}
-
-/// What an [`Adversary`] sends.
-#[derive(Clone, Debug)]
-pub enum Transmission {
-    /// A well-formed message.
-    Message(Message),
-    /// A message that does not decode.
-    Bytes(Vec<u8>),
 }
 
 /// The faults of one replica.

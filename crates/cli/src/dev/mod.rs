@@ -6,7 +6,6 @@ mod replicas;
 mod setup;
 
 use std::io;
-use std::path::PathBuf;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -15,7 +14,7 @@ use vumara_client::read_monotonic_us;
 use vumara_launcher::Interrupt;
 use vumara_load::{LoadConfig, LoadGenerator};
 
-use crate::arguments::DEFAULT_CLUSTER_DIRECTORY;
+pub use self::setup::Arguments;
 use display::Display;
 use observer::Observer;
 use replicas::Replicas;
@@ -27,25 +26,6 @@ const TICK: Duration = Duration::from_millis(50);
 const DISPLAY_INTERVAL: Duration = Duration::from_secs(1);
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(180);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
-
-#[derive(clap::Args)]
-pub struct Arguments {
-    /// The cluster's directory. A new cluster is created there, or the existing one resumes
-    #[arg(long, value_name = "DIR", default_value = DEFAULT_CLUSTER_DIRECTORY)]
-    data_dir: PathBuf,
-    /// Stop this long after every device is served [default: run until Ctrl-C]
-    #[arg(long, value_name = "N")]
-    duration_s: Option<u32>,
-    /// The track of a new cluster: a layout, RailJSON or OpenStreetMap PBF file [default: generated]
-    #[arg(long, value_name = "FILE")]
-    layout: Option<PathBuf>,
-    /// The trains of a new cluster [default: 4000, or what suits --layout]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
-    train_count: Option<u32>,
-    /// How much faster than real time the trains move
-    #[arg(long, value_name = "FACTOR", default_value_t = 5, value_parser = clap::value_parser!(u16).range(1..=1_000))]
-    motion_speedup: u16,
-}
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let interrupt = Interrupt::install()?;

@@ -1,7 +1,7 @@
 //! Creates or reopens the directory of `vumara dev`.
 
 use std::fs::{self, File, TryLockError};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -16,7 +16,26 @@ use vumara_protocol::{Digest, ReplicaId};
 use vumara_railway::{count_train_capacity, suggest_train_count};
 use vumara_server::{InitOptions, ReplicaConfig, initialize_cluster};
 
-use super::Arguments;
+use crate::arguments::DEFAULT_CLUSTER_DIRECTORY;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The cluster's directory. A new cluster is created there, or the existing one resumes
+    #[arg(long, value_name = "DIR", default_value = DEFAULT_CLUSTER_DIRECTORY)]
+    pub(super) data_dir: PathBuf,
+    /// Stop this long after every device is served [default: run until Ctrl-C]
+    #[arg(long, value_name = "N")]
+    pub(super) duration_s: Option<u32>,
+    /// The track of a new cluster: a layout, RailJSON or OpenStreetMap PBF file [default: generated]
+    #[arg(long, value_name = "FILE")]
+    pub(super) layout: Option<PathBuf>,
+    /// The trains of a new cluster [default: 4000, or what suits --layout]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+    pub(super) train_count: Option<u32>,
+    /// How much faster than real time the trains move
+    #[arg(long, value_name = "FACTOR", default_value_t = 5, value_parser = clap::value_parser!(u16).range(1..=1_000))]
+    pub(super) motion_speedup: u16,
+}
 
 const RAILWAY_FILE: &str = "dev.toml";
 const DEFAULT_TRAIN_COUNT: u32 = 4_000;

@@ -1,7 +1,7 @@
 //! One device connection: reassembles frames, authenticates inputs and buffers output.
 
-use super::ReceiveContext;
 use super::rate_limit::RateLimiter;
+use super::receive_context::ReceiveContext;
 use super::senders::Sender;
 use crate::{Arrival, ConnectionId};
 use arrayvec::ArrayVec;

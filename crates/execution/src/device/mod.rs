@@ -4,6 +4,7 @@ mod answers;
 mod connection;
 mod links;
 mod rate_limit;
+mod receive_context;
 mod senders;
 
 pub use connection::ConnectionError;
@@ -11,56 +12,22 @@ pub use rate_limit::{
     MAX_EXCESS_BYTES_PER_WINDOW, MAX_GATEWAY_EXCESS_BYTES_PER_WINDOW, MAX_INPUTS_PER_WINDOW,
     MIN_OUTPUT_LIMIT_BYTES, RATE_WINDOW_US,
 };
+pub use receive_context::EndpointStatistics;
 pub use senders::MAX_CONNECTIONS_PER_SENDER;
 
 use crate::{ConnectionId, Received};
 use connection::Connection;
 use links::LinkFrames;
+use receive_context::{ReceiveContext, Verifier};
 use senders::SenderTable;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use vumara_consensus::Micros;
 use vumara_protocol::frame::{Hello, PROTOCOL_VERSION};
-use vumara_protocol::{
-    Challenge, Cluster, DeviceRoster, HashDomain, InputList, MasterSecret, ReplicaId,
-};
+use vumara_protocol::{Challenge, Cluster, HashDomain, InputList, MasterSecret, ReplicaId};
 
 /// Derives the seed of a connection's rate limiter from the master secret and the challenge.
 const SAMPLING_DOMAIN: HashDomain = HashDomain::new("vumara rate sampling");
-
-/// Totals since the endpoint was created.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct EndpointStatistics {
-    /// Inputs passed to ordering.
-    pub accepted_input_count: u64,
-    /// Authenticated inputs above a device's rate limit.
-    pub dropped_input_count: u64,
-    /// Unchanged reports that arrived while [`Received::is_shedding`] held.
-    pub shed_input_count: u64,
-    /// Connections that ended with a [`ConnectionError`].
-    pub rejected_connection_count: u64,
-    /// Answers and acknowledgements added to an output buffer.
-    pub sent_answer_count: u64,
-    /// Answers and acknowledgements whose connection was closed or had a full output buffer.
-    pub dropped_answer_count: u64,
-}
-
-/// What checking an input requires, besides the connection's challenge.
-struct Verifier {
-    master_secret: MasterSecret,
-    roster: DeviceRoster,
-}
-
-/// The parts of the endpoint that a connection uses while it handles received bytes.
-struct ReceiveContext<'a> {
-    now: Micros,
-    verifier: &'a Verifier,
-    link_frames: &'a LinkFrames,
-    senders: &'a mut SenderTable,
-    received: &'a mut Received,
-    group_buffer: &'a mut InputList,
-    statistics: &'a mut EndpointStatistics,
-}
 
 /// Connections by slot index.
 #[derive(Default)]

@@ -4,20 +4,15 @@ use std::io::{self, BufRead, BufReader, Write};
 use std::path::PathBuf;
 use std::process::{ChildStdin, ChildStdout};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use vumara_protocol::{ReplicaId, ReplicaMask};
 
-use super::{FaultyReplica, PowerLossCounts};
+use super::PowerLossCounts;
 use crate::scenario::{Fault, Occurrence, Scenario};
-
-/// A killed replica loses the effects of at most this interval.
-const REPORT_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The first line: everything that a faulty replica knows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -131,35 +126,6 @@ impl ControlChannel {
         let _ = self.reader.join();
         self.effects.lock().clone()
     }
-}
-
-/// The replica's end. Exits when the replica stops or the harness closes the channel.
-pub fn serve_control() -> Result<()> {
-    let line = io::stdin()
-        .lines()
-        .next()
-        .context("standard input has no plan")??;
-    let (replica, hooks) = FaultyReplica::prepare(serde_json::from_str(&line)?)?;
-    thread::scope(|scope| {
-        scope.spawn(|| {
-            for line in io::stdin().lines().map_while(Result::ok) {
-                match serde_json::from_str(&line).expect("the harness writes valid lines") {
-                    Control::SetActiveFaults(indexes) => replica.set_active_faults(&indexes),
-                    Control::SetActiveColluders(mask) => {
-                        replica.active_colluders.store(mask, Ordering::Relaxed)
-                    }
-                    Control::CutPower { seed } => replica.cut_power(seed),
-                }
-            }
-            std::process::exit(0);
-        });
-        scope.spawn(|| {
-            while report_effects(|| replica.get_effects()).is_ok() {
-                thread::sleep(REPORT_INTERVAL);
-            }
-        });
-        replica.run(hooks)
-    })
 }
 
 /// Collects under the output lock, so that a later line never has older counts.

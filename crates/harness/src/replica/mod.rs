@@ -16,11 +16,18 @@ use vumara_server::{Hooks, LogFormat, Shutdown, install_logger, run_replica};
 use vumara_storage::{FileSystem, OsFileSystem};
 
 use crate::scenario::{Fault, FaultKind};
+use anyhow::Context;
 use control::{Effects, report_effects};
 use faulty_disk::{DiskFault, FaultyDisk, OperationLimit};
 use power_loss::PowerLossFileSystem;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+use std::{io, thread};
 
-pub use control::{Control, ControlChannel, ReplicaPlan, serve_control};
+/// A killed replica loses the effects of at most this interval.
+const REPORT_INTERVAL: Duration = Duration::from_millis(20);
+
+pub use control::{Control, ControlChannel, ReplicaPlan};
 pub use power_loss::PowerLossCounts;
 pub use standalone::{StandaloneArguments, run_standalone};
 pub use vumara_adversary::FaultSwitch;
@@ -157,4 +164,33 @@ impl FaultyReplica {
         });
         std::process::exit(result.is_err().into())
     }
+}
+
+/// The replica's end of the control channel. Exits when the replica stops or the harness closes the channel.
+pub fn serve_control() -> Result<()> {
+    let line = io::stdin()
+        .lines()
+        .next()
+        .context("standard input has no plan")??;
+    let (replica, hooks) = FaultyReplica::prepare(serde_json::from_str(&line)?)?;
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            for line in io::stdin().lines().map_while(Result::ok) {
+                match serde_json::from_str(&line).expect("the harness writes valid lines") {
+                    Control::SetActiveFaults(indexes) => replica.set_active_faults(&indexes),
+                    Control::SetActiveColluders(mask) => {
+                        replica.active_colluders.store(mask, Ordering::Relaxed)
+                    }
+                    Control::CutPower { seed } => replica.cut_power(seed),
+                }
+            }
+            std::process::exit(0);
+        });
+        scope.spawn(|| {
+            while report_effects(|| replica.get_effects()).is_ok() {
+                thread::sleep(REPORT_INTERVAL);
+            }
+        });
+        replica.run(hooks)
+    })
 }

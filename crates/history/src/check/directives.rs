@@ -1,8 +1,9 @@
 //! What dispatchers may have put in force: restrictions, removals, permits, passages and texts.
 
-use super::commands::CommandStep;
+use super::command_step::CommandStep;
+use super::command_step::get_blocks;
 use super::intervals::{Interval, IntervalIndex};
-use super::passages::PassageCandidates;
+use super::passage_candidates::PassageCandidates;
 use super::position::{Position, Window};
 use super::register::{Candidates, Registers, Write};
 use super::report::Subject;
@@ -56,15 +57,6 @@ impl Effect {
             _ => return None,
         };
         blocks.binary_search(&block).ok().map(|_| value)
-    }
-}
-
-pub(super) fn get_blocks(restriction: &Restriction) -> Option<&[BlockId]> {
-    match restriction {
-        Restriction::Closure { blocks }
-        | Restriction::StopBlocks { blocks }
-        | Restriction::SpeedLimit { blocks, .. } => Some(blocks),
-        Restriction::StopTrain { .. } | Restriction::StopAll => None,
     }
 }
 

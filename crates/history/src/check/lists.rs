@@ -2,7 +2,7 @@
 
 use super::Promise;
 use super::commands::CommandCheck;
-use super::passages;
+use super::passage_candidates;
 use super::proposals::ProposalTracker;
 use vumara_authority::{PAGE_LENGTH, Passage, ReasonEntry, RestrictionId, TrainEntry, TrainId};
 
@@ -68,7 +68,7 @@ impl CommandCheck<'_> {
     pub fn check_passages(&self, train: TrainId, entries: &[Passage]) -> bool {
         let (passages, position) = (&self.known_state.passages, self.read_point.position);
         let possible: Vec<_> = passages.iter_of_train(train, position).collect();
-        let is_omitted = |it: &&&passages::Passage| {
+        let is_omitted = |it: &&&passage_candidates::Passage| {
             it.is_certain(position) && !entries.iter().any(|entry| self.is_record_of(entry, it))
         };
         let is_invented = |entry: &&Passage| {
@@ -83,7 +83,7 @@ impl CommandCheck<'_> {
     }
 
     /// Whether `entry` may be the stored form of `passage`.
-    fn is_record_of(&self, entry: &Passage, passage: &passages::Passage) -> bool {
+    fn is_record_of(&self, entry: &Passage, passage: &passage_candidates::Passage) -> bool {
         let (holdings, position) = (&self.known_state.holdings, self.read_point.position);
         let is_closure_possible = match entry.closure {
             Some(id) => passage.names_closure(id, position) != Some(false),

@@ -4,7 +4,9 @@
 
 mod batches;
 mod certificates;
+mod command_step;
 mod commands;
+mod context;
 mod deadline;
 mod directives;
 mod holdings;
@@ -12,6 +14,7 @@ mod intervals;
 mod lists;
 mod operations;
 mod partition;
+mod passage_candidates;
 mod passages;
 mod paths;
 mod position;
@@ -25,91 +28,23 @@ mod sessions;
 mod texts;
 mod trains;
 
+pub use context::CheckOptions;
 pub use report::{CheckReport, Promise, Statistics, Violation};
 
-use crate::{Header, History, HistoryError, Micros};
+use crate::{History, HistoryError};
 use batches::BatchTable;
-use commands::CommandStep;
+use command_step::CommandStep;
+use commands::KnownState;
+use context::{Context, MAX_LOGICAL_LEAD_MS};
 use directives::Directives;
 use holdings::Holdings;
 use partition::Partition;
 use passages::Passages;
 use rayon::prelude::*;
-use report::{Subject, ViolationCollector};
 use sensors::{SensorShard, Sensors};
 use sessions::Revocations;
-use std::ops::Range;
-use std::sync::Arc;
 use trains::Train;
-use vumara_protocol::{DeviceClass, Verifier};
-
-/// The most by which the logical time of the rules can outrun real time.
-const MAX_LOGICAL_LEAD_MS: u64 = 2_000;
-
-/// What to demand of a history beyond safety.
-#[derive(Clone)]
-pub struct CheckOptions {
-    /// The longest allowed wait: 1 s by default. `None` disables the check.
-    pub deadline_us: Option<Micros>,
-    /// Outages with their recovery, and start-up. A wait that overlaps one has no deadline.
-    pub excluded_intervals: Vec<Range<Micros>>,
-    /// The limit for [`Statistics::batch_time_drift_ms`]. `None` by default, because batch time
-    /// follows the replicas' wall clocks. Set it if they are correct.
-    pub max_batch_time_drift_ms: Option<u64>,
-    /// How many disaster recoveries the history spans. Each raises the epoch and imposes a
-    /// restriction that no stream records.
-    pub recovery_count: u32,
-    /// Replaces Ed25519 under the header's public keys, for simulations with another scheme.
-    pub verifier: Option<Arc<dyn Verifier>>,
-    /// The most violations to list per promise: 20 by default.
-    pub max_violation_count: usize,
-}
-
-impl Default for CheckOptions {
-    fn default() -> Self {
-        Self {
-            deadline_us: Some(1_000_000),
-            excluded_intervals: Vec::new(),
-            max_batch_time_drift_ms: None,
-            recovery_count: 0,
-            verifier: None,
-            max_violation_count: 20,
-        }
-    }
-}
-
-/// What every stage reads.
-struct Context<'a> {
-    header: &'a Header,
-    options: &'a CheckOptions,
-    batches: BatchTable,
-    collector: &'a ViolationCollector,
-}
-
-impl Context<'_> {
-    /// Whether restrictions may exist that no dispatcher imposed during the history.
-    fn has_unknown_restrictions(&self) -> bool {
-        !self.header.starts_at_genesis || self.options.recovery_count > 0
-    }
-
-    fn report_violation(
-        &self,
-        promise: Promise,
-        subject: &Subject,
-        reason: impl std::fmt::Display,
-    ) {
-        self.collector.report_violation(promise, subject, reason);
-    }
-}
-
-/// Everything that is known about the replicated state at each position.
-struct KnownState<'a> {
-    context: &'a Context<'a>,
-    sensors: Sensors<'a>,
-    directives: Directives<'a>,
-    holdings: Holdings,
-    passages: Passages,
-}
+use vumara_protocol::DeviceClass;
 
 /// Verifies every certificate of `history` and checks the promises, on rayon's current pool.
 pub fn check_history(

@@ -1,6 +1,6 @@
 //! The two-dispatcher rule, and the quota of restrictions.
 
-use super::commands::CommandStep;
+use super::command_step::CommandStep;
 use super::sensors::ReadPoint;
 use super::{Context, Promise};
 use std::collections::BTreeMap;

@@ -1,8 +1,8 @@
 //! Checks the state that a successful command or a query reports.
 
 use super::commands::CommandCheck;
-use super::directives::{self, Status};
-use super::passages::PassageCandidates;
+use super::directives::Status;
+use super::passage_candidates::PassageCandidates;
 use super::position::Window;
 use super::proposals::ProposalTracker;
 use super::{Promise, trains};
@@ -55,7 +55,7 @@ impl CommandCheck<'_> {
             Restriction::StopAll => RestrictionKind::StopAll,
             Restriction::SpeedLimit { speed_kmh, .. } => RestrictionKind::SpeedLimit { speed_kmh },
         };
-        let blocks = directives::get_blocks(restriction).unwrap_or_default();
+        let blocks = super::command_step::get_blocks(restriction).unwrap_or_default();
         let mut are_held = (blocks.iter().filter(|_| kind == RestrictionKind::Closure))
             .map(|block| self.has_holder(*block));
         (summary.owner, summary.kind, summary.block_count.into()) == (owner, kind, blocks.len())

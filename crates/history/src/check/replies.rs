@@ -1,7 +1,7 @@
 //! Checks what each reply to a train says about the track and the dispatchers' orders.
 
 use super::directives::Effect;
-use super::passages::PassageCandidates;
+use super::passage_candidates::PassageCandidates;
 use super::position::{Position, Window};
 use super::register::Write;
 use super::sensors::{Claim, Observation, ReadPoint};

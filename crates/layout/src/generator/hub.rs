@@ -4,11 +4,12 @@ use std::f64::consts::{FRAC_PI_2, PI, TAU};
 
 use rand::RngExt;
 
-use super::HUB_SPACING_M;
 use super::arm::build_arm;
 use super::geometry::{Curve, Pose, TRACK_SPACING_M};
 use super::track::{SWITCH_LENGTH_M, Track, TrackWriter};
 use crate::{LayoutError, Point, Route, SegmentId};
+
+pub(super) const HUB_SPACING_M: f64 = 36_000.0;
 
 /// The length of the block that joins the termini of two neighbouring hubs.
 pub(super) const CONNECTION_LENGTH_M: u32 = 400;

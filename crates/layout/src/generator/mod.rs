@@ -15,6 +15,7 @@ use rand::{RngExt, SeedableRng};
 
 use crate::builder::MAX_BLOCK_COUNT;
 use crate::{Layout, LayoutBuilder, LayoutError, Point};
+use hub::HUB_SPACING_M;
 use hub::{Hub, build_hub};
 use track::TrackWriter;
 
@@ -26,7 +27,6 @@ const MEAN_LINES_PER_HUB: u32 = 4;
 const MIN_LINES_PER_HUB: f64 = 2.0;
 const MAX_LINES_PER_HUB: f64 = 48.0;
 const MAX_ZIPF_EXPONENT: f64 = 10.0;
-const HUB_SPACING_M: f64 = 36_000.0;
 
 /// The parameters of a generated layout.
 #[derive(Clone, Copy, Debug, PartialEq)]

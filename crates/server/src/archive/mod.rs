@@ -19,8 +19,8 @@ use vumara_consensus::message::{Request, Response};
 use vumara_protocol::{Batch, Certificate, DeviceRoster};
 use vumara_service::{Shutdown, read_available_bytes};
 
-use crate::follower::NodeRequester;
 use crate::metrics::Metrics;
+use crate::node_requester::NodeRequester;
 use file::{FileName, FileWriter};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);

@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 
 use self::maintenance::{Demand, Maintenance};
 use self::manifest::{MANIFEST_NAME, MAX_SECTORS_PER_SEGMENT, Manifest, parse_segment_name};
-pub use self::sector::SECTOR_BYTES;
 use self::sector::WriteBuffer;
+pub use self::sector::{LogRecord, SECTOR_BYTES};
 use crate::StorageError;
 use crate::envelope::{NamedFile, Volume};
 use crate::error::ReadError;
@@ -44,15 +44,6 @@ impl Default for LogOptions {
             use_maintenance_thread: true,
         }
     }
-}
-
-/// A record read back from the log.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct LogRecord {
-    /// The view that was passed to [`WriteAheadLog::append`].
-    pub view: u64,
-    /// The record's content.
-    pub bytes: Vec<u8>,
 }
 
 /// For each segment in which a write starts: the first such position, and the greatest view.

@@ -7,7 +7,14 @@
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::LogRecord;
+/// A record read back from the log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LogRecord {
+    /// The view that was passed to [`super::WriteAheadLog::append`].
+    pub view: u64,
+    /// The record's content.
+    pub bytes: Vec<u8>,
+}
 
 /// The unit that a disk writes atomically.
 pub const SECTOR_BYTES: usize = 512;

@@ -2,6 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+/// Every path carries frames of this length.
+pub const MIN_FRAME_BYTES: usize = 1_100;
+
 /// The encoded length of a [`Header`] with [`Content::Message`].
 pub(super) const MESSAGE_HEADER_BYTES: usize = 17;
 /// The encoded length of a [`Header`] with [`Content::Shard`].

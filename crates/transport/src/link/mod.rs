@@ -19,11 +19,9 @@ use self::frame::{Content, Feedback, Header};
 use self::receiver::Receiver;
 use self::sender::{Sender, Shard};
 use crate::budget::{Budget, LOOKUP_NS, MESSAGE_NS};
+pub use frame::MIN_FRAME_BYTES;
+use receiver::QUEUED_MESSAGE_FACTOR;
 
-/// Every path carries frames of this length.
-pub const MIN_FRAME_BYTES: usize = 1_100;
-/// Each queue, and the incomplete messages of a peer, hold this many of the largest message.
-const QUEUED_MESSAGE_FACTOR: usize = 2;
 /// Feedback is sent at least this often, and after half of it if it can share a packet.
 const FEEDBACK_INTERVAL: Duration = Duration::from_millis(20);
 /// Feedback is sent at once after this many bytes, to move the peer's windows.

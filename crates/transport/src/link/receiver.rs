@@ -5,9 +5,11 @@ use std::collections::BTreeMap;
 use rangemap::RangeSet;
 
 use super::erasure::{is_codable, recover_message};
-use super::frame::{Feedback, MAX_RANGE_COUNT, ShardHeader};
-use super::{MIN_FRAME_BYTES, QUEUED_MESSAGE_FACTOR};
+use super::frame::{Feedback, MAX_RANGE_COUNT, MIN_FRAME_BYTES, ShardHeader};
 use crate::budget::Budget;
+
+/// Each queue, and the incomplete messages of a peer, hold this many of the largest message.
+pub(super) const QUEUED_MESSAGE_FACTOR: usize = 2;
 
 /// Above this many incomplete messages or gaps between IDs, the oldest is abandoned.
 const MAX_INCOMPLETE_COUNT: usize = 1_024;

@@ -10,7 +10,11 @@ use vumara_launcher::supervise_command;
 use vumara_protocol::{DeviceClass, DeviceKeys, ReplicaId};
 use vumara_server::Shutdown;
 
-use super::STEP_TIMEOUT;
+/// The dispatchers that the operator uses, from index 0. Their inputs are not recorded.
+pub const OPERATOR_DISPATCHER_COUNT: u32 = 3;
+
+/// The limit for each step, outages included.
+pub(super) const STEP_TIMEOUT: Duration = Duration::from_secs(120);
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 

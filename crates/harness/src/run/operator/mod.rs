@@ -19,12 +19,8 @@ use vumara_protocol::{ReplicaId, ReplicaMask};
 use super::cluster::{Binaries, TestCluster};
 use crate::scenario::{FaultKind, Occurrence, Scenario};
 use commands::Commands;
+pub use commands::OPERATOR_DISPATCHER_COUNT;
 use impostor::Impostors;
-
-/// The dispatchers that the operator uses, from index 0. Their inputs are not recorded.
-pub const OPERATOR_DISPATCHER_COUNT: u32 = 3;
-/// The limit for each step, outages included.
-const STEP_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Runs the occurrences of both kinds.
 pub struct Operator {

@@ -1,0 +1,41 @@
+//! What an endpoint lends to a connection that handles received bytes.
+
+use super::links::LinkFrames;
+use super::senders::SenderTable;
+use crate::Received;
+use vumara_consensus::Micros;
+use vumara_protocol::{DeviceRoster, InputList, MasterSecret};
+
+/// Totals since the endpoint was created.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct EndpointStatistics {
+    /// Inputs passed to ordering.
+    pub accepted_input_count: u64,
+    /// Authenticated inputs above a device's rate limit.
+    pub dropped_input_count: u64,
+    /// Unchanged reports that arrived while [`Received::is_shedding`] held.
+    pub shed_input_count: u64,
+    /// Connections that ended with a [`crate::ConnectionError`].
+    pub rejected_connection_count: u64,
+    /// Answers and acknowledgements added to an output buffer.
+    pub sent_answer_count: u64,
+    /// Answers and acknowledgements whose connection was closed or had a full output buffer.
+    pub dropped_answer_count: u64,
+}
+
+/// What checking an input requires, besides the connection's challenge.
+pub(super) struct Verifier {
+    pub(super) master_secret: MasterSecret,
+    pub(super) roster: DeviceRoster,
+}
+
+/// The parts of the endpoint that a connection uses while it handles received bytes.
+pub(super) struct ReceiveContext<'a> {
+    pub(super) now: Micros,
+    pub(super) verifier: &'a Verifier,
+    pub(super) link_frames: &'a LinkFrames,
+    pub(super) senders: &'a mut SenderTable,
+    pub(super) received: &'a mut Received,
+    pub(super) group_buffer: &'a mut InputList,
+    pub(super) statistics: &'a mut EndpointStatistics,
+}

@@ -1,0 +1,174 @@
+//! One command of a dispatcher, as the checks see it.
+
+use super::position::Window;
+use super::report::Subject;
+use super::sessions::{self, Chain};
+use super::{Context, Promise, texts};
+use crate::Micros;
+use vumara_authority::{
+    BlockId, Command, CommandRefusal, CommandReply, DispatcherId, Encoding, MAX_NAME_BYTE_COUNT,
+    MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH, MAX_REASON_BYTE_COUNT, MAX_RESTRICTION_BLOCK_COUNT,
+    Restriction, TrainId,
+};
+use vumara_change::is_cluster_payload;
+use vumara_protocol::{DeviceClass, InputKind};
+
+/// A command, with its reply if it was answered.
+pub(super) struct CommandStep {
+    pub window: Window,
+    pub subject: Subject,
+    pub dispatcher: DispatcherId,
+    pub reference_height: u64,
+    pub earliest_sent_us: Micros,
+    pub command: Command,
+    pub reply: Option<CommandReply>,
+}
+
+impl CommandStep {
+    /// Omits opens, commands about the cluster itself, and unanswered commands that cannot have had an effect.
+    pub fn decode_chain(context: &Context<'_>, chain: Chain) -> impl Iterator<Item = Self> {
+        let roster = context.header.roster;
+        let commands = chain.into_iter().filter(|(_, it)| {
+            it.input.header.kind != InputKind::Open && !is_cluster_payload(it.input.payload())
+        });
+        commands.filter_map(move |(window, operation)| {
+            let (header, subject) = (operation.input.header, operation.get_subject());
+            let reply = (operation.response.as_ref()).map(|it| CommandReply::decode(&it.decision));
+            let (Ok(command), Ok(reply)) = (
+                Command::decode(operation.input.payload()),
+                reply.transpose(),
+            ) else {
+                if operation.response.is_some() {
+                    context.report_violation(
+                        Promise::Rules,
+                        &subject,
+                        "the command or its reply is malformed",
+                    );
+                }
+                return None;
+            };
+            if let Err(refusal) = validate_command(
+                context,
+                &command,
+                operation.response.as_ref().map(|it| it.reception.height),
+            ) {
+                if let Some(reply) = reply.filter(|reply| *reply != CommandReply::Refused(refusal))
+                {
+                    context.report_violation(
+                        Promise::Rules,
+                        &subject,
+                        format!("expected refusal={refusal:?}, not reply={reply:?}"),
+                    );
+                }
+                return None;
+            }
+            Some(Self {
+                window,
+                subject,
+                dispatcher: match roster.classify_device(header.device)? {
+                    DeviceClass::Dispatcher(index) => DispatcherId(index),
+                    _ => return None,
+                },
+                reference_height: header.reference_height,
+                earliest_sent_us: operation.earliest_sent_us,
+                command,
+                reply,
+            })
+        })
+    }
+}
+
+/// The checks that depend on no state. They precede all others. Without a `height`, a command
+/// fails only if it would in every configuration.
+fn validate_command(
+    context: &Context<'_>,
+    command: &Command,
+    height: Option<u64>,
+) -> Result<(), CommandRefusal> {
+    let (roster, layout) = context.header.get_configuration(height.unwrap_or(u64::MAX));
+    let is_retired = |block: &&BlockId| {
+        height.is_some() && layout.contains_block(**block) && layout.is_retired(**block)
+    };
+    let require = |condition: bool, refusal| condition.then_some(()).ok_or(refusal);
+    let validate_train =
+        |it: &TrainId| require(it.0 < roster.train_count, CommandRefusal::UnknownTrain);
+    let validate_block = |&block: &BlockId| {
+        require(
+            block.0 < roster.sensor_count,
+            CommandRefusal::UnknownBlock { block },
+        )
+    };
+    let validate_blocks = |blocks: &[BlockId], max_length| {
+        require(!blocks.is_empty(), CommandRefusal::EmptyBlockList)?;
+        require(blocks.len() <= max_length, CommandRefusal::TooManyBlocks)?;
+        require(
+            blocks.is_sorted_by(|first, second| first < second),
+            CommandRefusal::UnsortedBlocks,
+        )?;
+        blocks.iter().try_for_each(validate_block)
+    };
+    if let Command::ImposeWithReason { reason, .. } = command {
+        texts::validate_text(reason, MAX_REASON_BYTE_COUNT)?;
+    }
+    match command {
+        Command::Impose { restriction, .. } | Command::ImposeWithReason { restriction, .. } => {
+            if let Some(blocks) = get_blocks(restriction) {
+                if let Some(&block) = blocks.iter().find(is_retired) {
+                    return Err(CommandRefusal::UnknownBlock { block });
+                }
+                validate_blocks(blocks, MAX_RESTRICTION_BLOCK_COUNT)?;
+            }
+            match restriction {
+                Restriction::StopTrain { train } => validate_train(train),
+                Restriction::SpeedLimit { speed_kmh: 0, .. } => Err(CommandRefusal::ZeroSpeed),
+                _ => Ok(()),
+            }
+        }
+        Command::PermitOnSight { train, blocks } => {
+            validate_train(train).and_then(|()| validate_blocks(blocks, MAX_PATH_LENGTH))
+        }
+        Command::PermitPassage {
+            train,
+            blocks,
+            speed_kmh,
+            ..
+        } => {
+            validate_train(train)?;
+            validate_blocks(blocks, MAX_PATH_LENGTH)?;
+            require(*speed_kmh > 0, CommandRefusal::ZeroSpeed)?;
+            require(
+                *speed_kmh <= MAX_PASSAGE_SPEED_KMH,
+                CommandRefusal::SpeedTooHigh,
+            )
+        }
+        Command::NameTrain { train, name } => {
+            validate_train(train).and_then(|()| texts::validate_text(name, MAX_NAME_BYTE_COUNT))
+        }
+        Command::WithdrawOnSight { train }
+        | Command::ListPassages { train }
+        | Command::BeginRemoval { train }
+        | Command::CompleteRemoval { train }
+        | Command::ReinstateTrain { train }
+        | Command::ShowTrain { train } => validate_train(train),
+        Command::RevokeKeys { device } => {
+            let device = roster.get_device_id(sessions::classify_device(*device));
+            require(device.is_some(), CommandRefusal::UnknownDevice)
+        }
+        Command::ShowBlock { block } => validate_block(block),
+        Command::Lift { .. }
+        | Command::ListRestrictions { .. }
+        | Command::ListReasons { .. }
+        | Command::ListTrains { .. }
+        | Command::ListProposals { .. }
+        | Command::ShowRestriction { .. } => Ok(()),
+    }
+}
+
+pub(super) fn get_blocks(restriction: &Restriction) -> Option<&[BlockId]> {
+    match restriction {
+        Restriction::Closure { blocks }
+        | Restriction::StopBlocks { blocks }
+        | Restriction::SpeedLimit { blocks, .. } => Some(blocks),
+        Restriction::StopTrain { .. } | Restriction::StopAll => None,
+    }
+}

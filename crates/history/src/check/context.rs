@@ -1,0 +1,67 @@
+//! The options and inputs that every check reads.
+
+use super::batches::BatchTable;
+use super::report::*;
+use crate::{Header, Micros};
+use std::ops::Range;
+use std::sync::Arc;
+use vumara_protocol::Verifier;
+
+/// The most by which the logical time of the rules can outrun real time.
+pub(super) const MAX_LOGICAL_LEAD_MS: u64 = 2_000;
+
+/// What to demand of a history beyond safety.
+#[derive(Clone)]
+pub struct CheckOptions {
+    /// The longest allowed wait: 1 s by default. `None` disables the check.
+    pub deadline_us: Option<Micros>,
+    /// Outages with their recovery, and start-up. A wait that overlaps one has no deadline.
+    pub excluded_intervals: Vec<Range<Micros>>,
+    /// The limit for [`Statistics::batch_time_drift_ms`]. `None` by default, because batch time
+    /// follows the replicas' wall clocks. Set it if they are correct.
+    pub max_batch_time_drift_ms: Option<u64>,
+    /// How many disaster recoveries the history spans. Each raises the epoch and imposes a
+    /// restriction that no stream records.
+    pub recovery_count: u32,
+    /// Replaces Ed25519 under the header's public keys, for simulations with another scheme.
+    pub verifier: Option<Arc<dyn Verifier>>,
+    /// The most violations to list per promise: 20 by default.
+    pub max_violation_count: usize,
+}
+
+impl Default for CheckOptions {
+    fn default() -> Self {
+        Self {
+            deadline_us: Some(1_000_000),
+            excluded_intervals: Vec::new(),
+            max_batch_time_drift_ms: None,
+            recovery_count: 0,
+            verifier: None,
+            max_violation_count: 20,
+        }
+    }
+}
+
+/// What every stage reads.
+pub(super) struct Context<'a> {
+    pub(super) header: &'a Header,
+    pub(super) options: &'a CheckOptions,
+    pub(super) batches: BatchTable,
+    pub(super) collector: &'a ViolationCollector,
+}
+
+impl Context<'_> {
+    /// Whether restrictions may exist that no dispatcher imposed during the history.
+    pub(super) fn has_unknown_restrictions(&self) -> bool {
+        !self.header.starts_at_genesis || self.options.recovery_count > 0
+    }
+
+    pub(super) fn report_violation(
+        &self,
+        promise: Promise,
+        subject: &Subject,
+        reason: impl std::fmt::Display,
+    ) {
+        self.collector.report_violation(promise, subject, reason);
+    }
+}
