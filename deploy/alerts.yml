@@ -71,7 +71,7 @@ groups:
           summary: The wall clock of {{ $labels.instance }} differs from the others' by over 1 s.
       - alert: VumaraReplicaEquivocated
         expr: >-
-          count by (cluster, peer) (count by (cluster, peer, instance) (vumara_peer_convicted{job="vumara", peer=~"[0-6]"} == 1))
+          count by (cluster, peer) (count by (cluster, peer, instance) (vumara_peer_equivocated{job="vumara", peer=~"[0-6]"} == 1))
         labels: {severity: critical}
         annotations:
           summary: Replica {{ $labels.peer }} is reported to have signed conflicting votes. `vumara status` verifies the proof.

@@ -180,7 +180,7 @@ tests:
       - {series: 'vumara_peer_violations_total{job="vumara", cluster="a", instance="r0", peer="5"}', values: 0+100x40}
       - {series: 'vumara_peer_violations_total{job="vumara", cluster="a", instance="r1", peer="5"}', values: 0+100x40}
       - {series: 'vumara_peer_violations_total{job="vumara", cluster="a", instance="r0", peer="5", copy="1"}', values: 0+100x40}
-      - {series: 'vumara_peer_convicted{job="vumara", cluster="a", instance="r0", peer="4"}', values: 1x40}
+      - {series: 'vumara_peer_equivocated{job="vumara", cluster="a", instance="r0", peer="4"}', values: 1x40}
     promql_expr_test:
       - expr: count by (alertname, cluster, instance, peer) (ALERTS{alertstate="firing", alertname=~"Vumara(ReplicaOutvoted|InvalidMessages|ReplicaEquivocated)"})
         eval_time: 9m

@@ -134,7 +134,12 @@ fn main() {
         }
     }
     let request = create_move(&PATH);
-    for period in ["with opens", "steady", "steady", "steady"] {
+    for period in [
+        "with opens",
+        "without opens",
+        "without opens",
+        "without opens",
+    ] {
         let reports = measure_period(&mut mock, &sensors, |client, now, sensor| {
             client.report_state(now, sensor, SensorState::Clear);
         });

@@ -68,7 +68,7 @@ fn true_answers_with_costly_signatures_are_tolerated() {
 }
 
 #[test]
-fn an_equivocating_replica_is_convicted_by_a_proof_that_verifies_offline() {
+fn an_equivocating_replica_is_identified_by_a_proof_that_verifies_offline() {
     let workspace = Workspace::new(DURATION_S, &format_fault("equivocate", "0, 1", TIMING));
     let mut command = workspace.build_run_command();
     command.arg("--keep");

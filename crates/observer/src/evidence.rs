@@ -33,7 +33,7 @@ impl FinalRun {
             // Otherwise keys that have been replaced could extend the log at their own ticks.
             ensure!(
                 batch.id().view > last_batch.view,
-                "the batch at height={} has view={}, expected more than {}",
+                "the batch at height={} has tick={}, expected more than {}",
                 batch.id().height,
                 batch.id().view,
                 last_batch.view

@@ -53,7 +53,7 @@ pub struct Batch {
 }
 
 impl Batch {
-    /// Creates the child of `parent` in `view`, without an aged height.
+    /// Creates the child of `parent` at tick `view`, without an aged height.
     pub fn new(
         parent: BatchId,
         view: u64,
@@ -64,7 +64,7 @@ impl Batch {
         Self::with_aged_height(parent, view, time_ms, 0, restart_nonces, inputs)
     }
 
-    /// Creates the child of `parent` in `view`. See [`Self::aged_height`].
+    /// Creates the child of `parent` at tick `view`. See [`Self::aged_height`].
     pub fn with_aged_height(
         parent: BatchId,
         view: u64,

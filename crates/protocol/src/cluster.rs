@@ -62,7 +62,7 @@ pub struct Cluster {
     pub configuration_number: u32,
     /// The devices that may send inputs.
     pub roster: DeviceRoster,
-    /// The state that this epoch starts from. Its batch has view 0.
+    /// The state that this epoch starts from. Its batch has tick 0.
     pub genesis: Checkpoint,
     /// [`crate::Ed25519Verifier`] over the replicas' public keys.
     pub verifier: Arc<dyn Verifier>,

@@ -33,7 +33,7 @@ pub enum Statement {
 }
 
 impl Statement {
-    /// The view that the statement is about.
+    /// The tick that the statement is about.
     pub const fn view(&self) -> u64 {
         match self {
             Self::Notarize(batch) | Self::Finalize(batch) => batch.view,

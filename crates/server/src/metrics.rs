@@ -292,7 +292,7 @@ fn register_peer_metrics(registry: &mut Registry, peers: &[PeerStatus]) {
             |peer| peer.is_live.into(),
         ),
         (
-            "peer_convicted",
+            "peer_equivocated",
             "Whether the peer provably signed conflicting votes",
             |peer| peer.equivocation.is_some().into(),
         ),

@@ -38,7 +38,7 @@ pub fn read_data_directory(directory: &DataDirectory) -> Result<StoredState> {
         LogState::Intact { log, records } => {
             let decode_record = |record: vumara_storage::LogRecord| {
                 borsh::from_slice(&record.bytes).with_context(|| {
-                    format!("cannot decode an intact log record of tick={}", record.view)
+                    format!("cannot decode an intact log record of tick={}", record.tick)
                 })
             };
             Ok((

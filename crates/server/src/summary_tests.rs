@@ -63,7 +63,7 @@ fn create_proof(cluster: &TestCluster, index: usize) -> EquivocationProof {
 }
 
 #[test]
-fn two_liars_cannot_accuse_a_correct_replica() {
+fn two_liars_cannot_mark_a_correct_replica_as_faulty() {
     let cluster = TestCluster::create();
     let mut reports = create_reports(&cluster);
     let previous = summarize_reports(&cluster, &reports, None);
@@ -84,7 +84,7 @@ fn two_liars_cannot_accuse_a_correct_replica() {
 }
 
 #[test]
-fn convicted_outvoted_and_misaddressed_replicas_reduce_the_margin() {
+fn equivocating_outvoted_and_misaddressed_replicas_reduce_the_margin() {
     let cluster = TestCluster::create();
     let mut reports = create_reports(&cluster);
     let previous = summarize_reports(&cluster, &reports, None);

@@ -15,7 +15,7 @@ pub struct ReplicaSummary {
     pub replica: ReplicaId,
     /// Its implementation, from the cluster file.
     pub implementation: String,
-    /// Whether it is ready, not convicted, and not being outvoted.
+    /// Whether it is ready, has not equivocated, and is not being outvoted.
     pub is_healthy: bool,
     /// The height that it has executed.
     pub height: Option<u64>,
@@ -37,7 +37,7 @@ impl ReplicaSummary {
     /// Returns the state in one or two words, for display.
     pub fn describe_state(&self) -> &'static str {
         match &self.status {
-            _ if self.equivocation.is_some() => "convicted",
+            _ if self.equivocation.is_some() => "equivocated",
             _ if self.is_being_outvoted => "outvoted",
             None => "unreachable",
             Some(status) if status.is_ready => "ready",
@@ -135,7 +135,7 @@ impl ClusterSummary {
         let reports: Vec<_> = ReplicaId::all().zip(reports).map(check_sender).collect();
         let nodes = || reports.iter().flatten().map(|status| &status.node);
         let final_height = find_third_greatest(nodes().map(|node| node.final_height));
-        // A proof against a replaced key convicts nobody.
+        // A proof against a replaced key says nothing about the current replica.
         let cluster = config.to_chain().current().clone();
         let summarize_replica = |(replica, report): (ReplicaId, &Result<ReplicaStatus, String>)| {
             let observations = || nodes().filter_map(|node| node.peers.get(replica.index()));

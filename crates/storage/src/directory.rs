@@ -121,10 +121,10 @@ impl DataDirectory {
     pub fn replace_log(
         &mut self,
         options: LogOptions,
-        view: u64,
+        tick: u64,
         record: &[u8],
     ) -> Result<WriteAheadLog, StorageError> {
-        log::create_log(&self.volume, options, Some((view, record)))?;
+        log::create_log(&self.volume, options, Some((tick, record)))?;
         self.write_metadata()?;
         match self.open_log(options)? {
             LogState::Intact { log, .. } => Ok(log),

@@ -151,9 +151,9 @@ fn salvage_reads_every_undamaged_write_without_metadata_or_manifest() {
         panic!("a new log must be intact");
     };
     // Writes of 1 to 13 sectors, each size 5 times, so that they span up to 4 segments.
-    let create_record = |view: u64| vec![view as u8; 100 + view as usize % 13 * 488];
-    for view in 0..65 {
-        log.append(view, &create_record(view));
+    let create_record = |tick: u64| vec![tick as u8; 100 + tick as usize % 13 * 488];
+    for tick in 0..65 {
+        log.append(tick, &create_record(tick));
         log.sync().unwrap();
     }
     assert!(matches!(
@@ -171,12 +171,12 @@ fn salvage_reads_every_undamaged_write_without_metadata_or_manifest() {
     fs::create_dir(parent.path().join("log-9-9")).unwrap();
 
     let (records, errors) = Salvage::open(parent.path()).unwrap().read_records();
-    let is_salvaged = |view: &u64| {
-        let expected = create_record(*view);
-        (records.iter()).any(|record| record.view == *view && record.bytes == expected)
+    let is_salvaged = |tick: &u64| {
+        let expected = create_record(*tick);
+        (records.iter()).any(|record| record.tick == *tick && record.bytes == expected)
     };
-    let lost_views: Vec<_> = (0..65).filter(|view| !is_salvaged(view)).collect();
-    assert_eq!((lost_views, errors.len()), (vec![1], 1));
+    let lost_ticks: Vec<_> = (0..65).filter(|tick| !is_salvaged(tick)).collect();
+    assert_eq!((lost_ticks, errors.len()), (vec![1], 1));
 }
 
 #[test]

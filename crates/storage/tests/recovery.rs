@@ -49,11 +49,11 @@ fn is_corrupt(disk: &MemoryFileSystem) -> bool {
     )
 }
 
-fn create_record(view: u64) -> LogRecord {
-    let length = [0, 100, 471, 472, 1500, 4096, 20_000][(view * view % 11 % 7) as usize];
+fn create_record(tick: u64) -> LogRecord {
+    let length = [0, 100, 471, 472, 1500, 4096, 20_000][(tick * tick % 11 % 7) as usize];
     LogRecord {
-        view,
-        bytes: (0..length).map(|index| (index * 31 + view) as u8).collect(),
+        tick,
+        bytes: (0..length).map(|index| (index * 31 + tick) as u8).collect(),
     }
 }
 
@@ -61,8 +61,8 @@ fn create_record(view: u64) -> LogRecord {
 fn create_written_disk() -> MemoryFileSystem {
     let disk = create_disk();
     let (mut log, _) = open_intact_log(&disk).unwrap();
-    for view in 0..4 {
-        log.append(view, &[9; 1200]);
+    for tick in 0..4 {
+        log.append(tick, &[9; 1200]);
         log.sync().unwrap();
     }
     disk
@@ -79,33 +79,33 @@ fn synced_records_survive_crashes_and_power_losses_at_any_operation() {
     for seed in 0..300 {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let disk = create_disk();
-        // The views below `durable_end` were synced or replayed, and those below `pruned_end` may be gone.
+        // The ticks below `durable_end` were synced or replayed, and those below `pruned_end` may be gone.
         let (mut durable_end, mut pruned_end) = (0, 0);
         for _ in 0..20 {
             disk.0.lock().remaining_operations = Some(random.random_range(0..120));
             if let Ok((mut log, records)) = open_intact_log(&disk) {
-                let first_view = records.first().map_or(0, |record| record.view);
-                let mut next_view = first_view + records.len() as u64;
+                let first_tick = records.first().map_or(0, |record| record.tick);
+                let mut next_tick = first_tick + records.len() as u64;
                 assert!(
-                    first_view <= pruned_end && next_view >= durable_end,
+                    first_tick <= pruned_end && next_tick >= durable_end,
                     "seed={seed}"
                 );
                 assert!(
                     records
                         .into_iter()
-                        .eq((first_view..next_view).map(create_record)),
+                        .eq((first_tick..next_tick).map(create_record)),
                     "seed={seed}"
                 );
                 loop {
-                    durable_end = next_view;
+                    durable_end = next_tick;
                     if random.random_bool(0.3) {
                         pruned_end =
                             pruned_end.max(durable_end.saturating_sub(random.random_range(0..8)));
                         log.prune(pruned_end);
                     }
                     for _ in 0..random.random_range(1..3) {
-                        log.append(next_view, &create_record(next_view).bytes);
-                        next_view += 1;
+                        log.append(next_tick, &create_record(next_tick).bytes);
+                        next_tick += 1;
                     }
                     if log.sync().is_err() {
                         break;
@@ -180,7 +180,7 @@ fn a_missing_or_truncated_file_is_corruption() {
 #[test]
 fn an_interrupted_replacement_never_yields_a_log_without_the_first_record() {
     let expected = [LogRecord {
-        view: 5,
+        tick: 5,
         bytes: b"lost".to_vec(),
     }];
     for seed in 0..600 {
@@ -250,32 +250,32 @@ fn a_sync_within_a_segment_is_one_fdatasync() {
 }
 
 #[test]
-fn pruning_stops_at_the_first_segment_with_a_newer_view() {
+fn pruning_stops_at_the_first_segment_with_a_newer_tick() {
     let disk = create_disk();
     let (mut log, _) = open_intact_log(&disk).unwrap();
-    for view in [1, 2, 50, 3, 4] {
-        log.append(view, &[0; 3800]);
+    for tick in [1, 2, 50, 3, 4] {
+        log.append(tick, &[0; 3800]);
         log.sync().unwrap();
     }
     log.prune(10);
-    let views: Vec<u64> = open_intact_log(&disk)
+    let ticks: Vec<u64> = open_intact_log(&disk)
         .unwrap()
         .1
         .iter()
-        .map(|record| record.view)
+        .map(|record| record.tick)
         .collect();
-    assert_eq!(views, [50, 3, 4]);
+    assert_eq!(ticks, [50, 3, 4]);
 }
 
 #[test]
 fn regular_pruning_recycles_a_constant_set_of_files() {
     let disk = create_disk();
     let (mut log, _) = open_intact_log(&disk).unwrap();
-    for view in 0..5000 {
-        log.append(view, &[1; 700]);
+    for tick in 0..5000 {
+        log.append(tick, &[1; 700]);
         log.sync().unwrap();
-        if view % 40 == 0 {
-            log.prune(view.saturating_sub(10));
+        if tick % 40 == 0 {
+            log.prune(tick.saturating_sub(10));
         }
     }
     let names = &disk.0.lock().names;

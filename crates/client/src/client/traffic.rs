@@ -70,12 +70,12 @@ impl Client {
             &mut self.outbox,
         )?;
         let mut result = Ok(());
-        for offender in std::mem::take(&mut self.checker.offenders).iter() {
+        for signer in std::mem::take(&mut self.checker.invalid_signers).iter() {
             let (links, error) = (&mut self.outbox.links, ConnectionError::InvalidSignature);
-            if offender == connection.replica {
+            if signer == connection.replica {
                 result = Err(error);
-            } else if let Some(offending) = links.get_connection(connection.group, offender) {
-                links.replace_connection(now, offending, error);
+            } else if let Some(signer_connection) = links.get_connection(connection.group, signer) {
+                links.replace_connection(now, signer_connection, error);
             }
         }
         result

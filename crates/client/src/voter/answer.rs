@@ -44,7 +44,7 @@ type VoteIndexes = SmallVec<[usize; REPLICA_COUNT]>;
 
 impl AnswerTally {
     /// Returns the certificate if this vote completes one. The signers of invalid signatures are
-    /// added to `checker.offenders`. `is_overdue` lifts the rate limit on signature checks.
+    /// added to `checker.invalid_signers`. `is_overdue` lifts the rate limit on signature checks.
     pub(crate) fn add_vote(
         &mut self,
         now: Micros,

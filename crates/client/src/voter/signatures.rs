@@ -36,7 +36,7 @@ pub(crate) struct SignatureChecker {
     /// Per replica, the time up to which its budget for unshared roots has been spent.
     spent_until_us: [Micros; REPLICA_COUNT],
     /// The replicas that sent an invalid signature since the client last cleared this.
-    pub(crate) offenders: ReplicaMask,
+    pub(crate) invalid_signers: ReplicaMask,
 }
 
 impl SignatureChecker {
@@ -47,7 +47,7 @@ impl SignatureChecker {
             newest_valid: [None; REPLICA_COUNT],
             roots: RootCache::default(),
             spent_until_us: [0; REPLICA_COUNT],
-            offenders: ReplicaMask::default(),
+            invalid_signers: ReplicaMask::default(),
         }
     }
 
@@ -107,7 +107,7 @@ impl SignatureChecker {
             self.valid[0].insert(**item);
             self.newest_valid[item.replica.index()] = Some(**item);
         }
-        self.offenders = self.offenders.union(invalid);
+        self.invalid_signers = self.invalid_signers.union(invalid);
         invalid
     }
 }

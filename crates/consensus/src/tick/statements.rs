@@ -256,17 +256,17 @@ impl Statements {
             true => Default::default(),
             false => [ReplicaMask::ALL, ReplicaMask::default()],
         };
-        let record = |views: &mut [Instances; 2], arrival: &Arrival| {
-            for (instances, owners) in views.iter_mut().zip(get_owners(arrival)) {
+        let record = |tallies: &mut [Instances; 2], arrival: &Arrival| {
+            for (instances, owners) in tallies.iter_mut().zip(get_owners(arrival)) {
                 record_statement(instances, owners, &arrival.statement);
             }
         };
         (self.unverified.iter()).for_each(|arrival| record(&mut possible, arrival));
         let select = |arrival: &mut Arrival| {
-            let is_needed = (get_owners(arrival).iter().enumerate()).any(|(view, owners)| {
+            let is_needed = (get_owners(arrival).iter().enumerate()).any(|(kind, owners)| {
                 owners.iter().any(|owner| {
                     let index = owner.index();
-                    let (held, possible) = (&held[view][index], &possible[view][index]);
+                    let (held, possible) = (&held[kind][index], &possible[kind][index]);
                     is_part_of_quorum(&arrival.statement, owner, held, possible)
                 })
             });

@@ -139,7 +139,7 @@ impl DeviceEndpoint {
     }
 
     /// Handles the next `bytes` of the connection's stream. An error closes the connection, and
-    /// the inputs before the offending frame remain in `received`.
+    /// the inputs before the invalid frame remain in `received`.
     pub fn handle_bytes(
         &mut self,
         id: ConnectionId,

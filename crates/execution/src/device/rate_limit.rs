@@ -1,5 +1,5 @@
 //! The limits of one connection. They count per device and per connection, so neither another
-//! device behind the same gateway nor a replay on another connection uses up a device's allowance.
+//! device behind the same gateway nor a replay on another connection uses up a device's limit.
 //!
 //! A counter for each of a gateway's 50,000 devices would cost two cache misses per input. So only
 //! the first few devices of a window, and those of a random sample of the inputs, get a counter.

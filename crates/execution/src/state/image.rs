@@ -50,7 +50,7 @@ struct Header {
     batch_time_ms: u64,
 }
 
-/// Returns the state of a new cluster, after a batch whose view, height and time are 0.
+/// Returns the state of a new cluster, after a batch whose tick, height and time are 0.
 pub fn create_genesis(configuration: &Configuration) -> SnapshotImage {
     let roster = get_roster(configuration);
     let clock = LogicalClock::new(0, 0);

@@ -34,7 +34,7 @@ pub enum Promise {
 pub struct Violation {
     /// What is broken.
     pub promise: Promise,
-    /// The height of the offending answer, if there is an answer.
+    /// The height of the violating answer, if there is an answer.
     pub height: Option<u64>,
     /// The device that received the answer or waited for it.
     pub device: DeviceId,

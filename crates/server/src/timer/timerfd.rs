@@ -1,4 +1,4 @@
-//! `epoll_wait` rounds its timeout up to a millisecond, which is half of a view, so a timerfd ends it.
+//! `epoll_wait` rounds its timeout up to a millisecond, which is half of a tick, so a timerfd ends it.
 
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};

@@ -13,7 +13,7 @@ use vumara_protocol::{
 };
 
 /// Clocks count whole milliseconds from different origins, so following batch time can gain a few.
-const ROUNDING_ALLOWANCE_MS: u64 = 10;
+const ROUNDING_TOLERANCE_MS: u64 = 10;
 
 #[derive(Default)]
 struct ReplicaRecord {
@@ -183,7 +183,7 @@ impl World {
         }
         self.time.record_final_batch(self.now, id.height, &inputs);
         let wrong_clocks = self.safety.fast_clocks.union(self.config.faulty);
-        let latest_ms = self.read_true_time_ms() + MAX_CLOCK_SKEW_MS as u64 + ROUNDING_ALLOWANCE_MS;
+        let latest_ms = self.read_true_time_ms() + MAX_CLOCK_SKEW_MS as u64 + ROUNDING_TOLERANCE_MS;
         if wrong_clocks.len() <= MAX_FAULTY_COUNT && id.time_ms > latest_ms {
             self.add_violation(
                 Check::BatchTime,
@@ -267,7 +267,7 @@ impl World {
             let has_all_keys = !self.operator.has_lacked_key[replica.index()];
             if self.is_correct(peer.replica) && has_all_keys && peer.violation_count > 0 {
                 let message = format!("replica={replica} banned replica={}", peer.replica);
-                self.add_violation(Check::FalseAccusation, message);
+                self.add_violation(Check::FalseDetection, message);
             }
         }
     }

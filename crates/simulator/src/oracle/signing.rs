@@ -96,7 +96,7 @@ impl World {
                 return self.count_effect(Effect::OldDiskExposed);
             }
             let message = format!("replica={replica} takes its intact log to be old");
-            self.add_violation(Check::FalseAccusation, message);
+            self.add_violation(Check::FalseDetection, message);
         }
         self.check_recovery(replica);
     }

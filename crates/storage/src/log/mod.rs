@@ -46,7 +46,7 @@ impl Default for LogOptions {
     }
 }
 
-/// For each segment in which a write starts: the first such position, and the greatest view.
+/// For each segment in which a write starts: the first such position, and the greatest tick.
 struct SegmentIndex {
     sectors_per_segment: u64,
     entries: VecDeque<(u64, u64)>,
@@ -60,21 +60,21 @@ impl SegmentIndex {
         }
     }
 
-    fn record_write(&mut self, position: u64, view: u64) {
+    fn record_write(&mut self, position: u64, tick: u64) {
         match self.entries.back_mut() {
-            Some((first, maximum_view))
+            Some((first, maximum_tick))
                 if *first / self.sectors_per_segment == position / self.sectors_per_segment =>
             {
-                *maximum_view = view.max(*maximum_view);
+                *maximum_tick = tick.max(*maximum_tick);
             }
-            _ => self.entries.push_back((position, view)),
+            _ => self.entries.push_back((position, tick)),
         }
     }
 
-    /// Drops leading entries below `view`, never the last one, and returns the new first position.
-    fn prune_entries(&mut self, view: u64) -> Option<u64> {
+    /// Drops leading entries below `tick`, never the last one, and returns the new first position.
+    fn prune_entries(&mut self, tick: u64) -> Option<u64> {
         let mut first_position = None;
-        while self.entries.len() > 1 && self.entries[0].1 < view {
+        while self.entries.len() > 1 && self.entries[0].1 < tick {
             self.entries.pop_front();
             first_position = Some(self.entries[0].0);
         }
@@ -131,9 +131,9 @@ impl WriteAheadLog {
         Ok((log, recovered.records))
     }
 
-    /// Buffers a record. `view` only decides when [`Self::prune`] may drop it.
-    pub fn append(&mut self, view: u64, record: &[u8]) {
-        self.buffer.append_record(view, record);
+    /// Buffers a record. `tick` only decides when [`Self::prune`] may drop it.
+    pub fn append(&mut self, tick: u64, record: &[u8]) {
+        self.buffer.append_record(tick, record);
     }
 
     /// Makes the buffered records durable, all or none, with one write and one `fdatasync` per
@@ -152,12 +152,12 @@ impl WriteAheadLog {
             .inspect_err(|error| self.failure = Some(error.to_string()))
     }
 
-    /// Drops the longest prefix of whole segments whose records all have a view below `view`,
+    /// Drops the longest prefix of whole segments whose records all have a tick below `tick`,
     /// keeping at least the newest write. The files are recycled asynchronously, so pruned records
     /// can reappear after a crash.
-    pub fn prune(&mut self, view: u64) {
+    pub fn prune(&mut self, tick: u64) {
         if self.failure.is_none()
-            && let Some(first_position) = self.index.prune_entries(view)
+            && let Some(first_position) = self.index.prune_entries(tick)
         {
             self.demand.first_position = first_position;
             self.maintenance.submit_demand(self.demand);
@@ -220,7 +220,7 @@ impl WriteAheadLog {
         self.files
             .drain(..(new_end_position / self.sectors_per_segment - first_segment) as usize);
         self.index
-            .record_write(self.end_position, self.buffer.maximum_view);
+            .record_write(self.end_position, self.buffer.maximum_tick);
         self.end_position = new_end_position;
         self.buffer.clear();
         Ok(())
@@ -266,8 +266,8 @@ pub(crate) fn create_log(
         file_ids: Vec::new(),
     };
     let mut buffer = WriteBuffer::default();
-    if let Some((view, record)) = first_record {
-        buffer.append_record(view, record);
+    if let Some((tick, record)) = first_record {
+        buffer.append_record(tick, record);
     }
     let mut pieces = buffer
         .seal_sectors(manifest.derive_sector_seed(volume), 0)

@@ -68,9 +68,9 @@ pub(super) fn recover_log(volume: &Volume, manifest: &Manifest) -> Result<Recove
                 let first_record = log.records.len();
                 decode_records(&write_payload, &mut log.records)
                     .ok_or_else(|| describe_corruption("ends a write with a truncated record"))?;
-                let views = log.records[first_record..].iter().map(|record| record.view);
+                let ticks = log.records[first_record..].iter().map(|record| record.tick);
                 log.index
-                    .record_write(log.end_position, views.max().unwrap_or(0));
+                    .record_write(log.end_position, ticks.max().unwrap_or(0));
                 last_write = log.end_position..position + 1;
                 log.end_position = last_write.end;
                 write_payload.clear();

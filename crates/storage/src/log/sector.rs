@@ -10,8 +10,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// A record read back from the log.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LogRecord {
-    /// The view that was passed to [`super::WriteAheadLog::append`].
-    pub view: u64,
+    /// The tick that was passed to [`super::WriteAheadLog::append`].
+    pub tick: u64,
     /// The record's content.
     pub bytes: Vec<u8>,
 }
@@ -74,11 +74,11 @@ pub(super) fn decode_sector(seed: u64, position: u64, sector: &[u8; SECTOR_BYTES
 /// Appends the records in the concatenated payloads of one write to `records`.
 pub(crate) fn decode_records(mut payload: &[u8], records: &mut Vec<LogRecord>) -> Option<()> {
     while let Some((&RECORD_MARKER, rest)) = payload.split_first() {
-        let (view, rest) = rest.split_first_chunk()?;
+        let (tick, rest) = rest.split_first_chunk()?;
         let (length, rest) = rest.split_first_chunk()?;
         let (bytes, rest) = rest.split_at_checked(u64::from_le_bytes(*length).try_into().ok()?)?;
         records.push(LogRecord {
-            view: u64::from_le_bytes(*view),
+            tick: u64::from_le_bytes(*tick),
             bytes: bytes.to_vec(),
         });
         payload = rest;
@@ -90,8 +90,8 @@ pub(crate) fn decode_records(mut payload: &[u8], records: &mut Vec<LogRecord>) -
 #[derive(Default)]
 pub(super) struct WriteBuffer {
     bytes: Vec<u8>,
-    /// The greatest view among the buffered records.
-    pub maximum_view: u64,
+    /// The greatest tick among the buffered records.
+    pub maximum_tick: u64,
 }
 
 impl WriteBuffer {
@@ -102,10 +102,10 @@ impl WriteBuffer {
         self.bytes.is_empty()
     }
 
-    pub fn append_record(&mut self, view: u64, record: &[u8]) {
-        self.maximum_view = self.maximum_view.max(view);
+    pub fn append_record(&mut self, tick: u64, record: &[u8]) {
+        self.maximum_tick = self.maximum_tick.max(tick);
         self.append_payload(&[RECORD_MARKER]);
-        self.append_payload(&view.to_le_bytes());
+        self.append_payload(&tick.to_le_bytes());
         self.append_payload(&(record.len() as u64).to_le_bytes());
         self.append_payload(record);
     }
@@ -146,6 +146,6 @@ impl WriteBuffer {
     pub fn clear(&mut self) {
         self.bytes.clear();
         self.bytes.shrink_to(Self::RETAINED_BYTES);
-        self.maximum_view = 0;
+        self.maximum_tick = 0;
     }
 }
