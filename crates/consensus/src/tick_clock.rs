@@ -13,6 +13,8 @@ use vumara_protocol::{AGREEMENT_QUORUM, MAX_FAULTY_COUNT};
 const FRACTION_BITS: u32 = 20;
 /// The latency is averaged over about this many ticks.
 const LATENCY_WEIGHT: Micros = 8;
+/// The interval follows the latency within about this many exchanges of heartbeats.
+const INTERVAL_WEIGHT: Micros = 4;
 /// The extension of the hop bound decays over about this many heartbeats.
 const EXTENSION_WEIGHT: Micros = 256;
 
@@ -31,6 +33,11 @@ pub(crate) struct TickClock {
     pub(crate) hop_bound: Micros,
     /// How early this replica sends its sets, because it is further away than the others expect.
     lead: Micros,
+}
+
+/// Returns the midpoint of the third lowest and the third highest of the `sorted` values.
+fn find_midpoint(sorted: &[u64]) -> u64 {
+    sorted[MAX_FAULTY_COUNT].midpoint(sorted[sorted.len() - 1 - MAX_FAULTY_COUNT])
 }
 
 impl TickClock {
@@ -87,16 +94,19 @@ impl TickClock {
         self.extension += self.own_hop_bound / LATENCY_WEIGHT;
     }
 
+    /// Returns the common interval, moved a little toward the one that the latency calls for. Faulty
+    /// replicas can choose among these values, and unequal intervals make the clocks drift apart.
     fn compute_own_interval(&self) -> Micros {
-        self.limit_interval(self.latency / TICKS_IN_FLIGHT)
+        let target = self.limit_interval(self.latency / TICKS_IN_FLIGHT);
+        (self.interval * (INTERVAL_WEIGHT - 1) + target) / INTERVAL_WEIGHT
     }
 
     fn limit_interval(&self, interval: Micros) -> Micros {
         interval.clamp(self.settings.min_tick_interval_us, MAX_TICK_INTERVAL)
     }
 
-    /// Adopts the median interval and the third highest hop bound, and moves halfway to the
-    /// midpoint of the third highest and third lowest clocks. Those readings are one hop old, so with
+    /// Adopts the midpoint of the intervals and the third highest hop bound, and moves halfway to the
+    /// midpoint of the clocks. Those readings are one hop old, so with
     /// whole steps any jump of the clocks would return after every hop, and never decay.
     pub(crate) fn synchronize(&mut self, now: Micros, peers: &Peers, quorum_round_trip: Micros) {
         let list_sorted = |own: u64, get_value: &dyn Fn(Micros, &Heartbeat) -> u64| {
@@ -132,10 +142,8 @@ impl TickClock {
         // A hop is two thirds of the part of a bound that distance causes.
         self.lead = self.own_hop_bound.saturating_sub(common_bound) * 2 / 3;
         if positions.len() >= AGREEMENT_QUORUM {
-            let third_highest = positions[positions.len() - 1 - MAX_FAULTY_COUNT];
-            let target = positions[MAX_FAULTY_COUNT].midpoint(third_highest);
-            self.position = self.position.midpoint(target);
-            self.interval = self.limit_interval(intervals[intervals.len() / 2]);
+            self.position = self.position.midpoint(find_midpoint(&positions));
+            self.interval = self.limit_interval(find_midpoint(&intervals));
         }
     }
 
