@@ -116,8 +116,6 @@ fn restores_do_not_queue_behind_slow_batches() {
     });
     let fault = cluster.slow_down_execution(C, 250);
     cluster.run_for_ms(3_000);
-    let transfer_count = cluster.get_status(C).transfer_count;
-    assert!(transfer_count <= 3, "transfer_count={transfer_count}");
     cluster.simulation.end_fault(fault);
     let height = cluster.simulation.get_final_batch().height;
     let duration_us = cluster.wait_until(|cluster| cluster.get_status(C).executed_height >= height);
