@@ -6,7 +6,9 @@ use crate::world::{HOST_COUNT, HostId, World};
 use crate::{Effect, Simulation};
 use rand::RngExt;
 use std::sync::Arc;
-use vumara_authority::{BlockId, Command, Encoding, Layout, Restriction, RestrictionId};
+use vumara_authority::{
+    BlockId, Command, CommandRefusal, CommandReply, Encoding, Layout, Restriction, RestrictionId,
+};
 use vumara_change::{Amendment, Chain, Change, ClusterCommand, ClusterReply, ReplicaChange};
 use vumara_client::{Client, DispatcherHandle, Ticket};
 use vumara_layout::{BlockDefinition, LayoutChange};
@@ -133,9 +135,14 @@ impl Operator {
         }
         let reply = ClusterReply::decode(&certificate.answer.decision);
         let is_published = matches!(reply, Ok(ClusterReply::Published { .. }));
+        let is_lifted = matches!(
+            CommandReply::decode(&certificate.answer.decision),
+            Ok(CommandReply::Applied | CommandReply::Refused(CommandRefusal::UnknownRestriction))
+        );
         self.step = match (self.step, reply) {
             (Step::Close, _) => Step::Propose,
-            (Step::Lift, _) => Step::None,
+            (Step::Lift, _) if is_lifted => Step::None,
+            (Step::Lift, _) => Step::Lift,
             (_, Ok(ClusterReply::Pending { .. } | ClusterReply::Refused(Outdated { .. }))) => {
                 Step::Show
             }
