@@ -19,7 +19,7 @@ use crate::tick_clock::TickClock;
 use crate::tick_table::TickTable;
 use crate::timing::FIRST_TICK;
 use crate::{Action, ExecutionEvent, Limits, LogRecord, Micros, Reservation, Settings, StartState};
-use vumara_protocol::{BatchId, Certificate, Identity, InputList, Statement};
+use vumara_protocol::{BatchId, Certificate, Identity, InputList, ReplicaMask, Statement};
 
 /// How far the replica has come with each of its recurring tasks.
 #[derive(Debug, Default)]
@@ -43,6 +43,8 @@ struct Cursors {
     skipped_tick: u64,
     heartbeat_at: Micros,
     repaired_at: Micros,
+    /// The peers that have been voting since then.
+    asked_voters: ReplicaMask,
     /// The highest hop bound that a timer of a tick may be based on.
     timer_hop_bound: Micros,
     repair_count: usize,

@@ -244,14 +244,19 @@ impl Node {
             && (self.is_quorum_lacking(now)
                 || self.get_peers_applied_tick(now)
                     > self.ledger.get_applied_tick() + TICKS_IN_FLIGHT);
-        let interval = match is_behind {
+        // A peer that has just returned has what the last request could not get.
+        let voters = self.peers.find_voters(now);
+        self.cursors.asked_voters = self.cursors.asked_voters.intersection(voters);
+        let has_new_voter = voters != self.cursors.asked_voters
+            && self.get_waiting_time(now) >= compute_stall_timeout(self.clock.hop_bound);
+        let interval = match is_behind || has_new_voter {
             true => self.clock.hop_bound,
             false => compute_repair_interval(self.clock.hop_bound),
         };
         if self.get_waiting_time(now) < interval || now < self.cursors.repaired_at + interval {
             return;
         }
-        self.cursors.repaired_at = now;
+        (self.cursors.repaired_at, self.cursors.asked_voters) = (now, voters);
         self.cursors.repair_count += 1;
         let first_tick = self.ledger.get_applied_tick() + 1;
         let requests = (first_tick..first_tick + WINDOW_TICKS)
