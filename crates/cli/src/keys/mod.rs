@@ -127,23 +127,29 @@ fn issue_keys(
     }
     let roster = config.roster;
     let mut device_ids = Vec::new();
-    for index in devices.train {
-        let device = roster.get_device_id(DeviceClass::Train(index));
-        device_ids.push(device.with_context(|| {
-            format!(
-                "--train {index} must be less than train_count={}",
-                roster.train_count
-            )
-        })?);
-    }
-    for index in devices.dispatcher {
-        let device = roster.get_device_id(DeviceClass::Dispatcher(index));
-        device_ids.push(device.with_context(|| {
-            format!(
-                "--dispatcher {index} must be less than dispatcher_count={}",
-                roster.dispatcher_count
-            )
-        })?);
+    let trains = (devices.train.iter()).map(|&index| {
+        (
+            DeviceClass::Train(index),
+            index,
+            "train",
+            roster.train_count,
+        )
+    });
+    let dispatchers = (devices.dispatcher.iter()).map(|&index| {
+        (
+            DeviceClass::Dispatcher(index),
+            index,
+            "dispatcher",
+            roster.dispatcher_count,
+        )
+    });
+    for (class, index, name, count) in trains.chain(dispatchers) {
+        let device = roster.get_device_id(class);
+        device_ids.push(
+            device.with_context(|| {
+                format!("--{name} {index} must be less than {name}_count={count}")
+            })?,
+        );
     }
     if !devices.sensor.is_empty() {
         let layout = config.load_layout()?;
