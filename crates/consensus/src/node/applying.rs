@@ -3,7 +3,7 @@
 use super::Node;
 use crate::ledger::is_period_end;
 use crate::outbox::Deferred;
-use crate::peers::find_third_highest;
+
 use crate::timing::{PERIOD_TICKS, WINDOW_TICKS, compute_repair_interval};
 use crate::{LogRecord, Micros};
 use vumara_protocol::{AGREEMENT_QUORUM, BatchId, Certificate, ReplicaId, Statement, Vote};
@@ -158,10 +158,18 @@ impl Node {
         }
     }
 
-    /// Returns the highest tick that 3 peers, and so a correct one, have executed.
+    /// Returns the highest tick that 4 peers have executed. Behind it this replica is an exception. With
+    /// fewer, most replicas could fall behind an overload without bound, and ask the rest for results.
     pub(super) fn get_peers_executed_tick(&self, now: Micros) -> u64 {
         let heartbeats = self.peers.iter_heartbeats(now);
-        find_third_highest(heartbeats.map(|(_, heartbeat)| heartbeat.executed_tick)).unwrap_or(0)
+        let mut ticks: Vec<_> = heartbeats
+            .map(|(_, heartbeat)| heartbeat.executed_tick)
+            .collect();
+        ticks.sort_unstable();
+        ticks
+            .into_iter()
+            .nth_back(AGREEMENT_QUORUM - 2)
+            .unwrap_or(0)
     }
 
     /// Counts a verified vote on the last batch of a period.

@@ -111,7 +111,8 @@ impl Node {
         self.outbox.wake_at(self.cursors.heartbeat_at);
         let executed_tick = self.get_executed_tick();
         let lag_ticks = (self.get_peers_executed_tick(now)).saturating_sub(executed_tick);
-        if lag_ticks > MAX_EXECUTION_LAG / self.clock.interval {
+        // Under overload every device resends, and relaying would only take time from execution.
+        if lag_ticks > MAX_EXECUTION_LAG / self.clock.interval && !self.lister.is_overloaded() {
             (self.outbox).push_action(Action::Relay(RelayCommand::ReportLag));
         }
         let heartbeat = Heartbeat {

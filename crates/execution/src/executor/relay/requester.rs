@@ -19,6 +19,10 @@ const MAX_VOTES_PER_PEER: usize = 4;
 /// Reading a route takes about 8 ns, so scans use 3% of the thread at most.
 const SCANNED_ROUTES_PER_US: u32 = 4;
 
+/// What the peers' budgets answer within a request's lifetime. Above it, asking costs this replica
+/// more time than executing, so it asks only for requests, commands and changed reports.
+const MAX_REQUEST_COUNT: usize = 16_384;
+
 struct Vote {
     peer: ReplicaId,
     received_at: Micros,
@@ -61,9 +65,16 @@ impl Requester {
         if is_resent && (self.dependents.insert(arrival.connection, expires_at)).is_none() {
             self.unscanned.insert(arrival.connection);
         }
-        if self.dependents.contains_key(&arrival.connection) {
+        if self.is_requested(arrival) {
             self.unsent.push(arrival.header);
         }
+    }
+
+    #[inline]
+    fn is_requested(&self, arrival: &Arrival) -> bool {
+        let has_room = self.requests.len() + self.unsent.len() < MAX_REQUEST_COUNT;
+        (has_room || !arrival.header.is_unchanged_report())
+            && self.dependents.contains_key(&arrival.connection)
     }
 
     /// Returns the inputs to ask every peer for, with the unchanged reports last.
@@ -87,8 +98,11 @@ impl Requester {
             self.next_scan_at = now + Micros::from(routes.device_count() / SCANNED_ROUTES_PER_US);
             let unscanned = std::mem::take(&mut self.unscanned);
             let routes = routes.iter_last_routes();
-            let waiting = routes.filter(|route| unscanned.contains(&route.connection));
-            self.unsent.extend(waiting.map(|route| route.header));
+            for route in routes.filter(|route| unscanned.contains(&route.connection)) {
+                if self.is_requested(&route) {
+                    self.unsent.push(route.header);
+                }
+            }
         }
         let mut inputs = std::mem::take(&mut self.unsent);
         inputs.sort_unstable_by_key(|header| (header.is_unchanged_report(), *header));
