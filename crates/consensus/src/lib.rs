@@ -14,6 +14,7 @@ mod listing_window;
 pub mod message;
 mod node;
 mod outbox;
+mod parallel;
 mod peers;
 mod pool;
 mod relay;

@@ -5,9 +5,19 @@
 
 use std::hash::{BuildHasher, Hasher};
 use vumara_protocol::prefetch::{PREFETCH_DISTANCE, prefetch_item};
-use vumara_protocol::{InputHeader, InputList, InputRef, MATCH_QUORUM, ReplicaId, ReplicaMask};
+use vumara_protocol::{
+    DeviceId, InputHeader, InputList, InputRef, MATCH_QUORUM, ReplicaId, ReplicaMask,
+};
 
 const MIN_BUCKET_COUNT: usize = 1 << 10;
+/// Ranges of devices are assigned in turn to this many tables, which threads can fill concurrently.
+pub(super) const SHARD_COUNT: usize = 4;
+const DEVICES_PER_RANGE: usize = 4_096;
+
+#[inline]
+pub(super) fn get_range_index(device: DeviceId) -> usize {
+    device.0 as usize / DEVICES_PER_RANGE
+}
 
 #[derive(Clone, Copy, Debug)]
 struct Listing {
@@ -26,6 +36,7 @@ struct Bucket {
 
 #[derive(Debug)]
 pub(super) struct Listings {
+    shard_index: usize,
     /// In order of their first listing, so that those still in flight share cache lines.
     listings: Vec<Listing>,
     payloads: Vec<u8>,
@@ -36,9 +47,10 @@ pub(super) struct Listings {
 
 impl Listings {
     /// `seed` is secret, so that a faulty owner cannot list inputs whose hashes collide.
-    pub(super) fn new(seed: u64) -> Self {
+    pub(super) fn new(seed: u64, shard_index: usize) -> Self {
         let shared_seed = foldhash::SharedSeed::global_fixed();
         Self {
+            shard_index,
             listings: Vec::new(),
             payloads: Vec::new(),
             buckets: vec![Bucket::default(); MIN_BUCKET_COUNT],
@@ -57,7 +69,7 @@ impl Listings {
     }
 
     #[inline]
-    pub(super) fn get_input(&self, index: u32) -> InputRef<'_> {
+    fn get_input(&self, index: u32) -> InputRef<'_> {
         let listing = &self.listings[index as usize];
         InputRef {
             header: listing.header,
@@ -75,17 +87,37 @@ impl Listings {
         unmatched.map(|listing| listing.header).collect()
     }
 
+    /// Counts this shard's part of `sets`, and returns the inputs that got their third listing: the
+    /// newest per slot, in slot order.
+    pub(super) fn add_sets(&mut self, sets: &[(ReplicaId, InputList)]) -> Vec<InputRef<'_>> {
+        let (mut inputs, mut matched_indexes) = (Vec::new(), Vec::new());
+        for (owner, set) in sets {
+            let is_in_shard = |input: &InputRef<'_>| {
+                get_range_index(input.header.device) % SHARD_COUNT == self.shard_index
+            };
+            inputs.clear();
+            inputs.extend(set.iter().filter(is_in_shard));
+            self.add_inputs(*owner, &inputs, &mut matched_indexes);
+        }
+        let mut matches: Vec<_> =
+            (matched_indexes.iter().map(|index| self.get_input(*index))).collect();
+        // There is one ascending run per set, which the stable sort merges in linear time.
+        matches.sort_by(InputRef::compare_for_voting);
+        matches.dedup_by_key(|input| input.header.slot());
+        matches
+    }
+
     /// Counts `inputs` for `owner`, and appends the index of each that it is the third to list.
-    pub(super) fn add_inputs(
+    fn add_inputs(
         &mut self,
         owner: ReplicaId,
-        inputs: &InputList,
+        inputs: &[InputRef<'_>],
         matched_indexes: &mut Vec<u32>,
     ) {
         self.reserve_buckets(inputs.len());
         let mask = self.buckets.len() - 1;
-        let hashes: Vec<u32> = inputs.iter().map(|input| self.hash_input(input)).collect();
-        for (index, (input, hash)) in inputs.iter().zip(&hashes).enumerate() {
+        let hashes: Vec<u32> = inputs.iter().map(|input| self.hash_input(*input)).collect();
+        for (index, (input, hash)) in inputs.iter().copied().zip(&hashes).enumerate() {
             if let Some(later_hash) = hashes.get(index + PREFETCH_DISTANCE) {
                 prefetch_item(&self.buckets, *later_hash as usize & mask);
             }

@@ -9,14 +9,18 @@ mod listings;
 
 use crate::MAX_SET_INPUTS;
 use crate::message::InputSet;
+use crate::parallel::map_items;
 use crate::timing::{FIRST_TICK, PERIOD_TICKS};
-use listings::Listings;
+use listings::{Listings, SHARD_COUNT, get_range_index};
 use std::sync::Arc;
-use vumara_protocol::input_codec::InputEncoder;
+use vumara_protocol::input_codec::{EncodedInputs, InputEncoder};
 use vumara_protocol::{
     AGREEMENT_QUORUM, Batch, BatchId, Cluster, InputHeader, InputRef, MATCH_QUORUM, ReplicaId,
     ReplicaMask, Statement,
 };
+
+/// From this many listings on, a tick takes about a millisecond, which repays starting threads.
+const MIN_PARALLEL_LISTINGS: usize = 16_384;
 
 /// Returns whether `tick` is the last of its period.
 pub(crate) fn is_period_end(tick: u64) -> bool {
@@ -41,7 +45,7 @@ pub(crate) struct Ledger {
     /// The newest batch. Before the epoch's first one, it is not yet agreed.
     tip: BatchId,
     time_ms: u64,
-    listings: Listings,
+    shards: [Listings; SHARD_COUNT],
 }
 
 impl Ledger {
@@ -51,7 +55,7 @@ impl Ledger {
             applied_tick: 0,
             tip,
             time_ms: 0,
-            listings: Listings::new(seed),
+            shards: std::array::from_fn(|shard_index| Listings::new(seed, shard_index)),
         };
         ledger.skip_to(tip);
         ledger
@@ -61,7 +65,7 @@ impl Ledger {
     pub(crate) fn skip_to(&mut self, tip: BatchId) {
         self.applied_tick = tip.view.max(FIRST_TICK - 1);
         (self.tip, self.time_ms) = (tip, tip.time_ms);
-        self.listings.clear();
+        self.shards.iter_mut().for_each(Listings::clear);
     }
 
     pub(crate) fn get_applied_tick(&self) -> u64 {
@@ -90,13 +94,22 @@ impl Ledger {
         } else if is_first_batch {
             return AppliedTick::default();
         }
-        let mut matched_indexes = Vec::new();
-        for set in sets {
-            // Only a faulty owner's set is malformed, and all replicas then take it as empty.
-            let inputs = set.inputs.unpack(MAX_SET_INPUTS).unwrap_or_default();
-            self.listings
-                .add_inputs(set.owner, &inputs, &mut matched_indexes);
-        }
+        let count_listings = |set: &&Arc<InputSet>| {
+            set.inputs
+                .get_input_count()
+                .map_or(0, |count| count.min(MAX_SET_INPUTS))
+        };
+        let is_parallel = sets.iter().map(count_listings).sum::<usize>() >= MIN_PARALLEL_LISTINGS;
+        // Only a faulty owner's set is malformed, and all replicas then take it as empty.
+        let unpacked_sets = map_items(is_parallel, sets, |set| {
+            (
+                set.owner,
+                set.inputs.unpack(MAX_SET_INPUTS).unwrap_or_default(),
+            )
+        });
+        let inputs = encode_matches(map_items(is_parallel, &mut self.shards, |shard| {
+            shard.add_sets(&unpacked_sets)
+        }));
         let mut applied = AppliedTick {
             counted_owners: sets.iter().map(|set| set.owner).collect(),
             sharing_owners: (sets.iter().filter(|set| set.takes_share))
@@ -105,39 +118,52 @@ impl Ledger {
             ..AppliedTick::default()
         };
         let ends_period = is_period_end(self.applied_tick);
-        if ends_period || is_first_batch || !matched_indexes.is_empty() {
-            let batch = self.create_batch(sets, &matched_indexes);
+        if ends_period || is_first_batch || inputs.input_count > 0 {
+            let batch = self.create_batch(sets, inputs);
             self.tip = batch.id();
             applied.batch = Some(Arc::new(batch));
         }
         if ends_period {
+            let end_period = |shard: &mut Listings| {
+                let headers = own.map_or_else(Vec::new, |own| shard.list_unmatched(own));
+                shard.clear();
+                headers
+            };
             applied.unmatched_inputs =
-                own.map_or_else(Vec::new, |own| self.listings.list_unmatched(own));
-            self.skip_to(self.tip);
+                map_items(is_parallel, &mut self.shards, end_period).concat();
         }
         applied
     }
 
-    fn create_batch(&self, sets: &[&Arc<InputSet>], matched_indexes: &[u32]) -> Batch {
-        let mut inputs: Vec<_> = (matched_indexes.iter())
-            .map(|index| self.listings.get_input(*index))
-            .collect();
-        // There is one ascending run per set, which the stable sort merges in linear time.
-        inputs.sort_by(InputRef::compare_for_voting);
-        inputs.dedup_by_key(|input| input.header.slot());
-        let mut encoder = InputEncoder::default();
-        inputs.into_iter().for_each(|input| encoder.push(input));
+    fn create_batch(&self, sets: &[&Arc<InputSet>], inputs: EncodedInputs) -> Batch {
         let aged_height = select_ranked(sets, MATCH_QUORUM - 1, |set| set.aged_height);
-        let (tick, inputs) = (self.applied_tick, encoder.finish());
         Batch::with_aged_height(
             self.tip,
-            tick,
+            self.applied_tick,
             self.time_ms,
             aged_height,
             Vec::new(),
             inputs,
         )
     }
+}
+
+/// Encodes `runs`, which ascend by slot and share no slot, as one ascending list.
+fn encode_matches(runs: Vec<Vec<InputRef<'_>>>) -> EncodedInputs {
+    let mut runs: Vec<_> = runs.iter().map(Vec::as_slice).collect();
+    let mut encoder = InputEncoder::default();
+    while let Some(run) =
+        (runs.iter_mut().filter(|run| !run.is_empty())).min_by_key(|run| run[0].header.slot())
+    {
+        let range_index = get_range_index(run[0].header.device);
+        while let Some((input, rest)) = run.split_first()
+            && get_range_index(input.header.device) == range_index
+        {
+            encoder.push(*input);
+            *run = rest;
+        }
+    }
+    encoder.finish()
 }
 
 /// Returns the value of `sets` that has `rank` higher ones, or 0 if there are too few.
