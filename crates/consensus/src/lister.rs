@@ -7,13 +7,15 @@ use crate::pool::{Pool, Share};
 use crate::set_sizes::SetSizes;
 use crate::timing::{MAX_TICK_INTERVAL, TICKS_IN_FLIGHT};
 use crate::{Limits, MAX_SET_INPUTS, Micros, SECOND, Settings};
-use vumara_protocol::{DeviceRoster, PackedInputs, ReplicaId};
+use vumara_protocol::{DeviceRoster, InputList, PackedInputs, ReplicaId};
 
 #[derive(Debug)]
 pub(crate) struct Lister {
     pub(crate) pool: Pool,
     pub(crate) window: ListingWindow,
     pub(crate) set_sizes: SetSizes,
+    /// Inputs that enter the pool later in this poll, while other threads apply a tick.
+    pub(crate) arrivals: InputList,
     listed_at: Micros,
     /// Since when every set has left inputs waiting.
     backlog_since: Option<Micros>,
@@ -31,10 +33,16 @@ impl Lister {
             ),
             window: ListingWindow::default(),
             set_sizes: SetSizes::default(),
+            arrivals: InputList::default(),
             listed_at: 0,
             backlog_since: None,
             shed_count: 0,
         }
+    }
+
+    pub(crate) fn pool_arrivals(&mut self, applied_tick: u64) {
+        self.pool.add_inputs(&self.arrivals, applied_tick);
+        self.arrivals.clear();
     }
 
     pub(crate) fn is_overloaded(&self) -> bool {

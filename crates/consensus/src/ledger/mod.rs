@@ -46,6 +46,8 @@ pub(crate) struct Ledger {
     tip: BatchId,
     time_ms: u64,
     shards: [Listings; SHARD_COUNT],
+    /// Whether the last tick had enough listings for several threads.
+    pub(crate) is_tick_large: bool,
 }
 
 impl Ledger {
@@ -55,6 +57,7 @@ impl Ledger {
             applied_tick: 0,
             tip,
             time_ms: 0,
+            is_tick_large: false,
             shards: std::array::from_fn(|shard_index| Listings::new(seed, shard_index)),
         };
         ledger.skip_to(tip);
@@ -100,6 +103,7 @@ impl Ledger {
                 .map_or(0, |count| count.min(MAX_SET_INPUTS))
         };
         let is_parallel = sets.iter().map(count_listings).sum::<usize>() >= MIN_PARALLEL_LISTINGS;
+        self.is_tick_large = is_parallel;
         // Only a faulty owner's set is malformed, and all replicas then take it as empty.
         let unpacked_sets = map_items(is_parallel, sets, |set| {
             (

@@ -139,3 +139,32 @@ fn first_batch_extends_the_highest_valid_certificate_of_version_1() {
     let batch = apply_sets(&mut ledger, create_sets(5)).batch.unwrap();
     assert_eq!((batch.parent(), batch.id().height), (create_id(9), 4));
 }
+
+#[test]
+fn large_tick_yields_the_inputs_with_three_listings_in_slot_order() {
+    let reports: Vec<_> = (0..40_000)
+        .map(|index| create_report(3 * index, 1))
+        .collect();
+    let expected: Vec<_> = reports.iter().step_by(2).cloned().collect();
+    let mut ledger = create_ledger(1);
+    let sets = [
+        create_set(0, &reports),
+        create_set(3, &expected),
+        create_set(6, &reports),
+    ];
+    let batch = apply_sets(&mut ledger, sets).batch.unwrap();
+    assert!(ledger.is_tick_large);
+    assert_eq!(batch.inputs().decode().unwrap(), expected);
+
+    while !is_period_end(ledger.get_applied_tick() + 1) {
+        apply_sets(&mut ledger, []);
+    }
+    let mut unmatched = apply_sets(&mut ledger, [create_set(0, &reports)]).unmatched_inputs;
+    unmatched.sort_by_key(InputHeader::slot);
+    assert!(
+        unmatched
+            .into_iter()
+            .eq(reports.iter().skip(1).step_by(2).map(|input| input.header))
+    );
+    assert_eq!(list_inputs(&mut ledger, &[1, 2], &reports), None);
+}

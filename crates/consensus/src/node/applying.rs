@@ -3,7 +3,7 @@
 use super::Node;
 use crate::ledger::is_period_end;
 use crate::outbox::Deferred;
-
+use crate::parallel::join_tasks;
 use crate::timing::{PERIOD_TICKS, WINDOW_TICKS, compute_repair_interval};
 use crate::{LogRecord, Micros};
 use vumara_protocol::{AGREEMENT_QUORUM, BatchId, Certificate, ReplicaId, Statement, Vote};
@@ -45,9 +45,11 @@ impl Node {
         let nonce = self.participation.get_nonce();
         let has_nonce =
             nonce.is_some_and(|nonce| sets.iter().any(|set| set.restart_nonces.contains(&nonce)));
-        let mut applied = self
-            .ledger
-            .apply_tick(&self.identity.cluster, Some(own), &sets);
+        let mut applied = join_tasks(
+            self.ledger.is_tick_large,
+            || self.lister.pool_arrivals(number - 1),
+            || (self.ledger).apply_tick(&self.identity.cluster, Some(own), &sets),
+        );
         if let Some(started_at) = tick.started_at {
             self.clock.record_latency(now.saturating_sub(started_at));
         }

@@ -178,9 +178,11 @@ impl Node {
 
     /// Pools `inputs`, which are authenticated and passed [`vumara_protocol::Input::validate`].
     pub fn add_inputs(&mut self, inputs: &InputList) {
-        self.lister
-            .pool
-            .add_inputs(inputs, self.ledger.get_applied_tick());
+        if self.ledger.is_tick_large {
+            self.lister.arrivals.append(&mut inputs.clone());
+        } else {
+            (self.lister.pool).add_inputs(inputs, self.ledger.get_applied_tick());
+        }
     }
 
     /// Reports that everything before the [`Action::Persist`] with `sequence` is durable.
@@ -216,6 +218,7 @@ impl Node {
         self.send_sets(now);
         self.advance_ticks(now, &live);
         self.apply_ticks(now);
+        self.lister.pool_arrivals(self.ledger.get_applied_tick());
         self.advance_history(now, &live);
         self.advance_startup(now);
         self.repair_ticks(now, &live);
