@@ -10,6 +10,7 @@ mod tests;
 
 use crate::Limits;
 use crate::listing_window::SetBudget;
+use crate::timing::PERIOD_TICKS;
 use hashbrown::HashMap;
 pub(crate) use share::Share;
 use slot_set::SlotSet;
@@ -335,8 +336,14 @@ impl Pool {
     /// Above the budget, each class starts at a slot that depends only on the tick, so that correct
     /// replicas choose the same inputs, and all devices equally often.
     pub(crate) fn take_inputs(&mut self, tick: u64, budget: SetBudget) -> InputList {
-        // Multiples of the golden ratio spread consecutive ticks evenly over the slots.
-        let fraction = (tick.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32;
+        // Multiples of the golden ratio spread consecutive indexes evenly over the slots.
+        let to_fraction = |index: u64| (index.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32;
+        // A shared input needs all 3 of its owners within one period, and their budgets differ in
+        // each tick. With one start per period, an owner that listed less continues where it stopped.
+        let fraction = to_fraction(match self.share {
+            Some(_) => tick.div_ceil(PERIOD_TICKS),
+            None => tick,
+        });
         let limit = budget.input_count.min(self.limits.max_set_inputs);
         let [urgent, starved, regular, _] = &mut self.waiting;
         let mut payload_budget = self.limits.max_set_payload_bytes;
@@ -347,7 +354,7 @@ impl Pool {
         };
         let regular_count = budget.regular_count.min(starved.len() + regular.len());
         let urgent_limit = limit - regular_count.min(limit / REGULAR_SHARE_DIVISOR);
-        let mut slots = urgent.take_slots(fraction, urgent_limit, &mut is_admitted);
+        let mut slots = urgent.take_slots(to_fraction(tick), urgent_limit, &mut is_admitted);
         let regular_limit = slots.len() + regular_count.min(limit - slots.len());
         for queue in [&mut *starved, &mut *regular] {
             // Without priority, only opens have a payload, and they have the even slots.
