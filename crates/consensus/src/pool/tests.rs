@@ -244,3 +244,28 @@ fn overload_serves_every_sensor_within_4_reports() {
         );
     }
 }
+
+#[test]
+fn owners_with_uneven_budgets_list_the_same_shared_reports_in_a_period() {
+    let reports = Vec::from_iter((0..4_000).map(|device| create_report(device, 1)));
+    let listed_devices = [[100, 100, 100], [0, 250, 50]].map(|input_counts| {
+        let share = Share::new(get_replica(0));
+        let mut pool = Pool::new(ROSTER, Limits::new(&ROSTER), Some(share));
+        pool.add_inputs(&reports.clone().into(), 0);
+        let mut devices = std::collections::BTreeSet::new();
+        for (tick, input_count) in [65, 100, 128].into_iter().zip(input_counts) {
+            let budget = SetBudget {
+                input_count,
+                regular_count: usize::MAX,
+            };
+            devices.extend(
+                pool.take_inputs(tick, budget)
+                    .iter()
+                    .map(|input| input.header.device),
+            );
+        }
+        devices
+    });
+    assert_eq!(listed_devices[0].len(), 300);
+    assert_eq!(listed_devices[0], listed_devices[1]);
+}
