@@ -59,6 +59,11 @@ def format_interval_waits(fault: str, report: dict[str, Any]) -> str:
     )
 
 
+def compute_startup_timeout_s(network: str) -> int:
+    """Returns a timeout that grows with the number of sessions to open."""
+    return 30 + (int(network.removesuffix("x")) if network.endswith("x") else 0)
+
+
 def format_faults(fault: str, duration_s: float) -> str:
     if "+" in fault:
         return "".join(
@@ -123,7 +128,8 @@ def main() -> None:
             scenario, report = directory / f"{case}.toml", directory / f"{case}.json"
             scenario.write_text(
                 f"seed = {arguments.seed}\nduration_s = {arguments.duration_s}\n"
-                f"startup_timeout_s = 30\n{format_network(network)}"
+                f"startup_timeout_s = {compute_startup_timeout_s(network)}\n"
+                f"{format_network(network)}"
                 f"{format_faults(fault, arguments.duration_s)}{arguments.append}\n"
             )
             command = [arguments.harness, "run", scenario, "--report", report]
