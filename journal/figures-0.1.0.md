@@ -200,7 +200,7 @@ At 50x a replica spends 1.4 µs of CPU per input, against an estimated roofline 
 
 The largest items are cache misses on per-device tables, at 40 to 70 ns each. A view's three steps run one after another on different
 replicas: building the sets, merging them, and verifying the proposal. They and execution each allow about 2.3 million inputs a
-second, and draining a backlog needs spare capacity. The [journal](load-50x.md) has each change's gain, and what failed.
+second, and draining a backlog needs spare capacity. The [journal](load-on-one-machine.md) has each change's gain, and what failed.
 
 At 1x direct an input costs 32 µs. In a profile on machine B, half of that is the device threads, mostly in the kernel for one packet in and
 one out (the roofline is 14 µs). Most of the rest is the syncs and signatures of 320 views a second. With `view_interval_us = 2500` and

@@ -100,4 +100,4 @@ wrong, although that commit's message states it as the cause. Still open: the th
 5 sets, and the load generator's added threads.
 
 Both were gone at `7d2de0f`. Returning peers now stay skipped for as long as they were silent ([faults](byzantine-faults.md)), and a view
-costs less per input ([load](load-50x.md)).
+costs less per input ([load](load-on-one-machine.md)).

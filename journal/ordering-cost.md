@@ -35,7 +35,7 @@ read different connections and no input would get 3 votes.
 
 ## Later
 
-The shards and tags were replaced by one table, and lists became flat: see [From 30x to 50x](load-50x.md). With that table, a cluster
+The shards and tags were replaced by one table, and lists became flat: see [From 30x to 50x](load-on-one-machine.md). With that table, a cluster
 at three times its capacity keeps ordering at close to that capacity.
 
 # With parallel sets

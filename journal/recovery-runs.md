@@ -28,7 +28,7 @@ At 15x it fell to 4 batches a second and waits of 2 to 3 s.
 Safety held and service recovered, but throughput collapsed instead of staying at capacity: under one batch a second, and in the longer run
 almost no input was answered until the load fell. The cause was not profiled.
 
-With [the pool as one table](load-50x.md), one core carries 24x, and ordering no longer collapses. At `0afa9f7`, on an idle machine, for 100 s:
+With [the pool as one table](load-on-one-machine.md), one core carries 24x, and ordering no longer collapses. At `0afa9f7`, on an idle machine, for 100 s:
 
 | Offered | Violations | Peak memory per replica | Longest wait of a request, and of a report | Waits under 1 s after the load fell to 10x |
 |---|---|---|---|---|

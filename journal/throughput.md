@@ -47,7 +47,7 @@ not finish within 80 s.
 Ordering is the limit. A set holds at most 131,072 inputs, and the cluster finalizes 9 to 10 batches
 per second at 40x and 5.5 to 8 at 50x. No thread is more than 70% busy, so the time is in the steps
 of a view, which run in sequence on different replicas. Requests have priority, so reports take the
-backlog. [From 30x to 50x](load-50x.md) continues from here.
+backlog. [From 30x to 50x](load-on-one-machine.md) continues from here.
 
 ## Each change by itself
 

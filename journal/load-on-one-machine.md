@@ -1,13 +1,83 @@
-# From 30x to 50x
+# Load on one machine
+
+## With parallel sets: back at 32x
+
+The target is 64x with every wait under 1 s while 2 replicas fail. **It is missed, and so is the 50x that ordering with a leader held.**
+The only load that held was 32x, in one run, with the first change below. The three changes together were not run at 32x.
+
+All runs are `scripts/benchmark.py --duration-s 9` with seed 1, on 32 virtual cores that also run the load generator. Each row is one run
+and versions did not alternate, so small differences mean nothing. Runs with * are invalid, because the generator fell behind.
+
+| Version | Case | p50 of requests, ms | Longest wait, ms | CPU time withheld by the host, s |
+|---|---|---|---|---|
+| Before (6 s runs) | `40x` | 352 | 5,101 | 2 |
+| | `50x:pause` | 387 | 6,222 | 1 |
+| 1. Listings counted on 4 threads | `32x:pause` | 80 | **238** | 10 |
+| | `40x` | 426 | 6,349 | 9 |
+| | `50x:pause` * | 496 | 8,506 | 11 |
+| 2. Also pooling during that | `50x:pause` | | unfinished after 55 s | 39 |
+| 3. Also one start slot per period | `50x:pause` * | 399 | 6,310 | 1 |
+| A later version without the three | `32x:pause` | | unfinished after 35 s | 44 |
+| | `36x:pause` | | not ready after 30 s | 63 |
+
+### The bottleneck is a backlog that sustains itself
+
+Every failed run with a timeline began its measurement with a backlog from start-up, when all devices open their sessions, and never
+drained it. The pause added little. A backlog raises the cost of each input in two ways:
+
+- **Listings.** Sharing should need 3 per input. A counter in the ledger showed 5 to 10. An input needs all 3 of its owners within one period,
+  but each tick started at a new slot, the owners' budgets differed, and many sets were excluded (400 to 1,400 per run among the 5 unpaused owners).
+  What an owner left out came up again only after the period had forgotten the other two listings.
+- **Resends,** probably. Execution used 55 to 70% of a core while only 0.45 million inputs per period became final, and 54% at 32x for a million a second.
+  Resends were not counted.
+
+| Change | Gain by itself |
+|---|---|
+| 1 | The ordering thread fell from 86-89% of a core to 65-78%, which leaves out its waits for the other threads. No gain in the longest wait was shown. |
+| 2 | `Pool::add_inputs` was a quarter of that thread, and now overlaps those waits. No gain was shown. |
+| 3 | At 50x, final inputs per period under a backlog rose from about 0.45 to about 1.05 million (1.6 million a second are offered), and listings per input fell from about 6 to 5. The host withheld 39 s from the first run and 1 s from the second. Three more runs with the change and other settings, which lost 19 to 33 s, had 0.6 to 1.0 million. |
+
+### What failed
+
+| Tried | Longest wait at `50x:pause`, ms |
+|---|---|
+| With 1 and 2, an initial window of 400,000 inputs instead of 32,768 | 6,959. Start-up was shorter, but ended in the same backlog. |
+| With 1 and 2, sharing starved reports too, and not taking over other owners' shares for 32 ticks after a backlog | 13,739 * |
+| Both | 11,924 * |
+| With all three, `min_hop_bound_us = 60000` | 10,280 *, and 5,285 * at 40x. Sets were excluded as often as before. |
+| The same with the larger window | 6,631 |
+
+The first guess, that the ordering thread's cost per input was the limit, cost two of the three changes. The disk was not the limit: I/O wait stayed under 5%.
+
+### Distance from the limit
+
+At 32x a replica used 2.7 cores, execution 54% of one, and a fifth to two fifths of the machine were idle. Execution alone would therefore end near 59x, if its cost is
+linear. What holds is 54% of that. The next steps are to find why sets are excluded under a backlog, and to make a resent input cheap before it reaches
+the pool and execution.
+
+### Cost at 1x
+
+The target of 1 core is missed, and nothing was changed for it. `direct` took 1.36 and 1.45 cores: ordering 0.59, devices 0.56, the log 0.09 and execution 0.06 in the first run.
+Curve arithmetic is at least a quarter of ordering, and the device thread is mostly the kernel's TCP. `curve25519-dalek` selects its AVX-512 backend at run time if built with
+`--cfg curve25519_dalek_backend="avx512"`. That was not tried: free signatures would save only about 0.15 cores. Most of the rest is the cost of 500 ticks a second, whatever the load:
+
+| One replica, over 8 s at the default 2 ms tick | Cores | Passed to `write`, per day | Written by the disk, per day |
+|---|---|---|---|
+| 1x | 1.45 | 320 GB | 530 GB |
+| Nearly idle: 1 train and 100 sensors | 0.68 | 230 GB | 430 GB |
+
+The last column is a seventh of the machine's `/proc/diskstats`. A larger `min_tick_interval_us` should lower all three, which was not measured.
+
+## With a leader: from 30x to 50x
 
 *This entry describes the leader-based ordering protocol of 0.1.0, which [parallel sets](../docs/design.md#agreement) replaced.*
 
-## Problem
+### Problem
 
 At 50x a backlog of 2 million reports never drained, and reports waited 13 s. A view's serial steps took over
 600 ns per input, and execution 450 ns. No thread was fully busy, and the profile was flat.
 
-## What the profile meant
+### What the profile meant
 
 - **A cache miss costs 40 to 100 ns here, even in a loop of independent loads.** The machines are virtual, so a
   miss in the address-translation cache walks two page tables. In a test program on a 192 MB table, independent
@@ -17,7 +87,7 @@ At 50x a backlog of 2 million reports never drained, and reports waited 13 s. A 
 - **Some views took twice as long as their neighbours.** The leader had found an input short of votes, and merged the
   sets again after each late one: up to four merges in one view.
 
-## Each change by itself
+### Each change by itself
 
 Idle 32-core machine, alternating runs with seeds 1 to 3. Each row adds to the one above it. 30x without faults, for 6 s:
 
@@ -52,7 +122,7 @@ Decoding and hashing sets on 5 threads does pay. At 55x, p50 was 309, 102 and 73
 Not measured by themselves: keeping opens in their own half of the table, allocating a snapshot image once, and allowing
 a leader with a large set a longer silence.
 
-## What failed
+### What failed
 
 - **Merging in ranges on 5 threads** should have saved a tenth of a view. It raised p50 in all three rounds. Each thread
   had to skip to its range through every set, and the parts were then copied. The cause was not isolated.
@@ -69,14 +139,14 @@ a leader with a large set a longer silence.
 - **Fat LTO with one codegen unit.** At 45x, in 4 alternating runs at `bbe0be2`, an input cost 1.47, 1.41, 1.42 and 1.37 µs with it, and 1.47, 1.49, 1.43
   and 1.41 µs without. The longest waits were 314 to 426 ms against 259 to 356 ms, and the build took 161 s instead of 65 s.
 
-## Not built
+### Not built
 
 - **Sending a set one view ahead**, without the inputs of the previous set. It would overlap two views. But an input that
   arrives between two replicas' sets gets split votes in both, which the leader takes for censorship, so the rules for
   waiting would have to change too.
 - **Draining a backlog from where the last batch ended.** One correct replica with a stray input and 2 faulty ones could steer that position.
 
-## Where the limit is now
+### Where the limit is now
 
 55x held in three runs of four, and 60x in none of four. At 50x a view of 53,000 inputs takes 31 ms, of which building the sets and
 merging them are 17. Executing it takes 22 ms. So ordering and execution both end near 2.3 million inputs a second, and by
