@@ -205,3 +205,102 @@ second, and draining a backlog needs spare capacity. The [journal](load-on-one-m
 At 1x direct an input costs 32 µs. In a profile on machine B, half of that is the device threads, mostly in the kernel for one packet in and
 one out (the roofline is 14 µs). Most of the rest is the syncs and signatures of 320 views a second. With `view_interval_us = 2500` and
 `poll_interval_us = 400`, an earlier commit needed 0.93 to 1.05 cores, for 0.5 ms more p50.
+
+## Simulation
+
+`vumara-harness simulate --count 100000 --thread-count 24`, at commit 0afa9f7, took 8 min 46 s on a shared 32-core
+AMD EPYC virtual machine. It covered 164 hours of virtual time, 20.3 million inputs and 14.5 million views under
+faults, at least 100 in each seed.
+
+**All 100,000 seeds pass.** The system was tuned on those seeds, so the table also shows 200,000 that were run only
+afterwards, at commit 19dfcf3. The later changes concern large sets and real sockets, and left every figure of the
+first 100,000 unchanged. Of the 200,000, **2 miss the deadline**, and none breaks safety.
+
+| A seed's longest wait that the deadline counts | Seeds 0 to 99,999 | Seeds 2,000,000 to 2,199,999 |
+|---|---|---|
+| Under 200 ms | 85,300 | 170,843 |
+| 200 to 500 ms | 14,546 | 28,848 |
+| 500 to 800 ms | 151 | 300 |
+| 800 ms to 1 s | 3 | 7 |
+| Over 1 s | 0 | 2 |
+| Longest | 939 ms | 1,786 ms |
+
+In seeds 0 to 99,999, the longest recovery, counted from the restart, was 1.30 s.
+
+The longest waits that remain need a replica that takes 20 ms per batch, and a device that cannot do without it:
+
+| Case | Wait |
+|---|---|
+| Seed 2037065: all replicas restart, 4 of the 5 correct ones replay 91 batches at that speed, and the faulty ones answer wrongly. | 1,786 ms |
+| Seed 2151820: a device reaches only 3 replicas, of which 2 are that slow, and the faulty ones send false input sets. At commit f1c752c this seed takes another course and passes, but nothing addresses its cause. | 1,047 ms |
+| A device loses all but 3 replicas, of which one has been that slow for 1 s, or for 2 s. It waits for that replica's backlog, at most until the next checkpoint. This was a fixed schedule, with checkpoints every 8 s. | 1.3 s, or 3.6 s |
+
+Coverage, of seeds 0 to 99,999, counts observed effects, not scheduled faults.
+
+| Effect | What is counted | Seeds | Count |
+|---|---|---|---|
+| `loss` | Messages lost at random | 22,258 | 27,120,268 |
+| `selective_loss` | Messages lost for their kind | 32,723 | 70,555,378 |
+| `duplication` | Messages delivered twice | 62,693 | 176,135,003 |
+| `reordering` | Messages that overtook another | 61,418 | 100,854,289 |
+| `delay` | The same, under delays of up to 300 ms | 21,143 | 6,687,368 |
+| `partition` | Messages cut off | 16,693 | 39,188,100 |
+| `one_way_partition` | The same | 11,718 | 16,074,208 |
+| `non_transitive_partition` | The same | 27,743 | 163,739,469 |
+| `clock_step` | Starts with a wrong wall clock | 20,862 | 132,222 |
+| `pause` | Running processes paused | 22,996 | 145,654 |
+| `crash` | Processes killed | 54,905 | 335,907 |
+| `power_loss` | Processes that lost power | 59,803 | 416,156 |
+| `total_outage` | Times that all processes were down | 30,697 | 57,309 |
+| `crash_between_actions` | Crashes with actions of a poll left | 57,038 | 109,916 |
+| `unsynced_record_loss` | Log records lost | 66,725 | 801,604 |
+| `unsynced_snapshot_loss` | Snapshots lost | 22,436 | 68,560 |
+| `wiped_disk` | Disks damaged in that way | 11,272 | 18,770 |
+| `rolled_back_disk` | The same | 11,155 | 18,466 |
+| `corrupt_log` | The same | 11,232 | 18,721 |
+| `corrupt_snapshot` | The same | 11,222 | 18,621 |
+| `full_disk` | Processes stopped by a failed write | 18,782 | 79,802 |
+| `slow_disk` | Slowed writes | 19,299 | 1,507,845 |
+| `slow_execution` | Slowed batches | 17,990 | 1,153,004 |
+| `defect` | Batches that an implementation got wrong | 10,600 | 60,225 |
+| `twins` | Votes sent by a second process with the same key | 21,450 | 14,596,025 |
+| `mutation` | Messages altered and signed again | 26,261 | 76,578,467 |
+| `equivocate` | Deviations of that Byzantine behaviour | 10,028 | 3,635,188 |
+| `late_proposal` | The same | 7,748 | 97,796 |
+| `partial_proposal` | The same | 7,789 | 127,348 |
+| `false_input_sets` | The same | 9,696 | 1,766,617 |
+| `withheld_votes` | The same | 11,172 | 8,858,334 |
+| `lying_state_transfer` | The same | 19,434 | 79,575,320 |
+| `flood` | The same | 11,471 | 5,818,482 |
+| `wrong_replies` | The same | 10,487 | 2,841,042 |
+| `device_isolation` | Device writes and answers lost | 34,331 | 3,420,809 |
+| `answer_with_three_replicas` | Answers to a client that reached only 3 replicas | 24,000 | 806,098 |
+| `device_restart` | Client restarts | 24,080 | 74,611 |
+| `rejoin_by_nonce` | Starts that ended in that way | 30,607 | 54,989 |
+| `resume_from_log` | The same, the cluster's first start included | 100,000 | 862,035 |
+| `old_disk_exposed` | Rolled-back disks that a peer exposed | 2,292 | 2,588 |
+| `state_transfer` | Snapshots restored from peers | 22,587 | 53,896 |
+| `restore_after_alarm` | Restores after a defect | 4,468 | 17,964 |
+| `log_pruning` | Prunings | 99,998 | 13,116,057 |
+| `view_timeout` | Timeouts at correct replicas | 86,778 | 1,677,231 |
+| `notarized_and_nullified` | Views with both certificates | 31,832 | 51,835 |
+| `equivocation_proof` | Proofs held by correct processes | 34,445 | 371,944 |
+| `granted_block` | Blocks granted | 100,000 | 1,703,056 |
+| `obstructed_request` | Requests that met an obstacle | 100,000 | 3,606,083 |
+| `train_movement` | Blocks entered | 99,990 | 1,482,061 |
+
+### Seeded defects
+
+`experiments/seeded-defects/run.sh` applies each patch beside it to a temporary copy of the source, and
+runs 1,000 seeds. It fails unless the check that the patch names fails. Production code has no switch
+for any of them. These counts are from commit f1c752c.
+
+| Defect | Named check | Seeds in which it failed | Also failed, among others |
+|---|---|---|---|
+| A quorum of 4 | `agreement` | 49 | `certificate_conflict` 126, `history` 11 |
+| Finalize after nullify | `vote_conflict` | 636 | `certificate_conflict` 264, `agreement` 11 |
+| A reply on notarization | `agreement` | 47 | `history` 6 |
+| A certificate of 2 replies | `history` | 1,000 | `collision` 45 |
+| A duplicate signer counted | `certificate_conflict` | 44 | One more seed exceeds the script's memory or time limit. |
+| An input accepted on 2 votes | `input_authenticity` | 66 | `history` 57 |
+| A vote sent before its sync | `vote_durability` | 1,000 | |

@@ -1,5 +1,7 @@
 # Deterministic simulation
 
+*Up to "Parallel sets", this entry describes the leader-based ordering protocol of 0.1.0, which [parallel sets](../docs/design.md#agreement) replaced.*
+
 ## Problem
 
 The ordering code was written in one pass and had run almost only without faults. A process test covers
