@@ -6,6 +6,7 @@ It writes the outages into the share files, from which both history checkers tak
 
 import argparse
 import json
+import math
 from collections import Counter
 from dataclasses import dataclass
 from itertools import combinations
@@ -103,7 +104,11 @@ def describe_faults(faults: list[Fault], time_s: float) -> str:
 
 
 def print_waits(
-    loads: list[Any], outages: list[tuple[float, ...]], faults: list[Fault], threshold_s: float
+    loads: list[Any],
+    outages: list[tuple[float, ...]],
+    faults: list[Fault],
+    threshold_s: float,
+    interval: Interval,
 ) -> None:
     histogram: Counter[int] = Counter()
     long_waits, recoveries_s, excluded_count = [], [0.0] * len(outages), 0
@@ -111,6 +116,8 @@ def print_waits(
         for name in ("requests", "reports", "commands"):
             for slot_us, slot in load[name]["slots"].items():
                 at_s = (int(slot_us) - load["start_us"]) / 1e6
+                if not interval[0] <= at_s < interval[1]:
+                    continue
                 done_s = (slot["last_completion_us"] - load["start_us"]) / 1e6
                 wait_s, is_excluded = slot["max_wait_us"] / 1e6, False
                 for index, (start_s, heal_s, end_s) in enumerate(outages):
@@ -118,7 +125,7 @@ def print_waits(
                         is_excluded = True
                         if at_s < heal_s or wait_s > 1:
                             recoveries_s[index] = max(recoveries_s[index], done_s - heal_s)
-                if is_excluded or at_s < 0:
+                if is_excluded:
                     excluded_count += slot["offered"]
                     continue
                 histogram.update(dict(slot["histogram"]))
@@ -142,8 +149,8 @@ def print_waits(
         episodes[-1].append(entry)
     for episode in episodes:
         at_s, wait_s, name = max(episode, key=lambda entry: entry[1])
-        interval = f"{episode[0][0]:.1f}-{episode[-1][0]:.1f}"
-        print(f"{wait_s * 1e3:6.0f} ms {name} at {at_s:.1f} ({interval}):", end=" ")
+        span = f"{episode[0][0]:.1f}-{episode[-1][0]:.1f}"
+        print(f"{wait_s * 1e3:6.0f} ms {name} at {at_s:.1f} ({span}):", end=" ")
         print(describe_faults(faults, at_s))
 
 
@@ -167,6 +174,7 @@ def main() -> None:
     parser.add_argument("--reserve", type=parse_interval, action="append", default=[])
     parser.add_argument("--reach", type=int, nargs=3, default=[], help="all that devices reach")
     parser.add_argument("--threshold-s", type=float, default=0.7, help="of the listed waits")
+    parser.add_argument("--interval", type=parse_interval, action="append", help="lists it apart")
     arguments = parser.parse_args()
     faults = load_schedule(arguments.schedule)["faults"]
     logs = [list(map(json.loads, path.read_text().splitlines())) for path in arguments.events]
@@ -188,7 +196,9 @@ def main() -> None:
         ]
         path.write_text(json.dumps(share))
     print_faults(faults, logs)
-    print_waits([share["load"] for share in shares], outages, faults, arguments.threshold_s)
+    loads = [share["load"] for share in shares]
+    for interval in arguments.interval or [(0, math.inf)]:
+        print_waits(loads, outages, faults, arguments.threshold_s, interval)
 
 
 if __name__ == "__main__":
