@@ -72,7 +72,7 @@ class ScheduleDrawer:
 
     def draw_pair(self) -> list[int]:
         if self.random.random() < 0.3:
-            return self.random.choice(SITES)
+            return list(self.random.choice(SITES))
         return sorted(self.random.sample(REPLICAS, 2))
 
     def add_episode(self, kind: str, at_s: float) -> float:
