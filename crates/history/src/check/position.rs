@@ -51,7 +51,10 @@ impl Position {
     /// The greatest report index that precedes this position. The reports of the batch at height `h`
     /// have index `2h`, and those that take effect after its requests have index `2h + 1`.
     pub fn get_report_index(self) -> u64 {
-        (self.height.saturating_mul(2)).saturating_sub((self.rank < REPORT_RANK).into())
+        let is_before_reports = self.rank < REPORT_RANK;
+        (self.height.checked_mul(2)).map_or(u64::MAX, |index| {
+            index.saturating_sub(is_before_reports.into())
+        })
     }
 }
 
@@ -69,5 +72,21 @@ impl Window {
 
     pub fn at(position: Position) -> Self {
         Self::new(position, position)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Position;
+
+    #[test]
+    fn report_index_never_falls_with_the_position() {
+        let heights = [0, 1, u64::MAX / 2, u64::MAX / 2 + 1, u64::MAX];
+        let positions = heights.map(|it| [Position::before_batch(it), Position::after_batch(it)]);
+        let indexes = positions
+            .as_flattened()
+            .iter()
+            .map(|it| it.get_report_index());
+        assert!(indexes.is_sorted());
     }
 }
