@@ -1,0 +1,115 @@
+# Overload with one core per replica
+
+## The problem
+
+Above its capacity a cluster should shed unchanged reports evenly, keep its throughput, and answer requests within 1 s. The test offers twice
+the highest load that keeps the deadline for 30 s. Requests must stay under 1 s throughout, and all waits 3 s after it.
+
+**This is missed.** Requests wait about 1 s at twice the capacity, where 0.1.0 takes 7 to 9 s, but 10 s at three times the capacity.
+Certified throughput falls as the load rises, and single sensors get no answer for as long as the overload lasts.
+
+## Method
+
+Two groups, A and B, each had 7 virtual machines of 4 cores for the replicas and 5 of 8 cores for the load (AMD EPYC). Every round trip was
+20 ms, also to devices, without loss and with a 1,500-byte MTU. Each replica was pinned to one core. Traffic passed through a user-space
+tunnel on each machine, which was not pinned. Speeds differ between machines, and B was slower in most runs.
+
+```toml
+duration_s = 12
+[replicas]
+cores_per_replica = 1
+[load]
+send_interval_us = 20000
+steps = [{ at_s = 0, factor = 1.3 }]   # 13x
+```
+
+```sh
+vumara init --output 10x --sensor-count 600000 --no-device-keys     # with each version
+vumara-harness machine load.toml --cluster 10x --gateway --seed 301 --share-count 5 \
+    --hosts a,b,c,d,e,f,g --index $INDEX --start-unix-s $START --report new-13x-A/$INDEX.json
+scripts/plot_waits.py --series "this version" new-* --series 0.1.0 old-* --title TITLE --output docs/wait-against-load.png
+```
+
+- 0.1.0 ran with `--harness` and `--keep`. Its own `check --report` then read each share, renumbered as share 0 of 1, with share 0's header.
+- Each share's history was checked alone, and none had a safety violation. Shares were not checked against each other.
+- The cluster always has the 640,000 devices of 10x, and `factor` divides their periods. Changed reports add about 0.6x to each nominal load.
+- **Throughput** is the inputs with a verified answer of their own, over the duration plus the last second's longest wait (at most about 4 s).
+- A client counts answers only to its newest 3 inputs. At 42x an answer that takes 1.4 s is therefore lost, and the wait goes on. More
+  devices at the normal period would allow 6 s, so this method is harsher than a larger railway, for both versions.
+
+## Throughput and wait against load
+
+`0db79e0` and 0.1.0 alternated in each group, with equal seeds (301 to 306 in A, 351 to 356 in B). Each cell is A, B. Waits are the longest, in ms.
+
+| Load | Throughput | Request | Report | 0.1.0: throughput | Request | Report |
+|---|---|---|---|---|---|---|
+| 5x | 5.5x, 5.4x | 184; 217 | 200; 287 | 5.5x, 5.4x | 176; 238 | 252; 321 |
+| 10x | 10.4x, 10.4x | 189; 223 | 311; 417 | 10.3x, 8.1x | 496; 1,116 | 798; 3,738 |
+| 13x | 13.2x, 11.2x | 403; 930 | 895; 3,137 | 12.5x, 8.2x | 666; 1,967 | 1,027; 8,444 |
+| 16x | 10.3x, 8.8x | 1,036; 1,118 | 3,733; 5,070 | 7.9x, 5.4x | 3,948; 5,624 | 10,487; 13,138 |
+| 26x | 5.9x, 6.6x | 984; 1,067 | 12,273; 12,297 | 4.4x, 4.5x | 9,304; 7,009 | 14,102; 15,239 |
+| 42x | 2.8x, 2.6x | 10,405; 10,799 | 14,406; 15,050 | 3.1x, 3.2x | 14,996; 14,450 | 15,809; 15,647 |
+
+## Twice the load for 30 s
+
+Each run has 5 s at the base load, 30 s at twice that, and 9 s at the base load. "After" covers the inputs from 3 s after the overload. The
+first build is the one just before the [relay of results](slow-execution.md).
+
+| Build | Group, seed | Base | Longest before, ms | Request, ms | Report, ms | After, ms |
+|---|---|---|---|---|---|---|
+| **Final** (`0db79e0`) | A, 143 | 12x | 2,400 | 920 | 15,009 | 1,000 |
+| **Final** | B, 144 | 12x | 25,354 | 1,560 | 30,010 | 3,800 |
+| **Final** | A, 145 | 12x | 293 | 1,031 | 12,868 | 1,490 |
+| Final | B, 146 | 10x | 3,241 | 998 | 24,931 | 3,252 |
+| Final | A, 141 | 14x | 33,500 | 1,115 | 33,500 | 3,683 |
+| Final | B, 142 | 14x | 24,631 | 1,016 | 28,345 | 3,281 |
+| Before the relay | A, 111 | 15x | 380 | 1,432 | 31,621 | 2,193 |
+| Before the relay | B, 112 | 12x | 351 | 1,428 | 7,974 | 671 |
+| First relay (`37c42a8`) | A, 123 | 16x | 41,131 | 29,488 | 41,131 | 4,659 |
+| The same; execution, snapshot and archive threads at nice 5 | A, 121 | 16x | 45,174 | 42,373 | 45,174 | Unanswered |
+| The same, and device threads at nice 2 | B, 122 | 16x | 46,763 | 41,922 | 46,763 | Unanswered |
+| The same with nice 10, 15, 15 and 5 | B, 124 | 16x | 46,764 | 42,154 | 46,764 | Unanswered |
+| First relay, listing window bound to own execution | A, 133 | 16x | 41,724 | 25,926 | 41,724 | 4,429 |
+| The same | B, 134 | 12x | 663 | 2,543 | 33,283 | 8,141 |
+| Bounded relay (`25acdd3`) | A, 131 | 16x | 32,960 | 1,290 | 32,960 | 3,027 |
+| Bounded relay | B, 132 | 12x | 404 | 1,055 | 15,454 | 845 |
+
+A long wait "before" is a report from the first 5 s that got no answer until the overload ended. The capacity is not sharp: 10x held
+in 2 runs of 3, 12x in 1 of 3, 13x in 1 of 2, and 14x in none of 2. So the base load itself often explains the waits after the overload.
+
+## Where the time goes
+
+At 28x the slower replicas use 98% of their core: ordering 30%, execution 29% and the device thread 26%. Ticks fall from about 200 to between 20
+and 120 a second, and `hop_bound_us` swings between 50 ms and its maximum of 256 ms. Over 500,000 of the 640,000 devices have a pending input.
+Split ticks are rare there, and reach 14 a second at 42x. One replica's execution lagged by up to 573 batches.
+
+A replica certifies 13x with that core just below capacity, so the 6x at 26x is less than half of what the hardware allows. Receiving and
+authenticating the inputs that are then shed explains only part of that: the device thread grows from about 16% to 26%. The rest was not found.
+Not tried: counting executed inputs that miss their 3 matching answers, and a profile of ordering under overload.
+
+## Other runs
+
+The first four raised the load in steps, each given with the longest request and report wait in ms.
+
+| Build | Group, seed | Result |
+|---|---|---|
+| Before the relay, 5 s steps | A, 101 | 10x 232, 367; 15x 383, 981; 20x 1,069, 28,396; 25x 1,444; 30x 1,663; 35x to 50x 12,529 |
+| Before the relay, 10 s steps | A, 103 | 14x 402, 690; 16x 389, 822; 18x 586, 3,506; 20x 779, 6,233 |
+| 0.1.0 with the devices of 5x, 5 s steps, unchecked | B, 102 | 5x to 11x 318, 524; 13x 332, 822; 15x 904, 9,156; 20x and 25x 5,877, 10,927 |
+| 0.1.0, 10 s steps, one share checked | B, 104 | 10x 1,918, 6,066; 12x to 16x 4,519, 25,258 |
+| First relay, 15x | A, 201; B, 251 | 991, 4,831, throughput 7.1x; 860, 5,770, 5.7x |
+| First relay, 30x | A, 202 | 5,767, 14,780, throughput 1.1x |
+| 0.1.0, 15x | A, 201; B, 251 | 6,323, 10,247, throughput 6.3x; 3,758, 11,820, 7.0x (invalid: the generator fell behind) |
+| 0.1.0, 30x | B, 252 | 12,670, 14,843, throughput 4.5x |
+| Before the relay, 16x, after all other runs | A, 147; B, 148 | 699, 2,194, throughput 14.4x; 1,111, 4,126, 10.3x |
+
+Two more runs of that series were stopped without a result, to test the fix of the relay. The last row suggests that the final build carries less
+than the one before the relay (10.3x and 8.8x at 16x), but the two did not alternate, and that build had held 16x half an hour earlier.
+
+## Wrong guesses
+
+- "Lower the priority of execution, so that ticks stay short." With the first relay, ticks were faster, execution fell behind by thousands of
+  batches, and answers stopped altogether. It was not repeated with the bounded relay.
+- "The first relay collapses because the listing window follows the peers' execution." With the window bound to the replica's own execution it
+  collapsed too. Under overload every connection resends, so lagging replicas requested results for all their inputs. The bounded relay sends no requests
+  under overload, limits their number, and follows the fourth peer instead of the third. These three changes were not measured separately.
