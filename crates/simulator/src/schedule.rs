@@ -319,7 +319,7 @@ impl Scheduler {
             7..10 => {
                 let mutate = |strategy: Strategy, _| strategy.mutate(&mut self.random);
                 Behaviour::Peer(PeerFault::Adaptive(
-                    (0..10).fold(Strategy::BEST_KNOWN, mutate),
+                    (0..10).fold(Strategy::LATE_ECHO, mutate),
                 ))
             }
             _ => Behaviour::Peer(PeerFault::LyingStateTransfer(

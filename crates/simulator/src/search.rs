@@ -14,7 +14,7 @@ use vumara_protocol::{MAX_FAULTY_COUNT, ReplicaId, ReplicaMask};
 const REPORTS_PER_S: u64 = 2_000;
 const SLOW_SYNC_US: Micros = 20 * MILLISECOND;
 const SAMPLING_INTERVAL_US: Micros = 10 * MILLISECOND;
-/// A climb starts this many mutations away from the best known strategy, at most.
+/// A climb starts this many mutations away from [`Strategy::LATE_ECHO`], at most.
 const MAX_INITIAL_MUTATION_COUNT: u32 = 40;
 /// The processor time and wake-up latency of one step of a tick.
 const STEP_US: Micros = 500;
@@ -181,7 +181,7 @@ fn draw_colluders(random: &mut Random) -> ReplicaMask {
 pub fn climb_strategies(profile: Profile, seed: u64, step_count: u32) -> Outcome {
     let mut random = Random::seed_from_u64(seed);
     let mutation_count = random.random_range(0..=MAX_INITIAL_MUTATION_COUNT);
-    let strategy = (0..mutation_count).fold(Strategy::BEST_KNOWN, |strategy, _| {
+    let strategy = (0..mutation_count).fold(Strategy::LATE_ECHO, |strategy, _| {
         strategy.mutate(&mut random)
     });
     let mut current = Attack {

@@ -136,8 +136,27 @@ fn select_option<T: Copy>(random: &mut impl RngExt, options: &[T]) -> T {
 }
 
 impl Strategy {
-    /// The strategy with the longest known wait, which `kind = "adaptive"` runs.
+    /// The strategy with the longest wait that a search has found, which `kind = "adaptive"` runs.
     pub const BEST_KNOWN: Self = Self {
+        contents: SetContents::Forged,
+        set: Delivery::new(4, 2, 74),
+        other_sets: OtherSets::Conflicting,
+        echo: Delivery::new(3, 5, 45),
+        absent_echo: Delivery::new(4, 4, 471),
+        vote_move: VoteMove::SelfServing,
+        votes: Delivery::new(1, 5, 117),
+        heartbeats: HeartbeatLies {
+            clock_offset_ticks: 4,
+            round_trip_percent: 200,
+            tick_interval_us: Some(u32::MAX),
+            hop_bound_us: Some(0),
+        },
+        ..Self::LATE_ECHO
+    };
+
+    /// Reveals the fourth echo to one replica, just before its vote. Searches and seeds mutate this
+    /// one, so that a new [`Self::BEST_KNOWN`] does not change them.
+    pub const LATE_ECHO: Self = Self {
         period_ticks: 1,
         contents: SetContents::True,
         set: Delivery::new(0, 3, 0),

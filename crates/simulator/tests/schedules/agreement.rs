@@ -85,7 +85,7 @@ fn first_ballot_is_unanimous_whenever_the_fourth_echo_is_revealed() {
                 other_sets: OtherSets::Conflicting,
                 echo: Timing::new(2, count, delay_percent),
                 swaps_echoes,
-                ..Strategy::BEST_KNOWN
+                ..Strategy::LATE_ECHO
             };
             let attack = cluster.begin_attack(&[X, Y], PeerFault::Adaptive(strategy));
             cluster.run_for_ms(150);

@@ -208,7 +208,7 @@ fn split_clock_readings_do_not_accumulate_skew() {
         &[X, Y],
         PeerFault::Adaptive(Strategy {
             heartbeats,
-            ..Strategy::BEST_KNOWN
+            ..Strategy::LATE_ECHO
         }),
     );
     let count_exclusions = |cluster: &Cluster| {
