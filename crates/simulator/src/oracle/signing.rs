@@ -98,6 +98,17 @@ impl World {
             let message = format!("replica={replica} takes its intact log to be old");
             self.add_violation(Check::FalseDetection, message);
         }
+        let nonce = self.signing.signers[replica.index()].nonce;
+        if let Some(nonce_tick) = self.signing.nonce_ticks.get(&nonce)
+            && previous.is_history_lost
+            && !reservation.is_history_lost
+            && reservation.floor_tick < nonce_tick + WINDOW_TICKS
+        {
+            let message = format!(
+                "replica={replica} lost its votes, but has only {reservation:?} after nonce_tick={nonce_tick}"
+            );
+            self.add_violation(Check::VoteDurability, message);
+        }
         self.check_recovery(replica);
     }
 
