@@ -185,10 +185,22 @@ No seed broke safety. A bug without a named test is covered only by seeds.
 | 37 | 1 of about 300 | Restarted replicas pulled the clocks back into ticks whose sets were already sent. | A clock never passes a started tick backwards. |
 | 38 | 1 of about 300 | Every later vote carried all statements of its tick, which filled 150 Mbit/s after a partition. | Each is forwarded once. |
 | 39 | 2 of about 1,000 | Deadlines that were set at Δ = 256 ms during a partition outlasted it. | Open ticks follow a falling Δ. |
+| 40 | The search: 227 ms against a bound of 198 | Faulty replicas gave correct ones different median intervals, and the clocks drifted 12 ms apart. | The interval is agreed like the clocks. Over 48 runs of that attack, the bound with its measured skew fell from up to 199 to 192 ms. |
+| 41 | Seed 148: over 1 s, then 736 ms | The repair after a peer's return was up to 4Δ away. | It follows within Δ. |
+| 42 | A review of the replaced tests | A replica resumed after 150 ms + 4Δ with 4 answers, where evidence of an old disk used to have 500 ms. | 500 ms again, unless all have answered. |
 
 ### Open
 
-OPEN
+- 150 of 100,800 fresh seeds miss the deadline, by up to 1.6 s. The protocol with leaders missed it in 2 of 200,000, but on networks
+  of at most 20 ms, without loss, and after being tuned on 500,000 seeds. Of 40 misses, 9 had such a network.
+- A rejoin takes 128 ticks, which is up to 2 s. A client that needs that replica's listings waits for it.
+- With 2 ms per batch and a batch in every tick, execution has no slack. One earlier seed, in which all 7 had lagged, never caught up.
+- At 1.5 MB/s between sites and twice the load that this carries, requests waited up to 2.9 s, and had not recovered 5 s after the
+  load fell to a tenth. Late sets are excluded and listed again while the first copies still queue. That was before the link model
+  shared its rate between connections, and was not run again. Overload of the processors has a named test, and that of links none.
+- Seed 1000101162 reports that one correct replica blames another during key changes. It was not examined.
+- The seeded defects ran as binaries that call the same functions as `run.sh`, on the code of a few commits before the campaign's.
+  No seed of 1,000 found the rejoin without a window, until the oracle checked the floor that it logs.
 
 ### Wrong guesses
 
@@ -210,11 +222,11 @@ No limit was raised, except where the table says so. A test that is not listed k
 | `a_peer_cannot_make_a_replica_flood…` | The same | 21 heartbeats, from 101 |
 | `a_restarted_replica_is_not_blamed…` | `forged_future_statements_do_not_outlast_their_flood` | 1 s. It asserts the wait, not the absence of blame. |
 | `neither_a_lagging_replica_nor_two_liars_slow_views…` | `replica_that_executes_slowly_delays_nobody…` | 50 ms |
-| `timeouts_of_a_slow_cluster…` | Part of `timeouts_of_a_slow_period…` | 700 and 450 ms as before, at 3 end times within one sync instead of 20 |
+| `timeouts_of_a_slow_cluster…` | Part of `timeouts_of_a_slow_period…` | 700 and 450 ms, as before |
 | `backoff_lets_views_finalize…`, `finalize_votes_share_the_next_sync…`, `a_batch_is_finalized_before…` | `slow_syncs_of_exactly_five_replicas_cause_no_backlog` | 2 syncs + 50 ms, from any progress |
 | `views_are_paced_only_while_disks_stall` | `waits_are_short_again_once_disks_are_unlimited` | 60 ms |
-| `equivocating_leaders_do_not_exhaust…` | Part of `limited_disks_and_two_faulty_replicas…` | 850 ms, from 1 s, with one seed per case instead of 2 or 3 |
-| `restores_do_not_queue_behind_slow_batches` | The same | Catches up in 500 ms, instead of at most 3 transfers |
+| `equivocating_leaders_do_not_exhaust…` | Part of `limited_disks_and_two_faulty_replicas…` | 850 ms, from 1 s, in 6 runs instead of 3 |
+| `restores_do_not_queue_behind_slow_batches` | The same | Catches up in 500 ms. The limit of 3 transfers is gone: a restore now replaces the queued batches, so 6 complete. |
 | `timeout_grows_while_views_are_notarized…` | `ticks_are_decided_while_a_needed_replica_is_later…` | Progress, as before |
 | `timeout_does_not_grow…`, `notarization_slows_down…` | `loss_of_one_kind_of_message_leaves_no_backlog…` | 500 ms |
 | `nullification_that_a_vote_depends_on…`, `missing_certificate_is_fetched…` | `decision_that_one_replica_saw_survives…`, `set_that_no_disk_holds_is_excluded` | All checks |
@@ -222,7 +234,10 @@ No limit was raised, except where the table says so. A test that is not listed k
 | `restarted_leader_does_not_propose…` | `unsynced_echoes_are_no_evidence…`, `crash_before_a_sync…` | All checks |
 | `rejoining_replica_nullifies…` | `ordering_resumes_if_two_replicas_stop…` | 500 ms |
 | `old_finalization_does_not_restart…` | `old_progress_does_not_restart…`, `old_finalizations_do_not_delay_a_restart` | 300 ms, 1 s |
-| `old_disk_does_not_vote_on_the_first_four_answers` | The same | **Weaker:** the evidence is 100 ms late, not 300, because a replica now resumes after 150 ms + 4Δ, not 500 ms. |
+| `old_disk_does_not_vote…`, `restored_old_disk…` | The same | The oracle sees no new statement of any kind. The log cannot tell, because a replica also forwards its old votes. |
+| `transfer_leaves_a_snapshot…` | The same | 120 ms. It uses ticks of 750 µs, to get a checkpoint every 50 ms as before. |
+| The adversary's `attacks_meet_the_targets…`, `no_attack_censors…` | `no_named_attack_exceeds_the_targets_or_censors…` | 50 and 150 ms, from 120 and 350, with one pair of replicas. The median is not checked. |
+| The adversary's `requests_cannot_fill_a_slow_link` | The same | 120 ms. It took 320 ms until the model shared a site's link between its connections, as the transport does. |
 | `certified_checkpoint_replaces…`, `snapshot_is_never_synced…` | `replica_far_behind_catches_up_after_all_others_restart…` | All checks |
 | `leader_waits_for_late_sets…` | `late_sets_count_when_the_first_five…` | 200 ms |
 | `session_probe_does_not_delay…` | `partition_of_ten_minutes_leaves_no_backlog` | 200 ms. The processes are paused for 589 s of it. |

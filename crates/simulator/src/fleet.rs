@@ -403,11 +403,17 @@ impl Fleet {
             if reachable.count() == MATCH_QUORUM {
                 world.count_effect(Effect::AnswerWithThreeReplicas);
             }
-            let device = (process
+            let Some(device) = process
                 .devices
                 .iter_mut()
-                .find(|device| device.handle == handle))
-            .expect("the client has only these devices");
+                .find(|device| device.handle == handle)
+            else {
+                assert!(
+                    matches!(handle, DeviceHandle::Sensor(_)),
+                    "only sensors are replaced"
+                );
+                continue;
+            };
             while let Some((_, scheduled_at)) = device.waits.pop_front_if(|wait| wait.0 <= ticket) {
                 world.check_wait(client_index, scheduled_at, device.class);
             }
