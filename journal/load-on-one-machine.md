@@ -1,5 +1,21 @@
 # Load on one machine
 
+## With a common admission order
+
+[That change](overload.md) removed the self-sustaining backlog below, and left the ordering thread as the limit. One run each of 11 s with a pause, on
+an otherwise idle machine:
+
+| Load | Final inputs a second | Longest request and report, ms | Ordering, execution and devices, cores |
+|---|---|---|---|
+| 40x (the host withheld 221 s) | 0.6 to 1.3 million | 876; 4,594 | 0.65, 0.63, 0.55 |
+| 50x | 0.5 to 1.3 million | Never ready | 0.67, 0.73, 0.62 |
+| 56x | 0.5 to 1.3 million | 874; 8,141 | 0.72, 0.76, 0.64 |
+| 64x | 0.2 to 0.4 million | Never ready | 0.86, 0.76, 0.78 |
+
+Ordering's figure leaves out its waits for the threads that it starts, so it is probably saturated at about 1.1 million inputs a second. Its serial
+work alone (selecting, packing, hashing and committing) would fill a core near 50x, where execution needs an estimated 0.8. So 64x needs the ledger
+on threads of its own, and execution on more than one. Neither was built. A leader merges the sets once, where here all 7 replicas count 3.3 listings per input.
+
 ## With parallel sets: back at 32x
 
 The target is 64x with every wait under 1 s while 2 replicas fail. **It is missed, and so is the 50x that ordering with a leader held.**
@@ -57,9 +73,9 @@ the pool and execution.
 
 ### Cost at 1x
 
-The target of 1 core is missed, and nothing was changed for it. `direct` took 1.36 and 1.45 cores: ordering 0.59, devices 0.56, the log 0.09 and execution 0.06 in the first run.
-Curve arithmetic is at least a quarter of ordering, and the device thread is mostly the kernel's TCP. `curve25519-dalek` selects its AVX-512 backend at run time if built with
-`--cfg curve25519_dalek_backend="avx512"`. That was not tried: free signatures would save only about 0.15 cores. Most of the rest is the cost of 500 ticks a second, whatever the load:
+The target of 1 core is missed. `direct` took 1.36 and 1.45 cores: ordering 0.59, devices 0.56, the log 0.09 and execution 0.06 in the first run.
+Curve arithmetic is at least a quarter of ordering, and the device thread is mostly the kernel's TCP. An AVX-512 backend saved
+about 12% of ordering, and was not kept. Even free signatures would not reach the target. System calls and wake-ups per tick are unchanged. Most of the rest is the cost of 500 ticks a second, whatever the load:
 
 | One replica, over 8 s at the default 2 ms tick | Cores | Passed to `write`, per day | Written by the disk, per day |
 |---|---|---|---|

@@ -1,12 +1,90 @@
-# Overload with one core per replica
+# Overload
 
 ## The problem
 
 Above its capacity a cluster should shed unchanged reports evenly, keep its throughput, and answer requests within 1 s. The test offers twice
 the highest load that keeps the deadline for 30 s. Requests must stay under 1 s throughout, and all waits 3 s after it.
 
-**This is missed.** Requests wait about 1 s at twice the capacity, where 0.1.0 takes 7 to 9 s, but 10 s at three times the capacity.
-Certified throughput falls as the load rises, and single sensors get no answer for as long as the overload lasts.
+The first part of this entry is the present design. The rest is the miss before it, whose cause was then unknown.
+
+## Why throughput fell, and what fixed it
+
+Counters in one replica, printed every second, found in minutes what profiles had not: listings, final inputs, exclusions and each queue's delay.
+All rows are single runs on a machine that other work shared, with four emulated sites, one core per replica and the devices of 10x. They
+were not alternated, so only the large differences count. [Performance](../docs/performance.md#load) has the alternating runs.
+
+| Step | Finding | Change | Result by itself |
+|---|---|---|---|
+| 0 | Even 10x was metastable: start-up took a minute, at 5 to 10 listings per final input. Each owner followed its own window, so one listed 42,000 a second while its peers listed 300,000. A resend was listed again, and a starved report by all 7. | | At 20x, 250,000 final inputs a second. At 30x, requests waited 1,304 ms. |
+| 1 | Arrival order is nearly the same everywhere, so a time names the same reports on all replicas. | One queue in that order. Heartbeats state up to which time a replica has room, and all list up to the fifth highest. A resend is listed only in a new period. Backups come in two turns of 2. | 3.5 listings per input, and start-up in 8 s. At 20x, 400,000 a second. At 30x, 633 ms, but over 2 s when 30x came at once. |
+| 2 | A tenth of ordering went to payload maps, to four passes over each set and to threads on one core. | Reused buffers, one pass, no threads on one processor, and gateways polled 3 times per tick | 13x to 26x: 883 ms |
+| 3 | A sensor whose listed report failed went to the end of the queue, often twice. | A newer report takes over the turn. Also: a request weighs 5 reports, the window has no peak filter, and gateways resend after up to 500 ms. | The longest report wait fell from 14 to 6 s. The four were not separated. |
+| 4 | Sets waited 670 ms in the *sender*, on an idle link. A busy thread reads its sockets 30 ms late, congestion control took that for a queue, and the late sets were excluded and listed again. | Round trips use the kernel's receive timestamps. Reading and pacing allowances grow with the time since the last call. | That queue fell to 0 ms, Δ from 256 to under 90 ms, and exclusions from 100 to 10 a second. The allowances alone gained nothing. |
+| 5 | Backups fired for half of the reports, since admission stops and starts between two replicas' arrivals. | Under overload a turn lasts 20 ticks instead of 5. The longest tick interval became 32 ms at the same time. | 18x to 36x: 721 ms |
+
+On the national network the links between sites are the limit, at about 33x. Twice that is 130,000 requests a second, which at 7 listings
+fill a link by themselves. These are single runs with the devices of 20x.
+
+| Change | Load | Longest request, ms | Final inputs a second | Waits under 1 s again after |
+|---|---|---|---|---|
+| Steps 1 to 5, with 2 replicas on overloaded hosts | 60x, then 30x | 809 | 800,000 | 2 s |
+| The same | 80x, then 40x | 1,140 | 480,000 | Never: 40x is above capacity |
+| The same, with 1 such replica | 70x, then 35x | 1,059 | Not recorded | 7 s |
+| A stale backlog is dropped, and a replica with a gap lists no backups | 64x, then 32x | 1,025 | 400,000 | 2 s |
+| Also 5 listings per request under overload | The same | 782 | 750,000 | 1 s |
+
+**Why the backlog is set aside.** A queue of one report per sensor drains only at the spare capacity. At a tenth to spare and a period of 2 s,
+that takes over 5 s. Setting it aside costs each sensor at most one report in a row, which its next report supersedes.
+
+### Faults of that design, found afterwards
+
+| Fault | Found by | Fix |
+|---|---|---|
+| Each owner dropped by its own queue's age, so they could disagree, and gateways resent what was dropped. | One stall at 18x on one core kept the cluster overloaded. | The third highest time in the heartbeats decides, and resends are ignored. Its gain was not isolated. |
+| A dropped report stayed unanswered if its sensor stopped. | The harness's check for unanswered inputs, in 2 runs of 9 | It arrives again after 2 s. Then 0 runs of 6. |
+| Bursts at twice the mean rate filled a saturated link. | The simulated test of overloaded links | Under overload, admission runs at the mean rate. Requests fell from 457 to 334 ms with overloaded processors. The national network showed no gain. |
+| With 5 listings and one failed owner, the end of a period can split them 2 and 2. The other 2 owners then waited 20 ticks. | Some load machines saw 1,050 ms, and others 690. | All 7 list within 5 ticks of that end, and the turn lasts 5 ticks. See the table below. |
+| The time of an outage counted as a backlog's duration, so reports and even opens were set aside for 2 s after it. | 100,000 simulator seeds | Only time with sets counts, and opens are never shed. Of 22 failing seeds, 13 then passed, with one other change in between. |
+
+### Every run of 30 s on the national network
+
+Each has 12 s at the base load, 30 s at twice that, and 8 s at the base load, with the devices of 20x and 6 load machines. Each share's history was
+checked alone, without a violation. The hosts withheld up to 100 s of processor time per replica and run. On the second group of machines they
+withheld about 200 s from one replica, which therefore counted as failed.
+
+| Build | Group | Base | Longest request, ms | Longest report, s | Over 1 s at the base load |
+|---|---|---|---|---|---|
+| `1d6a91c` | 1 | 32x | 964; 1,096; 1,290 | 11.1; 7.2; 11.0 | None |
+| The same | 1 | 35x | 1,204 | 12.9 | Afterwards |
+| `4fd4e3f` | 1 | 32x | 1,435; 1,184; 1,261 | 16.5; 12.9; 10.1 | Before in one run, and afterwards in one |
+| The same | 1 | 30x | 1,305; 1,252; 973 | 7.9; 8.9; 9.2 | Afterwards in one |
+| The same, with counters | 2 | 30x | 1,326 | 11.9 | None |
+| The same | 2 | 25x | 1,061; 888; 1,248 | 5.3; 5.0; 4.7 | None |
+| With the fix for the end of a period | 2 | **25x** | **643; 616; 947** | 4.1; 4.0; 6.9 | None |
+| The same | 2 | 30x | 1,207; 761; 929 | 11.4; 9.1; 7.1 | Before, in all three |
+
+25x is the highest load, in steps of 5x, that kept the deadline in every run. At `1d6a91c`, 30x waited 1,127 ms when a site returned. Without
+faults and with calm hosts about 32x holds, and twice that does not keep requests under 1 s.
+
+**Throughput still falls above the capacity,** by a third to two thirds at twice the load, and at 3 times it is [below that of 0.1.0](figures-parallel-sets.md). Requests are never shed and cost 5 reports each, and a shed report is
+still received and authenticated. Beyond about 3 times the capacity, requests alone exceed it. Nothing limits them then, and waits reach 10 s and
+more. One run with emulated links too slow for the requests alone collapsed, on a machine that was also overloaded.
+
+### Considered or tried, and rejected
+
+| Option | Why not |
+|---|---|
+| Shedding at the socket, by a common fraction and a hash of device and sequence | It saves only about 6% of a core, and a fraction that fluctuates gives some of a million sensors dozens of losses in a row. Not built. |
+| A common cursor that sweeps the slots | Its speed has no effect on the load until a sweep takes longer than a report period, and it needs a second synchronized clock. Not built. |
+| Execution at a lower priority | Ticks rose from 60 to 170 a second and took the time instead. Requests waited 2.3 s. Only checkpoints and the archive run at a lower priority. |
+| 3 listings per request under overload | One excluded set would then cost a request 2.5 latencies, which is over 1 s. Not built. |
+| The mean of each set's rate as the window | After a stall it is several times too high. The ratio of the means cut requests from 987 to 867 ms on simulated links of 12 Mbit/s. |
+
+On those links, a twelfth of the national ones, ticks still stall for up to 600 ms: the queue in the link grows faster than Δ, and a tick
+splits. The new test of that case first failed. It counted a report that was shed during the overload until its successor was answered, so it
+now has a report period of 2 s and judges the waits that end 4 s after the overload, which a review found to be exact. The test of overloaded processors is unchanged.
+
+# Before that: the miss
 
 ## Method
 

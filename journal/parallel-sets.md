@@ -57,3 +57,15 @@ out one after the other, and a failure detector can be steered. The aim was a wa
 `timing.rs` has 16 constants and 4 formulas. Counting as a rule each condition that reads a clock, `consensus` now has about 30: 3 deadlines
 and their 2 floors, 3 for later ballots, 6 for the clock, Δ and the lead, 5 for start-up and skipping, 3 for repair, 3 for the listing window,
 and about 6 for fetching. The first 5 and the clock decide the bound. The aim of under 15 was missed. Candidate A has 35 in the same crate.
+
+## Final runs on one machine
+
+docs/performance.md has the alternating runs of `0db79e0`. One further call ran 3 scenarios at a time on a host that withheld about 1,250
+processor-seconds in each run of 95 s. There `30x:pause` and `10x:catch_up` gave no result, and the round's deadline cases waited: former
+equivocators 2,834 ms, forged future votes 1,469 ms, a distant site 1,345 ms, a slow replica 818 and 449 ms, and rolling restarts 7.8, 9.4
+and 10.6 s. Rotating withholding was invalid. None had a safety violation. The design needs processors: a starved replica's sets are excluded.
+
+On a shared machine with a load average of 14 to 24, one at a time, the same cases waited: former equivocators 156 ms, forged future votes 68,
+rotating withholding 229, a distant site 469 and 405, a slow replica 345 and 550, and rolling restarts 939. With the distant site the harness
+took 2 minutes to begin in one run, and over 15 s in another, although all devices were served. It waits until every replica has executed a
+batch at most 100 ms old, which replicas 75 ms away seldom show. That is not fixed.

@@ -31,6 +31,35 @@ Three checks keep old keys from adding up to a quorum:
 - An observer requires ascending ticks, so old keys cannot extend its log.
 - A device counts only its newest keys.
 
+### When a replica knows a tick's keys
+
+One of 1,536 simulator seeds with changes made peers blame a correct replica, whose key was being replaced. The first guess was that nothing
+stopped it at the activation tick. Its horizon did, but a restart raised it: a snapshot counted as a possible change *at its own tick*, although it
+can hold a change that is 2,047 ticks older and not yet published. Until execution had restored the snapshot, that link was unknown.
+
+Earlier, the simulator's `false_detection` check had been made to excuse a process that lacked a key. That was not justified: such a replica
+ignored correct peers just while it needed them to catch up. The check is whole again. Reading the code for the same kind found 3 more cases,
+and each has a test that failed before.
+
+| Case | Fix |
+|---|---|
+| A restart before the activation | The chain is read from the start of the snapshot, before ordering starts. Waiting for the restore would delay every restart. |
+| A snapshot transfer across the activation | The skipped batches count as a possible change from the first of them. Ticks, periods and the snapshot itself are signed only once the keys are known. |
+| A replica that missed a change gets the new key's signatures | Above the ticks whose keys it knows, it drops relayed statements, equivocation proofs and invalid certificates without blame. A direct statement comes on a link whose key it knows. |
+| The new key's process votes on an old tick that it missed | It only observes ticks before its key's first. |
+
+Not verifying anything above the known ticks would be simpler. But every replica that was down for 2,048 ticks could then follow no tick during
+its transfer, with or without a change. That was not built.
+
+### Fetching missed keys
+
+A replica that was cut off during a key change has no link to that peer afterwards. It asked for links every 500 ms while it was not ready, one
+replica after the other, and used the result only after the last. So each machine that was down added a 500 ms timeout, which the simulator did
+not model. No seed showed this: it needs exactly 5 replicas, with both ends of the missing link among them.
+
+Now each peer is asked on its own thread, and also as soon as its heartbeat shows a tick whose keys may be unknown. The simulator charges 3 round
+trips for a fetch. In the named schedule on four sites, the link came 481 ms after the partition ended; the test now requires under 250 ms.
+
 ## The chain
 
 A link is an ordinary certified answer, so it needs no new signature domain, and the output voter that already exists makes it. The console

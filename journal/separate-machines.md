@@ -311,3 +311,29 @@ the disk. Disk use is flat. Memory rises at first, and by at most 2 MiB per repl
 |---|---|---|---|---|---|---|
 | Memory | 106 to 136 | 106 to 136 | 128 to 138 | 132 to 140 | 132 to 140 | 132 to 140 |
 | Disk | 22.1 to 22.4 | 22.5 | 22.5 | 22.4 | 22.5 | 22.5 |
+
+## Parallel sets at 10x to 40x
+
+Commit `0db79e0` on the national network, with 8 load machines and `send_interval_us = 20000`, in run order. A run at 1x shared the links
+between sites. Each load machine's share was checked alone, and none had a safety violation. Waits are the longest over the 8 shares.
+
+| Run | Seed | Request, ms | Report, ms |
+|---|---|---|---|
+| 20x, a site pauses | 101 | 515 | 1,063 |
+| 20x, then 40x for 30 s | 102 | 1,044 | 4,551 |
+| 10x, drawn faults for 60 s | 58101 | 418 | 1,128 |
+| 20x, a site pauses | 103 | 357 | 626 |
+| 10x, drawn faults for 60 s | 58102 | 2,922 | 4,073 |
+| 20x, then 40x for 30 s | 104 | 793 | 3,143 |
+| 10x, 2 replicas on one core each | 105 | 282 | 601 |
+| 20x, a site pauses | 106 | 578 | 716 |
+| 20x, then 40x for 30 s | 107 | 736 | 2,739 |
+| 10x, 2 adaptive liars | 108 | 311 | 1,338 |
+| 10x, drawn faults for 60 s | 58103 | 5,232 | 6,133 |
+
+The second checker read all 8 shares of the last run, and found only missed deadlines. That run stalled when 2 replicas returned from a power
+loss as 2 others began to lie, and when 2 disks filled 0.4 s after 2 liars were restarted. The second fits the rejoin window. Neither was traced.
+
+One share hides misses: the first share alone showed 938 ms for seed 101, and 737 ms for seed 58101. These runs of earlier builds were read
+from the first share only, as request and report in ms: 20x with a pause 771/5,340, 1,145/1,696, 337/666, 328/546 and 408/552; 10x with
+adaptive liars 295/677; 10x with a flood 381/605.

@@ -165,6 +165,21 @@ searching adversary.
 | Link queues | One end time per priority | A packet scheduler: an event per packet. A vote does not delay sets that are already queued. |
 | Search | Hill climbing that accepts a loss of 3% | Nothing else was tried. Most parameters have no effect until another changes. |
 
+### Processor time per seed
+
+A seed took 0.9 core-seconds, and the aim was to make it several times faster with equal traces. That failed: the gain is 1.4 times. A slow seed
+delivers over a million messages, at about 1.3 µs each, and no function had over 10% of the profile. Seeds 0 to 199, single runs on a busy machine:
+
+| Build | Core-seconds |
+|---|---|
+| Before | 185 |
+| Small lists without allocation; no search of statements while all echoes are equal; no copy of the tallies before a quorum is possible | 165 |
+| Also: tallies are copied only for owners that lack a quorum, and ticks are found by hash | 131 |
+
+Link-time optimization was measured on 26 seeds, in 3 alternating rounds. The default profile took 9.3, 6.9 and 5.8 s, thin LTO 8.8, 6.9 and
+5.6 s, and fat LTO with one codegen unit 9.1, 6.6 and 5.7 s. That is within 3% in total, so the profile stays. Profile-guided optimization with
+`target-cpu=native` took 10.0 and 10.3 s against 11.5 and 11.9 s for 20 seeds, with both builds sharing a core. Its two builds took 7 minutes, so it is not used.
+
 ### Bugs found
 
 No seed broke safety. A bug without a named test is covered only by seeds.
@@ -191,14 +206,13 @@ No seed broke safety. A bug without a named test is covered only by seeds.
 
 ### Open
 
-- 150 of 100,800 fresh seeds miss the deadline, by up to 1.6 s. The protocol with leaders missed it in 2 of 200,000, but on networks
-  of at most 20 ms, without loss, and after being tuned on 500,000 seeds. Of 40 misses, 9 had such a network.
-- A rejoin takes 128 ticks, which is up to 2 s. A client that needs that replica's listings waits for it.
+- [deadline-tail.md](deadline-tail.md) has the seeds that miss the deadline.
 - With 2 ms per batch and a batch in every tick, execution has no slack. One earlier seed, in which all 7 had lagged, never caught up.
 - At 1.5 MB/s between sites and twice the load that this carries, requests waited up to 2.9 s, and had not recovered 5 s after the
   load fell to a tenth. Late sets are excluded and listed again while the first copies still queue. That was before the link model
   shared its rate between connections, and was not run again. Overload of the processors has a named test, and that of links none.
-- Seed 1000101162 reports that one correct replica blames another during key changes. It was not examined.
+- Seed 1000101162 reports that one correct replica blames another during key changes. All peers refuse a signature of replica 2 in the 14 ms
+  before the operator stops it, so it probably still signed with its replaced key. That was read from the log, and neither confirmed nor fixed.
 - The seeded defects ran as binaries that call the same functions as `run.sh`, on the code of a few commits before the campaign's.
   No seed of 1,000 found the rejoin without a window, until the oracle checked the floor that it logs.
 

@@ -3,57 +3,41 @@
 
 import argparse
 import json
-from dataclasses import dataclass
+import re
+from dataclasses import fields
 from pathlib import Path
 from statistics import median
 from typing import Any
 
+from benchmark import INPUTS_PER_S_AT_1X, Run, compute_run, get_wait_ms
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.ticker import NullFormatter, StrMethodFormatter
 
 WAIT_FIELDS = [("max_ms", "longest"), ("p99_ms", "p99"), ("p50_ms", "p50")]
-INPUT_CLASSES = ["requests", "reports", "commands"]
-INPUTS_PER_S_AT_1X = 32_000
 DEADLINE_MS = 1_000
 # Runs of one scenario differ in load, because the number of changed reports depends on the seed.
 SAME_LOAD_RATIO = 1.03
 
 
-@dataclass(frozen=True)
-class Run:
-    """One run at a constant load. Rates are multiples of `INPUTS_PER_S_AT_1X`."""
-
-    offered_load: float
-    throughput: float
-    max_request_wait_ms: float
-    max_report_wait_ms: float
-
-
-def get_wait_ms(figures: dict[str, Any], field: str) -> float:
-    return float(max(figures["requests"][field], figures["reports"][field]))
+def parse_run(line: str) -> Run:
+    """Parses the line that benchmark.py prints for a `one_core` case."""
+    values = dict(re.findall(r"(\w+)=([0-9.]+)", line))
+    names = [field.name for field in fields(Run)]
+    if not all(name in values for name in names):
+        raise SystemExit(f"line={line!r} must contain the fields {names}")
+    return Run(*(float(values[name]) for name in names))
 
 
-def read_run(path: Path) -> Run:
-    """Reads a report, or a directory with one report per share of the load.
-
-    Throughput counts inputs with an answer of their own, so not superseded ones. Its interval
-    includes the last second's longest wait, because the drain answers the backlog.
-    """
+def read_runs(path: Path) -> list[Run]:
+    """Reads a report, a directory with one report per share, or benchmark.py's output (.txt)."""
+    if path.suffix == ".txt":
+        return [parse_run(line) for line in path.read_text().splitlines() if line.strip()]
     paths = sorted(path.glob("*.json")) if path.is_dir() else [path]
     reports = [json.loads(report_path.read_text()) for report_path in paths]
     if not reports or not all(report["check"] for report in reports):
         raise SystemExit(f"run={path} must consist of reports with a checked history")
-    offered_count = sum(report[name]["offered"] for report in reports for name in INPUT_CLASSES)
-    unanswered_count = sum(report["check"]["unanswered_input_count"] for report in reports)
-    duration_s = max(report["duration_s"] for report in reports)
-    drain_s = max(get_wait_ms(report["timeline"][-1], "max_ms") for report in reports) / 1e3
-    return Run(
-        offered_load=offered_count / duration_s / INPUTS_PER_S_AT_1X,
-        throughput=(offered_count - unanswered_count) / (duration_s + drain_s) / INPUTS_PER_S_AT_1X,
-        max_request_wait_ms=max(report["requests"]["max_ms"] for report in reports),
-        max_report_wait_ms=max(report["reports"]["max_ms"] for report in reports),
-    )
+    return [compute_run(reports)]
 
 
 def plot_timeline(report: dict[str, Any]) -> Figure:
@@ -86,8 +70,8 @@ def plot_loads(runs_by_label: dict[str, list[Run]]) -> Figure:
     report_axes.sharey(request_axes)
     for label, runs in runs_by_label.items():
         plot_runs(throughput_axes, runs, "throughput", label)
-        plot_runs(request_axes, runs, "max_request_wait_ms", label)
-        plot_runs(report_axes, runs, "max_report_wait_ms", label)
+        plot_runs(request_axes, runs, "request_ms", label)
+        plot_runs(report_axes, runs, "report_ms", label)
     throughput_axes.set(ylabel="certified throughput (x)", xlim=(0, None), ylim=(0, None))
     throughput_axes.axline((0, 0), slope=1, color="black", linestyle=":", label="offered")
     for axes, input_class in [(request_axes, "request"), (report_axes, "report")]:
@@ -108,7 +92,8 @@ def main() -> None:
         nargs="+",
         action="append",
         metavar=("LABEL", "RUN"),
-        help="plot against load; a RUN is a report, or a directory with one report per share",
+        help="plot against load; a RUN is a report, a directory with one report per share, "
+        "or a .txt file with the output of benchmark.py's one_core cases",
     )
     parser.add_argument("--title", required=True)
     parser.add_argument("--output", type=Path, required=True)
@@ -119,7 +104,10 @@ def main() -> None:
         parser.error("--series needs a LABEL and at least one RUN")
     else:
         figure = plot_loads(
-            {label: [read_run(Path(path)) for path in paths] for label, *paths in arguments.series}
+            {
+                label: [run for path in paths for run in read_runs(Path(path))]
+                for label, *paths in arguments.series
+            }
         )
     figure.suptitle(arguments.title)
     for axes in figure.axes:

@@ -16,7 +16,7 @@ import tomllib
 import urllib.request
 from pathlib import Path
 
-from benchmark import format_network
+from benchmark import format_gateways
 
 START_TIMEOUT_S = 60
 
@@ -87,7 +87,7 @@ def time_commands(binaries: Path, directory: Path, factor: int) -> None:
     scenario, work_directory = directory / "scenario.toml", directory / "work"
     load = "[load]\nsteps = [{ at_s = 0, factor = 0.5 }]\n"
     timing = f"duration_s = 10\nstartup_timeout_s = {START_TIMEOUT_S}\n"
-    scenario.write_text(f"{timing}{format_network(f'{factor}x')}{load}")
+    scenario.write_text(f"{timing}{format_gateways(factor)}{load}")
     work_directory.mkdir()
     run = ("run", scenario, "--keep", "--work-directory", work_directory)
     result = subprocess.run([harness, *run], capture_output=True, text=True, check=False)

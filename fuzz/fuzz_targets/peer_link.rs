@@ -30,7 +30,7 @@ fn check_recovery(now: Instant, message: &[u8], lost_index: usize) {
     frames.remove(lost_index % frames.len());
     let (mut receiver, mut messages) = (create_link(now), Vec::new());
     for frame in frames.iter().rev().chain(&frames) {
-        receiver.handle_frame(now, frame, &mut Budget::new(now), |bytes| {
+        receiver.handle_frame(now, now, frame, &mut Budget::new(now), |bytes| {
             messages.push(bytes.to_vec());
             Duration::ZERO
         });
@@ -44,7 +44,7 @@ fn run_input(data: &[u8]) {
     for (selector, bytes) in iter_steps(data) {
         now += Duration::from_millis((selector % 32).into());
         if selector < FIRST_MESSAGE_SELECTOR {
-            link.handle_frame(now, bytes, &mut Budget::new(now), |message| {
+            link.handle_frame(now, now, bytes, &mut Budget::new(now), |message| {
                 assert!(message.len() <= MAX_MESSAGE_BYTES);
                 Duration::ZERO
             });

@@ -90,7 +90,7 @@ class Sensor(Device):
         if is_clear and self._is_occupancy_unacknowledged:
             value = CLEAR_AFTER_OCCUPIED | CHANGED_FLAG
         else:
-            is_changed = observation.state is not self.acknowledged_state
+            is_changed = observation.state is not (self.acknowledged_state or SensorState.CLEAR)
             value = observation.state | CHANGED_FLAG * is_changed
         is_current = self._is_current(observation)
         return value, heights.newest_height if is_current else observation.reference_height

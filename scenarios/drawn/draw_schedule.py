@@ -3,6 +3,7 @@
 
 import argparse
 import json
+import math
 import random
 from collections.abc import Iterator
 from pathlib import Path
@@ -36,19 +37,18 @@ CLOCK_OFFSETS_S = [-86_400, -3_600, -30, 30, 3_600, 86_400]
 REPAIR_S = 0.2
 # A key replacement takes 2,048 ticks, and its replica is one of the 2 faults meanwhile.
 KEY_REPLACEMENT_S = 25.0
-MAX_EPISODE_S = 13.0
-# A liar's log lacks what it signed, so its successor rejoins like a lost disk. Three such replicas
-# at once halt the cluster for good, which would waste the rest of the run.
-HISTORY_LOSING_KINDS = BYZANTINE_KINDS | DISK_DAMAGE_KINDS | {"change_layout"}
-HISTORY_MARGIN_S = 3.0
-SLOW_HISTORY_MARGIN_S = 10.0
+MAX_EPISODE_S = 14.0
+LYING_KINDS = BYZANTINE_KINDS | {"change_layout"}
+# The fault limit counts a repaired liar for 96 ticks, which take up to this long.
+FAULTY_AFTER_REPAIR_S = 3.1
+# A repaired liar can lack its vote history until it has rejoined, like a lost disk at 1x.
+LIAR_REJOIN_S = 2.0
 
 
 class ScheduleDrawer:
-    def __init__(self, seed: int, rejoin_s: float, slow_intervals: list[Interval]) -> None:
+    def __init__(self, seed: int, rejoin_s: float) -> None:
         self.random, self.rejoin_s = random.Random(seed), rejoin_s
         self.faults: list[Fault] = []
-        self.slow_intervals = slow_intervals
         self.variants = {kind: self.cycle_shuffled(names) for kind, names in VARIANTS.items()}
 
     def cycle_shuffled(self, names: list[str | None]) -> Iterator[str | None]:
@@ -110,20 +110,19 @@ class ScheduleDrawer:
 
     def fill_interval(self, kinds: Iterator[str | None], start_s: float, end_s: float) -> None:
         """Episodes mostly begin within 1 s of the previous one's end."""
-        # Only time without a fault counts, because a fault can stall a rejoin.
-        settled_s = SLOW_HISTORY_MARGIN_S
-        while start_s + MAX_EPISODE_S + self.get_margin_s(start_s) < end_s:
+        # Only time without a fault counts toward a rejoin, because a fault can stall it.
+        repaired_s, rejoining_s = -math.inf, 0.0
+        while start_s + MAX_EPISODE_S < end_s:
             kind = str(next(kinds))
-            if kind in HISTORY_LOSING_KINDS:
-                start_s += max(0, self.get_margin_s(start_s) - settled_s)
-                settled_s = 0
+            if kind in LYING_KINDS | DISK_DAMAGE_KINDS:
+                start_s, rejoining_s = start_s + rejoining_s, 0
+            if kind in LYING_KINDS | {"replace_replica_key"}:
+                start_s = max(start_s, repaired_s + FAULTY_AFTER_REPAIR_S)
+            start_s = self.add_episode(kind, start_s)
+            if kind in LYING_KINDS:
+                repaired_s, rejoining_s = start_s, LIAR_REJOIN_S
             gap_s = self.random.randint(*self.random.choice([(2, 9), (2, 9), (10, 30)])) / 10
-            start_s = self.add_episode(kind, start_s) + gap_s
-            settled_s += gap_s
-
-    def get_margin_s(self, time_s: float) -> float:
-        is_slow = any(start_s <= time_s < end_s for start_s, end_s in self.slow_intervals)
-        return SLOW_HISTORY_MARGIN_S if is_slow else HISTORY_MARGIN_S
+            start_s, rejoining_s = start_s + gap_s, max(0, rejoining_s - gap_s)
 
 
 def parse_interval(text: str) -> Interval:
@@ -146,16 +145,8 @@ def main() -> None:
         metavar="START_S:END_S",
         help="only wrong clocks: an interval for real power losses and partitions",
     )
-    parser.add_argument(
-        "--slow-disks",
-        type=parse_interval,
-        action="append",
-        default=[],
-        metavar="START_S:END_S",
-        help="an interval in which the real disks are limited, so that rejoining takes longer",
-    )
     arguments = parser.parse_args()
-    drawer = ScheduleDrawer(arguments.seed, arguments.rejoin_s, arguments.slow_disks)
+    drawer = ScheduleDrawer(arguments.seed, arguments.rejoin_s)
     kinds = drawer.cycle_shuffled(list(KINDS_BY_RUNNER[arguments.runner]))
     start_s = 3.0
     for reserved_start_s, reserved_end_s in sorted(arguments.reserve):

@@ -18,7 +18,7 @@ from schedule import QUORUM, REPLICAS, UNUSABLE_KINDS, Fault, Interval, get_end_
 
 Event = dict[str, Any]
 
-HEAL_ALLOWANCE_S, START_ALLOWANCE_S, REJOIN_S = 1.0, 2.0, 2.0
+HEAL_ALLOWANCE_S, START_ALLOWANCE_S = 1.0, 2.0
 MIN_PARTITION_S = 1.0
 # After a power loss, the silence of a machine ends this much later than its process starts.
 PROBE_DELAY_S = 0.15
@@ -36,7 +36,11 @@ class Impairment:
 
 
 def find_impairments(
-    replica: int, events: list[Event], faults: list[Fault], reserved: list[Interval]
+    replica: int,
+    events: list[Event],
+    faults: list[Fault],
+    reserved: list[Interval],
+    rejoin_s: float,
 ) -> list[Impairment]:
     own, impairments = frozenset([replica]), []
     stop_s: float | None = None
@@ -54,7 +58,7 @@ def find_impairments(
             case "start" if stop_s is not None:
                 impairments.append(Impairment(own, stop_s, at_s, START_ALLOWANCE_S))
                 if is_damaged:
-                    impairments.append(Impairment(own, stop_s, at_s + REJOIN_S, 0))
+                    impairments.append(Impairment(own, stop_s, at_s + rejoin_s, 0))
                 stop_s, is_damaged = None, False
             case "begin" if faults[event["index"]]["kind"] in UNUSABLE_KINDS | {"pause"}:
                 begins_s[event["index"]] = at_s
@@ -173,6 +177,7 @@ def main() -> None:
     parser.add_argument("--shares", type=Path, nargs="+", required=True, help="share-N.json files")
     parser.add_argument("--reserve", type=parse_interval, action="append", default=[])
     parser.add_argument("--reach", type=int, nargs=3, default=[], help="all that devices reach")
+    parser.add_argument("--rejoin-s", type=float, default=2, help="of a lost disk: 5 above 1x")
     parser.add_argument("--threshold-s", type=float, default=0.7, help="of the listed waits")
     parser.add_argument("--interval", type=parse_interval, action="append", help="lists it apart")
     arguments = parser.parse_args()
@@ -181,7 +186,9 @@ def main() -> None:
     impairments = [
         impairment
         for replica, events in enumerate(logs)
-        for impairment in find_impairments(replica, events, faults, arguments.reserve)
+        for impairment in find_impairments(
+            replica, events, faults, arguments.reserve, arguments.rejoin_s
+        )
     ]
     outages = find_outages(impairments, arguments.reach)
     shares = [json.loads(path.read_text()) for path in arguments.shares]

@@ -40,6 +40,11 @@ DRAIN_S = 7
 STATUS_FIELDS = ("phase", "tick", "final_height", "executed_height", "hop_bound_us")
 
 
+def read_steal_s() -> float:
+    """Returns the processor time that the host has withheld from this virtual machine."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
 class Supervisor:
     def __init__(self, arguments: argparse.Namespace) -> None:
         self.arguments, self.replica = arguments, int(arguments.index)
@@ -93,6 +98,7 @@ class Supervisor:
             if status := self.fetch_status(self.addresses[self.replica]["http"]):
                 values = [status["node"][name] for name in STATUS_FIELDS]
                 self.log_event("status", values=[*values, status["node_age_ms"], *status["alarms"]])
+            self.log_event("steal", total_s=read_steal_s())
             time.sleep(0.2)
 
     def probe_peers(self) -> None:

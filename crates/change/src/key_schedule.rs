@@ -2,6 +2,7 @@
 
 use crate::Chain;
 use parking_lot::RwLock;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use vumara_protocol::{
     Cluster, KEY_ACTIVATION_TICKS, PublicKey, ReplicaId, SignedMessage, Verifier,
@@ -40,8 +41,17 @@ impl KeySchedule {
 
     /// Returns the cluster that a starting replica orders with: this schedule's keys, the number of
     /// the configuration that has the replica's key, and the initial roster, whose limits all share.
-    pub fn create_ordering_cluster(self: &Arc<Self>) -> Arc<Cluster> {
+    ///
+    /// It then adopts `snapshot_chain`. That can end with a key that is not yet published, and that
+    /// counts before execution has restored the snapshot.
+    pub fn create_ordering_cluster(
+        self: &Arc<Self>,
+        snapshot_chain: Option<Chain>,
+    ) -> Arc<Cluster> {
         let chain = self.get_chain();
+        if let Some(snapshot_chain) = snapshot_chain {
+            self.advance_to(&snapshot_chain);
+        }
         Arc::new(Cluster {
             verifier: self.clone(),
             configuration_number: chain.published_number(),
@@ -90,12 +100,16 @@ impl Verifier for KeySchedule {
             .any(|number| chain.get_cluster(number).verifier.verify_signatures(items))
     }
 
-    fn find_last_tick(&self, replica: ReplicaId, number: u32) -> Option<u64> {
+    fn find_key_ticks(&self, replica: ReplicaId, number: u32) -> RangeInclusive<u64> {
         let chain = self.chain.read();
-        let mut later_links = chain.iter_links().skip(number as usize);
-        let link = later_links
-            .find(|link| (link.amendment.get_new_key()).is_some_and(|key| key.0 == replica))?;
-        Some(link.first_tick.saturating_sub(1))
+        let mut replacements = (chain.iter_links())
+            .filter(|link| (link.amendment.get_new_key()).is_some_and(|key| key.0 == replica));
+        let first_tick = (replacements.clone())
+            .rfind(|link| link.amendment.number <= number)
+            .filter(|link| link.epoch == chain.current().epoch)
+            .map_or(0, |link| link.first_tick);
+        let next = replacements.find(|link| link.amendment.number > number);
+        first_tick..=next.map_or(u64::MAX, |link| link.first_tick.saturating_sub(1))
     }
 
     fn is_tick_obsolete(&self, tick: u64) -> bool {

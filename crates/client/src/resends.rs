@@ -4,8 +4,13 @@ use std::collections::VecDeque;
 
 use vumara_protocol::InputHeader;
 
-use crate::timing::{RESEND_BUDGET_PERIOD_US, RESEND_TIMEOUT_US, SWEEP_INTERVAL_US};
+use crate::timing::{
+    MAX_RESEND_TIMEOUT_US, RESEND_BUDGET_PERIOD_US, RESEND_TIMEOUT_US, SWEEP_INTERVAL_US,
+};
 use crate::{DeviceHandle, Micros};
+
+/// So many that only a client whose resends are a load, a gateway, follows its latency quickly.
+const LATENCY_SAMPLE_COUNT: Micros = 1_024;
 
 /// Each priority has its own queue and budget, so that no backlog of reports delays a request.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,9 +46,23 @@ pub(crate) struct ResendQueues {
     pub(crate) device_count: usize,
     /// The time up to which the resends of unchanged reports have spent their rate.
     spent_until_us: Micros,
+    /// The sum over about [`LATENCY_SAMPLE_COUNT`] recent waits for an answer.
+    latency_sum_us: Micros,
 }
 
 impl ResendQueues {
+    #[inline]
+    pub(crate) fn record_latency(&mut self, latency_us: Micros) {
+        self.latency_sum_us += latency_us.min(MAX_RESEND_TIMEOUT_US);
+        self.latency_sum_us -= self.latency_sum_us / LATENCY_SAMPLE_COUNT;
+    }
+
+    /// Returns how long an answer may take. If all are slow, resends would only add to the cause.
+    pub(crate) fn get_timeout(&self) -> Micros {
+        (3 * self.latency_sum_us / LATENCY_SAMPLE_COUNT)
+            .clamp(RESEND_TIMEOUT_US, MAX_RESEND_TIMEOUT_US)
+    }
+
     #[inline]
     pub(crate) fn push_device(&mut self, now: Micros, priority: Priority, device: DeviceHandle) {
         self.queues[priority as usize].push_back((now + RESEND_TIMEOUT_US, device));

@@ -115,8 +115,10 @@ impl Sensor {
             (state, _) => (state as u8, observation.ticket),
         };
         self.is_deferred = ticket != observation.ticket;
-        let is_changed = state == REPORT_CLEAR_AFTER_OCCUPIED
-            || (self.acknowledged).is_none_or(|(_, last_state, _)| last_state != state);
+        // A first `Clear` has no priority, or a gateway's start would flood the queue of requests.
+        let last_state =
+            (self.acknowledged).map_or(SensorState::Clear as u8, |(_, state, _)| state);
+        let is_changed = state != last_state;
         let heights = &outbox.heights;
         self.is_repeat_due =
             observation.state == SensorState::Clear && heights.is_newest_stale(now);
@@ -281,6 +283,9 @@ impl Sensor {
                 && self.is_observation_current(now, outbox);
         }
         outbox.heights.record_answer(now, first_sent_us, height);
+        outbox
+            .resends
+            .record_latency(now.saturating_sub(first_sent_us));
         self.session.apply_outcome(now, outcome, session, outbox);
         self.send_deferred(now, outbox);
     }

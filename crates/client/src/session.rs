@@ -12,7 +12,6 @@ use vumara_protocol::{
 use crate::heights::CertifiedHeights;
 use crate::links::Links;
 use crate::resends::{Priority, ResendQueues};
-use crate::timing::RESEND_TIMEOUT_US;
 use crate::voter::Tally;
 use crate::{DeviceHandle, Event, GroupId, Micros, Ticket};
 
@@ -247,7 +246,8 @@ impl<T: Tally> Session<T> {
         }
         outbox.resends.push_device(now, priority, self.handle);
         self.unanswered_check_count = self.unanswered_check_count.saturating_add(1);
-        let timeout_us = RESEND_TIMEOUT_US.max(2 * outbox.links.get_round_trip(self.group));
+        let timeout_us =
+            (outbox.resends.get_timeout()).max(2 * outbox.links.get_round_trip(self.group));
         let is_due = now >= self.last_sent_us + timeout_us;
         if is_due {
             (self.is_resent, self.last_sent_us) = (true, now);

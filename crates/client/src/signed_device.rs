@@ -211,6 +211,7 @@ impl SignedDevice {
         outbox
             .heights
             .record_answer(now, settled.first_sent_us, answer.height);
+        (outbox.resends).record_latency(now.saturating_sub(settled.first_sent_us));
         if matches!(outcome, Outcome::KeysRevoked | Outcome::LayoutMismatch) {
             self.permission = Permission::default();
         } else if !is_superseded

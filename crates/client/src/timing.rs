@@ -41,6 +41,8 @@ pub(crate) const DEFAULT_ANSWER_INTERVAL_MS: u8 = 4;
 /// The time between resends, unless two round trips take longer. A replica that restores its state
 /// drops its pool, and a device that reaches only 3 replicas then depends on the next resend.
 pub(crate) const RESEND_TIMEOUT_US: Micros = 250_000;
+/// The same while answers are slow. It leaves half of the deadline for the resent input.
+pub(crate) const MAX_RESEND_TIMEOUT_US: Micros = 500_000;
 /// A client resends at most one unchanged report per this time and device, which adds a fifth to the
 /// load of an overloaded cluster.
 pub(crate) const RESEND_BUDGET_PERIOD_US: Micros = 10_000_000;

@@ -8,6 +8,7 @@
 //!   include, the notarization. A ballot that decides is never rejected, so the other proposal
 //!   never has evidence after it.
 
+use crate::timing::PERIOD_TICKS;
 use smallvec::SmallVec;
 use vumara_protocol::{
     AGREEMENT_QUORUM, Ballot, Claim, Digest, MAX_BALLOT, REPLICA_COUNT, ReplicaId, ReplicaMask,
@@ -15,7 +16,7 @@ use vumara_protocol::{
 
 /// The owner's set stands for the fifth signature.
 pub const NOTARIZATION_QUORUM: usize = AGREEMENT_QUORUM - 1;
-/// From this ballot on, a replica votes yes only after the ballot's coordinator has.
+/// From this ballot on, a replica votes yes only after the ballot's coordinator has, or is overdue.
 pub const FIRST_COORDINATED_BALLOT: Ballot = 4;
 
 /// Returns whether `ballot` proposes to include the set.
@@ -23,9 +24,10 @@ pub const fn proposes_inclusion(ballot: Ballot) -> bool {
     ballot % 2 == 1
 }
 
-/// Returns the coordinator of `ballot`. It serves two ballots in a row, one for each proposal.
+/// Returns the coordinator of `ballot`. It serves two ballots in a row, one for each proposal. Ticks
+/// are applied in order, so a rotation per tick would make every outage wait for the faulty ones.
 pub fn get_coordinator(tick: u64, ballot: Ballot) -> ReplicaId {
-    let index = (tick % REPLICA_COUNT as u64) as usize + usize::from(ballot / 2);
+    let index = (tick / PERIOD_TICKS % REPLICA_COUNT as u64) as usize + usize::from(ballot / 2);
     ReplicaId::new(index % REPLICA_COUNT).expect("the index is reduced")
 }
 
@@ -55,13 +57,24 @@ impl Decision {
 }
 
 /// The signed claims that a replica holds about one owner's set.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Debug, PartialEq, Eq, Hash)]
 pub struct Instance {
     owner: ReplicaId,
     /// Each echoed value, with its signers.
     echoes: SmallVec<[(Option<Digest>, ReplicaMask); 2]>,
     /// By ballot, from 1.
     tallies: SmallVec<[Tally; 4]>,
+}
+
+/// The derived implementation copies item by item, which is several times slower.
+impl Clone for Instance {
+    fn clone(&self) -> Self {
+        Self {
+            owner: self.owner,
+            echoes: SmallVec::from_slice(&self.echoes),
+            tallies: SmallVec::from_slice(&self.tallies),
+        }
+    }
 }
 
 impl Instance {

@@ -1,5 +1,6 @@
 //! The two statements about time in an input set: a wall clock reading and an aged height.
 
+use crate::peers::find_third_highest;
 use crate::{MILLISECOND, Micros};
 use std::collections::VecDeque;
 use vumara_protocol::AGED_HEIGHT_INTERVAL_MS;
@@ -28,24 +29,41 @@ impl WallClock {
     }
 }
 
-/// When this process saw recent heights final.
+/// By `index`, the highest height that is aged `index` eighths of `AGED_HEIGHT_INTERVAL_MS` from now.
+pub type AgingHeights = [u64; AGING_STEP_COUNT];
+
+const AGING_STEP_COUNT: usize = 8;
+const AGING_STEP: Micros = AGED_HEIGHT_INTERVAL_MS * MILLISECOND / AGING_STEP_COUNT as Micros;
+
+/// When recent heights will have been final for `AGED_HEIGHT_INTERVAL_MS`.
 #[derive(Debug, Default)]
 pub(crate) struct HeightAges {
     aged_height: u64,
-    /// `(seen_at, height)` of the last interval, oldest first.
+    final_height: u64,
+    /// `(aged_at, height)`, earliest first.
     recent_heights: VecDeque<(Micros, u64)>,
+    /// What each peer that answered this process at its start has stated.
+    peer_heights: Vec<AgingHeights>,
+    /// The length of `peer_heights` at the last record, and at the one before it.
+    recorded_counts: [usize; 2],
 }
 
 impl HeightAges {
     /// Records `final_height`. `now` must not be earlier than the decision of that height.
     pub(crate) fn record_final_height(&mut self, now: Micros, final_height: u64) {
-        if final_height > (self.recent_heights.back()).map_or(self.aged_height, |entry| entry.1) {
-            self.recent_heights.push_back((now, final_height));
+        // `now` may precede the arrival of what peers have stated since the last record.
+        let [count, previous_count] = self.recorded_counts;
+        if count > previous_count {
+            self.inherit_ages(now, count);
         }
-        let is_aged =
-            |entry: &mut (Micros, u64)| now >= entry.0 + AGED_HEIGHT_INTERVAL_MS * MILLISECOND;
-        while let Some((_, height)) = self.recent_heights.pop_front_if(is_aged) {
-            self.aged_height = height;
+        self.recorded_counts = [self.peer_heights.len(), count];
+        if final_height > self.final_height {
+            self.final_height = final_height;
+            let aged_at = now + AGED_HEIGHT_INTERVAL_MS * MILLISECOND;
+            self.recent_heights.push_back((aged_at, final_height));
+        }
+        while let Some((_, height)) = self.recent_heights.pop_front_if(|entry| now >= entry.0) {
+            self.aged_height = self.aged_height.max(height);
         }
     }
 
@@ -53,11 +71,53 @@ impl HeightAges {
     pub(crate) fn get_aged_height(&self) -> u64 {
         self.aged_height
     }
+
+    pub(crate) fn list_aging_heights(&self, now: Micros) -> AgingHeights {
+        std::array::from_fn(|index| {
+            let time = now + index as Micros * AGING_STEP;
+            let aged = self
+                .recent_heights
+                .iter()
+                .take_while(|entry| entry.0 <= time);
+            aged.map(|entry| entry.1).fold(self.aged_height, u64::max)
+        })
+    }
+
+    /// Records the `heights` of a peer that has not stated any before.
+    pub(crate) fn add_peer_heights(&mut self, heights: AgingHeights) {
+        self.peer_heights.push(heights);
+    }
+
+    /// Continues the ages that 3 of the first `peer_count` peers state, so that logical time also
+    /// runs if no process lives for a whole interval.
+    fn inherit_ages(&mut self, now: Micros, peer_count: usize) {
+        for index in 0..AGING_STEP_COUNT {
+            let heights = self.peer_heights[..peer_count].iter();
+            let height = find_third_highest(heights.map(|stated| stated[index]));
+            let aged_at = now + index as Micros * AGING_STEP;
+            (self.recent_heights).extend(height.map(|height| (aged_at, height)));
+        }
+        self.recent_heights.make_contiguous().sort_unstable();
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn new_process_continues_the_ages_that_a_correct_peer_states() {
+        let mut peer = HeightAges::default();
+        peer.record_final_height(0, 5);
+        let mut ages = HeightAges::default();
+        ages.add_peer_heights([u64::MAX; _]);
+        ages.add_peer_heights([u64::MAX; _]);
+        ages.add_peer_heights(peer.list_aging_heights(600 * MILLISECOND));
+        for (now_ms, expected) in [(0, 0), (100, 0), (499, 0), (600, 5), (1_000, 9)] {
+            ages.record_final_height(now_ms * MILLISECOND, 9);
+            assert_eq!(ages.get_aged_height(), expected, "now_ms={now_ms}");
+        }
+    }
 
     #[test]
     fn height_is_aged_one_interval_after_it_was_first_seen() {

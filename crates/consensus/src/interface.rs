@@ -13,7 +13,7 @@ use vumara_protocol::{
 /// What a replica finds when it starts.
 #[derive(Clone, Debug)]
 pub struct StartState {
-    /// The newest valid snapshot on disk, if there is one.
+    /// The newest valid snapshot on disk, if there is one. The verifier must know the keys in it.
     pub snapshot: Option<Arc<SnapshotImage>>,
     /// The write-ahead log, oldest first. A log that replaces a missing or corrupt one must be
     /// created with [`LogRecord::create_history_lost`] as its first record, and that record passed here.

@@ -23,6 +23,7 @@ pub mod reservation;
 mod set_sizes;
 mod settings;
 mod status;
+mod sync_meter;
 #[cfg(test)]
 mod test_support;
 mod tick;

@@ -1,13 +1,14 @@
 //! Decides which inputs this replica lists in each tick, and lists them again if they did not count.
 
 use crate::ledger::AppliedTick;
-use crate::listing_window::ListingWindow;
+use crate::listing_window::{ListingWindow, SetBudget};
 use crate::message::InputSet;
+use crate::peers::{Peers, find_third_highest};
 use crate::pool::{Pool, Share};
 use crate::set_sizes::SetSizes;
-use crate::timing::{MAX_TICK_INTERVAL, TICKS_IN_FLIGHT};
+use crate::timing::{MAX_TICK_INTERVAL, TARGET_LATENCY, TICKS_IN_FLIGHT};
 use crate::{Limits, MAX_SET_INPUTS, Micros, SECOND, Settings};
-use vumara_protocol::{DeviceRoster, InputList, PackedInputs, ReplicaId};
+use vumara_protocol::{AGREEMENT_QUORUM, DeviceRoster, InputList, PackedInputs, ReplicaId};
 
 #[derive(Debug)]
 pub(crate) struct Lister {
@@ -17,8 +18,14 @@ pub(crate) struct Lister {
     /// Inputs that enter the pool later in this poll, while other threads apply a tick.
     pub(crate) arrivals: InputList,
     listed_at: Micros,
-    /// Since when every set has left inputs waiting.
-    backlog_since: Option<Micros>,
+    listed_tick: u64,
+    /// For how long every set has left inputs waiting. An outage, which has no sets, does not count.
+    backlog_duration: Micros,
+    /// When the backlog of an overload was last too old to meet the deadline. Dropping it lets waits
+    /// fall as soon as the load does, where draining it would need spare capacity.
+    stale_at: Option<Micros>,
+    /// The latest such time that 3 replicas have had. All owners must drop the same reports.
+    shedding_end: Micros,
     pub(crate) shed_count: u64,
 }
 
@@ -35,7 +42,10 @@ impl Lister {
             set_sizes: SetSizes::default(),
             arrivals: InputList::default(),
             listed_at: 0,
-            backlog_since: None,
+            listed_tick: 0,
+            backlog_duration: 0,
+            stale_at: None,
+            shedding_end: 0,
             shed_count: 0,
         }
     }
@@ -46,43 +56,111 @@ impl Lister {
     }
 
     pub(crate) fn is_overloaded(&self) -> bool {
-        self.backlog_since
-            .is_some_and(|time| self.listed_at >= time + SECOND)
+        self.backlog_duration >= SECOND
+    }
+
+    /// Returns how long ago an input without priority must have arrived to fit into this replica's
+    /// window, or 0 if all do.
+    pub(crate) fn compute_admission_age(&self, now: Micros) -> Micros {
+        let room = self.window.compute_room(now);
+        let end_time = room.and_then(|input_count| self.pool.find_admission_end(input_count));
+        end_time.map_or(0, |time| now.saturating_sub(time).max(1))
+    }
+
+    /// Returns the arrival time up to which 5 replicas have room. An input needs 3 listings in one
+    /// period, so owners that each followed their own window would waste most of theirs.
+    fn compute_admission_end(&self, now: Micros, peers: &Peers) -> Micros {
+        let to_end_time = |age: Micros, heartbeat_age: Micros| match age {
+            0 => Micros::MAX,
+            _ => now.saturating_sub(age.saturating_add(heartbeat_age)),
+        };
+        let mut end_times: Vec<_> = (peers.iter_heartbeats(now))
+            .filter(|(_, heartbeat)| heartbeat.restart_nonce.is_none())
+            .map(|(age, heartbeat)| to_end_time(heartbeat.admission_age_us, age))
+            .chain([to_end_time(self.compute_admission_age(now), 0)])
+            .collect();
+        end_times.sort_unstable();
+        end_times[end_times.len().saturating_sub(AGREEMENT_QUORUM)]
+    }
+
+    /// Returns how long ago this replica's backlog was last too old.
+    pub(crate) fn compute_stale_age(&self, now: Micros) -> Option<Micros> {
+        self.stale_at.map(|time| now.saturating_sub(time))
+    }
+
+    fn advance_shedding(&mut self, now: Micros, peers: &Peers) {
+        let oldest_time = self.pool.find_admission_end(0).unwrap_or(now);
+        if self.is_overloaded() && oldest_time + SECOND < now + TARGET_LATENCY {
+            self.stale_at = Some(now);
+        }
+        let times = peers.iter_heartbeats(now).filter_map(|(age, heartbeat)| {
+            Some(now.saturating_sub(age.saturating_add(heartbeat.stale_age_us?)))
+        });
+        let time = find_third_highest(times.chain(self.stale_at)).unwrap_or(0);
+        self.shedding_end = self.shedding_end.max(time);
     }
 
     /// Returns the inputs of this replica's set for `tick`.
-    pub(crate) fn list_inputs(&mut self, now: Micros, tick: u64, interval: Micros) -> PackedInputs {
+    pub(crate) fn list_inputs(
+        &mut self,
+        now: Micros,
+        tick: u64,
+        interval: Micros,
+        peers: &Peers,
+    ) -> PackedInputs {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.listed_at, now));
-        let mut budget =
-            (self.window).compute_budget(now, elapsed.clamp(interval, 2 * MAX_TICK_INTERVAL));
-        budget.input_count = budget.input_count.min(self.set_sizes.get_max_input_count());
-        let inputs = self.pool.take_inputs(tick, budget);
-        self.window.record_listed(now, tick, inputs.len());
-        self.backlog_since =
-            (self.pool.count_waiting() > 0).then(|| self.backlog_since.unwrap_or(now));
-        let replaced_count = std::mem::take(&mut self.pool.replaced_count);
-        self.shed_count += if self.is_overloaded() {
-            replaced_count
-        } else {
-            0
+        self.listed_tick = tick;
+        self.pool.record_arrival_time(now);
+        let interval = elapsed.clamp(interval, 2 * MAX_TICK_INTERVAL);
+        let burst_count = self.window.compute_burst_count(interval);
+        self.advance_shedding(now, peers);
+        let budget = SetBudget {
+            shedding_end: self.shedding_end,
+            is_overloaded: self.is_overloaded(),
+            input_count: burst_count.min(self.set_sizes.get_max_input_count()),
+            // Bursts would fill a saturated link's queue faster than the hop bound follows, and split ticks.
+            admission_count: match self.is_overloaded() {
+                true => self.window.compute_mean_count(interval),
+                false => burst_count,
+            },
+            admission_end: self.compute_admission_end(now, peers),
         };
-        PackedInputs::pack(inputs.iter())
+        let (inputs, weight) = self.pool.take_inputs(tick, budget);
+
+        self.window.record_listed(now, tick, interval, weight);
+        self.backlog_duration = match self.pool.count_waiting() {
+            0 => 0,
+            _ => self.backlog_duration + interval,
+        };
+        let shed_count = std::mem::take(&mut self.pool.shed_count);
+        self.shed_count += if self.is_overloaded() { shed_count } else { 0 };
+        inputs
     }
 
-    /// Lets the inputs wait again that `applied` did not count. Its batch is already marked final.
+    /// Lets the inputs wait again that `applied` did not count. With `is_committed` its batch is
+    /// already marked final. Otherwise earlier batches are missing, and every input would seem unserved.
     pub(crate) fn record_applied(
         &mut self,
         tick: u64,
         own_set: Option<&InputSet>,
         applied: AppliedTick,
+        is_committed: bool,
     ) {
         if let Some(share) = &mut self.pool.share {
             share.record_tick(applied.sharing_owners);
         }
-        // Half of a latency covers the difference between the arrivals at two replicas.
-        self.pool.promote_deferred(tick - TICKS_IN_FLIGHT / 2);
+        self.pool.end_urgent_turns(tick - TICKS_IN_FLIGHT / 2);
+        // Half of a latency covers the difference between the arrivals at two replicas. Under overload
+        // admission also stops and starts, and can do so between them.
+        let grace_ticks = match self.is_overloaded() {
+            true => 2 * TICKS_IN_FLIGHT,
+            false => TICKS_IN_FLIGHT / 2,
+        };
+        match is_committed {
+            true => (self.pool).end_turns(tick - grace_ticks, self.listed_tick.max(tick)),
+            false => self.pool.cancel_turns(tick - grace_ticks),
+        }
         if let Some(set) = own_set.filter(|set| !applied.counted_owners.contains(set.owner)) {
-            self.window.record_excluded(set.tick..=set.tick);
             let inputs = set
                 .inputs
                 .unpack(MAX_SET_INPUTS)

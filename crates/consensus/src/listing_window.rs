@@ -1,92 +1,120 @@
-//! Limits the inputs that a replica has listed and not yet executed, so that an overload waits in
-//! the pool, where requests can pass reports, and not in links, disks and execution.
+//! Limits the inputs that are listed and not yet executed, so that an overload waits in the pool,
+//! where requests can pass reports, and not in links, disks and execution.
 //!
-//! The window is `TARGET_LATENCY` times the highest recent rate of completed inputs. Below
-//! capacity it exceeds what is in flight. At capacity it holds the latency at that target.
+//! The rate of completion is what was recently in flight, over its latency. The window is
+//! `TARGET_LATENCY` times that rate. Below capacity it exceeds what is in flight. At capacity it holds
+//! the latency at that target.
 
 use crate::Micros;
 use crate::timing::TARGET_LATENCY;
 use std::collections::VecDeque;
 
-/// One processor core completes this many inputs well within `TARGET_LATENCY`.
+/// A request or command costs about as much processor time as this many reports.
+pub(crate) const REQUEST_WEIGHT: usize = 5;
+/// One processor core completes this many reports well within `TARGET_LATENCY`.
 const MIN_WINDOW: usize = 32_768;
-/// The rate is measured over this many target latencies. Over one, a whole window that completes at
-/// once after a stall would double the next window, and with it the latency.
-const RATE_LATENCY_COUNT: u64 = 4;
-/// The peak is remembered for one to two times this many target latencies, which outlasts a stall.
-const PEAK_LATENCY_COUNT: u64 = 5;
 /// A set holds at most this multiple of the window's mean rate, so a backlog is not sent at once.
 const BURST_FACTOR: usize = 2;
 
-/// How many inputs the next set may hold.
+/// What the next set may hold.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct SetBudget {
-    /// In all.
+    /// The most inputs in the set.
     pub(crate) input_count: usize,
-    /// Of those without priority.
-    pub(crate) regular_count: usize,
+    /// The most inputs without priority that get their turn, including those of other owners.
+    pub(crate) admission_count: usize,
+    /// Only those that arrived before this time do.
+    pub(crate) admission_end: Micros,
+    /// Those that arrived before this time are dropped, unless their slots have just lost one.
+    pub(crate) shedding_end: Micros,
+    /// Whether to save the listings that only a device with fewer links needs, at the cost of its wait.
+    pub(crate) is_overloaded: bool,
+}
+
+/// One of this replica's sets that is not yet executed.
+#[derive(Debug)]
+struct ListedSet {
+    tick: u64,
+    listed_at: Micros,
+    /// The time since the previous set.
+    interval: Micros,
+    /// Of its inputs, and of those that it left to other owners.
+    weight: usize,
+    /// Of all sets in flight, when it was the last.
+    total_weight: usize,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct ListingWindow {
-    /// `(tick, input_count, listed_at)` of this replica's sets that are not yet executed.
-    in_flight: VecDeque<(u64, usize, Micros)>,
-    in_flight_count: usize,
-    /// `(time, input_count)` of those that were executed within the rate's interval.
-    completed: VecDeque<(Micros, usize)>,
-    completed_count: usize,
-    /// The highest window of the previous and the current interval.
-    peaks: [usize; 2],
-    interval_index: u64,
+    in_flight: VecDeque<ListedSet>,
+    in_flight_weight: usize,
+    /// Recent means over the completed sets. A mean of their ratios would be far too high after a stall.
+    mean_total_weight: u64,
+    mean_latency: Micros,
 }
 
 impl ListingWindow {
-    pub(crate) fn record_listed(&mut self, now: Micros, tick: u64, input_count: usize) {
-        self.in_flight.push_back((tick, input_count, now));
-        self.in_flight_count += input_count;
+    pub(crate) fn record_listed(
+        &mut self,
+        now: Micros,
+        tick: u64,
+        interval: Micros,
+        weight: usize,
+    ) {
+        self.in_flight_weight += weight;
+        self.in_flight.push_back(ListedSet {
+            tick,
+            listed_at: now,
+            interval,
+            weight,
+            total_weight: self.in_flight_weight,
+        });
     }
 
-    /// Forgets the sets of `ticks`, which did not count.
-    pub(crate) fn record_excluded(&mut self, ticks: std::ops::RangeInclusive<u64>) {
-        for (_, input_count, _) in (self.in_flight.iter_mut()).filter(|set| ticks.contains(&set.0))
-        {
-            self.in_flight_count -= std::mem::take(input_count);
-        }
+    /// Forgets the sets up to `tick`, which this replica skipped.
+    pub(crate) fn discard_through(&mut self, tick: u64) {
+        while self.pop_set(tick).is_some() {}
+    }
+
+    fn pop_set(&mut self, tick: u64) -> Option<ListedSet> {
+        let set = self.in_flight.pop_front_if(|set| set.tick <= tick)?;
+        self.in_flight_weight -= set.weight;
+        Some(set)
     }
 
     pub(crate) fn complete_through(&mut self, now: Micros, tick: u64) {
-        while let Some((_, input_count, _)) = self.in_flight.pop_front_if(|set| set.0 <= tick) {
-            self.in_flight_count -= input_count;
-            self.completed.push_back((now, input_count));
-            self.completed_count += input_count;
+        while let Some(set) = self.pop_set(tick) {
+            let latency = now.saturating_sub(set.listed_at).max(set.interval);
+            // The means cover about one target latency.
+            let update_mean = |mean: u64, sample: u64| {
+                (mean * TARGET_LATENCY + sample * set.interval) / (TARGET_LATENCY + set.interval)
+            };
+            self.mean_total_weight = update_mean(self.mean_total_weight, set.total_weight as u64);
+            self.mean_latency = update_mean(self.mean_latency, latency);
         }
-        let is_old = |set: &mut (Micros, usize)| set.0 + RATE_LATENCY_COUNT * TARGET_LATENCY < now;
-        while let Some((_, input_count)) = self.completed.pop_front_if(is_old) {
-            self.completed_count -= input_count;
-        }
-        let interval_index = now / (PEAK_LATENCY_COUNT * TARGET_LATENCY);
-        if std::mem::replace(&mut self.interval_index, interval_index) != interval_index {
-            self.peaks = [self.peaks[1], 0];
-        }
-        self.peaks[1] = self.peaks[1].max(self.completed_count / RATE_LATENCY_COUNT as usize);
     }
 
-    /// Returns the budget of a set that covers `tick_interval`.
-    pub(crate) fn compute_budget(&self, now: Micros, tick_interval: Micros) -> SetBudget {
-        let window = MIN_WINDOW.max(self.peaks[0]).max(self.peaks[1]);
+    fn get_size(&self) -> usize {
+        let size = self.mean_total_weight * TARGET_LATENCY / self.mean_latency.max(1);
+        MIN_WINDOW.max(size as usize)
+    }
+
+    /// Returns the inputs per `tick_interval` that fill the window in `TARGET_LATENCY`.
+    pub(crate) fn compute_mean_count(&self, tick_interval: Micros) -> usize {
+        self.get_size() * tick_interval as usize / TARGET_LATENCY as usize
+    }
+
+    /// Returns the most inputs for a set that covers `tick_interval`.
+    pub(crate) fn compute_burst_count(&self, tick_interval: Micros) -> usize {
+        BURST_FACTOR * self.compute_mean_count(tick_interval)
+    }
+
+    /// Returns how many more inputs may be in flight, if that is limited.
+    pub(crate) fn compute_room(&self, now: Micros) -> Option<usize> {
         // Sets that are still this young cannot exceed the target, even at the burst rate.
-        let is_queueing = self
-            .in_flight
-            .front()
-            .is_some_and(|set| set.2 + TARGET_LATENCY / BURST_FACTOR as Micros <= now);
-        SetBudget {
-            input_count: BURST_FACTOR * window * tick_interval as usize / TARGET_LATENCY as usize,
-            regular_count: if is_queueing {
-                window.saturating_sub(self.in_flight_count)
-            } else {
-                usize::MAX
-            },
-        }
+        let is_queueing = (self.in_flight.front())
+            .is_some_and(|set| set.listed_at + TARGET_LATENCY / BURST_FACTOR as Micros <= now);
+        is_queueing.then(|| self.get_size().saturating_sub(self.in_flight_weight))
     }
 }
 
@@ -102,9 +130,9 @@ mod tests {
         let (mut window, mut queue) = (ListingWindow::default(), VecDeque::new());
         let (mut credit, mut served_count, mut max_latency) = (0, 0, 0);
         for tick in 1..=3_000 {
-            let budget = window.compute_budget(tick * INTERVAL, INTERVAL);
-            let input_count = budget.input_count.min(budget.regular_count);
-            window.record_listed(tick * INTERVAL, tick, input_count);
+            let room = window.compute_room(tick * INTERVAL).unwrap_or(usize::MAX);
+            let input_count = window.compute_burst_count(INTERVAL).min(room);
+            window.record_listed(tick * INTERVAL, tick, INTERVAL, input_count);
             queue.push_back((tick, input_count));
             credit += capacity;
             while let Some((served_tick, count)) = queue.pop_front_if(|set| set.1 <= credit) {

@@ -1,6 +1,8 @@
 //! Messages between replicas, in their borsh encoding. The link authenticates the sender.
 
 use crate::Micros;
+pub use crate::clocks::AgingHeights;
+use crate::reservation::RecentStatements;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 use vumara_protocol::{
@@ -10,7 +12,7 @@ use vumara_protocol::{
 };
 
 /// The version of this encoding. Links refuse a peer that uses another.
-pub const PEER_PROTOCOL_VERSION: u16 = 3;
+pub const PEER_PROTOCOL_VERSION: u16 = 4;
 /// The most statements in one message. A tick normally has 14.
 pub const MAX_STATEMENTS_PER_MESSAGE: usize = 256;
 
@@ -52,10 +54,10 @@ pub enum Message {
     StartAnswer {
         /// That nonce.
         nonce: u64,
-        /// The last new votes that the sender received from the starting replica.
-        last_vote: Option<Arc<TickStatement>>,
-        /// Its echo of the highest tick.
-        last_echo: Option<Arc<TickStatement>>,
+        /// What the sender received from the starting replica.
+        statements: RecentStatements,
+        /// How long the sender has known recent heights to be final.
+        aging_heights: AgingHeights,
     },
     /// Asks for data that the sender lacks.
     Request(Request),
@@ -171,12 +173,18 @@ pub struct Heartbeat {
     pub applied_tick: u64,
     /// The last tick that the sender has applied and executed.
     pub executed_tick: u64,
+    /// How long ago an unchanged report must have arrived for the sender to have room, or 0 for any.
+    pub admission_age_us: Micros,
+    /// How long ago the sender last had a backlog that should be dropped.
+    pub stale_age_us: Option<Micros>,
     /// The lowest height whose batch the sender serves.
     pub retained_height: u64,
     /// The sender's wall clock, in Unix time.
     pub wall_clock_ms: u64,
     /// Present, and new on every start, until the sender has passed the start-up rule.
     pub restart_nonce: Option<u64>,
+    /// Whether the sender still needs the recipient's [`Message::StartAnswer`].
+    pub awaits_answer: bool,
     /// `(height, result)` of the batches that the sender executed since its last heartbeat.
     pub results: Vec<(u64, u64)>,
 }

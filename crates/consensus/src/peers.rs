@@ -2,11 +2,13 @@
 
 use crate::clocks::WallClock;
 use crate::message::Heartbeat;
+use crate::reservation::RecentStatements;
 use crate::timing::{
     HEARTBEAT_INTERVAL, IGNORE_DURATION, MAX_HOP_BOUND, ROUND_TRIP_SAMPLE_COUNT, SILENCE_TIMEOUT,
 };
 use crate::token_bucket::TokenBucket;
 use crate::{MILLISECOND, Micros, SECOND, Settings};
+use arrayvec::ArrayVec;
 use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
@@ -25,11 +27,18 @@ const PEAK_RATE_FACTOR: u64 = 6;
 /// Repairs of ticks. Each device yields about 2 bytes a second in one owner's sets.
 const REPAIR_BYTES_PER_DEVICE_PER_S: u64 = 4;
 const MIN_BYTES_PER_S: u64 = 2 << 20;
+/// The statements and short sets of a period and the open ticks, which a starting replica asks for at once.
+const MIN_REPAIR_BURST_BYTES: u64 = 512 << 10;
+
+/// One value for each of some replicas, without an allocation.
+pub(crate) type ReplicaList<T> = ArrayVec<T, REPLICA_COUNT>;
 
 #[derive(Debug)]
 pub(crate) struct Peer {
     /// The newest heartbeat, and when it arrived.
     heartbeat: Option<(Micros, Heartbeat)>,
+    /// When its last silence ended.
+    heard_since: Micros,
     round_trips: VecDeque<Micros>,
     /// The median of `round_trips`.
     pub(crate) round_trip: Micros,
@@ -38,9 +47,8 @@ pub(crate) struct Peer {
     ignored_until: Micros,
     pub(crate) violation_count: u64,
     pub(crate) excluded_set_count: u64,
-    /// Both unverified. They let the peer find out after a restart that its disk is old.
-    pub(crate) last_vote: Option<Arc<TickStatement>>,
-    pub(crate) last_echo: Option<Arc<TickStatement>>,
+    /// They let the peer find out after a restart that its disk is old.
+    pub(crate) recent_statements: RecentStatements,
     /// The tick of its last abstention.
     pub(crate) abstained_tick: u64,
     pub(crate) equivocation: Option<EquivocationProof>,
@@ -65,20 +73,18 @@ impl Peer {
 
     /// Records a statement of this peer that was not held before.
     pub(crate) fn record_statement(&mut self, statement: &Arc<TickStatement>) {
-        match statement.claim {
-            Claim::Votes { .. } => self.last_vote = Some(statement.clone()),
-            Claim::Abstain => self.abstained_tick = self.abstained_tick.max(statement.tick),
-            Claim::Echo(_)
-                if self
-                    .last_echo
-                    .as_ref()
-                    .is_some_and(|held| held.tick > statement.tick) => {}
-            Claim::Echo(_) => self.last_echo = Some(statement.clone()),
+        self.recent_statements.record_statement(statement);
+        if statement.claim == Claim::Abstain {
+            self.abstained_tick = self.abstained_tick.max(statement.tick);
         }
     }
 
     pub(crate) fn record_heartbeat(&mut self, now: Micros, heartbeat: Heartbeat) {
-        if (1..=now).contains(&heartbeat.returned_at) {
+        if self.get_heartbeat(now).is_none() {
+            self.heard_since = now;
+        }
+        // A round trip that began before the end of an outage measures that outage.
+        if (self.heard_since.max(1)..=now).contains(&heartbeat.returned_at) {
             // A backlog that arrives at once gives one sample, because it shows a delay that has ended.
             let is_in_burst = (self.heartbeat.as_ref())
                 .is_some_and(|(arrived_at, _)| now < arrived_at + HEARTBEAT_INTERVAL / 8);
@@ -88,10 +94,11 @@ impl Peer {
                 self.round_trips.pop_front();
             }
             (self.round_trips).push_back((now - heartbeat.returned_at).min(2 * MAX_HOP_BOUND));
-            let mut samples = Vec::from(self.round_trips.clone());
+            let mut samples: ArrayVec<_, ROUND_TRIP_SAMPLE_COUNT> =
+                self.round_trips.iter().copied().collect();
             samples.sort_unstable();
             self.round_trip = samples[(samples.len() - 1) / 2];
-            self.high_round_trip = samples[(samples.len() - 1) * 7 / 8];
+            self.high_round_trip = samples[samples.len().saturating_sub(3)];
         }
         self.heartbeat = Some((now, heartbeat));
     }
@@ -131,7 +138,7 @@ impl Peer {
 
 /// Returns the greatest of `values` that a correct replica has reached.
 pub(crate) fn find_third_highest(values: impl Iterator<Item = u64>) -> Option<u64> {
-    let mut values: smallvec::SmallVec<[u64; REPLICA_COUNT]> = values.collect();
+    let mut values: ReplicaList<_> = values.collect();
     values.sort_unstable();
     values.into_iter().nth_back(MAX_FAULTY_COUNT)
 }
@@ -148,21 +155,24 @@ impl Peers {
         let sustained_rate = scale_rate(BULK_BYTES_PER_DEVICE_PER_S);
         let peak_rate = (PEAK_RATE_FACTOR * sustained_rate).min(settings.serving_bytes_per_s);
         let peak_set_rate = 4 * scale_rate(REPAIR_BYTES_PER_DEVICE_PER_S);
+        let repair_rate = scale_rate(REPAIR_BYTES_PER_DEVICE_PER_S);
+        let set_bytes = u64::from(roster.device_count()) * REPAIR_BYTES_PER_DEVICE_PER_S;
+        let repair_burst = SECOND * set_bytes.max(MIN_REPAIR_BURST_BYTES) / repair_rate;
         let peers = std::array::from_fn(|_| Peer {
             heartbeat: None,
+            heard_since: 0,
             round_trips: VecDeque::new(),
             round_trip: 0,
             high_round_trip: 0,
             ignored_until: 0,
             violation_count: 0,
             excluded_set_count: 0,
-            last_vote: None,
-            last_echo: None,
+            recent_statements: RecentStatements::default(),
             abstained_tick: 0,
             equivocation: None,
             signature_budget: TokenBucket::new(SIGNATURES_PER_S, SECOND / 10),
             set_budget: TokenBucket::new(peak_set_rate, SECOND),
-            repair_budget: TokenBucket::new(scale_rate(REPAIR_BYTES_PER_DEVICE_PER_S), SECOND),
+            repair_budget: TokenBucket::new(repair_rate, repair_burst),
             bulk_budgets: [
                 TokenBucket::new(peak_rate, SECOND / 50),
                 TokenBucket::new(sustained_rate, 8 * SECOND),
@@ -195,9 +205,9 @@ impl Peers {
     }
 
     /// Returns the peers that are not silent, nearest first.
-    pub(crate) fn list_live(&self, now: Micros) -> Vec<ReplicaId> {
+    pub(crate) fn list_live(&self, now: Micros) -> ReplicaList<ReplicaId> {
         let is_live = |id: &ReplicaId| self[*id].get_heartbeat(now).is_some();
-        let mut live: Vec<_> = self.iter_ids().filter(is_live).collect();
+        let mut live: ReplicaList<_> = self.iter_ids().filter(is_live).collect();
         live.sort_by_key(|id| self[*id].round_trip);
         live
     }
@@ -213,7 +223,8 @@ impl Peers {
 
     /// Returns the high round trip to the fourth nearest `live` peer, which a quorum needs.
     pub(crate) fn compute_quorum_round_trip(&self, live: &[ReplicaId]) -> Micros {
-        let mut round_trips: Vec<_> = live.iter().map(|id| self[*id].high_round_trip).collect();
+        let mut round_trips: ReplicaList<_> =
+            live.iter().map(|id| self[*id].high_round_trip).collect();
         round_trips.sort_unstable();
         round_trips
             .into_iter()

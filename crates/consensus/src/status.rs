@@ -22,6 +22,9 @@ pub struct PeerStatus {
     pub replica: ReplicaId,
     /// Whether it was heard from recently.
     pub is_live: bool,
+    /// Whether it has applied a tick whose keys the reporting replica may not know.
+    #[serde(skip)]
+    pub may_have_new_keys: bool,
     /// The median of the recent round trip times.
     pub round_trip_us: u64,
     /// Its wall clock minus the reporting replica's, less the one-way delay. Zero unless it is live.

@@ -3,9 +3,11 @@
 //! Every value that comes from peers is ranked so that it lies between those of correct replicas.
 
 use crate::message::Heartbeat;
-use crate::peers::{Peers, find_third_highest};
-use crate::timing::{MAX_HOP_BOUND, MAX_TICK_INTERVAL, TICKS_IN_FLIGHT, compute_hop_bound};
-use crate::{Micros, Settings};
+use crate::peers::{Peers, ReplicaList, find_third_highest};
+use crate::timing::{
+    MAX_HOP_BOUND, MAX_OPEN_TICKS, MAX_TICK_INTERVAL, TICKS_IN_FLIGHT, compute_hop_bound,
+};
+use crate::{MILLISECOND, Micros, Settings};
 use std::ops::RangeInclusive;
 use vumara_protocol::{AGREEMENT_QUORUM, MAX_FAULTY_COUNT};
 
@@ -17,6 +19,18 @@ const LATENCY_WEIGHT: Micros = 8;
 const INTERVAL_WEIGHT: Micros = 4;
 /// The extension of the hop bound decays over about this many heartbeats.
 const EXTENSION_WEIGHT: Micros = 256;
+/// An extension adds this fraction of the bound, so 3 latencies reach its limit.
+const EXTENSION_DIVISOR: Micros = 4;
+
+/// A greater distance of the farthest peer takes this many heartbeats to count in full.
+const DISTANCE_STEP_COUNT: Micros = 32;
+/// A faulty peer can claim any distance, so this limits how far it can raise the interval.
+const MAX_EXCESS_ROUND_TRIP: Micros = 200 * MILLISECOND;
+
+/// The last ticks that may be open start at growing distances, so that they cover a latency of 84
+/// intervals. Replicas stay in step only while they count them from the same decided tick.
+const SPREAD_TICKS: u64 = 8;
+const TICKS_PER_DOUBLING: u64 = 2;
 
 #[derive(Debug)]
 pub(crate) struct TickClock {
@@ -29,10 +43,16 @@ pub(crate) struct TickClock {
     own_hop_bound: Micros,
     /// The part of `own_hop_bound` that is there because this replica's sets were excluded.
     extension: Micros,
+    /// How much longer the round trip to the farthest peer is than that to a quorum.
+    excess_round_trip: Micros,
+    /// The last tick whose set was sent before `extension` last rose.
+    extended_tick: u64,
     pub(crate) interval: Micros,
+    /// The current tick lasts `interval` times 2 to this power.
+    doubling_count: u64,
     pub(crate) hop_bound: Micros,
-    /// How early this replica sends its sets, because it is further away than the others expect.
-    lead: Micros,
+    /// The hop bound by which the peers wait for this replica. It is at most `hop_bound`.
+    pub(crate) common_bound: Micros,
 }
 
 /// Returns the midpoint of the third lowest and the third highest of the `sorted` values.
@@ -49,14 +69,21 @@ impl TickClock {
             latency: 0,
             own_hop_bound: settings.min_hop_bound_us,
             extension: 0,
+            excess_round_trip: 0,
+            extended_tick: 0,
             interval: settings.min_tick_interval_us,
             hop_bound: settings.min_hop_bound_us,
-            lead: 0,
+            doubling_count: 0,
+            common_bound: settings.min_hop_bound_us,
         }
     }
 
     fn to_position(&self, duration: Micros) -> u64 {
-        duration.saturating_mul(1 << FRACTION_BITS) / self.interval
+        duration.saturating_mul(1 << FRACTION_BITS) / self.get_tick_duration()
+    }
+
+    pub(crate) fn get_tick_duration(&self) -> Micros {
+        self.interval << self.doubling_count
     }
 
     /// Lets the clock run until `now`, within `ticks`.
@@ -64,6 +91,9 @@ impl TickClock {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.updated_at, now));
         self.position = (self.position.saturating_add(self.to_position(elapsed)))
             .clamp(ticks.start() << FRACTION_BITS, ticks.end() << FRACTION_BITS);
+        let remaining_count = ticks.end() - self.get_started_tick();
+        self.doubling_count = ((SPREAD_TICKS + 1).saturating_sub(remaining_count.max(1)))
+            .div_ceil(TICKS_PER_DOUBLING);
     }
 
     /// Returns the highest tick that has started.
@@ -71,15 +101,21 @@ impl TickClock {
         self.position >> FRACTION_BITS
     }
 
+    /// Returns how early this replica sends its sets, because it is further away than the others
+    /// expect. A hop is two thirds of the part of a bound that distance causes.
+    fn get_lead(&self) -> Micros {
+        (self.hop_bound - self.common_bound) * 2 / 3
+    }
+
     /// Returns the highest tick whose set is due.
     pub(crate) fn get_listing_tick(&self) -> u64 {
-        (self.position + self.to_position(self.lead)) >> FRACTION_BITS
+        (self.position + self.to_position(self.get_lead())) >> FRACTION_BITS
     }
 
     /// Returns when [`Self::get_listing_tick`] next rises.
     pub(crate) fn get_next_listing_time(&self) -> Micros {
-        let fraction = (self.position + self.to_position(self.lead)) % (1 << FRACTION_BITS);
-        let remainder = ((1 << FRACTION_BITS) - fraction) * self.interval;
+        let fraction = (self.position + self.to_position(self.get_lead())) % (1 << FRACTION_BITS);
+        let remainder = ((1 << FRACTION_BITS) - fraction) * self.get_tick_duration();
         self.updated_at + remainder.div_ceil(1 << FRACTION_BITS) + 1
     }
 
@@ -88,16 +124,22 @@ impl TickClock {
         self.latency = (self.latency * (LATENCY_WEIGHT - 1) + sample) / LATENCY_WEIGHT;
     }
 
-    /// Records that a tick excluded this replica's set. While the hop bound holds, that never happens,
+    /// Records that `tick` excluded this replica's set. While the hop bound holds, that never happens,
     /// so the bound is too low: faulty peers that are near, or claim to be, hide the distant ones.
-    pub(crate) fn record_exclusion(&mut self) {
-        self.extension += self.own_hop_bound / LATENCY_WEIGHT;
+    /// Sets from before the last extension say nothing about it, so an outage counts only once.
+    pub(crate) fn record_exclusion(&mut self, tick: u64) {
+        if tick > self.extended_tick {
+            self.extended_tick = self.get_listing_tick();
+            self.extension += self.own_hop_bound / EXTENSION_DIVISOR;
+        }
     }
 
     /// Returns the common interval, moved a little toward the one that the latency calls for. Faulty
     /// replicas can choose among these values, and unequal intervals make the clocks drift apart.
     fn compute_own_interval(&self) -> Micros {
-        let target = self.limit_interval(self.latency / TICKS_IN_FLIGHT);
+        // A distant peer learns of a decision late, and must send its next sets early.
+        let distant_interval = self.excess_round_trip / (MAX_OPEN_TICKS - TICKS_IN_FLIGHT);
+        let target = self.limit_interval(distant_interval.max(self.latency / TICKS_IN_FLIGHT));
         (self.interval * (INTERVAL_WEIGHT - 1) + target) / INTERVAL_WEIGHT
     }
 
@@ -109,10 +151,19 @@ impl TickClock {
     /// midpoint of the clocks. Those readings are one hop old, so with
     /// whole steps any jump of the clocks would return after every hop, and never decay.
     pub(crate) fn synchronize(&mut self, now: Micros, peers: &Peers, quorum_round_trip: Micros) {
+        let longest_round_trip = peers.compute_longest_round_trip(now);
+        // A faulty peer can claim a new distance at any time, and a sudden rise of the interval skews the clocks.
+        let excess =
+            (longest_round_trip.saturating_sub(quorum_round_trip)).min(MAX_EXCESS_ROUND_TRIP);
+        self.excess_round_trip = match self.latency {
+            // No tick has been applied, so there is nothing to disturb.
+            0 => excess,
+            _ => excess.min(self.excess_round_trip + excess / DISTANCE_STEP_COUNT),
+        };
         let list_sorted = |own: u64, get_value: &dyn Fn(Micros, &Heartbeat) -> u64| {
             let values =
                 (peers.iter_heartbeats(now)).map(|(age, heartbeat)| get_value(age, heartbeat));
-            let mut values: Vec<_> = values.chain([own]).collect();
+            let mut values: ReplicaList<_> = values.chain([own]).collect();
             values.sort_unstable();
             values
         };
@@ -124,9 +175,8 @@ impl TickClock {
         let intervals = list_sorted(self.compute_own_interval(), &|_, heartbeat| {
             heartbeat.tick_interval_us.into()
         });
-        let [quorum_bound, farthest_bound] =
-            [quorum_round_trip, peers.compute_longest_round_trip(now)]
-                .map(|round_trip| compute_hop_bound(self.settings.min_hop_bound_us, round_trip));
+        let [quorum_bound, farthest_bound] = [quorum_round_trip, longest_round_trip]
+            .map(|round_trip| compute_hop_bound(self.settings.min_hop_bound_us, round_trip));
         // A faulty peer can claim any distance, so the extension at most doubles the bound.
         let max_extension = farthest_bound
             .saturating_sub(quorum_bound)
@@ -139,8 +189,7 @@ impl TickClock {
         });
         let common_bound = find_third_highest(bounds.into_iter()).unwrap_or(self.own_hop_bound);
         self.hop_bound = common_bound.clamp(self.own_hop_bound, MAX_HOP_BOUND);
-        // A hop is two thirds of the part of a bound that distance causes.
-        self.lead = self.own_hop_bound.saturating_sub(common_bound) * 2 / 3;
+        self.common_bound = common_bound.min(self.hop_bound);
         if positions.len() >= AGREEMENT_QUORUM {
             self.position = self.position.midpoint(find_midpoint(&positions));
             self.interval = self.limit_interval(find_midpoint(&intervals));

@@ -2,14 +2,17 @@
 
 use crate::tick::Tick;
 use crate::{LogRecord, Micros};
-use std::collections::BTreeMap;
+use hashbrown::HashMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use vumara_protocol::{ReplicaId, ReplicaMask};
 
 #[derive(Debug)]
 pub(crate) struct TickTable {
     own: ReplicaId,
-    ticks: BTreeMap<u64, Box<Tick>>,
+    ticks: HashMap<u64, Box<Tick>>,
+    /// The keys of `ticks`, in order.
+    numbers: BTreeSet<u64>,
     /// By tick, when it needs its next step. A tick that only a message can advance has no entry.
     timers: BTreeMap<u64, Micros>,
 }
@@ -18,7 +21,8 @@ impl TickTable {
     pub(crate) fn new(own: ReplicaId) -> Self {
         Self {
             own,
-            ticks: BTreeMap::new(),
+            ticks: HashMap::new(),
+            numbers: BTreeSet::new(),
             timers: BTreeMap::new(),
         }
     }
@@ -35,13 +39,16 @@ impl TickTable {
 
     /// Returns the tick, creating it if needed.
     pub(crate) fn open_tick(&mut self, number: u64) -> &mut Tick {
-        (self.ticks.entry(number)).or_insert_with(|| Box::new(Tick::new(number, self.own)))
+        (self.ticks.entry(number)).or_insert_with(|| {
+            self.numbers.insert(number);
+            Box::new(Tick::new(number, self.own))
+        })
     }
 
     /// Schedules a step of each held tick in `numbers`, because this replica's role has changed.
     pub(crate) fn wake_ticks(&mut self, numbers: RangeInclusive<u64>) {
         if !numbers.is_empty() {
-            (self.timers).extend(self.ticks.range(numbers).map(|(number, _)| (*number, 0)));
+            (self.timers).extend(self.numbers.range(numbers).map(|number| (*number, 0)));
         }
     }
 
@@ -69,12 +76,14 @@ impl TickTable {
     }
 
     pub(crate) fn prune_through(&mut self, number: u64) {
-        while let Some(entry) = self
-            .ticks
-            .first_entry()
-            .filter(|entry| *entry.key() <= number)
+        while let Some(first) = self
+            .numbers
+            .first()
+            .copied()
+            .filter(|first| *first <= number)
         {
-            entry.remove();
+            self.numbers.remove(&first);
+            self.ticks.remove(&first);
         }
     }
 

@@ -1,5 +1,5 @@
 //! Every timing constant of ordering, with its derivation. None of them affects safety, except that
-//! `WINDOW_TICKS`, `PERIOD_TICKS` and `FIRST_TICK` must be equal on all replicas.
+//! `MAX_OPEN_TICKS`, `PERIOD_TICKS` and `FIRST_TICK` must be equal on all replicas.
 
 use crate::{MILLISECOND, Micros, SECOND};
 use vumara_protocol::Ballot;
@@ -7,8 +7,11 @@ use vumara_protocol::Ballot;
 /// The first tick of every epoch. It is above any view of a stored batch of version 1.
 pub const FIRST_TICK: u64 = 1_000_000_000_000;
 
-/// How far a replica may sign ahead of its last applied tick. It covers the 10 ticks that are
-/// normally in flight, when their latency suddenly grows tenfold. A restart costs this many ticks.
+/// How far a replica may sign ahead of the last tick that it knows to be decided. It covers the 10
+/// ticks that are normally in flight, when their latency suddenly triples. A restart costs this many ticks.
+pub const MAX_OPEN_TICKS: u64 = 32;
+
+/// How far a replica may be behind its peers, or its disk behind its clock, while it takes part.
 pub const WINDOW_TICKS: u64 = 128;
 
 /// Listings are counted within a period, whose last tick always has a batch and gets a certificate.
@@ -19,8 +22,8 @@ pub const PERIOD_TICKS: u64 = 64;
 /// 5% to the mean wait, and a machine that is short of processor time gets fewer ticks.
 pub const TICKS_IN_FLIGHT: u64 = 10;
 
-/// The longest tick interval. The window then covers 2 s, which is twice the deadline.
-pub const MAX_TICK_INTERVAL: Micros = 16 * MILLISECOND;
+/// The longest tick interval. The open ticks then cover the deadline.
+pub const MAX_TICK_INTERVAL: Micros = 32 * MILLISECOND;
 
 /// Heartbeats align the tick clocks and measure the links. The last `ROUND_TRIP_SAMPLE_COUNT` of
 /// them decide the hop bound, so it follows a change within about 100 ms.
@@ -42,6 +45,9 @@ pub const ANSWER_TIMEOUT: Micros = 500 * MILLISECOND;
 /// A replica lists only as many inputs as it completed in this time, so that under overload a
 /// request waits about this long. It exceeds the latency of a tick on a national network.
 pub const TARGET_LATENCY: Micros = 350 * MILLISECOND;
+
+/// A report that an overload has shed waits this long for a newer one, which is one report interval.
+pub const SHED_DURATION: Micros = 2 * SECOND;
 
 /// A replica that has executed this much less than 3 peers asks them for results. A device resends
 /// after 250 ms, so the lag is known by then.
@@ -65,15 +71,20 @@ pub fn compute_hop_bound(minimum: Micros, round_trip: Micros) -> Micros {
     (minimum + round_trip * 3 / 4).min(MAX_HOP_BOUND)
 }
 
-/// How long a tick may stay incomplete before missing messages are requested. Without lost messages
-/// it is decided within 3Δ and 2 hops of about Δ/2.
-pub fn compute_repair_interval(hop_bound: Micros) -> Micros {
+/// How long a tick takes at most while no message is lost: 3Δ, and 2 hops of about Δ/2.
+pub fn compute_tick_timeout(hop_bound: Micros) -> Micros {
     4 * hop_bound
+}
+
+/// How often missing messages are requested. It is about a round trip, so a recovery that needs
+/// several exchanges does not pause between them. The constant part limits the rate on one site.
+pub fn compute_repair_interval(hop_bound: Micros) -> Micros {
+    HEARTBEAT_INTERVAL + hop_bound
 }
 
 /// How long a tick may stay incomplete before a starting replica takes the cluster to need it.
 pub fn compute_stall_timeout(hop_bound: Micros) -> Micros {
-    SILENCE_TIMEOUT + compute_repair_interval(hop_bound)
+    SILENCE_TIMEOUT + compute_tick_timeout(hop_bound)
 }
 
 /// The last ballot of the first 3 coordinators, of which one is correct.

@@ -32,4 +32,7 @@ pub use executor::{
 pub use handoff::{Arrival, ConnectionId, Outbox, Received};
 pub use registry::{Implementation, UnknownImplementation};
 pub use snapshot_work::{SnapshotRound, SnapshotWork};
-pub use state::{CheckpointJob, ExecutedBatch, StateMachine, create_epoch_genesis, create_genesis};
+pub use state::{
+    CheckpointJob, ExecutedBatch, StateMachine, create_epoch_genesis, create_genesis,
+    read_snapshot_chain,
+};

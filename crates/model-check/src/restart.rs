@@ -1,19 +1,23 @@
 //! What one replica signs across any number of restarts and disk faults, by the production
 //! [`Participation`].
 //!
-//! The model's ticks are spaced so that `window_ticks` of them span the real window. The other
+//! The model's ticks are spaced so that `window_ticks` of them span the real open ticks. The other
 //! replicas decide any tick at any time, and may call the cluster stalled at any time. A set and an
 //! echo have the same rule, so one action stands for both.
 
 use std::mem::replace;
+use std::sync::Arc;
 
 use stateright::{Model, Property};
-use vumara_consensus::reservation::Participation;
-use vumara_consensus::timing::{FIRST_TICK, WINDOW_TICKS};
+use vumara_consensus::reservation::{FAULTY_TICKS_AFTER_LIE, Participation, RecentStatements};
+use vumara_consensus::timing::{FIRST_TICK, MAX_OPEN_TICKS};
 use vumara_consensus::{Reservation, Role};
 use vumara_protocol::{
     AGREEMENT_QUORUM, Claim, REPLICA_COUNT, ReplicaId, ReplicaMask, Signature, TickStatement,
 };
+
+/// Every log has a yes vote for this tick, which a lie contradicts.
+const LIE_TICK: u64 = FIRST_TICK - MAX_OPEN_TICKS;
 
 /// A set of the model's ticks, one bit each.
 type TickMask = u8;
@@ -28,6 +32,8 @@ pub enum DiskFaults {
     /// Also, the disk returns to any earlier state. One of the 4 peers that answer shows the
     /// replica's last vote and highest echo.
     Old,
+    /// Like `old`, after the replica has contradicted its log, which a peer may show.
+    OldAfterLie,
     /// Like `old`, but peers may show nothing. That is a third fault, so it is unsafe.
     UnexposedOld,
 }
@@ -37,8 +43,8 @@ pub enum DiskFaults {
 pub enum RestartDefect {
     /// A replica signs up to a horizon that is not yet synced.
     EchoAboveHorizon,
-    /// The horizon exceeds the window.
-    HorizonAboveWindow,
+    /// A replica signs above the window of open ticks.
+    SignsAboveWindow,
     /// A replica rejoins 2 ticks too early. One tick is slack.
     EarlyRejoin,
     /// The nonce is not fresh, so a tick that an earlier process applied can contain it.
@@ -47,6 +53,8 @@ pub enum RestartDefect {
     LostLogAsEmpty,
     /// Peers show the last vote, but no echo.
     NoEchoInAnswer,
+    /// Peers show the last vote, but not the highest.
+    NoHighestVoteInAnswer,
 }
 
 /// The bounds of a check of the start-up rule.
@@ -102,6 +110,7 @@ pub enum Action {
     },
     ReceiveAnswers {
         shows_statements: bool,
+        shows_lie: bool,
     },
     /// With `hides_progress`, liars keep the replica from learning how far its peers have come.
     Poll {
@@ -117,24 +126,22 @@ pub enum Action {
     RestartFromBackup,
 }
 
-fn get_signature(tick: u8) -> Signature {
-    Signature([tick; 64])
+fn create_statement(tick: u64, claim: Claim) -> Arc<TickStatement> {
+    Arc::new(TickStatement {
+        tick,
+        signer: ReplicaId::FIRST,
+        claim,
+        signature: Signature([0; 64]),
+    })
+}
+
+fn create_vote(tick: u64, yes: ReplicaMask) -> Arc<TickStatement> {
+    let no = yes.complement();
+    create_statement(tick, Claim::Votes { ballot: 1, yes, no })
 }
 
 fn list_ticks(mask: TickMask) -> impl Iterator<Item = u8> {
     (0..8).filter(move |tick| mask >> tick & 1 == 1)
-}
-
-fn start_process(disk: Disk, stale_tick: u8) -> Process {
-    let logged_votes: Vec<_> = list_ticks(disk.votes).map(get_signature).collect();
-    Process {
-        participation: Participation::new(disk.record, 0, &logged_votes),
-        applied_tick: 0,
-        stale_tick,
-        has_answers: false,
-        unsynced_record: None,
-        echoes: 0,
-    }
 }
 
 impl State {
@@ -144,11 +151,6 @@ impl State {
             (self.process.participation).record_durable_horizon(record.horizon_tick);
         }
     }
-
-    fn restart_from(&mut self, disk: Disk) {
-        let stale_tick = self.process.stale_tick.max(self.process.applied_tick);
-        (self.process, self.disk) = (start_process(disk, stale_tick), disk);
-    }
 }
 
 impl RestartModel {
@@ -157,7 +159,7 @@ impl RestartModel {
     }
 
     fn get_spacing(&self) -> u64 {
-        WINDOW_TICKS / u64::from(self.window_ticks)
+        MAX_OPEN_TICKS / u64::from(self.window_ticks)
     }
 
     fn to_real_tick(self, tick: u8) -> u64 {
@@ -168,25 +170,49 @@ impl RestartModel {
         (state.process.participation).get_role(self.to_real_tick(tick))
     }
 
-    fn receive_answers(&self, state: &mut State, shows_statements: bool) {
-        let (yes, no) = (ReplicaMask::ALL, ReplicaMask::default());
-        let last_vote = (state.last_vote).map(|tick| (tick, Claim::Votes { ballot: 1, yes, no }));
-        let last_echo = (list_ticks(state.echoes).last())
-            .filter(|_| !self.has_defect(RestartDefect::NoEchoInAnswer))
-            .map(|tick| (tick, Claim::Echo([None; REPLICA_COUNT])));
-        let participation = &mut state.process.participation;
-        for peer in ReplicaId::all().take(AGREEMENT_QUORUM - 1) {
-            let statements = (last_vote.iter().chain(&last_echo))
-                .filter(|_| shows_statements && peer.index() == 0)
-                .map(|(tick, claim)| TickStatement {
-                    tick: self.to_real_tick(*tick),
-                    signer: peer,
-                    claim: claim.clone(),
-                    signature: get_signature(*tick),
-                });
-            let unlogged = statements.filter(|statement| participation.is_unlogged(statement));
-            let unlogged_tick = unlogged.map(|statement| statement.tick).min();
-            participation.record_answer(peer, unlogged_tick);
+    /// Returns whether the replica counts as correct in `tick`.
+    fn is_correct(&self, tick: u8) -> bool {
+        self.faults != DiskFaults::OldAfterLie
+            || self.to_real_tick(tick) > LIE_TICK + FAULTY_TICKS_AFTER_LIE
+    }
+
+    fn start_process(&self, disk: Disk, stale_tick: u8) -> Process {
+        let ticks = list_ticks(disk.votes).map(|tick| self.to_real_tick(tick));
+        let votes = (ticks.chain([LIE_TICK])).map(|tick| create_vote(tick, ReplicaMask::ALL));
+        Process {
+            participation: Participation::new(disk.record, 0, votes.collect()),
+            applied_tick: 0,
+            stale_tick,
+            has_answers: false,
+            unsynced_record: None,
+            echoes: 0,
+        }
+    }
+
+    fn restart_from(&self, state: &mut State, disk: Disk) {
+        let stale_tick = state.process.stale_tick.max(state.process.applied_tick);
+        (state.process, state.disk) = (self.start_process(disk, stale_tick), disk);
+    }
+
+    fn receive_answers(&self, state: &mut State, shows_statements: bool, shows_lie: bool) {
+        let mut answers: [RecentStatements; AGREEMENT_QUORUM - 1] = Default::default();
+        if shows_statements {
+            let highest_vote = (list_ticks(state.votes).last())
+                .filter(|_| !self.has_defect(RestartDefect::NoHighestVoteInAnswer));
+            for tick in highest_vote.into_iter().chain(state.last_vote) {
+                answers[0]
+                    .record_statement(&create_vote(self.to_real_tick(tick), ReplicaMask::ALL));
+            }
+            let echo = Claim::Echo([None; REPLICA_COUNT]);
+            answers[0].last_echo = (list_ticks(state.echoes).last())
+                .filter(|_| !self.has_defect(RestartDefect::NoEchoInAnswer))
+                .map(|tick| create_statement(self.to_real_tick(tick), echo));
+        }
+        if shows_lie {
+            answers[1].record_statement(&create_vote(LIE_TICK, ReplicaMask::default()));
+        }
+        for (peer, shown) in ReplicaId::all().zip(&answers) {
+            (state.process.participation).record_answer(peer, shown, |_| true);
         }
         state.process.has_answers = true;
     }
@@ -194,13 +220,16 @@ impl RestartModel {
     fn poll_process(&self, process: &mut Process, is_stalled: bool, hides_progress: bool) {
         let applied_tick = self.to_real_tick(process.applied_tick);
         let plausible_tick = match hides_progress {
-            true => applied_tick + 2 * WINDOW_TICKS,
+            true => applied_tick + 2 * MAX_OPEN_TICKS,
             false => u64::MAX,
         };
         let participation = &mut process.participation;
+        let excess_ticks = 2 * u64::from(self.has_defect(RestartDefect::SignsAboveWindow));
+        participation.record_decided_tick(applied_tick + excess_ticks * self.get_spacing());
+        participation.try_rejoin();
         participation.advance_startup(applied_tick, plausible_tick, is_stalled);
-        let excess_ticks = 2 * u64::from(self.has_defect(RestartDefect::HorizonAboveWindow));
-        let limit = applied_tick + WINDOW_TICKS + excess_ticks * self.get_spacing();
+        // The horizon has a margin beyond the open ticks.
+        let limit = applied_tick + MAX_OPEN_TICKS + (1 + excess_ticks) * self.get_spacing();
         if let Some(record) = participation.take_record(limit, 0, true) {
             process.unsynced_record = Some(record);
             if self.has_defect(RestartDefect::EchoAboveHorizon) {
@@ -216,7 +245,7 @@ impl Model for RestartModel {
 
     fn init_states(&self) -> Vec<State> {
         vec![State {
-            process: start_process(Disk::default(), 0),
+            process: self.start_process(Disk::default(), 0),
             disk: Disk::default(),
             backup: Disk::default(),
             echoes: 0,
@@ -237,13 +266,16 @@ impl Model for RestartModel {
             }
         }
         if !process.has_answers {
-            actions.push(Action::ReceiveAnswers {
-                shows_statements: true,
-            });
-            if self.faults != DiskFaults::Old {
-                actions.push(Action::ReceiveAnswers {
-                    shows_statements: false,
-                });
+            let may_hide = !matches!(self.faults, DiskFaults::Old | DiskFaults::OldAfterLie);
+            for (shows_statements, shows_lie, is_possible) in [
+                (true, false, true),
+                (true, true, self.faults == DiskFaults::OldAfterLie),
+                (false, false, may_hide),
+            ] {
+                actions.extend(is_possible.then_some(Action::ReceiveAnswers {
+                    shows_statements,
+                    shows_lie,
+                }));
             }
         }
         for is_stalled in [false, true] {
@@ -281,12 +313,13 @@ impl Model for RestartModel {
                 let tick = self.to_real_tick(next.process.applied_tick);
                 if has_nonce {
                     (next.process.participation)
-                        .rejoin_after(tick - early_ticks * self.get_spacing());
+                        .record_nonce_tick(tick - early_ticks * self.get_spacing());
                 }
             }
-            Action::ReceiveAnswers { shows_statements } => {
-                self.receive_answers(&mut next, shows_statements)
-            }
+            Action::ReceiveAnswers {
+                shows_statements,
+                shows_lie,
+            } => self.receive_answers(&mut next, shows_statements, shows_lie),
             Action::Poll {
                 is_stalled,
                 hides_progress,
@@ -294,22 +327,22 @@ impl Model for RestartModel {
             Action::Sync => next.sync_log(),
             Action::Echo(tick) => {
                 next.process.echoes |= 1 << tick;
-                next.has_signed_twice |= add_tick(&mut next.echoes, tick);
+                next.has_signed_twice |= add_tick(&mut next.echoes, tick) && self.is_correct(tick);
             }
             Action::Vote(tick) => {
                 next.sync_log();
                 next.disk.votes |= 1 << tick;
                 next.last_vote = Some(tick);
-                next.has_signed_twice |= add_tick(&mut next.votes, tick);
+                next.has_signed_twice |= add_tick(&mut next.votes, tick) && self.is_correct(tick);
             }
             Action::TakeBackup => next.backup = next.disk,
-            Action::Restart => next.restart_from(state.disk),
+            Action::Restart => self.restart_from(&mut next, state.disk),
             Action::RestartWithLostLog => {
                 let mut disk = Disk::default();
                 disk.record.is_history_lost = !self.has_defect(RestartDefect::LostLogAsEmpty);
-                next.restart_from(disk);
+                self.restart_from(&mut next, disk);
             }
-            Action::RestartFromBackup => next.restart_from(state.backup),
+            Action::RestartFromBackup => self.restart_from(&mut next, state.backup),
         }
         Some(next)
     }
@@ -337,6 +370,15 @@ impl Model for RestartModel {
             properties.push(Property::sometimes(
                 "a replica votes after it lost a vote",
                 |_, state: &State| state.disk.votes != 0 && state.disk.votes != state.votes,
+            ));
+        }
+        if self.faults == DiskFaults::OldAfterLie {
+            properties.push(Property::sometimes(
+                "a liar may vote where its log lacks a vote",
+                |model: &Self, state: &State| {
+                    list_ticks(state.votes & !state.disk.votes)
+                        .any(|tick| model.get_role(state, tick) != Role::Observer)
+                },
             ));
         }
         properties

@@ -86,7 +86,12 @@ fn each_defect_of_agreement_is_found() {
 
 #[test]
 fn no_restart_or_exposed_disk_fault_makes_a_replica_sign_twice() {
-    for faults in [DiskFaults::None, DiskFaults::Lost, DiskFaults::Old] {
+    for faults in [
+        DiskFaults::None,
+        DiskFaults::Lost,
+        DiskFaults::Old,
+        DiskFaults::OldAfterLie,
+    ] {
         assert_passed(check_model(
             create_restart_model(faults, None),
             THREAD_COUNT,
@@ -99,11 +104,12 @@ fn each_defect_of_the_start_up_rule_is_found() {
     use RestartDefect::*;
     for (defect, faults) in [
         (Some(EchoAboveHorizon), DiskFaults::None),
-        (Some(HorizonAboveWindow), DiskFaults::Lost),
+        (Some(SignsAboveWindow), DiskFaults::Lost),
         (Some(EarlyRejoin), DiskFaults::Lost),
         (Some(StaleNonce), DiskFaults::Lost),
         (Some(LostLogAsEmpty), DiskFaults::Lost),
         (Some(NoEchoInAnswer), DiskFaults::Old),
+        (Some(NoHighestVoteInAnswer), DiskFaults::OldAfterLie),
         (None, DiskFaults::UnexposedOld),
     ] {
         assert_violated(

@@ -6,7 +6,7 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use std::{fmt, sync::Arc};
+use std::{fmt, ops::RangeInclusive, sync::Arc};
 
 /// The random identifier that `init` gives a cluster.
 #[derive(
@@ -159,6 +159,11 @@ pub struct Identity {
 }
 
 impl Identity {
+    /// Returns the ticks at which the key counts, if it is that of the cluster's configuration.
+    pub fn find_key_ticks(&self) -> RangeInclusive<u64> {
+        (self.cluster.verifier).find_key_ticks(self.replica, self.cluster.configuration_number)
+    }
+
     /// Signs `payload` in `domain`.
     pub fn sign_payload(
         &self,

@@ -13,7 +13,9 @@ pub type Ballot = u8;
 pub const MAX_BALLOT: Ballot = 63;
 
 /// What a replica says about the 7 input sets of a tick.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 #[serde(rename_all = "snake_case")]
 #[allow(clippy::large_enum_variant, reason = "half of all claims are echoes")]
 pub enum Claim {
@@ -56,7 +58,9 @@ impl Claim {
 }
 
 /// One replica's signed claim.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 pub struct TickStatement {
     /// The tick that the claim is about.
     pub tick: u64,

@@ -8,14 +8,14 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
-use std::thread;
+use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use vumara_change::KeySchedule;
 use vumara_config::{ClusterConfig, ClusterDirectory, ReplicaKeys};
-use vumara_protocol::ReplicaId;
-use vumara_service::{Shutdown, fetch_links};
+use vumara_protocol::{REPLICA_COUNT, ReplicaId};
+use vumara_service::{Shutdown, fetch_links, fetch_links_from};
 
 use crate::ReplicaConfig;
 use crate::peer::LinkUpdate;
@@ -49,6 +49,16 @@ pub(crate) fn load_cluster(config: &ReplicaConfig, keys: &ReplicaKeys) -> Result
 
 fn get_changes_file(config: &ReplicaConfig) -> PathBuf {
     config.data_directory.join(ClusterDirectory::CHANGES_FILE)
+}
+
+/// The requests for one peer's links.
+#[derive(Default)]
+struct Fetchers {
+    /// The last value of [`vumara_consensus::PeerStatus::may_have_new_keys`].
+    is_ahead: bool,
+    /// Started when that became true. After a partition, `periodic` can still wait for its timeout.
+    prompted: Option<JoinHandle<()>>,
+    periodic: Option<JoinHandle<()>>,
 }
 
 pub(crate) struct ConfigurationThread {
@@ -85,7 +95,7 @@ impl ConfigurationThread {
             self.cluster.write_changes(&self.changes_file)?;
         }
         let mut fetch_due_at = Instant::now() + FETCH_INTERVAL;
-        let mut fetcher: Option<thread::JoinHandle<()>> = None;
+        let mut fetchers: [Fetchers; REPLICA_COUNT] = Default::default();
         while !shutdown.is_requested() {
             thread::sleep(SCHEDULE_POLL_INTERVAL);
             let chain = self.schedule.get_chain();
@@ -94,19 +104,38 @@ impl ConfigurationThread {
                 next.follow_chain(&chain)?;
                 self.adopt_cluster(next)?;
             }
-            if Instant::now() < fetch_due_at || fetcher.as_ref().is_some_and(|it| !it.is_finished())
+            let status = self.status.get_status();
+            let is_due = Instant::now() >= fetch_due_at;
+            if is_due {
+                fetch_due_at = Instant::now() + FETCH_INTERVAL;
+            }
+            for peer in status
+                .node
+                .peers
+                .iter()
+                .filter(|peer| peer.replica != self.replica)
             {
-                continue;
+                let fetchers = &mut fetchers[peer.replica.index()];
+                let was_ahead = std::mem::replace(&mut fetchers.is_ahead, peer.may_have_new_keys);
+                if peer.may_have_new_keys && !was_ahead {
+                    self.start_fetch(peer.replica, &mut fetchers.prompted)?;
+                } else if is_due && !status.is_ready {
+                    self.start_fetch(peer.replica, &mut fetchers.periodic)?;
+                }
             }
-            fetch_due_at = Instant::now() + FETCH_INTERVAL;
-            if !self.status.get_status().is_ready {
-                let (mut cluster, schedule) = (self.cluster.clone(), self.schedule.clone());
-                // It can take seconds, for which neither a link nor a shutdown may wait.
-                fetcher = Some(thread::Builder::new().name("links".into()).spawn(move || {
-                    fetch_links(&mut cluster);
-                    schedule.advance_to(&cluster.to_chain());
-                })?);
-            }
+        }
+        Ok(())
+    }
+
+    /// Asks `peer` for links, unless `fetcher` still does. That can take seconds, for which neither
+    /// another peer's links nor a shutdown may wait.
+    fn start_fetch(&self, peer: ReplicaId, fetcher: &mut Option<JoinHandle<()>>) -> Result<()> {
+        if fetcher.as_ref().is_none_or(JoinHandle::is_finished) {
+            let (mut cluster, schedule) = (self.cluster.clone(), self.schedule.clone());
+            *fetcher = Some(thread::Builder::new().name("links".into()).spawn(move || {
+                fetch_links_from(peer, &mut cluster);
+                schedule.advance_to(&cluster.to_chain());
+            })?);
         }
         Ok(())
     }

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use vumara_change::KeySchedule;
 use vumara_config::{ClusterConfig, ReplicaKeys};
 use vumara_consensus::{Limits, Node, StartState};
-use vumara_execution::{DeviceEndpoint, Executor, Implementation};
+use vumara_execution::{DeviceEndpoint, Executor, Implementation, read_snapshot_chain};
 use vumara_protocol::{Identity, ReplicaId};
 use vumara_storage::{DataDirectory, FileSystem, OsFileSystem, SnapshotStore, WriteAheadLog};
 
@@ -132,9 +132,11 @@ fn start_threads(
     let clock = Clock::start();
     let metrics = Arc::new(Metrics::default());
     let schedule = KeySchedule::new(cluster.to_chain());
+    let snapshot_chain =
+        (start.snapshot.as_ref()).and_then(|image| read_snapshot_chain(image, &identity.cluster));
     let node = Node::new(
         Identity {
-            cluster: schedule.create_ordering_cluster(),
+            cluster: schedule.create_ordering_cluster(snapshot_chain),
             ..identity.clone()
         },
         config.consensus,

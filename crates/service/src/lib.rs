@@ -12,7 +12,7 @@ mod summary;
 mod system;
 
 pub use lifecycle::{Shutdown, ThreadGroup};
-pub use links::fetch_links;
+pub use links::{fetch_links, fetch_links_from};
 pub use listener::{accept_connection, accept_connections};
 pub use logging::{LogFormat, LogGuard, count_dropped_log_lines, install_logger};
 pub use run_codec::{decode_run, encode_run};

@@ -18,12 +18,17 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_millis(500);
 pub fn fetch_links(config: &mut ClusterConfig) -> bool {
     let number = config.number();
     for replica in ReplicaId::all() {
-        let address = config.get_replica(replica).addresses.device;
-        if let Err(error) = fetch_from(address, config) {
-            tracing::debug!(%replica, %error, "cannot fetch links");
-        }
+        fetch_links_from(replica, config);
     }
     config.number() > number
+}
+
+/// Adds to `config` the verified links that `replica` has, if it is reachable.
+pub fn fetch_links_from(replica: ReplicaId, config: &mut ClusterConfig) {
+    let address = config.get_replica(replica).addresses.device;
+    if let Err(error) = fetch_from(address, config) {
+        tracing::debug!(%replica, %error, "cannot fetch links");
+    }
 }
 
 fn fetch_from(address: SocketAddr, config: &mut ClusterConfig) -> Result<()> {

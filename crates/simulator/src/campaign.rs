@@ -22,6 +22,8 @@ pub struct Summary {
     pub failure_counts: BTreeMap<Check, u64>,
     /// The fewest ticks under faults in one seed.
     pub min_faulty_tick_count: Option<u64>,
+    /// The sum of the seeds' trace hashes. A change that alters no run leaves it equal.
+    trace_hash: u64,
     faulty_tick_count: u64,
     duration_us: Micros,
     input_count: u64,
@@ -53,6 +55,7 @@ impl Summary {
                 .unwrap_or(u64::MAX)
                 .min(tick_count),
         );
+        self.trace_hash = self.trace_hash.wrapping_add(report.trace_hash);
         self.faulty_tick_count += tick_count;
         self.duration_us += report.duration_us;
         self.input_count += report.input_count;
@@ -104,13 +107,14 @@ impl fmt::Display for Summary {
         writeln!(
             formatter,
             "virtual_s={} input_count={} faulty_tick_count={} min_faulty_tick_count={} \
-             max_wait_us={} max_recovery_us={}",
+             max_wait_us={} max_recovery_us={} trace_hash={:016x}",
             self.duration_us / SECOND,
             self.input_count,
             self.faulty_tick_count,
             self.min_faulty_tick_count.unwrap_or(0),
             self.max_wait_us,
             self.max_recovery_us,
+            self.trace_hash,
         )?;
         write!(
             formatter,

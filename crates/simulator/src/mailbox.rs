@@ -14,6 +14,9 @@ impl<T> Default for Mailbox<T> {
 
 impl<T> Mailbox<T> {
     pub(crate) fn push_item(&mut self, arrival: Micros, item: T) {
+        if self.0.back().is_none_or(|(time, _)| *time <= arrival) {
+            return self.0.push_back((arrival, item));
+        }
         let index = self.0.partition_point(|(time, _)| *time <= arrival);
         self.0.insert(index, (arrival, item));
     }

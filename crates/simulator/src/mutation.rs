@@ -8,6 +8,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use std::sync::Arc;
 use vumara_consensus::MAX_SET_INPUTS;
 use vumara_consensus::message::{Heartbeat, InputSet, Message, Request, Response};
+use vumara_consensus::reservation::RecentStatements;
 use vumara_protocol::input_codec::EncodedInputs;
 use vumara_protocol::{
     AGREEMENT_QUORUM, Batch, BatchId, Certificate, CheckpointVote, Claim, DeviceId, Digest,
@@ -100,7 +101,7 @@ fn mutate_claim(claim: &Claim, random: &mut Random) -> Claim {
 }
 
 fn mutate_heartbeat(mut heartbeat: Heartbeat, random: &mut Random) -> Heartbeat {
-    match random.random_range(0..9) {
+    match random.random_range(0..10) {
         0 => heartbeat.clock_position = mutate_number(heartbeat.clock_position >> 20, random) << 20,
         1 => heartbeat.tick_interval_us = mutate_number(0, random) as u32,
         2 => heartbeat.hop_bound_us = mutate_number(0, random) as u32,
@@ -108,7 +109,11 @@ fn mutate_heartbeat(mut heartbeat: Heartbeat, random: &mut Random) -> Heartbeat 
         4 => heartbeat.retained_height = mutate_number(heartbeat.retained_height, random),
         5 => heartbeat.returned_at = mutate_number(heartbeat.returned_at, random),
         6 => heartbeat.sent_at = mutate_number(heartbeat.sent_at, random),
-        7 => heartbeat.restart_nonce = Some(random.random()),
+        7 => (heartbeat.restart_nonce, heartbeat.awaits_answer) = (Some(random.random()), true),
+        8 => {
+            (heartbeat.admission_age_us, heartbeat.stale_age_us) =
+                (mutate_number(0, random), Some(0))
+        }
         _ => (heartbeat.results.iter_mut()).for_each(|(_, result)| *result ^= 1),
     }
     heartbeat
@@ -291,8 +296,12 @@ impl Mutator {
                 let statements = self.observed.iter().filter(|held| held.signer == recipient);
                 Message::StartAnswer {
                     nonce: *nonce,
-                    last_vote: statements.clone().choose(random).cloned(),
-                    last_echo: statements.choose(random).cloned(),
+                    aging_heights: [u64::MAX; _],
+                    statements: RecentStatements {
+                        last_vote: statements.clone().choose(random).cloned(),
+                        last_echo: statements.clone().choose(random).cloned(),
+                        sampled_votes: statements.choose(random).into_iter().cloned().collect(),
+                    },
                 }
             }
             Message::Request(Request::Ancestors { batch, min_height }) => {

@@ -186,7 +186,7 @@ impl World {
         mailbox.push_item(arrival, (from, message));
     }
 
-    fn draw_link_delay(&mut self, sender: ReplicaId, recipient: ReplicaId) -> Micros {
+    pub(crate) fn draw_link_delay(&mut self, sender: ReplicaId, recipient: ReplicaId) -> Micros {
         (self.config.topology).draw_delay(sender, recipient, &mut self.random)
     }
 

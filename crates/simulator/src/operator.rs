@@ -48,9 +48,7 @@ pub(crate) struct Operator {
     /// By replica, the configuration that introduced its installed key.
     key_numbers: [u32; REPLICA_COUNT],
     /// By host, the newest published configuration that its process knows.
-    known_numbers: [u32; HOST_COUNT],
-    /// By host, whether its process has lacked a key that was in use, and so refused signatures.
-    pub(crate) has_lacked_key: [bool; HOST_COUNT],
+    pub(crate) known_numbers: [u32; HOST_COUNT],
 }
 
 impl Operator {
@@ -64,13 +62,7 @@ impl Operator {
             replacing: ReplicaMask::default(),
             key_numbers: [0; REPLICA_COUNT],
             known_numbers: [0; HOST_COUNT],
-            has_lacked_key: [false; HOST_COUNT],
         }
-    }
-
-    pub(crate) fn record_known_number(&mut self, host: HostId, number: u32) {
-        self.known_numbers[host.index()] = number;
-        self.has_lacked_key[host.index()] |= self.key_numbers.iter().any(|key| *key > number);
     }
 
     /// Returns whether each host knows the other's key, without which they have no link.

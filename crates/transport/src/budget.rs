@@ -41,10 +41,12 @@ impl Budget {
         }
     }
 
-    pub(crate) fn refill_balance(&mut self, now: Instant) {
+    /// Returns the income since the last call, in nanoseconds.
+    pub(crate) fn refill_balance(&mut self, now: Instant) -> i64 {
         let income = now.saturating_duration_since(self.refilled_at) / CORE_DIVISOR;
         self.balance_ns = (self.balance_ns + income.as_nanos() as i64).min(BURST_NS);
         self.refilled_at = self.refilled_at.max(now);
+        income.as_nanos() as i64
     }
 
     /// The debt is bounded, so a repaired peer waits for at most 64 ms.

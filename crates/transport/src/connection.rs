@@ -178,7 +178,7 @@ impl<S> Connection<S> {
         now: Instant,
         network: &mut impl Network<Socket = S>,
         budget: &mut Budget,
-        mut deliver: impl FnMut(Bytes, &mut Budget),
+        mut deliver: impl FnMut(Bytes, Instant, &mut Budget),
     ) {
         let remote = self.quic.remote_address();
         self.deadline = now;
@@ -200,7 +200,7 @@ impl<S> Connection<S> {
                 control_bytes = control_bytes.saturating_sub(frame.len());
                 budget.charge_work(frame.len() as u64 * FRAME_BYTE_NS);
                 if !budget.is_overdrawn() {
-                    deliver(frame, budget);
+                    deliver(frame, datagram.arrived_at.unwrap_or(now), budget);
                 }
             }
             budget.charge_work(DATAGRAM_NS + control_bytes as u64 * CONTROL_BYTE_NS);

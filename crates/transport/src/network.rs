@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::time::Instant;
 
 use vumara_protocol::ReplicaId;
 
@@ -12,6 +13,8 @@ pub struct Datagram<'a> {
     pub source: SocketAddr,
     /// The local address that it was sent to, if known.
     pub local_ip: Option<IpAddr>,
+    /// When it reached this machine, if known. The time until it is read is no delay of the path.
+    pub arrived_at: Option<Instant>,
     /// The payload.
     pub bytes: &'a [u8],
 }

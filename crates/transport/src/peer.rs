@@ -144,8 +144,9 @@ impl<S> Peer<S> {
         network: &mut impl Network<Socket = S>,
         handle_event: &mut impl FnMut(Event<'_>) -> Duration,
     ) {
-        self.budget.refill_balance(now);
-        let min_balance_ns = (self.budget.get_balance_ns() - MAX_WORK_PER_CALL_NS).max(0);
+        // A busy caller calls less often, and must not read less per second for that.
+        let max_work_ns = self.budget.refill_balance(now).max(MAX_WORK_PER_CALL_NS);
+        let min_balance_ns = (self.budget.get_balance_ns() - max_work_ns).max(0);
         for is_dialed in [false, true] {
             self.advance_handshake(now, network, is_dialed, handle_event);
         }
@@ -156,11 +157,16 @@ impl<S> Peer<S> {
             && connection.is_readable
             && self.budget.get_balance_ns() > min_balance_ns
         {
-            connection.receive_frames(now, network, &mut self.budget, |frame, budget| {
-                link.handle_frame(now, &frame, budget, |bytes| {
-                    handle_event(Event::Message(id, bytes))
-                });
-            });
+            connection.receive_frames(
+                now,
+                network,
+                &mut self.budget,
+                |frame, arrived_at, budget| {
+                    link.handle_frame(now, arrived_at, &frame, budget, |bytes| {
+                        handle_event(Event::Message(id, bytes))
+                    });
+                },
+            );
         }
         if let Some(Err(error)) = self
             .active
@@ -203,7 +209,7 @@ impl<S> Peer<S> {
         // They follow the peer's last handshake packet, and must reach the caller after `Up`.
         let mut frames = Vec::new();
         if connection.is_readable && self.budget.get_balance_ns() > 0 {
-            connection.receive_frames(now, network, &mut self.budget, |frame, _| {
+            connection.receive_frames(now, network, &mut self.budget, |frame, _, _| {
                 frames.push(frame)
             });
         }
@@ -224,7 +230,7 @@ impl<S> Peer<S> {
             for frame in frames {
                 if !self.budget.is_overdrawn() {
                     let deliver = |bytes: &[u8]| handle_event(Event::Message(self.id, bytes));
-                    link.handle_frame(now, &frame, &mut self.budget, deliver);
+                    link.handle_frame(now, now, &frame, &mut self.budget, deliver);
                 }
             }
             self.active = Some(Session {

@@ -144,6 +144,7 @@ impl<N: Network> Transport<N> {
                 && let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == dialer)
             {
                 let first = Datagram {
+                    arrived_at: None,
                     source,
                     local_ip,
                     bytes: &bytes,

@@ -3,6 +3,7 @@
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::fd::AsRawFd;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
@@ -14,6 +15,8 @@ use crate::{Datagram, Network};
 
 /// The kernel lowers this to `net.core.rmem_max` and `net.core.wmem_max`.
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
+/// The kernel's timestamps are wall-clock times, so an older one may only show a step of that clock.
+const MAX_DATAGRAM_AGE: Duration = Duration::from_secs(1);
 const READ_BUFFER_COUNT: usize = 8;
 /// Holds any datagram, or the datagrams that receive offload has joined.
 const READ_BUFFER_BYTES: usize = 64 << 10;
@@ -153,13 +156,21 @@ impl Network for UdpNetwork {
             // An ICMP error is unauthenticated and so ignored, but datagrams may wait behind it.
             Err(error) => return error.kind() != io::ErrorKind::WouldBlock,
         };
+        let (wall_time, now) = (UNIX_EPOCH.elapsed().unwrap_or_default(), Instant::now());
         for (buffer, metadata) in buffers.iter().zip(&metadata[..count]) {
+            let age = metadata
+                .timestamp
+                .and_then(|timestamp| wall_time.checked_sub(timestamp));
+            let arrived_at = age
+                .filter(|age| *age < MAX_DATAGRAM_AGE)
+                .map(|age| now - age);
             let empty_datagram = (metadata.len == 0).then_some(&[][..]);
             let segments = buffer[..metadata.len].chunks(metadata.stride.max(1));
             for bytes in segments.chain(empty_datagram) {
                 deliver(Datagram {
                     source: metadata.addr,
                     local_ip: metadata.dst_ip,
+                    arrived_at,
                     bytes,
                 });
             }

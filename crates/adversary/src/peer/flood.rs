@@ -143,12 +143,14 @@ fn create_future_message(context: &mut Context<'_>, signature: Signature) -> Mes
         }
         2 => context.knowledge.sign_claim(tick, Claim::Abstain),
         3 => Message::StartAnswer {
-            last_echo: None,
             nonce: tick,
-            last_vote: None,
+            statements: Default::default(),
+            aging_heights: [u64::MAX; _],
         },
         4..16 => create_set(context, tick, 0),
         16..32 => Message::Heartbeat(Heartbeat {
+            admission_age_us: u64::MAX,
+            stale_age_us: Some(0),
             sent_at: u64::MAX,
             returned_at: 1,
             clock_position: tick.saturating_mul(1 << 20),
@@ -159,6 +161,7 @@ fn create_future_message(context: &mut Context<'_>, signature: Signature) -> Mes
             retained_height: 0,
             wall_clock_ms: u64::MAX,
             restart_nonce: Some(tick),
+            awaits_answer: true,
             results: (0..48)
                 .map(|index| (context.knowledge.final_height + index * 16, tick))
                 .collect(),

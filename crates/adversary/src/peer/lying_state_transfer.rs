@@ -194,8 +194,14 @@ impl Behaviour for LyingStateTransfer {
                 context.record_effect();
             }
             // This hides the evidence of an old disk.
-            Message::StartAnswer { last_vote, .. } => {
-                *last_vote = None;
+            Message::StartAnswer {
+                statements,
+                aging_heights,
+                ..
+            } => {
+                *aging_heights = [u64::MAX; _];
+                statements.last_vote = None;
+                statements.sampled_votes.clear();
                 context.record_effect();
             }
             // A starting replica is told that it has caught up, and the others that they lag.

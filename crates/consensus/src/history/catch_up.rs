@@ -1,7 +1,7 @@
 //! Chooses between fetching batches and fetching a snapshot, and does either.
 
-use super::History;
 use super::transfer::SnapshotTransfer;
+use super::{History, PendingChange};
 use crate::message::{Message, Request};
 use crate::outbox::Outbox;
 use crate::peers::Peers;
@@ -86,6 +86,12 @@ impl History {
             let (height, byte_count) = (target.batch.height, target.byte_count);
             tracing::info!(height, byte_count, "fetching a snapshot");
             self.transfer = Some(SnapshotTransfer::new(now, target));
+            let committed = self.chain.get_committed();
+            self.pending_changes
+                .extend((height > committed.height).then_some(PendingChange {
+                    first_tick: committed.view,
+                    last_height: height,
+                }));
             self.chain.skip_to(target.batch);
         }
     }

@@ -102,10 +102,10 @@ impl Checkpoints {
         self.images.remove(&height).map(|_| height)
     }
 
-    /// The highest snapshot of this replica that 5 replicas signed. It allows pruning.
-    pub(crate) fn find_stable(&self) -> Option<Checkpoint> {
-        (self.images.values().rev())
-            .map(|held| held.vote.checkpoint)
+    /// The highest snapshot of this replica above `height` that 5 replicas signed. It allows pruning.
+    pub(crate) fn find_stable(&self, height: u64) -> Option<Checkpoint> {
+        (self.images.range(height + 1..).rev())
+            .map(|(_, held)| held.vote.checkpoint)
             .find(|checkpoint| self.count_votes(checkpoint) >= AGREEMENT_QUORUM)
     }
 

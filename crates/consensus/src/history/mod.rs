@@ -34,6 +34,14 @@ const MAX_CHECKPOINT_TICKS: u64 = 1 << 15;
 /// A command whose first byte is at least this may change the configuration.
 const FIRST_CHANGE_TAG: u8 = 0x80;
 
+/// Committed or skipped batches that are not yet executed, and may change a replica's key.
+#[derive(Debug)]
+struct PendingChange {
+    /// None of them is from an earlier tick.
+    first_tick: u64,
+    last_height: u64,
+}
+
 #[derive(Debug)]
 pub(crate) struct History {
     identity: Identity,
@@ -51,8 +59,10 @@ pub(crate) struct History {
     pub(crate) stable_height: u64,
     /// The last dispatched batch that ends a period, and the height of the last checkpoint.
     period_end: (Option<BatchId>, u64),
-    /// The committed batches that are not yet executed and may change a replica's key.
-    pending_changes: VecDeque<BatchId>,
+    /// In the order of their ticks.
+    pending_changes: VecDeque<PendingChange>,
+    /// The synced snapshots that wait until this replica knows whether its key counts at their ticks.
+    unsigned_images: Vec<Arc<SnapshotImage>>,
     is_replying: bool,
     pub(crate) unsent_results: VecDeque<(u64, u64)>,
     /// When to ask peers for their certificates and checkpoint votes again.
@@ -82,6 +92,7 @@ impl History {
             stable_height: 0,
             period_end: (None, 0),
             pending_changes: VecDeque::new(),
+            unsigned_images: Vec::new(),
             is_replying: false,
             unsent_results: VecDeque::new(),
             proof_request_at: 0,
@@ -106,21 +117,20 @@ impl History {
         self.execution.executed.view + WINDOW_TICKS >= self.chain.get_highest().view
     }
 
+    /// Returns the highest tick whose keys this replica certainly knows.
+    pub(crate) fn get_known_key_tick(&self) -> u64 {
+        let first_tick = self.pending_changes.front().map(|change| change.first_tick);
+        (first_tick.unwrap_or(self.chain.get_committed().view)).max(FIRST_TICK)
+            + KEY_ACTIVATION_TICKS
+    }
+
     /// Returns the highest tick that this replica may sign: it must know that tick's keys, and its
     /// batches must not outgrow their limit while a checkpoint can become stable.
     pub(crate) fn get_max_tick(&self) -> u64 {
-        let known_tick = self
-            .pending_changes
-            .front()
-            .copied()
-            .unwrap_or(self.chain.get_committed())
-            .view;
         let must_prune = self.chain.get_byte_count() > self.limits.max_retained_bytes
             && self.period_end.1 > self.stable_height;
-        let (cluster, own) = (&self.identity.cluster, self.identity.replica);
-        let last_key_tick = (cluster.verifier).find_last_tick(own, cluster.configuration_number);
-        (known_tick.max(FIRST_TICK) + if must_prune { 0 } else { KEY_ACTIVATION_TICKS })
-            .min(last_key_tick.unwrap_or(u64::MAX))
+        (self.get_known_key_tick() - if must_prune { KEY_ACTIVATION_TICKS } else { 0 })
+            .min(*self.identity.find_key_ticks().end())
     }
 
     /// Commits the next batch, and returns it with the headers of its inputs.
@@ -137,7 +147,10 @@ impl History {
             tracing::error!(height = batch.id().height, %error, "a final batch is malformed");
         }
         self.pending_changes
-            .extend(may_change_keys.then_some(batch.id()));
+            .extend(may_change_keys.then_some(PendingChange {
+                first_tick: batch.id().view,
+                last_height: batch.id().height,
+            }));
         Some((batch.id(), headers))
     }
 
@@ -163,7 +176,7 @@ impl History {
                     self.compare_result(self.identity.replica, (batch.height, result));
                 }
             }
-            ExecutionEvent::SnapshotSynced(image) => self.announce_snapshot(image, outbox),
+            ExecutionEvent::SnapshotSynced(image) => self.unsigned_images.push(image),
             ExecutionEvent::Relay(..) => {}
             ExecutionEvent::Failed { height, reason } => {
                 // A failure is reported before the restore that follows it, unless the restore failed.
@@ -179,7 +192,14 @@ impl History {
         }
         let executed_height = self.execution.executed.height;
         self.pending_changes
-            .retain(|batch| batch.height > executed_height);
+            .retain(|change| change.last_height > executed_height);
+        let known_tick = self.get_known_key_tick();
+        for image in std::mem::take(&mut self.unsigned_images) {
+            match image.checkpoint.batch.view <= known_tick {
+                true => self.announce_snapshot(image, outbox),
+                false => self.unsigned_images.push(image),
+            }
+        }
     }
 
     pub(crate) fn compare_result(&mut self, replica: ReplicaId, result: (u64, u64)) {
@@ -245,9 +265,6 @@ impl History {
     fn restore_state(&mut self, image: Arc<SnapshotImage>, outbox: &mut Outbox) {
         let batch = image.checkpoint.batch;
         self.period_end = (Some(batch).filter(|batch| is_period_end(batch.view)), 0);
-        self.pending_changes
-            .retain(|change| change.height > batch.height);
-        self.pending_changes.push_front(batch);
         self.execution.dispatched = Some(batch);
         self.execution.restored_height = batch.height;
         self.execution.pending_restore_count += 1;
@@ -275,11 +292,10 @@ impl History {
             let reason = format!("the snapshot at height={height} differs from the certified one");
             self.execution.raise_alarm(height, reason);
         }
-        let is_new = |batch: BatchId| batch.height > self.stable_height && batch.view >= FIRST_TICK;
         let stable = self
             .checkpoints
-            .find_stable()
-            .filter(|stable| is_new(stable.batch));
+            .find_stable(self.stable_height)
+            .filter(|stable| stable.batch.view >= FIRST_TICK);
         if let Some(stable) = stable {
             // One more interval of batches stays in memory, for peers and observers that lag a little.
             self.chain.prune_through(self.stable_height);

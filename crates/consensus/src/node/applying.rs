@@ -4,7 +4,8 @@ use super::Node;
 use crate::ledger::is_period_end;
 use crate::outbox::Deferred;
 use crate::parallel::join_tasks;
-use crate::timing::{PERIOD_TICKS, WINDOW_TICKS, compute_repair_interval};
+use crate::peers::ReplicaList;
+use crate::timing::{PERIOD_TICKS, WINDOW_TICKS, compute_tick_timeout};
 use crate::{LogRecord, Micros};
 use vumara_protocol::{AGREEMENT_QUORUM, BatchId, Certificate, ReplicaId, Statement, Vote};
 
@@ -59,18 +60,12 @@ impl Node {
             .set_sizes
             .record_sets(sets.iter().map(|set| &***set));
         self.cursors.is_applied_tick_short = sets.len() < AGREEMENT_QUORUM;
-        let is_counted = self.cursors.is_applied_tick_short && number > self.cursors.skipped_tick;
-        self.cursors.short_tick_count = if is_counted {
-            self.cursors.short_tick_count + 1
-        } else {
-            0
-        };
         for owner in applied.counted_owners.complement().iter() {
             self.peers[owner].excluded_set_count += 1;
         }
         let own_set = tick.get_own_set().cloned();
         if own_set.is_some() && sets.iter().all(|set| set.owner != own) {
-            self.clock.record_exclusion();
+            self.clock.record_exclusion(number);
         }
         self.ticks.open_tick(number).append_to_log(&mut self.outbox);
         if let Some(batch) = applied.batch.take() {
@@ -78,11 +73,11 @@ impl Node {
             self.history.add_batch(batch, &mut self.outbox);
             self.commit_batches();
         }
-        self.lister
-            .record_applied(number, own_set.as_deref(), applied);
-        let tip_height = self.ledger.get_tip().map_or(0, |tip| tip.height);
-        if has_nonce && self.history.is_complete_through(tip_height) {
-            self.participation.rejoin_after(number);
+        let committed_height = self.history.chain.get_committed().height;
+        let is_committed = (self.ledger.get_tip()).is_none_or(|tip| tip.height <= committed_height);
+        (self.lister).record_applied(number, own_set.as_deref(), applied, is_committed);
+        if has_nonce {
+            self.participation.record_nonce_tick(number);
         }
         true
     }
@@ -100,7 +95,7 @@ impl Node {
             .max(certified.unwrap_or_default());
         let applied_tick = self.ledger.get_applied_tick();
         let is_overdue = is_incomplete
-            && self.get_waiting_time(now) >= compute_repair_interval(self.clock.hop_bound);
+            && self.get_waiting_time(now) >= compute_tick_timeout(self.clock.hop_bound);
         let min_gap = if is_overdue { 0 } else { PERIOD_TICKS };
         if is_period_end(target.view) && target.view > applied_tick + min_gap {
             tracing::debug!(
@@ -110,9 +105,7 @@ impl Node {
             );
             self.ledger.skip_to(target);
             self.history.chain.mark_final(target);
-            self.lister
-                .window
-                .record_excluded(applied_tick + 1..=target.view);
+            self.lister.window.discard_through(target.view);
             if target.view > applied_tick + WINDOW_TICKS {
                 self.lister.pool.drop_waiting();
             }
@@ -129,7 +122,10 @@ impl Node {
                 self.cursors.unsigned_batch = Some(batch);
             }
         }
-        let is_due = |batch: &mut BatchId| self.history.is_complete_through(batch.height);
+        let is_due = |batch: &mut BatchId| {
+            self.history.is_complete_through(batch.height)
+                && batch.view <= self.history.get_known_key_tick()
+        };
         if let Some(batch) = self.cursors.unsigned_batch.take_if(is_due)
             && batch.view > self.participation.get_base().view
         {
@@ -164,7 +160,7 @@ impl Node {
     /// fewer, most replicas could fall behind an overload without bound, and ask the rest for results.
     pub(super) fn get_peers_executed_tick(&self, now: Micros) -> u64 {
         let heartbeats = self.peers.iter_heartbeats(now);
-        let mut ticks: Vec<_> = heartbeats
+        let mut ticks: ReplicaList<_> = heartbeats
             .map(|(_, heartbeat)| heartbeat.executed_tick)
             .collect();
         ticks.sort_unstable();

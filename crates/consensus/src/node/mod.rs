@@ -3,6 +3,8 @@
 mod applying;
 mod receiving;
 mod reporting;
+#[cfg(test)]
+mod serving_tests;
 mod ticking;
 
 use crate::clocks::{HeightAges, WallClock};
@@ -15,11 +17,12 @@ use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::relay::RelayBudgets;
 use crate::reservation::Participation;
+use crate::sync_meter::SyncMeter;
 use crate::tick_clock::TickClock;
 use crate::tick_table::TickTable;
 use crate::timing::FIRST_TICK;
 use crate::{Action, ExecutionEvent, Limits, LogRecord, Micros, Reservation, Settings, StartState};
-use vumara_protocol::{BatchId, Certificate, Identity, InputList, ReplicaMask, Statement};
+use vumara_protocol::{BatchId, Certificate, Identity, InputList, Statement};
 
 /// How far the replica has come with each of its recurring tasks.
 #[derive(Debug, Default)]
@@ -36,15 +39,10 @@ struct Cursors {
     applied_at: Micros,
     /// Whether the last applied tick counted under 5 sets, which need not match any input.
     is_applied_tick_short: bool,
-    /// How many such ticks in a row were applied above `skipped_tick`. Skipped ones start in a burst,
-    /// which can itself make them short, so counting them would let a faulty abstainer repeat it for ever.
-    short_tick_count: u64,
     /// The highest tick that was started early, because a needed replica abstains from it.
     skipped_tick: u64,
     heartbeat_at: Micros,
     repaired_at: Micros,
-    /// The peers that have been voting since then.
-    asked_voters: ReplicaMask,
     /// The highest hop bound that a timer of a tick may be based on.
     timer_hop_bound: Micros,
     repair_count: usize,
@@ -59,8 +57,11 @@ struct Cursors {
 #[derive(Debug)]
 pub struct Node {
     identity: Identity,
+    /// Below this tick, the replica had another key.
+    first_key_tick: u64,
     limits: Limits,
     outbox: Outbox,
+    syncs: SyncMeter,
     peers: Peers,
     clock: TickClock,
     wall_clock: WallClock,
@@ -101,12 +102,12 @@ impl Node {
             _ => &[],
         });
         let mut peers = Peers::new(own, &settings, &roster);
-        let mut own_votes = Vec::new();
+        let mut own_statements = Vec::new();
         for statement in statements {
             if statement.signer != own {
                 peers[statement.signer].record_statement(statement);
-            } else if statement.tick > reservation.base.view {
-                own_votes.push(statement.signature);
+            } else {
+                own_statements.push(statement.clone());
             }
         }
         // The nonce becomes public, so the secret seed is derived from a signature of it.
@@ -115,14 +116,16 @@ impl Node {
             .sign_message(&start.restart_nonce.to_le_bytes());
         let seed = u64::from_le_bytes(seed_signature.0.as_chunks().0[4]);
         let mut node = Self {
+            first_key_tick: *identity.find_key_ticks().start(),
             limits,
+            syncs: SyncMeter::default(),
             peers,
             clock: TickClock::new(settings, now),
             wall_clock: WallClock::new(now, start.wall_clock_ms),
             height_ages: HeightAges::default(),
             lister: Lister::new(own, roster, &settings),
             ticks: TickTable::new(own),
-            participation: Participation::new(reservation, start.restart_nonce, &own_votes),
+            participation: Participation::new(reservation, start.restart_nonce, own_statements),
             ledger: Ledger::new(reservation.base, seed),
             finality: FinalityVotes::default(),
             history: History::new(identity.clone(), &settings, start.snapshot, &mut outbox),
@@ -213,16 +216,19 @@ impl Node {
         (self.height_ages)
             .record_final_height(now, self.ledger.get_tip().map_or(0, |tip| tip.height));
         let live = self.peers.list_live(now);
-        self.release_persisted();
+        self.release_persisted(now);
         self.advance_clock(now, &live);
         self.send_sets(now);
         self.advance_ticks(now, &live);
         self.apply_ticks(now);
+        self.open_ticks(now);
         self.lister.pool_arrivals(self.ledger.get_applied_tick());
+        self.lister.pool.record_arrival_time(now);
         self.advance_history(now, &live);
         self.advance_startup(now);
         self.repair_ticks(now, &live);
         self.extend_reservation(now);
+        self.measure_sync(now);
         self.outbox.wake_at(self.ticks.get_deadline());
         self.outbox.take_actions()
     }

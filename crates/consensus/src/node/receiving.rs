@@ -9,6 +9,7 @@ use crate::message::{
     Heartbeat, InputSet, MAX_STATEMENTS_PER_MESSAGE, Message, RepairRequest, Request, Response,
 };
 use crate::outbox::Outbox;
+use crate::reservation::RecentStatements;
 use crate::tick::Tick;
 use crate::timing::{FIRST_TICK, PERIOD_TICKS, WINDOW_TICKS};
 use std::sync::Arc;
@@ -74,6 +75,7 @@ impl Node {
             Message::Equivocation(proof) => {
                 if self.peers[proof.first.signer].equivocation.is_none()
                     && !(self.identity.cluster.verifier).is_tick_obsolete(proof.first.tick)
+                    && proof.first.tick <= self.history.get_known_key_tick()
                     && self.charge_signatures(now, sender, 2)
                 {
                     require(
@@ -85,9 +87,16 @@ impl Node {
             }
             Message::StartAnswer {
                 nonce,
-                last_vote,
-                last_echo,
-            } => self.handle_start_answer(sender, nonce, [last_vote, last_echo]),
+                statements,
+                aging_heights,
+            } => {
+                if self.participation.get_nonce() == Some(nonce)
+                    && !self.participation.has_answered(sender)
+                {
+                    self.record_answer(sender, &statements);
+                    self.height_ages.add_peer_heights(aging_heights);
+                }
+            }
             Message::Relay(message) => {
                 (self.relay).receive_message(now, sender, message, &mut self.outbox)
             }
@@ -175,7 +184,10 @@ impl Node {
         if !self.is_tick_expected(now, tick) {
             return Ok(());
         }
-        for statement in statements {
+        // Without the tick's keys, only a link shows that its peer's key is the one that is held.
+        let are_keys_known = tick <= self.history.get_known_key_tick();
+        let is_verifiable = |held: &Arc<TickStatement>| are_keys_known || held.signer == sender;
+        for statement in statements.into_iter().filter(is_verifiable) {
             self.check_equivocation(now, sender, &statement)?;
             let (peer, tick) = (&mut self.peers[sender], self.ticks.update_tick(tick));
             if statement.signer == sender && !tick.has_statement(&statement) {
@@ -232,42 +244,25 @@ impl Node {
             self.history.compare_result(sender, result);
         }
         let peer = &mut self.peers[sender];
-        if let Some(nonce) = heartbeat.restart_nonce
-            && peer
-                .repair_budget
-                .try_spend_tokens(now, REQUEST_COST_BYTES as u64)
+        if let Some(nonce) = heartbeat.restart_nonce.filter(|_| heartbeat.awaits_answer)
+            && (peer.repair_budget).try_spend_tokens(now, 2 * REQUEST_COST_BYTES as u64)
         {
-            let (last_vote, last_echo) = (peer.last_vote.clone(), peer.last_echo.clone());
-            (self.outbox).send_message(
-                ReplicaMask::of(sender),
-                Message::StartAnswer {
-                    nonce,
-                    last_vote,
-                    last_echo,
-                },
-            );
+            let answer = Message::StartAnswer {
+                nonce,
+                statements: peer.recent_statements.clone(),
+                aging_heights: self.height_ages.list_aging_heights(now),
+            };
+            self.outbox.send_message(ReplicaMask::of(sender), answer);
         }
         peer.record_heartbeat(now, heartbeat);
         Ok(())
     }
 
     /// An invalid statement is no violation: a faulty predecessor of this process may have sent it.
-    fn handle_start_answer(
-        &mut self,
-        sender: ReplicaId,
-        nonce: u64,
-        statements: [Option<Arc<TickStatement>>; 2],
-    ) {
-        if self.participation.get_nonce() == Some(nonce) && !self.participation.has_answered(sender)
-        {
-            let unlogged = statements.into_iter().flatten().filter(|statement| {
-                statement.signer == self.identity.replica
-                    && self.participation.is_unlogged(statement)
-                    && statement.is_valid(&self.identity.cluster)
-            });
-            let unlogged_tick = unlogged.map(|statement| statement.tick).min();
-            self.participation.record_answer(sender, unlogged_tick);
-        }
+    fn record_answer(&mut self, sender: ReplicaId, shown: &RecentStatements) {
+        let (own, cluster) = (self.identity.replica, &self.identity.cluster);
+        let is_valid = |held: &TickStatement| held.signer == own && held.is_valid(cluster);
+        self.participation.record_answer(sender, shown, is_valid);
     }
 
     fn handle_repair(
@@ -366,11 +361,12 @@ impl Node {
             && !chain.get_certificates().contains_key(&batch.height)
             && !self.identity.cluster.verifier.is_tick_obsolete(batch.view);
         if is_new && self.charge_signatures(now, sender, AGREEMENT_QUORUM) {
-            require(
-                certificate.verify(&self.identity.cluster).is_ok(),
-                "an invalid certificate",
-            )?;
-            self.add_certificate(certificate);
+            match certificate.verify(&self.identity.cluster) {
+                Ok(()) => self.add_certificate(certificate),
+                // It may have a key that this replica has yet to learn.
+                Err(_) if batch.view > self.history.get_known_key_tick() => {}
+                Err(_) => return Err("an invalid certificate"),
+            }
         }
         Ok(())
     }

@@ -21,6 +21,9 @@ impl Node {
             PeerStatus {
                 replica,
                 is_live: get_offset_ms(replica).is_some(),
+                may_have_new_keys: (peer.get_heartbeat(now)).is_some_and(|(_, heartbeat)| {
+                    heartbeat.applied_tick > self.history.get_known_key_tick()
+                }),
                 round_trip_us: peer.round_trip,
                 clock_offset_ms: get_offset_ms(replica).unwrap_or(0),
                 excluded_set_count: peer.excluded_set_count,
@@ -42,7 +45,7 @@ impl Node {
             stable_height: self.history.stable_height,
             is_transferring: self.history.transfer.is_some(),
             transfer_count: self.history.transfer_count,
-            tick_interval_us: self.clock.interval,
+            tick_interval_us: self.clock.get_tick_duration(),
             hop_bound_us: self.clock.hop_bound,
             split_tick_count: self.cursors.split_tick_count,
             pending_input_count: self.lister.pool.count_waiting() as u64,

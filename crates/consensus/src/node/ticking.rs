@@ -3,7 +3,7 @@
 use super::Node;
 use crate::message::{Heartbeat, InputSet, Message};
 use crate::outbox::Deferred;
-use crate::peers::find_third_highest;
+use crate::peers::{ReplicaList, find_third_highest};
 use crate::tick::{Context, Role};
 use crate::timing::{
     ANSWER_TIMEOUT, FIRST_TICK, HEARTBEAT_INTERVAL, MAX_EXECUTION_LAG, TICKS_IN_FLIGHT,
@@ -19,8 +19,10 @@ const MAX_UNCERTIFIED_TICKS: u64 = 16 * WINDOW_TICKS;
 
 impl Node {
     /// Performs the effects whose records have become durable.
-    pub(super) fn release_persisted(&mut self) {
+    pub(super) fn release_persisted(&mut self, now: Micros) {
+        self.measure_sync(now);
         while let Some(effect) = self.outbox.take_released() {
+            self.syncs.record_completion();
             match effect {
                 Deferred::Vote(vote) if self.ticks.get_tick(vote.tick).is_none() => {}
                 Deferred::Vote(vote) => {
@@ -44,10 +46,23 @@ impl Node {
         }
     }
 
+    pub(super) fn measure_sync(&mut self, now: Micros) {
+        if self.outbox.count_deferred() > 0 {
+            self.syncs
+                .record_wait(now, self.participation.get_max_open_tick());
+        }
+    }
+
     /// Returns how long the next tick to apply has been running.
     pub(super) fn get_waiting_time(&self, now: Micros) -> Micros {
         let tick = self.ticks.get_tick(self.ledger.get_applied_tick() + 1);
         (tick.and_then(|tick| tick.started_at)).map_or(0, |time| now.saturating_sub(time))
+    }
+
+    /// A replica that has just returned has not waited, but its clock follows those of its peers.
+    fn is_stalled(&self, now: Micros) -> bool {
+        self.get_waiting_time(now) >= compute_stall_timeout(self.clock.hop_bound)
+            || self.cursors.started_tick + 1 >= self.participation.get_max_open_tick()
     }
 
     /// Returns the highest tick that a correct peer has certainly applied.
@@ -56,29 +71,42 @@ impl Node {
         find_third_highest(ticks).unwrap_or(0)
     }
 
+    /// Lets this replica sign the ticks that newly decided ones open.
+    pub(super) fn open_ticks(&mut self, now: Micros) {
+        let first_tick = self.participation.get_max_tick() + 1;
+        let decided_tick = (self.ledger.get_applied_tick()).max(self.get_peers_applied_tick(now));
+        self.participation.record_decided_tick(decided_tick);
+        (self.ticks).wake_ticks(first_tick..=self.participation.get_max_tick());
+    }
+
     /// While a needed replica abstains, too few sets can be notarized, so those ticks pass at once.
-    /// It is needed if the others are too few, or if faulty ones among them keep the ticks short.
+    /// It is needed if the others are too few, or if the cluster stalls in spite of them.
     fn skip_abstained_ticks(&mut self, now: Micros, last_tick: u64) {
         let voters = self
             .peers
             .find_voters(now)
             .iter()
             .chain([self.identity.replica]);
-        let mut ticks: Vec<_> = voters.map(|id| self.peers[id].abstained_tick).collect();
+        let mut ticks: ReplicaList<_> = voters.map(|id| self.peers[id].abstained_tick).collect();
         ticks.sort_unstable();
-        let tick = match self.cursors.short_tick_count >= TICKS_IN_FLIGHT {
+        // Skipped ticks start in a burst, which can itself make them short, so counting them would
+        // let a faulty abstainer repeat it for ever.
+        let is_short = self.cursors.is_applied_tick_short
+            && self.ledger.get_applied_tick() > self.cursors.skipped_tick;
+        let tick = match is_short || self.is_stalled(now) {
             true => ticks.last(),
             false => ticks.get(AGREEMENT_QUORUM - 1),
         };
         let tick = tick.map_or(0, |tick| last_tick.min(*tick));
-        if tick > self.cursors.skipped_tick.max(self.cursors.started_tick) {
-            (self.cursors.skipped_tick, self.cursors.short_tick_count) = (tick, 0);
+        if tick > self.cursors.started_tick {
+            self.cursors.skipped_tick = self.cursors.skipped_tick.max(tick);
         }
     }
 
     pub(super) fn advance_clock(&mut self, now: Micros, live: &[ReplicaId]) {
         let applied_tick = self.ledger.get_applied_tick();
-        let last_tick = applied_tick + WINDOW_TICKS;
+        let max_open_tick = self.participation.get_max_open_tick();
+        let last_tick = max_open_tick.clamp(applied_tick, applied_tick + WINDOW_TICKS);
         self.skip_abstained_ticks(now, last_tick);
         // A started tick has its set, so turning the clock back would leave new inputs unlisted.
         let first_tick = self.cursors.skipped_tick.max(self.cursors.started_tick);
@@ -101,9 +129,7 @@ impl Node {
             self.ticks.open_tick(number).started_at = Some(now);
         }
         self.cursors.started_tick = self.cursors.started_tick.max(started_tick);
-        if started_tick < last_tick {
-            self.outbox.wake_at(self.clock.get_next_listing_time());
-        }
+        self.outbox.wake_at(self.clock.get_next_listing_time());
     }
 
     fn send_heartbeats(&mut self, now: Micros) {
@@ -118,6 +144,8 @@ impl Node {
         let heartbeat = Heartbeat {
             applied_tick: self.ledger.get_applied_tick(),
             executed_tick,
+            admission_age_us: self.lister.compute_admission_age(now),
+            stale_age_us: self.lister.compute_stale_age(now),
             retained_height: self.history.chain.get_retained_height(),
             wall_clock_ms: self.wall_clock.read_ms(now),
             restart_nonce: self.participation.get_nonce(),
@@ -127,6 +155,7 @@ impl Node {
         for peer in self.peers.iter_ids() {
             let heartbeat = Heartbeat {
                 returned_at: self.peers[peer].compute_returned_at(now),
+                awaits_answer: !self.participation.has_answered(peer),
                 ..heartbeat.clone()
             };
             (self.outbox).send_message(ReplicaMask::of(peer), Message::Heartbeat(heartbeat));
@@ -140,8 +169,7 @@ impl Node {
         let first_tick = (self.cursors.listed_tick.max(self.ledger.get_applied_tick()))
             .max(self.participation.get_reserved_tick())
             .saturating_add(1);
-        let last_tick =
-            (self.clock.get_listing_tick()).min(self.participation.get_durable_horizon());
+        let last_tick = (self.clock.get_listing_tick()).min(self.participation.get_max_tick());
         for tick in first_tick..=last_tick {
             self.cursors.listed_tick = tick;
             let is_sent = self
@@ -165,7 +193,9 @@ impl Node {
                     .clone()
                     .filter(|_| self.ledger.get_tip().is_none()),
                 inputs: match tick == last_tick {
-                    true => self.lister.list_inputs(now, tick, self.clock.interval),
+                    true => self
+                        .lister
+                        .list_inputs(now, tick, self.clock.interval, &self.peers),
                     false => PackedInputs::default(),
                 },
             });
@@ -180,6 +210,7 @@ impl Node {
             identity: &self.identity,
             role: Role::Observer,
             hop_bound: self.clock.hop_bound,
+            common_bound: self.clock.common_bound,
             set_sizes: self.lister.set_sizes,
             nearest_peers: live,
             voting_peers: self.peers.find_voters(now),
@@ -188,7 +219,10 @@ impl Node {
             deadline: Micros::MAX,
         };
         self.ticks.advance_due_ticks(now, |number, tick| {
-            context.role = self.participation.get_role(number);
+            context.role = match number >= self.first_key_tick {
+                true => self.participation.get_role(number),
+                false => Role::Observer,
+            };
             tick.advance(&mut context);
             std::mem::replace(&mut context.deadline, Micros::MAX)
         });
@@ -206,18 +240,18 @@ impl Node {
         let applied_tick = self.ledger.get_applied_tick();
         let tip_height = self.ledger.get_tip().map_or(0, |tip| tip.height);
         if self.participation.get_nonce().is_some() {
+            let is_complete = self.history.is_complete_through(tip_height);
+            if is_complete {
+                self.participation.try_rejoin();
+            }
             let peers_tick = self.get_peers_applied_tick(now);
             let is_informed = now >= self.cursors.created_at + ANSWER_TIMEOUT
                 || (self.peers.iter_ids()).all(|id| self.participation.has_answered(id));
             // Faulty replicas can help to decide every tick, and still keep all sets out of it.
-            let is_stalled = self.get_waiting_time(now)
-                >= compute_stall_timeout(self.clock.hop_bound)
+            let is_stalled = self.is_stalled(now)
                 || self.cursors.is_applied_tick_short
                 || self.is_quorum_lacking(now);
-            let is_needed = is_stalled
-                && is_informed
-                && applied_tick >= peers_tick
-                && self.history.is_complete_through(tip_height);
+            let is_needed = is_stalled && is_informed && applied_tick >= peers_tick && is_complete;
             let plausible_tick = applied_tick
                 .max(peers_tick)
                 .saturating_add(2 * WINDOW_TICKS);
@@ -238,45 +272,43 @@ impl Node {
         }
     }
 
-    /// Asks all peers for what is missing of the ticks that are overdue.
+    /// Asks all peers for what is missing of the ticks that are overdue, once per round trip.
     pub(super) fn repair_ticks(&mut self, now: Micros, live: &[ReplicaId]) {
-        // A starting replica has certainly missed messages, so it waits only for the responses.
-        let is_behind = self.participation.get_nonce().is_some()
-            && (self.is_quorum_lacking(now)
-                || self.get_peers_applied_tick(now)
-                    > self.ledger.get_applied_tick() + TICKS_IN_FLIGHT);
-        // A peer that has just returned has what the last request could not get.
-        let voters = self.peers.find_voters(now);
-        self.cursors.asked_voters = self.cursors.asked_voters.intersection(voters);
-        let has_new_voter = voters != self.cursors.asked_voters
-            && self.get_waiting_time(now) >= compute_stall_timeout(self.clock.hop_bound);
-        let interval = match is_behind || has_new_voter {
-            true => self.clock.hop_bound,
-            false => compute_repair_interval(self.clock.hop_bound),
-        };
-        if self.get_waiting_time(now) < interval || now < self.cursors.repaired_at + interval {
+        let hop_bound = self.clock.hop_bound;
+        if now < self.cursors.repaired_at + compute_repair_interval(hop_bound) {
             return;
         }
-        (self.cursors.repaired_at, self.cursors.asked_voters) = (now, voters);
-        self.cursors.repair_count += 1;
+        // A replica that is a whole latency behind has missed messages, however late it started the tick.
+        let missed_tick = (self.get_peers_applied_tick(now)).saturating_sub(TICKS_IN_FLIGHT);
         let first_tick = self.ledger.get_applied_tick() + 1;
-        let requests = (first_tick..first_tick + WINDOW_TICKS)
-            .map_while(|number| self.ticks.get_tick(number))
-            .take_while(|tick| tick.started_at.is_some_and(|time| time + interval <= now))
-            .filter(|tick| tick.list_included_sets().is_none())
-            .map(|tick| tick.request_repair(live, self.cursors.repair_count, &mut self.outbox))
+        let last_tick = (first_tick + WINDOW_TICKS - 1).min(self.history.get_known_key_tick());
+        let requests: Vec<_> = (first_tick..=last_tick)
+            .map_while(|number| Some((number, self.ticks.get_tick(number)?)))
+            .filter(|(number, tick)| *number <= missed_tick || tick.is_overdue(now, hop_bound))
+            .filter(|(_, tick)| tick.list_included_sets().is_none())
+            .map(|(_, tick)| tick.request_repair(live, self.cursors.repair_count, &mut self.outbox))
             .collect();
+        if requests.is_empty() && missed_tick <= last_tick {
+            return;
+        }
+        self.cursors.repaired_at = now;
+        self.cursors.repair_count += 1;
+        // The responses to the repair may use up the budget that both share.
+        self.history.request_proofs(now, &mut self.outbox);
         self.outbox.broadcast(Message::Repair(requests));
         if let Some(vote) = self.finality.get_last_vote(self.identity.replica) {
             self.outbox.broadcast(Message::Finalize(vote));
         }
-        self.history.request_proofs(now, &mut self.outbox);
     }
 
-    /// Raises the horizon, with the next sync if there is one.
+    /// Raises the horizon, with the next sync if there is one. A successor that resumes abstains up
+    /// to it, so it is only a latency ahead of the clock, and the 2 syncs that the next one may take.
     pub(super) fn extend_reservation(&mut self, now: Micros) {
         let base_tick = self.participation.get_base().view.max(FIRST_TICK);
-        let limit = (self.ledger.get_applied_tick() + WINDOW_TICKS)
+        let lead_count = TICKS_IN_FLIGHT + 2 * self.syncs.duration / self.clock.interval;
+        let limit = (self.clock.get_listing_tick() + lead_count)
+            .min(self.participation.get_max_open_tick() + 2 * self.syncs.opened_tick_count)
+            .min(self.ledger.get_applied_tick() + WINDOW_TICKS)
             .min(base_tick + MAX_UNCERTIFIED_TICKS)
             .min(self.history.get_max_tick());
         let has_pruned = self.history.advance_checkpoints(now, &mut self.outbox);

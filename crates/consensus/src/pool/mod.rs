@@ -1,68 +1,71 @@
 //! The inputs that this replica has authenticated and that are not yet final.
 //!
-//! Each slot has a fixed entry in one table, and bit sets name those that wait to be listed. So the
-//! pool never sorts, a resent input is not queued twice, and a newer report replaces an older one.
+//! Each slot has a fixed entry in one table, and bit sets name those that wait to be listed. So a
+//! resent input is not queued twice, and a newer report replaces an older one.
 
+mod arrival_queue;
+mod payloads;
+mod selection;
 mod share;
 mod slot_set;
 #[cfg(test)]
 mod tests;
 
-use crate::Limits;
-use crate::listing_window::SetBudget;
-use crate::timing::PERIOD_TICKS;
-use hashbrown::HashMap;
+use crate::timing::{PERIOD_TICKS, WINDOW_TICKS};
+use crate::{Limits, Micros};
+use arrival_queue::ArrivalQueue;
+use payloads::{PayloadId, Payloads};
+use share::MAX_TURN;
 pub(crate) use share::Share;
 use slot_set::SlotSet;
-use smallvec::SmallVec;
+
 use std::collections::VecDeque;
 use vumara_protocol::prefetch::{prefetch_item, visit_prefetched};
 use vumara_protocol::{
-    DeviceClass, DeviceRoster, INPUT_HEADER_BYTES, InputHeader, InputKind, InputList, InputRef,
-    REPORT_CHANGED_FLAG,
+    DeviceClass, DeviceRoster, InputHeader, InputKind, InputList, InputRef, REPORT_CHANGED_FLAG,
 };
 
 /// An input that lacks 2 other listings in this many periods waits for its device to resend it.
 const MAX_UNMATCHED_COUNT: u8 = 2;
-/// Inputs without priority may always use this fraction of a set, if the window has room.
-const REGULAR_SHARE_DIVISOR: usize = 4;
 
 /// A slot's newest input that is not final, or else its last final one.
 #[derive(Clone, Copy, Debug, Default)]
 #[repr(align(32))]
 struct Entry {
     header: InputHeader,
-    /// The low bits of the tick that listed it last.
-    listed_tick: u32,
+    payload: Option<PayloadId>,
+    /// The low bits of the number of the period that listed it last.
+    listed_period: u16,
     unmatched_count: u8,
-    is_listed: bool,
-    /// The set of slots in which it waits.
-    queue: Queue,
-    /// The reports in a row that a newer one replaced before they were final.
-    replaced_count: u8,
-    /// False once the input is final, and in a slot that never had one.
-    is_open: bool,
+    state: State,
 }
 
-/// A sensor whose reports were replaced this often goes before the others, so that an overload is
-/// shared evenly, and no block becomes unknown while half of the reports are served.
-const MAX_REPLACED_COUNT: u8 = 2;
-
-/// Why an input waits, in the order in which inputs are listed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-enum Queue {
-    /// Everything but unchanged reports and the opens of sensors.
-    Urgent,
-    /// Its sensor's last reports were shed.
-    Starved,
+enum State {
+    /// The input is final, or the slot never had one.
     #[default]
-    Regular,
-    /// Other owners are expected to list it first.
-    Deferred,
+    Closed,
+    /// It is in one [`Queue`], or waits for the outcome of the listings of other owners.
+    Waiting,
+    Listed,
+    /// An overload has left it for the next report to supersede. Its resends would renew that overload.
+    Shed,
 }
 
-/// Holds a typical request without an allocation.
-type Payload = SmallVec<[u8; 56]>;
+fn get_period(tick: u64) -> u16 {
+    tick.div_ceil(PERIOD_TICKS) as u16
+}
+
+/// What an input waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Queue {
+    /// The next set, with priority.
+    Urgent,
+    /// The next set, after those.
+    Admitted,
+    /// Its turn in the [`ArrivalQueue`].
+    Arrived,
+}
 
 /// Returns whether `header` is obsolete once `other` is final. Only an input of the same keys and
 /// session counts, so that neither revoked keys nor a wrong session can lock a device out.
@@ -78,14 +81,22 @@ fn is_settled_by(header: &InputHeader, other: &InputHeader) -> bool {
 }
 
 impl Entry {
+    #[inline]
+    fn is_open(&self) -> bool {
+        self.state != State::Closed
+    }
     /// Opens have no order among themselves. A failed open leaves no state to answer from, so each
-    /// of its arrivals is ordered again. A resent input is listed again unless it is in flight.
+    /// of its arrivals is ordered again. A resent input is listed again once its period has ended.
     #[inline]
     fn is_replaced_by(&self, arrival: &InputHeader, applied_tick: u64) -> bool {
         let held = &self.header;
-        match (arrival.kind, self.is_open) {
+        match (arrival.kind, self.is_open()) {
             (_, true) if arrival == held => {
-                !self.is_listed || (applied_tick as u32).wrapping_sub(self.listed_tick) as i32 >= 0
+                let period_lead = self
+                    .listed_period
+                    .wrapping_sub(get_period(applied_tick + 1));
+                self.state == State::Listed
+                    && u64::from(period_lead) > WINDOW_TICKS.div_ceil(PERIOD_TICKS)
             }
             (InputKind::Open, true) => arrival.generation >= held.generation,
             (InputKind::Open, false) => true,
@@ -107,18 +118,24 @@ pub(crate) struct Pool {
     /// Of the opens and of the other inputs, by device. Opens are rare, so keeping them apart
     /// halves the pages that a tick touches.
     entries: [Vec<Entry>; 2],
-    /// By slot, of the open entries.
-    payloads: HashMap<u32, Payload>,
+    payloads: Payloads,
     /// By [`Queue`], the slots that wait to be listed.
-    waiting: [SlotSet; 4],
+    waiting: [SlotSet; 3],
+    arrivals: ArrivalQueue,
+    /// The slots that have lost an input since their last final one.
+    shed: SlotSet,
+    /// The slots whose inputs were shed, by when they arrive again.
+    shed_runs: VecDeque<(Micros, Vec<u32>)>,
     /// `None` if this replica lists everything at once.
     pub(crate) share: Option<Share>,
-    /// The slots that were deferred since the last set that left no backlog.
-    new_deferrals: Vec<u32>,
-    /// The slots that were deferred before each such set, with its tick.
-    deferrals: VecDeque<(u64, Vec<u32>)>,
-    /// The reports that a newer one replaced before they were listed.
-    pub(crate) replaced_count: u64,
+    /// With a share, the slots that were admitted and have had no final input since.
+    unserved: SlotSet,
+    /// By turn, the slots whose turn began with each tick.
+    turns: [VecDeque<(u64, Vec<u32>)>; MAX_TURN],
+    /// The slots with priority that each tick left to other owners.
+    urgent_turns: VecDeque<(u64, Vec<u32>)>,
+    /// The reports that were dropped, or that a newer one replaced, before they were listed.
+    pub(crate) shed_count: u64,
 }
 
 impl Pool {
@@ -127,12 +144,16 @@ impl Pool {
             limits,
             roster,
             entries: Default::default(),
-            payloads: HashMap::new(),
+            payloads: Payloads::default(),
             waiting: Default::default(),
             share,
-            new_deferrals: Vec::new(),
-            deferrals: VecDeque::new(),
-            replaced_count: 0,
+            arrivals: ArrivalQueue::default(),
+            shed: SlotSet::default(),
+            shed_runs: VecDeque::new(),
+            unserved: SlotSet::default(),
+            turns: Default::default(),
+            urgent_turns: VecDeque::new(),
+            shed_count: 0,
         };
         pool.grow_to(roster.device_count() as usize);
         pool
@@ -142,14 +163,14 @@ impl Pool {
         (self.entries.iter_mut())
             .for_each(|entries| entries.resize(device_count, Entry::default()));
         (self.waiting.iter_mut()).for_each(|slots| slots.grow_to(2 * device_count));
+        self.arrivals.grow_to(2 * device_count);
+        self.unserved.grow_to(2 * device_count);
+        self.shed.grow_to(2 * device_count);
     }
 
     /// The number of inputs that wait to be listed.
     pub(crate) fn count_waiting(&self) -> usize {
-        self.waiting[..Queue::Deferred as usize]
-            .iter()
-            .map(SlotSet::len)
-            .sum()
+        self.waiting.iter().map(SlotSet::len).sum()
     }
 
     #[inline]
@@ -167,8 +188,9 @@ impl Pool {
     #[inline]
     fn prefetch_entry(&self, slot: usize) {
         prefetch_item(&self.entries[slot % 2], slot / 2);
-        self.waiting[Queue::Regular as usize].prefetch_slot(slot);
-        self.waiting[Queue::Deferred as usize].prefetch_slot(slot);
+        self.arrivals.prefetch_slot(slot);
+        self.waiting[Queue::Arrived as usize].prefetch_slot(slot);
+        self.unserved.prefetch_slot(slot);
     }
 
     /// Calls `visit` with each input, and its slot's entry if it has one. The cache misses overlap.
@@ -193,27 +215,43 @@ impl Pool {
     }
 
     #[inline]
-    fn get_waiting(&mut self, entry: &Entry) -> &mut SlotSet {
-        &mut self.waiting[entry.queue as usize]
+    fn get_waiting(&mut self, queue: Queue) -> &mut SlotSet {
+        &mut self.waiting[queue as usize]
+    }
+
+    #[inline]
+    fn queue_arrival(&mut self, slot: usize) {
+        self.get_waiting(Queue::Arrived).insert(slot);
+        self.arrivals.push_slot(slot);
+    }
+
+    /// Lets the input of `entry` wait for the next set.
+    fn requeue_slot(&mut self, slot: usize, entry: &Entry) {
+        let queue = match self.has_priority(&entry.header) {
+            true => Queue::Urgent,
+            false => Queue::Admitted,
+        };
+        self.get_waiting(queue).insert(slot);
     }
 
     /// Replaces the entry of `slot`, and returns whether the previous input was still waiting.
     #[inline(always)]
     fn replace_entry(&mut self, slot: usize, entry: Entry) -> bool {
         let previous = std::mem::replace(self.get_entry(slot), entry);
-        if previous.is_open && previous.header.kind != InputKind::Report {
-            self.payloads.remove(&(slot as u32));
+        if let Some(id) = previous.payload {
+            self.payloads.remove(id);
         }
-        previous.is_open && !previous.is_listed && self.get_waiting(&previous).remove(slot)
+        previous.state == State::Waiting
+            && match self.has_priority(&previous.header) {
+                true => self.get_waiting(Queue::Urgent).remove(slot),
+                false => [Queue::Arrived, Queue::Admitted]
+                    .into_iter()
+                    .any(|queue| self.get_waiting(queue).remove(slot)),
+            }
     }
 
     /// Pools authenticated `inputs`. A device that was added to the roster gets its slots here.
     pub(crate) fn add_inputs(&mut self, inputs: &InputList, applied_tick: u64) {
-        // A lasting backlog would otherwise grow this list. The devices resend what it loses.
-        if self.new_deferrals.len() > 2 * self.entries[0].len() {
-            self.new_deferrals.clear();
-            self.waiting[Queue::Deferred as usize].clear();
-        }
         self.visit_inputs(inputs.iter(), |pool, input, held| {
             let (header, slot) = (input.header, get_slot(&input.header));
             match held {
@@ -221,42 +259,21 @@ impl Pool {
                 Some(_) => {}
                 None => pool.grow_to(slot / 2 + 1),
             }
-            let is_newer = held.is_some_and(|held| held.header != header);
-            let held = held.unwrap_or_default();
-            let replaced_count = held
-                .replaced_count
-                .saturating_add((held.is_open && is_newer).into());
-            let is_shared = pool
-                .share
-                .as_ref()
-                .is_some_and(|share| !share.contains(header.device));
-            let queue = if held.is_open && !is_newer {
-                held.queue
-            } else if pool.has_priority(&header) {
-                Queue::Urgent
-            } else if replaced_count >= MAX_REPLACED_COUNT {
-                Queue::Starved
-            } else if is_shared {
-                Queue::Deferred
-            } else {
-                Queue::Regular
-            };
             let entry = Entry {
                 header,
-                queue,
-                replaced_count,
-                is_open: true,
+                payload: pool.payloads.insert(input.payload),
+                state: State::Waiting,
                 ..Entry::default()
             };
             let was_waiting = pool.replace_entry(slot, entry);
-            if queue == Queue::Deferred && !(was_waiting && held.queue == Queue::Deferred) {
-                pool.new_deferrals.push(slot as u32);
+            if held.is_some_and(|held| held.is_open() && held.header != header) {
+                pool.shed.insert(slot);
             }
-            pool.replaced_count +=
-                u64::from(was_waiting && is_newer && header.kind == InputKind::Report);
-            pool.get_waiting(&entry).insert(slot);
-            if !input.payload.is_empty() {
-                (pool.payloads).insert(slot as u32, Payload::from_slice(input.payload));
+            pool.shed_count += u64::from(was_waiting && header.kind == InputKind::Report);
+            if pool.has_priority(&header) {
+                pool.get_waiting(Queue::Urgent).insert(slot);
+            } else {
+                pool.queue_arrival(slot);
             }
         });
     }
@@ -272,17 +289,19 @@ impl Pool {
             let (Some(held), slot) = (held, get_slot(&header)) else {
                 return;
             };
-            if !held.is_open || is_settled_by(&held.header, &header) {
+            pool.shed.remove(slot);
+            if !held.is_open() || is_settled_by(&held.header, &header) {
                 let entry = Entry {
                     header,
                     ..Entry::default()
                 };
                 pool.replace_entry(slot, entry);
-            } else {
-                pool.get_entry(slot).replaced_count = 0;
+                pool.unserved.remove(slot);
+            } else if pool.get_waiting(Queue::Arrived).contains(slot) {
+                pool.unserved.remove(slot);
             }
             // An input that was final before its session opened settles nothing in that session.
-            if header.kind == InputKind::Open && !pool.get_entry(slot + 1).is_open {
+            if header.kind == InputKind::Open && !pool.get_entry(slot + 1).is_open() {
                 pool.replace_entry(slot + 1, Entry::default());
             }
         });
@@ -300,24 +319,12 @@ impl Pool {
             let Some(entry) = self.entries[slot % 2].get_mut(slot / 2) else {
                 continue;
             };
-            if entry.is_open && entry.is_listed && entry.header == header {
+            if entry.state == State::Listed && entry.header == header {
                 entry.unmatched_count = entry.unmatched_count.saturating_add(is_unmatched.into());
                 if entry.unmatched_count < MAX_UNMATCHED_COUNT {
-                    entry.is_listed = false;
+                    entry.state = State::Waiting;
                     let entry = *entry;
-                    self.get_waiting(&entry).insert(slot);
-                }
-            }
-        }
-    }
-
-    /// Lets the deferred inputs wait that arrived before the set of `tick`, and are still not final.
-    pub(crate) fn promote_deferred(&mut self, tick: u64) {
-        while let Some((_, slots)) = self.deferrals.pop_front_if(|deferral| deferral.0 <= tick) {
-            for slot in slots.into_iter().map(|slot| slot as usize) {
-                if self.waiting[Queue::Deferred as usize].remove(slot) {
-                    self.get_entry(slot).queue = Queue::Regular;
-                    self.waiting[Queue::Regular as usize].insert(slot);
+                    self.requeue_slot(slot, &entry);
                 }
             }
         }
@@ -326,61 +333,13 @@ impl Pool {
     /// Drops the waiting inputs, most of which are in batches that this replica skipped. Their
     /// devices resend the others.
     pub(crate) fn drop_waiting(&mut self) {
-        self.waiting.iter_mut().for_each(SlotSet::clear);
-        self.new_deferrals.clear();
-        self.deferrals.clear();
-    }
-
-    /// Returns the inputs to list in `tick`, in slot order.
-    ///
-    /// Above the budget, each class starts at a slot that depends only on the tick, so that correct
-    /// replicas choose the same inputs, and all devices equally often.
-    pub(crate) fn take_inputs(&mut self, tick: u64, budget: SetBudget) -> InputList {
-        // Multiples of the golden ratio spread consecutive indexes evenly over the slots.
-        let to_fraction = |index: u64| (index.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32;
-        // A shared input needs all 3 of its owners within one period, and their budgets differ in
-        // each tick. With one start per period, an owner that listed less continues where it stopped.
-        let fraction = to_fraction(match self.share {
-            Some(_) => tick.div_ceil(PERIOD_TICKS),
-            None => tick,
-        });
-        let limit = budget.input_count.min(self.limits.max_set_inputs);
-        let [urgent, starved, regular, _] = &mut self.waiting;
-        let mut payload_budget = self.limits.max_set_payload_bytes;
-        let mut is_admitted = |slot: usize| {
-            let length = (self.payloads.get(&(slot as u32))).map_or(0, |payload| payload.len());
-            let remainder = payload_budget.checked_sub(length);
-            remainder.inspect(|bytes| payload_budget = *bytes).is_some()
-        };
-        let regular_count = budget.regular_count.min(starved.len() + regular.len());
-        let urgent_limit = limit - regular_count.min(limit / REGULAR_SHARE_DIVISOR);
-        let mut slots = urgent.take_slots(to_fraction(tick), urgent_limit, &mut is_admitted);
-        let regular_limit = slots.len() + regular_count.min(limit - slots.len());
-        for queue in [&mut *starved, &mut *regular] {
-            // Without priority, only opens have a payload, and they have the even slots.
-            let is_admitted = |slot| slot % 2 == 1 || is_admitted(slot);
-            slots.append(&mut queue.take_slots(fraction, regular_limit - slots.len(), is_admitted));
+        for queue in 0..self.waiting.len() {
+            for slot in self.waiting[queue].take_slots(0, usize::MAX) {
+                self.replace_entry(slot, Entry::default());
+            }
         }
-        // With a backlog, the other owners have one too, and so have not listed their shares yet.
-        if regular.len() == 0 && !self.new_deferrals.is_empty() {
-            self.deferrals
-                .push_back((tick, std::mem::take(&mut self.new_deferrals)));
-        }
-        // There are at most 6 ascending runs, which the stable sort merges in linear time.
-        slots.sort();
-        let mut inputs = InputList::with_byte_capacity(slots.len() * INPUT_HEADER_BYTES * 3 / 2);
-        let prefetch = |pool: &Self, slot: usize| prefetch_item(&pool.entries[slot % 2], slot / 2);
-        visit_prefetched(self, slots.into_iter(), prefetch, |pool, slot| {
-            let entry = pool.get_entry(slot);
-            (entry.is_listed, entry.listed_tick) = (true, tick as u32);
-            let header = entry.header;
-            let payload = match header.kind {
-                InputKind::Report => None,
-                _ => pool.payloads.get(&(slot as u32)),
-            };
-            let payload = payload.map_or(&[][..], |payload| payload);
-            inputs.push(InputRef { header, payload });
-        });
-        inputs
+        self.arrivals.clear();
+        self.unserved.clear();
+        self.turns = Default::default();
     }
 }

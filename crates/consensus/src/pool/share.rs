@@ -2,12 +2,12 @@
 //!
 //! An input needs 3 listings, and each further one costs every replica bandwidth, disk and
 //! processor time. So 3 of the owners whose sets are being included list such a report at once,
-//! and the others only if it is still not final after their ticks.
+//! 2 more if it is still not final after their ticks, and the last 2 after those.
 
-use vumara_protocol::{
-    AGREEMENT_QUORUM, DeviceId, MATCH_QUORUM, REPLICA_COUNT, ReplicaId, ReplicaMask,
-};
+use vumara_protocol::{AGREEMENT_QUORUM, MATCH_QUORUM, REPLICA_COUNT, ReplicaId, ReplicaMask};
 
+/// The last turn in which an owner lists a report. The first 3 owners have turn 0.
+pub(super) const MAX_TURN: usize = 2;
 /// A multiple of every possible number of active owners.
 const RESIDUE_COUNT: usize = 5 * 6 * 7;
 
@@ -17,8 +17,8 @@ pub(crate) struct Share {
     /// By owner, one bit for each of the last 16 ticks that included such an offer.
     inclusions: [u16; REPLICA_COUNT],
     active: ReplicaMask,
-    /// By device modulo `RESIDUE_COUNT`, whether this replica is one of its 3 owners.
-    residues: [bool; RESIDUE_COUNT],
+    /// By device modulo `RESIDUE_COUNT`, this replica's turn.
+    turns: [u8; RESIDUE_COUNT],
 }
 
 impl Share {
@@ -27,15 +27,15 @@ impl Share {
             own,
             inclusions: [u16::MAX; REPLICA_COUNT],
             active: ReplicaMask::default(),
-            residues: [true; RESIDUE_COUNT],
+            turns: [0; RESIDUE_COUNT],
         };
         share.record_tick(ReplicaMask::ALL);
         share
     }
 
     #[inline]
-    pub(super) fn contains(&self, device: DeviceId) -> bool {
-        self.residues[device.0 as usize % RESIDUE_COUNT]
+    pub(super) fn get_turn(&self, device_index: usize) -> usize {
+        self.turns[device_index % RESIDUE_COUNT].into()
     }
 
     /// Records the owners that offered to take a share in a tick. All replicas apply the same ticks, and so agree.
@@ -49,8 +49,12 @@ impl Share {
         if active.len() >= AGREEMENT_QUORUM && std::mem::replace(&mut self.active, active) != active
         {
             let rank = active.iter().position(|owner| owner == self.own);
-            self.residues = std::array::from_fn(|residue| {
-                rank.is_some_and(|rank| (rank + residue) % active.len() < MATCH_QUORUM)
+            self.turns = std::array::from_fn(|residue| {
+                match rank.map(|rank| (rank + residue) % active.len()) {
+                    Some(..MATCH_QUORUM) => 0,
+                    Some(MATCH_QUORUM..AGREEMENT_QUORUM) => 1,
+                    _ => MAX_TURN as u8,
+                }
             });
         }
     }

@@ -31,30 +31,38 @@ impl SlotSet {
     }
 
     #[inline]
-    pub(super) fn insert(&mut self, slot: usize) {
+    pub(super) fn contains(&self, slot: usize) -> bool {
+        self.words[slot / WORD_BITS] >> (slot % WORD_BITS) & 1 == 1
+    }
+
+    /// Returns whether `slot` is new.
+    #[inline]
+    pub(super) fn insert(&mut self, slot: usize) -> bool {
         let (word, bit) = (&mut self.words[slot / WORD_BITS], 1 << (slot % WORD_BITS));
-        self.length += usize::from(*word & bit == 0);
-        *word |= bit;
+        let is_new = *word & bit == 0;
+        if is_new {
+            *word |= bit;
+            self.length += 1;
+        }
+        is_new
     }
 
     /// Returns whether `slot` was a member.
     #[inline]
     pub(super) fn remove(&mut self, slot: usize) -> bool {
         let (word, bit) = (&mut self.words[slot / WORD_BITS], 1 << (slot % WORD_BITS));
-        let was_member = *word & bit != 0;
-        self.length -= usize::from(was_member);
-        *word &= !bit;
+        let was_member = self.length > 0 && *word & bit != 0;
+        // Rust 1.95 miscompiles `length -= usize::from(was_member)`: see `scripts/check_mir.py`.
+        if was_member {
+            *word &= !bit;
+            self.length -= 1;
+        }
         was_member
     }
 
     /// Removes and returns up to `limit` members, in ascending order from `fraction` / 2^32 of the
-    /// slots, and wrapping around. It stops at the first that is not `is_admitted`.
-    pub(super) fn take_slots(
-        &mut self,
-        fraction: u32,
-        limit: usize,
-        mut is_admitted: impl FnMut(usize) -> bool,
-    ) -> Vec<usize> {
+    /// slots, and wrapping around.
+    pub(super) fn take_slots(&mut self, fraction: u32, limit: usize) -> Vec<usize> {
         let limit = limit.min(self.length);
         let mut slots = Vec::with_capacity(limit);
         if limit == 0 {
@@ -65,7 +73,7 @@ impl SlotSet {
             for (index, word) in range.clone().zip(&mut self.words[range]) {
                 while *word != 0 {
                     let slot = index * WORD_BITS + word.trailing_zeros() as usize;
-                    if slots.len() == limit || !is_admitted(slot) {
+                    if slots.len() == limit {
                         return slots;
                     }
                     *word &= *word - 1;

@@ -1,5 +1,7 @@
 use super::*;
+use crate::listing_window::SetBudget;
 use crate::test_support::{create_input, create_report, get_replica};
+use crate::timing::SHED_DURATION;
 use vumara_protocol::{Input, ReplicaMask};
 
 const ROSTER: DeviceRoster = DeviceRoster {
@@ -15,12 +17,39 @@ fn create_pool(inputs: &[Input]) -> Pool {
     pool
 }
 
+const BUDGET: SetBudget = SetBudget {
+    input_count: 1_024,
+    admission_count: usize::MAX,
+    admission_end: Micros::MAX,
+    shedding_end: 0,
+    is_overloaded: false,
+};
+
+fn take_inputs_within(pool: &mut Pool, tick: u64, budget: SetBudget) -> Vec<Input> {
+    pool.record_arrival_time(0);
+    let (inputs, _) = pool.take_inputs(tick, budget);
+    inputs.unpack(budget.input_count).unwrap().to_vec()
+}
+
+fn take_inputs_before(pool: &mut Pool, tick: u64, admission_end: Micros) -> Vec<Input> {
+    take_inputs_within(
+        pool,
+        tick,
+        SetBudget {
+            admission_end,
+            ..BUDGET
+        },
+    )
+}
+
 fn take_inputs(pool: &mut Pool, tick: u64) -> Vec<Input> {
-    let budget = SetBudget {
-        input_count: 1_024,
-        regular_count: usize::MAX,
-    };
-    pool.take_inputs(tick, budget).to_vec()
+    take_inputs_before(pool, tick, Micros::MAX)
+}
+
+fn create_sharing_pool(index: usize, active: ReplicaMask) -> Pool {
+    let mut share = Share::new(get_replica(index));
+    (0..16).for_each(|_| share.record_tick(active));
+    Pool::new(ROSTER, Limits::new(&ROSTER), Some(share))
 }
 
 fn mark_final(pool: &mut Pool, inputs: &[Input]) {
@@ -123,18 +152,18 @@ fn no_input_under_revoked_keys_suppresses_a_current_one() {
 }
 
 #[test]
-fn resent_input_is_listed_again_only_after_its_tick_and_unless_it_is_final() {
+fn resent_input_is_listed_again_only_after_its_period_and_unless_it_is_final() {
     let inputs = [create_report(1, 1)];
     let mut pool = create_pool(&inputs);
     assert_eq!(take_inputs(&mut pool, 10), inputs);
-    pool.add_inputs(&inputs.to_vec().into(), 9);
-    assert_eq!(take_inputs(&mut pool, 11), []);
-    pool.add_inputs(&inputs.to_vec().into(), 10);
-    assert_eq!(take_inputs(&mut pool, 12), inputs);
+    pool.add_inputs(&inputs.to_vec().into(), 63);
+    assert_eq!(take_inputs(&mut pool, 70), []);
+    pool.add_inputs(&inputs.to_vec().into(), 64);
+    assert_eq!(take_inputs(&mut pool, 71), inputs);
     mark_final(&mut pool, &inputs);
-    pool.add_inputs(&inputs.to_vec().into(), 12);
+    pool.add_inputs(&inputs.to_vec().into(), 128);
     pool.requeue_inputs([inputs[0].header].into_iter(), false);
-    assert_eq!(take_inputs(&mut pool, 13), []);
+    assert_eq!(take_inputs(&mut pool, 129), []);
 }
 
 #[test]
@@ -157,7 +186,7 @@ fn backlog_drains_requests_first_and_in_the_same_order_on_every_replica() {
     let requests = (4_000..4_090).map(|device| create_input(device, InputKind::Request, 1, 1));
     let mut inputs: Vec<_> = reports.chain(requests).collect();
     let mut first = create_pool(&inputs);
-    inputs.reverse();
+    inputs.rotate_left(4_000);
     let mut second = create_pool(&inputs);
     let sizes = [0, 1, 2, 3, 4].map(|tick| {
         let selected = take_inputs(&mut first, tick);
@@ -176,13 +205,9 @@ fn backlog_drains_requests_first_and_in_the_same_order_on_every_replica() {
 fn full_window_holds_back_reports_but_not_requests() {
     let request = create_input(4_000, InputKind::Request, 1, 1);
     let mut pool = create_pool(&[create_report(1, 1), request.clone()]);
-    let budget = SetBudget {
-        input_count: 1_024,
-        regular_count: 0,
-    };
-    assert_eq!(pool.take_inputs(1, budget).to_vec(), [request]);
+    assert_eq!(take_inputs_before(&mut pool, 1, 0), [request]);
     pool.add_inputs(&vec![create_report(1, 2)].into(), 0);
-    assert_eq!((pool.count_waiting(), pool.replaced_count), (1, 1));
+    assert_eq!((pool.count_waiting(), pool.shed_count), (1, 1));
 }
 
 #[test]
@@ -195,40 +220,35 @@ fn device_that_was_added_to_the_roster_gets_a_slot() {
 }
 
 #[test]
-fn shared_reports_are_listed_by_3_active_owners_and_by_the_others_only_if_still_open() {
+fn shared_reports_are_listed_by_3_active_owners_then_by_2_more_then_by_all() {
     let mut inputs = Vec::from_iter((0..420).map(|device| create_report(device, 1)));
     inputs.push(create_input(4_000, InputKind::Request, 1, 1));
     for active in [ReplicaMask::ALL, ReplicaMask(0b111_1100)] {
-        let mut listing_counts = [0; 421];
-        for index in 0..7 {
-            let mut share = Share::new(get_replica(index));
-            (0..16).for_each(|_| share.record_tick(active));
-            let mut pool = Pool::new(ROSTER, Limits::new(&ROSTER), Some(share));
-            pool.add_inputs(&inputs.clone().into(), 0);
-            let listed = take_inputs(&mut pool, 10);
-            let devices = listed.iter().map(|input| input.header.device.0.min(420));
-            devices.for_each(|device| listing_counts[device as usize] += 1);
-            mark_final(&mut pool, &inputs[7..]);
-            pool.promote_deferred(9);
-            assert_eq!(take_inputs(&mut pool, 11), []);
-            pool.promote_deferred(10);
-            let expected = Vec::from_iter(
-                inputs[..7]
-                    .iter()
-                    .filter(|input| !listed.contains(input))
-                    .cloned(),
-            );
-            assert_eq!(take_inputs(&mut pool, 12), expected);
-        }
-        assert_eq!(
-            (&listing_counts[..420], listing_counts[420]),
-            (&[3; 420][..], 7)
-        );
+        let mut pools = Vec::from_iter((0..7).map(|index| create_sharing_pool(index, active)));
+        (pools.iter_mut()).for_each(|pool| pool.add_inputs(&inputs.clone().into(), 0));
+        let mut count_listings = |applied_tick, tick| {
+            let mut listing_counts = vec![0; 421];
+            for pool in &mut pools {
+                pool.end_turns(applied_tick, tick);
+                let listed = take_inputs(pool, tick);
+                let devices = listed.iter().map(|input| input.header.device.0.min(420));
+                devices.for_each(|device| listing_counts[device as usize] += 1);
+                mark_final(pool, &inputs[7..]);
+            }
+            listing_counts
+        };
+        assert_eq!(count_listings(0, 10), [&[3; 420][..], &[7]].concat());
+        let open_counts = [&[2; 7][..], &[0; 414]].concat();
+        assert_eq!(count_listings(9, 19), [0; 421]);
+        assert_eq!(count_listings(10, 20), open_counts);
+        assert_eq!(count_listings(19, 29), [0; 421]);
+        assert_eq!(count_listings(20, 30), open_counts);
+        assert!(pools.iter().all(|pool| pool.count_waiting() == 0));
     }
 }
 
 #[test]
-fn overload_serves_every_sensor_within_4_reports() {
+fn twofold_overload_serves_every_second_report_of_every_sensor() {
     let mut pool = create_pool(&[]);
     let mut served_sequences = [0; 2_048];
     for sequence in 1..=50 {
@@ -239,33 +259,156 @@ fn overload_serves_every_sensor_within_4_reports() {
             .for_each(|input| served_sequences[input.header.device.0 as usize] = sequence);
         mark_final(&mut pool, &listed);
         assert!(
-            served_sequences.iter().all(|served| sequence - served < 4),
+            served_sequences.iter().all(|served| sequence - served < 2),
             "sequence={sequence}"
         );
+        assert_eq!(pool.count_waiting(), 1_024);
     }
 }
 
 #[test]
-fn owners_with_uneven_budgets_list_the_same_shared_reports_in_a_period() {
-    let reports = Vec::from_iter((0..4_000).map(|device| create_report(device, 1)));
-    let listed_devices = [[100, 100, 100], [0, 250, 50]].map(|input_counts| {
-        let share = Share::new(get_replica(0));
-        let mut pool = Pool::new(ROSTER, Limits::new(&ROSTER), Some(share));
-        pool.add_inputs(&reports.clone().into(), 0);
-        let mut devices = std::collections::BTreeSet::new();
-        for (tick, input_count) in [65, 100, 128].into_iter().zip(input_counts) {
-            let budget = SetBudget {
-                input_count,
-                regular_count: usize::MAX,
-            };
-            devices.extend(
-                pool.take_inputs(tick, budget)
-                    .iter()
-                    .map(|input| input.header.device),
+fn common_admission_end_gives_each_report_3_listings_or_none() {
+    let mut listing_counts = vec![0; 4_000];
+    for index in 0..7 {
+        let mut pool = create_sharing_pool(index, ReplicaMask::ALL);
+        for time in 0..40 {
+            // Each replica reads its connections in another order.
+            let devices = (0..100).map(|offset| time * 100 + (offset + index as u32 * 13) % 100);
+            pool.add_inputs(
+                &Vec::from_iter(devices.map(|id| create_report(id, 1))).into(),
+                0,
             );
+            pool.record_arrival_time(time.into());
         }
-        devices
-    });
-    assert_eq!(listed_devices[0].len(), 300);
-    assert_eq!(listed_devices[0], listed_devices[1]);
+        assert_eq!(pool.find_admission_end(1_550), Some(15));
+        assert_eq!(pool.find_admission_end(4_000), None);
+        for input in take_inputs_before(&mut pool, 1 + index as u64, 15) {
+            listing_counts[input.header.device.0 as usize] += 1;
+        }
+    }
+    assert_eq!(listing_counts, [vec![3; 1_500], vec![0; 2_500]].concat());
+}
+
+#[test]
+fn dropped_input_is_taken_again_when_it_is_resent() {
+    let inputs = [
+        create_report(1, 1),
+        create_input(4_000, InputKind::Request, 1, 1),
+    ];
+    let mut pool = create_pool(&inputs);
+    pool.drop_waiting();
+    assert_eq!(take_inputs(&mut pool, 1), []);
+    pool.add_inputs(&inputs.to_vec().into(), 0);
+    assert_eq!(take_inputs(&mut pool, 2), inputs);
+}
+
+#[test]
+fn newer_report_takes_over_the_turn_of_one_that_did_not_become_final() {
+    for (is_served, expected_count) in [(false, 5), (true, 0)] {
+        let is_listed_again = |index: &usize| {
+            let mut pool = create_sharing_pool(*index, ReplicaMask::ALL);
+            pool.add_inputs(&vec![create_report(1, 1)].into(), 0);
+            take_inputs(&mut pool, 10);
+            pool.add_inputs(&vec![create_report(1, 2)].into(), 0);
+            if is_served {
+                mark_final(&mut pool, &[create_report(1, 1)]);
+            }
+            pool.end_turns(10, 20);
+            take_inputs_before(&mut pool, 20, 0) == [create_report(1, 2)]
+        };
+        assert_eq!((0..7).filter(is_listed_again).count(), expected_count);
+    }
+}
+
+#[test]
+fn report_whose_turn_was_cancelled_is_listed_only_if_it_is_resent() {
+    let inputs = [create_report(0, 1)];
+    let mut pool = create_sharing_pool(4, ReplicaMask::ALL);
+    pool.add_inputs(&inputs.to_vec().into(), 0);
+    assert_eq!(take_inputs(&mut pool, 10), []);
+    pool.cancel_turns(10);
+    pool.end_turns(10, 20);
+    assert_eq!(take_inputs(&mut pool, 20), []);
+    pool.add_inputs(&inputs.to_vec().into(), 10);
+    assert_eq!(take_inputs(&mut pool, 21), []);
+    pool.end_turns(21, 30);
+    assert_eq!(take_inputs(&mut pool, 30), inputs);
+}
+
+#[test]
+fn stale_backlog_is_dropped_unless_the_sensor_lost_its_previous_report() {
+    let mut pool = create_pool(&[
+        create_report(1, 1),
+        create_report(2, 1),
+        create_report(2, 2),
+    ]);
+    let take_inputs = |pool: &mut Pool| {
+        take_inputs_within(
+            pool,
+            1,
+            SetBudget {
+                shedding_end: 1,
+                ..BUDGET
+            },
+        )
+    };
+    assert_eq!(take_inputs(&mut pool), [create_report(2, 2)]);
+    pool.add_inputs(&vec![create_report(1, 1)].into(), PERIOD_TICKS);
+    assert_eq!(pool.count_waiting(), 0);
+    mark_final(&mut pool, &[create_report(2, 2)]);
+    pool.add_inputs(&vec![create_report(1, 2), create_report(2, 3)].into(), 0);
+    assert_eq!(take_inputs(&mut pool), [create_report(1, 2)]);
+    assert_eq!(pool.shed_count, 3);
+}
+
+#[test]
+fn overload_lists_a_request_5_times_at_once_except_around_the_end_of_a_period() {
+    let inputs = [create_input(4_000, InputKind::Request, 1, 1)];
+    let budget = SetBudget {
+        is_overloaded: true,
+        ..BUDGET
+    };
+    for (first_tick, expected) in [
+        (10, [5, 2]),
+        (PERIOD_TICKS, [7, 0]),
+        (PERIOD_TICKS + 1, [7, 0]),
+    ] {
+        let mut listing_counts = [0; 2];
+        for index in 0..7 {
+            let mut pool = create_sharing_pool(index, ReplicaMask::ALL);
+            pool.add_inputs(&inputs.to_vec().into(), 0);
+            listing_counts[0] += take_inputs_within(&mut pool, first_tick, budget).len();
+            pool.end_urgent_turns(first_tick);
+            listing_counts[1] += take_inputs_within(&mut pool, first_tick + 10, budget).len();
+        }
+        assert_eq!(listing_counts, expected);
+    }
+}
+
+#[test]
+fn shed_report_is_listed_later_unless_a_newer_one_supersedes_it() {
+    let mut pool = create_pool(&[create_report(1, 1), create_report(2, 1)]);
+    let budget = SetBudget {
+        shedding_end: 1,
+        ..BUDGET
+    };
+    assert_eq!(take_inputs_within(&mut pool, 1, budget), []);
+    mark_final(&mut pool, &[create_report(2, 2)]);
+    pool.record_arrival_time(SHED_DURATION);
+    assert_eq!(take_inputs(&mut pool, 2), []);
+    pool.record_arrival_time(SHED_DURATION + 1);
+    assert_eq!(take_inputs(&mut pool, 3), [create_report(1, 1)]);
+}
+
+#[test]
+fn open_is_never_shed() {
+    let inputs = [create_input(1, InputKind::Open, 0, 0)];
+    let budget = SetBudget {
+        shedding_end: 1,
+        ..BUDGET
+    };
+    assert_eq!(
+        take_inputs_within(&mut create_pool(&inputs), 1, budget),
+        inputs
+    );
 }

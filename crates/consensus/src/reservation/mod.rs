@@ -1,35 +1,48 @@
 //! The start-up rule: which ticks a replica may sign, whatever its earlier processes signed.
 //!
-//! Votes are durable before they are sent. Sets and echoes are not, so a replica first makes a
-//! *horizon* durable, at most `WINDOW_TICKS` above its applied tick, and signs nothing above it.
-//! A disk can be old without any sign of it, so a new process signs nothing until one of these holds:
+//! A replica signs at most `MAX_OPEN_TICKS` above the last tick that it knows to be decided. Votes
+//! are durable before they are sent. Sets and echoes are not, so it also signs nothing above a durable
+//! *horizon*. A disk can be old without any sign of it, so a new process signs nothing until one of these holds:
 //!
-//! 1. **Rejoin.** Its fresh nonce is in a set that tick `m` includes. No earlier process had applied
-//!    `m`, so none signed above `m + WINDOW_TICKS`, and this one participates from there.
+//! 1. **Rejoin.** Its fresh nonce is in a set that tick `m` includes. No earlier process knew `m` to be
+//!    decided, so none signed above `m + MAX_OPEN_TICKS`, and this one participates from there.
 //! 2. **Resume.** The cluster is stalled, 4 peers have shown its last statements, and the log covers those.
 //!    It then trusts the log: it abstains up to the logged horizon, and votes as the log allows.
+//!
+//! The log need not cover ticks in which the replica counts as faulty anyway, so a repaired liar can
+//! resume if a peer shows it one of its lies.
+
+mod evidence;
 
 use crate::tick::Role;
-use crate::timing::WINDOW_TICKS;
+use crate::timing::MAX_OPEN_TICKS;
 use crate::{Phase, Reservation};
-use std::collections::BTreeSet;
+use evidence::UnloggedTicks;
+pub use evidence::{FAULTY_TICKS_AFTER_LIE, RecentStatements};
+use std::sync::Arc;
 use vumara_protocol::{
-    AGREEMENT_QUORUM, BatchId, Claim, REPLICA_COUNT, ReplicaId, ReplicaMask, Signature,
-    TickStatement,
+    AGREEMENT_QUORUM, BatchId, Claim, REPLICA_COUNT, ReplicaId, ReplicaMask, TickStatement,
 };
 
 /// A horizon that only moves is synced after this many ticks, unless a set waits for it.
-const HORIZON_STEP_TICKS: u64 = WINDOW_TICKS / 8;
+const HORIZON_STEP_TICKS: u64 = MAX_OPEN_TICKS / 4;
 
 /// What a process collects until it no longer depends on its earlier ones.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Startup {
     nonce: u64,
-    /// The signatures of the votes in the log.
-    logged_votes: BTreeSet<[u8; 64]>,
+    /// The first applied tick that includes `nonce`.
+    nonce_tick: Option<u64>,
+    logged_record: Reservation,
+    /// This replica's own.
+    logged_statements: Vec<Arc<TickStatement>>,
     answered_peers: ReplicaMask,
-    /// By peer, the tick of a vote that it showed and the log lacks.
-    unlogged_ticks: [Option<u64>; REPLICA_COUNT],
+    /// By peer, what it showed, until that counts toward `exposed_tick`.
+    unlogged_ticks: [Option<UnloggedTicks>; REPLICA_COUNT],
+    /// The peers have statements that the log lacks, up to this tick at most.
+    exposed_tick: u64,
+    /// A lie makes the replica count as faulty up to this tick.
+    faulty_tick: u64,
 }
 
 impl Startup {
@@ -48,6 +61,8 @@ pub struct Participation {
     record: Reservation,
     has_unlogged_change: bool,
     durable_horizon: u64,
+    /// A correct replica has applied this tick.
+    decided_tick: u64,
     /// The horizon that the log held at the start.
     previous_horizon: u64,
     /// Above this tick no earlier process has signed anything, by the rejoin rule.
@@ -57,18 +72,26 @@ pub struct Participation {
 }
 
 impl Participation {
-    /// Starts from the log's last `record`, and the signatures of its own statements.
-    pub fn new(record: Reservation, nonce: u64, logged_votes: &[Signature]) -> Self {
+    /// Starts from the log's last `record`, and this replica's `logged_statements`.
+    pub fn new(
+        record: Reservation,
+        nonce: u64,
+        mut logged_statements: Vec<Arc<TickStatement>>,
+    ) -> Self {
+        logged_statements
+            .retain(|held| held.tick.saturating_add(FAULTY_TICKS_AFTER_LIE) > record.base.view);
         Self {
             record,
             has_unlogged_change: false,
             durable_horizon: record.horizon_tick,
+            decided_tick: 0,
             previous_horizon: record.horizon_tick,
             rejoin_tick: None,
             is_resumed: false,
             startup: Some(Startup {
                 nonce,
-                logged_votes: logged_votes.iter().map(|signature| signature.0).collect(),
+                logged_record: record,
+                logged_statements,
                 ..Startup::default()
             }),
         }
@@ -76,8 +99,7 @@ impl Participation {
 
     /// Returns what the process may sign about `tick`.
     pub fn get_role(&self, tick: u64) -> Role {
-        if tick <= self.record.floor_tick.max(self.record.base.view) || tick > self.durable_horizon
-        {
+        if tick <= self.record.floor_tick.max(self.record.base.view) || tick > self.get_max_tick() {
             Role::Observer
         } else if tick > self.get_reserved_tick() {
             Role::Participant
@@ -90,12 +112,26 @@ impl Participation {
 
     /// Returns the highest tick in which an earlier process may have sent a set or an echo.
     pub(crate) fn get_reserved_tick(&self) -> u64 {
-        match (self.is_resumed, self.rejoin_tick) {
-            (true, _) => self.previous_horizon,
-            (false, rejoin_tick) => {
-                rejoin_tick.map_or(u64::MAX, |tick| tick.max(self.previous_horizon))
-            }
+        let rejoin_tick = self.rejoin_tick.unwrap_or(u64::MAX);
+        match self.is_resumed {
+            true => rejoin_tick.min(self.previous_horizon),
+            false => rejoin_tick,
         }
+    }
+
+    /// Records that a correct replica has applied `tick`.
+    pub fn record_decided_tick(&mut self, tick: u64) {
+        self.decided_tick = self.decided_tick.max(tick);
+    }
+
+    /// Returns the highest tick that may be open.
+    pub(crate) fn get_max_open_tick(&self) -> u64 {
+        self.decided_tick.saturating_add(MAX_OPEN_TICKS)
+    }
+
+    /// Returns the highest tick that the process may sign.
+    pub(crate) fn get_max_tick(&self) -> u64 {
+        self.get_max_open_tick().min(self.durable_horizon)
     }
 
     pub(crate) fn get_phase(&self) -> Phase {
@@ -123,41 +159,54 @@ impl Participation {
         self.durable_horizon
     }
 
-    /// Returns whether `statement`, if it is this replica's, would show that the log is old.
-    pub fn is_unlogged(&self, statement: &TickStatement) -> bool {
-        let is_logged = match (&statement.claim, &self.startup) {
-            (_, None) => true,
-            (Claim::Votes { .. }, Some(startup)) => {
-                startup.logged_votes.contains(&statement.signature.0)
-            }
-            _ => statement.tick <= self.previous_horizon,
+    /// Records what `peer` has `shown`. `is_valid` verifies that this replica signed a statement.
+    pub fn record_answer(
+        &mut self,
+        peer: ReplicaId,
+        shown: &RecentStatements,
+        is_valid: impl Fn(&TickStatement) -> bool,
+    ) {
+        let Some(startup) = &mut self.startup else {
+            return;
         };
-        !is_logged
-            && statement.tick > self.record.floor_tick.max(self.record.base.view)
-            && statement.tick <= self.rejoin_tick.unwrap_or(u64::MAX)
-    }
-
-    /// Records the answer of `peer`, with the tick of a valid vote that [`Self::is_unlogged`].
-    pub fn record_answer(&mut self, peer: ReplicaId, unlogged_tick: Option<u64>) {
-        if let Some(startup) = &mut self.startup {
-            startup.answered_peers.insert(peer);
-            startup.unlogged_ticks[peer.index()] = unlogged_tick;
+        let logged = &startup.logged_statements;
+        let is_unlogged = |statement: &TickStatement| {
+            let is_logged = match statement.claim {
+                Claim::Votes { .. } => logged.iter().any(|held| **held == *statement),
+                _ => statement.tick <= self.previous_horizon,
+            };
+            !is_logged
+                && statement.tick > startup.logged_record.floor_tick.max(self.record.base.view)
+                && statement.tick <= self.rejoin_tick.unwrap_or(u64::MAX)
+        };
+        startup.unlogged_ticks[peer.index()] = shown.find_unlogged_ticks(is_unlogged, &is_valid);
+        if let Some(tick) = shown.find_lie_tick(logged, &is_valid) {
+            tracing::warn!(%peer, tick, "an earlier process of this replica contradicted its log");
+            startup.faulty_tick = startup.faulty_tick.max(tick + FAULTY_TICKS_AFTER_LIE);
         }
+        startup.answered_peers.insert(peer);
     }
 
     pub(crate) fn has_answered(&self, peer: ReplicaId) -> bool {
         (self.startup.as_ref()).is_none_or(|startup| startup.answered_peers.contains(peer))
     }
 
-    /// Records that `tick` includes the nonce. It counts once 4 peers have answered, because this
+    /// Records that `tick` includes the nonce.
+    pub fn record_nonce_tick(&mut self, tick: u64) {
+        if let Some(startup) = &mut self.startup {
+            startup.nonce_tick.get_or_insert(tick);
+        }
+    }
+
+    /// Rejoins, if a tick includes the nonce. That needs the answers of 4 peers, because this
     /// process's votes will replace those that show an old disk.
-    pub fn rejoin_after(&mut self, tick: u64) {
-        if self
+    pub fn try_rejoin(&mut self) {
+        let startup = self
             .startup
             .as_ref()
-            .is_some_and(Startup::has_answer_quorum)
-        {
-            self.rejoin_tick.get_or_insert(tick + WINDOW_TICKS);
+            .filter(|held| held.has_answer_quorum());
+        if let Some(tick) = startup.and_then(|startup| startup.nonce_tick) {
+            self.rejoin_tick = Some(tick + MAX_OPEN_TICKS);
         }
     }
 
@@ -173,18 +222,19 @@ impl Participation {
             return false;
         };
         let previous = self.record;
-        for unlogged_tick in &mut startup.unlogged_ticks {
-            if let Some(tick) = unlogged_tick.take_if(|tick| *tick <= plausible_tick) {
-                tracing::error!(
-                    tick,
-                    "the log lacks a vote of this replica, so the disk is old"
-                );
-                self.record.is_history_lost = true;
+        for unlogged in &mut startup.unlogged_ticks {
+            if let Some(ticks) = unlogged.take_if(|ticks| ticks.shown_tick <= plausible_tick) {
+                startup.exposed_tick = startup.exposed_tick.max(ticks.max_tick);
             }
         }
-        if let Some(rejoin_tick) = self.rejoin_tick.filter(|_| self.record.is_history_lost) {
-            self.record.is_history_lost = false;
-            self.record.floor_tick = self.record.floor_tick.max(rejoin_tick);
+        // It is logged at once, although a later answer may still show a lie that explains it.
+        let is_lost =
+            startup.logged_record.is_history_lost || startup.exposed_tick > startup.faulty_tick;
+        let lost_through = self.rejoin_tick.filter(|_| is_lost);
+        self.record.is_history_lost = is_lost && lost_through.is_none();
+        self.record.floor_tick = (startup.logged_record.floor_tick).max(lost_through.unwrap_or(0));
+        if self.record.is_history_lost && !previous.is_history_lost {
+            tracing::error!("the log lacks a vote of this replica, so the disk is old");
         }
         self.has_unlogged_change |= self.record != previous;
         // Below its floor it cannot vote, and so must not tell its peers and operators that it does.

@@ -8,6 +8,7 @@
 mod repair;
 mod sets;
 mod statements;
+mod summary;
 mod voting;
 
 use crate::agreement::Decision;
@@ -41,6 +42,8 @@ pub(crate) struct Context<'a> {
     pub(crate) identity: &'a Identity,
     pub(crate) role: Role,
     pub(crate) hop_bound: Micros,
+    /// The peers time this replica's echo by it.
+    pub(crate) common_bound: Micros,
     pub(crate) set_sizes: SetSizes,
     /// The peers, nearest first.
     pub(crate) nearest_peers: &'a [ReplicaId],
@@ -95,6 +98,8 @@ pub(crate) struct Tick {
     echo_quorum_at: Option<(Micros, Micros)>,
     /// The end of the second round, by the hop bound of the last step.
     acceptance_deadline: Option<Micros>,
+    /// When this replica last signed a vote.
+    voted_at: Micros,
     progress: [Progress; REPLICA_COUNT],
 }
 
@@ -109,6 +114,7 @@ impl Tick {
             echo_senders: ReplicaMask::default(),
             echo_quorum_at: None,
             acceptance_deadline: None,
+            voted_at: 0,
             progress: Default::default(),
         }
     }
@@ -245,7 +251,8 @@ impl Tick {
             }
             (Role::Participant, Some((start, quorum_at))) => {
                 // Sets that queue on their links arrive late together, so the fifth moves the deadline.
-                let deadline = (start + context.hop_bound).max(quorum_at + context.hop_bound / 4);
+                let deadline =
+                    (start + context.common_bound).max(quorum_at + context.hop_bound / 4);
                 if self.sets.get_heard() != ReplicaMask::ALL && !context.is_due(deadline) {
                     return;
                 }

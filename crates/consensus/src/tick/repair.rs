@@ -1,9 +1,11 @@
 //! What a replica passes on so that its peers reach the same decisions, and what it asks of them.
 
 use super::{Context, Tick};
+use crate::Micros;
 use crate::agreement::Decision;
 use crate::message::{MAX_STATEMENTS_PER_MESSAGE, Message, RepairRequest, get_statement_id};
 use crate::outbox::Outbox;
+use crate::timing::{compute_repair_interval, compute_tick_timeout};
 use vumara_protocol::{
     Claim, Digest, MATCH_QUORUM, MAX_FAULTY_COUNT, ReplicaId, ReplicaMask, TickStatement,
 };
@@ -26,23 +28,32 @@ impl Tick {
         }
     }
 
-    /// The third round. If at most one correct replica echoed otherwise, the other 4 notarize the
-    /// set for everyone, so a relay is needed only once 2 echoes differ.
+    /// Returns the replicas that have certainly made a claim that `is_selected` accepts.
+    pub(super) fn find_signers(&self, is_selected: impl Fn(&Claim) -> bool) -> ReplicaMask {
+        let selected = (self.statements.iter_authentic()).filter(|held| is_selected(&held.claim));
+        selected.map(|held| held.signer).collect()
+    }
+
+    /// Returns whether 2 echoes differ from the notarization of `owner`. If at most one correct
+    /// replica echoed otherwise, the other 4 notarize the set for everyone.
+    pub(super) fn has_opposing_echoes(&self, owner: ReplicaId) -> bool {
+        let digest = self.statements.get_instance(owner).get_notarized();
+        let signers = self.find_signers(
+            |claim| matches!(claim, Claim::Echo(echo) if echo[owner.index()] != digest),
+        );
+        signers.difference(ReplicaMask::of(owner)).len() >= MAX_FAULTY_COUNT
+    }
+
+    /// The third round, which a notarization needs only if it has opposing echoes.
     pub(super) fn relay_notarizations(&mut self, context: &mut Context<'_>) {
         let mut must_relay = false;
-        for owner in ReplicaId::all().filter(|owner| self.statements.is_accepted(*owner)) {
-            let digest = self.statements.get_instance(owner).get_notarized();
-            let is_different = |held: &TickStatement| {
-                held.signer != owner
-                    && matches!(&held.claim, Claim::Echo(echo) if echo[owner.index()] != digest)
-            };
-            let signers: ReplicaMask = (self.statements.iter_authentic())
-                .filter(|held| is_different(held))
-                .map(|held| held.signer)
-                .collect();
-            if signers.len() >= MAX_FAULTY_COUNT {
-                let is_relayed = &mut self.progress[owner.index()].is_notarization_relayed;
-                must_relay |= !std::mem::replace(is_relayed, true);
+        let disputed_owners = self.statements.summary.disputed_owners.iter();
+        for owner in disputed_owners.filter(|owner| self.statements.is_accepted(*owner)) {
+            if !self.progress[owner.index()].is_notarization_relayed
+                && self.has_opposing_echoes(owner)
+            {
+                self.progress[owner.index()].is_notarization_relayed = true;
+                must_relay = true;
             }
         }
         if must_relay {
@@ -55,7 +66,7 @@ impl Tick {
     /// Sends the proof of a decision to each peer whose votes show that it is in another ballot.
     pub(super) fn forward_decisions(&mut self, context: &mut Context<'_>) {
         let mut recipients = ReplicaMask::default();
-        for owner in ReplicaId::all() {
+        for owner in self.statements.summary.find_contested_owners().iter() {
             let Some(decision) = self.statements.get_instance(owner).get_decision() else {
                 continue;
             };
@@ -96,8 +107,14 @@ impl Tick {
             return;
         }
         for owner in ReplicaId::all() {
-            let decision = self.statements.get_instance(owner).get_decision();
             let own_digest = self.sets.get_direct(owner).map(|(digest, _)| digest);
+            if !self.statements.summary.may_differ(owner, own_digest) {
+                continue;
+            }
+            let decision = self.statements.get_instance(owner).get_decision();
+            if decision.is_some_and(|decision| !decision.is_inclusion()) {
+                continue;
+            }
             let echoes = self
                 .statements
                 .iter_authentic()
@@ -116,10 +133,7 @@ impl Tick {
             let mut digests = echoes.clone().map(|(_, digest)| digest);
             let candidate = (self.find_missing_set(owner))
                 .or_else(|| digests.find(|digest| find_echoers(*digest).len() >= MATCH_QUORUM));
-            let is_needed = |digest: &Digest| {
-                decision.is_none_or(Decision::is_inclusion)
-                    && self.sets.find_set(owner, *digest).is_none()
-            };
+            let is_needed = |digest: &Digest| self.sets.find_set(owner, *digest).is_none();
             if let Some(digest) = candidate.filter(is_needed)
                 && self.progress[owner.index()]
                     .requested_digest
@@ -156,7 +170,7 @@ impl Tick {
     /// After ballot 1, asks the 3 nearest replicas that voted to include a missing set, once per
     /// ballot. They have logged it, while its echoers may have lost it in a restart.
     pub(super) fn request_logged_sets(&mut self, context: &mut Context<'_>) {
-        for owner in ReplicaId::all() {
+        for owner in self.statements.summary.decided_owners.complement().iter() {
             let instance = self.statements.get_instance(owner);
             let ballot = instance.get_current_ballot();
             if ballot > 1
@@ -175,6 +189,17 @@ impl Tick {
                 self.request_set(sources.collect(), owner, digest, context.outbox);
             }
         }
+    }
+
+    /// Returns whether the tick has outlasted its second round without 5 echoes, or its last one.
+    /// The peers' votes that match a recent one of this replica are still on their way.
+    pub(crate) fn is_overdue(&self, now: Micros, hop_bound: Micros) -> bool {
+        let timeout = match self.echo_quorum_at {
+            Some(_) => compute_tick_timeout(hop_bound),
+            None => 2 * hop_bound,
+        };
+        self.started_at.is_some_and(|time| time + timeout <= now)
+            && self.voted_at + compute_repair_interval(hop_bound) <= now
     }
 
     /// Describes what this replica holds, and asks one of `sources` for each missing set. The

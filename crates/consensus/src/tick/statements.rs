@@ -3,8 +3,10 @@
 //! A signature is verified only when its statement can complete a quorum, so a faulty replica
 //! cannot cause much more work than a correct one.
 
+use super::summary::{ALL_CLAIMS, Summary, TIMELY_ECHOES};
 use crate::agreement::{FIRST_COORDINATED_BALLOT, Instance, NOTARIZATION_QUORUM, get_coordinator};
 use crate::message::{MAX_STATEMENTS_PER_MESSAGE, StatementId, get_statement_id};
+use std::cell::LazyCell;
 use std::sync::Arc;
 use vumara_protocol::{
     AGREEMENT_QUORUM, Claim, Cluster, REPLICA_COUNT, ReplicaId, ReplicaMask, TickStatement,
@@ -20,6 +22,8 @@ type Instances = [Instance; REPLICA_COUNT];
 #[derive(Debug)]
 struct VerifiedStatement {
     statement: Arc<TickStatement>,
+    /// A copy, so that a search does not load each statement.
+    signer: ReplicaId,
     /// Whether it arrived before the acceptance deadline.
     is_timely: bool,
     is_logged: bool,
@@ -46,6 +50,24 @@ pub(crate) struct Statements {
     /// By sender, the statements since the last verification.
     arrival_counts: [usize; REPLICA_COUNT],
     has_new_candidates: bool,
+    pub(crate) summary: Summary,
+}
+
+/// What one instance would become if unverified statements were valid.
+struct Forecast {
+    /// [`ALL_CLAIMS`] or [`TIMELY_ECHOES`].
+    kind: usize,
+    owner: ReplicaId,
+    /// With those that are selected for verification.
+    held: Instance,
+    /// With all of them.
+    possible: Instance,
+}
+
+impl Forecast {
+    fn is_among(&self, owners_by_kind: [ReplicaMask; 2]) -> bool {
+        owners_by_kind[self.kind].contains(self.owner)
+    }
 }
 
 fn record_statement(instances: &mut Instances, owners: ReplicaMask, statement: &TickStatement) {
@@ -102,14 +124,13 @@ fn is_part_of_quorum(
 
 impl Statements {
     pub(crate) fn new() -> Self {
-        let mut owners = ReplicaId::all();
-        let instances: Instances =
-            std::array::from_fn(|_| Instance::new(owners.next().expect("one owner per index")));
+        let create_instance = |index| Instance::new(ReplicaId::new(index).expect("an owner"));
         Self {
-            timely_instances: instances.clone(),
-            instances,
-            verified: Vec::new(),
-            unverified: Vec::new(),
+            instances: std::array::from_fn(create_instance),
+            timely_instances: std::array::from_fn(create_instance),
+            verified: Vec::with_capacity(2 * REPLICA_COUNT),
+            unverified: Vec::with_capacity(REPLICA_COUNT),
+            summary: Summary::default(),
             arrival_counts: Default::default(),
             has_new_candidates: false,
         }
@@ -142,11 +163,19 @@ impl Statements {
         is_logged: bool,
     ) {
         if is_echo(&statement) {
-            record_statement(&mut self.timely_instances, timely_owners, &statement);
+            let owners = timely_owners.difference(self.summary.echoed_owners[TIMELY_ECHOES]);
+            record_statement(&mut self.timely_instances, owners, &statement);
+            self.summary
+                .record_echo_quorums(TIMELY_ECHOES, &self.timely_instances);
         }
-        if !self.iter_verified().any(|held| *held == statement) {
+        if !self.is_verified(&statement) {
+            self.summary.record_statement(&statement);
             record_statement(&mut self.instances, ReplicaMask::ALL, &statement);
+            self.summary
+                .record_echo_quorums(ALL_CLAIMS, &self.instances);
+            self.summary.record_decisions(&self.instances);
             self.verified.push(VerifiedStatement {
+                signer: statement.signer,
                 statement,
                 is_timely: timely_owners == ReplicaMask::ALL,
                 is_logged,
@@ -163,7 +192,7 @@ impl Statements {
         if *count > MAX_STATEMENTS_PER_MESSAGE {
             return;
         }
-        if self.iter_verified().any(|held| *held == arrival.statement) {
+        if self.is_verified(&arrival.statement) {
             return self.add_trusted(arrival.statement, arrival.timely_owners, false);
         }
         // Each repair sends an unverified statement again, and the copies must not displace others.
@@ -175,6 +204,7 @@ impl Statements {
             .take(REPLICA_COUNT * MAX_RETAINED_COUNT);
         if arrival.sender != arrival.statement.signer || !retained.any(is_copy) {
             self.has_new_candidates = true;
+            self.summary.record_statement(&arrival.statement);
             self.unverified.push(arrival);
         }
     }
@@ -184,11 +214,11 @@ impl Statements {
     fn trim_unverified(&mut self) {
         let mut counts = [0; REPLICA_COUNT];
         let ballots = self.instances.iter().map(Instance::get_current_ballot);
-        let max_ballot = ballots.max().unwrap_or(1) + 2;
+        let max_ballot = LazyCell::new(|| ballots.max().unwrap_or(1) + 2);
         self.unverified.reverse();
         self.unverified.retain(|held| {
-            let is_near =
-                !matches!(held.statement.claim, Claim::Votes { ballot, .. } if ballot > max_ballot);
+            let is_near = !matches!(held.statement.claim, Claim::Votes { ballot: ballot @ 2.., .. }
+                if ballot > *max_ballot);
             let is_direct = is_near && held.sender == held.statement.signer;
             counts[held.sender.index()] += usize::from(is_direct);
             is_direct && counts[held.sender.index()] <= MAX_RETAINED_COUNT
@@ -205,7 +235,7 @@ impl Statements {
         let unverified = (self.unverified.iter().take(MAX_RETAINED_COUNT))
             .map(|held| (&held.statement, Some(held.sender)));
         (self
-            .iter_verified()
+            .iter_signed_by(statement.signer)
             .map(|held| (held, None))
             .chain(unverified))
         .find(|(held, _)| held.conflicts_with(statement))
@@ -249,29 +279,47 @@ impl Statements {
     fn take_needed(&mut self, has_echo_quorum: bool) -> Vec<Arrival> {
         let is_relayed = |held: &Arrival| held.sender != held.statement.signer;
         let takes_echoes = has_echo_quorum || self.unverified.iter().any(is_relayed);
-        let mut held = [self.instances.clone(), self.timely_instances.clone()];
-        let mut possible = held.clone();
-        let get_owners = |arrival: &Arrival| match is_echo(&arrival.statement) {
-            true if takes_echoes => [ReplicaMask::ALL, arrival.timely_owners],
-            true => Default::default(),
-            false => [ReplicaMask::ALL, ReplicaMask::default()],
+        let takes_votes = self.summary.voters.len() >= AGREEMENT_QUORUM;
+        // By kind of instance, the owners that an arrival counts for and that lack its quorum.
+        let get_owners = |arrival: &Arrival| match arrival.statement.claim {
+            Claim::Echo(_) if takes_echoes => [
+                self.summary.echoed_owners[ALL_CLAIMS].complement(),
+                (arrival.timely_owners).difference(self.summary.echoed_owners[TIMELY_ECHOES]),
+            ],
+            Claim::Votes { yes, no, .. } if takes_votes => [
+                yes.union(no).difference(self.summary.decided_owners),
+                ReplicaMask::default(),
+            ],
+            _ => Default::default(),
         };
-        let record = |tallies: &mut [Instances; 2], arrival: &Arrival| {
-            for (instances, owners) in tallies.iter_mut().zip(get_owners(arrival)) {
-                record_statement(instances, owners, &arrival.statement);
+        let mut forecasts = Vec::new();
+        for (kind, instances) in [&self.instances, &self.timely_instances].iter().enumerate() {
+            let masks = self.unverified.iter().map(|held| get_owners(held)[kind]);
+            let owners = masks.fold(ReplicaMask::default(), ReplicaMask::union);
+            forecasts.extend(owners.iter().map(|owner| Forecast {
+                kind,
+                owner,
+                held: instances[owner.index()].clone(),
+                possible: instances[owner.index()].clone(),
+            }));
+        }
+        if forecasts.is_empty() {
+            return Vec::new();
+        }
+        for arrival in &self.unverified {
+            let (owners, statement) = (get_owners(arrival), &arrival.statement);
+            for forecast in forecasts.iter_mut().filter(|it| it.is_among(owners)) {
+                (forecast.possible).record_claim(statement.signer, &statement.claim);
             }
-        };
-        (self.unverified.iter()).for_each(|arrival| record(&mut possible, arrival));
+        }
         let select = |arrival: &mut Arrival| {
-            let is_needed = (get_owners(arrival).iter().enumerate()).any(|(kind, owners)| {
-                owners.iter().any(|owner| {
-                    let index = owner.index();
-                    let (held, possible) = (&held[kind][index], &possible[kind][index]);
-                    is_part_of_quorum(&arrival.statement, owner, held, possible)
-                })
-            });
+            let (owners, statement) = (get_owners(arrival), &arrival.statement);
+            let is_needed = (forecasts.iter().filter(|it| it.is_among(owners)))
+                .any(|it| is_part_of_quorum(statement, it.owner, &it.held, &it.possible));
             if is_needed {
-                record(&mut held, arrival);
+                for forecast in forecasts.iter_mut().filter(|it| it.is_among(owners)) {
+                    (forecast.held).record_claim(statement.signer, &statement.claim);
+                }
             }
             is_needed
         };
@@ -280,6 +328,18 @@ impl Statements {
 
     pub(crate) fn iter_verified(&self) -> impl Iterator<Item = &Arc<TickStatement>> + Clone {
         self.verified.iter().map(|held| &held.statement)
+    }
+
+    fn iter_signed_by(&self, signer: ReplicaId) -> impl Iterator<Item = &Arc<TickStatement>> {
+        let signed = self
+            .verified
+            .iter()
+            .filter(move |held| held.signer == signer);
+        signed.map(|held| &held.statement)
+    }
+
+    fn is_verified(&self, statement: &Arc<TickStatement>) -> bool {
+        (self.iter_signed_by(statement.signer)).any(|held| held == statement)
     }
 
     /// Iterates over the verified statements, and those that came straight from their signers.

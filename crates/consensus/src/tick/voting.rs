@@ -8,7 +8,7 @@ use crate::timing::{LAST_SHORT_BALLOT, compute_ballot_timeout};
 use crate::{LogRecord, Micros};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use vumara_protocol::{Ballot, Claim, ReplicaId, ReplicaMask, TickStatement};
+use vumara_protocol::{Ballot, Claim, MATCH_QUORUM, ReplicaId, ReplicaMask, TickStatement};
 
 impl Tick {
     /// Signs every vote that is due, with one statement per ballot, and logs it with its evidence.
@@ -36,16 +36,22 @@ impl Tick {
             }
             let voted_ballots = progress.voted_ballots;
             for ballot in ballots.filter(|ballot| voted_ballots >> ballot & 1 == 0) {
-                let is_yes = self.is_yes_safe(owner, ballot)
-                    && (decision.is_some() || self.is_yes_timely(owner, ballot));
+                let is_safe = self.is_yes_safe(owner, ballot);
+                let is_prompt =
+                    is_safe && (decision.is_some() || self.is_yes_timely(owner, ballot));
                 let timeout_at = self.get_timeout(context, owner, ballot);
-                if is_yes || (decision.is_none() && timeout_at.is_some_and(|at| context.is_due(at)))
+                if is_prompt
+                    || (decision.is_none() && timeout_at.is_some_and(|at| context.is_due(at)))
                 {
+                    // A timely coordinator is always followed. Without one, equal evidence decides too.
+                    let is_yes = is_prompt
+                        || (is_safe && ballot > 1 && !self.is_proposed(owner, ballot, false));
                     votes.entry(ballot).or_default()[usize::from(is_yes)].insert(owner);
                 }
             }
         }
         if !votes.is_empty() {
+            self.voted_at = context.now;
             self.append_to_log(context.outbox);
         }
         for (ballot, [no, yes]) in votes {
@@ -138,12 +144,21 @@ impl Tick {
 
     fn is_yes_timely(&self, owner: ReplicaId, ballot: Ballot) -> bool {
         if ballot == 1 {
-            return self.acceptance_deadline.is_some() && self.statements.is_accepted(owner);
+            return (self.acceptance_deadline.is_some() && self.statements.is_accepted(owner))
+                || self.is_accepted_elsewhere(owner);
         }
         let coordinator = get_coordinator(self.number, ballot);
         ballot < FIRST_COORDINATED_BALLOT
             || coordinator == self.own
             || self.is_proposed(owner, ballot, true)
+    }
+
+    /// Returns whether a correct replica has accepted the notarization of `owner`, which came late
+    /// here. While messages are timely that cannot happen, and otherwise a no would split the ballot.
+    fn is_accepted_elsewhere(&self, owner: ReplicaId) -> bool {
+        let is_yes = |claim: &Claim| matches!(claim, Claim::Votes { ballot: 1, yes, .. } if yes.contains(owner));
+        (self.acceptance_deadline.is_some() && !self.has_opposing_echoes(owner))
+            || self.find_signers(is_yes).len() >= MATCH_QUORUM
     }
 
     /// Returns whether the coordinator of `ballot` will not vote yes. Its silence counts only in the
@@ -161,7 +176,8 @@ impl Tick {
                 || (ballot <= LAST_SHORT_BALLOT && !context.voting_peers.contains(coordinator)))
     }
 
-    /// Returns when to vote no. A replica that never got 5 echoes times ballot 1 from its end.
+    /// Returns when to stop waiting in `ballot`. A replica that never got 5 echoes times ballot 1
+    /// from its end. A coordinator that proposes nothing gets one timeout for both of its ballots.
     fn get_timeout(
         &self,
         context: &Context<'_>,
@@ -169,11 +185,20 @@ impl Tick {
         ballot: Ballot,
     ) -> Option<Micros> {
         let progress = &self.progress[owner.index()];
+        let get_entry_time = |ballot| progress.entered_at.get(usize::from(ballot) - 2).copied();
+        let has_proposal = |ballot| {
+            self.is_proposed(owner, ballot, true) || self.is_proposed(owner, ballot, false)
+        };
         let start = match (ballot, self.acceptance_deadline) {
             (1, Some(deadline)) => return Some(deadline + context.hop_bound),
             (1, None) => progress.first_ballot_ended_at?,
             _ if self.is_coordinator_lacking(context, owner, ballot) => return Some(context.now),
-            _ => *progress.entered_at.get(usize::from(ballot) - 2)?,
+            (FIRST_COORDINATED_BALLOT.., _)
+                if proposes_inclusion(ballot) && !has_proposal(ballot - 1) =>
+            {
+                get_entry_time(ballot - 1)?
+            }
+            _ => get_entry_time(ballot)?,
         };
         Some(start + compute_ballot_timeout(context.hop_bound, ballot))
     }

@@ -29,10 +29,10 @@ use crate::ExecutionError;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 use vumara_authority::{CommandReply, Configuration, Encoding, Snapshot, TrainReply};
-use vumara_change::{ChangeLog, ClusterReply};
+use vumara_change::{Chain, ChangeLog, ClusterReply};
 use vumara_protocol::{
-    Answer, BatchId, DeviceClass, DeviceId, DeviceRoster, Digest, Input, InputHeader, InputKind,
-    SnapshotImage,
+    Answer, BatchId, Cluster, DeviceClass, DeviceId, DeviceRoster, Digest, Input, InputHeader,
+    InputKind, SnapshotImage,
 };
 
 const FORMAT_VERSION: u8 = 2;
@@ -196,6 +196,24 @@ pub(super) struct DecodedImage {
     pub(super) snapshot: Snapshot,
 }
 
+/// Removes the changes from the start of `bytes`.
+fn read_changes(bytes: &mut &[u8]) -> Result<ChangeLog, String> {
+    if bytes.first() != Some(&CHANGES_TAG) {
+        return Ok(ChangeLog::default());
+    }
+    let (_, changes) = <(u8, ChangeLog)>::deserialize(bytes).map_err(|error| error.to_string())?;
+    match changes.is_empty() {
+        true => Err("the section is empty".into()),
+        false => Ok(changes),
+    }
+}
+
+/// Returns the chain in `image` without restoring it, or `None` if the restore will fail on it.
+pub fn read_snapshot_chain(image: &SnapshotImage, initial: &Arc<Cluster>) -> Option<Chain> {
+    let changes = read_changes(&mut &image.bytes[..]).ok()?;
+    changes.verify_chain(initial).ok()
+}
+
 /// Returns the changes at the start of `bytes`, the configuration and roster that they make of
 /// `initial`, and the remaining bytes.
 pub(super) fn split_changes<'a>(
@@ -203,13 +221,7 @@ pub(super) fn split_changes<'a>(
     mut bytes: &'a [u8],
 ) -> Result<(ChangeLog, Configuration, DeviceRoster, &'a [u8]), ExecutionError> {
     let mut decode_changes = || {
-        let mut changes = ChangeLog::default();
-        if bytes.first() == Some(&CHANGES_TAG) {
-            (_, changes) = <(u8, _)>::deserialize(&mut bytes).map_err(|error| error.to_string())?;
-            if changes.is_empty() {
-                return Err("the section is empty".into());
-            }
-        }
+        let changes = read_changes(&mut bytes)?;
         let current = changes.compute_configuration(initial)?;
         let roster = get_roster(initial).grow_to(get_roster(&current).counts());
         Ok((changes, current, roster.ok_or("the roster shrinks")?, bytes))

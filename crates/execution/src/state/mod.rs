@@ -10,7 +10,7 @@ pub(crate) mod table;
 
 pub use batch::ExecutedBatch;
 pub use checkpoint::CheckpointJob;
-pub use image::{create_epoch_genesis, create_genesis};
+pub use image::{create_epoch_genesis, create_genesis, read_snapshot_chain};
 
 use crate::error::catch_panic;
 use crate::{ExecutionError, Implementation};

@@ -1,6 +1,5 @@
 //! The phases of a run while the load is on: start-up, the measured interval and the drain.
 
-use std::collections::VecDeque;
 use std::io::IsTerminal;
 use std::thread;
 use std::time::Duration;
@@ -25,9 +24,6 @@ use crate::scenario::{FaultKind, Occurrence, Scenario, find_affected_replicas};
 
 const TICK_US: u64 = 20_000;
 const SAMPLE_INTERVAL_US: u64 = 1_000_000;
-/// A replica has caught up when it has executed what was final this long ago. The margin covers
-/// the different ages of the statuses.
-const HEIGHT_MARGIN_US: u64 = 100_000;
 
 /// What the harness saw of the replicas.
 #[derive(Default)]
@@ -48,11 +44,6 @@ pub struct Observations {
     pub effect_counts: Vec<u64>,
 }
 
-struct HeightSample {
-    time_us: u64,
-    final_height: u64,
-}
-
 pub struct Measurement<'a> {
     scenario: &'a Scenario,
     cluster: &'a mut TestCluster,
@@ -60,8 +51,8 @@ pub struct Measurement<'a> {
     poller: StatusPoller,
     injector: Injector<'a>,
     operator: Operator,
-    /// The highest final height over the last [`HEIGHT_MARGIN_US`].
-    final_heights: VecDeque<HeightSample>,
+    /// The highest final height that any replica has reported.
+    final_height: u64,
     observations: Observations,
 }
 
@@ -79,7 +70,7 @@ impl<'a> Measurement<'a> {
             poller: StatusPoller::start(&cluster.config),
             injector: Injector::new(scenario, &cluster.occurrences),
             cluster,
-            final_heights: VecDeque::new(),
+            final_height: 0,
             observations: Observations::default(),
         }
     }
@@ -118,14 +109,22 @@ impl<'a> Measurement<'a> {
         Ok((result, self.observations))
     }
 
-    /// Waits until every device is served and every replica answers.
+    /// Waits until every device is served, and every replica has executed what was final then. A
+    /// distant replica is always some batches behind, so that height must not move.
     fn complete_startup(&mut self, generator: &mut LoadGenerator) -> Result<()> {
+        self.wait_for_height(generator, 0)?;
+        self.wait_for_height(generator, self.final_height)
+    }
+
+    /// Waits until every device is served, and every replica answers and has executed `height`.
+    fn wait_for_height(&mut self, generator: &mut LoadGenerator, height: u64) -> Result<()> {
         wait_until_ready(generator, self.scenario, self.interrupt, || {
             self.observe_replicas();
             if let Some((replica, description)) = self.observations.unscheduled_exits.first() {
                 bail!("replica={replica} exited during start-up with {description}");
             }
-            Ok(ReplicaId::all().all(|replica| self.is_caught_up(replica)))
+            let mut statuses = ReplicaId::all().map(|replica| self.get_ready_status(replica));
+            Ok(statuses.all(|status| status.is_some_and(|it| it.node.executed_height >= height)))
         })
     }
 
@@ -225,16 +224,12 @@ impl<'a> Measurement<'a> {
     fn apply_faults(&mut self, started: &[Occurrence]) -> Result<()> {
         let previous_count = self.cluster.restarts.len();
         self.injector.apply_faults(started, self.cluster)?;
-        let final_height = self
-            .final_heights
-            .back()
-            .map_or(0, |sample| sample.final_height);
         for restart in &self.cluster.restarts[previous_count..] {
             let status = self.observations.statuses[restart.replica.index()].as_ref();
             let executed_height = status.map_or(0, |status| status.node.executed_height);
             self.observations
                 .missed_batch_counts
-                .push(final_height.saturating_sub(executed_height));
+                .push(self.final_height.saturating_sub(executed_height));
         }
         Ok(())
     }
@@ -245,34 +240,14 @@ impl<'a> Measurement<'a> {
             .injector
             .collect_exits(self.cluster, self.operator.get_replacing());
         self.observations.unscheduled_exits.extend(exits);
-        let mut final_height = self
-            .final_heights
-            .back()
-            .map_or(0, |sample| sample.final_height);
         for replica in ReplicaId::all() {
             let process = self.cluster.get_process(replica);
             if let Some(status) = self.poller.get_status(replica, process.resume_us) {
                 process.record_traffic(status.peer_sent_bytes, status.device_sent_bytes);
-                final_height = final_height.max(status.node.final_height);
+                self.final_height = self.final_height.max(status.node.final_height);
                 self.observations.statuses[replica.index()] = Some(status);
             }
         }
-        let time_us = read_monotonic_us();
-        self.final_heights.push_back(HeightSample {
-            time_us,
-            final_height,
-        });
-        let is_old = |sample: &mut HeightSample| sample.time_us + HEIGHT_MARGIN_US < time_us;
-        while self.final_heights.pop_front_if(is_old).is_some() {}
-    }
-
-    fn is_caught_up(&self, replica: ReplicaId) -> bool {
-        let required_height = self
-            .final_heights
-            .front()
-            .map_or(0, |sample| sample.final_height);
-        self.get_ready_status(replica)
-            .is_some_and(|status| status.node.executed_height >= required_height)
     }
 
     /// Returns the status of the replica's current process, if that votes and answers.

@@ -5,13 +5,13 @@ use crate::{REPLICA_COUNT, ReplicaId};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_zebra::{VerificationKey, VerificationKeyBytes, batch};
 use serde::{Deserialize, Serialize};
-use std::{fmt, sync::Arc};
+use std::{fmt, ops::RangeInclusive, sync::Arc};
 
 /// Precedes every signed message, so that no other use of a replica's key can yield one.
 const SIGNATURE_PREFIX: &[u8] = b"\x09vumara-v1";
 
 /// A replica key that is ordered at tick `t` counts for the ticks above `t` plus this many. So no
-/// replica may verify an ordering statement further than this above its last executed tick.
+/// replica knows the keys further than this above a change that it has not executed.
 pub const KEY_ACTIVATION_TICKS: u64 = 2_048;
 
 fn add_prefix(message: &[u8]) -> Vec<u8> {
@@ -86,9 +86,9 @@ pub trait Verifier: Send + Sync {
         self.verify_signatures(items)
     }
 
-    /// Returns the last tick of the key that `replica` has in configuration `number`, if it is known.
-    fn find_last_tick(&self, _replica: ReplicaId, _number: u32) -> Option<u64> {
-        None
+    /// Returns the ticks of the key that `replica` has in configuration `number`, as far as known.
+    fn find_key_ticks(&self, _replica: ReplicaId, _number: u32) -> RangeInclusive<u64> {
+        0..=u64::MAX
     }
 
     /// Returns whether 2 keys of `tick` are known to have been replaced. More than 2 of its keys may

@@ -18,7 +18,7 @@ pub(crate) struct Disk {
 }
 
 impl Disk {
-    pub(crate) fn append_records(&mut self, records: Records) {
+    pub(crate) fn append_records(&mut self, records: impl Iterator<Item = (u64, LogRecord)>) {
         self.log.extend(records);
     }
 

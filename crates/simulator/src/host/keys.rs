@@ -2,14 +2,25 @@
 
 use super::Host;
 use crate::deployment::Deployment;
+use crate::mailbox::Mailbox;
 use crate::world::World;
 use crate::{Effect, MILLISECOND, Micros, Simulation, Stop};
 use std::sync::Arc;
 use vumara_change::{Chain, KeySchedule};
+use vumara_protocol::{ReplicaId, ReplicaMask};
 
 const FETCH_INTERVAL_US: Micros = 500 * MILLISECOND;
+/// A connection, the request, and another one that shows that no more links follow.
+const FETCH_HOP_COUNT: u64 = 6;
 /// A replica that is this far behind has no quorum, and so is not ready.
 const MAX_READY_LAG_HEIGHT: u64 = 20;
+
+#[derive(Default)]
+pub(super) struct LinkFetches {
+    responses: Mailbox<Chain>,
+    /// The peers that may have new keys.
+    ahead_peers: ReplicaMask,
+}
 
 fn copy_published_links(chain: &Chain) -> Chain {
     let mut published = Chain::new(chain.get_cluster(0).clone());
@@ -32,9 +43,46 @@ impl Host {
     pub(super) fn store_links(&mut self, world: &mut World) {
         if let Some(chain) = self.process.as_ref().map(|it| it.schedule.get_chain()) {
             let number = chain.published_number();
-            world.operator.record_known_number(self.id, number);
+            world.operator.known_numbers[self.id.index()] = number;
             if number > self.disk.chain.as_ref().map_or(0, Chain::number) {
                 self.disk.chain = Some(copy_published_links(&chain));
+            }
+        }
+    }
+
+    /// Takes the responses that have arrived, and asks those of the peers with `chains` that are due.
+    fn fetch_links(
+        &mut self,
+        world: &mut World,
+        chains: &[(ReplicaId, Chain)],
+        interval_us: Micros,
+    ) {
+        let final_height = world.safety.get_final_height();
+        let is_ready = (self.get_replying_height())
+            .is_some_and(|height| height + MAX_READY_LAG_HEIGHT > final_height);
+        let (Some(status), Some(process)) = (self.get_status(world), &mut self.process) else {
+            return;
+        };
+        while let Some(chain) = process.links.responses.pop_arrived(world.now) {
+            if process.schedule.advance_to(&chain) {
+                world.count_effect(Effect::FetchedLink);
+            }
+        }
+        let clock = process.read_clock(world);
+        let is_due =
+            !is_ready && clock >= FETCH_INTERVAL_US && clock % FETCH_INTERVAL_US < interval_us;
+        let ahead = status.peers.iter().filter(|peer| peer.may_have_new_keys);
+        let ahead: ReplicaMask = ahead.map(|peer| peer.replica).collect();
+        let prompted = ahead.difference(std::mem::replace(&mut process.links.ahead_peers, ahead));
+        let own = self.id.replica;
+        for (peer, chain) in chains {
+            let is_served = world.is_correct(*peer)
+                && !(world.faults.iter()).any(|fault| {
+                    fault.disrupts_link(*peer, own) || fault.disrupts_link(own, *peer)
+                });
+            if is_served && *peer != own && (is_due || prompted.contains(*peer)) {
+                let arrival = world.now + FETCH_HOP_COUNT * world.draw_link_delay(*peer, own);
+                process.links.responses.push_item(arrival, chain.clone());
             }
         }
     }
@@ -50,29 +98,14 @@ impl Simulation {
     /// Call it every `interval_us`.
     pub(crate) fn run_configuration_threads(&mut self, interval_us: Micros) {
         let world = &mut self.world;
+        let chains: Vec<_> = (self.hosts.iter().filter(|host| host.is_running()))
+            .filter_map(|host| Some((host.id.replica, host.disk.chain.clone()?)))
+            .collect();
         for host in &mut self.hosts {
-            host.store_links(world);
-        }
-        let final_height = world.safety.get_final_height();
-        for host in self.hosts.iter().filter(|host| !host.is_paused) {
-            let is_ready = (host.get_replying_height())
-                .is_some_and(|height| height + MAX_READY_LAG_HEIGHT > final_height);
-            let Some(process) = (host.process.as_ref()).filter(|process| {
-                let clock = process.read_clock(world);
-                !is_ready && clock >= FETCH_INTERVAL_US && clock % FETCH_INTERVAL_US < interval_us
-            }) else {
-                continue;
-            };
-            for peer in self.hosts.iter().filter(|peer| peer.is_running()) {
-                let (own, other) = (host.id.replica, peer.id.replica);
-                let is_served = world.is_correct(other)
-                    && !(world.faults.iter()).any(|fault| fault.disrupts_link(other, own));
-                if let Some(chain) = peer.disk.chain.as_ref().filter(|_| is_served)
-                    && process.schedule.advance_to(chain)
-                {
-                    world.count_effect(Effect::FetchedLink);
-                }
+            if !host.is_paused {
+                host.fetch_links(world, &chains, interval_us);
             }
+            host.store_links(world);
         }
     }
 }

@@ -45,11 +45,10 @@ impl LogThread {
     }
 
     fn write_records(&mut self, host: HostId, count: usize, disk: &mut Disk, world: &mut World) {
-        let records: Records = self.unsynced.drain(..count).collect();
-        for (_, record) in &records {
+        for (_, record) in &self.unsynced[..count] {
             world.check_synced_record(host.replica, record);
         }
-        disk.append_records(records);
+        disk.append_records(self.unsynced.drain(..count));
     }
 }
 

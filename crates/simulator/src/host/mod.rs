@@ -17,6 +17,7 @@ use byzantine::{Byzantine, DefectSwitches};
 use devices::DeviceThread;
 pub(crate) use disk::Disk;
 use execution::ExecutionThread;
+use keys::LinkFetches;
 use log::LogThread;
 use operation_limit::OperationLimit;
 use ordering::OrderingThread;
@@ -25,7 +26,7 @@ use snapshots::SnapshotThread;
 use std::sync::Arc;
 use vumara_change::{Chain, KeySchedule};
 use vumara_consensus::{Node, NodeStatus, StartState};
-use vumara_execution::{DeviceEndpoint, Executor, Implementation};
+use vumara_execution::{DeviceEndpoint, Executor, Implementation, read_snapshot_chain};
 use vumara_protocol::Identity;
 
 /// How far a correct wall clock may be from the true time.
@@ -41,6 +42,7 @@ pub(crate) enum Halt {
 struct Process {
     started_at: Micros,
     schedule: Arc<KeySchedule>,
+    links: LinkFetches,
     clock_skew_ms: i64,
     ordering: OrderingThread,
     log: LogThread,
@@ -130,13 +132,16 @@ impl Host {
         let configuration = deployment.configuration.clone();
         let secret = deployment.master_secrets[replica.index()];
         let schedule = self.load_schedule(deployment);
+        let snapshot_chain = (start.snapshot.as_ref())
+            .and_then(|image| read_snapshot_chain(image, &identity.cluster));
         let ordering_identity = Identity {
-            cluster: schedule.create_ordering_cluster(),
+            cluster: schedule.create_ordering_cluster(snapshot_chain),
             ..identity.clone()
         };
         self.process = Some(Box::new(Process {
             started_at: world.now,
             schedule,
+            links: LinkFetches::default(),
             clock_skew_ms: skew_ms,
             devices: DeviceThread::new(DeviceEndpoint::new(
                 identity.cluster.clone(),
@@ -163,7 +168,6 @@ impl Host {
                 .then(|| Byzantine::new(self.id, world)),
         }));
         world.is_running[self.id.index()] = true;
-        world.operator.has_lacked_key[self.id.index()] = false;
         self.store_links(world);
         let is_disk_damaged = world.safety.find_damaged().contains(replica);
         let height = world.safety.get_final_height();

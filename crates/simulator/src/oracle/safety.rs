@@ -264,8 +264,7 @@ impl World {
                 Effect::EquivocationProof,
                 peer.equivocation.is_some().into(),
             );
-            let has_all_keys = !self.operator.has_lacked_key[replica.index()];
-            if self.is_correct(peer.replica) && has_all_keys && peer.violation_count > 0 {
+            if self.is_correct(peer.replica) && peer.violation_count > 0 {
                 let message = format!("replica={replica} banned replica={}", peer.replica);
                 self.add_violation(Check::FalseDetection, message);
             }

@@ -8,7 +8,7 @@ use crate::{Check, Damage, Effect, Micros};
 use std::collections::{BTreeMap, HashSet};
 use vumara_consensus::agreement::FIRST_COORDINATED_BALLOT;
 use vumara_consensus::message::{InputSet, Message};
-use vumara_consensus::timing::WINDOW_TICKS;
+use vumara_consensus::timing::MAX_OPEN_TICKS;
 use vumara_consensus::{LogRecord, Reservation, StartState};
 use vumara_protocol::{Claim, REPLICA_COUNT, ReplicaId, Statement, TickStatement};
 
@@ -102,7 +102,7 @@ impl World {
         if let Some(nonce_tick) = self.signing.nonce_ticks.get(&nonce)
             && previous.is_history_lost
             && !reservation.is_history_lost
-            && reservation.floor_tick < nonce_tick + WINDOW_TICKS
+            && reservation.floor_tick < nonce_tick + MAX_OPEN_TICKS
         {
             let message = format!(
                 "replica={replica} lost its votes, but has only {reservation:?} after nonce_tick={nonce_tick}"
@@ -120,18 +120,18 @@ impl World {
             return;
         }
         let nonce_tick = self.signing.nonce_ticks.get(&signer.nonce);
-        let has_rejoined = nonce_tick.is_some_and(|tick| base_tick >= tick + WINDOW_TICKS)
+        let has_rejoined = nonce_tick.is_some_and(|tick| base_tick >= tick + MAX_OPEN_TICKS)
             && std::mem::take(&mut signer.is_starting);
         (self.safety.get_damage(replica))
             .take_if(|damage| has_rejoined || matches!(damage, Damage::Wipe | Damage::CorruptLog));
         (self.report).count_effects(Effect::RejoinByNonce, has_rejoined.into());
     }
 
-    /// A process that signs within one window of its nonce has resumed from its log.
+    /// A process that signs within [`MAX_OPEN_TICKS`] of its nonce has resumed from its log.
     fn check_start_rule(&mut self, replica: ReplicaId, tick: u64) {
         let signer = &mut self.signing.signers[replica.index()];
         let nonce_tick = self.signing.nonce_ticks.get(&signer.nonce);
-        if nonce_tick.is_some_and(|nonce_tick| tick > nonce_tick + WINDOW_TICKS)
+        if nonce_tick.is_some_and(|nonce_tick| tick > nonce_tick + MAX_OPEN_TICKS)
             || !std::mem::take(&mut signer.is_starting)
         {
             return;

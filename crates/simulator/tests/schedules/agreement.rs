@@ -10,7 +10,7 @@ use vumara_protocol::{
 };
 use vumara_simulator::{Delivery, Effect, Healing, MILLISECOND};
 
-fn create_set(tick: u64, owner: ReplicaId) -> InputSet {
+pub fn create_set(tick: u64, owner: ReplicaId) -> InputSet {
     InputSet {
         tick,
         owner,
@@ -23,20 +23,20 @@ fn create_set(tick: u64, owner: ReplicaId) -> InputSet {
     }
 }
 
-fn create_echo(owner: ReplicaId, digest: Digest) -> Claim {
+pub fn create_echo(owner: ReplicaId, digest: Digest) -> Claim {
     let mut digests = [None; REPLICA_COUNT];
     digests[owner.index()] = Some(digest);
     Claim::Echo(digests)
 }
 
-fn create_votes(ballot: u8, owner: ReplicaId, is_yes: bool) -> Claim {
+pub fn create_votes(ballot: u8, owner: ReplicaId, is_yes: bool) -> Claim {
     let [owner, none] = [ReplicaMask::of(owner), ReplicaMask::default()];
     let (yes, no) = if is_yes { (owner, none) } else { (none, owner) };
     Claim::Votes { ballot, yes, no }
 }
 
 /// Sends a set of X to `recipients` only, and returns its digest.
-fn inject_set(cluster: &mut Cluster, tick: u64, recipients: &[ReplicaId]) -> Digest {
+pub fn inject_set(cluster: &mut Cluster, tick: u64, recipients: &[ReplicaId]) -> Digest {
     let set = Arc::new(create_set(tick, X));
     for recipient in recipients {
         (cluster.simulation).inject_message(X, *recipient, Message::Set(set.clone()));

@@ -235,6 +235,7 @@ fn peer_cannot_make_a_replica_flood_the_others_with_heartbeats() {
     for index in 0..2_000 {
         let heartbeat = Heartbeat {
             restart_nonce: (index % 2 == 0).then_some(index),
+            awaits_answer: true,
             ..Heartbeat::default()
         };
         (cluster.simulation).inject_message(X, A, Message::Heartbeat(heartbeat));

@@ -32,9 +32,10 @@ fn tenfold_load_keeps_the_deadline_while_a_site_fails_and_returns() {
     cluster.finish_within(1_000);
 }
 
-/// Runs `reports_per_s` for 4 s, which is far above the capacity, and then a tenth of it.
+/// Runs `reports_per_s` for 4 s, which is far above the capacity, and then a tenth of it. Each wait
+/// that ends after `recovery_ms` more must be under 1 s.
 #[track_caller]
-fn run_overload(config: Config, reports_per_s: u64) {
+fn run_overload(config: Config, reports_per_s: u64, recovery_ms: u64) {
     let mut cluster = Cluster::start(Config {
         is_overloaded: true,
         ..config
@@ -51,7 +52,7 @@ fn run_overload(config: Config, reports_per_s: u64) {
     (cluster.simulation).begin_fault(Fault::Load {
         reports_per_s: reports_per_s / 10,
     });
-    cluster.run_for_ms(3_000);
+    cluster.run_for_ms(recovery_ms);
     let waits = cluster.simulation.take_waits();
     println!("{waits:?}");
     assert!(
@@ -71,5 +72,14 @@ fn requests_keep_the_deadline_while_the_processors_are_overloaded() {
             ..config
         },
         300_000,
+        3_000,
     );
+}
+
+#[test]
+fn requests_keep_the_deadline_while_the_links_are_overloaded() {
+    // A wait over 1 s that starts 3 s after the overload ends after 4 s.
+    let mut config = create_national_config(60_000);
+    config.topology.bytes_per_s = Some(1_500_000);
+    run_overload(config, 600_000, 3_000 + 1_000);
 }

@@ -3,9 +3,11 @@
 use crate::support::*;
 use std::cell::Cell;
 use std::rc::Rc;
+use vumara_adversary::peer::{PeerFault, Strategy};
 use vumara_consensus::Phase;
 use vumara_consensus::message::{Message, Response};
-use vumara_consensus::timing::WINDOW_TICKS;
+use vumara_consensus::reservation::RecentStatements;
+use vumara_consensus::timing::MAX_OPEN_TICKS;
 use vumara_protocol::{Certificate, Claim, ReplicaMask, TickStatement, Vote};
 use vumara_simulator::{
     Config, Damage, Delivery, Effect, Fault, Healing, LinkSet, MILLISECOND, SECOND, Stop,
@@ -17,8 +19,8 @@ fn remove_evidence(message: &Message) -> Option<Delivery> {
     };
     Some(replace_with(Message::StartAnswer {
         nonce,
-        last_vote: None,
-        last_echo: None,
+        statements: RecentStatements::default(),
+        aging_heights: Default::default(),
     }))
 }
 
@@ -42,7 +44,7 @@ fn unsynced_echoes_are_no_evidence_of_an_old_disk() {
     cluster.simulation.end_fault(outage);
     cluster.run_for_ms(600);
     let shown = cluster.log.select_all(|from, _, message| match message {
-        Message::StartAnswer { last_echo, .. } if from == X => last_echo.clone(),
+        Message::StartAnswer { statements, .. } if from == X => statements.last_echo.clone(),
         _ => None,
     });
     assert!(shown.len() >= CORRECT.len());
@@ -112,6 +114,37 @@ fn two_disks_that_are_lost_within_a_window_cause_no_conflict() {
     }
 }
 
+/// The first client reaches only A, B and C, so its inputs wait until A lists them.
+#[test]
+fn restarted_replica_lists_inputs_within_the_deadline_on_a_national_network() {
+    for damage in [None, Some(Damage::Wipe)] {
+        let mut cluster = Cluster::start_loaded(create_site_config(50, &[]));
+        cluster.isolate_client();
+        let crash = cluster.crash_replicas(&[A], Stop::Kill);
+        if let Some(damage) = damage {
+            cluster.simulation.damage_disk(A, damage);
+        }
+        cluster.simulation.end_fault(crash);
+        cluster.run_for_ms(2_000);
+        cluster.finish_within(1_000);
+    }
+}
+
+/// More ticks pass during one sync of A than may be open.
+#[test]
+fn replica_with_a_slow_disk_sends_its_sets_in_time() {
+    let mut cluster = Cluster::start(Config::default());
+    let interval_ms = cluster.get_status(A).tick_interval_us / MILLISECOND;
+    cluster.slow_down_disks(&[A], MAX_OPEN_TICKS * interval_ms);
+    cluster.run_for_ms(1_000);
+    let count_exclusions = |cluster: &Cluster| cluster.get_status(B).peers[0].excluded_set_count;
+    let (exclusion_count, tick) = (count_exclusions(&cluster), cluster.get_status(B).tick);
+    cluster.run_for_ms(1_000);
+    let tick_count = cluster.get_status(B).tick - tick;
+    assert!(count_exclusions(&cluster) - exclusion_count < tick_count / 10);
+    cluster.finish();
+}
+
 /// X and Y help to decide the nonce of A, and fall silent before A may sign.
 #[test]
 fn ordering_resumes_if_two_replicas_stop_just_after_a_nonce_is_included() {
@@ -128,10 +161,37 @@ fn ordering_resumes_if_two_replicas_stop_just_after_a_nonce_is_included() {
     cluster.wait_until(|cluster| find_nonce_tick(cluster).is_some());
     let tick = find_nonce_tick(&cluster).unwrap();
     cluster.wait_until(|cluster| cluster.get_status(A).tick > tick + 8);
-    assert!(cluster.get_status(B).tick < tick + WINDOW_TICKS);
+    assert!(cluster.get_status(B).tick < tick + MAX_OPEN_TICKS);
     cluster.stop_replicas(&[X, Y]);
     cluster.run_for_ms(1_000);
     cluster.finish_within(500);
+}
+
+/// The logs of X and Y lack their lies. Every quorum needs both before they can have rejoined.
+#[test]
+fn repaired_liars_resume_when_two_others_stop() {
+    for (fault, stopped) in [
+        (PeerFault::Equivocate, [C, D]),
+        (PeerFault::PartialProposal, [B, C]),
+        (PeerFault::LateProposal(None), [A, B]),
+        (PeerFault::FalseInputSets(None), [A, B]),
+        (PeerFault::Adaptive(Strategy::BEST_KNOWN), [D, E]),
+    ] {
+        for delay_ms in [0, 100] {
+            println!("fault={fault:?} delay_ms={delay_ms}");
+            let mut cluster = Cluster::start(create_site_config(20, &[X, Y]));
+            let attack = cluster.begin_attack(&[X, Y], fault);
+            cluster.run_for_ms(500);
+            let crash = cluster.stop_replicas(&[X, Y]);
+            cluster.simulation.end_fault(attack);
+            cluster.simulation.end_fault(crash);
+            cluster.run_for_ms(delay_ms);
+            let outage = cluster.stop_replicas(&stopped);
+            cluster.run_for_ms(1_200);
+            cluster.simulation.end_fault(outage);
+            cluster.finish_within(1_000);
+        }
+    }
 }
 
 /// X votes, so ticks are decided. But it echoes no correct set, so none holds the nonce of A.
@@ -215,11 +275,12 @@ fn pruned_vote_is_no_evidence_of_an_old_disk() {
     cluster.set_filter(&[], move |from, to, message| match *message {
         Message::StartAnswer { nonce, .. } if from == X => {
             counter.set(counter.get() + 1);
-            let last_vote = Some(old_votes[to.index()].clone());
+            let mut statements = RecentStatements::default();
+            statements.record_statement(&old_votes[to.index()]);
             replace_with(Message::StartAnswer {
                 nonce,
-                last_vote,
-                last_echo: None,
+                statements,
+                aging_heights: Default::default(),
             })
         }
         _ => drop_if(is_faulty(from)),
@@ -388,7 +449,7 @@ fn partition_of_ten_minutes_leaves_no_backlog() {
     let tick = cluster.get_status(A).tick;
     cluster.simulation.end_fault(outage);
     cluster.run_for_ms(1_000);
-    assert!(cluster.get_status(A).tick <= tick + WINDOW_TICKS + 500);
+    assert!(cluster.get_status(A).tick <= tick + MAX_OPEN_TICKS + 500);
     cluster.simulation.take_waits();
     cluster.run_for_ms(2_000);
     cluster.finish_within(200);

@@ -166,8 +166,10 @@ impl Path {
             (now.saturating_duration_since(self.credited_at)).div_duration_f64(self.round_trip);
         self.credited_at = self.credited_at.max(now);
         for window in &mut self.windows {
-            let credit_bytes = window.credit_bytes + window.limit_bytes * round_trip_count;
-            window.credit_bytes = credit_bytes.min(window.get_burst_bytes());
+            // A busy caller calls less often, and must not send less per second for that.
+            let income_bytes = window.limit_bytes * round_trip_count.min(1.0);
+            let max_bytes = window.get_burst_bytes().max(income_bytes);
+            window.credit_bytes = (window.credit_bytes + income_bytes).min(max_bytes);
         }
     }
 

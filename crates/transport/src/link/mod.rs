@@ -95,6 +95,7 @@ impl Link {
     pub fn handle_frame(
         &mut self,
         now: Instant,
+        arrived_at: Instant,
         frame: &[u8],
         budget: &mut Budget,
         deliver: impl FnOnce(&[u8]) -> Duration,
@@ -105,20 +106,29 @@ impl Link {
             return;
         };
         self.deadline = self.deadline.min(now);
-        self.arrivals.record_frame(now, offset, frame.len() as u64);
+        self.arrivals
+            .record_frame(arrived_at, offset, frame.len() as u64);
         let max_bytes = self.max_message_bytes;
         let work = match content {
             Content::Message { id } => self.receiver.add_id(id).then(|| deliver(payload)),
             Content::Shard(header) => (self.receiver.add_shard(header, payload, max_bytes, budget))
                 .map(|message| deliver(&message)),
-            Content::Feedback(feedback) => return self.handle_feedback(now, &feedback, budget),
+            Content::Feedback(feedback) => {
+                return self.handle_feedback(now, arrived_at, &feedback, budget);
+            }
         };
         budget.charge_work(work.map_or(0, |work| MESSAGE_NS + work.as_nanos() as u64));
     }
 
-    fn handle_feedback(&mut self, now: Instant, feedback: &Feedback, budget: &mut Budget) {
+    fn handle_feedback(
+        &mut self,
+        now: Instant,
+        arrived_at: Instant,
+        feedback: &Feedback,
+        budget: &mut Budget,
+    ) {
         self.receiver.abandon_messages(feedback.first_retained_id);
-        if let Some(sent_at) = self.path.handle_receipt(now, feedback.receipt) {
+        if let Some(sent_at) = self.path.handle_receipt(arrived_at, feedback.receipt) {
             self.acknowledged_at = now;
             // A shard is lost if a frame has arrived that was sent this much later.
             let loss_time = sent_at.checked_sub(self.get_reordering_delay());

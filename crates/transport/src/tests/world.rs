@@ -166,6 +166,7 @@ impl Network for Host {
         let queue = &mut wire.sockets.get_mut(key).unwrap().1;
         for (source, bytes) in queue.drain(..queue.len().min(8)) {
             deliver(Datagram {
+                arrived_at: None,
                 source,
                 local_ip: None,
                 bytes: &bytes,

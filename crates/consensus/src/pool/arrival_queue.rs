@@ -1,0 +1,76 @@
+//! The slots whose inputs have no priority, in the order of their arrival.
+//!
+//! That order is nearly the same on every replica, so a time names the same inputs on all of them.
+//! A slot keeps its position when a newer report replaces its input, so an overload is shared evenly.
+
+use super::slot_set::SlotSet;
+use crate::Micros;
+use std::collections::VecDeque;
+
+#[derive(Debug, Default)]
+pub(super) struct ArrivalQueue {
+    slots: VecDeque<u32>,
+    members: SlotSet,
+    /// `(time, slot_count)` of consecutive runs of `slots`, each of which arrived at once.
+    runs: VecDeque<(Micros, usize)>,
+    /// The slots at the end that are in no run yet.
+    undated_count: usize,
+}
+
+impl ArrivalQueue {
+    pub(super) fn grow_to(&mut self, slot_count: usize) {
+        self.members.grow_to(slot_count);
+    }
+
+    pub(super) fn clear(&mut self) {
+        self.slots.clear();
+        self.members.clear();
+        self.runs.clear();
+        self.undated_count = 0;
+    }
+
+    #[inline]
+    pub(super) fn prefetch_slot(&self, slot: usize) {
+        self.members.prefetch_slot(slot);
+    }
+
+    /// Appends `slot`, unless it is queued already.
+    #[inline]
+    pub(super) fn push_slot(&mut self, slot: usize) {
+        if self.members.insert(slot) {
+            self.slots.push_back(slot as u32);
+            self.undated_count += 1;
+        }
+    }
+
+    /// Records that the slots since the last call arrived at `now`.
+    pub(super) fn record_time(&mut self, now: Micros) {
+        if self.undated_count > 0 {
+            (self.runs).push_back((now, std::mem::take(&mut self.undated_count)));
+        }
+    }
+
+    /// Returns when the slot at `index` arrived, if that many are queued.
+    pub(super) fn find_arrival_time(&self, index: usize) -> Option<Micros> {
+        let mut end_index = 0;
+        let run = self.runs.iter().find(|(_, slot_count)| {
+            end_index += slot_count;
+            end_index > index
+        });
+        run.map(|(time, _)| *time)
+    }
+
+    /// Removes the first slot with its arrival time, if that is before `end_time`.
+    #[inline]
+    pub(super) fn pop_slot(&mut self, end_time: Micros) -> Option<(Micros, usize)> {
+        let (time, slot_count) = self.runs.front_mut().filter(|run| run.0 < end_time)?;
+        let time = *time;
+        *slot_count -= 1;
+        if *slot_count == 0 {
+            self.runs.pop_front();
+        }
+        let slot = self.slots.pop_front()? as usize;
+        self.members.remove(slot);
+        Some((time, slot))
+    }
+}

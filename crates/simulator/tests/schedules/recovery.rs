@@ -1,0 +1,171 @@
+//! How soon ticks are decided after messages were late or lost.
+
+use crate::agreement::{create_echo, create_votes, inject_set};
+use crate::support::*;
+use vumara_adversary::peer::{PeerFault, Strategy};
+use vumara_consensus::Phase;
+use vumara_consensus::agreement::{FIRST_COORDINATED_BALLOT, get_coordinator};
+use vumara_consensus::message::Message;
+use vumara_protocol::{Claim, REPLICA_COUNT};
+use vumara_simulator::{Config, Delivery, Fault, Healing, MILLISECOND, Topology};
+
+fn is_echo(message: &Message) -> bool {
+    matches!(get_statements(message), [held] if matches!(held.claim, Claim::Echo(_)))
+}
+
+/// X and Y claim to be far away, so the extension could double the bound.
+#[test]
+fn sets_that_one_outage_excludes_extend_the_hop_bound_once() {
+    let mut cluster = Cluster::start(create_site_config(20, &[X, Y]));
+    let strategy = Strategy {
+        period_ticks: u16::MAX,
+        ..Strategy::LATE_ECHO
+    };
+    cluster.begin_attack(&[X, Y], PeerFault::Adaptive(strategy));
+    cluster.run_for_ms(500);
+    let hop_bound_us = cluster.get_status(A).hop_bound_us;
+    let excluded_count = cluster.get_status(B).peers[A.index()].excluded_set_count;
+    let partition = cluster.partition_replicas(&[A], Healing::Silent);
+    cluster.run_for_ms(120);
+    cluster.simulation.end_fault(partition);
+    for _ in 0..50 {
+        cluster.run_for_ms(10);
+        assert!(cluster.get_status(A).hop_bound_us < hop_bound_us * 4 / 3);
+    }
+    assert!(cluster.get_status(B).peers[A.index()].excluded_set_count > excluded_count + 10);
+    cluster.finish();
+}
+
+/// The resumed replicas first return heartbeats from before the pause.
+#[test]
+fn round_trips_that_span_an_outage_do_not_raise_the_hop_bound() {
+    let mut cluster = Cluster::start(Config {
+        topology: Topology::NATIONAL,
+        ..create_site_config(50, &[X, Y])
+    });
+    let hop_bound_us = cluster.get_status(A).hop_bound_us;
+    let replicas = to_mask(&ALL);
+    let pause = cluster.simulation.begin_fault(Fault::Pause { replicas });
+    cluster.run_for_ms(2_000);
+    cluster.simulation.end_fault(pause);
+    for _ in 0..60 {
+        cluster.run_for_ms(5);
+        assert!((ALL.iter()).all(|id| cluster.get_status(*id).hop_bound_us < 3 * hop_bound_us));
+    }
+    cluster.finish();
+}
+
+/// All 5 are needed, and each round of one tick is lost once, so it takes 3 repairs in a row.
+#[test]
+fn repairs_follow_each_other_within_a_round_trip() {
+    let mut cluster = Cluster::start(create_site_config(50, &[X, Y]));
+    cluster.stop_replicas(&[X, Y]);
+    let tick = cluster.find_future_tick();
+    let mut lost_rounds = std::collections::BTreeSet::new();
+    cluster.set_filter(&[], move |from, to, message| {
+        let round = (from, to, is_echo(message), has_vote(message));
+        drop_if(get_tick(message) == Some(tick) && lost_rounds.insert(round))
+    });
+    cluster.wait_until(|cluster| cluster.get_status(A).tick > tick + 20);
+    cluster.finish_within(300);
+}
+
+/// The fourth equal echo reaches A after its acceptance deadline. With 1 opposing echo that shows
+/// 4 correct ones, and with 2 the votes of the others do.
+#[test]
+fn late_echo_does_not_split_the_first_ballot_on_a_correct_set() {
+    for (opponents, late_replicas) in [(&[X][..], &[A, B, C, D][..]), (&[X, Y], &[A])] {
+        let mut cluster = Cluster::start(create_site_config(20, &[X, Y]));
+        let tick = cluster.find_future_tick();
+        let delay_us = cluster.get_status(A).hop_bound_us * 3 / 4;
+        cluster.set_filter(&[E], move |from, to, message| match message {
+            _ if get_tick(message) != Some(tick) => Delivery::Deliver,
+            _ if is_faulty(from) || get_statements(message).len() > 1 => Delivery::Drop,
+            _ if from == E && is_echo(message) && late_replicas.contains(&to) => {
+                Delivery::Delay(delay_us)
+            }
+            _ => Delivery::Deliver,
+        });
+        for signer in opponents {
+            cluster.inject_claim(*signer, &CORRECT, tick, Claim::Echo([None; REPLICA_COUNT]));
+        }
+        cluster.wait_until(|cluster| !cluster.log.list_votes(A, tick, B).is_empty());
+        assert_eq!(cluster.log.list_votes(A, tick, B), [(1, true)]);
+        cluster.clear_filter();
+        cluster.finish();
+    }
+}
+
+/// X and Y split ballots 1 and 2. The first coordinator is one of them, and sends only heartbeats.
+#[test]
+fn silent_coordinator_costs_one_timeout_and_no_ballot() {
+    let mut cluster = Cluster::start(create_site_config(20, &[X, Y]));
+    let tick = (cluster.find_future_tick()..)
+        .find(|tick| is_faulty(get_coordinator(*tick, FIRST_COORDINATED_BALLOT)))
+        .unwrap();
+    cluster.wait_until(|cluster| cluster.find_future_tick() >= tick);
+    let set_filter = |cluster: &mut Cluster, hides_evidence: bool| {
+        cluster.set_filter(&CORRECT, move |from, _, message| {
+            let is_evidence = from == A && get_statements(message).len() > 1;
+            drop_if(match message {
+                Message::Proposal { .. } => is_faulty(from),
+                Message::Repair(_) => hides_evidence,
+                _ => {
+                    get_tick(message) == Some(tick)
+                        && (is_faulty(from) || (hides_evidence && is_evidence))
+                }
+            })
+        })
+    };
+    let wait_for_votes = |cluster: &mut Cluster, ballot: u8| {
+        cluster.wait_until(|cluster| {
+            let list_votes = |voter| cluster.log.list_votes(voter, tick, X);
+            (CORRECT.into_iter()).all(|voter| list_votes(voter).iter().any(|vote| vote.0 == ballot))
+        })
+    };
+    set_filter(&mut cluster, true);
+    let echo = create_echo(X, inject_set(&mut cluster, tick, &[A, B, C]));
+    cluster.inject_claim(Y, &[A], tick, echo.clone());
+    wait_for_votes(&mut cluster, 1);
+    cluster.inject_claim(Y, &CORRECT, tick, echo);
+    cluster.inject_claim(Y, &[A], tick, create_votes(1, X, false));
+    wait_for_votes(&mut cluster, 2);
+    set_filter(&mut cluster, false);
+    let duration_us = cluster.wait_until(|cluster| cluster.get_status(B).tick >= tick);
+    let votes = cluster.log.list_votes(B, tick, X);
+    assert_eq!(votes.iter().max(), Some(&(FIRST_COORDINATED_BALLOT, true)));
+    // One repair, and one timeout each in ballots 3 and 4, take 50 ms each and their syncs.
+    assert!(duration_us < 170 * MILLISECOND, "duration_us={duration_us}");
+    cluster.finish();
+}
+
+/// E is needed, and its log reserves ticks that it must abstain from. X and Y look healthy.
+#[test]
+fn resumed_replica_abstains_from_few_ticks_beyond_its_stop() {
+    let mut cluster = Cluster::start(create_site_config(50, &[X, Y]));
+    cluster.silence_faulty_replicas();
+    cluster.run_for_ms(1_000);
+    let outage = cluster.stop_replicas(&[E]);
+    cluster.run_for_ms(2_000);
+    cluster.simulation.end_fault(outage);
+    cluster.run_for_ms(2_000);
+    cluster.finish_recovery_within(200);
+}
+
+/// X and Y look healthy, so only the peers' clocks show E that they have waited for it.
+#[test]
+fn needed_replica_resumes_without_timing_the_stall_itself() {
+    let mut cluster = Cluster::start(create_site_config(50, &[X, Y]));
+    cluster
+        .simulation
+        .set_filter(to_mask(&[]), |from, _, message| {
+            drop_if(is_faulty(from) && get_tick(message).is_some())
+        });
+    let outage = cluster.stop_replicas(&[E]);
+    cluster.run_for_ms(3_000);
+    cluster.simulation.end_fault(outage);
+    cluster.run_for_ms(1);
+    let duration_us = cluster.wait_for_phase(E, Phase::Voting);
+    assert!(duration_us < 350 * MILLISECOND, "duration_us={duration_us}");
+    cluster.finish();
+}
