@@ -424,6 +424,19 @@ def test_works_by_keyboard_and_keeps_focus_and_rows_in_place(cluster, page):
     expect(rows).to_have_count(1)
 
 
+def test_keeps_a_row_s_elements_when_it_is_held_or_becomes_obsolete(cluster, page):
+    with cluster.connect_client() as client:
+        dispatcher = impose_restrictions(client, [commands.Closure((0,))])
+        row = page.locator("#restrictions li")
+        link = row.get_by_role("button", name="#0").element_handle()
+        page.locator("#restrictions h2").hover()
+        expect(row).to_have_attribute("style", re.compile("height"))
+        assert link.evaluate("link => link.isConnected")
+        client.execute_command(dispatcher, commands.Lift(0), TIMEOUT_S)
+    expect(row).to_have_class("obsolete")
+    assert link.evaluate("link => link.isConnected")
+
+
 def test_shows_a_train_s_authority_and_keeps_its_waiting_time(cluster, observer, page):
     def fetch_since():
         return page.request.get(f"{url}api/trains/0").json()["chain"][0]["since"]

@@ -5,13 +5,17 @@ import { createElement } from "./text.js";
 /** Rows beyond this index do not keep their position, which bounds a list that is held for long. */
 const MAX_HELD_ROW_COUNT = 100;
 
-/** Replaces only the nodes that differ. */
+/** Replaces only the nodes that differ. A row with the same key is kept, whatever its class and height. */
 function updateChildren(parent, children) {
   children.forEach((child, index) => {
     const current = parent.childNodes[index];
     if (!current) parent.append(child);
     else if (current.isEqualNode(child)) return;
-    else if (child.hasChildNodes() && current.cloneNode().isEqualNode(child.cloneNode())) {
+    else if (child.dataset?.key !== undefined && child.dataset.key === current.dataset?.key) {
+      current.className = child.className;
+      current.style.minHeight = child.style.minHeight;
+      updateChildren(current, [...child.childNodes]);
+    } else if (child.hasChildNodes() && current.cloneNode().isEqualNode(child.cloneNode())) {
       updateChildren(current, [...child.childNodes]);
     } else current.replaceWith(child);
   });
@@ -32,8 +36,8 @@ export function updatePanel(id, ...children) {
 
 /**
  * Returns the list items of panel `id` for `rows`, a map from keys to children. While the user points
- * at the panel or moves through it by keyboard, each row keeps its position and its height: an
- * obsolete one is struck through, and a new one comes last.
+ * at the panel or moves through it by keyboard, each row keeps its index and does not shrink: an
+ * obsolete one is struck through, and a new one comes last. A row grows rather than hide its text.
  */
 export function arrangeRows(id, rows) {
   const panel = document.getElementById(id);
@@ -43,7 +47,7 @@ export function arrangeRows(id, rows) {
   for (const row of heldRows) {
     const children = rows.get(row.dataset.key);
     const item = createElement("li", children ? "" : "obsolete", ...(children ?? row.cloneNode(true).childNodes));
-    item.style.height = row.style.height || `${row.getBoundingClientRect().height}px`;
+    item.style.minHeight = `${row.getBoundingClientRect().height}px`;
     items.set(row.dataset.key, item);
   }
   for (const [key, children] of rows) if (!items.has(key)) items.set(key, createElement("li", "", ...children));
