@@ -1,10 +1,12 @@
 """The cluster file, the layout's digest and device key files."""
 
+import codecs
 import contextlib
 import json
 import os
+import re
 import tomllib
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -12,10 +14,22 @@ from typing import Any
 from blake3 import blake3
 
 from .errors import ConfigError
+from .rules_digest import DEFAULT_PARAMETERS, ROSTER_FIELDS, check_parameters, compute_rules_digest
 
 REPLICA_COUNT = 7
 FORMAT_VERSION = 1
 LAYOUT_MAGIC = b"VUMARALY"
+CLUSTER_FIELDS = (
+    "format_version",
+    "cluster_id",
+    "epoch",
+    "layout_digest",
+    "rules_digest",
+    "roster",
+    "parameters",
+    "genesis",
+    "replicas",
+)
 
 
 @dataclass(frozen=True)
@@ -84,15 +98,11 @@ def load_initial_cluster(path: str | os.PathLike[str]) -> Cluster:
     """Read a `cluster.toml` file, or the one in the directory `path`, without any change."""
     file = Path(path, "cluster.toml") if Path(path).is_dir() else Path(path)
     with _locate_errors(str(file)):
-        table = tomllib.loads(file.read_text(encoding="utf-8-sig"))
+        table = tomllib.loads(_read_text(file))
         _check_format_version(table)
-        replicas = tuple(
-            Replica(
-                _parse_hex("public_key", entry["public_key"], 32),
-                _parse_address(entry["addresses"]["device"]),
-            )
-            for entry in table["replicas"]
-        )
+        _check_fields(table, CLUSTER_FIELDS)
+        roster, parameters = _parse_rules(table)
+        replicas = tuple(_parse_replica(*entry) for entry in enumerate(table["replicas"]))
         # With a repeated key, one signer would count as several votes.
         key_count = len({replica.public_key for replica in replicas})
         if len(replicas) != REPLICA_COUNT or key_count != REPLICA_COUNT:
@@ -103,12 +113,12 @@ def load_initial_cluster(path: str | os.PathLike[str]) -> Cluster:
         return Cluster(
             cluster_id=_parse_hex("cluster_id", table["cluster_id"], 16),
             epoch=_get_integer(table, "epoch"),
-            sensor_count=_get_integer(table["roster"], "sensor_count"),
-            train_count=_get_integer(table["roster"], "train_count"),
-            dispatcher_count=_get_integer(table["roster"], "dispatcher_count"),
-            report_interval_ms=_get_integer(table["parameters"], "report_interval_ms"),
-            report_max_age_ms=_get_integer(table["parameters"], "report_max_age_ms"),
-            permission_lifetime_ms=_get_integer(table["parameters"], "permission_lifetime_ms"),
+            sensor_count=roster["sensor_count"],
+            train_count=roster["train_count"],
+            dispatcher_count=roster["dispatcher_count"],
+            report_interval_ms=parameters["report_interval_ms"],
+            report_max_age_ms=parameters["report_max_age_ms"],
+            permission_lifetime_ms=parameters["permission_lifetime_ms"],
             replicas=replicas,
             layout_digest=_parse_hex("layout_digest", table["layout_digest"], 32),
             layout_file=file.absolute().with_name("layout.bin"),
@@ -129,13 +139,17 @@ def read_layout_digest(path: str | os.PathLike[str]) -> bytes:
 def load_device_keys(path: str | os.PathLike[str], cluster: Cluster) -> dict[int, DeviceKeys]:
     """Read a key file of `cluster`. The result is indexed by device identifier."""
     with _locate_errors(str(path)):
-        text = Path(path).read_text(encoding="utf-8-sig")
+        text = _read_text(Path(path))
+        # Only POSIX modes describe the access of other users.
+        if os.name == "posix" and (mode := Path(path).stat().st_mode & 0o777) & 0o006:
+            raise ValueError(f"mode={mode:04o} exposes a secret to all users; run chmod 600")
     lines = [(number, line) for number, line in enumerate(text.splitlines(), 1) if line.strip()]
     if not lines:
         raise ConfigError(f"{path}: the file is empty")
     with _locate_errors(f"{path}:{lines[0][0]}"):
         header = json.loads(lines[0][1])
         _check_format_version(header)
+        _check_fields(header, ("format_version", "cluster_id"))
         if _parse_hex("cluster_id", header["cluster_id"], 16) != cluster.cluster_id:
             raise ValueError(
                 f"cluster_id={header['cluster_id']} differs from {cluster.cluster_id.hex()}"
@@ -144,6 +158,7 @@ def load_device_keys(path: str | os.PathLike[str], cluster: Cluster) -> dict[int
     for number, line in lines[1:]:
         with _locate_errors(f"{path}:{number}"):
             entry = json.loads(line)
+            _check_fields(entry, ("device", "generation", "keys"))
             device = _get_integer(entry, "device")
             keys = tuple(_parse_hex("keys", key, 16) for key in entry["keys"])
             if len(keys) != REPLICA_COUNT:
@@ -162,6 +177,50 @@ def _locate_errors(location: str) -> Iterator[None]:
         raise ConfigError(f"{location}: missing field {error}") from None
     except (OSError, TypeError, ValueError) as error:
         raise ConfigError(f"{location}: {error}") from None
+
+
+def _read_text(file: Path) -> str:
+    """Read UTF-8, or UTF-16 with a byte order mark."""
+    data = file.read_bytes()
+    is_utf16 = data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
+    return data.decode("utf-16" if is_utf16 else "utf-8-sig")
+
+
+def _parse_rules(table: Any) -> tuple[dict[str, int], dict[str, int]]:
+    """Return the roster and the parameters, checked against `rules_digest`."""
+    _check_fields(table["roster"], ROSTER_FIELDS)
+    _check_fields(table["parameters"], DEFAULT_PARAMETERS)
+    roster = {name: _get_integer(table["roster"], name) for name in ROSTER_FIELDS}
+    parameters = DEFAULT_PARAMETERS | {
+        name: _get_integer(table["parameters"], name) for name in table["parameters"]
+    }
+    check_parameters(parameters)
+    expected_digest = _parse_hex("rules_digest", table["rules_digest"], 32)
+    if compute_rules_digest(roster, parameters) != expected_digest:
+        raise ValueError(
+            "rules_digest does not match: change roster and parameters with `vumara change`,"
+            f" not in this file (found {roster} and {parameters})"
+        )
+    return roster, parameters
+
+
+def _parse_replica(index: int, entry: Any) -> Replica:
+    _check_fields(entry, ("index", "public_key", "implementation", "addresses"))
+    _check_fields(entry["addresses"], ("peer", "device", "follower", "http"))
+    if entry["index"] != index:
+        raise ValueError(f"replicas[{index}].index={entry['index']!r} must be {index}")
+    public_key = _parse_hex("public_key", entry["public_key"], 32)
+    return Replica(public_key, _parse_address(entry["addresses"]["device"]))
+
+
+def _check_fields(table: Any, known_names: Collection[str]) -> None:
+    for name in table:
+        if name not in known_names:
+            # In a damaged key file, a name may be a secret.
+            redacted_name = re.sub("[0-9a-fA-F]{12,}", "<redacted>", str(name))
+            raise ValueError(
+                f"unknown field {redacted_name!r}, expected one of {', '.join(known_names)}"
+            )
 
 
 def _check_index(name: str, index: int, count: int) -> int:
