@@ -8,7 +8,7 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use vumara_authority::{Configuration, DispatcherId, Encoding, Parameters, Snapshot};
+use vumara_authority::{Configuration, DispatcherId, Encoding, Parameters, RulesVersion, Snapshot};
 use vumara_protocol::{
     AnswerCertificate, BatchId, Cluster, KEY_ACTIVATION_TICKS, LayoutTag, get_layout_tag,
 };
@@ -70,6 +70,7 @@ impl ChangeLog {
             parameters: amendment.parameters,
             train_count,
             dispatcher_count,
+            rules_version: Default::default(),
         })
     }
 
@@ -111,6 +112,8 @@ pub struct CommandContext {
     pub dispatcher: DispatcherId,
     /// The command's timestamp, on the scale of `time_ms`.
     pub timestamp_ms: u64,
+    /// The rules that execute `batch`.
+    pub rules_version: RulesVersion,
 }
 
 /// A confirmed and validated change, which the caller applies or refuses as a whole.
@@ -307,7 +310,7 @@ impl Configurations {
         &mut self,
         transition: Transition,
         snapshot: Snapshot,
-        convert: fn(&Configuration) -> Configuration,
+        convert: impl Fn(&Configuration) -> Configuration,
     ) -> Result<Snapshot, ChangeRefusal> {
         let configurations = (&convert(&self.current), &convert(&transition.configuration));
         let snapshot = transform_snapshot(snapshot, &transition.change, configurations)?;

@@ -45,6 +45,7 @@ pub fn derive_configuration<'a>(
         parameters,
         train_count,
         dispatcher_count,
+        rules_version: Default::default(),
     })
 }
 
@@ -164,6 +165,7 @@ mod tests {
             },
             train_count: 0,
             dispatcher_count: 0,
+            rules_version: Default::default(),
         };
         let convert = |report_max_age_ms| {
             let mut snapshot = Snapshot::genesis(&current);

@@ -4,6 +4,7 @@ use crate::Micros;
 pub use crate::clocks::AgingHeights;
 use crate::reservation::RecentStatements;
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::io;
 use std::sync::Arc;
 use vumara_protocol::{
     Answer, Ballot, Batch, BatchId, Certificate, Checkpoint, CheckpointVote, Digest,
@@ -109,7 +110,7 @@ impl Message {
 }
 
 /// The inputs that one replica lists in one tick.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct InputSet {
     /// The only tick in which the set counts.
     pub tick: u64,
@@ -121,12 +122,54 @@ pub struct InputSet {
     pub aged_height: u64,
     /// Whether the owner has caught up, and so can list a share of the unchanged reports.
     pub takes_share: bool,
+    /// False only in a set that a program of version 2 stored. See [`Batch::is_version_3`]. It shares
+    /// the byte of `takes_share`, so that such a set keeps its digest.
+    pub is_version_3: bool,
     /// The nonces of the peers that are starting.
     pub restart_nonces: Vec<u64>,
     /// Until the epoch has a batch, the owner's highest stored certificate of version 1.
     pub predecessor: Option<Certificate>,
     /// The inputs.
     pub inputs: PackedInputs,
+}
+
+impl BorshSerialize for InputSet {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flags = u8::from(self.takes_share) | u8::from(self.is_version_3) << 1;
+        (
+            self.tick,
+            self.owner,
+            self.wall_clock_ms,
+            self.aged_height,
+            flags,
+        )
+            .serialize(writer)?;
+        (&self.restart_nonces, &self.predecessor, &self.inputs).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for InputSet {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (tick, owner, wall_clock_ms, aged_height) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let flags = u8::deserialize_reader(reader)?;
+        if flags > 3 {
+            let message = format!("flags={flags} of an input set must be at most 3");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        let (restart_nonces, predecessor, inputs) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self {
+            tick,
+            owner,
+            wall_clock_ms,
+            aged_height,
+            takes_share: flags & 1 != 0,
+            is_version_3: flags & 2 != 0,
+            restart_nonces,
+            predecessor,
+            inputs,
+        })
+    }
 }
 
 impl InputSet {

@@ -11,6 +11,8 @@ pub const AGED_HEIGHT_INTERVAL_MS: u64 = 1_000;
 
 /// Set in the encoded count of restart nonces if an aged height follows them. Version 1 had none.
 const AGED_HEIGHT_FLAG: u32 = 1 << 31;
+/// Set in addition from version 3 on, which differs from version 2 only in the rules that execute it.
+const VERSION_3_FLAG: u32 = 1 << 30;
 
 /// Names a batch. Votes sign all four fields, so a certificate proves the height and the time, and
 /// a replica can extend a notarized batch whose body it has not received.
@@ -49,6 +51,7 @@ pub struct Batch {
     restart_nonces: Vec<u64>,
     /// `None` in a batch of version 1.
     aged_height: Option<u64>,
+    is_version_3: bool,
     inputs: EncodedInputs,
 }
 
@@ -73,8 +76,29 @@ impl Batch {
         restart_nonces: Vec<u64>,
         inputs: EncodedInputs,
     ) -> Self {
-        let aged_height = Some(aged_height);
-        Self::from_fields(parent, view, time_ms, restart_nonces, aged_height, inputs)
+        let version_fields = (Some(aged_height), true);
+        Self::from_fields(
+            parent,
+            view,
+            time_ms,
+            restart_nonces,
+            version_fields,
+            inputs,
+        )
+    }
+
+    /// Returns this batch as version 2 forms it, with another digest.
+    #[must_use]
+    pub fn into_version_2(self) -> Self {
+        let (id, version_fields) = (self.id, (Some(self.aged_height()), false));
+        Self::from_fields(
+            self.parent,
+            id.view,
+            id.time_ms,
+            self.restart_nonces,
+            version_fields,
+            self.inputs,
+        )
     }
 
     fn from_fields(
@@ -82,7 +106,7 @@ impl Batch {
         view: u64,
         time_ms: u64,
         restart_nonces: Vec<u64>,
-        aged_height: Option<u64>,
+        (aged_height, is_version_3): (Option<u64>, bool),
         inputs: EncodedInputs,
     ) -> Self {
         let mut batch = Self {
@@ -95,6 +119,7 @@ impl Batch {
             parent,
             restart_nonces,
             aged_height,
+            is_version_3,
             inputs,
         };
         let inputs_digest = HashDomain::BATCH_INPUTS.hash_bytes(&batch.inputs.bytes);
@@ -109,7 +134,8 @@ impl Batch {
     /// Writes everything before the inputs.
     fn write_header<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let flag = self.aged_height.map_or(0, |_| AGED_HEIGHT_FLAG);
-        let nonce_count = self.restart_nonces.len() as u32 | flag;
+        let version_flag = if self.is_version_3 { VERSION_3_FLAG } else { 0 };
+        let nonce_count = self.restart_nonces.len() as u32 | flag | version_flag;
         let fields = (self.parent, self.id.view, self.id.time_ms, nonce_count);
         BorshSerialize::serialize(&fields, writer)?;
         (self.restart_nonces.iter().chain(&self.aged_height))
@@ -144,6 +170,12 @@ impl Batch {
         self.aged_height.is_none()
     }
 
+    /// Whether an included set of its tick was of version 3. The first such batch switches the state
+    /// to the rules of version 3, which then also execute every later batch of version 2.
+    pub fn is_version_3(&self) -> bool {
+        self.is_version_3
+    }
+
     /// The accepted inputs, in ascending slot order with at most one per slot.
     pub fn inputs(&self) -> &EncodedInputs {
         &self.inputs
@@ -166,19 +198,24 @@ impl BorshDeserialize for Batch {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (parent, view, time_ms, nonce_count): (BatchId, u64, u64, u32) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let restart_nonces = (0..nonce_count & !AGED_HEIGHT_FLAG)
+        let restart_nonces = (0..nonce_count & !(AGED_HEIGHT_FLAG | VERSION_3_FLAG))
             .map(|_| u64::deserialize_reader(reader))
             .collect::<io::Result<_>>()?;
         let aged_height = (nonce_count & AGED_HEIGHT_FLAG != 0)
             .then(|| u64::deserialize_reader(reader))
             .transpose()?;
+        let is_version_3 = nonce_count & VERSION_3_FLAG != 0;
+        if is_version_3 && aged_height.is_none() {
+            let message = format!("nonce_count={nonce_count:#x} has version 3 but no aged height");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
         let inputs = EncodedInputs::deserialize_reader(reader)?;
         Ok(Self::from_fields(
             parent,
             view,
             time_ms,
             restart_nonces,
-            aged_height,
+            (aged_height, is_version_3),
             inputs,
         ))
     }

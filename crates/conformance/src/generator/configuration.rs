@@ -48,6 +48,7 @@ impl Generator {
                 &[1, 2, 3, 3, 5, 5, 9, 70]
             }),
             dispatcher_count: self.choose(&[1, 2, 3, 3, 4]),
+            rules_version: Default::default(),
         }
     }
 

@@ -141,14 +141,20 @@ impl Ledger {
 
     fn create_batch(&self, sets: &[&Arc<InputSet>], inputs: EncodedInputs) -> Batch {
         let aged_height = select_ranked(sets, MATCH_QUORUM - 1, |set| set.aged_height);
-        Batch::with_aged_height(
+        let batch = Batch::with_aged_height(
             self.tip,
             self.applied_tick,
             self.time_ms,
             aged_height,
             Vec::new(),
             inputs,
-        )
+        );
+        // A program of version 2 rejects a set of version 3. So it can have decided only ticks
+        // without one, and a replica that applies those after its upgrade forms the same batches.
+        match sets.iter().any(|set| set.is_version_3) {
+            true => batch,
+            false => batch.into_version_2(),
+        }
     }
 }
 

@@ -168,3 +168,24 @@ fn large_tick_yields_the_inputs_with_three_listings_in_slot_order() {
     );
     assert_eq!(list_inputs(&mut ledger, &[1, 2], &reports), None);
 }
+
+#[test]
+fn batch_is_of_version_3_only_if_an_included_set_is() {
+    for new_set_count in [0, 1, 5] {
+        let sets = (0..5).map(|owner| {
+            let set = InputSet {
+                is_version_3: owner < new_set_count,
+                ..create_set(owner, &[create_report(1, 1)])
+            };
+            let bytes = borsh::to_vec(&set).unwrap();
+            // Version 2 decodes this byte as the `bool` of `takes_share`.
+            assert_eq!(
+                borsh::from_slice::<bool>(&bytes[25..26]).is_err(),
+                set.is_version_3
+            );
+            borsh::from_slice(&bytes).unwrap()
+        });
+        let batch = apply_sets(&mut create_ledger(1), sets).batch.unwrap();
+        assert_eq!(batch.is_version_3(), new_set_count > 0);
+    }
+}

@@ -119,6 +119,7 @@ pub(super) fn run_batch(
             dispatcher,
             time_ms: run.timestamps.time_ms,
             timestamp_ms: (run.timestamps).date_command(input.header.reference_height, false),
+            rules_version: run.timestamps.rules_version,
         };
         drop(run);
         let reply = state.execute_cluster_command(&context, command)?;
@@ -141,6 +142,7 @@ impl<'a> BatchRun<'a> {
                 height: batch.height,
                 time_ms: clock.map_or(batch.time_ms, |clock| clock.get_time_ms(batch.height)),
                 report_max_age_ms: state.configuration.parameters.report_max_age_ms,
+                rules_version: state.configuration.rules_version,
             },
             table: &state.table,
             writer: state.table.begin_writes(),

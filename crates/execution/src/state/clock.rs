@@ -5,7 +5,7 @@
 //! bound on elapsed time. `docs/authority-rules.md` has the safety argument.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vumara_authority::{CommandReply, Configuration, Parameters};
+use vumara_authority::{CommandReply, Configuration, Parameters, RulesVersion};
 use vumara_protocol::{AGED_HEIGHT_INTERVAL_MS, Batch};
 
 const STEP_MS: u64 = AGED_HEIGHT_INTERVAL_MS;
@@ -15,8 +15,12 @@ const MAX_LEAD_MS: u64 = 2 * STEP_MS;
 /// The steps whose heights are kept. They span more than the greatest report age.
 const KEPT_STEP_COUNT: usize = 64;
 
-/// Returns `configuration` with its durations in logical time, so that none ends early.
-pub(super) fn convert_to_logical_time(configuration: &Configuration) -> Configuration {
+/// Returns `configuration` as the rules of `rules_version` run with it: its durations are in logical
+/// time, so that none ends early.
+pub(super) fn convert_to_logical_time(
+    configuration: &Configuration,
+    rules_version: RulesVersion,
+) -> Configuration {
     let real = configuration.parameters;
     let parameters = Parameters {
         // The limit in real time is enforced by heights. This one only expires silent sensors.
@@ -28,6 +32,7 @@ pub(super) fn convert_to_logical_time(configuration: &Configuration) -> Configur
     };
     Configuration {
         parameters,
+        rules_version,
         ..configuration.clone()
     }
 }
@@ -41,6 +46,9 @@ pub(super) struct LogicalClock {
     step_time_ms: u64,
     /// Ascending, and never empty.
     step_heights: Vec<u64>,
+    /// An image states it as its format version.
+    #[borsh(skip)]
+    pub(super) rules_version: RulesVersion,
 }
 
 impl LogicalClock {
@@ -49,6 +57,7 @@ impl LogicalClock {
             start_height,
             step_time_ms: time_ms,
             step_heights: vec![start_height],
+            rules_version: RulesVersion::V2,
         }
     }
 
@@ -110,6 +119,7 @@ pub(super) struct Timestamps<'a> {
     pub(super) time_ms: u64,
     /// In logical time.
     pub(super) report_max_age_ms: u64,
+    pub(super) rules_version: RulesVersion,
 }
 
 impl Timestamps<'_> {

@@ -19,8 +19,9 @@
 //! | `reference_height` | the zigzag difference from that height, or in version 1 from that batch time |
 //! | answer | for trains and dispatchers only: the input digest, then the decision's length and bytes |
 //!
-//! A state of version 1 is written as version 1 until it executes a batch of version 2, so that
-//! replaying stored batches reproduces their checkpoints.
+//! A state keeps its version until it executes a batch of a later one, so that replaying stored
+//! batches reproduces their checkpoints. Version 3 differs from 2 only in selecting
+//! [`RulesVersion::V3`]. A genesis is of version 2, and its first batch converts it.
 
 use super::clock::{LogicalClock, convert_to_logical_time};
 use super::session::Session;
@@ -28,14 +29,14 @@ use super::{LastAnswers, get_roster};
 use crate::ExecutionError;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
-use vumara_authority::{CommandReply, Configuration, Encoding, Snapshot, TrainReply};
+use vumara_authority::{CommandReply, Configuration, Encoding, RulesVersion, Snapshot, TrainReply};
 use vumara_change::{Chain, ChangeLog, ClusterReply};
 use vumara_protocol::{
     Answer, BatchId, Cluster, DeviceClass, DeviceId, DeviceRoster, Digest, Input, InputHeader,
     InputKind, SnapshotImage,
 };
 
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 const CHANGES_TAG: u8 = 128;
 const GENERATION_FLAG: u8 = 1 << 5;
 const OPEN_FLAG: u8 = 1 << 6;
@@ -109,7 +110,11 @@ impl ImageWriter {
         clock: Option<&LogicalClock>,
     ) -> Self {
         let header = Header {
-            version: clock.map_or(1, |_| FORMAT_VERSION),
+            version: match clock.map(|clock| clock.rules_version) {
+                None => 1,
+                Some(RulesVersion::V2) => 2,
+                Some(RulesVersion::V3) => FORMAT_VERSION,
+            },
             roster,
             height: batch.height,
             batch_time_ms: batch.time_ms,
@@ -248,9 +253,12 @@ pub(super) fn decode_image(
             answers.push(answer);
         }
     }
-    let configuration = match reader.clock {
-        Some(_) => convert_to_logical_time(configuration),
-        None => configuration.clone(),
+    let configuration = match &reader.clock {
+        Some(clock) => convert_to_logical_time(configuration, clock.rules_version),
+        None => Configuration {
+            rules_version: RulesVersion::V2,
+            ..configuration.clone()
+        },
     };
     let snapshot = Snapshot::decode(reader.bytes)
         .map_err(|error| ExecutionError::InvalidSnapshot(error.to_string()))?;
@@ -288,9 +296,15 @@ impl<'a> ImageReader<'a> {
         }
         let header = Header { roster, ..header };
         let clock = (header.version > 1).then(|| LogicalClock::deserialize(&mut bytes));
-        let clock = clock
+        let mut clock = clock
             .transpose()
             .map_err(|error| format!("clock: {error}"))?;
+        if let Some(clock) = &mut clock {
+            clock.rules_version = match header.version {
+                2 => RulesVersion::V2,
+                _ => RulesVersion::V3,
+            };
+        }
         Ok(Self {
             header,
             clock,

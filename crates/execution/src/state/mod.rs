@@ -18,7 +18,7 @@ use clock::{LogicalClock, convert_to_logical_time};
 use reconfiguration::RetiredTrack;
 use std::sync::{Arc, OnceLock};
 use table::DeviceTable;
-use vumara_authority::{Authority, Configuration, SafetyMonitor, Snapshot};
+use vumara_authority::{Authority, Configuration, RulesVersion, SafetyMonitor, Snapshot};
 use vumara_change::Configurations;
 use vumara_consensus::message::{InputResult, ResultContents};
 use vumara_protocol::{
@@ -142,18 +142,28 @@ impl StateMachine {
 
     /// Advances the logical time to `batch`. The first batch of version 2 converts the state: time
     /// continues from the last batch time, and reports stay but are older than any later request.
+    /// The first batch of version 3 selects its rules, for itself and all later batches.
     fn advance_clock(&mut self, batch: &Batch) -> Result<(), ExecutionError> {
         match (&mut self.clock, batch.is_version_1()) {
             (Some(clock), false) => clock.advance(batch),
             (None, false) => {
                 let snapshot = self.export_checked_snapshot()?;
-                self.configuration = convert_to_logical_time(&self.configuration);
+                self.configuration = convert_to_logical_time(&self.configuration, RulesVersion::V2);
                 self.import_snapshot(&snapshot);
                 let time_ms = snapshot.batch_time_ms.saturating_add(1);
                 self.clock = Some(LogicalClock::new(batch.id().height, time_ms));
             }
             (None, true) => {}
             (Some(_), true) => return Err(ExecutionError::OutdatedBatch(batch.id().height)),
+        }
+        if let Some(clock) = &mut self.clock
+            && batch.is_version_3()
+            && clock.rules_version < RulesVersion::V3
+        {
+            clock.rules_version = RulesVersion::V3;
+            self.configuration.rules_version = RulesVersion::V3;
+            let snapshot = self.export_checked_snapshot()?;
+            self.import_snapshot(&snapshot);
         }
         Ok(())
     }
@@ -165,6 +175,11 @@ impl StateMachine {
     /// The last executed or restored batch.
     pub fn last_batch(&self) -> BatchId {
         self.last_batch
+    }
+
+    /// The rules that executed the last batch.
+    pub fn rules_version(&self) -> RulesVersion {
+        self.configuration.rules_version
     }
 
     /// Returns the height and cause of the first failure, also of one in a checkpoint job.

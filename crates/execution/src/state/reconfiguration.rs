@@ -137,15 +137,16 @@ impl StateMachine {
             return Ok(ClusterReply::Refused(ChangeRefusal::InvalidReplica));
         }
         let snapshot = self.export_checked_snapshot()?;
-        let snapshot = match self.configurations.apply_transition(
-            transition,
-            snapshot,
-            convert_to_logical_time,
-        ) {
+        let rules_version = self.rules_version();
+        let convert = |configuration: &_| convert_to_logical_time(configuration, rules_version);
+        let snapshot = match self
+            .configurations
+            .apply_transition(transition, snapshot, convert)
+        {
             Ok(snapshot) => snapshot,
             Err(refusal) => return Ok(ClusterReply::Refused(refusal)),
         };
-        self.configuration = convert_to_logical_time(self.configurations.current());
+        self.configuration = convert(self.configurations.current());
         self.import_snapshot(&snapshot);
         self.layout_tags = self.configurations.list_layout_tags();
         self.roster = self.chain().current().roster;

@@ -60,6 +60,8 @@ pub struct Replica {
     pub endpoints: [DeviceEndpoint; 2],
     pub executor: Executor,
     pub last_batch: BatchId,
+    /// Whether new batches are of version 2, like stored ones.
+    pub creates_version_2: bool,
     pub now: Micros,
     /// What ordering would have received.
     pub pool: Vec<Input>,
@@ -84,6 +86,7 @@ impl Replica {
             ),
             deployment,
             last_batch: BatchId::default(),
+            creates_version_2: false,
             now: 0,
             pool: Vec::new(),
             events: Vec::new(),
@@ -165,6 +168,10 @@ impl Replica {
         let (parent, inputs) = (self.last_batch, EncodedInputs::encode(&inputs));
         let time_ms = START_TIME_MS + 2 * parent.height;
         let batch = Batch::new(parent, parent.view + 1, time_ms, Vec::new(), inputs);
+        let batch = match self.creates_version_2 {
+            true => batch.into_version_2(),
+            false => batch,
+        };
         self.last_batch = batch.id();
         Arc::new(batch)
     }

@@ -116,7 +116,9 @@ fn genesis_is_reproduced_by_a_checkpoint() {
 
 #[test]
 fn encoding_is_stable() {
-    let image = Replica::start().populate().take_snapshot();
+    let mut replica = Replica::start();
+    replica.creates_version_2 = true;
+    let image = replica.populate().take_snapshot();
     let header = "02 080000000300000002000000 0400000000000000 0668e5cf8b010000";
     let clock = "0000000000000000 0000000000000000 01000000 0000000000000000";
     // Occupied in session 1 with sequence 1, 2 batches and 4 ms earlier, referring to the batch before that.
@@ -127,6 +129,8 @@ fn encoding_is_stable() {
         image.checkpoint.root.to_string(),
         "63ec35d97dd4ad2f8cecb9bb029f24241b03e4e931c173dc2b2b2d71727118a3"
     );
+    let version_3_image = Replica::start().populate().take_snapshot();
+    assert_eq!(version_3_image.bytes, [&[3], &image.bytes[1..]].concat());
 }
 
 #[test]

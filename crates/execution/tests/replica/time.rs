@@ -5,7 +5,7 @@ use crate::inputs::*;
 use crate::keys::Deployment;
 use vumara_authority::{
     AuthorityEnd, BlockId, Command, CommandReply, Detection, Encoding, Obstacle, Outcome,
-    SensorState, TrainId, TrainReply,
+    RulesVersion, SensorState, TrainId, TrainReply,
 };
 use vumara_execution::{ExecutedBatch, StateMachine};
 use vumara_protocol::input_codec::EncodedInputs;
@@ -288,5 +288,32 @@ fn open_with_another_layout_or_none_changes_nothing() {
             ((answer.outcome, answer.session), answer.decision.len()),
             (expected, 0)
         );
+    }
+}
+
+#[test]
+fn first_batch_of_version_3_selects_its_rules_for_all_later_batches() {
+    let mut machine = Machine::start();
+    let deployment = &machine.deployment;
+    machine.state = StateMachine::restore(
+        &deployment.cluster,
+        &deployment.configuration,
+        &get_tables(),
+        &deployment.genesis,
+    )
+    .unwrap();
+    let (v2, v3) = (RulesVersion::V2, RulesVersion::V3);
+    for (is_version_3, expected) in [(false, v2), (true, v3), (false, v3)] {
+        let parent = machine.state.last_batch();
+        let batch = Batch::new(parent, parent.view + 1, 0, Vec::new(), Default::default());
+        let batch = if is_version_3 {
+            batch
+        } else {
+            batch.into_version_2()
+        };
+        machine.state.execute_batch(&batch).unwrap();
+        assert_eq!(machine.state.rules_version(), expected);
+        machine.restore_checkpoint();
+        assert_eq!(machine.state.rules_version(), expected);
     }
 }

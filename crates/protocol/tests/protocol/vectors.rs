@@ -80,9 +80,14 @@ fn batch_encoding_and_digest() {
         assert_eq!(batch.id().digest, hash_bytes("vumara batch", &hashed_bytes));
         batch
     };
+    let batch = Batch::with_aged_height(BATCH_ID, 11, 1_002, 6, vec![5], inputs);
+    assert_eq!(
+        decode_batch("010000c0 0500000000000000 0600000000000000"),
+        batch
+    );
     assert_eq!(
         decode_batch("01000080 0500000000000000 0600000000000000"),
-        Batch::with_aged_height(BATCH_ID, 11, 1_002, 6, vec![5], inputs)
+        batch.into_version_2()
     );
     assert!(decode_batch("01000000 0500000000000000").is_version_1());
 }
