@@ -4,6 +4,9 @@ use vumara_layout::Point;
 
 use crate::network::{Coordinate, Cut, Network, Track, TrackEnd, accumulate_distances_m};
 
+/// A track whose geometry is shorter than this fraction of its length is drawn as a line to the east.
+const MIN_GEOMETRY_SCALE: f64 = 0.01;
+
 /// `2 * piece_index` for the beginning of a piece, and one more for its end.
 pub(crate) type PieceEnd = usize;
 
@@ -171,13 +174,15 @@ fn locate_position(
     position_m: f64,
     origin: Coordinate,
 ) -> Point {
-    if track.geometry.len() < 2 {
-        return track
-            .geometry
-            .first()
-            .map_or(Point::default(), |coordinate| coordinate.project(origin));
-    }
     let last_index = distances_m.len() - 1;
+    // A change recognizes a block by its positions, so they must differ along the track.
+    if last_index == 0 || distances_m[last_index] < MIN_GEOMETRY_SCALE * track.length_m {
+        let start = (track.geometry.first()).map_or(Point::default(), |it| it.project(origin));
+        return Point {
+            x_m: start.x_m + position_m,
+            ..start
+        };
+    }
     let target_m = distances_m[last_index] * position_m / track.length_m.max(f64::EPSILON);
     let index = distances_m
         .partition_point(|&distance_m| distance_m < target_m)

@@ -307,3 +307,27 @@ fn formats_are_recognized_by_content() {
         assert!(message.contains(expected), "{message}");
     }
 }
+
+/// Block names are running numbers, so only positions show that a name now means other track.
+#[test]
+fn a_new_detector_retires_the_renumbered_blocks_of_a_track_without_geometry() {
+    let point = json!({"coordinates": [[2, 48]]});
+    let collapsed_line = json!({"coordinates": [[2, 48], [2, 48.000_000_1]]});
+    for geometry in [Value::Null, point, collapsed_line] {
+        let import_track = |positions_m: &[u32]| {
+            let detectors: Value = (positions_m.iter())
+                .map(|it| json!({"id": format!("D{it}"), "track": "T", "position": it}))
+                .collect();
+            let tracks = json!([{"id": "T", "length": 2500, "geo": geometry}]);
+            let document = json!({
+                "version": "3.4.12", "track_sections": tracks, "detectors": detectors,
+                "switches": [], "buffer_stops": [],
+            });
+            import_document(&document).unwrap().layout
+        };
+        let layout = import_track(&[500, 1000, 1500, 2000]);
+        let change = layout.compute_change(&import_track(&[500, 750, 1000, 1500, 2000]));
+        let retired_names = (change.retired_blocks.iter()).map(|&block| layout.block_name(block));
+        assert_eq!(Vec::from_iter(retired_names), ["T/2", "T/3", "T/4", "T/5"]);
+    }
+}
