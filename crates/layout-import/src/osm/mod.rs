@@ -1,5 +1,6 @@
 //! Reads OpenStreetMap PBF. The map has almost no detectors, so they are synthesized.
 
+mod coincident_nodes;
 mod reader;
 mod topology;
 

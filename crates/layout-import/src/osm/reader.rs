@@ -2,16 +2,21 @@
 //! never stored.
 
 use std::collections::{HashMap, HashSet};
+use std::io;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread::available_parallelism;
 
 use osmpbf::{BlobDecode, BlobError, BlobReader, Element, ErrorKind, HeaderBlock, Way};
+use rayon::ThreadPoolBuilder;
 use rayon::iter::{ParallelBridge, ParallelIterator};
 use vumara_layout::{FormatError, LayoutError, sanitize_name};
 
 use crate::network::Coordinate;
 
 const SUPPORTED_FEATURES: [&str; 3] = ["OsmSchema-V0.6", "DenseNodes", "LocationsOnWays"];
+/// Each thread reserves address space, which `ulimit -v` counts.
+const MAX_THREAD_COUNT: usize = 8;
 /// The latitude that osmium stores in a way for a node that the extract lacks.
 const UNDEFINED_NANO_LATITUDE: i64 = 100 * i32::MAX as i64;
 
@@ -155,7 +160,12 @@ fn collect_elements<T: Send + PartialEq>(
     let mut blobs = BlobReader::from_path(path).map_err(convert_error)?;
     // The header comes first, and its error takes precedence over those that it explains.
     let mut elements = blobs.next().map_or(Ok(Vec::new()), convert_blob)?;
-    let lists: Vec<_> = (blobs.par_bridge().map(convert_blob)).collect::<Result<_, _>>()?;
+    let thread_count = available_parallelism().map_or(1, |it| it.get().min(MAX_THREAD_COUNT));
+    let pool = (ThreadPoolBuilder::new().num_threads(thread_count).build()).map_err(|error| {
+        io::Error::other(format!("cannot start thread_count={thread_count}: {error}"))
+    })?;
+    let lists: Vec<_> =
+        pool.install(|| (blobs.par_bridge().map(convert_blob)).collect::<Result<_, _>>())?;
     elements.extend(lists.into_iter().flatten());
     elements.sort_by_key(|(id, _)| *id);
     elements.dedup();

@@ -150,3 +150,35 @@ fn any_map_gives_a_valid_layout() {
         );
     }
 }
+
+#[test]
+fn a_second_node_at_a_switch_does_not_change_its_links() {
+    let leg_lists: [[&[i64]; 3]; 3] = [
+        [&[1, 4, 0], &[0, 2], &[0, 3]],
+        [&[1, 0], &[0, 4, 2], &[0, 3]],
+        [&[1, 0], &[0, 2], &[0, 4, 3]],
+    ];
+    for (cosine, sine) in [(1.0, 0.0), (0.0, 1.0), (-1.0, 0.0), (0.0, -1.0)] {
+        let nodes = [(0.0, 0.0), (-3.0, 0.0), (3.0, 0.0), (3.0, 0.4), (0.0, 0.0)]
+            .map(|(x, y)| (x * cosine - y * sine, x * sine + y * cosine, PLAIN));
+        let expected = import_map(&nodes, &[&[1, 0], &[0, 2], &[0, 3]]).layout;
+        for ways in leg_lists {
+            let layout = import_map(&nodes, &ways).layout;
+            assert_eq!(layout.digest(), expected.digest(), "ways={ways:?}");
+        }
+    }
+}
+
+#[test]
+fn a_switch_that_is_mapped_as_two_nodes_at_one_position_has_its_links() {
+    for (cosine, sine) in [(1.0, 0.0), (0.0, 1.0), (-1.0, 0.0), (0.0, -1.0)] {
+        let positions = [(0.0, 0.0), (-3.0, 0.0), (3.0, 0.0), (3.0, 0.4), (0.0, 0.0)];
+        let nodes = Vec::from_iter(
+            (positions.into_iter().chain([(-3.0, -0.4)]))
+                .map(|(x, y)| (x * cosine - y * sine, x * sine + y * cosine, PLAIN)),
+        );
+        let expected = import_map(&nodes, &[&[1, 0], &[5, 0], &[0, 2], &[0, 3]]).layout;
+        let layout = import_map(&nodes, &[&[1, 0, 4], &[5, 0], &[4, 2], &[4, 3]]).layout;
+        assert_eq!(layout.digest(), expected.digest());
+    }
+}

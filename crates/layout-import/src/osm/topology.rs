@@ -6,6 +6,7 @@ use std::f64::consts::{FRAC_PI_2, FRAC_PI_3, PI, TAU};
 
 use vumara_layout::LayoutError;
 
+use super::coincident_nodes::find_junction_aliases;
 use super::reader::{Map, NodeKind};
 use crate::network::{
     Cut, MAX_PORTS_PER_SWITCH, Network, StationPoint, Switch, Track, TrackEnd,
@@ -102,7 +103,9 @@ impl<'a> Graph<'a> {
     fn new(map: &'a Map, warnings: &mut Vec<String>) -> Result<Self, LayoutError> {
         let mut edges: BTreeMap<i64, Vec<Edge>> = BTreeMap::new();
         let mut incomplete_ways = Vec::new();
+        let aliases = find_junction_aliases(map);
         for (way, nodes) in &map.ways {
+            let nodes = Vec::from_iter(nodes.iter().map(|id| *aliases.get(id).unwrap_or(id)));
             let is_present = |node: &i64| map.nodes.contains_key(node);
             if !nodes.iter().all(is_present) {
                 incomplete_ways.push(format!("way/{way}"));
