@@ -270,3 +270,22 @@ fn completions_list_the_subcommands() {
             .contains("replica")
     );
 }
+
+#[test]
+fn a_new_master_secret_is_written_through_a_symbolic_link() {
+    let parent = tempfile::tempdir().unwrap();
+    assert!(run_vumara(parent.path(), SMALL_INIT).status.success());
+    let directory = parent.path().join("vumara-data");
+    let link = directory.join("provisioning.key");
+    let target = parent.path().join("offline.key");
+    fs::rename(&link, &target).unwrap();
+    std::os::unix::fs::symlink(&target, &link).unwrap();
+    let old_secrets = fs::read(&target).unwrap();
+    let arguments =
+        "keys renew-replica --cluster . --replica 3 --new-master-secret --output new.key";
+    let output = run_vumara(&directory, arguments.split(' '));
+    assert!(output.status.success(), "{output:?}");
+    assert!(link.is_symlink());
+    assert_ne!(fs::read(&target).unwrap(), old_secrets);
+    assert_eq!(read_mode(&target), 0o600);
+}

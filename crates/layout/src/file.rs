@@ -57,7 +57,11 @@ impl Layout {
     }
 
     fn write_atomically(&self, path: &Path) -> io::Result<()> {
-        let absolute_path = std::path::absolute(path)?;
+        // A rename would replace a symbolic link instead of its target.
+        let absolute_path = match path.is_symlink() {
+            true => path.canonicalize()?,
+            false => std::path::absolute(path)?,
+        };
         let directory = absolute_path.parent().unwrap_or(&absolute_path);
         let mut file = tempfile::Builder::new()
             .permissions(Permissions::from_mode(0o666))
@@ -71,7 +75,7 @@ impl Layout {
             self.write_binary(&mut file)?;
         }
         file.as_file().sync_all()?;
-        file.persist(path)?;
+        file.persist(&absolute_path)?;
         File::open(directory)?.sync_all()
     }
 }

@@ -327,3 +327,15 @@ fn dense_block_is_refused() {
         "{message}"
     );
 }
+
+#[test]
+fn saving_through_a_symbolic_link_replaces_its_target() {
+    let directory = tempfile::tempdir().unwrap();
+    let [link, target] = ["link.bin", "target.bin"].map(|name| directory.path().join(name));
+    std::fs::write(&target, "old").unwrap();
+    std::os::unix::fs::symlink("target.bin", &link).unwrap();
+    let layout = parse_sample();
+    layout.save(&link).unwrap();
+    assert!(link.is_symlink());
+    assert_eq!(Layout::load(&target).unwrap().digest(), layout.digest());
+}

@@ -30,6 +30,8 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let (_, path, mut provisioning) = arguments.provisioning.load_keys()?;
+    // A rename would replace a symbolic link instead of its target.
+    let path = fs::canonicalize(path)?;
     let secret = &mut provisioning.master_secrets[arguments.replica.index()];
     if arguments.new_master_secret {
         *secret = MasterSecret(MacKey(rand::random()));
