@@ -1,9 +1,9 @@
 //! The dispatcher commands that execution handles itself, outside the movement-authority rules.
 
-use crate::{Change, Link, SignedLink};
+use crate::{Change, Link, SignedLink, TrackState};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
-use vumara_authority::{BlockId, Encoding, RestrictionId, TrainId};
+use vumara_authority::{BlockId, Encoding, RestrictionId, RulesVersion, TrainId};
 use vumara_protocol::{AnswerCertificate, DeviceId, MAX_COMMAND_BYTES};
 
 /// The bytes of an encoded change in one command or reply.
@@ -40,9 +40,21 @@ pub enum ClusterCommand {
     ReadChange { number: u32, offset: u32 } = 131,
     /// Reads one page of the devices whose identifiers are at least `first_device`.
     ListDevices { first_device: DeviceId } = 132,
+    /// Like [`Self::ReadChange`], but also for a change that is applied and not yet published.
+    ReadAppliedChange { number: u32, offset: u32 } = 133,
+    /// Judges every live block of closure `id` in one state, each like a `ShowBlock`.
+    CheckClosure { id: RestrictionId } = 134,
 }
 
 impl ClusterCommand {
+    /// Returns the first rules that execute this command. Earlier ones ignore it, also in a replay.
+    pub fn get_first_version(&self) -> RulesVersion {
+        match self {
+            Self::ReadAppliedChange { .. } | Self::CheckClosure { .. } => RulesVersion::V3,
+            _ => RulesVersion::V2,
+        }
+    }
+
     /// Returns the commands that propose `change`, in order.
     pub fn split_change(change: &Change) -> Vec<Self> {
         let bytes = change.encode();
@@ -91,6 +103,17 @@ pub enum ClusterReply {
         entries: Vec<DeviceSummary>,
         next_device: Option<DeviceId>,
     } = 135,
+    /// A part of an encoded change of `byte_count` bytes.
+    AppliedChangePart {
+        byte_count: u32,
+        #[serde(skip)]
+        bytes: Vec<u8>,
+    } = 136,
+    /// The state of a closure's live `blocks` at the end of this reply's batch.
+    Closure {
+        track: TrackState,
+        blocks: Vec<BlockId>,
+    } = 137,
 }
 
 impl Encoding for ClusterCommand {
@@ -164,4 +187,6 @@ pub enum ChangeRefusal {
     InvalidCertificate,
     #[error("no published change has this number")]
     UnknownChange,
+    #[error("no closure has this identifier")]
+    UnknownClosure,
 }

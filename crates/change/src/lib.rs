@@ -6,6 +6,7 @@
 
 mod chain;
 mod change;
+mod closure;
 mod command;
 mod key_schedule;
 mod link;
@@ -15,6 +16,7 @@ mod transform;
 
 pub use chain::{Chain, ChainError, PublishedChange};
 pub use change::{Amendment, Change, MAX_CHANGE_BYTES};
+pub use closure::TrackState;
 pub use command::{
     CHANGE_PART_BYTES, ChangeRefusal, ClusterCommand, ClusterReply, DEVICE_PAGE_LENGTH,
     DeviceSummary, is_cluster_payload,

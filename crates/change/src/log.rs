@@ -24,6 +24,13 @@ struct AppliedChange {
     bytes: Arc<Vec<u8>>,
 }
 
+impl AppliedChange {
+    fn copy_part(&self, offset: u32) -> Vec<u8> {
+        let remainder = self.bytes.get(offset as usize..).unwrap_or_default();
+        remainder[..remainder.len().min(CHANGE_PART_BYTES)].to_vec()
+    }
+}
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 struct Proposal {
     byte_count: u32,
@@ -365,11 +372,21 @@ impl Configurations {
             return ClusterReply::Refused(ChangeRefusal::UnknownChange);
         };
         let change = &self.log.changes[number as usize - 1];
-        let remainder = change.bytes.get(offset as usize..).unwrap_or_default();
         ClusterReply::ChangePart {
             byte_count: change.bytes.len() as u32,
             signed_link,
-            bytes: remainder[..remainder.len().min(CHANGE_PART_BYTES)].to_vec(),
+            bytes: change.copy_part(offset),
+        }
+    }
+
+    /// Executes [`crate::ClusterCommand::ReadAppliedChange`].
+    pub fn read_applied_change(&self, number: u32, offset: u32) -> ClusterReply {
+        match self.log.changes.get((number as usize).wrapping_sub(1)) {
+            Some(change) => ClusterReply::AppliedChangePart {
+                byte_count: change.bytes.len() as u32,
+                bytes: change.copy_part(offset),
+            },
+            None => ClusterReply::Refused(ChangeRefusal::UnknownChange),
         }
     }
 }

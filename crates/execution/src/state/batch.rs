@@ -114,11 +114,13 @@ pub(super) fn run_batch(
         let Some(verdict) = run.admit_input(input_index, input) else {
             continue;
         };
+        let can_show_clear = matches!(command, ClusterCommand::CheckClosure { .. });
         let context = CommandContext {
             batch,
             dispatcher,
             time_ms: run.timestamps.time_ms,
-            timestamp_ms: (run.timestamps).date_command(input.header.reference_height, false),
+            timestamp_ms: (run.timestamps)
+                .date_command(input.header.reference_height, can_show_clear),
             rules_version: run.timestamps.rules_version,
         };
         drop(run);
@@ -325,7 +327,8 @@ impl<'a> BatchRun<'a> {
             if let (Some(_), Ok(command)) = (
                 self.timestamps.clock,
                 ClusterCommand::decode(input.payload()),
-            ) {
+            ) && command.get_first_version() <= self.timestamps.rules_version
+            {
                 self.cluster_commands
                     .push((input_index, dispatcher, command));
             }

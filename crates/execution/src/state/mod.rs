@@ -3,6 +3,7 @@
 mod batch;
 mod checkpoint;
 mod clock;
+mod closure;
 mod image;
 mod reconfiguration;
 pub(crate) mod session;

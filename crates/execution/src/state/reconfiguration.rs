@@ -127,6 +127,12 @@ impl StateMachine {
                 configurations.read_change(number, offset)
             }
             ClusterCommand::ListDevices { first_device } => self.list_devices(first_device),
+            ClusterCommand::ReadAppliedChange { number, offset } => {
+                configurations.read_applied_change(number, offset)
+            }
+            ClusterCommand::CheckClosure { id } => {
+                self.check_closure(context.dispatcher, context.timestamp_ms, id)?
+            }
         })
     }
 

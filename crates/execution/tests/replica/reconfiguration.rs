@@ -9,7 +9,7 @@ use vumara_authority::{
     TrainReply,
 };
 use vumara_change::{
-    Amendment, Change, ChangeRefusal, ClusterCommand, ClusterReply, ReplicaChange,
+    Amendment, Change, ChangeRefusal, ClusterCommand, ClusterReply, ReplicaChange, TrackState,
 };
 use vumara_execution::{Implementation, StateMachine};
 use vumara_layout::{BlockDefinition, LayoutChange};
@@ -165,6 +165,41 @@ fn split_block(block: u32) -> LayoutChange {
 fn create_obstruction(block: u32, obstacle: Obstacle) -> Outcome {
     let block = BlockId(block);
     Outcome::Accepted(AuthorityEnd::Obstructed { block, obstacle })
+}
+
+#[test]
+fn a_closure_is_judged_by_its_live_blocks_in_one_state() {
+    for implementation in Implementation::list_all() {
+        let mut fixture = Fixture::start(implementation);
+        let check_closure = |fixture: &mut Fixture, id| {
+            let id = RestrictionId(id);
+            fixture.send_command::<ClusterReply>(0, &ClusterCommand::CheckClosure { id })
+        };
+        let create_reply = |track, blocks: &[u32]| ClusterReply::Closure {
+            track,
+            blocks: blocks.iter().copied().map(BlockId).collect(),
+        };
+        fixture.close_block(1, 1);
+        fixture.close_block(2, 4);
+        let block = BlockId(4);
+        let expected = create_reply(TrackState::Held { block }, &[4]);
+        assert_eq!(check_closure(&mut fixture, 2), expected);
+        let expected = ClusterReply::Refused(ChangeRefusal::UnknownClosure);
+        assert_eq!(check_closure(&mut fixture, 3), expected);
+
+        let change = fixture.prepare_change(split_block(1), |_| {});
+        fixture.apply_change(&change);
+        let block = BlockId(9);
+        for (reporting_block, state, expected) in [
+            (8, SensorState::Clear, TrackState::Unknown { block }),
+            (9, SensorState::Occupied, TrackState::Occupied { block }),
+            (9, SensorState::Clear, TrackState::Clear),
+        ] {
+            fixture.report_state(reporting_block, state);
+            let expected = create_reply(expected, &[8, 9]);
+            assert_eq!(check_closure(&mut fixture, 1), expected);
+        }
+    }
 }
 
 #[test]
