@@ -149,6 +149,7 @@ class CommandEffects:
                 by_block[block].append(lifetime)
 
     def is_permit_possible(self, train: int, block: int, position: int) -> bool:
+        """Returns whether `block`, which `train` does not hold, may be in its permit."""
         withdrawals = self.find_effective_commands("WithdrawOnSight", train)
         absences = [withdrawal.operation.earliest for withdrawal in withdrawals if withdrawal.reply]
         return any(

@@ -1,12 +1,12 @@
-"""When each passage was in force (rules 20 and 21), and what replies must show of it."""
+"""When each permit and passage was in force (rules 16, 20 and 21), and what replies must show."""
 
 from collections import defaultdict
 from dataclasses import replace
 from typing import NamedTuple
 
 from .commands import Command, CommandEffects, Lifetime, build_lifetime, check_lowest_value
-from .encoding import UNKNOWN, Variant
-from .model import INFINITY, Holding, Operation, Report
+from .encoding import CLEAR, UNKNOWN, Variant
+from .model import INFINITY, Holding, Kind, Operation, Report
 
 
 class Passage(NamedTuple):
@@ -35,9 +35,11 @@ class Passages:
         self.effects = effects
         self.report = report
         self.by_block: dict[int, list[Passage]] = defaultdict(list)
+        # By train and block.
+        self.permits: dict[tuple[int, int], list[Lifetime]] = defaultdict(list)
         # By train: the deregistrations that were accepted or are unanswered.
         self.deregistrations: dict[int, list[Operation]] = defaultdict(list)
-        # Arguments for `check_held_block`, where the train may have a passage.
+        # Arguments for `check_held_block`, where the train may have a permit or a passage.
         self.deferred_blocks: list[tuple[Operation, int, Variant]] = []
 
     def add_passages(
@@ -45,9 +47,11 @@ class Passages:
     ) -> None:
         """`certain` and `possible` are the holdings by block."""
         for origin in self.effects.commands:
-            if origin.command[0] != "PermitPassage" or not origin.may_have_effect:
+            name = origin.command[0]
+            if name not in ("PermitOnSight", "PermitPassage") or not origin.may_have_effect:
                 continue
-            _, train, blocks, _, closure, giver = origin.command
+            train, blocks = origin.command[1:3]
+            closure, giver = origin.command[4:] or (None, None)
             exemption = None
             if closure is not None:
                 lifts = self.effects.find_effective_commands("Lift", closure)
@@ -57,19 +61,27 @@ class Passages:
                 own_certain = [each for each in certain.get(block, ()) if each.train == train]
                 own_possible = [each for each in possible.get(block, ()) if each.train == train]
                 lifetime = self.build_passage_lifetime(origin, block, own_certain, own_possible)
-                self.by_block[block].append(Passage(train, lifetime, exemption, giver is not None))
+                if name == "PermitOnSight":
+                    self.permits[train, block].append(lifetime)
+                else:
+                    passage = Passage(train, lifetime, exemption, giver is not None)
+                    self.by_block[block].append(passage)
 
     def build_passage_lifetime(
         self, origin: Command, block: int, certain: list[Holding], possible: list[Holding]
     ) -> Lifetime:
-        """`certain` and `possible` are the holdings of `block` by the passage's train."""
-        _, train, _, speed_kmh, *_ = origin.command
+        """`certain` and `possible` are the holdings of `block` by the train of `origin`.
+
+        A block stays in a permit exactly as long as it keeps a passage, but has no speed ceiling.
+        """
+        origin_name, train = origin.command[:2]
+        speed_kmh = origin.command[3] if origin_name == "PermitPassage" else INFINITY
         start, latest = origin.operation.earliest, origin.operation.latest
         undoers, absences = [], []
-        for name in ("PermitPassage", "WithdrawOnSight", "BeginRemoval"):
+        for name in (origin_name, "WithdrawOnSight", "BeginRemoval"):
             for other in self.effects.find_effective_commands(name, train):
                 position = other.operation.earliest
-                is_overwritten = name == "PermitPassage" and block in other.command[2]
+                is_overwritten = name == origin_name and block in other.command[2]
                 is_held = any(each.start < position < each.end for each in certain)
                 if other is origin or (is_held and not is_overwritten):
                     continue
@@ -107,9 +119,13 @@ class Passages:
         limits = [*effects.speed_limits.get(block, ()), *own]
         check_lowest_value(limits, speed_limit_kmh, "speed_limit_kmh", operation, self.report)
         subject = f"train={train} {operation.describe()}: block={block}"
-        has_permit = detection == UNKNOWN and effects.is_permit_possible(train, block, position)
+        permits = self.permits.get((train, block), []) if detection != CLEAR else []
+        has_permit = any(position in each.possible for each in permits)
+        # The reply to an open shows a clear block as unknown, and not as on sight.
+        may_be_clear = operation.kind == Kind.OPEN and detection == UNKNOWN
+        binding = own if may_be_clear else own + permits
         has_ceiling = any((speed_limit_kmh or INFINITY) <= each.value for each in own)
-        if not is_on_sight and any(position in each.certain for each in own):
+        if not is_on_sight and any(position in each.certain for each in binding):
             self.report.add_violation("durability", f"{subject} must be on sight")
         elif is_on_sight and not has_permit and not has_ceiling:
             message = f"is on sight, and no passage allows speed_limit_kmh={speed_limit_kmh}"

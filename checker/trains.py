@@ -33,7 +33,8 @@ class TrainChecker:
         completions = effects.find_effective_commands("CompleteRemoval", train)
         self.completions = [command.operation for command in completions]
         passages = effects.find_effective_commands("PermitPassage", train)
-        self.passage_blocks = {block for passage in passages for block in passage.command[2]}
+        permits = effects.find_effective_commands("PermitOnSight", train)
+        self.on_sight_blocks = {block for each in passages + permits for block in each.command[2]}
         self.last_position = 0
         # The earliest position since the last reply at which a removal may have completed.
         self.removed_from = INFINITY
@@ -142,7 +143,7 @@ class TrainChecker:
             segment, detection, speed_limit_kmh, is_stopped, is_on_sight = held_block
             block = self.header.segment_blocks[segment]
             self.detections.add_claim(operation, block, 1 << min(detection, UNKNOWN + 1))
-            if block in self.passage_blocks:
+            if block in self.on_sight_blocks:
                 self.holdings.passages.deferred_blocks.append((operation, block, held_block))
             elif is_on_sight or speed_limit_kmh is not None or block in effects.speed_limits:
                 self.holdings.passages.check_held_block(operation, block, held_block)

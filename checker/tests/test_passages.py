@@ -1,4 +1,4 @@
-"""Seeded violations of rules 20 to 22, in the form of test_violations.py."""
+"""Seeded violations of rules 16 and 20 to 22, in the form of test_violations.py."""
 
 import struct
 from pathlib import Path
@@ -10,6 +10,7 @@ from .builder import (
     CLEAR,
     OCCUPIED,
     PATH_END,
+    UNKNOWN,
     HistoryBuilder,
     encode_held_block,
     encode_list,
@@ -137,6 +138,24 @@ def take_block_before_its_giver_releases_it(history: HistoryBuilder, is_faulty: 
     history.request_move(0, [0, 1, 2], joined)
 
 
+def enter_block_by_permit(history: HistoryBuilder) -> None:
+    history.report_state(1, UNKNOWN)
+    history.confirm_command(b"\x02" + encode_u32(0) + encode_list([1]))
+    history.request_move(0, [0, 1], encode_passing_reply(UNKNOWN, None))
+
+
+def end_on_sight_by_withdrawal(history: HistoryBuilder, is_faulty: bool) -> None:
+    enter_block_by_permit(history)
+    history.send_command(WITHDRAWAL, APPLIED)
+    history.request_move(0, [0, 1], encode_passing_reply(UNKNOWN, None, not is_faulty))
+
+
+def end_on_sight_by_report(history: HistoryBuilder, is_faulty: bool) -> None:
+    enter_block_by_permit(history)
+    history.report_state(1, OCCUPIED)
+    history.request_move(0, [0, 1], encode_passing_reply(OCCUPIED, None, not is_faulty))
+
+
 CASES: list[tuple[str, Case]] = [
     ("rules", pass_with_one_dispatcher),
     ("freshness", pass_twice),
@@ -144,6 +163,8 @@ CASES: list[tuple[str, Case]] = [
     ("durability", lose_passage),
     ("durability", exceed_ceiling_after_withdrawal),
     ("durability", omit_on_sight_flag),
+    ("durability", end_on_sight_by_withdrawal),
+    ("durability", end_on_sight_by_report),
     ("freshness", register_on_clear_block),
     ("durability", enter_other_closure),
     ("durability", enter_reimposed_closure),

@@ -86,6 +86,10 @@ impl Authority for DefectiveAuthority {
         self.inner.apply_command(dispatcher, timestamp_ms, command)
     }
 
+    fn withdraw_proposals(&mut self, dispatcher: DispatcherId) {
+        self.inner.withdraw_proposals(dispatcher);
+    }
+
     fn apply_request(
         &mut self,
         train: TrainId,

@@ -1,18 +1,19 @@
 //! Dispatcher commands (rules 13 to 22) and queries.
 
-use crate::mask::build_prefix;
+use crate::mask::{build_mask, build_prefix, iter_bits};
 use crate::passages::PassageOrder;
 use crate::planes::Plane;
 use crate::refusals::{refuse_first_block, require};
 use crate::restrictions::{Entry, split_restriction};
 use crate::text::check_text;
 use crate::{BitsetAuthority, Train};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use vumara_authority::CommandRefusal as Refusal;
 use vumara_authority::{
     BlockId, Command, CommandReply, Device, DispatcherId, MAX_NAME_BYTE_COUNT, MAX_PATH_LENGTH,
     MAX_REASON_BYTE_COUNT, MAX_RESTRICTION_BLOCK_COUNT, Restriction, RestrictionId,
-    RestrictionKind, RestrictionRecord, TrainId, TrainStatus,
+    RestrictionKind, RestrictionRecord, RulesVersion, TrainId, TrainStatus,
 };
 
 impl BitsetAuthority {
@@ -56,9 +57,10 @@ impl BitsetAuthority {
             Command::PermitOnSight { train, ref blocks } => {
                 self.check_permit(train, blocks)?;
                 confirm(self, &|authority| {
+                    let permit = authority.merge_permit(train, blocks);
                     let record = &mut authority.trains[train.0 as usize];
-                    record.permit_blocks = Some(blocks.as_slice().into());
-                    record.permit_mask = build_prefix(blocks.len());
+                    record.permit_mask = build_prefix(permit.len());
+                    record.permit_blocks = Some(permit.into_iter().collect());
                     CommandReply::Applied
                 })
             }
@@ -93,7 +95,7 @@ impl BitsetAuthority {
             }
             Command::WithdrawOnSight { train } => {
                 self.get_train(train)?;
-                self.trains[train.0 as usize].permit_mask = 0;
+                self.trains[train.0 as usize].permit_mask = self.compute_kept_permit_mask(train);
                 self.withdraw_passages(train);
                 Ok(CommandReply::Applied)
             }
@@ -255,7 +257,31 @@ impl BitsetAuthority {
         require(record.status == TrainStatus::Active, Refusal::TrainRemoved)?;
         require(!record.path.is_empty(), Refusal::NotRegistered)?;
         let detected = !self.detect_blocks(blocks, self.time_ms).unknown();
-        refuse_first_block(blocks, detected, |block| Refusal::BlockNotUnknown { block })
+        refuse_first_block(blocks, detected, |block| Refusal::BlockNotUnknown { block })?;
+        require(
+            self.merge_permit(train, blocks).len() <= MAX_PATH_LENGTH,
+            Refusal::TooManyBlocks,
+        )
+    }
+
+    /// The bits of the `permit_mask` of `train` that no command clears: those of its held blocks.
+    fn compute_kept_permit_mask(&self, train: TrainId) -> u64 {
+        if self.configuration.rules_version == RulesVersion::V2 {
+            return 0;
+        }
+        let record = &self.trains[train.0 as usize];
+        let held_blocks = self.list_blocks(&record.path);
+        let permit_blocks = record.permit_blocks.as_deref().unwrap_or_default();
+        record.permit_mask & build_mask(permit_blocks, |block| held_blocks.contains(block))
+    }
+
+    /// The permit that `train` has after `PermitOnSight` of `blocks`.
+    fn merge_permit(&self, train: TrainId, blocks: &[BlockId]) -> BTreeSet<BlockId> {
+        let record = &self.trains[train.0 as usize];
+        let permit_blocks = record.permit_blocks.as_deref().unwrap_or_default();
+        let kept =
+            iter_bits(self.compute_kept_permit_mask(train)).map(|index| permit_blocks[index]);
+        kept.chain(blocks.iter().copied()).collect()
     }
 
     /// The remaining wait of a train that is being removed.
@@ -275,8 +301,9 @@ impl BitsetAuthority {
     /// A train whose status is not `Active` has no permit and no passage outside its path, so every
     /// change can withdraw both.
     fn change_status(&mut self, train: TrainId, status: TrainStatus) -> CommandReply {
+        let kept_mask = self.compute_kept_permit_mask(train);
         let record = &mut self.trains[train.0 as usize];
-        (record.status, record.permit_mask) = (status, 0);
+        (record.status, record.permit_mask) = (status, kept_mask);
         self.withdraw_passages(train);
         self.delete_proposals(&Command::BeginRemoval { train });
         self.delete_proposals(&Command::CompleteRemoval { train });
@@ -308,7 +335,12 @@ impl BitsetAuthority {
         let is_confirmed = self.proposals.iter().zip(0..).any(|(proposals, index)| {
             index != sender.0 && proposals.get(command) >= Some(&timestamp_ms.max(time_ms))
         });
-        if is_confirmed {
+        let expires_at_ms = timestamp_ms
+            .min(time_ms)
+            .saturating_add(parameters.confirmation_window_ms);
+        if is_confirmed
+            && (expires_at_ms >= time_ms || self.configuration.rules_version == RulesVersion::V2)
+        {
             self.delete_proposals(command);
             return Ok(None);
         }
@@ -319,9 +351,6 @@ impl BitsetAuthority {
             has_capacity || own.contains_key(command),
             Refusal::TooManyProposals,
         )?;
-        let expires_at_ms = timestamp_ms
-            .min(time_ms)
-            .saturating_add(parameters.confirmation_window_ms);
         own.insert(command.clone(), expires_at_ms);
         Ok(Some(CommandReply::AwaitingConfirmation { expires_at_ms }))
     }

@@ -229,6 +229,10 @@ impl Authority for BitsetAuthority {
         }
     }
 
+    fn withdraw_proposals(&mut self, dispatcher: DispatcherId) {
+        self.proposals[dispatcher.0 as usize].clear();
+    }
+
     fn apply_request(
         &mut self,
         train: TrainId,

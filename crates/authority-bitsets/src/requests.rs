@@ -5,7 +5,7 @@ use crate::mask::{build_mask, build_prefix, find_lowest, has_bit, iter_bits};
 use crate::planes::Plane;
 use vumara_authority::{
     AuthorityEnd, BlockId, HeldBlock, MAX_PATH_LENGTH, Obstacle, Outcome, Request, RequestRefusal,
-    SegmentId, TrainId, TrainReply, TrainStatus,
+    RulesVersion, SegmentId, TrainId, TrainReply, TrainStatus,
 };
 
 /// Refuses with the lowest index in `failures`, if there is one.
@@ -172,7 +172,11 @@ impl BitsetAuthority {
         let detection = self.detect_blocks(&blocks, judged_ms);
         let stopped = self.planes.gather_mask(Plane::Stopped, &blocks);
         let passages = record.gather_passages(&blocks, |_| true);
-        let on_sight = (detection.unknown() & record.gather_permitted(&blocks)) | passages;
+        let permit_scope = match self.configuration.rules_version {
+            RulesVersion::V2 => detection.unknown(),
+            RulesVersion::V3 => !detection.clear,
+        };
+        let on_sight = (permit_scope & record.gather_permitted(&blocks)) | passages;
         let describe_block = |(index, segment): (usize, &SegmentId)| HeldBlock {
             segment: *segment,
             detection: detection.get_detection(index),

@@ -112,7 +112,12 @@ impl Restrictions {
         };
         for &(index, word) in entry.words.iter() {
             self.by_word.insert((index, record.id), (kind, word));
-            self.rebuild_word(index, planes);
+            let plane = match kind {
+                RestrictionKind::Closure => Plane::Closed,
+                RestrictionKind::SpeedLimit { .. } => Plane::Limited,
+                _ => Plane::Stopped,
+            };
+            planes.set_word(plane, index, planes.get_word(plane, index) | word);
         }
         self.stop_orders
             .extend(entry.get_stop_target().map(|target| (target, record.id)));

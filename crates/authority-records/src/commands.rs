@@ -3,7 +3,8 @@
 use vumara_authority::{
     BlockId, Command, CommandRefusal, CommandReply, Device, DispatcherId, MAX_NAME_BYTE_COUNT,
     MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH, MAX_REASON_BYTE_COUNT, MAX_RESTRICTION_BLOCK_COUNT,
-    Passage, Proposal, Restriction, RestrictionId, RestrictionRecord, TrainId, TrainStatus,
+    Passage, Proposal, Restriction, RestrictionId, RestrictionRecord, RulesVersion, TrainId,
+    TrainStatus,
 };
 
 use crate::replies::{
@@ -47,9 +48,15 @@ pub fn plan_command(
     if !needs_two_dispatchers(state, sender, command) {
         return Ok(transition);
     }
-    if !state
-        .proposals
-        .is_proposed_by_other(sender, command, timestamp_ms.max(state.time_ms))
+    let window_ms = state.configuration.parameters.confirmation_window_ms;
+    let can_confirm = match state.configuration.rules_version {
+        RulesVersion::V2 => true,
+        RulesVersion::V3 => timestamp_ms >= state.time_ms.saturating_sub(window_ms),
+    };
+    if !can_confirm
+        || !state
+            .proposals
+            .is_proposed_by_other(sender, command, timestamp_ms.max(state.time_ms))
     {
         return plan_proposal(state, sender, timestamp_ms, command);
     }
@@ -136,7 +143,7 @@ fn plan_effect(state: &State, sender: DispatcherId, timestamp_ms: u64, command: 
         Command::PermitOnSight { train, ref blocks } => plan_permit(state, train, blocks),
         Command::WithdrawOnSight { train } => {
             let mut record = find_train(state, train)?.clone();
-            record.permit.clear();
+            record.withdraw_permit(&state.configuration);
             record.withdraw_passages(&state.configuration.layout);
             plan_changes(vec![Change::ReplaceTrain(train, record)])
         }
@@ -378,10 +385,14 @@ fn plan_permit(state: &State, train: TrainId, blocks: &[BlockId]) -> Plan {
             return Err(CommandRefusal::BlockNotUnknown { block });
         }
     }
-    let after = Train {
-        permit: blocks.to_vec(),
-        ..before.clone()
-    };
+    let mut after = before.clone();
+    after.withdraw_permit(&state.configuration);
+    after.permit.extend(blocks);
+    after.permit.sort_unstable();
+    after.permit.dedup();
+    if after.permit.len() > MAX_PATH_LENGTH {
+        return Err(CommandRefusal::TooManyBlocks);
+    }
     plan_changes(vec![Change::ReplaceTrain(train, after)])
 }
 
@@ -408,9 +419,9 @@ fn begin_removal(state: &State, before: &Train) -> Result<Train, CommandRefusal>
         status: TrainStatus::Removing {
             since_counted_ms: state.counted_time_ms,
         },
-        permit: Vec::new(),
         ..before.clone()
     };
+    after.withdraw_permit(&state.configuration);
     after.withdraw_passages(&state.configuration.layout);
     Ok(after)
 }

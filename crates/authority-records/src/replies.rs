@@ -2,7 +2,8 @@
 
 use vumara_authority::{
     BlockId, CommandReply, Detection, HeldBlock, Outcome, PAGE_LENGTH, ReasonEntry, RestrictionId,
-    RestrictionKind, RestrictionRecord, RestrictionSummary, TrainEntry, TrainId, TrainReply,
+    RestrictionKind, RestrictionRecord, RestrictionSummary, RulesVersion, TrainEntry, TrainId,
+    TrainReply,
 };
 
 use crate::restrictions::split_restriction;
@@ -23,7 +24,11 @@ pub fn build_train_reply(
             detection,
             speed_limit_kmh: state.restrictions.find_speed_limit(block),
             is_stopped: state.restrictions.is_stopped(block),
-            is_on_sight: detection == Detection::Unknown && record.has_permit(block),
+            is_on_sight: record.has_permit(block)
+                && match state.configuration.rules_version {
+                    RulesVersion::V2 => detection == Detection::Unknown,
+                    RulesVersion::V3 => detection != Detection::Clear,
+                },
         };
         if let Some(passage) = record.find_passage(block) {
             let limit_kmh = held_block.speed_limit_kmh.unwrap_or(u16::MAX);

@@ -1,10 +1,12 @@
 //! The checks and effects of commands: rules 13 to 18, 20 and 22.
 
+use std::collections::BTreeSet;
+
 use vumara_authority::{
     BlockId, Command, CommandRefusal as Refusal, CommandReply, Detection, Device, DispatcherId,
     MAX_NAME_BYTE_COUNT, MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH, MAX_REASON_BYTE_COUNT,
-    MAX_RESTRICTION_BLOCK_COUNT, Passage, Restriction, RestrictionId, RestrictionRecord, TrainId,
-    TrainStatus,
+    MAX_RESTRICTION_BLOCK_COUNT, Passage, Restriction, RestrictionId, RestrictionRecord,
+    RulesVersion, TrainId, TrainStatus,
 };
 
 use crate::{
@@ -184,7 +186,17 @@ impl Database {
         let detected = (blocks.iter().copied())
             .filter(|&block| self.select_detection(block, self.time_ms) != Detection::Unknown)
             .map(|block| (block, Refusal::BlockNotUnknown { block }));
-        refuse_minimum(detected)
+        refuse_minimum(detected)?;
+        let is_too_long = self.select_next_permit(train, blocks).len() > MAX_PATH_LENGTH;
+        refuse_first([(is_too_long, Refusal::TooManyBlocks)])
+    }
+
+    /// The union of `blocks` with the join of `permits` and `held_by` for `train`.
+    fn select_next_permit(&self, train: TrainId, blocks: &[BlockId]) -> Vec<BlockId> {
+        let keeps_held_blocks = self.configuration.rules_version >= RulesVersion::V3;
+        let held = (self.permits.select(train).iter())
+            .filter(|&&block| keeps_held_blocks && self.held_by.get(block) == Some(&train));
+        Vec::from_iter(BTreeSet::from_iter(held.chain(blocks).copied()))
     }
 
     /// Checks 1 to 6 of rule 20.
@@ -268,7 +280,8 @@ impl Database {
                 }
             }
             Command::PermitOnSight { train, ref blocks } => {
-                self.permits.replace_group(train, blocks);
+                self.permits
+                    .replace_group(train, &self.select_next_permit(train, blocks));
             }
             Command::WithdrawOnSight { train } => self.withdraw_on_sight(train),
             Command::BeginRemoval { train } => {
@@ -306,7 +319,8 @@ impl Database {
     }
 
     fn withdraw_on_sight(&mut self, train: TrainId) {
-        self.permits.delete_group(train);
+        self.permits
+            .replace_group(train, &self.select_next_permit(train, &[]));
         self.withdraw_passages(train);
     }
 
@@ -326,9 +340,13 @@ impl Database {
     /// Whether a dispatcher other than `sender` has a proposal that `command` confirms (row 1).
     pub fn is_confirmed(&self, sender: DispatcherId, timestamp_ms: u64, command: &Command) -> bool {
         let judged_at_ms = timestamp_ms.max(self.time_ms);
-        (self.proposes.select_command(command).into_iter()).any(|(dispatcher, expires_at_ms)| {
-            dispatcher != sender && expires_at_ms >= judged_at_ms
-        })
+        let window_ms = self.configuration.parameters.confirmation_window_ms;
+        let is_live = timestamp_ms.saturating_add(window_ms) >= self.time_ms
+            || self.configuration.rules_version == RulesVersion::V2;
+        is_live
+            && (self.proposes.select_command(command).into_iter()).any(
+                |(dispatcher, expires_at_ms)| dispatcher != sender && expires_at_ms >= judged_at_ms,
+            )
     }
 
     /// Rows 2 and 3.

@@ -61,6 +61,10 @@ impl Authority for Database {
             .unwrap_or_else(CommandReply::Refused)
     }
 
+    fn withdraw_proposals(&mut self, dispatcher: DispatcherId) {
+        self.proposes.delete_where(dispatcher, |_| true);
+    }
+
     fn apply_request(
         &mut self,
         train: TrainId,

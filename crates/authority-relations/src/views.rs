@@ -2,8 +2,8 @@
 
 use vumara_authority::{
     BlockId, Detection, HeldBlock, Obstacle, Outcome, Restriction, RestrictionId, RestrictionKind,
-    RestrictionRecord, RestrictionSummary, SegmentId, TrainId, TrainRecord, TrainReply,
-    TrainStatus,
+    RestrictionRecord, RestrictionSummary, RulesVersion, SegmentId, TrainId, TrainRecord,
+    TrainReply, TrainStatus,
 };
 
 use crate::{
@@ -136,6 +136,10 @@ impl Database {
         outcome: Outcome,
     ) -> TrainReply {
         let held = self.holds.select(train);
+        let on_sight_detections = match self.configuration.rules_version {
+            RulesVersion::V2 => &[Detection::Unknown][..],
+            RulesVersion::V3 => &[Detection::Unknown, Detection::Occupied],
+        };
         let join_block = |&PathTuple { segment, block, .. }| {
             let detection = self.select_detection(block, judged_at_ms);
             HeldBlock {
@@ -143,7 +147,7 @@ impl Database {
                 detection,
                 speed_limit_kmh: self.select_speed_limit(block),
                 is_stopped: self.is_stopped(block),
-                is_on_sight: detection == Detection::Unknown
+                is_on_sight: on_sight_detections.contains(&detection)
                     && self.permits.contains(train, &block),
             }
         };

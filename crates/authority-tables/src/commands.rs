@@ -4,7 +4,7 @@ use vumara_authority::{
     BlockId, Command, CommandRefusal, CommandReply, Detection, Device, DispatcherId,
     MAX_NAME_BYTE_COUNT, MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH, MAX_REASON_BYTE_COUNT,
     MAX_RESTRICTION_BLOCK_COUNT, Passage, Proposal, Restriction, RestrictionId, RestrictionRecord,
-    TrainId, TrainStatus,
+    RulesVersion, TrainId, TrainStatus,
 };
 
 use crate::Tables;
@@ -27,9 +27,13 @@ impl Tables {
         self.check_device(Device::Dispatcher(sender))?;
         if self.check_command(sender, command)? == Quorum::TwoDispatchers {
             let latest_ms = timestamp_ms.max(self.batch_time_ms);
-            if !self
-                .proposals
-                .is_proposed_by_other(sender, command, latest_ms)
+            let age_ms = self.batch_time_ms.saturating_sub(timestamp_ms);
+            let is_expired = self.configuration.rules_version != RulesVersion::V2
+                && age_ms > self.configuration.parameters.confirmation_window_ms;
+            if is_expired
+                || !self
+                    .proposals
+                    .is_proposed_by_other(sender, command, latest_ms)
             {
                 return self.propose_command(sender, timestamp_ms, command);
             }
@@ -191,14 +195,14 @@ impl Tables {
                 self.proposals.delete_by_restriction(id);
                 self.passages.clear_closure(id);
             }
-            Command::PermitOnSight { train, ref blocks } => self.trains.set_permit(train, blocks),
+            Command::PermitOnSight { train, ref blocks } => self.replace_permit(train, blocks),
             Command::WithdrawOnSight { train } => {
-                self.trains.set_permit(train, &[]);
+                self.replace_permit(train, &[]);
                 self.withdraw_passages(train);
             }
             Command::BeginRemoval { train } => {
                 let since_counted_ms = self.counted_time_ms;
-                self.trains.set_permit(train, &[]);
+                self.replace_permit(train, &[]);
                 self.withdraw_passages(train);
                 self.change_status(train, TrainStatus::Removing { since_counted_ms });
             }
@@ -257,6 +261,26 @@ impl Tables {
         CommandReply::Imposed(summary)
     }
 
+    /// Returns `blocks` and the permitted blocks that `train` holds, in ascending order.
+    fn build_permit(&self, train: TrainId, blocks: &[BlockId]) -> Vec<BlockId> {
+        let mut permit = blocks.to_vec();
+        if self.configuration.rules_version != RulesVersion::V2 {
+            for &block in self.trains.get_permit(train) {
+                if self.trains.is_in_path(train, block)
+                    && let Err(index) = permit.binary_search(&block)
+                {
+                    permit.insert(index, block);
+                }
+            }
+        }
+        permit
+    }
+
+    fn replace_permit(&mut self, train: TrainId, blocks: &[BlockId]) {
+        let permit = self.build_permit(train, blocks);
+        self.trains.set_permit(train, &permit);
+    }
+
     /// Deletes the passages of `train` on blocks outside its path.
     fn withdraw_passages(&mut self, train: TrainId) {
         self.passages
@@ -309,6 +333,9 @@ impl Tables {
             if self.blocks.get_detection(block, self.batch_time_ms) != Detection::Unknown {
                 return Err(CommandRefusal::BlockNotUnknown { block });
             }
+        }
+        if self.build_permit(train, blocks).len() > MAX_PATH_LENGTH {
+            return Err(CommandRefusal::TooManyBlocks);
         }
         Ok(())
     }

@@ -81,6 +81,10 @@ impl Authority for Tables {
         }
     }
 
+    fn withdraw_proposals(&mut self, dispatcher: DispatcherId) {
+        self.proposals.delete_by_dispatcher(dispatcher);
+    }
+
     fn apply_request(
         &mut self,
         train: TrainId,

@@ -112,12 +112,12 @@ pub enum Command {
     /// Lifts a restriction. Needs two dispatchers unless the sender imposed it.
     Lift { id: RestrictionId },
     /// Replaces a train's on-sight permit with these unknown blocks, in strictly ascending order.
-    /// Needs two dispatchers.
+    /// Blocks that the train holds stay in it. Needs two dispatchers.
     PermitOnSight {
         train: TrainId,
         blocks: Vec<BlockId>,
     },
-    /// Empties a train's on-sight permit, and deletes its passages outside its path.
+    /// Deletes a train's on-sight permit and its passages outside its path.
     WithdrawOnSight { train: TrainId },
     /// Refuses all further requests of a train. Needs two dispatchers.
     BeginRemoval { train: TrainId },

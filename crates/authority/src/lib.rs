@@ -113,6 +113,9 @@ pub trait Authority: Send {
         command: &Command,
     ) -> CommandReply;
 
+    /// Deletes the proposals of `dispatcher`, whose session opening has revoked its earlier keys.
+    fn withdraw_proposals(&mut self, dispatcher: DispatcherId);
+
     /// Announces the next `requests`. An implementation may read its tables for all of them, so that
     /// the cache misses overlap.
     fn prefetch_requests(&self, _requests: &[(TrainId, Request)]) {}

@@ -73,7 +73,7 @@ pub struct HeldBlock {
     pub speed_limit_kmh: Option<u16>,
     /// Whether a block stop covers the block.
     pub is_stopped: bool,
-    /// Whether the train has a passage on the block, or the block is unknown and in its permit.
+    /// Whether the train has a passage on the block, or the block is in its permit and not clear.
     pub is_on_sight: bool,
 }
 

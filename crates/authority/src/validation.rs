@@ -126,7 +126,11 @@ impl Snapshot {
                         || (!path.is_empty() && self.is_block_list(permit, MAX_PATH_LENGTH))
                 }
                 TrainStatus::Removing { since_counted_ms } => {
-                    permit.is_empty() && since_counted_ms <= self.counted_time_ms
+                    let is_own =
+                        |block: &BlockId| path.iter().any(|&id| layout.segment_block(id) == *block);
+                    (permit.is_empty() || self.is_block_list(permit, MAX_PATH_LENGTH))
+                        && permit.iter().all(is_own)
+                        && since_counted_ms <= self.counted_time_ms
                 }
                 TrainStatus::Removed => permit.is_empty() && path.is_empty(),
             };

@@ -4,8 +4,8 @@ use std::collections::hash_map::Entry;
 
 use super::{NO_HOLDER, SafetyMonitor, Violation};
 use crate::{
-    BlockId, Command, CommandReply, DispatcherId, MAX_PASSAGE_SPEED_KMH, Passage, Restriction,
-    RestrictionId, TrainId, TrainStatus,
+    BlockId, Command, CommandReply, DispatcherId, MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH, Passage,
+    Restriction, RestrictionId, RulesVersion, TrainId, TrainStatus,
 };
 
 impl SafetyMonitor {
@@ -41,10 +41,15 @@ impl SafetyMonitor {
             Command::PermitOnSight { train, blocks } => {
                 let record = self.trains.get_mut(train.0 as usize)?;
                 require(record.status == TrainStatus::Active)?;
-                record.permit.clone_from(blocks);
+                self.withdraw_permit(*train)?;
+                let permit = &mut self.trains[train.0 as usize].permit;
+                permit.extend(blocks);
+                permit.sort_unstable();
+                permit.dedup();
+                require(permit.len() <= MAX_PATH_LENGTH)?;
             }
             Command::WithdrawOnSight { train } => {
-                self.trains.get_mut(train.0 as usize)?.permit.clear();
+                self.withdraw_permit(*train)?;
                 self.withdraw_passages(*train);
             }
             Command::BeginRemoval { train } => {
@@ -53,7 +58,7 @@ impl SafetyMonitor {
                 record.status = TrainStatus::Removing {
                     since_counted_ms: self.counted_time_ms,
                 };
-                record.permit.clear();
+                self.withdraw_permit(*train)?;
                 self.withdraw_passages(*train);
             }
             Command::CompleteRemoval { train } => self.complete_removal(*train)?,
@@ -97,6 +102,18 @@ impl SafetyMonitor {
             .retain_passages(train, |block| self.blocks[block.index()].holder == train.0);
     }
 
+    fn withdraw_permit(&mut self, train: TrainId) -> Option<()> {
+        let keeps_held_blocks = self.configuration.rules_version >= RulesVersion::V3;
+        let is_held = |block: &BlockId| {
+            self.blocks
+                .get(block.index())
+                .is_some_and(|it| it.holder == train.0)
+        };
+        let permit = &mut self.trains.get_mut(train.0 as usize)?.permit;
+        permit.retain(|block| keeps_held_blocks && is_held(block));
+        Some(())
+    }
+
     fn complete_removal(&mut self, train: TrainId) -> Option<()> {
         let record = self.trains.get_mut(train.0 as usize)?;
         let TrainStatus::Removing { since_counted_ms } = record.status else {
@@ -107,6 +124,7 @@ impl SafetyMonitor {
                 >= self.configuration.parameters.removal_wait_ms,
         )?;
         record.status = TrainStatus::Removed;
+        record.permit.clear();
         for segment in std::mem::take(&mut record.path) {
             self.release_block(train, self.configuration.layout.segment_block(segment));
         }

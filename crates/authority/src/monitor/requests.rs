@@ -4,7 +4,8 @@ use std::hint::black_box;
 
 use super::{NO_HOLDER, SafetyMonitor, Violation};
 use crate::{
-    BlockId, Detection, HeldBlock, Outcome, Request, SegmentId, TrainId, TrainReply, TrainStatus,
+    BlockId, Detection, HeldBlock, Outcome, Request, RulesVersion, SegmentId, TrainId, TrainReply,
+    TrainStatus,
 };
 
 /// The holder, during one request, of the train's blocks that the reply has not listed yet.
@@ -79,8 +80,12 @@ impl SafetyMonitor {
             let detection = self.get_detection(block, judged_at_ms);
             let passage = has_passages.then(|| self.passages.get_passage(train, block));
             let ceiling_kmh = passage.flatten().map(|passage| passage.speed_kmh);
-            let is_on_sight = ceiling_kmh.is_some()
-                || (detection == Detection::Unknown && record.permit.contains(&block));
+            let does_permit_apply = match self.configuration.rules_version {
+                RulesVersion::V2 => detection == Detection::Unknown,
+                RulesVersion::V3 => detection != Detection::Clear,
+            };
+            let is_on_sight =
+                ceiling_kmh.is_some() || (does_permit_apply && record.permit.contains(&block));
             if (held.detection, held.is_on_sight) != (detection, is_on_sight) {
                 return Err(Violation::WrongDetection { train, block });
             }

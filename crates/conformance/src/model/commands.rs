@@ -3,8 +3,8 @@
 use vumara_authority::{
     BlockId, Command, CommandRefusal as Refusal, CommandReply, Detection, Device, DispatcherId,
     MAX_PATH_LENGTH, MAX_REASON_BYTE_COUNT, MAX_RESTRICTION_BLOCK_COUNT, Passage, Proposal,
-    Restriction, RestrictionId, RestrictionKind, RestrictionRecord, RestrictionSummary, TrainId,
-    TrainRecord, TrainStatus,
+    Restriction, RestrictionId, RestrictionKind, RestrictionRecord, RestrictionSummary,
+    RulesVersion, TrainId, TrainRecord, TrainStatus,
 };
 
 use super::texts::check_text;
@@ -25,7 +25,10 @@ impl Model {
                     && proposal.command == *command
                     && proposal.expires_at_ms >= judged_at_ms
             });
-            if !is_confirmed {
+            let window_ms = self.configuration.parameters.confirmation_window_ms;
+            let is_delayed = self.configuration.rules_version == RulesVersion::V3
+                && timestamp_ms.saturating_add(window_ms) < self.state.batch_time_ms;
+            if is_delayed || !is_confirmed {
                 return self.store_proposal(sender, timestamp_ms, command);
             }
         }
@@ -55,6 +58,10 @@ impl Model {
                         Refusal::BlockNotUnknown { block },
                     )?;
                 }
+                refuse_if(
+                    self.compute_permit(*train, blocks).len() > MAX_PATH_LENGTH,
+                    Refusal::TooManyBlocks,
+                )?;
             }
             Command::BeginRemoval { train } => refuse_if(
                 self.find_train(*train)?.status != TrainStatus::Active,
@@ -239,17 +246,17 @@ impl Model {
                 }
             }
             Command::PermitOnSight { train, ref blocks } => {
-                self.get_train_mut(train).permit.clone_from(blocks)
+                self.get_train_mut(train).permit = self.compute_permit(train, blocks)
             }
             Command::WithdrawOnSight { train } => {
-                self.get_train_mut(train).permit.clear();
+                self.get_train_mut(train).permit = self.compute_permit(train, &[]);
                 self.withdraw_passages(train);
             }
             Command::BeginRemoval { train } => {
                 self.get_train_mut(train).status = TrainStatus::Removing {
                     since_counted_ms: self.state.counted_time_ms,
                 };
-                self.get_train_mut(train).permit.clear();
+                self.get_train_mut(train).permit = self.compute_permit(train, &[]);
                 self.withdraw_passages(train);
             }
             Command::CompleteRemoval { train } => {
@@ -351,6 +358,18 @@ impl Model {
             block_count: blocks.len() as u16,
             is_in_force,
         }
+    }
+
+    /// The permit of `train` after it is withdrawn and `blocks` are added.
+    fn compute_permit(&self, train: TrainId, blocks: &[BlockId]) -> Vec<BlockId> {
+        let is_kept = |block: &BlockId| {
+            self.configuration.rules_version == RulesVersion::V3
+                && self.get_train(train).permit.contains(block)
+                && self.is_in_path(train, *block)
+        };
+        (self.configuration.layout.blocks())
+            .filter(|block| is_kept(block) || blocks.contains(block))
+            .collect()
     }
 
     fn get_remaining_wait(&self, status: TrainStatus) -> u64 {

@@ -75,6 +75,10 @@ impl Authority for Model {
             .unwrap_or_else(CommandReply::Refused)
     }
 
+    fn withdraw_proposals(&mut self, dispatcher: DispatcherId) {
+        (self.state.proposals).retain(|proposal| proposal.dispatcher != dispatcher);
+    }
+
     fn apply_request(
         &mut self,
         train: TrainId,

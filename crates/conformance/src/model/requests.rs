@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use vumara_authority::{
     AuthorityEnd, BlockId, BlockRecord, Detection, HeldBlock, MAX_PATH_LENGTH, Obstacle, Outcome,
-    Request, RequestRefusal as Refusal, Restriction, SegmentId, TrainId, TrainReply, TrainStatus,
+    Request, RequestRefusal as Refusal, Restriction, RulesVersion, SegmentId, TrainId, TrainReply,
+    TrainStatus,
 };
 
 use super::{Model, refuse_if};
@@ -180,7 +181,10 @@ impl Model {
                     .min(),
                 is_stopped: self.is_stopped(block),
                 is_on_sight: ceiling_kmh.is_some()
-                    || (detection == Detection::Unknown && record.permit.contains(&block)),
+                    || (record.permit.contains(&block)
+                        && (detection == Detection::Unknown
+                            || (detection == Detection::Occupied
+                                && self.configuration.rules_version == RulesVersion::V3))),
             }
         };
         let stops = [Restriction::StopAll, Restriction::StopTrain { train }];

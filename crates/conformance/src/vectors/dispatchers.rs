@@ -2,8 +2,8 @@
 
 use vumara_authority::SensorState::{Clear, Disturbed, Occupied};
 use vumara_authority::{
-    CommandRefusal as Refusal, CommandReply, Device, DispatcherId, RequestRefusal, TrainRecord,
-    TrainStatus,
+    CommandRefusal as Refusal, CommandReply, Device, DispatcherId, RequestRefusal, RulesVersion,
+    TrainRecord, TrainStatus,
 };
 
 use super::*;
@@ -72,7 +72,7 @@ pub fn permit_checks_run_in_order(subject: Subject) {
     fixture.confirm_command(&permit_on_sight(0, 1..65));
 }
 
-/// Rule 16: a permit is for one train, and overrides nothing but an unknown state.
+/// Rule 16: a permit is for one train, and removes no obstacle but an unknown state.
 pub fn permit_overrides_only_unknown(subject: Subject) {
     let mut fixture = subject.start_line();
     fixture.register(1, &[5]);
@@ -93,7 +93,7 @@ pub fn permit_overrides_only_unknown(subject: Subject) {
         fixture.report([1], state);
         fixture.expect_move(0, &[0, 2], 1, obstruct(1, obstacle));
     }
-    for (state, is_on_sight) in [(Disturbed, true), (Occupied, false), (Clear, false)] {
+    for (state, is_on_sight) in [(Disturbed, true), (Occupied, true), (Clear, false)] {
         fixture.report([1], state);
         assert_eq!(
             fixture.expect_grant(0, &[0, 2]).authority[1].is_on_sight,
@@ -114,7 +114,7 @@ pub fn permit_is_good_for_one_passage(subject: Subject) {
     fixture.expect_move(0, &[5, 3], 1, obstruct(1, Obstacle::Unknown));
     fixture.expect_proposal(0, &permit_on_sight(0, [7]));
     fixture.expect_applied(2, &Command::WithdrawOnSight { train: TrainId(0) });
-    assert!(!fixture.expect_grant(0, &[5]).authority[0].is_on_sight);
+    assert_eq!(get_permit(&fixture), [2]);
     fixture.expect_applied(1, &permit_on_sight(0, [7]));
     fixture.expect_grant(0, &[]);
     assert_eq!(get_permit(&fixture), [0; 0]);
@@ -122,6 +122,76 @@ pub fn permit_is_good_for_one_passage(subject: Subject) {
     fixture.confirm_command(&permit_on_sight(0, [3]));
     fixture.confirm_command(&BEGIN_REMOVAL);
     assert_eq!(get_permit(&fixture), [0; 0]);
+}
+
+/// Rules 9 and 16: no command and no report but `Clear` ends on-sight movement in a held block.
+/// Under the rules of version 2, each of these did.
+pub fn held_block_stays_on_sight_until_its_release(subject: Subject) {
+    let triggers: [fn(&mut Fixture); 4] = [
+        |fixture| fixture.confirm_command(&permit_on_sight(0, [2])),
+        |fixture| fixture.expect_applied(2, &Command::WithdrawOnSight { train: TrainId(0) }),
+        |fixture| fixture.report([1], Occupied),
+        |fixture| {
+            fixture.confirm_command(&BEGIN_REMOVAL);
+            fixture.confirm_command(&REINSTATE_TRAIN);
+        },
+    ];
+    for rules_version in [RulesVersion::V2, RulesVersion::V3] {
+        for trigger in triggers {
+            let mut fixture = subject.start_line();
+            fixture.configuration.rules_version = rules_version;
+            fixture.restart();
+            fixture.report(1..3, Disturbed);
+            fixture.confirm_command(&permit_on_sight(0, [1]));
+            fixture.expect_grant(0, &[0, 2]);
+            trigger(&mut fixture);
+            let is_on_sight = fixture.expect_grant(0, &[0, 2]).authority[1].is_on_sight;
+            assert_eq!(is_on_sight, rules_version == RulesVersion::V3);
+            fixture.expect_grant(0, &[0]);
+            assert!(!get_permit(&fixture).contains(&1));
+        }
+    }
+}
+
+/// Rule 16: the held blocks that stay in a permit count toward its limit, each once.
+pub fn permit_limit_includes_held_blocks(subject: Subject) {
+    let mut fixture = subject.start_line();
+    fixture.report(1..66, Disturbed);
+    fixture.confirm_command(&permit_on_sight(0, [1, 2]));
+    fixture.expect_grant(0, &[0, 2]);
+    fixture.expect_command_refusal(0, &permit_on_sight(0, 2..66), Refusal::TooManyBlocks);
+    fixture.confirm_command(&permit_on_sight(0, 1..65));
+    fixture.confirm_command(&permit_on_sight(0, 3..66));
+    assert_eq!(
+        get_permit(&fixture),
+        Vec::from_iter([1].into_iter().chain(3..66))
+    );
+    fixture.confirm_command(&BEGIN_REMOVAL);
+    fixture.run_seconds(120);
+    assert_eq!(get_permit(&fixture), [1]);
+    fixture.confirm_command(&COMPLETE_REMOVAL);
+    assert_eq!(get_permit(&fixture), [0; 0]);
+}
+
+/// Rule 19: a command that is older than the window confirms nothing, except in version 2.
+pub fn delayed_command_confirms_no_newer_proposal(subject: Subject) {
+    for (rules_version, age_ms, is_applied) in [
+        (RulesVersion::V3, 60_000, true),
+        (RulesVersion::V3, 60_001, false),
+        (RulesVersion::V2, 60_001, true),
+    ] {
+        let mut fixture = subject.start_line();
+        fixture.configuration.rules_version = rules_version;
+        fixture.restart();
+        fixture.expect_proposal(0, &BEGIN_REMOVAL);
+        let reply = fixture.send_command_at(1, START_MS - age_ms, &BEGIN_REMOVAL);
+        assert_eq!(
+            reply == CommandReply::Applied,
+            is_applied,
+            "reply={reply:?}"
+        );
+        assert_eq!(list_proposals(&fixture).len(), usize::from(!is_applied));
+    }
 }
 
 /// Rule 17: both steps, the exact end of the wait, and the release under rule 8.

@@ -76,6 +76,9 @@ macro_rules! for_all_vectors {
             permit_checks_run_in_order
             permit_overrides_only_unknown
             permit_is_good_for_one_passage
+            held_block_stays_on_sight_until_its_release
+            permit_limit_includes_held_blocks
+            delayed_command_confirms_no_newer_proposal
             removal_takes_two_steps
             reinstatement_cancels_a_removal
             key_revocation_frees_no_block

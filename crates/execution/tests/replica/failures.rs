@@ -78,6 +78,10 @@ impl Authority for Defective {
         }
     }
 
+    fn withdraw_proposals(&mut self, dispatcher: DispatcherId) {
+        self.0.withdraw_proposals(dispatcher);
+    }
+
     fn apply_request(&mut self, train: TrainId, time: u64, request: &Request) -> TrainReply {
         self.1.panic_on(Defect::PanicOnRequest);
         let mut reply = self.0.apply_request(train, time, request);

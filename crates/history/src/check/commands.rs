@@ -9,7 +9,8 @@ use super::sensors::{Claim, ReadPoint, Sensors};
 use super::trains::Train;
 use super::{Context, MAX_LOGICAL_LEAD_MS, Promise, queries};
 use vumara_authority::{
-    BlockId, Command, CommandRefusal, CommandReply, Detection, Outcome, Restriction, TrainId,
+    BlockId, Command, CommandRefusal, CommandReply, Detection, MAX_PATH_LENGTH, Outcome,
+    Restriction, TrainId,
 };
 
 /// Everything that is known about the replicated state at each position.
@@ -134,6 +135,14 @@ impl<'a> CommandCheck<'a> {
                         is_certain.then_some(may_fail),
                     )
                 }));
+                let kept_count = self
+                    .find_certain_path(*train)
+                    .map_or(MAX_PATH_LENGTH, |it| it.len());
+                let may_exceed = blocks.len() + kept_count > MAX_PATH_LENGTH;
+                checks.push((
+                    CommandRefusal::TooManyBlocks,
+                    (!may_exceed).then_some(false),
+                ));
                 checks
             }
             Command::PermitPassage {

@@ -382,7 +382,18 @@ impl<'a> Directives<'a> {
             || earlier.any(|it| matches!(it.value.command, Command::PermitPassage { blocks, .. } if blocks.contains(&block)))
     }
 
-    /// Whether `block` may be in the permit of `train` somewhere in `window`, releases aside.
+    /// Whether `block` may have been in the permit of `train` at any time before `position`.
+    pub fn may_have_been_permitted(
+        &self,
+        train: TrainId,
+        block: BlockId,
+        position: Position,
+    ) -> bool {
+        self.may_be_permitted(train, block, Window::new(Position::START, position))
+    }
+
+    /// Whether `block` may be in the permit of `train` somewhere in `window`, releases aside, while
+    /// the train does not hold it.
     pub fn may_be_permitted(&self, train: TrainId, block: BlockId, window: Window) -> bool {
         let has_block = |write: &Write<&[BlockId]>| write.value.contains(&block);
         self.permits

@@ -72,22 +72,20 @@ impl<'a> ProposalTracker<'a> {
         }
     }
 
-    /// Whether `proposal` is certainly live at `height`. Only time in which the cluster orders
-    /// counts against it, so it may be live for longer.
+    /// Whether the date of `step` is certainly within the confirmation window at `height`. Only time
+    /// in which the cluster orders counts against it, so it may be for longer.
+    fn is_certainly_recent(&self, step: &CommandStep, height: u64) -> bool {
+        let window_ms = self.context.header.parameters.confirmation_window_ms;
+        step.reference_height < step.window.from.height
+            && (self.context.batches).get_max_elapsed_ms(step.reference_height + 1, height)
+                <= window_ms.min(60_000)
+    }
+
+    /// Whether `proposal` is certainly live at `height`.
     fn is_certainly_live(&self, proposal: &CommandStep, height: u64) -> bool {
-        let (header, position) = (self.context.header, proposal.window.from);
-        let get_age_ms = |since| self.context.batches.get_max_elapsed_ms(since, height);
-        let window_ms = header.parameters.confirmation_window_ms;
-        // A delayed command is dated at most `report_max_age_ms` after its reference height.
-        let reference_height = proposal
-            .reference_height
-            .saturating_add(1)
-            .min(position.height);
-        get_age_ms(position.height) <= window_ms
-            && get_age_ms(reference_height)
-                <= (window_ms + header.parameters.report_max_age_ms).min(60_000)
-            && !header.has_unrecorded_dispatcher()
-            && self.unanswered.iter().all(|step| step.window.to < position)
+        self.is_certainly_recent(proposal, height)
+            && !self.context.header.has_unrecorded_dispatcher()
+            && (self.unanswered.iter()).all(|step| step.window.to < proposal.window.from)
     }
 
     /// Checks the reply to a command that passed its own checks and needs two dispatchers.
@@ -106,6 +104,8 @@ impl<'a> ProposalTracker<'a> {
         let confirms = |other: &CommandStep| {
             other.command == step.command && other.dispatcher != step.dispatcher
         };
+        let must_confirm =
+            certain().any(confirms) && self.is_certainly_recent(step, read_point.position.height);
         let is_own = |other: &&CommandStep| other.dispatcher == step.dispatcher;
         let quota = header.parameters.max_proposals_per_dispatcher as usize;
         let has_unrecorded = !header.starts_at_genesis || header.has_unrecorded_dispatcher();
@@ -123,7 +123,7 @@ impl<'a> ProposalTracker<'a> {
                     .filter(is_own)
                     .filter(|it| it.command != step.command)
                     .count();
-                if certain().any(confirms) {
+                if must_confirm {
                     report(
                         Promise::Durability,
                         "another dispatcher's proposal is ignored",
@@ -142,7 +142,7 @@ impl<'a> ProposalTracker<'a> {
             }
             CommandReply::Refused(CommandRefusal::TooManyProposals) => {
                 let may_be_full = has_unrecorded || possible().filter(is_own).count() >= quota;
-                if !may_be_full || certain().any(confirms) {
+                if !may_be_full || must_confirm {
                     report(Promise::Justification, "the refusal does not apply");
                 }
             }

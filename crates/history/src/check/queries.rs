@@ -139,8 +139,12 @@ impl CommandCheck<'_> {
             && self
                 .find_certain_path(train)
                 .is_none_or(|path| path == record.path)
-            && (record.permit.iter())
-                .all(|it| directives.may_be_permitted(train, *it, Window::at(position)));
+            && (record.permit.iter()).all(|&it| {
+                match self.known_state.holdings.may_hold(train, it, position) {
+                    true => directives.may_have_been_permitted(train, it, position),
+                    false => directives.may_be_permitted(train, it, Window::at(position)),
+                }
+            });
         if !is_possible {
             self.report_violation(
                 Promise::Durability,

@@ -171,7 +171,7 @@ impl ReplyCheck<'_> {
         let mut passage =
             (self.known_state.passages).get_candidates(self.train, block, self.read_point.position);
         if let Some(held) = held
-            && (!held.is_on_sight || held.detection != Detection::Unknown)
+            && (!held.is_on_sight || held.detection == Detection::Clear)
         {
             passage.assume_existence(held.is_on_sight);
         }
@@ -196,6 +196,15 @@ impl ReplyCheck<'_> {
 
     /// Whether `block` is in the train's permit, or `None` if that is uncertain.
     fn is_permitted(&self, block: BlockId) -> Option<bool> {
+        let position = self.read_point.position;
+        if !(self.known_state.directives).may_have_been_permitted(self.train, block, position) {
+            return Some(false);
+        }
+        self.is_permitted_before(block, position)
+    }
+
+    /// Like [`Self::is_permitted`], but as if no command from `limit` on had changed the permit.
+    fn is_permitted_before(&self, block: BlockId, limit: Position) -> Option<bool> {
         let KnownState {
             directives,
             holdings,
@@ -203,10 +212,22 @@ impl ReplyCheck<'_> {
         } = self.known_state;
         let position = self.read_point.position;
         let evaluate_write = |write: &&Write<&[BlockId]>| {
-            if !write.value.contains(&block)
-                || self.past.certain_deregistration > Some(write.window.to)
-            {
+            if self.past.certain_deregistration > Some(write.window.to) {
                 return Some(false);
+            }
+            if !write.value.contains(&block) {
+                // The command leaves a held block in the permit.
+                let Window { from, to } = write.window;
+                if !directives.may_have_been_permitted(self.train, block, to.min(position)) {
+                    return Some(false);
+                } else if from != to {
+                    return None;
+                }
+                return match holdings.is_held_by(self.train, block, from) {
+                    Some(false) => Some(false),
+                    Some(true) => self.is_permitted_before(block, from),
+                    None => self.is_permitted_before(block, from).filter(|it| !it),
+                };
             }
             let mut may_be_spent = directives.has_unrecorded_dispatcher
                 || self.past.possible_deregistration > Some(write.window.from)
@@ -222,7 +243,7 @@ impl ReplyCheck<'_> {
             }
             (!may_be_spent).then_some(true)
         };
-        let candidates = directives.permits.get_candidates(self.train.0, position);
+        let candidates = directives.permits.get_candidates(self.train.0, limit);
         let mut results = candidates.writes.iter().map(evaluate_write);
         let first = results.next().filter(|_| !candidates.is_unknown)??;
         results.all(|result| result == Some(first)).then_some(first)
@@ -284,8 +305,8 @@ impl ReplyCheck<'_> {
                 Detection::Unknown if self.reply.outcome == Outcome::Described => self
                     .is_permitted(block)
                     .filter(|is_permitted| !is_permitted),
-                Detection::Unknown => self.is_permitted(block),
-                _ => Some(false),
+                Detection::Unknown | Detection::Occupied => self.is_permitted(block),
+                Detection::Clear => Some(false),
             };
             let expected = match passage.exists {
                 Some(true) => Some(true),

@@ -1,9 +1,9 @@
-//! Seeded violations of rules 20 to 22.
+//! Seeded violations of rules 16 and 20 to 22.
 
 use crate::script::{CLEAR, DISPATCHER, EASTBOUND_TRAIN, OCCUPIED, Script, WESTBOUND_TRAIN};
 use crate::seeded_violations::assert_detected;
 use vumara_authority::{
-    BlockId, Command, CommandReply, Restriction, RestrictionId, TrainId, TrainReply,
+    BlockId, Command, CommandReply, Restriction, RestrictionId, SensorState, TrainId, TrainReply,
 };
 use vumara_history::Promise;
 
@@ -230,4 +230,26 @@ fn lost_name_reason_or_proposal_is_detected() {
             }
         });
     });
+}
+
+#[test]
+fn end_of_on_sight_movement_in_a_held_block_breaks_durability() {
+    let triggers: [fn(&mut Script); 2] = [
+        |script| script.execute_command(DISPATCHER, &Command::WithdrawOnSight { train: TRAIN }),
+        |script| script.execute_report(1, OCCUPIED),
+    ];
+    for trigger in triggers {
+        assert_detected(Promise::Durability, "is_on_sight=false", |script| {
+            script.execute_report(1, SensorState::Disturbed as u8);
+            let blocks = vec![BlockId(1)];
+            script.confirm_command(&Command::PermitOnSight {
+                train: TRAIN,
+                blocks,
+            });
+            script.execute_move(EASTBOUND_TRAIN, 2);
+            trigger(script);
+            script.execute_move(EASTBOUND_TRAIN, 2);
+            script.alter_decision(|reply: &mut TrainReply| reply.authority[1].is_on_sight = false);
+        });
+    }
 }
