@@ -46,6 +46,7 @@ impl Network {
         let start = StartState {
             snapshot: Some(GENESIS.clone()),
             records: self.logs.entry(replica).or_default().clone(),
+            older_snapshots: Vec::new(),
             restart_nonce: self.now << 8 | replica.index() as u64,
             wall_clock_ms: 1000,
         };

@@ -1,9 +1,10 @@
 //! The replicas' keys by tick, shared between threads.
 
-use crate::Chain;
+use crate::{Chain, Change, ClusterCommand};
 use parking_lot::RwLock;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use vumara_authority::Encoding;
 use vumara_protocol::{
     Cluster, KEY_ACTIVATION_TICKS, PublicKey, ReplicaId, SignedMessage, Verifier,
 };
@@ -120,6 +121,21 @@ impl Verifier for KeySchedule {
             .filter(|link| link.amendment.number <= chain.published_number())
             .filter(|link| link.amendment.get_new_key().is_some());
         replacements.nth(1).is_some()
+    }
+
+    /// Only the last part of a proposal can confirm it, and a proposal of one part shows its contents.
+    fn may_replace_key(&self, payload: &[u8]) -> bool {
+        let Ok(ClusterCommand::ProposeChange {
+            byte_count,
+            offset,
+            bytes,
+        }) = ClusterCommand::decode(payload)
+        else {
+            return false;
+        };
+        let has_new_key = |change: Change| change.amendment.get_new_key().is_some();
+        offset as usize + bytes.len() == byte_count as usize
+            && (offset > 0 || Change::decode(&bytes).is_ok_and(has_new_key))
     }
 
     fn replace_key(&self, replica: ReplicaId, key: &PublicKey) -> Option<Arc<dyn Verifier>> {

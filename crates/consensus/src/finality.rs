@@ -3,11 +3,16 @@
 //! A replica casts one only when its disk holds everything that leads to that batch. With 5 of them,
 //! 3 correct replicas can serve it, so nobody needs the ticks before it again.
 
+use crate::live_votes::{VoteId, compute_vote_id};
 use std::collections::VecDeque;
-use vumara_protocol::{AGREEMENT_QUORUM, Certificate, REPLICA_COUNT, ReplicaId, Statement, Vote};
+use vumara_protocol::{
+    AGREEMENT_QUORUM, Certificate, REPLICA_COUNT, ReplicaId, ReplicaMask, Statement, Vote,
+};
 
 /// Correct replicas are at most two windows, or 4 periods, apart while they vote.
 const MAX_VOTES_PER_REPLICA: usize = 4;
+/// A heartbeat repeats this many votes, so that 5 replicas in adjacent periods have one in common.
+pub(crate) const REPEATED_VOTE_COUNT: usize = 2;
 
 #[derive(Debug, Default)]
 pub(crate) struct FinalityVotes {
@@ -25,21 +30,43 @@ impl FinalityVotes {
         self.votes[signer.index()].back().copied()
     }
 
-    /// Adds a new, verified vote, and returns the certificate that it completes.
-    pub(crate) fn add_vote(&mut self, vote: Vote) -> Option<Certificate> {
+    pub(crate) fn iter_last_vote_ids(&self, signer: ReplicaId) -> impl Iterator<Item = VoteId> {
+        let votes = self.votes[signer.index()].iter().rev();
+        (votes.take(REPEATED_VOTE_COUNT)).map(|vote| compute_vote_id(&vote.statement))
+    }
+
+    /// Adds a new, verified vote.
+    pub(crate) fn add_vote(&mut self, vote: Vote) {
         let votes = &mut self.votes[vote.signer.index()];
         if votes.len() == MAX_VOTES_PER_REPLICA {
             votes.pop_front();
         }
         votes.push_back(vote);
-        let find_signature = |votes: &VecDeque<Vote>| {
-            let held = votes.iter().find(|held| held.statement == vote.statement)?;
-            Some((held.signer, held.signature))
+    }
+
+    /// Returns the lowest certificate above `certified_tick`. `find_voters` returns the replicas
+    /// whose votes for a statement count.
+    pub(crate) fn find_certificate(
+        &self,
+        certified_tick: u64,
+        find_voters: impl Fn(&Statement) -> ReplicaMask,
+    ) -> Option<Certificate> {
+        let votes = (self.votes.iter().flatten()).filter(|it| it.statement.view() > certified_tick);
+        let collect_certificate = |statement: Statement| {
+            let equal = votes.clone().filter(|vote| vote.statement == statement);
+            equal.clone().nth(AGREEMENT_QUORUM - 1)?;
+            let voters = find_voters(&statement);
+            let signatures: Vec<_> = (equal.filter(|vote| voters.contains(vote.signer)))
+                .map(|vote| (vote.signer, vote.signature))
+                .take(AGREEMENT_QUORUM)
+                .collect();
+            (signatures.len() == AGREEMENT_QUORUM).then_some(Certificate {
+                statement,
+                signatures,
+            })
         };
-        let signatures: Vec<_> = self.votes.iter().filter_map(find_signature).collect();
-        (signatures.len() == AGREEMENT_QUORUM).then_some(Certificate {
-            statement: vote.statement,
-            signatures,
-        })
+        (votes.clone())
+            .filter_map(|vote| collect_certificate(vote.statement))
+            .min_by_key(|certificate| certificate.statement.view())
     }
 }

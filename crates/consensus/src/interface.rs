@@ -15,6 +15,9 @@ use vumara_protocol::{
 pub struct StartState {
     /// The newest valid snapshot on disk, if there is one. The verifier must know the keys in it.
     pub snapshot: Option<Arc<SnapshotImage>>,
+    /// Older valid snapshots on disk, oldest first, which peers may need. The first one and the newest
+    /// ones are used, up to [`crate::MAX_IMAGE_COUNT`] with `snapshot`.
+    pub older_snapshots: Vec<Arc<SnapshotImage>>,
     /// The write-ahead log, oldest first. A log that replaces a missing or corrupt one must be
     /// created with [`LogRecord::create_history_lost`] as its first record, and that record passed here.
     pub records: Vec<LogRecord>,

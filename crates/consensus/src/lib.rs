@@ -11,6 +11,7 @@ mod interface;
 mod ledger;
 mod lister;
 mod listing_window;
+pub mod live_votes;
 pub mod message;
 mod node;
 mod outbox;
@@ -32,7 +33,7 @@ mod tick_table;
 pub mod timing;
 mod token_bucket;
 
-pub use history::transfer;
+pub use history::{MAX_IMAGE_COUNT, transfer};
 pub use interface::{
     Action, ExecutionCommand, ExecutionEvent, LogRecord, RelayCommand, Reservation, StartState,
 };

@@ -2,6 +2,7 @@
 
 use crate::Micros;
 pub use crate::clocks::AgingHeights;
+use crate::live_votes::VoteId;
 use crate::reservation::RecentStatements;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::io;
@@ -230,6 +231,12 @@ pub struct Heartbeat {
     pub awaits_answer: bool,
     /// `(height, result)` of the batches that the sender executed since its last heartbeat.
     pub results: Vec<(u64, u64)>,
+    /// The last period ends and the checkpoints for which the sending process votes.
+    pub vote_ids: Vec<VoteId>,
+    /// Unpredictable, and new in every heartbeat.
+    pub challenge: u64,
+    /// The recipient's last `challenge`, which dates `results` and `vote_ids`.
+    pub returned_challenge: u64,
 }
 
 /// How a replica whose execution lags obtains results from its peers.

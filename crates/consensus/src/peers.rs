@@ -127,6 +127,11 @@ impl Peer {
         })
     }
 
+    /// Returns [`Heartbeat::returned_challenge`] for a heartbeat to this peer.
+    pub(crate) fn get_challenge(&self) -> u64 {
+        (self.heartbeat.as_ref()).map_or(0, |(_, heartbeat)| heartbeat.challenge)
+    }
+
     pub(crate) fn get_wall_clock(&self, now: Micros) -> Option<WallClock> {
         let (age, heartbeat) = self.get_heartbeat(now)?;
         Some(WallClock::new(

@@ -1,5 +1,6 @@
 //! Every timing constant of ordering, with its derivation. None of them affects safety, except that
-//! `MAX_OPEN_TICKS`, `PERIOD_TICKS` and `FIRST_TICK` must be equal on all replicas.
+//! `MAX_OPEN_TICKS`, `PERIOD_TICKS` and `FIRST_TICK` must be equal on all replicas, and that
+//! `VOTE_LIFETIME` bounds how long a repaired replica counts as faulty.
 
 use crate::{MILLISECOND, Micros, SECOND};
 use vumara_protocol::Ballot;
@@ -37,6 +38,10 @@ pub const MAX_HOP_BOUND: Micros = 256 * MILLISECOND;
 /// A peer without a heartbeat for this long is left out of the clock and the hop bound. It exceeds
 /// the time slices and disk stalls of a busy machine, and leaves most of the deadline.
 pub const SILENCE_TIMEOUT: Micros = 150 * MILLISECOND;
+
+/// A peer's vote counts for at most this long, so a repaired replica counts as faulty for as long.
+/// It must cover a round trip, and is the deadline, which no slower link can meet.
+pub const VOTE_LIFETIME: Micros = SECOND;
 
 /// A new process resumes from its log without the answers of all peers only after this long, since
 /// a missing one may show that its disk is old. It leaves half of the deadline for the ticks.

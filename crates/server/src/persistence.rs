@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use vumara_config::ClusterConfig;
-use vumara_consensus::LogRecord;
+use vumara_consensus::{LogRecord, MAX_IMAGE_COUNT};
 use vumara_protocol::{BatchId, ReplicaId, SnapshotImage};
 use vumara_storage::{
     DataDirectory, Identity, LogLoss, LogOptions, LogState, SnapshotStore, StoredSnapshot,
@@ -56,6 +56,23 @@ pub fn read_data_directory(directory: &DataDirectory) -> Result<StoredState> {
         .map(decode_snapshot)
         .transpose()?;
     Ok(StoredState { snapshot, log })
+}
+
+/// Returns the valid snapshots below `height` that a replica serves: the oldest, which is the last
+/// one that it knows to be stable, and the newest ones.
+pub(crate) fn load_older_snapshots(
+    store: &SnapshotStore,
+    height: u64,
+) -> Result<Vec<Arc<SnapshotImage>>> {
+    let mut heights = store.list_heights()?;
+    heights.retain(|other| *other < height);
+    while heights.len() >= MAX_IMAGE_COUNT {
+        heights.remove(1);
+    }
+    (heights.into_iter())
+        .filter_map(|height| store.load_snapshot(height).transpose())
+        .map(|stored| Ok(Arc::new(decode_snapshot(stored?)?)))
+        .collect()
 }
 
 /// Begins a log that durably states that this replica's earlier votes are unknown.

@@ -26,7 +26,8 @@ use crate::node_requester::NodeRequester;
 use crate::ordering::OrderingThread;
 use crate::peer::{PeerEndpoint, PeerLinks};
 use crate::persistence::{
-    choose_start_snapshot, get_storage_identity, read_data_directory, replace_lost_log,
+    choose_start_snapshot, get_storage_identity, load_older_snapshots, read_data_directory,
+    replace_lost_log,
 };
 use crate::reconfiguration::{ConfigurationThread, load_cluster};
 use crate::service::ServiceThread;
@@ -74,13 +75,15 @@ fn recover_state(
         record_count = records.len(),
         "data directory is open"
     );
+    let store = directory.get_snapshot_store();
     let start = StartState {
+        older_snapshots: load_older_snapshots(&store, snapshot.checkpoint.batch.height)?,
         snapshot: Some(snapshot),
         records,
         restart_nonce: rand::random(),
         wall_clock_ms: wall_clock.read_ms(),
     };
-    Ok((log, directory.get_snapshot_store(), start))
+    Ok((log, store, start))
 }
 
 fn start_threads(

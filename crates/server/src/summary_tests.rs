@@ -22,6 +22,7 @@ fn create_reports(cluster: &TestCluster) -> Vec<ReplicaStatus> {
         let start = StartState {
             snapshot: None,
             records: Vec::new(),
+            older_snapshots: Vec::new(),
             restart_nonce: 1,
             wall_clock_ms: 0,
         };

@@ -230,6 +230,9 @@ pub enum Fault {
         replicas: ReplicaMask,
         behaviour: Behaviour,
     },
+    /// `replicas` also vote for a future batch, checkpoint and results that do not exist. They need
+    /// not be among the faulty ones, and every check holds for them too.
+    ForgedVotes { replicas: ReplicaMask },
     /// The implementations of `replicas` have `defect`. Once it has had an effect, a replica does
     /// not count toward the deadline's 5 until it has the same later snapshot as a correct one.
     Defect {

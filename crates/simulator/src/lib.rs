@@ -10,6 +10,7 @@ mod deployment;
 mod device_network;
 mod fault;
 mod fleet;
+mod forgery;
 mod host;
 mod injection;
 mod load;

@@ -51,8 +51,9 @@ impl World {
         &mut self,
         sender: HostId,
         recipients: ReplicaMask,
-        message: Message,
+        mut message: Message,
     ) {
+        self.forge_votes(sender, recipients, &mut message);
         tracing::trace!(recipients = format!("{:07b}", recipients.0), ?message);
         self.report.extend_trace(MessageKind::of(&message) as u64);
         self.check_sent_message(sender.replica, &message);

@@ -12,6 +12,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use strum::{EnumIter, IntoEnumIterator};
 use vumara_adversary::peer::{FloodFault, Lateness, Lie, PeerFault, SetFault, Strategy};
 use vumara_adversary::{Defect, ReplyFault};
+use vumara_consensus::timing::VOTE_LIFETIME;
 use vumara_protocol::{MATCH_QUORUM, MAX_FAULTY_COUNT, REPLICA_COUNT, ReplicaId, ReplicaMask};
 
 /// A schedule goes on until this many ticks have ended under faults.
@@ -52,6 +53,7 @@ enum Event {
     Byzantine,
     LongOutage,
     Removal,
+    SuccessiveLiars,
 }
 
 struct Scheduler {
@@ -423,6 +425,17 @@ impl Scheduler {
         }
     }
 
+    /// Lets 6 replicas forge the same votes, 2 at a time, while the faults that are active go on.
+    fn run_successive_liars(&mut self) {
+        let replicas: Vec<_> = ReplicaId::all().collect();
+        let liars: Vec<_> = replicas.sample(&mut self.random, 6).copied().collect();
+        for pair in liars.chunks(MAX_FAULTY_COUNT) {
+            let replicas = pair.iter().copied().collect();
+            self.inject_fault(Fault::ForgedVotes { replicas }, 50 * MILLISECOND);
+            self.advance_time(50 * MILLISECOND + VOTE_LIFETIME);
+        }
+    }
+
     fn inject_event(&mut self, event: Event) {
         let (replicas, links, duration_us) = (
             self.draw_replicas(),
@@ -505,6 +518,7 @@ impl Scheduler {
             },
             Event::LongOutage => return self.run_long_outage(client_index),
             Event::Removal => return self.run_removal(replicas),
+            Event::SuccessiveLiars => return self.run_successive_liars(),
             Event::DeviceRestart => return self.simulation.restart_client(client_index),
             Event::Silence => {
                 // The faulty replicas have helped so far, and every later quorum needs all others.

@@ -166,6 +166,7 @@ fn create_future_message(context: &mut Context<'_>, signature: Signature) -> Mes
             results: (0..48)
                 .map(|index| (context.knowledge.final_height + index * 16, tick))
                 .collect(),
+            ..Heartbeat::default()
         }),
         _ => create_idle_votes(context, tick, signature, 12),
     }

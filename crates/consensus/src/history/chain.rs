@@ -12,6 +12,7 @@ pub(crate) struct Chain {
     missing: BTreeMap<u64, BatchId>,
     /// By height, verified finalizations.
     certificates: BTreeMap<u64, Certificate>,
+    certified_tick: u64,
     /// Stored batches of version 1, which are final only if a final batch descends from them.
     candidates: BTreeMap<BatchId, Arc<Batch>>,
     /// The highest batch that bodies connect to this replica's state.
@@ -26,6 +27,7 @@ impl Chain {
             batches: BTreeMap::new(),
             missing: BTreeMap::new(),
             certificates: BTreeMap::new(),
+            certified_tick: 0,
             candidates: BTreeMap::new(),
             committed: base,
             highest: base,
@@ -65,6 +67,15 @@ impl Chain {
         &self.certificates
     }
 
+    /// The tick of the highest batch that has had a certificate.
+    pub(crate) fn get_certified_tick(&self) -> u64 {
+        self.certified_tick
+    }
+
+    pub(crate) fn has_final_batch(&self, id: &BatchId) -> bool {
+        (self.get_batch(id.height)).is_some_and(|batch| batch.id() == *id)
+    }
+
     pub(crate) fn is_missing(&self, id: &BatchId) -> bool {
         self.missing.get(&id.height) == Some(id)
     }
@@ -93,6 +104,7 @@ impl Chain {
 
     pub(crate) fn add_certificate(&mut self, batch: BatchId, certificate: Certificate) {
         self.certificates.insert(batch.height, certificate);
+        self.certified_tick = self.certified_tick.max(batch.view);
         self.mark_final(batch);
     }
 

@@ -1,17 +1,19 @@
 //! Checkpoint votes, and the snapshots that this replica has synced and serves.
 
 use crate::Micros;
+use crate::live_votes::{LiveVotes, VoteId, compute_vote_id};
 use crate::timing::SERVING_GRACE;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use vumara_protocol::{
-    AGREEMENT_QUORUM, Checkpoint, CheckpointVote, Digest, MATCH_QUORUM, REPLICA_COUNT,
+    AGREEMENT_QUORUM, Checkpoint, CheckpointVote, Digest, MATCH_QUORUM, REPLICA_COUNT, ReplicaMask,
     SnapshotImage,
 };
 
 /// A replica resends the votes of all its images, which must not displace its 4 newest.
 const MAX_VOTES_PER_REPLICA: usize = 4 + MAX_IMAGE_COUNT;
-pub(crate) const MAX_IMAGE_COUNT: usize = 3;
+/// The most snapshots that a replica serves: the stable one, and its 3 newest.
+pub const MAX_IMAGE_COUNT: usize = 4;
 
 #[derive(Debug)]
 struct HeldImage {
@@ -20,66 +22,94 @@ struct HeldImage {
     retained_until: Micros,
 }
 
+#[derive(Debug)]
+struct HeldVote {
+    vote: CheckpointVote,
+    id: VoteId,
+    /// Whether the signer had the same key at the checkpoint's tick, so that the vote is a proof.
+    is_verifiable: bool,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Checkpoints {
-    /// Per replica, its last verified votes in order of arrival, at most one per height. Keeping the
+    /// Per replica, its last votes in order of arrival, at most one per height. Keeping the
     /// highest would let a faulty process displace the votes of its repaired successor for ever.
-    votes: [VecDeque<CheckpointVote>; REPLICA_COUNT],
+    votes: [VecDeque<HeldVote>; REPLICA_COUNT],
     images: BTreeMap<u64, HeldImage>,
     /// Lower images are held only while a peer fetches them.
     stable_height: u64,
-    /// The highest checkpoint that 3 replicas signed, so that its state is right.
+    /// The highest checkpoint for which 3 replicas voted, so that its state is right.
     pub(crate) certified: Option<Checkpoint>,
-    /// The highest checkpoint that 5 replicas signed, so that 3 correct ones have synced it.
+    /// The highest checkpoint for which 5 replicas voted, so that 3 correct ones have synced it.
     pub(crate) replicated: Option<Checkpoint>,
 }
 
 impl Checkpoints {
     pub(crate) fn has_vote(&self, vote: &CheckpointVote) -> bool {
-        (self.iter_votes(&vote.checkpoint)).any(|held| held.signer == vote.signer)
+        self.votes[vote.signer.index()]
+            .iter()
+            .any(|held| held.vote == *vote)
     }
 
-    pub(crate) fn add_vote(&mut self, vote: &CheckpointVote) {
-        let checkpoint = vote.checkpoint;
+    /// Holds `vote` for the next [`Self::count_votes`].
+    pub(crate) fn add_vote(&mut self, vote: &CheckpointVote, is_verifiable: bool) {
         let votes = &mut self.votes[vote.signer.index()];
-        votes.retain(|held| held.checkpoint.batch.height != checkpoint.batch.height);
-        votes.push_back(*vote);
+        votes.retain(|held| held.vote.checkpoint.batch.height != vote.checkpoint.batch.height);
+        votes.push_back(HeldVote {
+            vote: *vote,
+            id: compute_vote_id(&vote.checkpoint),
+            is_verifiable,
+        });
         if votes.len() > MAX_VOTES_PER_REPLICA {
             votes.pop_front();
         }
-        let vote_count = self.count_votes(&checkpoint);
-        for (highest, quorum) in [
-            (&mut self.certified, MATCH_QUORUM),
-            (&mut self.replicated, AGREEMENT_QUORUM),
-        ] {
-            if vote_count >= quorum
-                && highest.is_none_or(|other| other.batch.height < checkpoint.batch.height)
-            {
-                *highest = Some(checkpoint);
+    }
+
+    /// Raises `certified` and `replicated`. Unless this replica has the same snapshot, only the
+    /// votes among `live_votes` count.
+    pub(crate) fn count_votes(&mut self, now: Micros, live_votes: &LiveVotes<Vec<VoteId>>) {
+        let is_above = |checkpoint: Checkpoint, highest: Option<Checkpoint>| {
+            highest.is_none_or(|other| other.batch.height < checkpoint.batch.height)
+        };
+        for HeldVote { vote, id, .. } in self.votes.iter().flatten() {
+            let checkpoint = vote.checkpoint;
+            if !is_above(checkpoint, self.replicated) {
+                continue;
+            }
+            let equal = self.votes.iter().flatten().filter(|held| held.id == *id);
+            let mut signers: ReplicaMask = equal.map(|held| held.vote.signer).collect();
+            let own_image = self.images.get(&checkpoint.batch.height);
+            if own_image.is_none_or(|held| held.vote.checkpoint != checkpoint) {
+                signers = live_votes.find_signers(now, |ids| ids.contains(id));
+            }
+            for (highest, quorum) in [
+                (&mut self.certified, MATCH_QUORUM),
+                (&mut self.replicated, AGREEMENT_QUORUM),
+            ] {
+                if signers.len() >= quorum && is_above(checkpoint, *highest) {
+                    *highest = Some(checkpoint);
+                }
             }
         }
     }
 
-    pub(crate) fn is_certified(&self, checkpoint: &Checkpoint) -> bool {
-        self.count_votes(checkpoint) >= MATCH_QUORUM
-    }
-
-    fn count_votes(&self, checkpoint: &Checkpoint) -> usize {
-        self.iter_votes(checkpoint).count()
-    }
-
-    pub(crate) fn iter_votes(
+    pub(crate) fn iter_verifiable_votes(
         &self,
         checkpoint: &Checkpoint,
     ) -> impl Iterator<Item = &CheckpointVote> {
-        (self.votes.iter())
-            .flatten()
-            .filter(move |vote| vote.checkpoint == *checkpoint)
+        (self.votes.iter().flatten())
+            .filter(move |held| held.is_verifiable && held.vote.checkpoint == *checkpoint)
+            .map(|held| &held.vote)
     }
 
     /// Stores a synced snapshot with this replica's `vote` for it.
-    pub(crate) fn add_image(&mut self, image: Arc<SnapshotImage>, vote: CheckpointVote) {
-        self.add_vote(&vote);
+    pub(crate) fn add_image(
+        &mut self,
+        image: Arc<SnapshotImage>,
+        vote: CheckpointVote,
+        is_verifiable: bool,
+    ) {
+        self.add_vote(&vote, is_verifiable);
         let held = HeldImage {
             image,
             vote,
@@ -87,7 +117,12 @@ impl Checkpoints {
         };
         self.images.insert(vote.checkpoint.batch.height, held);
         if self.images.len() > MAX_IMAGE_COUNT {
-            self.images.pop_first();
+            // The stable snapshot may be the only one that 3 running replicas have in common.
+            let mut heights = self.images.keys().copied().peekable();
+            heights.next_if(|height| *height >= self.stable_height);
+            if let Some(height) = heights.next() {
+                self.images.remove(&height);
+            }
         }
     }
 
@@ -106,7 +141,7 @@ impl Checkpoints {
     pub(crate) fn find_stable(&self, height: u64) -> Option<Checkpoint> {
         (self.images.range(height + 1..).rev())
             .map(|(_, held)| held.vote.checkpoint)
-            .find(|checkpoint| self.count_votes(checkpoint) >= AGREEMENT_QUORUM)
+            .find(|checkpoint| self.iter_verifiable_votes(checkpoint).count() >= AGREEMENT_QUORUM)
     }
 
     pub(crate) fn release_images(&mut self, now: Micros, stable_height: u64) {
@@ -119,6 +154,11 @@ impl Checkpoints {
     pub(crate) fn list_own_votes(&self) -> Vec<CheckpointVote> {
         let images = self.images.range(self.stable_height..);
         images.map(|(_, held)| held.vote).collect()
+    }
+
+    pub(crate) fn iter_own_vote_ids(&self) -> impl Iterator<Item = VoteId> {
+        let images = self.images.range(self.stable_height..);
+        images.map(|(_, held)| compute_vote_id(&held.vote.checkpoint))
     }
 
     pub(crate) fn find_image(&self, root: &Digest) -> Option<&SnapshotImage> {
@@ -154,7 +194,7 @@ mod tests {
                 signer: ReplicaId::FIRST,
                 signature: Signature([0; 64]),
             };
-            checkpoints.add_image(image, vote);
+            checkpoints.add_image(image, vote, true);
             checkpoints.retain_served_image(0, &checkpoint.root);
         }
         let [served, stable] = checkpoints.list_own_votes()[..] else {

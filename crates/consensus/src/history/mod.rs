@@ -16,7 +16,7 @@ use crate::timing::{FIRST_TICK, HEARTBEAT_INTERVAL, WINDOW_TICKS};
 use crate::{ExecutionCommand, ExecutionEvent, Limits, LogRecord, Micros, Settings};
 use chain::Chain;
 use checkpoints::Checkpoints;
-pub(crate) use checkpoints::MAX_IMAGE_COUNT;
+pub use checkpoints::MAX_IMAGE_COUNT;
 use execution_tracker::ExecutionTracker;
 use fetcher::Fetcher;
 pub(crate) use results::MAX_RESULTS_PER_HEARTBEAT;
@@ -31,8 +31,6 @@ use vumara_protocol::{
 
 /// A checkpoint also follows each multiple of this tick, in case the wall clocks stand still.
 const MAX_CHECKPOINT_TICKS: u64 = 1 << 15;
-/// A command whose first byte is at least this may change the configuration.
-const FIRST_CHANGE_TAG: u8 = 0x80;
 
 /// Committed or skipped batches that are not yet executed, and may change a replica's key.
 #[derive(Debug)]
@@ -73,7 +71,7 @@ impl History {
     pub(crate) fn new(
         identity: Identity,
         settings: &Settings,
-        snapshot: Option<Arc<SnapshotImage>>,
+        (older_snapshots, snapshot): (Vec<Arc<SnapshotImage>>, Option<Arc<SnapshotImage>>),
         outbox: &mut Outbox,
     ) -> Self {
         let base = (snapshot.as_ref()).map_or(identity.cluster.genesis, |image| image.checkpoint);
@@ -97,6 +95,9 @@ impl History {
             unsent_results: VecDeque::new(),
             proof_request_at: 0,
         };
+        for image in older_snapshots {
+            history.announce_snapshot(image, outbox);
+        }
         if let Some(image) = snapshot {
             history.restore_state(image.clone(), outbox);
             history.announce_snapshot(image, outbox);
@@ -141,7 +142,11 @@ impl History {
         let visit = |input: InputRef<'_>| {
             headers.push(input.header);
             may_change_keys |= input.header.kind == InputKind::Command
-                && input.payload.first() >= Some(&FIRST_CHANGE_TAG);
+                && self
+                    .identity
+                    .cluster
+                    .verifier
+                    .may_replace_key(input.payload);
         };
         if let Err(error) = batch.inputs().visit_inputs(visit) {
             tracing::error!(height = batch.id().height, %error, "a final batch is malformed");
@@ -173,7 +178,8 @@ impl History {
                         self.unsent_results.pop_front();
                     }
                     self.unsent_results.push_back((batch.height, result));
-                    self.compare_result(self.identity.replica, (batch.height, result));
+                    let own = self.identity.replica;
+                    self.compare_result(now, own, Micros::MAX, (batch.height, result));
                 }
             }
             ExecutionEvent::SnapshotSynced(image) => self.unsigned_images.push(image),
@@ -202,8 +208,15 @@ impl History {
         }
     }
 
-    pub(crate) fn compare_result(&mut self, replica: ReplicaId, result: (u64, u64)) {
-        let outvoted = (self.results).add_result(replica, result, self.chain.get_highest().height);
+    pub(crate) fn compare_result(
+        &mut self,
+        now: Micros,
+        replica: ReplicaId,
+        expires_at: Micros,
+        result: (u64, u64),
+    ) {
+        let final_height = self.chain.get_highest().height;
+        let outvoted = (self.results).add_result(now, (replica, expires_at), result, final_height);
         let height = result.0;
         if outvoted.contains(self.identity.replica) && height > self.execution.restored_height {
             let reason = format!("the answers at height={height} differ from those of 3 peers");
@@ -275,15 +288,24 @@ impl History {
     /// Signs a checkpoint. Only a synced snapshot is signed, since 5 signatures allow pruning.
     fn announce_snapshot(&mut self, image: Arc<SnapshotImage>, outbox: &mut Outbox) {
         let height = image.checkpoint.batch.height;
-        let is_certified = self.checkpoints.is_certified(&image.checkpoint);
+        let is_certified = self.checkpoints.certified == Some(image.checkpoint);
         self.unsaved_height.take_if(|unsaved| *unsaved == height);
         let is_suspect = self.execution.alarm.is_some() || height < self.execution.restored_height;
         let vote = CheckpointVote::sign(&self.identity, image.checkpoint);
-        // The vote is invalid if this replica had another key at the snapshot's tick.
-        if (is_certified || !is_suspect) && vote.is_valid(&self.identity.cluster) {
-            self.checkpoints.add_image(image, vote);
+        let is_key_expired = image.checkpoint.batch.view > *self.identity.find_key_ticks().end();
+        if (is_certified || !is_suspect) && !is_key_expired {
+            let is_verifiable = vote.is_valid(&self.identity.cluster);
+            self.checkpoints.add_image(image, vote, is_verifiable);
             outbox.broadcast(Message::Checkpoint(vote));
         }
+    }
+
+    /// Returns this replica's checkpoint votes, without those for ticks at which it had another key.
+    pub(crate) fn list_verifiable_votes(&self) -> Vec<CheckpointVote> {
+        let mut votes = self.checkpoints.list_own_votes();
+        let first_key_tick = *self.identity.find_key_ticks().start();
+        votes.retain(|vote| vote.checkpoint.batch.view >= first_key_tick);
+        votes
     }
 
     /// Prunes below a checkpoint that has become stable, and returns whether it did.
@@ -300,7 +322,11 @@ impl History {
             // One more interval of batches stays in memory, for peers and observers that lag a little.
             self.chain.prune_through(self.stable_height);
             self.stable_height = stable.batch.height;
-            let votes = self.checkpoints.iter_votes(&stable).copied().collect();
+            let votes = self
+                .checkpoints
+                .iter_verifiable_votes(&stable)
+                .copied()
+                .collect();
             outbox.append_record(stable.batch.view, LogRecord::CheckpointVotes(votes));
             outbox.defer_until_persisted(Deferred::Prune(stable.batch));
         }

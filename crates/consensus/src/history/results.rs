@@ -1,5 +1,7 @@
 //! Compares the replicas' execution results, so that one that is outvoted is noticed at once.
 
+use crate::Micros;
+use crate::live_votes::LiveVotes;
 use std::collections::BTreeMap;
 use vumara_protocol::{MATCH_QUORUM, REPLICA_COUNT, ReplicaId, ReplicaMask};
 
@@ -9,7 +11,9 @@ pub(crate) const MAX_RESULTS_PER_HEARTBEAT: usize = 64;
 
 #[derive(Debug, Default)]
 struct HeightResults {
-    results: [Option<u64>; REPLICA_COUNT],
+    results: LiveVotes<u64>,
+    /// The result that had 3 live votes.
+    majority: Option<u64>,
     outvoted: ReplicaMask,
 }
 
@@ -20,11 +24,12 @@ pub(crate) struct ResultComparison {
 }
 
 impl ResultComparison {
-    /// Records the first `result` of `replica` at `height`, and returns the replicas that it
-    /// newly shows to differ from 3 others.
+    /// Records the `result` of `replica` at `height`, which counts toward a majority before
+    /// `expires_at`, and returns the replicas that it newly shows to differ from 3 others.
     pub(crate) fn add_result(
         &mut self,
-        replica: ReplicaId,
+        now: Micros,
+        (replica, expires_at): (ReplicaId, Micros),
         (height, result): (u64, u64),
         final_height: u64,
     ) -> ReplicaMask {
@@ -36,22 +41,23 @@ impl ResultComparison {
         if height.abs_diff(final_height) > WINDOW_HEIGHTS {
             return ReplicaMask::default();
         }
-        let HeightResults { results, outvoted } = self.heights.entry(height).or_default();
-        results[replica.index()].get_or_insert(result);
-        let count_matches = |result: &u64| {
-            results
-                .iter()
-                .filter(|other| **other == Some(*result))
-                .count()
-        };
-        let majority = results.iter().flatten().copied().max_by_key(count_matches);
-        let Some(majority) = majority.filter(|result| count_matches(result) >= MATCH_QUORUM) else {
+        let HeightResults {
+            results,
+            majority,
+            outvoted,
+        } = self.heights.entry(height).or_default();
+        results.record_vote(replica, expires_at, result);
+        if results.find_signers(now, |other| *other == result).len() >= MATCH_QUORUM {
+            majority.get_or_insert(result);
+        }
+        let Some(majority) = *majority else {
             return ReplicaMask::default();
         };
-        let newly_outvoted: ReplicaMask = ReplicaId::all()
-            .filter(|id| results[id.index()].is_some_and(|result| result != majority))
-            .filter(|id| outvoted.insert(*id))
-            .collect();
+        // A result that has expired was still wrong.
+        let newly_outvoted: ReplicaMask =
+            (results.find_signers(0, |other| *other != majority).iter())
+                .filter(|id| outvoted.insert(*id))
+                .collect();
         (newly_outvoted.iter()).for_each(|id| self.outvoted_counts[id.index()] += 1);
         newly_outvoted
     }

@@ -2,12 +2,15 @@
 
 use super::Node;
 use crate::ledger::is_period_end;
+use crate::live_votes::compute_vote_id;
 use crate::outbox::Deferred;
 use crate::parallel::join_tasks;
 use crate::peers::ReplicaList;
 use crate::timing::{PERIOD_TICKS, WINDOW_TICKS, compute_tick_timeout};
 use crate::{LogRecord, Micros};
-use vumara_protocol::{AGREEMENT_QUORUM, BatchId, Certificate, ReplicaId, Statement, Vote};
+use vumara_protocol::{
+    AGREEMENT_QUORUM, BatchId, Certificate, ReplicaId, ReplicaMask, Statement, Vote,
+};
 
 /// A replica whose disk is this many effects behind stops following, so its queue stays bounded.
 const MAX_DEFERRED_COUNT: usize = 8 * WINDOW_TICKS as usize;
@@ -171,11 +174,28 @@ impl Node {
     }
 
     /// Counts a verified vote on the last batch of a period.
-    pub(super) fn add_finality_vote(&mut self, vote: Vote) {
-        if !self.finality.has_vote(vote.signer, &vote.statement)
-            && let Some(certificate) = self.finality.add_vote(vote)
-        {
-            self.add_certificate(certificate);
+    pub(super) fn add_finality_vote(&mut self, now: Micros, vote: Vote) {
+        if !self.finality.has_vote(vote.signer, &vote.statement) {
+            self.finality.add_vote(vote);
+            self.count_finality_votes(now);
+        }
+    }
+
+    /// Records the certificates that the held votes form at `now`.
+    pub(super) fn count_finality_votes(&mut self, now: Micros) {
+        loop {
+            let chain = &self.history.chain;
+            let find_voters = |statement: &Statement| match statement {
+                Statement::Finalize(batch) if chain.has_final_batch(batch) => ReplicaMask::ALL,
+                _ => {
+                    let id = compute_vote_id(statement);
+                    self.live_votes.find_signers(now, |ids| ids.contains(&id))
+                }
+            };
+            match (self.finality).find_certificate(chain.get_certified_tick(), find_voters) {
+                Some(certificate) => self.add_certificate(certificate),
+                None => return,
+            }
         }
     }
 

@@ -6,12 +6,15 @@ mod reporting;
 #[cfg(test)]
 mod serving_tests;
 mod ticking;
+#[cfg(test)]
+mod vote_lifetime_tests;
 
 use crate::clocks::{HeightAges, WallClock};
 use crate::finality::FinalityVotes;
 use crate::history::History;
 use crate::ledger::Ledger;
 use crate::lister::Lister;
+use crate::live_votes::{Challenges, LiveVotes, VoteId};
 use crate::message::{Request, Response};
 use crate::outbox::Outbox;
 use crate::peers::Peers;
@@ -71,6 +74,9 @@ pub struct Node {
     participation: Participation,
     ledger: Ledger,
     finality: FinalityVotes,
+    challenges: Challenges,
+    /// By peer, the votes that its last heartbeat repeated.
+    live_votes: LiveVotes<Vec<VoteId>>,
     history: History,
     relay: RelayBudgets,
     /// See [`crate::message::InputSet::predecessor`].
@@ -128,7 +134,14 @@ impl Node {
             participation: Participation::new(reservation, start.restart_nonce, own_statements),
             ledger: Ledger::new(reservation.base, seed),
             finality: FinalityVotes::default(),
-            history: History::new(identity.clone(), &settings, start.snapshot, &mut outbox),
+            challenges: Challenges::new(seed),
+            live_votes: LiveVotes::default(),
+            history: History::new(
+                identity.clone(),
+                &settings,
+                (start.older_snapshots, start.snapshot),
+                &mut outbox,
+            ),
             relay: RelayBudgets::new(),
             predecessor: None,
             cursors: Cursors {
@@ -199,7 +212,13 @@ impl Node {
             ExecutionEvent::Relay(peer, message) => {
                 (self.relay).send_message(now, peer, message, &mut self.outbox)
             }
-            event => (self.history).handle_execution_event(now, event, &mut self.outbox),
+            event => {
+                let is_snapshot = matches!(event, ExecutionEvent::SnapshotSynced(_));
+                (self.history).handle_execution_event(now, event, &mut self.outbox);
+                if is_snapshot {
+                    self.history.checkpoints.count_votes(now, &self.live_votes);
+                }
+            }
         }
     }
 
@@ -225,6 +244,7 @@ impl Node {
         self.lister.pool_arrivals(self.ledger.get_applied_tick());
         self.lister.pool.record_arrival_time(now);
         self.advance_history(now, &live);
+        self.discard_outdated_proofs();
         self.advance_startup(now);
         self.repair_ticks(now, &live);
         self.extend_reservation(now);
@@ -238,8 +258,12 @@ impl Node {
         self.outbox.get_deadline()
     }
 
-    /// Answers `request`, without any rate limit. A driver uses it for observers.
+    /// Answers `request`, without any rate limit. A driver uses it for observers, which store
+    /// checkpoint votes as proofs, and so get only those that verify at the checkpoint's tick.
     pub fn serve_request(&self, request: &Request) -> Response {
-        self.history.serve_request(request)
+        match request {
+            Request::Checkpoints => Response::Checkpoints(self.history.list_verifiable_votes()),
+            _ => self.history.serve_request(request),
+        }
     }
 }

@@ -3,13 +3,14 @@
 use super::Node;
 use crate::Micros;
 use crate::agreement::get_coordinator;
+use crate::finality::REPEATED_VOTE_COUNT;
 use crate::history::serving::MAX_CERTIFICATES_PER_RESPONSE;
 use crate::history::{MAX_IMAGE_COUNT, MAX_RESULTS_PER_HEARTBEAT};
 use crate::message::{
     Heartbeat, InputSet, MAX_STATEMENTS_PER_MESSAGE, Message, RepairRequest, Request, Response,
 };
 use crate::outbox::Outbox;
-use crate::reservation::RecentStatements;
+use crate::reservation::{FAULTY_TICKS_AFTER_LIE, RecentStatements};
 use crate::tick::Tick;
 use crate::timing::{FIRST_TICK, PERIOD_TICKS, WINDOW_TICKS};
 use std::sync::Arc;
@@ -73,7 +74,7 @@ impl Node {
             Message::Finalize(vote) => self.handle_finality_vote(now, sender, vote)?,
             Message::Checkpoint(vote) => self.handle_checkpoint_vote(now, sender, &vote)?,
             Message::Equivocation(proof) => {
-                if self.peers[proof.first.signer].equivocation.is_none()
+                if self.needs_equivocation_proof(proof.first.signer, proof.first.tick)
                     && !(self.identity.cluster.verifier).is_tick_obsolete(proof.first.tick)
                     && proof.first.tick <= self.history.get_known_key_tick()
                     && self.charge_signatures(now, sender, 2)
@@ -181,7 +182,11 @@ impl Node {
             && (statements.iter())
                 .all(|statement| statement.tick == tick && statement.is_well_formed());
         require(is_well_formed, "malformed statements")?;
-        if !self.is_tick_expected(now, tick) {
+        // A liar counts as faulty only for so many ticks, and must leave no statement above them.
+        let decided_tick = (self.ledger.get_applied_tick()).max(self.get_peers_applied_tick(now));
+        if !self.is_tick_expected(now, tick)
+            || tick > decided_tick.saturating_add(FAULTY_TICKS_AFTER_LIE)
+        {
             return Ok(());
         }
         // Without the tick's keys, only a link shows that its peer's key is the one that is held.
@@ -205,7 +210,7 @@ impl Node {
         statement: &TickStatement,
     ) -> Result<(), Violation> {
         let tick = (self.ticks.get_tick(statement.tick))
-            .filter(|_| self.peers[statement.signer].equivocation.is_none());
+            .filter(|_| self.needs_equivocation_proof(statement.signer, statement.tick));
         let Some((held, held_sender)) = tick.and_then(|tick| tick.find_conflict(statement)) else {
             return Ok(());
         };
@@ -221,6 +226,26 @@ impl Node {
             }),
         }
         require(!self.peers[sender].is_ignored(now), "an invalid signature")
+    }
+
+    /// Returns whether a key has taken effect that replaces the one that `signer` had at `tick`.
+    fn is_key_replaced(&self, signer: ReplicaId, tick: u64) -> bool {
+        let key_ticks = (self.identity.cluster.verifier).find_key_ticks(signer, u32::MAX);
+        tick < *key_ticks.start() && *key_ticks.start() <= self.ledger.get_applied_tick() + 1
+    }
+
+    fn needs_equivocation_proof(&self, signer: ReplicaId, tick: u64) -> bool {
+        self.peers[signer].equivocation.is_none() && !self.is_key_replaced(signer, tick)
+    }
+
+    /// Drops the proofs against replaced keys, so that the new ones are judged by themselves.
+    pub(super) fn discard_outdated_proofs(&mut self) {
+        for signer in ReplicaId::all() {
+            let proof = self.peers[signer].equivocation.as_ref();
+            if proof.is_some_and(|proof| self.is_key_replaced(signer, proof.first.tick)) {
+                self.peers[signer].equivocation = None;
+            }
+        }
     }
 
     fn record_equivocation(&mut self, proof: EquivocationProof) {
@@ -240,9 +265,17 @@ impl Node {
             heartbeat.results.len() <= MAX_RESULTS_PER_HEARTBEAT,
             "too many results",
         )?;
+        require(
+            heartbeat.vote_ids.len() <= REPEATED_VOTE_COUNT + MAX_IMAGE_COUNT,
+            "too many votes",
+        )?;
+        let expires_at = (self.challenges).compute_expiry(now, heartbeat.returned_challenge);
         for result in std::mem::take(&mut heartbeat.results) {
-            self.history.compare_result(sender, result);
+            self.history.compare_result(now, sender, expires_at, result);
         }
+        (self.live_votes).record_vote(sender, expires_at, std::mem::take(&mut heartbeat.vote_ids));
+        self.count_finality_votes(now);
+        self.history.checkpoints.count_votes(now, &self.live_votes);
         let peer = &mut self.peers[sender];
         if let Some(nonce) = heartbeat.restart_nonce.filter(|_| heartbeat.awaits_answer)
             && (peer.repair_budget).try_spend_tokens(now, 2 * REQUEST_COST_BYTES as u64)
@@ -311,12 +344,7 @@ impl Node {
         let is_well_formed =
             vote.signer == sender && matches!(vote.statement, Statement::Finalize(_));
         require(is_well_formed, "a malformed vote")?;
-        let certificates = self.history.chain.get_certificates();
-        let certified_tick = certificates
-            .values()
-            .next_back()
-            .map_or(0, |held| held.statement.view());
-        if vote.statement.view() > certified_tick
+        if vote.statement.view() > self.history.chain.get_certified_tick()
             && !self.finality.has_vote(sender, &vote.statement)
             && self.charge_signatures(now, sender, 1)
         {
@@ -324,7 +352,7 @@ impl Node {
                 vote.is_valid(&self.identity.cluster),
                 "an invalid signature",
             )?;
-            self.add_finality_vote(vote);
+            self.add_finality_vote(now, vote);
         }
         Ok(())
     }
@@ -337,11 +365,16 @@ impl Node {
     ) -> Result<(), Violation> {
         require(vote.signer == sender, "another replica's checkpoint vote")?;
         if !self.history.checkpoints.has_vote(vote) && self.charge_signatures(now, sender, 1) {
+            // A key that is newer than the checkpoint proves nothing to others, but the link vouches for it.
+            let cluster = &self.identity.cluster;
+            let is_verifiable = vote.is_valid(cluster);
+            let first_key_tick = *cluster.verifier.find_key_ticks(sender, u32::MAX).start();
             require(
-                vote.is_valid(&self.identity.cluster),
+                is_verifiable || vote.checkpoint.batch.view < first_key_tick,
                 "an invalid signature",
             )?;
-            self.history.checkpoints.add_vote(vote);
+            self.history.checkpoints.add_vote(vote, is_verifiable);
+            self.history.checkpoints.count_votes(now, &self.live_votes);
         }
         Ok(())
     }

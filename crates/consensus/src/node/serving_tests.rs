@@ -24,6 +24,7 @@ impl Server {
         let start = StartState {
             snapshot: Some(Arc::new(image)),
             records: Vec::new(),
+            older_snapshots: Vec::new(),
             restart_nonce: 1,
             wall_clock_ms: 0,
         };

@@ -38,7 +38,7 @@ impl Node {
                     // It is invalid if this replica had another key at that tick.
                     if vote.is_valid(&self.identity.cluster) {
                         self.outbox.broadcast(Message::Finalize(vote));
-                        self.add_finality_vote(vote);
+                        self.add_finality_vote(now, vote);
                     }
                 }
                 Deferred::Prune(batch) => self.outbox.push_action(Action::Prune(batch)),
@@ -150,11 +150,16 @@ impl Node {
             wall_clock_ms: self.wall_clock.read_ms(now),
             restart_nonce: self.participation.get_nonce(),
             results: self.history.unsent_results.drain(..).collect(),
+            vote_ids: (self.finality.iter_last_vote_ids(self.identity.replica))
+                .chain(self.history.checkpoints.iter_own_vote_ids())
+                .collect(),
+            challenge: self.challenges.create_challenge(now),
             ..self.clock.create_heartbeat()
         };
         for peer in self.peers.iter_ids() {
             let heartbeat = Heartbeat {
                 returned_at: self.peers[peer].compute_returned_at(now),
+                returned_challenge: self.peers[peer].get_challenge(),
                 awaits_answer: !self.participation.has_answered(peer),
                 ..heartbeat.clone()
             };

@@ -182,6 +182,7 @@ impl Tick {
         self.statements.add_arrival(Arrival {
             statement,
             sender,
+            received_at: now,
             timely_owners,
         });
     }
@@ -230,6 +231,7 @@ impl Tick {
         self.acceptance_deadline = self.echo_quorum_at.map(|(start, quorum_at)| {
             (start + 2 * context.hop_bound).max(quorum_at + context.hop_bound / 4)
         });
+        self.statements.discard_expired(context.now);
         let has_echo_quorum = self.acceptance_deadline.is_some();
         let forgers = (self.statements).verify_needed(&context.identity.cluster, has_echo_quorum);
         context.forgers = context.forgers.union(forgers);

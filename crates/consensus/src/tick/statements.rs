@@ -4,8 +4,10 @@
 //! cannot cause much more work than a correct one.
 
 use super::summary::{ALL_CLAIMS, Summary, TIMELY_ECHOES};
+use crate::Micros;
 use crate::agreement::{FIRST_COORDINATED_BALLOT, Instance, NOTARIZATION_QUORUM, get_coordinator};
 use crate::message::{MAX_STATEMENTS_PER_MESSAGE, StatementId, get_statement_id};
+use crate::timing::VOTE_LIFETIME;
 use std::cell::LazyCell;
 use std::sync::Arc;
 use vumara_protocol::{
@@ -35,6 +37,7 @@ struct VerifiedStatement {
 pub(crate) struct Arrival {
     pub(crate) statement: Arc<TickStatement>,
     pub(crate) sender: ReplicaId,
+    pub(crate) received_at: Micros,
     /// The owners for which an echo counts toward acceptance in ballot 1.
     pub(crate) timely_owners: ReplicaMask,
 }
@@ -196,13 +199,15 @@ impl Statements {
             return self.add_trusted(arrival.statement, arrival.timely_owners, false);
         }
         // Each repair sends an unverified statement again, and the copies must not displace others.
-        let is_copy =
-            |held: &Arrival| held.sender == arrival.sender && held.statement == arrival.statement;
-        let mut retained = self
-            .unverified
-            .iter()
-            .take(REPLICA_COUNT * MAX_RETAINED_COUNT);
-        if arrival.sender != arrival.statement.signer || !retained.any(is_copy) {
+        let is_copy = |held: &&mut Arrival| {
+            held.sender == arrival.sender && held.statement == arrival.statement
+        };
+        let mut retained = (self.unverified.iter_mut()).take(REPLICA_COUNT * MAX_RETAINED_COUNT);
+        if arrival.sender == arrival.statement.signer
+            && let Some(held) = retained.find(is_copy)
+        {
+            held.received_at = arrival.received_at;
+        } else {
             self.has_new_candidates = true;
             self.summary.record_statement(&arrival.statement);
             self.unverified.push(arrival);
@@ -248,6 +253,12 @@ impl Statements {
 
     pub(crate) fn discard_unverified(&mut self, senders: ReplicaMask) {
         (self.unverified).retain(|held| !senders.contains(held.sender));
+    }
+
+    /// Drops the statements that have completed no quorum within their lifetime, since their signers
+    /// may have been repaired since. A repair of the tick brings those of running peers again.
+    pub(crate) fn discard_expired(&mut self, now: Micros) {
+        (self.unverified).retain(|held| now < held.received_at + VOTE_LIFETIME);
     }
 
     /// Verifies the statements that complete quorums, and returns the senders of invalid ones.

@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use vumara_consensus::Micros;
+use vumara_consensus::live_votes::LiveVotes;
 use vumara_consensus::message::{Request, Response};
+use vumara_consensus::timing::VOTE_LIFETIME;
 use vumara_consensus::transfer::SnapshotTransfer;
 use vumara_protocol::{
     CheckpointVote, Cluster, MATCH_QUORUM, REPLICA_COUNT, ReplicaId, SnapshotImage,
@@ -17,12 +19,14 @@ use crate::CertifiedCheckpoint;
 const VOTE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A transfer that stalls for this long has lost its snapshot to a newer one.
 const STALL_TIMEOUT: Micros = 3_000_000;
-/// A correct replica serves at most 3 snapshots.
+/// A correct replica serves at most 4 snapshots.
 const MAX_VOTE_COUNT: usize = 8;
 
 pub struct SnapshotFetcher {
     created_at: Instant,
-    votes: [Vec<CheckpointVote>; REPLICA_COUNT],
+    votes: LiveVotes<Vec<CheckpointVote>>,
+    /// By replica, the time of the last request for votes. It owed no response then.
+    requested_at: [Micros; REPLICA_COUNT],
     votes_due_at: Instant,
     transfer: Option<(CertifiedCheckpoint, SnapshotTransfer)>,
 }
@@ -32,6 +36,7 @@ impl SnapshotFetcher {
         Self {
             created_at: Instant::now(),
             votes: Default::default(),
+            requested_at: [0; REPLICA_COUNT],
             votes_due_at: Instant::now(),
             transfer: None,
         }
@@ -75,6 +80,7 @@ impl SnapshotFetcher {
         if Instant::now() >= self.votes_due_at {
             self.votes_due_at = Instant::now() + VOTE_POLL_INTERVAL;
             for replica in sources.list_idle().iter() {
+                self.requested_at[replica.index()] = self.read_clock();
                 sources.send_request(replica, Request::Checkpoints);
             }
         }
@@ -95,7 +101,8 @@ impl SnapshotFetcher {
                 "the vote_count={} checkpoint votes are not all its own",
                 votes.len()
             );
-            self.votes[replica.index()] = votes;
+            let expires_at = self.requested_at[replica.index()] + VOTE_LIFETIME;
+            self.votes.record_vote(replica, expires_at, votes);
         } else if let Some((start, transfer)) = &mut self.transfer {
             ensure!(
                 transfer.handle_response(now, replica, response),
@@ -106,12 +113,13 @@ impl SnapshotFetcher {
         Ok(())
     }
 
-    /// Returns the highest checkpoint within `heights` that the received votes certify.
+    /// Returns the highest checkpoint within `heights` that the live votes certify.
     pub fn find_certified(&self, heights: &RangeInclusive<u64>) -> Option<CertifiedCheckpoint> {
+        let now = self.read_clock();
         let collect_signatures = |candidate: &CheckpointVote| CertifiedCheckpoint {
             checkpoint: candidate.checkpoint,
-            signatures: (self.votes.iter())
-                .filter_map(|votes| {
+            signatures: (self.votes.iter_live(now))
+                .filter_map(|(_, votes)| {
                     votes
                         .iter()
                         .find(|vote| vote.checkpoint == candidate.checkpoint)
@@ -119,7 +127,7 @@ impl SnapshotFetcher {
                 .map(|vote| (vote.signer, vote.signature))
                 .collect(),
         };
-        (self.votes.iter().flatten())
+        (self.votes.iter_live(now).flat_map(|(_, votes)| votes))
             .filter(|vote| heights.contains(&vote.checkpoint.batch.height))
             .map(collect_signatures)
             .filter(|start| start.signatures.len() >= MATCH_QUORUM)
@@ -128,5 +136,50 @@ impl SnapshotFetcher {
 
     fn read_clock(&self) -> Micros {
         self.created_at.elapsed().as_micros() as Micros
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::sync::Arc;
+    use vumara_protocol::{BatchId, ClusterId, DeviceRoster, Signature, SignedMessage, Verifier};
+
+    struct AcceptingVerifier;
+
+    impl Verifier for AcceptingVerifier {
+        fn verify_signatures(&self, _: &[SignedMessage<'_>]) -> bool {
+            true
+        }
+    }
+
+    #[test]
+    fn votes_certify_a_checkpoint_only_if_they_were_requested_within_one_lifetime() {
+        let checkpoint = SnapshotImage::new(BatchId::default(), vec![0]).checkpoint;
+        let cluster = Cluster {
+            id: ClusterId([0; 16]),
+            epoch: 0,
+            configuration_number: 0,
+            roster: DeviceRoster::EMPTY,
+            genesis: checkpoint,
+            verifier: Arc::new(AcceptingVerifier),
+        };
+        // The requests are dated a day ahead, so that the test's own duration does not matter.
+        let recent_time = 86_400 * VOTE_LIFETIME;
+        for (first_request_time, expected) in [(recent_time, true), (0, false)] {
+            let mut fetcher = SnapshotFetcher::new();
+            fetcher.created_at -= Duration::from_micros(VOTE_LIFETIME);
+            fetcher.requested_at = [recent_time; REPLICA_COUNT];
+            fetcher.requested_at[0] = first_request_time;
+            for signer in ReplicaId::all().take(MATCH_QUORUM) {
+                let response = Response::Checkpoints(vec![CheckpointVote {
+                    checkpoint,
+                    signer,
+                    signature: Signature([0; 64]),
+                }]);
+                fetcher.handle_response(&cluster, signer, response).unwrap();
+            }
+            assert_eq!(fetcher.find_certified(&(0..=0)).is_some(), expected);
+        }
     }
 }

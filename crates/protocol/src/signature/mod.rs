@@ -97,6 +97,11 @@ pub trait Verifier: Send + Sync {
         false
     }
 
+    /// Returns whether executing a command with `payload` may replace a key.
+    fn may_replace_key(&self, _payload: &[u8]) -> bool {
+        false
+    }
+
     /// Returns the verifier in which `replica` has `key`, or `None` if that key is invalid or has
     /// been in use, or if the scheme's keys are fixed.
     fn replace_key(&self, _replica: ReplicaId, _key: &PublicKey) -> Option<Arc<dyn Verifier>> {

@@ -117,9 +117,11 @@ impl Host {
             .random
             .random_range(-MAX_CLOCK_SKEW_MS..=MAX_CLOCK_SKEW_MS);
         let deployment = &world.deployment;
-        let snapshot = self.disk.snapshots.values().next_back();
+        let mut snapshots = self.disk.snapshots.values();
+        let snapshot = snapshots.next_back();
         let start = StartState {
             snapshot: Some(snapshot.unwrap_or(&deployment.genesis).clone()),
+            older_snapshots: snapshots.cloned().collect(),
             records: self.disk.list_records(),
             restart_nonce: world.random.random(),
             wall_clock_ms: wall_clock_ms.saturating_add_signed(skew_ms),

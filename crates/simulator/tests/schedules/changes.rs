@@ -1,6 +1,7 @@
 //! Changes of keys and of the layout.
 
 use crate::support::*;
+use vumara_adversary::peer::PeerFault;
 use vumara_consensus::Phase;
 use vumara_consensus::message::{Message, Response};
 use vumara_protocol::{
@@ -184,4 +185,64 @@ fn a_replica_that_is_needed_after_a_partition_fetches_the_missed_keys_at_once() 
     cluster.wait_for_batches(20);
     cluster.simulation.end_fault(outage);
     cluster.finish_recovery_within(600);
+}
+
+/// The only checkpoint is older than the keys of B and C.
+#[test]
+fn replicas_with_new_keys_certify_an_older_checkpoint() {
+    let mut cluster = Cluster::start(Config {
+        faulty: to_mask(&[]),
+        ..create_config_with_checkpoints(20_000)
+    });
+    let absence = cluster.stop_replicas(&[A]);
+    for _ in 0..2 {
+        let height = cluster.get_status(D).stable_height;
+        let is_stable = |it: &Simulation| it.get_status(D).unwrap().stable_height > height;
+        assert!(cluster.simulation.run_until(21 * SECOND, is_stable));
+    }
+    let stable_height = cluster.get_status(D).stable_height;
+    replace_key(&mut cluster, B);
+    replace_key(&mut cluster, C);
+    assert_eq!(cluster.get_status(D).stable_height, stable_height);
+    cluster.stop_replicas(&[X, Y]);
+    cluster.simulation.end_fault(absence);
+    cluster.wait_for_phase(A, Phase::Voting);
+    cluster.wait_for_batches(20);
+    cluster.finish();
+}
+
+#[test]
+fn equivocation_ends_with_its_key_and_the_new_key_gets_its_own_proof() {
+    let mut cluster = Cluster::start(create_config());
+    let find_proof =
+        |cluster: &Cluster| cluster.get_status(A).peers[Y.index()].equivocation.clone();
+    let equivocate = |cluster: &mut Cluster| {
+        let attack = cluster.begin_attack(&[Y], PeerFault::Equivocate);
+        cluster.wait_until(|cluster| find_proof(cluster).is_some());
+        cluster.simulation.end_fault(attack);
+        find_proof(cluster).unwrap()
+    };
+    let old_proof = Box::new(equivocate(&mut cluster));
+    replace_key(&mut cluster, Y);
+    (cluster.simulation).inject_message(X, A, Message::Equivocation(old_proof.clone()));
+    cluster.run_for_ms(50);
+    assert_eq!(find_proof(&cluster), None);
+    assert!(equivocate(&mut cluster).first.tick > old_proof.first.tick + KEY_ACTIVATION_TICKS);
+    cluster.finish();
+}
+
+/// Its commands include a proposal, a read of the configuration and a publication.
+#[test]
+fn layout_change_does_not_stop_a_slow_replica_in_a_quorum_of_five() {
+    let mut cluster = Cluster::start_loaded(create_config_with_checkpoints(60_000));
+    let fault = cluster.slow_down_execution(C, 100);
+    cluster.run_for_ms(1_000);
+    cluster.stop_replicas(&[X, Y]);
+    cluster.simulation.start_layout_change(2);
+    finish_change(&mut cluster.simulation);
+    let tick = cluster.get_status(A).tick + KEY_ACTIVATION_TICKS;
+    let has_passed = |it: &Simulation| it.get_status(A).unwrap().tick > tick;
+    assert!(cluster.simulation.run_until(10 * SECOND, has_passed));
+    cluster.simulation.end_fault(fault);
+    cluster.finish_within(1_000);
 }

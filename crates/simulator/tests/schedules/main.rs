@@ -9,4 +9,5 @@ mod recovery;
 mod restarts;
 mod slow_replicas;
 mod state_transfer;
+mod successive_liars;
 mod support;

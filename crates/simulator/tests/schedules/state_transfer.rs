@@ -268,3 +268,24 @@ fn replica_far_behind_catches_up_after_all_others_restart_at_a_checkpoint() {
         cluster.finish();
     }
 }
+
+/// A and B restart with a snapshot that C and D have not reached, and E needs a snapshot.
+#[test]
+fn restarted_replicas_also_vote_for_their_stable_snapshot() {
+    let mut cluster = Cluster::start(create_config_with_checkpoints(1_000));
+    let absence = cluster.stop_replicas(&[E]);
+    for _ in 0..3 {
+        let height = cluster.get_status(A).stable_height;
+        cluster.wait_until(|cluster| cluster.get_status(A).stable_height > height);
+    }
+    cluster.run_for_ms(100);
+    let faults = [C, D].map(|replica| cluster.slow_down_execution(replica, 1_000));
+    cluster.run_for_ms(1_500);
+    cluster.stop_replicas(&[X, Y]);
+    cluster.restart_replicas(&[A, B]);
+    cluster.simulation.end_fault(absence);
+    cluster.run_for_ms(500);
+    assert_eq!(cluster.get_status(E).transfer_count, 1);
+    (faults.into_iter()).for_each(|fault| cluster.simulation.end_fault(fault));
+    cluster.finish();
+}

@@ -1,0 +1,159 @@
+//! The invariant of [`crate::live_votes`], for every kind of vote that replica 0 collects: a quorum of
+//! simultaneous votes counts, and the same votes of successive liars do not.
+
+use crate::live_votes::compute_vote_id;
+use crate::message::{Heartbeat, Message};
+use crate::reservation::FAULTY_TICKS_AFTER_LIE;
+use crate::test_support::{create_identities, get_replica};
+use crate::timing::{FIRST_TICK, HEARTBEAT_INTERVAL, PERIOD_TICKS, VOTE_LIFETIME};
+use crate::{Action, ExecutionEvent, Micros, Node, Settings, StartState};
+use vumara_protocol::{
+    BatchId, Checkpoint, CheckpointVote, Claim, Digest, Identity, Statement, TickStatement, Vote,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Timing {
+    Simultaneous,
+    /// Each liar votes `VOTE_LIFETIME` after the one before it.
+    Successive,
+    /// The same, but all their messages arrive together, as after a pause of the recipient.
+    SuccessiveAndDelayed,
+}
+
+/// Returns the challenge of the heartbeats that `node` sends at `now`.
+fn poll_challenge(node: &mut Node, now: Micros) -> u64 {
+    let find_challenge = |action| match action {
+        Action::Send {
+            message: Message::Heartbeat(heartbeat),
+            ..
+        } => Some(heartbeat.challenge),
+        _ => None,
+    };
+    node.poll(now).into_iter().find_map(find_challenge).unwrap()
+}
+
+/// Delivers what `create_messages` returns for each of `liar_count` peers and a valid heartbeat of it.
+fn deliver_votes(
+    timing: Timing,
+    liar_count: usize,
+    create_messages: impl Fn(&Identity, Heartbeat) -> Vec<Message>,
+) -> (Node, Micros) {
+    let identities = create_identities();
+    let start = StartState {
+        snapshot: None,
+        older_snapshots: Vec::new(),
+        records: Vec::new(),
+        restart_nonce: 1,
+        wall_clock_ms: 0,
+    };
+    let mut node = Node::new(identities[0].clone(), Settings::default(), start, 0);
+    let (mut now, mut pending) = (0, Vec::new());
+    for index in 1..=liar_count {
+        now += match timing {
+            Timing::Simultaneous => HEARTBEAT_INTERVAL,
+            _ => VOTE_LIFETIME,
+        };
+        let heartbeat = Heartbeat {
+            returned_challenge: poll_challenge(&mut node, now),
+            ..Heartbeat::default()
+        };
+        let messages = create_messages(&identities[index], heartbeat).into_iter();
+        pending.extend(messages.map(|message| (get_replica(index), message)));
+        if timing != Timing::SuccessiveAndDelayed || index == liar_count {
+            for (sender, message) in pending.drain(..) {
+                node.handle_message(now, sender, message);
+            }
+        }
+    }
+    let _ = node.poll(now);
+    (node, now)
+}
+
+#[track_caller]
+fn assert_only_simultaneous_votes_count(has_counted: impl Fn(Timing) -> bool) {
+    let timings = [
+        Timing::Simultaneous,
+        Timing::Successive,
+        Timing::SuccessiveAndDelayed,
+    ];
+    assert_eq!(timings.map(has_counted), [true, false, false]);
+}
+
+fn create_future_batch() -> BatchId {
+    BatchId {
+        view: FIRST_TICK + (PERIOD_TICKS << 20),
+        height: 1 << 20,
+        ..BatchId::default()
+    }
+}
+
+#[test]
+fn checkpoint_votes_of_successive_liars_certify_nothing() {
+    let checkpoint = Checkpoint {
+        batch: create_future_batch(),
+        byte_count: 1,
+        root: Digest::default(),
+    };
+    assert_only_simultaneous_votes_count(|timing| {
+        let (node, _) = deliver_votes(timing, 3, |liar, mut heartbeat| {
+            heartbeat.vote_ids.push(compute_vote_id(&checkpoint));
+            let vote = Message::Checkpoint(CheckpointVote::sign(liar, checkpoint));
+            vec![vote, Message::Heartbeat(heartbeat)]
+        });
+        node.history.checkpoints.certified.is_some()
+    });
+}
+
+#[test]
+fn finality_votes_of_successive_liars_prove_nothing() {
+    let statement = Statement::Finalize(create_future_batch());
+    assert_only_simultaneous_votes_count(|timing| {
+        let (node, now) = deliver_votes(timing, 5, |liar, mut heartbeat| {
+            heartbeat.vote_ids.push(compute_vote_id(&statement));
+            let vote = Message::Finalize(Vote::sign(liar, statement));
+            vec![vote, Message::Heartbeat(heartbeat)]
+        });
+        node.get_status(now).final_height > 0
+    });
+}
+
+#[test]
+fn results_of_successive_liars_raise_no_alarm() {
+    let batch = BatchId {
+        height: 10,
+        ..BatchId::default()
+    };
+    assert_only_simultaneous_votes_count(|timing| {
+        let (mut node, now) = deliver_votes(timing, 3, |_, mut heartbeat| {
+            heartbeat.results.push((batch.height, 1));
+            vec![Message::Heartbeat(heartbeat)]
+        });
+        node.history.execution.dispatched = Some(batch);
+        // A replica that lags executes the batch when every vote has expired.
+        let (now, result) = (now + VOTE_LIFETIME, Some(2));
+        node.handle_execution_event(now, ExecutionEvent::Executed { batch, result });
+        node.get_status(now).execution_alarm.is_some()
+    });
+}
+
+/// Returns whether the absent echoes of the 6 peers decide `tick`.
+fn is_decided_by_echoes(timing: Timing, tick: u64) -> bool {
+    let (node, _) = deliver_votes(timing, 6, |liar, _| {
+        let echo = TickStatement::sign(liar, tick, Claim::Echo([None; _]));
+        vec![Message::Statements(vec![echo.into()])]
+    });
+    (node.ticks.get_tick(tick)).is_some_and(|tick| tick.list_included_sets().is_some())
+}
+
+#[test]
+fn statements_of_successive_liars_decide_no_tick() {
+    assert!(is_decided_by_echoes(Timing::Simultaneous, FIRST_TICK + 1));
+    assert!(!is_decided_by_echoes(Timing::Successive, FIRST_TICK + 1));
+}
+
+#[test]
+fn no_statement_is_kept_above_the_ticks_in_which_a_liar_counts_as_faulty() {
+    let last_tick = FIRST_TICK - 1 + FAULTY_TICKS_AFTER_LIE;
+    assert!(is_decided_by_echoes(Timing::Simultaneous, last_tick));
+    assert!(!is_decided_by_echoes(Timing::Simultaneous, last_tick + 1));
+}

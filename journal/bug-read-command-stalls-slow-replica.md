@@ -1,0 +1,8 @@
+# A read-only command stopped a slow replica from voting
+
+- **Found by:** A model tester.
+- **Symptom:** With 2 replicas down and one executing slowly, `vumara keys list` made every train wait 7 to 11 s.
+- **Cause:** Ordering took every cluster command for a key replacement, and so signed at most 2,048 ticks above it until it was executed.
+- **Fix:** The key schedule decodes the command. Only the last part of a proposal counts, and a proposal of one part only if it has a new key.
+- **Test:** `layout_change_does_not_stop_a_slow_replica_in_a_quorum_of_five` in `schedules/changes.rs`.
+- **Cost:** Ordering decodes cluster commands. A slow replica still waits for its execution after a key's proposal, or after a proposal of over 15 KiB, whose contents it cannot see.
