@@ -4,7 +4,7 @@
 use crate::live_votes::compute_vote_id;
 use crate::message::{Heartbeat, Message};
 use crate::reservation::FAULTY_TICKS_AFTER_LIE;
-use crate::test_support::{create_identities, get_replica};
+use crate::test_support::create_identities;
 use crate::timing::{FIRST_TICK, HEARTBEAT_INTERVAL, PERIOD_TICKS, VOTE_LIFETIME};
 use crate::{Action, ExecutionEvent, Micros, Node, Settings, StartState};
 use vumara_protocol::{
@@ -48,7 +48,7 @@ fn deliver_votes(
     };
     let mut node = Node::new(identities[0].clone(), Settings::default(), start, 0);
     let (mut now, mut pending) = (0, Vec::new());
-    for index in 1..=liar_count {
+    for liar in &identities[1..=liar_count] {
         now += match timing {
             Timing::Simultaneous => HEARTBEAT_INTERVAL,
             _ => VOTE_LIFETIME,
@@ -57,9 +57,9 @@ fn deliver_votes(
             returned_challenge: poll_challenge(&mut node, now),
             ..Heartbeat::default()
         };
-        let messages = create_messages(&identities[index], heartbeat).into_iter();
-        pending.extend(messages.map(|message| (get_replica(index), message)));
-        if timing != Timing::SuccessiveAndDelayed || index == liar_count {
+        let messages = create_messages(liar, heartbeat).into_iter();
+        pending.extend(messages.map(|message| (liar.replica, message)));
+        if timing != Timing::SuccessiveAndDelayed || liar.replica.index() == liar_count {
             for (sender, message) in pending.drain(..) {
                 node.handle_message(now, sender, message);
             }
