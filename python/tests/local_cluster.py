@@ -15,16 +15,15 @@ TIMEOUT_S = 120
 PORTS_PER_REPLICA = 4
 
 
-@functools.cache
 def build_programs() -> dict[str, str]:
     """Build `vumara` and `vumara-harness`, and return their paths by name."""
-    command = [
-        "cargo",
-        "build",
-        "--package=vumara-cli",
-        "--package=vumara-harness",
-        "--message-format=json",
-    ]
+    return build_targets("--package=vumara-cli", "--package=vumara-harness")
+
+
+@functools.cache
+def build_targets(*options: str) -> dict[str, str]:
+    """Build what cargo's `options` select, and return the executables' paths by name."""
+    command = ["cargo", "build", *options, "--message-format=json"]
     output = subprocess.run(command, cwd=REPOSITORY, check=True, stdout=subprocess.PIPE).stdout
     return {
         message["target"]["name"]: message["executable"]

@@ -1,16 +1,19 @@
 """The client across configuration changes of 7 replica processes."""
 
+import dataclasses
 import hashlib
 import json
 import subprocess
+import time
 
 import pytest
 from local_cluster import TIMEOUT_S, LocalCluster, build_programs
-from mock_replicas import SIGNING_KEYS
+from mock_replicas import CLUSTER, SIGNING_KEYS, ManualClock, certify_input, derive_keys
 from nacl import bindings
 from test_cluster import LAYOUT, PARAMETERS, register_train, request_path
 
-from vumara import Client, ConfigError, load_cluster, load_device_keys, movement
+from vumara import Client, ConfigError, commands, load_cluster, load_device_keys, movement
+from vumara.borsh import encode_value
 from vumara.crypto import verify_cofactored_signature, verify_signature
 
 
@@ -56,7 +59,9 @@ def test_a_client_follows_changes_and_rotates_its_keys(tmp_path):
         added_train = config.train_count - 1
         run_vumara(cluster, f"keys issue --train {added_train} --sensor new --output added.keys")
         run_vumara(cluster, "change export-layout --output longer.bin")
-        with Client(config, load_device_keys(cluster.directory / "added.keys", config)) as added:
+        added_keys = load_device_keys(cluster.directory / "added.keys", config)
+        # The added devices start from the original cluster file.
+        with Client(cluster.config, added_keys) as added:
             sensor = added.add_sensor(6)
             sensor.report_state(1)
             added.wait_for_answers(sensor, timeout_s=TIMEOUT_S)
@@ -69,6 +74,25 @@ def test_a_client_follows_changes_and_rotates_its_keys(tmp_path):
     changes.write_bytes(changes.read_bytes().replace(bytes.fromhex(public_key), bytes(32)))
     with pytest.raises(ConfigError, match="link number=2 has signer_count=0"):
         load_cluster(cluster.directory)
+
+
+def test_unknown_is_returned_only_after_a_working_sensor_would_have_reported(monkeypatch):
+    clock, keys = ManualClock(), {6: derive_keys(6)}
+    cluster = dataclasses.replace(CLUSTER, report_interval_ms=20_000, report_max_age_ms=60_000)
+    unknown = commands.BlockDetails(None, movement.Detection.UNKNOWN, None, None, False)
+    with Client(cluster, keys, clock) as client:
+        dispatcher, start_ms = client.add_dispatcher(0), clock.now_ms
+
+        def answer_input(_):
+            clock.now_ms += 100
+            if dispatcher.pending:
+                decision = encode_value(commands.CommandReply, unknown)
+                certify_input(dispatcher, decision, height=clock.now_ms)
+
+        monkeypatch.setattr(client, "poll", answer_input)
+        monkeypatch.setattr(time, "monotonic", lambda: clock.now_ms / 1000)
+        assert client.execute_command(dispatcher, commands.ShowBlock(0)) == unknown
+    assert 27_500 <= clock.now_ms - start_ms <= 28_000
 
 
 def test_a_signature_with_a_small_order_component_counts_in_a_link():

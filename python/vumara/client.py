@@ -18,6 +18,7 @@ from .heights import CertifiedHeights
 from .movement import Detection
 from .sensor import Sensor
 from .train import Train
+from .voter import QUORUM_SIZE
 from .wire import FrameType
 
 MAX_POLL_TIMEOUT_S = 0.02
@@ -71,6 +72,7 @@ class Client:
 
     def add_sensor(self, block: int) -> Sensor:
         """Start the sensor of `block`."""
+        self._wait_for_roster(0, block)
         return self._add_device(Sensor, self.cluster.get_sensor_device(block), block)
 
     def add_train(self, train: int, layout: str | os.PathLike[str] | bytes | None = None) -> Train:
@@ -80,6 +82,7 @@ class Client:
         The default is `layout.bin` beside the cluster file. A train whose layout is not the
         cluster's gets no session.
         """
+        self._wait_for_roster(1, train)
         device = self.cluster.get_train_device(train)
         source = self.cluster.layout_file if layout is None else layout
         if source is None:
@@ -89,6 +92,7 @@ class Client:
 
     def add_dispatcher(self, dispatcher: int) -> Dispatcher:
         """Start the dispatcher with the index `dispatcher`."""
+        self._wait_for_roster(2, dispatcher)
         device = self.cluster.get_dispatcher_device(dispatcher)
         return self._add_device(Dispatcher, device, dispatcher)
 
@@ -146,21 +150,39 @@ class Client:
         """Send `command` and return its certified reply. After a timeout it may still execute.
 
         In a client's first seconds, a block that is shown as unknown is queried again until its
-        sensor has had time to report.
+        sensor has had time to report. `timeout_s` applies to each query.
         """
-        deadline = time.monotonic() + timeout_s - QUERY_RETRY_INTERVAL_S
+        # With a `report_max_age_ms` close to the interval, the warm-up never ends.
+        deadline_ms = self._clock() + max(1000 * timeout_s, self._heights.warm_up_ms)
         while True:
-            is_warming_up = self._heights.is_warming_up(self._clock())
+            now_ms = self._clock()
+            is_last = not self._heights.is_warming_up(now_ms) or now_ms >= deadline_ms
             dispatcher.send_command(command)
             self.wait_for_answers(dispatcher, timeout_s=timeout_s)
             reply = dispatcher.reply
             assert reply is not None
             is_unknown = isinstance(reply, BlockDetails) and reply.detection is Detection.UNKNOWN
-            if not (is_unknown and is_warming_up and time.monotonic() < deadline):
+            if is_last or not is_unknown:
                 return reply
             retry_at = time.monotonic() + QUERY_RETRY_INTERVAL_S
             while time.monotonic() < retry_at:
                 self.poll(MAX_POLL_TIMEOUT_S)
+
+    def _wait_for_roster(self, class_index: int, index: int) -> None:
+        """Follow the chain until it adds a device that has keys, and that the roster lacks.
+
+        If the cluster has no such change, adding the device fails.
+        """
+
+        def is_listed() -> bool:
+            return index < self.cluster.get_counts()[class_index]
+
+        if self.cluster.compute_device(class_index, index) in self._keys:
+            try:
+                self.wait_until(is_listed)
+            except TimeoutError:
+                if sum(connection.is_ready for connection in self._connections) < QUORUM_SIZE:
+                    raise
 
     def _add_device(
         self,

@@ -62,23 +62,28 @@ class Cluster:
     initial_counts: tuple[int, int, int] | None = None
     """The numbers of sensors, trains and dispatchers before any change."""
 
+    def get_counts(self) -> tuple[int, int, int]:
+        """Return the numbers of sensors, trains and dispatchers."""
+        return self.sensor_count, self.train_count, self.dispatcher_count
+
     def get_initial_counts(self) -> tuple[int, int, int]:
         """Return the counts on which device identifiers depend."""
-        return self.initial_counts or (self.sensor_count, self.train_count, self.dispatcher_count)
+        return self.initial_counts or self.get_counts()
 
     def get_sensor_device(self, block: int) -> int:
         """Return the device identifier of the sensor of `block`."""
-        return self._get_device(0, _check_index("block", block, self.sensor_count))
+        return self.compute_device(0, _check_index("block", block, self.sensor_count))
 
     def get_train_device(self, train: int) -> int:
         """Return the device identifier of the train with the index `train`."""
-        return self._get_device(1, _check_index("train", train, self.train_count))
+        return self.compute_device(1, _check_index("train", train, self.train_count))
 
     def get_dispatcher_device(self, dispatcher: int) -> int:
         """Return the device identifier of the dispatcher with the index `dispatcher`."""
-        return self._get_device(2, _check_index("dispatcher", dispatcher, self.dispatcher_count))
+        return self.compute_device(2, _check_index("dispatcher", dispatcher, self.dispatcher_count))
 
-    def _get_device(self, class_index: int, index: int) -> int:
+    def compute_device(self, class_index: int, index: int) -> int:
+        """Return the identifier that a device has, or will have once a change has added it."""
         counts = self.get_initial_counts()
         if index < counts[class_index]:
             return sum(counts[:class_index]) + index

@@ -70,6 +70,9 @@ class Device(ABC):
         self._is_deferred = False
         self._probe: PendingInput | None = None
         self._probe_at_ms = 0
+        # The key generation and the number of the last session that this device opened.
+        self._own_session: tuple[int, int] | None = None
+        self._is_taken_over = False
         self._send_open()
 
     @property
@@ -81,6 +84,7 @@ class Device(ABC):
         """Abandon the pending input and open a new session.
 
         The abandoned input may have executed, but cannot execute once the new session is open.
+        If another process has had the session meanwhile, a train's permission ends.
         """
         self._is_deferred = False
         self._send_open()
@@ -88,12 +92,13 @@ class Device(ABC):
     def replace_keys(self, keys: DeviceKeys) -> None:
         """Open a session with `keys`. Those of the next generation revoke the current ones.
 
-        An unanswered report or request is sent again, and an unanswered command is abandoned.
+        An unanswered report or request is sent again, and a train keeps its permission, as far as
+        `reopen_session` allows. An unanswered command is abandoned.
         """
         if keys.device != self.keys.device:
             raise ConfigError(f"the keys belong to device={keys.device}, not {self.keys.device}")
         is_unanswered = self._is_deferred or (self.is_open and self.pending is not None)
-        self.keys, self.is_revoked, self._session = keys, False, 0
+        self.keys, self._session = keys, 0
         self.reopen_session()
         self._is_deferred |= is_unanswered and self._INPUT_KIND is InputKind.REQUEST
 
@@ -154,6 +159,23 @@ class Device(ABC):
     def _handle_answer(self, answered: PendingInput, decision: bytes) -> None:
         """Act on the certified answer to an executed input or a successful open."""
 
+    def _handle_session_end(self) -> None:  # noqa: B027 - only a train reacts
+        """Act on a certified answer by which the session was lost, refused or taken over."""
+
+    def _handle_takeover(self) -> None:
+        """Act on a certified answer by which another process has had a session."""
+        self._handle_session_end()
+
+    def _detect_takeover(self, answer: Answer) -> None:
+        if answer.outcome == SessionOutcome.SESSION_OPENED:
+            previous = (self.keys.generation, answer.session - 1)
+        elif answer.outcome == SessionOutcome.SESSION_MISMATCH:
+            previous = (self.keys.generation, answer.session)
+        else:
+            return
+        if (own := self._own_session) and previous > own and previous != (own[0] + 1, 0):
+            self._is_taken_over = True
+
     def _count_frame(
         self, voter: Voter, replica: int, frame_type: int, body: bytes
     ) -> Certificate | None:
@@ -167,6 +189,9 @@ class Device(ABC):
     def _handle_probe_answer(self, answer: Answer) -> None:
         """Reopen and repeat the pending input, unless the session is current or was taken over."""
         self._probe = None
+        self._detect_takeover(answer)
+        if (answer.outcome, answer.session) != (SessionOutcome.SESSION_MISMATCH, self._session):
+            self._handle_session_end()
         if answer.outcome == SessionOutcome.SESSION_MISMATCH and answer.session >= self._session:
             return
         self._session = answer.session
@@ -178,15 +203,21 @@ class Device(ABC):
         self.pending = self._probe = None
         self.certificate = certificate
         self._session = answer.session
+        self._detect_takeover(answer)
+        if self._is_taken_over and answered.input.kind is InputKind.OPEN:
+            self._handle_takeover()
         if answer.outcome == SessionOutcome.SESSION_MISMATCH:
             self._send_open()
         elif answer.outcome == SessionOutcome.KEYS_REVOKED:
             self.is_revoked = True
+            self._handle_session_end()
         elif answer.outcome == SessionOutcome.LAYOUT_MISMATCH:
             self.has_layout_mismatch = True
+            self._handle_session_end()
         else:
             if answer.outcome == SessionOutcome.SESSION_OPENED:
-                self.is_open = True
+                self.is_open, self._is_taken_over = True, False
+                self._own_session = (self.keys.generation, answer.session)
             self._handle_answer(answered, answer.decision)
             self._send_deferred()
 
@@ -222,7 +253,7 @@ class Device(ABC):
         return 0, self._heights.find_oldest_height(now_ms)
 
     def _send_open(self) -> None:
-        self.is_open = False
+        self.is_open = self.is_revoked = self.has_layout_mismatch = False
         self._probe = None
         self.pending = self._create_open(self._session)
 

@@ -24,8 +24,8 @@ class CertifiedHeights:
         """How long after an observation a sensor may still learn the height that dates it."""
         # Clock readings are truncated, so both limits are exclusive.
         self._window_ms = cluster.report_max_age_ms * 7 // 8
-        self._warm_up_ms = cluster.report_interval_ms + self.observation_lifetime_ms
-        self._refresh_ms = max(self._window_ms - self._warm_up_ms, self.observation_lifetime_ms)
+        self.warm_up_ms = cluster.report_interval_ms + self.observation_lifetime_ms
+        self._refresh_ms = max(self._window_ms - self.warm_up_ms, self.observation_lifetime_ms)
 
     def record_answer(self, now_ms: int, first_sent_ms: int, height: int) -> None:
         """Record that an input that was first sent at `first_sent_ms` is certified at `height`."""
@@ -55,7 +55,7 @@ class CertifiedHeights:
     def is_warming_up(self, now_ms: int) -> bool:
         """Return whether a working sensor may not have reported since the oldest height."""
         self._discard_expired(now_ms)
-        return not self._answered or now_ms < self._answered[0][0] + self._warm_up_ms
+        return not self._answered or now_ms < self._answered[0][0] + self.warm_up_ms
 
     def claim_refresh(self, now_ms: int) -> bool:
         """Return whether the caller must send a probe, because no height is recent."""

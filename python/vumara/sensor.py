@@ -33,12 +33,16 @@ class Sensor(Device):
     def __init__(self, context: DeviceContext, keys: DeviceKeys) -> None:
         super().__init__(context, keys)
         self.acknowledged_state: SensorState | None = None
-        """The state in the newest certified report."""
+        """The state in the newest certified report, unless another process has taken over."""
+        self._observed_state = SensorState.CLEAR
+        # The newest observation, unless it was abandoned.
         self._observation: _Observation | None = None
         # The newest observation that was passed on for sending.
         self._reported: _Observation | None = None
         self._is_occupancy_unacknowledged = False
+        self._is_change_unacknowledged = False
         self._is_repeat_due = False
+        self._is_observed_since_reopening = False
 
     def report_state(self, state: SensorState) -> None:
         """Record an observation. Call this on each change, and several times per report interval.
@@ -47,16 +51,31 @@ class Sensor(Device):
         becomes unknown if the calls stop.
         """
         observation = _Observation(SensorState(state), self._clock(), self._heights.newest_height)
-        self._observation = observation
-        self._is_occupancy_unacknowledged |= (
-            observation.state is SensorState.OCCUPIED and self._is_due(observation)
-        )
+        self._is_change_unacknowledged |= observation.state is not self._observed_state
+        self._observed_state = observation.state
+        self._observation, self._is_observed_since_reopening = observation, True
         self._send_observation()
 
     def reopen_session(self) -> None:
-        """Open a new session, and send the last report again."""
+        """Open a new session, and send an unacknowledged report again.
+
+        If another process has had the session meanwhile, an unacknowledged `CLEAR` is abandoned,
+        since that process may have reported a later `OCCUPIED`.
+        """
+        is_unanswered = self._is_deferred or (self.is_open and self.pending is not None)
         super().reopen_session()
-        self._is_deferred = self._reported is not None
+        self._is_deferred, self._is_observed_since_reopening = is_unanswered, False
+
+    def _handle_takeover(self) -> None:
+        observation = self._observation
+        if observation and not self._is_observed_since_reopening:
+            if observation.state is SensorState.CLEAR and self._is_occupancy_unacknowledged:
+                observation = _Observation(SensorState.OCCUPIED, observation.observed_ms, 0)
+            elif observation.state is SensorState.CLEAR or not self._is_deferred:
+                observation = None
+        self.acknowledged_state, self._reported, self._is_deferred = None, None, False
+        self._observation = observation
+        self._send_observation()
 
     def _is_due(self, observation: _Observation) -> bool:
         reported = self._reported
@@ -79,6 +98,7 @@ class Sensor(Device):
             observation = _Observation(SensorState.OCCUPIED, observation.observed_ms, 0)
             if not self._is_due(observation):
                 return
+        self._is_occupancy_unacknowledged |= observation.state is SensorState.OCCUPIED
         self._reported = observation
         self._submit_input(b"")
 
@@ -90,7 +110,8 @@ class Sensor(Device):
         if is_clear and self._is_occupancy_unacknowledged:
             value = CLEAR_AFTER_OCCUPIED | CHANGED_FLAG
         else:
-            is_changed = observation.state is not (self.acknowledged_state or SensorState.CLEAR)
+            last_state = self.acknowledged_state or SensorState.CLEAR
+            is_changed = self._is_change_unacknowledged or observation.state is not last_state
             value = observation.state | CHANGED_FLAG * is_changed
         is_current = self._is_current(observation)
         return value, heights.newest_height if is_current else observation.reference_height
@@ -98,6 +119,6 @@ class Sensor(Device):
     def _handle_answer(self, answered: PendingInput, decision: bytes) -> None:
         if answered.input.kind is InputKind.REPORT and self._reported is not None:
             self.acknowledged_state = self._reported.state
-            self._is_occupancy_unacknowledged = False
+            self._is_occupancy_unacknowledged = self._is_change_unacknowledged = False
             self._is_deferred = self._is_repeat_due and self._is_current(self._reported)
             self._send_observation()

@@ -2,10 +2,10 @@
 
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import replace
-from itertools import takewhile
+from itertools import dropwhile, takewhile
 
 from .borsh import decode_value, encode_value
-from .config import DeviceKeys
+from .config import Cluster, DeviceKeys
 from .device import Device, DeviceContext, PendingInput
 from .errors import EncodingError
 from .movement import Accepted, Detection, HeldBlock, Move, Register, Request, TrainReply
@@ -22,13 +22,19 @@ class Train(Device):
         self.reply: TrainReply | None = None
         """The newest certified reply. Only `get_permitted_path` is a permission to move."""
         self._usable_blocks: tuple[HeldBlock, ...] = ()
-        self._permission_end_ms: int | None = None
-        self._is_rotating = False
+        # When the last accepted request was first sent, and how long its permission lasts.
+        self._accepted_sent_ms = self._accepted_lifetime_ms = 0
+        # The shortest lifetime that has applied since the newest request was first sent.
+        self._request_lifetime_ms = 0
 
-    def replace_keys(self, keys: DeviceKeys) -> None:
-        """Open a session with `keys`, and keep the permission to move."""
-        self._is_rotating = not self.is_revoked
-        super().replace_keys(keys)
+    def follow_cluster(self, cluster: Cluster) -> None:
+        """Adopt the next configuration.
+
+        A longer lifetime applies only to later requests, since the train may have been removed
+        under the earlier one.
+        """
+        super().follow_cluster(cluster)
+        self._limit_lifetime(cluster.permission_lifetime_ms)
 
     def send_registration(self, path: Sequence[int]) -> None:
         """Claim the segments on which the train stands, rear first."""
@@ -54,10 +60,8 @@ class Train(Device):
         obey each block's `speed_limit_kmh` and `is_on_sight`, and call this again in every control
         cycle, because the permission lapses.
         """
-        reply, end_ms = self.reply, self._permission_end_ms
-        if reply is None or end_ms is None or self._clock() >= end_ms:
-            return ()
-        if self.is_revoked or self.has_layout_mismatch:
+        reply, lifetime_ms = self.reply, self._accepted_lifetime_ms
+        if not reply or not lifetime_ms or self._clock() >= self._accepted_sent_ms + lifetime_ms:
             return ()
         if reply.is_removed or reply.stop_order is not None:
             return ()
@@ -77,33 +81,58 @@ class Train(Device):
         self._retain_blocks(request.path)
 
     def _retain_blocks(self, path: Sequence[int]) -> None:
-        """Rule 11.1: rely only on the leading held blocks of `path`, before it is transmitted."""
-        blocks = {block.segment: block for block in self._usable_blocks}
-        self._usable_blocks = tuple(blocks[s] for s in takewhile(blocks.__contains__, path))
+        """Rule 11.1: rely only on the leading held blocks of `path`, before it is transmitted.
+
+        The retained blocks are adjacent, even if `path` is disconnected.
+        """
+        blocks, first_segment = self._usable_blocks, next(iter(path), None)
+        if any(block.segment ^ 1 == first_segment for block in blocks):
+            blocks = tuple(replace(block, segment=block.segment ^ 1) for block in reversed(blocks))
+        from_rear = dropwhile(lambda block: block.segment != first_segment, blocks)
+        pairs = takewhile(
+            lambda pair: pair[0].segment == pair[1], zip(from_rear, path, strict=False)
+        )
+        self._usable_blocks = tuple(block for block, _ in pairs)
+
+    def _prepare_header(self, now_ms: int) -> tuple[int, int]:
+        self._request_lifetime_ms = self.cluster.permission_lifetime_ms
+        return super()._prepare_header(now_ms)
+
+    def _limit_lifetime(self, lifetime_ms: int) -> None:
+        self._accepted_lifetime_ms = min(self._accepted_lifetime_ms, lifetime_ms)
+        self._request_lifetime_ms = min(self._request_lifetime_ms, lifetime_ms)
+
+    def _handle_session_end(self) -> None:
+        self._limit_lifetime(0)
 
     def _handle_answer(self, answered: PendingInput, decision: bytes) -> None:
         reply: TrainReply = decode_value(TrainReply, decision)
         self.reply = reply
-        is_rotation, self._is_rotating = self._is_rotating, False
-        if is_rotation and not self._has_changed(reply):
-            # An open shows no block as clear, so the last request's reply stays in use.
-            return
         if answered.input.kind is InputKind.OPEN:
-            # Another process may have used the identifier since the previous session.
-            self._permission_end_ms = None
-        elif isinstance(reply.outcome, Accepted):
-            self._permission_end_ms = answered.first_sent_ms + self.cluster.permission_lifetime_ms
+            self._adopt_description(reply)
+            return
+        if isinstance(reply.outcome, Accepted):
+            self._accepted_sent_ms = answered.first_sent_ms
+            self._accepted_lifetime_ms = self._request_lifetime_ms
         self._usable_blocks = reply.authority
 
-    def _has_changed(self, reply: TrainReply) -> bool:
-        """Return whether the reply to an open lacks or restricts a usable block."""
-        hidden = (
-            replace(block, detection=Detection.UNKNOWN)
-            if block.detection is Detection.CLEAR
-            else block
-            for block in self._usable_blocks
-        )
-        return not set(hidden) <= set(reply.authority)
+    def _adopt_description(self, reply: TrainReply) -> None:
+        """Update the usable blocks from the reply to an open, which adds none."""
+        held = {block.segment // 2: block for block in reply.authority}
+        if all(block.segment // 2 in held for block in self._usable_blocks):
+            self._usable_blocks = tuple(
+                _update_block(block, held[block.segment // 2]) for block in self._usable_blocks
+            )
+        else:
+            # Another process or a removal has released a block.
+            self._limit_lifetime(0)
+
+
+def _update_block(usable: HeldBlock, described: HeldBlock) -> HeldBlock:
+    """An open shows no block as clear, so a block stays as clear as the last request showed it."""
+    is_hidden = (usable.detection, described.detection) == (Detection.CLEAR, Detection.UNKNOWN)
+    detection = Detection.CLEAR if is_hidden else described.detection
+    return replace(described, segment=usable.segment, detection=detection)
 
 
 def _is_enterable(block: HeldBlock) -> bool:

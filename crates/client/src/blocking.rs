@@ -2,7 +2,7 @@
 //!
 //! They have no background thread: connections are served only during a call.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -15,10 +15,11 @@ use vumara_authority::{
 use vumara_change::{ClusterCommand, ClusterReply, Link};
 use vumara_config::ClusterConfig;
 use vumara_protocol::{
-    AnswerCertificate, Cluster, DeviceClass, DeviceId, DeviceKeys, Outcome, REPLICA_COUNT,
-    ReplicaMask,
+    AnswerCertificate, Cluster, DeviceClass, DeviceId, DeviceKeys, MATCH_QUORUM, Outcome,
+    REPLICA_COUNT, ReplicaMask,
 };
 
+use crate::report_schedule::ReportSchedule;
 use crate::{
     Client, DeviceHandle, DispatcherHandle, Event, GroupId, Micros, ReplicaStatus, SensorHandle,
     SessionStatus, Ticket, TrainHandle, Transport, UsageError, read_monotonic_us,
@@ -26,6 +27,8 @@ use crate::{
 
 /// The time between the queries of a dispatcher whose client is warming up.
 const QUERY_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// How long [`SensorClient::new`] waits for the change that added a sensor.
+const ROSTER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What a device must know about a cluster. All of it is in the public cluster file.
 #[derive(Clone, Debug)]
@@ -149,6 +152,23 @@ impl Driver {
         ClientError::Timeout { timeout, replicas }
     }
 
+    /// Follows the chain until the roster has `device`, which a change may have added after the
+    /// cluster file was copied. If the cluster has no such change, adding the device fails.
+    fn wait_for_roster(&mut self, device: DeviceId, timeout: Duration) -> Result<(), ClientError> {
+        let deadline = compute_deadline(timeout);
+        while (self.client.get_cluster().roster.classify_device(device)).is_none() {
+            if read_monotonic_us() >= deadline {
+                let statuses = self.client.get_replica_statuses().iter();
+                if statuses.filter(|it| it.connected_count > 0).count() < MATCH_QUORUM {
+                    return Err(self.create_timeout_error(timeout));
+                }
+                break;
+            }
+            self.transport.run_once(&mut self.client, deadline)?;
+        }
+        Ok(())
+    }
+
     fn check_device(&self) -> Result<(), ClientError> {
         (self.device).map_or(Ok(()), |(id, handle)| {
             check_session(id, self.client.get_session_status(handle))
@@ -223,6 +243,7 @@ impl TrainClient {
         timeout: Duration,
     ) -> Result<Self, ClientError> {
         let (mut driver, id) = (Driver::new(config, &layout.digest())?, keys.device);
+        driver.wait_for_roster(id, timeout)?;
         let train = driver.client.add_train(driver.group, keys)?;
         driver.open_session(id, DeviceHandle::Train(train), timeout)?;
         Ok(Self { driver, train })
@@ -292,6 +313,7 @@ impl DispatcherClient {
         timeout: Duration,
     ) -> Result<Self, ClientError> {
         let (mut driver, id) = (Driver::new(config, &config.layout_digest)?, keys.device);
+        driver.wait_for_roster(id, timeout)?;
         let dispatcher = driver.client.add_dispatcher(driver.group, keys)?;
         driver.open_session(id, DeviceHandle::Dispatcher(dispatcher), timeout)?;
         Ok(Self {
@@ -305,26 +327,44 @@ impl DispatcherClient {
     /// and no other can be sent until [`Self::resume_command`] has returned its reply.
     ///
     /// While the client [is warming up](Client::is_warming_up), a block that is shown as `Unknown`
-    /// is queried again until its sensor has had time to report, or until `timeout`.
+    /// is queried again until its sensor has had time to report. `timeout` applies to each query.
     pub fn send_command(
         &mut self,
         command: &Command,
         timeout: Duration,
     ) -> Result<Certified<CommandReply>, ClientError> {
-        let deadline = compute_deadline(timeout.saturating_sub(QUERY_RETRY_INTERVAL));
-        loop {
-            let (now, client) = (read_monotonic_us(), &mut self.driver.client);
-            let is_warming_up = client.is_warming_up(now);
-            let ticket = client.send_command(now, self.dispatcher, command)?;
-            let answer = self.wait_for_reply(ticket, timeout)?;
-            let is_unknown = matches!(
-                answer.reply,
+        let send = |console: &mut Self| {
+            let client = &mut console.driver.client;
+            let ticket = client.send_command(read_monotonic_us(), console.dispatcher, command)?;
+            console.wait_for_reply(ticket, timeout)
+        };
+        self.repeat_while_warming_up(timeout, send, |reply| {
+            matches!(
+                reply,
                 CommandReply::Block {
                     detection: Detection::Unknown,
                     ..
                 }
-            );
-            if !is_unknown || !is_warming_up || read_monotonic_us() >= deadline {
+            )
+        })
+    }
+
+    /// Repeats the query `send` while its reply `is_unknown` only because the client may be too new.
+    /// With a `report_max_age_ms` close to the interval that never ends, so the repetitions stop
+    /// after the longer of `timeout` and one warm-up.
+    pub(crate) fn repeat_while_warming_up<T>(
+        &mut self,
+        timeout: Duration,
+        mut send: impl FnMut(&mut Self) -> Result<Certified<T>, ClientError>,
+        is_unknown: impl Fn(&T) -> bool,
+    ) -> Result<Certified<T>, ClientError> {
+        let (started_us, deadline) = (read_monotonic_us(), compute_deadline(timeout));
+        loop {
+            let (now, client) = (read_monotonic_us(), &self.driver.client);
+            let is_last = !client.is_warming_up(now)
+                || now >= deadline.max(started_us + client.get_heights().span_us);
+            let answer = send(self)?;
+            if is_last || !is_unknown(&answer.reply) {
                 return Ok(answer);
             }
             std::thread::sleep(QUERY_RETRY_INTERVAL);
@@ -373,17 +413,16 @@ impl DispatcherClient {
 /// provided that the application keeps calling [`Self::run_for`].
 pub struct SensorClient {
     driver: Driver,
-    report_interval_us: Micros,
     handles: BTreeMap<DeviceId, SensorHandle>,
-    states: Vec<Option<SensorState>>,
-    /// The sensors whose state has changed, until they have no outstanding report.
-    unacknowledged: BTreeSet<SensorHandle>,
-    /// When each sensor that has a state repeats it, in ascending order.
-    repetitions: VecDeque<(Micros, SensorHandle)>,
+    schedule: ReportSchedule,
+    /// Each sensor's newest change of state, until it has executed and no report is outstanding.
+    unacknowledged: BTreeMap<SensorHandle, (DeviceId, Ticket)>,
 }
 
 impl SensorClient {
     /// Creates the sensors that `keys` belong to. Each opens its session with its first state.
+    ///
+    /// For a sensor that `config` lacks, it waits up to 10 s for the change that added it.
     pub fn new(
         config: &ServiceConfig,
         keys: impl IntoIterator<Item = DeviceKeys>,
@@ -391,37 +430,35 @@ impl SensorClient {
         let mut driver = Driver::new(config, &config.layout_digest)?;
         let mut handles = BTreeMap::new();
         for keys in keys {
+            driver.wait_for_roster(keys.device, ROSTER_TIMEOUT)?;
             handles.insert(keys.device, driver.client.add_sensor(driver.group, keys)?);
         }
         Ok(Self {
             driver,
-            report_interval_us: config.parameters.report_interval_ms * 1000,
-            states: vec![None; handles.len()],
             handles,
-            unacknowledged: BTreeSet::new(),
-            repetitions: VecDeque::new(),
+            schedule: ReportSchedule::default(),
+            unacknowledged: BTreeMap::new(),
         })
     }
 
-    /// Sets what the sensor of `block` detects. The next blocking call transmits a change.
+    fn get_report_interval_us(&self) -> Micros {
+        self.driver.client.get_parameters().report_interval_ms * 1000
+    }
+
+    /// Sets what the sensor of `block` detects now. The next blocking call transmits a change, or a
+    /// repetition that is due. While the sensor's keys are revoked, the state waits for new ones.
     pub fn set_state(&mut self, block: BlockId, state: SensorState) -> Result<(), ClientError> {
+        let (now, interval_us) = (read_monotonic_us(), self.get_report_interval_us());
         let client = &mut self.driver.client;
         let device = (client.get_cluster().roster).get_device_id(DeviceClass::Sensor(block.0));
         let (&device, &sensor) = (device.and_then(|device| self.handles.get_key_value(&device)))
             .ok_or(ClientError::UnknownBlock(block))?;
-        check_session(
-            device,
-            client.get_session_status(DeviceHandle::Sensor(sensor)),
-        )?;
-        let now = read_monotonic_us();
-        let previous_state = self.states[sensor.0 as usize].replace(state);
-        if previous_state.is_none() {
-            self.repetitions
-                .push_back((now + self.report_interval_us, sensor));
-        }
-        if previous_state != Some(state) {
-            client.report_state(now, sensor, state);
-            self.unacknowledged.insert(sensor);
+        let is_changed = self.schedule.get_state(sensor) != Some(state);
+        if self.schedule.set_state(now, sensor, state, interval_us) {
+            let ticket = client.report_state(now, sensor, state);
+            if is_changed {
+                self.unacknowledged.insert(sensor, (device, ticket));
+            }
         }
         Ok(())
     }
@@ -436,62 +473,87 @@ impl SensorClient {
         Ok((self.driver.client).replace_keys(read_monotonic_us(), device, keys)?)
     }
 
-    /// Waits until 3 replicas have acknowledged every state that has been set.
+    /// Waits until 3 replicas have acknowledged every change of state. If the cluster has refused
+    /// a sensor's session, it fails once the other sensors' changes are acknowledged.
+    ///
+    /// It repeats no state, since the application cannot observe anything meanwhile. After a wait
+    /// of over `report_max_age_ms` / 8, [`Self::run_for`] repeats none for one interval either.
     pub fn wait_until_acknowledged(&mut self, timeout: Duration) -> Result<(), ClientError> {
+        let started_us = read_monotonic_us();
+        let result = self.wait_for_changes(timeout);
+        let now = read_monotonic_us();
+        if now > started_us + self.driver.client.get_heights().observation_lifetime_us {
+            self.schedule.postpone_repetitions(now);
+        }
+        result
+    }
+
+    fn wait_for_changes(&mut self, timeout: Duration) -> Result<(), ClientError> {
         let deadline = compute_deadline(timeout);
-        while !self.unacknowledged.is_empty() {
+        let mut refusal = self.run_once(0)?;
+        while (self.check_unacknowledged_sessions()).any(|result| result.is_ok()) {
             if read_monotonic_us() >= deadline {
                 return Err(self.driver.create_timeout_error(timeout));
             }
-            self.run_once(deadline)?;
+            refusal = refusal.or(self.run_once(deadline)?);
         }
-        Ok(())
+        let result = self.check_unacknowledged_sessions().next();
+        result.or(refusal.map(Err)).unwrap_or(Ok(()))
     }
 
-    /// Sends and repeats reports for `duration`.
+    fn check_unacknowledged_sessions(&self) -> impl Iterator<Item = Result<(), ClientError>> {
+        self.unacknowledged.iter().map(|(&sensor, &(device, _))| {
+            let client = &self.driver.client;
+            check_session(
+                device,
+                client.get_session_status(DeviceHandle::Sensor(sensor)),
+            )
+        })
+    }
+
+    /// Sends and repeats reports for `duration`. Each repetition counts as a new observation, so
+    /// the call asserts that every state holds until it returns.
     pub fn run_for(&mut self, duration: Duration) -> Result<(), ClientError> {
         let deadline = compute_deadline(duration);
         loop {
-            self.run_once(deadline)?;
+            let (now, interval_us) = (read_monotonic_us(), self.get_report_interval_us());
+            while let Some((sensor, state)) = self.schedule.pop_repetition(now, interval_us) {
+                self.driver.client.report_state(now, sensor, state);
+            }
+            let repetition_us = self.schedule.get_repetition_time(interval_us);
+            if let Some(refusal) = self.run_once(deadline.min(repetition_us.unwrap_or(deadline)))? {
+                return Err(refusal);
+            }
             if read_monotonic_us() >= deadline {
                 return Ok(());
             }
         }
     }
 
-    fn run_once(&mut self, deadline: Micros) -> Result<(), ClientError> {
-        let (now, client) = (read_monotonic_us(), &mut self.driver.client);
-        if let Some(link) = client.get_link() {
-            self.report_interval_us = link.amendment.parameters.report_interval_ms * 1000;
-        }
-        while let Some((_, sensor)) = self.repetitions.pop_front_if(|entry| entry.0 <= now) {
-            if let Some(state) = self.states[sensor.0 as usize] {
-                client.report_state(now, sensor, state);
-            }
-            self.repetitions
-                .push_back((now + self.report_interval_us, sensor));
-        }
-        let deadline = self
-            .repetitions
-            .front()
-            .map_or(deadline, |next| next.0.min(deadline));
+    /// Returns the first refusal of a session that has arrived.
+    fn run_once(&mut self, deadline: Micros) -> io::Result<Option<ClientError>> {
+        let client = &mut self.driver.client;
         self.driver.transport.run_once(client, deadline)?;
-        let mut result = Ok(());
+        let mut refusal = None;
         while let Some(event) = client.poll_event() {
             if let Event::Acknowledged {
                 sensor,
+                ticket,
                 acknowledgement,
                 ..
             } = event
             {
                 let device = DeviceHandle::Sensor(sensor);
                 let status = client.get_session_status(device);
-                result = result.and(check_session(acknowledgement.device, status));
-                if !client.has_outstanding_input(device) {
+                refusal = refusal.or(check_session(acknowledgement.device, status).err());
+                if acknowledgement.outcome == Outcome::Executed
+                    && !client.has_outstanding_input(device)
+                    && (self.unacknowledged.get(&sensor)).is_some_and(|change| change.1 <= ticket)
+                {
                     self.unacknowledged.remove(&sensor);
                 }
             }
         }
-        result
+        Ok(refusal)
     }
 }

@@ -22,7 +22,7 @@ pub(crate) struct CertifiedHeights {
     /// How long after its input was first sent a height may be a request's reference.
     window_us: Micros,
     /// The greatest age of the reference height of a working sensor's newest report.
-    span_us: Micros,
+    pub(crate) span_us: Micros,
     newest_height: u64,
     /// When `newest_height` was first certified.
     newest_certified_us: Micros,

@@ -13,6 +13,7 @@ mod heights;
 mod links;
 mod monitor;
 mod permission;
+mod report_schedule;
 mod resends;
 mod sensor;
 mod session;

@@ -10,45 +10,87 @@ pub(crate) struct Permission {
     pub(crate) reply: Option<TrainReply>,
     /// The part of that reply's authority that every later request has retained, rear first.
     relied_blocks: Vec<HeldBlock>,
+    /// When the last accepted request was first sent.
+    accepted_sent_us: Micros,
+    /// Only an accepted request moves it later.
     lapses_at_us: Micros,
+    /// The shortest lifetime that has applied since the newest request was first sent.
+    request_lifetime_us: Micros,
+}
+
+/// Segments 2k and 2k + 1 are each other's reverse.
+fn is_same_link(first: SegmentId, second: SegmentId) -> bool {
+    first.0 | 1 == second.0 | 1
 }
 
 impl Permission {
     /// Stops relying on every block that `request` does not retain. Call it before sending.
+    ///
+    /// The retained blocks are adjacent, even if the path is disconnected.
     pub(crate) fn restrict_to_request(&mut self, request: &Request) {
         let (Request::Register { path } | Request::Move { path, .. }) = request;
-        let retain_block = |&segment: &SegmentId| {
-            // Segments 2k and 2k + 1 are each other's reverse.
-            let held = self
-                .relied_blocks
-                .iter()
-                .find(|held| held.segment.0 | 1 == segment.0 | 1)?;
-            Some(HeldBlock { segment, ..*held })
-        };
-        self.relied_blocks = path.iter().map_while(retain_block).collect();
+        let blocks = &mut self.relied_blocks;
+        if (blocks.iter()).any(|held| path.first() == Some(&SegmentId(held.segment.0 ^ 1))) {
+            blocks.reverse();
+            blocks.iter_mut().for_each(|held| held.segment.0 ^= 1);
+        }
+        let from_rear = (blocks.iter()).skip_while(|held| path.first() != Some(&held.segment));
+        let retained =
+            (from_rear.zip(path)).take_while(|(held, segment)| held.segment == **segment);
+        *blocks = retained.map(|(held, _)| *held).collect();
     }
 
-    /// Adopts the certified `reply` to the newest request. If the request was accepted, permission
-    /// lasts until `renewed_until_us`.
-    pub(crate) fn adopt_reply(&mut self, reply: TrainReply, renewed_until_us: Micros) {
+    /// Records that a request is first sent while `permission_lifetime_ms` is `lifetime_us`.
+    pub(crate) fn record_request(&mut self, lifetime_us: Micros) {
+        self.request_lifetime_us = lifetime_us;
+    }
+
+    /// Applies a changed lifetime, if it is shorter. A longer one applies only to later requests,
+    /// since the train may have been removed under the earlier one.
+    pub(crate) fn limit_lifetime(&mut self, lifetime_us: Micros) {
+        self.request_lifetime_us = self.request_lifetime_us.min(lifetime_us);
+        self.lapses_at_us = self.lapses_at_us.min(self.accepted_sent_us + lifetime_us);
+    }
+
+    /// Permits nothing until a request that has not been sent yet is accepted.
+    pub(crate) fn revoke(&mut self) {
+        self.limit_lifetime(0);
+    }
+
+    /// Adopts the certified `reply` to the newest request, which was first sent at `first_sent_us`.
+    pub(crate) fn adopt_reply(&mut self, reply: TrainReply, first_sent_us: Micros) {
         if matches!(reply.outcome, Outcome::Accepted(_)) {
-            self.lapses_at_us = renewed_until_us;
+            self.accepted_sent_us = first_sent_us;
+            self.lapses_at_us = first_sent_us + self.request_lifetime_us;
         }
         self.relied_blocks.clone_from(&reply.authority);
         self.reply = Some(reply);
     }
 
-    /// The reply to an open shows no block as clear. This keeps what the last request's reply showed,
-    /// which the train could have relied on just as long without the open.
-    pub(crate) fn keep_clear_blocks(&self, reply: &mut TrainReply) {
-        for held in (reply.authority.iter_mut()).filter(|held| held.detection == Detection::Unknown)
-        {
-            let is_clear =
-                |it: &HeldBlock| (it.segment, it.detection) == (held.segment, Detection::Clear);
-            if self.relied_blocks.iter().any(is_clear) {
-                held.detection = Detection::Clear;
-            }
+    /// Adopts the certified `reply` to an open, which adds no block.
+    ///
+    /// It shows no block as clear, so a block stays as clear as the last request's reply showed it:
+    /// the train could have relied on that just as long without the open.
+    pub(crate) fn adopt_description(&mut self, reply: TrainReply) {
+        let update_block = |relied: &HeldBlock| {
+            let mut authority = reply.authority.iter();
+            let held = authority.find(|held| is_same_link(held.segment, relied.segment))?;
+            let detection = match (relied.detection, held.detection) {
+                (Detection::Clear, Detection::Unknown) => Detection::Clear,
+                (_, detection) => detection,
+            };
+            Some(HeldBlock {
+                segment: relied.segment,
+                detection,
+                ..*held
+            })
+        };
+        match self.relied_blocks.iter().map(update_block).collect() {
+            Some(blocks) => self.relied_blocks = blocks,
+            // Another process or a removal has released a block.
+            None => self.revoke(),
         }
+        self.reply = Some(reply);
     }
 
     pub(crate) fn lapses_at_us(&self) -> Micros {

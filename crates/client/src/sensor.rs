@@ -4,7 +4,7 @@ use vumara_authority::SensorState;
 use vumara_protocol::frame::Acknowledgement;
 use vumara_protocol::prefetch::prefetch_value;
 use vumara_protocol::{
-    DeviceKeys, InputHeader, InputKind, MacKey, MacTag, REPORT_CHANGED_FLAG,
+    DeviceKeys, InputHeader, InputKind, MacKey, MacTag, Outcome, REPORT_CHANGED_FLAG,
     REPORT_CLEAR_AFTER_OCCUPIED, REPORT_STATE_MASK, ReplicaId,
 };
 
@@ -18,7 +18,8 @@ pub(crate) const MAX_FRAME_BYTES: usize = 48;
 /// One call of [`crate::Client::report_state`].
 #[derive(Clone, Copy)]
 struct Observation {
-    state: SensorState,
+    /// `None` before the first call, and once the observation is abandoned.
+    state: Option<SensorState>,
     observed_us: Micros,
     /// The newest certified height at `observed_us`.
     reference_height: u64,
@@ -48,6 +49,10 @@ pub(crate) struct Sensor {
     is_repeat_due: bool,
     /// The newest `Occupied` observation, until an acknowledgement covers it.
     unacknowledged_occupied: Option<Ticket>,
+    /// The newest observation that differs from the one before, until an acknowledgement covers it.
+    unacknowledged_change: Option<Ticket>,
+    /// The newest observation when the keys were last replaced.
+    replaced_ticket: Ticket,
 }
 
 impl Sensor {
@@ -55,7 +60,7 @@ impl Sensor {
         Self {
             session: Session::new(DeviceHandle::Sensor(handle), group, keys),
             newest: Observation {
-                state: SensorState::Disturbed,
+                state: None,
                 observed_us: 0,
                 reference_height: 0,
                 ticket: Ticket::default(),
@@ -63,6 +68,8 @@ impl Sensor {
             is_deferred: false,
             is_repeat_due: false,
             unacknowledged_occupied: None,
+            unacknowledged_change: None,
+            replaced_ticket: Ticket::default(),
             acknowledged: None,
         }
     }
@@ -75,8 +82,11 @@ impl Sensor {
         outbox: &mut Outbox,
     ) -> Ticket {
         let ticket = self.newest.ticket.advance();
+        if state != self.newest.state.unwrap_or(SensorState::Clear) {
+            self.unacknowledged_change = Some(ticket);
+        }
         self.newest = Observation {
-            state,
+            state: Some(state),
             observed_us: now,
             reference_height: outbox.heights.get_newest_height(),
             ticket,
@@ -93,7 +103,18 @@ impl Sensor {
     pub(crate) fn replace_keys(&mut self, now: Micros, keys: DeviceKeys, outbox: &mut Outbox) {
         self.is_deferred |=
             (self.session.outstanding.iter()).any(|entry| entry.ticket != Ticket::OPEN);
+        self.replaced_ticket = self.newest.ticket;
         self.session.replace_keys(now, keys, outbox);
+    }
+
+    /// Another process has replaced the stored report, possibly by an `Occupied` that is later than
+    /// a `Clear` from before the reopening.
+    #[cold]
+    fn handle_takeover(&mut self) {
+        self.acknowledged = None;
+        if self.newest.ticket == self.replaced_ticket {
+            (self.newest.state).take_if(|state| *state == SensorState::Clear);
+        }
     }
 
     /// Sends the newest observation. A `Clear` states an unacknowledged `Occupied` along with it,
@@ -105,23 +126,29 @@ impl Sensor {
         }
         let observation = self.newest;
         let (state, ticket) = match (observation.state, self.unacknowledged_occupied) {
-            (SensorState::Clear, Some(_)) => (REPORT_CLEAR_AFTER_OCCUPIED, observation.ticket),
-            (SensorState::Disturbed, Some(ticket)) => {
+            (Some(SensorState::Clear), Some(_)) => {
+                (REPORT_CLEAR_AFTER_OCCUPIED, observation.ticket)
+            }
+            (Some(SensorState::Disturbed) | None, Some(ticket)) => {
                 if (self.session.outstanding.last()).is_some_and(|last| last.ticket == ticket) {
                     return;
                 }
                 (SensorState::Occupied as u8, ticket)
             }
-            (state, _) => (state as u8, observation.ticket),
+            (Some(state), _) => (state as u8, observation.ticket),
+            (None, None) => {
+                self.is_deferred = false;
+                return;
+            }
         };
         self.is_deferred = ticket != observation.ticket;
         // A first `Clear` has no priority, or a gateway's start would flood the queue of requests.
         let last_state =
             (self.acknowledged).map_or(SensorState::Clear as u8, |(_, state, _)| state);
-        let is_changed = state != last_state;
+        let is_changed = state != last_state || self.unacknowledged_change.is_some();
         let heights = &outbox.heights;
         self.is_repeat_due =
-            observation.state == SensorState::Clear && heights.is_newest_stale(now);
+            observation.state == Some(SensorState::Clear) && heights.is_newest_stale(now);
         let intent = Intent {
             kind: InputKind::Report,
             value: if is_changed {
@@ -270,7 +297,10 @@ impl Sensor {
             (height, batch_time_ms),
             &mut outbox.events,
         );
-        if input.kind == InputKind::Report {
+        if self.session.detect_takeover(outcome, session) {
+            self.handle_takeover();
+        }
+        if input.kind == InputKind::Report && outcome == Outcome::Executed {
             let state = match input.value & REPORT_STATE_MASK {
                 REPORT_CLEAR_AFTER_OCCUPIED => SensorState::Clear as u8,
                 state => state,
@@ -278,6 +308,7 @@ impl Sensor {
             self.acknowledged = Some((input.sequence, state, result));
             self.unacknowledged_occupied
                 .take_if(|occupied| *occupied <= ticket);
+            (self.unacknowledged_change).take_if(|change| *change <= ticket);
             self.is_deferred |= self.is_repeat_due
                 && ticket == self.newest.ticket
                 && self.is_observation_current(now, outbox);

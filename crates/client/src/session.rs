@@ -50,6 +50,7 @@ pub(crate) struct Outbox {
     pub(crate) probe_budget: ProbeBudget,
     pub(crate) heights: CertifiedHeights,
     pub(crate) layout_tag: LayoutTag,
+    pub(crate) permission_lifetime_us: Micros,
 }
 
 /// Limits the session probes of one client.
@@ -106,6 +107,10 @@ pub(crate) struct Session<T> {
     pub(crate) handle: DeviceHandle,
     group: GroupId,
     pub(crate) keys: DeviceKeys,
+    /// The key generation and the number of the last session that this client opened.
+    own_session: Option<(u16, u32)>,
+    /// Another process has opened a session since `own_session`.
+    is_taken_over: bool,
 }
 
 impl<T: Tally> Session<T> {
@@ -123,6 +128,8 @@ impl<T: Tally> Session<T> {
             handle,
             group,
             keys,
+            own_session: None,
+            is_taken_over: false,
         }
     }
 
@@ -285,6 +292,26 @@ impl<T: Tally> Session<T> {
         self.unanswered_check_count = 0;
     }
 
+    /// Returns whether another process has had a session since this client's last one, given a
+    /// certified answer that has not been applied yet.
+    #[inline]
+    pub(crate) fn detect_takeover(&mut self, outcome: Outcome, session_number: u32) -> bool {
+        let previous_number = match outcome {
+            Outcome::SessionOpened => session_number.saturating_sub(1),
+            Outcome::SessionMismatch => session_number,
+            _ => return false,
+        };
+        let previous = (self.keys.generation, previous_number);
+        self.is_taken_over |= (self.own_session)
+            .is_some_and(|own| previous > own && previous != (own.0.saturating_add(1), 0));
+        self.is_taken_over
+    }
+
+    /// Returns whether the answer to a probe says that this session is the current one.
+    pub(crate) fn is_confirmed_by(&self, outcome: Outcome, session_number: u32) -> bool {
+        (outcome, session_number) == (Outcome::SessionMismatch, self.number)
+    }
+
     /// Applies the certified answer to the probe. If the cluster no longer has this session and no
     /// other process has a later one, opens a new session and returns the abandoned newest input.
     ///
@@ -301,6 +328,7 @@ impl<T: Tally> Session<T> {
         outbox
             .heights
             .record_answer(now, probe.first_sent_us, height);
+        self.detect_takeover(outcome, session_number);
         if outcome == Outcome::SessionMismatch && session_number >= self.number {
             return None;
         }
@@ -339,6 +367,8 @@ impl<T: Tally> Session<T> {
             Outcome::SessionOpened => {
                 self.number = session_number;
                 self.status = SessionStatus::Open;
+                self.own_session = Some((self.keys.generation, session_number));
+                self.is_taken_over = false;
             }
             Outcome::SessionMismatch => {
                 self.number = session_number;

@@ -1,6 +1,6 @@
 //! One train or dispatcher: a device whose answers are signed.
 
-use vumara_authority::{CommandReply, Encoding, Request, TrainReply};
+use vumara_authority::{CommandReply, Encoding, TrainReply};
 use vumara_protocol::frame::AnswerFrame;
 use vumara_protocol::{
     Answer, AnswerProof, DeviceKeys, Digest, InputKind, MAX_MERKLE_PATH_LENGTH, Outcome, ReplicaId,
@@ -31,8 +31,6 @@ pub(crate) struct SignedDevice {
     /// The payload of `last_ticket`, while it waits for the session to open.
     deferred_payload: Option<Vec<u8>>,
     certified: CertifiedAnswer,
-    /// Whether the session is being opened only because the keys were replaced.
-    is_rotating: bool,
 }
 
 impl SignedDevice {
@@ -43,7 +41,6 @@ impl SignedDevice {
             last_ticket: Ticket::default(),
             deferred_payload: None,
             certified: CertifiedAnswer::default(),
-            is_rotating: false,
         }
     }
 
@@ -92,14 +89,16 @@ impl SignedDevice {
         self.last_ticket
     }
 
-    /// Opens a train's session with `keys`, in which an unanswered request is sent again.
+    /// Opens a session with `keys`. An unanswered request is sent again in it. An unanswered
+    /// command is abandoned, since it may have executed.
     pub(crate) fn replace_keys(&mut self, now: Micros, keys: DeviceKeys, outbox: &mut Outbox) {
-        if let Some(newest) =
+        if !self.is_train() {
+            self.deferred_payload = None;
+        } else if let Some(newest) =
             (self.session.outstanding.last()).filter(|it| it.ticket != Ticket::OPEN)
         {
             (self.deferred_payload).get_or_insert_with(|| newest.input.payload().to_vec());
         }
-        self.is_rotating = true;
         self.session.replace_keys(now, keys, outbox);
     }
 
@@ -119,6 +118,7 @@ impl SignedDevice {
                 reference_height: outbox.heights.find_oldest_height(now),
                 ticket: self.last_ticket,
             };
+            (self.permission).record_request(outbox.permission_lifetime_us);
             self.session.send_intent(now, intent, outbox);
         }
     }
@@ -150,17 +150,20 @@ impl SignedDevice {
         let vote = self.decode_vote(replica, frame)?;
         if let Some(probe) = self.session.probe.as_deref_mut()
             && let Some((certificate, _)) = probe.tally.add_vote(now, vote, true, checker)
-            && let Answer {
+        {
+            let Answer {
                 outcome,
                 session,
                 height,
                 ..
-            } = certificate.answer
-            && let Some(abandoned) =
-                self.session
-                    .settle_probe(now, (outcome, session, height), outbox)
-        {
-            (self.deferred_payload).get_or_insert_with(|| abandoned.input.payload().to_vec());
+            } = certificate.answer;
+            if !self.session.is_confirmed_by(outcome, session) {
+                self.permission.revoke();
+            }
+            let answer = (outcome, session, height);
+            if let Some(abandoned) = self.session.settle_probe(now, answer, outbox) {
+                (self.deferred_payload).get_or_insert_with(|| abandoned.input.payload().to_vec());
+            }
         }
         Ok(())
     }
@@ -169,7 +172,6 @@ impl SignedDevice {
         &mut self,
         now: Micros,
         (replica, frame): (ReplicaId, &AnswerFrame<'_>),
-        permission_lifetime_us: Micros,
         checker: &mut SignatureChecker,
         outbox: &mut Outbox,
     ) -> Result<(), ConnectionError> {
@@ -214,18 +216,16 @@ impl SignedDevice {
         (outbox.resends).record_latency(now.saturating_sub(settled.first_sent_us));
         if matches!(outcome, Outcome::KeysRevoked | Outcome::LayoutMismatch) {
             self.permission = Permission::default();
-        } else if !is_superseded
+        } else if self.session.detect_takeover(outcome, session) {
+            self.permission.revoke();
+        }
+        if !is_superseded
             && self.is_train()
-            && let Ok(mut reply) = TrainReply::decode(&answer.decision)
+            && let Ok(reply) = TrainReply::decode(&answer.decision)
         {
-            if std::mem::take(&mut self.is_rotating) {
-                self.permission.keep_clear_blocks(&mut reply);
-            }
-            self.permission
-                .adopt_reply(reply, settled.first_sent_us + permission_lifetime_us);
-            // The reply to an open may name blocks that the deferred request omits.
-            if let Some(Ok(request)) = self.deferred_payload.as_deref().map(Request::decode) {
-                self.permission.restrict_to_request(&request);
+            match outcome {
+                Outcome::Executed => self.permission.adopt_reply(reply, settled.first_sent_us),
+                _ => self.permission.adopt_description(reply),
             }
         }
         outbox.events.push_back(Event::Answered {

@@ -75,7 +75,7 @@ pub struct Client {
     link: Option<Link>,
     /// The device addresses that links have set.
     moved_addresses: [Option<SocketAddr>; REPLICA_COUNT],
-    permission_lifetime_us: Micros,
+    parameters: Parameters,
     sensors: Vec<Sensor>,
     trains: Vec<SignedDevice>,
     dispatchers: Vec<SignedDevice>,
@@ -104,7 +104,7 @@ impl Client {
             cluster,
             link: None,
             moved_addresses: [None; REPLICA_COUNT],
-            permission_lifetime_us: parameters.permission_lifetime_ms.saturating_mul(1000),
+            parameters: *parameters,
             sensors: Vec::new(),
             trains: Vec::new(),
             dispatchers: Vec::new(),
@@ -118,6 +118,7 @@ impl Client {
                 probe_budget: ProbeBudget::default(),
                 heights: CertifiedHeights::new(parameters),
                 layout_tag: get_layout_tag(layout_digest),
+                permission_lifetime_us: parameters.permission_lifetime_ms.saturating_mul(1000),
             },
             next_resend_sweep_us: 0,
             height_probed_us: 0,
@@ -131,8 +132,21 @@ impl Client {
     }
 
     fn set_parameters(&mut self, parameters: &Parameters) {
-        self.permission_lifetime_us = parameters.permission_lifetime_ms.saturating_mul(1000);
+        let lifetime_us = parameters.permission_lifetime_ms.saturating_mul(1000);
+        (self.parameters, self.outbox.permission_lifetime_us) = (*parameters, lifetime_us);
+        for train in &mut self.trains {
+            train.permission.limit_lifetime(lifetime_us);
+        }
         self.outbox.heights.set_parameters(parameters);
+    }
+
+    /// Returns the parameters of the newest configuration that the client has verified.
+    pub fn get_parameters(&self) -> &Parameters {
+        &self.parameters
+    }
+
+    pub(crate) fn get_heights(&self) -> &CertifiedHeights {
+        &self.outbox.heights
     }
 
     /// Adds a set of connections to `replicas`, which is normally [`ReplicaMask::ALL`].
@@ -227,6 +241,9 @@ impl Client {
     /// Installs `keys` for `device`, and starts opening a session with them. Keys of the next
     /// generation revoke the current ones. An unanswered report or request is sent again, and a
     /// train keeps its permission. An unanswered command is abandoned.
+    ///
+    /// If another process has had the session meanwhile, the permission ends, and an unanswered
+    /// `Clear` is abandoned, since that process may have reported a later `Occupied`.
     pub fn replace_keys(
         &mut self,
         now: Micros,
@@ -243,8 +260,8 @@ impl Client {
             DeviceHandle::Train(train) => {
                 self.trains[train.0 as usize].replace_keys(now, keys, &mut self.outbox)
             }
-            DeviceHandle::Dispatcher(_) => {
-                with_session!(self, device, replace_keys(now, keys, &mut self.outbox))
+            DeviceHandle::Dispatcher(dispatcher) => {
+                self.dispatchers[dispatcher.0 as usize].replace_keys(now, keys, &mut self.outbox)
             }
         }
         Ok(())

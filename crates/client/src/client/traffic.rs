@@ -65,7 +65,6 @@ impl Client {
         device.handle_answer(
             now,
             (connection.replica, frame),
-            self.permission_lifetime_us,
             &mut self.checker,
             &mut self.outbox,
         )?;

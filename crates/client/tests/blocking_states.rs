@@ -1,0 +1,176 @@
+//! What the blocking clients keep across waits, revocations and changes, against real replicas.
+
+#[path = "support/replicas.rs"]
+mod replicas;
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use replicas::LocalCluster;
+use vumara_authority::SensorState::{Clear, Disturbed, Occupied};
+use vumara_authority::{BlockId, Command, CommandReply, Detection, Device, Layout, Parameters};
+use vumara_client::{ClientError, DispatcherClient, SensorClient, ServiceConfig, TrainClient};
+use vumara_config::ProvisioningKeys;
+use vumara_protocol::{DeviceClass, DeviceId, DeviceKeys};
+
+const TIMEOUT: Duration = Duration::from_secs(120);
+const BLOCK_COUNT: u32 = 4;
+
+struct Fixture {
+    cluster: LocalCluster,
+    service: ServiceConfig,
+    secrets: ProvisioningKeys,
+}
+
+impl Fixture {
+    fn new(report_interval_ms: u64, report_max_age_ms: u64) -> Self {
+        let parameters = Parameters {
+            report_interval_ms,
+            report_max_age_ms,
+            ..Default::default()
+        };
+        let mut cluster = LocalCluster::create(Layout::straight_line(BLOCK_COUNT), 1, parameters);
+        cluster.start_replicas();
+        let (service, file) = (
+            ServiceConfig::from(&cluster.config),
+            cluster.directory.get_provisioning_file(),
+        );
+        Self {
+            secrets: ProvisioningKeys::load(&file, service.cluster.id).unwrap(),
+            cluster,
+            service,
+        }
+    }
+
+    fn derive_keys(&self, device: u32, generation: u16) -> DeviceKeys {
+        self.secrets.derive_keys(DeviceId(device), generation)
+    }
+
+    fn create_sensors(&self, blocks: &[u32]) -> SensorClient {
+        let keys = blocks.iter().map(|&block| self.derive_keys(block, 0));
+        SensorClient::new(&self.service, keys).unwrap()
+    }
+
+    fn connect_dispatcher(&self, index: u32) -> DispatcherClient {
+        let keys = self.derive_keys(BLOCK_COUNT + 1 + index, 0);
+        DispatcherClient::connect(&self.service, keys, TIMEOUT).unwrap()
+    }
+
+    fn read_detection(&self, block: BlockId) -> Detection {
+        let answer =
+            (self.connect_dispatcher(0)).send_command(&Command::ShowBlock { block }, TIMEOUT);
+        match answer.unwrap().reply {
+            CommandReply::Block { detection, .. } => detection,
+            reply => panic!("reply={reply:?}"),
+        }
+    }
+}
+
+#[test]
+fn state_that_is_set_under_revoked_keys_executes_before_a_wait_succeeds() {
+    let fixture = Fixture::new(2_000, 8_000);
+    let mut sensors = fixture.create_sensors(&[0, 1]);
+    // The first state is set before the client knows of the revocation, and the second after.
+    for (block, later_state) in [(BlockId(0), None), (BlockId(1), Some(Occupied))] {
+        sensors.set_state(block, Clear).unwrap();
+        let revoke = Command::RevokeKeys {
+            device: Device::Sensor(block),
+        };
+        sensors.wait_until_acknowledged(TIMEOUT).unwrap();
+        for index in 0..2 {
+            (fixture
+                .connect_dispatcher(index)
+                .send_command(&revoke, TIMEOUT))
+            .unwrap();
+        }
+        let first_state = later_state.map_or(Occupied, |_| Disturbed);
+        sensors.set_state(block, first_state).unwrap();
+        for _ in 0..2 {
+            let result = sensors.wait_until_acknowledged(TIMEOUT);
+            assert!(
+                matches!(result, Err(ClientError::KeysRevoked(_))),
+                "result={result:?}"
+            );
+        }
+        if let Some(state) = later_state {
+            sensors.set_state(block, state).unwrap();
+        }
+        sensors
+            .replace_keys(fixture.derive_keys(block.0, 1))
+            .unwrap();
+        sensors.wait_until_acknowledged(TIMEOUT).unwrap();
+        assert_eq!(fixture.read_detection(block), Detection::Occupied);
+    }
+}
+
+#[test]
+fn clear_expires_while_its_gateway_waits_for_another_sensor() {
+    let fixture = Fixture::new(100, 800);
+    let [mut sensors, mut successor] =
+        [&[0, 1][..], &[1]].map(|blocks| fixture.create_sensors(blocks));
+    sensors.set_state(BlockId(0), Clear).unwrap();
+    for gateway in [&mut sensors, &mut successor] {
+        gateway.set_state(BlockId(1), Clear).unwrap();
+        gateway.wait_until_acknowledged(TIMEOUT).unwrap();
+    }
+    sensors.set_state(BlockId(1), Occupied).unwrap();
+    thread::scope(|scope| {
+        let wait = scope.spawn(|| sensors.wait_until_acknowledged(Duration::from_secs(3)));
+        thread::sleep(Duration::from_secs(1));
+        assert_eq!(fixture.read_detection(BlockId(0)), Detection::Unknown);
+        assert!(matches!(
+            wait.join().unwrap(),
+            Err(ClientError::Timeout { .. })
+        ));
+    });
+}
+
+#[test]
+fn unknown_is_returned_only_after_a_working_sensor_would_have_reported() {
+    let (report_interval, timeout) = (Duration::from_secs(3), Duration::from_secs(2));
+    let fixture = Fixture::new(3_000, 9_000);
+    fixture.connect_dispatcher(0);
+    let (query, first_start) = (Command::ShowBlock { block: BlockId(0) }, Instant::now());
+    loop {
+        let start = Instant::now();
+        match fixture.connect_dispatcher(0).send_command(&query, timeout) {
+            Ok(_) => return assert!(start.elapsed() > report_interval),
+            Err(error) => assert!(first_start.elapsed() < TIMEOUT, "error={error}"),
+        }
+    }
+}
+
+#[test]
+fn added_devices_start_from_the_original_cluster_file() {
+    let fixture = Fixture::new(2_000, 8_000);
+    let (config, service) = (&fixture.cluster.config, &fixture.service);
+    let layout = Layout::straight_line(BLOCK_COUNT);
+    let longer_layout = Layout::straight_line(BLOCK_COUNT + 1);
+    let mut change = config.prepare_change(&layout, &longer_layout).unwrap();
+    change.amendment.device_counts[1..]
+        .iter_mut()
+        .for_each(|count| *count += 1);
+    let mut dispatchers = [0, 1].map(|index| fixture.connect_dispatcher(index));
+    for dispatcher in &mut dispatchers {
+        dispatcher.propose_change(&change, TIMEOUT).unwrap();
+    }
+    dispatchers[1].publish_change(TIMEOUT).unwrap();
+
+    let roster = config
+        .roster
+        .grow_to(change.amendment.device_counts)
+        .unwrap();
+    let derive_keys = |class| fixture.derive_keys(roster.get_device_id(class).unwrap().0, 0);
+    let (train, dispatcher) = (
+        DeviceClass::Train(1),
+        DeviceClass::Dispatcher(roster.dispatcher_count - 1),
+    );
+    TrainClient::connect(service, &layout, derive_keys(train), TIMEOUT).unwrap();
+    DispatcherClient::connect(service, derive_keys(dispatcher), TIMEOUT).unwrap();
+    let block = BlockId(roster.sensor_count - 1);
+    let mut sensors =
+        SensorClient::new(service, [derive_keys(DeviceClass::Sensor(block.0))]).unwrap();
+    sensors.set_state(block, Occupied).unwrap();
+    sensors.wait_until_acknowledged(TIMEOUT).unwrap();
+    assert_eq!(fixture.read_detection(block), Detection::Occupied);
+}

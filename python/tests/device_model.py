@@ -1,0 +1,367 @@
+"""A cluster's sessions, and the invariants that a device of any client must keep against them.
+
+A model draws events: calls of the application, answers that arrive at once, late or never,
+revocations, other processes that take the session, and changes of the permission's lifetime.
+"""
+
+import random
+from dataclasses import replace
+
+from vumara import SensorState, commands
+from vumara.borsh import decode_value, encode_value
+from vumara.device import CHANGED_FLAG, PROBE_SESSION
+from vumara.movement import (
+    Accepted,
+    Described,
+    Detection,
+    Disconnected,
+    HeldBlock,
+    PathEnd,
+    Refused,
+    Request,
+    TrainReply,
+)
+from vumara.sensor import CLEAR_AFTER_OCCUPIED
+from vumara.wire import InputKind
+from vumara.wire import SessionOutcome as Outcome
+
+OBSERVATION_LIFETIME_MS = 1_000
+LINK_COUNT = 5
+
+
+class DeviceModel:
+    def __init__(self, device, seed):
+        self.device, self.random = device, random.Random(seed)
+        self.now_ms = self.height = 0
+        # The cluster's generation and session, and the device's.
+        self.current = self.own_session = (0, 0)
+        self.generation = 0
+        # Whether the device can tell from its next open that another process has had a session.
+        self.is_takeover_known = False
+        self.inputs, self.calls = [], []
+        # The newest input without a certified answer, and its answer once it has executed.
+        self.pending = self.stored_answer = self.probe = None
+
+    def run(self, step_count):
+        self.make_call("start", self.CLASS_INDEX)
+        weights = {
+            self.call_application: 12,
+            self.answer_input: 18,
+            self.execute_input: 3,
+            self.advance_clock: 4,
+            self.replace_keys: 3,
+            self.offer_foreign_keys: 1,
+            self.revoke_keys: 0.4,
+            self.take_session: 0.8,
+            self.change_lifetime: 2,
+        }
+        for _ in range(step_count):
+            self.advance_clock(10)
+            self.random.choices(list(weights), list(weights.values()))[0]()
+            self.check_state()
+
+    def make_call(self, name, *numbers):
+        result, new_inputs = self.device.make_call(name, *numbers)
+        self.calls.append((self.now_ms, name, numbers, new_inputs))
+        for sent in new_inputs:
+            self.inputs.append(sent)
+            if sent.session == PROBE_SESSION:
+                self.probe = sent
+                continue
+            self.pending, self.stored_answer = sent, None
+            if sent.kind is not InputKind.OPEN:
+                self.check_input(sent)
+        return result
+
+    def expect_refusal(self, name, *numbers):
+        pending = self.pending
+        assert self.make_call(name, *numbers) is False
+        assert self.pending == pending, "a refused call sent an input"
+
+    def advance_clock(self, duration_ms=None):
+        duration_ms = duration_ms or self.random.choice([100, 900, 2_500, 6_000])
+        self.now_ms += duration_ms
+        self.probe = None
+        self.make_call("advance_clock", duration_ms)
+        if self.probe and self.random.random() < 0.7:
+            self.deliver_answer(self.probe, self.decide_input(self.probe))
+
+    def change_lifetime(self):
+        self.lifetime_ms = self.random.choice([3_000, 20_000, 100_000])
+        self.make_call("change_lifetime", self.lifetime_ms)
+
+    def replace_keys(self):
+        self.generation = self.current[0] + self.random.randrange(2)
+        self.handle_reopening()
+        assert self.make_call("replace_keys", 0, self.generation)
+
+    def offer_foreign_keys(self):
+        self.expect_refusal("replace_keys", 1, self.generation + 1)
+
+    def revoke_keys(self):
+        self.current = (self.current[0] + 1, 0)
+
+    def take_session(self):
+        generation, session = self.current
+        self.current = self.random.choice([(generation, session + 1), (generation + 1, 1)])
+
+    def decide_input(self, sent):
+        """Return the outcome, session, height and decision, or `None` if `sent` is ignored."""
+        self.height += 1
+        if sent.kind is not InputKind.OPEN:
+            if (sent.generation, sent.session) != self.current:
+                return None
+            return Outcome.EXECUTED, sent.session, self.height, self.apply_input(sent)
+        if sent.generation - self.current[0] not in (0, 1):
+            return Outcome.KEYS_REVOKED, 0, self.height, b""
+        session = self.current[1] if sent.generation == self.current[0] else 0
+        if sent.session != session:
+            return Outcome.SESSION_MISMATCH, session, self.height, b""
+        self.current = (sent.generation, session + 1)
+        return Outcome.SESSION_OPENED, session + 1, self.height, self.describe_device()
+
+    def execute_input(self):
+        if self.pending and not self.stored_answer:
+            self.stored_answer = self.decide_input(self.pending)
+
+    def answer_input(self):
+        self.execute_input()
+        if self.pending and self.stored_answer:
+            sent, self.pending = self.pending, None
+            self.deliver_answer(sent, self.stored_answer)
+
+    def deliver_answer(self, sent, answer):
+        outcome, session, height, decision = answer
+        if outcome in (Outcome.SESSION_OPENED, Outcome.SESSION_MISMATCH):
+            previous = (sent.generation, session - (outcome is Outcome.SESSION_OPENED))
+            expected = (self.own_session, (self.own_session[0] + 1, 0))
+            self.is_takeover_known |= self.own_session[1] > 0 and previous not in expected
+        self.handle_answer(sent, outcome, height, decision)
+        if outcome is Outcome.SESSION_OPENED:
+            self.own_session, self.is_takeover_known = (sent.generation, session), False
+        index = self.inputs.index(sent)
+        self.make_call("certify_input", index, outcome, session, height, *decision)
+
+    def is_idle(self):
+        return self.pending is None and self.own_session == self.current
+
+    def describe_device(self):
+        return b""
+
+    def handle_reopening(self):
+        pass
+
+
+class SensorModel(DeviceModel):
+    CLASS_INDEX = 0
+
+    def __init__(self, device, seed):
+        super().__init__(device, seed)
+        # `state` is what must execute: the observed one, unless that is an abandoned Clear.
+        self.observed_state, self.state, self.stored_state = SensorState.CLEAR, None, None
+        self.observed_ms, self.certified_heights = 0, [(0, 0)]
+        self.is_occupied_unacknowledged = self.is_change_unacknowledged = False
+        self.is_observed_since_reopening = self.is_reopened_idle = False
+
+    def call_application(self):
+        state = self.random.choice([*SensorState, SensorState.CLEAR, SensorState.OCCUPIED])
+        self.is_change_unacknowledged |= state is not self.observed_state
+        self.is_occupied_unacknowledged |= state is SensorState.OCCUPIED and state is not self.state
+        self.state, self.observed_state, self.observed_ms = state, state, self.now_ms
+        self.is_observed_since_reopening, self.is_reopened_idle = True, False
+        self.make_call("report_state", state)
+
+    def handle_reopening(self):
+        self.is_reopened_idle |= self.is_idle()
+        self.is_observed_since_reopening = False
+
+    def check_input(self, sent):
+        value = sent.value & ~CHANGED_FLAG
+        if self.state is None and value == SensorState.OCCUPIED:
+            # An unacknowledged repetition outlives the abandoned Clear.
+            self.state = SensorState.OCCUPIED
+        assert not self.is_reopened_idle, "an acknowledged report was sent again"
+        if self.is_occupied_unacknowledged:
+            assert value in (SensorState.OCCUPIED, CLEAR_AFTER_OCCUPIED), "an Occupied was lost"
+        if self.is_change_unacknowledged:
+            assert sent.value & CHANGED_FLAG, "a change has no priority"
+        if value in (SensorState.CLEAR, CLEAR_AFTER_OCCUPIED):
+            assert self.state is SensorState.CLEAR, "the Clear is not the newest observation"
+            limit_ms = self.observed_ms + OBSERVATION_LIFETIME_MS
+            heights = [height for time_ms, height in self.certified_heights if time_ms <= limit_ms]
+            assert sent.reference_height <= max(heights), "the Clear is dated too late"
+
+    def take_session(self):
+        super().take_session()
+        self.stored_state = None
+
+    def apply_input(self, sent):
+        self.stored_state = SensorState((sent.value & ~CHANGED_FLAG) % CLEAR_AFTER_OCCUPIED)
+        return b""
+
+    def handle_answer(self, sent, outcome, height, _):
+        self.certified_heights.append((self.now_ms, height))
+        if outcome is Outcome.EXECUTED:
+            self.is_occupied_unacknowledged = self.is_change_unacknowledged = False
+        is_old_clear = self.state is SensorState.CLEAR and not self.is_observed_since_reopening
+        if self.is_takeover_known and is_old_clear and sent.session != PROBE_SESSION:
+            self.state = SensorState.OCCUPIED if self.is_occupied_unacknowledged else None
+
+    def check_state(self):
+        if self.is_idle():
+            assert not self.is_occupied_unacknowledged, "an Occupied was never sent"
+            if None not in (self.state, self.stored_state):
+                assert self.stored_state is self.state, "the newest observation did not execute"
+
+
+class TrainModel(DeviceModel):
+    CLASS_INDEX = 1
+
+    def __init__(self, device, seed):
+        super().__init__(device, seed)
+        self.lifetime_ms, self.held_segments = 20_000, []
+        # When the newest and the last accepted request were sent, and when each lapses.
+        self.newest = self.accepted = (0, 0)
+        self.reply, self.blocks, self.is_refused = None, [], False
+
+    def call_application(self):
+        if self.random.random() < 0.05:
+            self.expect_refusal("send_move", *[0] * 200)
+            return
+        first_link = self.random.randrange(2)
+        path = [2 * link for link in range(first_link, self.random.randint(3, LINK_COUNT))]
+        if self.random.random() < 0.15:
+            del path[1]
+        if self.random.random() < 0.15:
+            path = [segment + 1 for segment in reversed(path)]
+        self.retain_blocks(path)
+        assert self.make_call("send_move", *path)
+
+    def retain_blocks(self, path):
+        blocks, self.blocks = {block.segment // 2: block for block in self.blocks}, []
+        for index, segment in enumerate(path):
+            if segment // 2 not in blocks or not is_connected(path[: index + 1]):
+                break
+            self.blocks.append(replace(blocks[segment // 2], segment=segment))
+
+    def check_input(self, _):
+        self.newest = (self.now_ms, self.now_ms + self.lifetime_ms)
+
+    def change_lifetime(self):
+        super().change_lifetime()
+        self.limit_lifetime(self.lifetime_ms)
+
+    def limit_lifetime(self, lifetime_ms):
+        self.newest, self.accepted = (
+            (sent_ms, min(end_ms, sent_ms + lifetime_ms))
+            for sent_ms, end_ms in (self.newest, self.accepted)
+        )
+
+    def take_session(self):
+        super().take_session()
+        del self.held_segments[self.random.randrange(LINK_COUNT) :]
+
+    def apply_input(self, sent):
+        path = list(decode_value(Request, sent.payload).path)
+        if not is_connected(path):
+            return self.encode_reply(Refused(Disconnected(1)), Detection.CLEAR)
+        self.held_segments = path
+        return self.encode_reply(Accepted(PathEnd()), Detection.CLEAR)
+
+    def describe_device(self):
+        return self.encode_reply(Described(), Detection.UNKNOWN)
+
+    def encode_reply(self, outcome, usual_detection):
+        def draw_block(segment):
+            detections = [usual_detection] * 8 + [Detection.OCCUPIED, Detection.UNKNOWN]
+            is_stopped, is_on_sight = (self.random.random() < 0.1 for _ in range(2))
+            limit_kmh = self.random.choice([None, 40])
+            detection = self.random.choice(detections)
+            return HeldBlock(segment, detection, limit_kmh, is_stopped, is_on_sight)
+
+        stop_order = 1 if self.random.random() < 0.05 else None
+        blocks = tuple(map(draw_block, self.held_segments))
+        return encode_value(TrainReply, TrainReply(outcome, False, stop_order, blocks))
+
+    def handle_answer(self, sent, outcome, _, decision):
+        if outcome is Outcome.KEYS_REVOKED or self.is_takeover_known:
+            self.limit_lifetime(0)
+        if sent.session == PROBE_SESSION and sent.generation != self.current[0]:
+            self.limit_lifetime(0)
+        self.is_refused |= outcome is Outcome.KEYS_REVOKED
+        if not decision:
+            return
+        self.reply, self.is_refused = decode_value(TrainReply, decision), False
+        if outcome is Outcome.EXECUTED:
+            self.blocks = list(self.reply.authority)
+            if isinstance(self.reply.outcome, Accepted):
+                self.accepted = self.newest
+            return
+        held = {block.segment // 2: block for block in self.reply.authority}
+        for index, block in enumerate(self.blocks):
+            if block.segment // 2 not in held:
+                self.limit_lifetime(0)
+                return
+            described = replace(held[block.segment // 2], segment=block.segment)
+            if (block.detection, described.detection) == (Detection.CLEAR, Detection.UNKNOWN):
+                described = replace(described, detection=Detection.CLEAR)
+            self.blocks[index] = described
+
+    def check_state(self):
+        if self.reply and not self.is_refused:
+            reply = decode_value(TrainReply, self.make_call("get_reply"))
+            assert reply == self.reply, "the reply is not the certified one"
+        link = self.random.randrange(3)
+        permitted = decode_value(tuple[HeldBlock, ...], self.make_call("list_permitted", link))
+        assert list(permitted) == self.list_expected_blocks(link), "wrong permitted blocks"
+
+    def list_expected_blocks(self, link):
+        if self.now_ms >= self.accepted[1] or self.reply.stop_order:
+            return []
+        expected = []
+        for block in self.blocks:
+            if expected or block.segment // 2 == link:
+                is_passable = block.detection is Detection.CLEAR or block.is_on_sight
+                if block.is_stopped or (expected and not is_passable):
+                    break
+                expected.append(block)
+        return expected
+
+
+def is_connected(path):
+    step = -2 if path[0] % 2 else 2
+    return path == list(range(path[0], path[0] + step * len(path), step))
+
+
+class DispatcherModel(DeviceModel):
+    CLASS_INDEX = 2
+
+    def __init__(self, device, seed):
+        super().__init__(device, seed)
+        self.command, self.executed = None, set()
+
+    def call_application(self):
+        encoding = encode_value(commands.Command, commands.Lift(self.now_ms))
+        if self.command:
+            self.expect_refusal("send_command", *encoding)
+            return
+        self.command = encoding
+        assert self.make_call("send_command", *encoding)
+
+    def handle_reopening(self):
+        self.command = None
+
+    def check_input(self, sent):
+        assert sent.payload == self.command, "an abandoned command was sent"
+
+    def apply_input(self, sent):
+        assert sent.payload not in self.executed, "a command executed twice"
+        self.executed.add(sent.payload)
+        return encode_value(commands.CommandReply, commands.Applied())
+
+    def handle_answer(self, sent, outcome, *_):
+        if outcome is Outcome.EXECUTED:
+            self.command = None
+
+    def check_state(self):
+        assert not (self.is_idle() and self.command), "a command was never sent"
