@@ -16,7 +16,7 @@ pub(crate) const LOOKUP_NS: u64 = 100;
 /// Decoding and handling a message.
 pub(crate) const MESSAGE_NS: u64 = 10_000;
 /// A handshake, and what the replica sends on a new link.
-pub(crate) const HANDSHAKE_NS: u64 = 1_000_000;
+const HANDSHAKE_NS: u64 = 1_000_000;
 
 /// A peer may use one core divided by this.
 const CORE_DIVISOR: u32 = 8;
@@ -35,8 +35,12 @@ pub struct Budget {
 impl Budget {
     /// Creates a full budget.
     pub fn new(now: Instant) -> Self {
+        Self::with_balance(now, BURST_NS)
+    }
+
+    pub(crate) fn with_balance(now: Instant, balance_ns: i64) -> Self {
         Self {
-            balance_ns: BURST_NS,
+            balance_ns,
             refilled_at: now,
         }
     }
@@ -52,6 +56,10 @@ impl Budget {
     /// The debt is bounded, so a repaired peer waits for at most 64 ms.
     pub(crate) fn charge_work(&mut self, work_ns: u64) {
         self.balance_ns = (self.balance_ns.saturating_sub_unsigned(work_ns)).max(-2 * OVERDRAFT_NS);
+    }
+
+    pub(crate) fn charge_handshake(&mut self) {
+        self.charge_work(HANDSHAKE_NS);
     }
 
     pub(crate) fn get_balance_ns(&self) -> i64 {

@@ -16,6 +16,7 @@ use vumara_protocol::ReplicaId;
 
 use crate::budget::{Budget, CONTROL_BYTE_NS, DATAGRAM_NS, FRAME_BYTE_NS};
 use crate::credentials::PeerKeys;
+use crate::credentials::challenge::create_proof;
 use crate::{Datagram, Network};
 
 /// An unanswered first datagram is repeated this often, without QUIC's exponential backoff.
@@ -111,6 +112,15 @@ fn create_endpoint() -> Endpoint {
     Endpoint::new(Arc::new(config), None, true, None)
 }
 
+/// What a dialer repeats until the listener's handshake answers it.
+struct UnansweredDial {
+    first_datagram: Vec<u8>,
+    /// The answer to the listener's last challenge.
+    proof: Option<Vec<u8>>,
+    dialer: ReplicaId,
+    dial_key: [u8; 32],
+}
+
 pub(crate) struct Connection<S> {
     socket: S,
     endpoint: Endpoint,
@@ -119,8 +129,7 @@ pub(crate) struct Connection<S> {
     pub is_readable: bool,
     /// When [`Self::flush_packets`] must run next.
     pub deadline: Instant,
-    /// A dialer's first datagram, until it is answered.
-    first_datagram: Option<Vec<u8>>,
+    dial: Option<UnansweredDial>,
 }
 
 impl<S> Connection<S> {
@@ -132,7 +141,7 @@ impl<S> Connection<S> {
             started_at: now,
             is_readable: false,
             deadline: now,
-            first_datagram: None,
+            dial: None,
         }
     }
 
@@ -149,9 +158,14 @@ impl<S> Connection<S> {
         // The name is not verified, and an address suppresses the server name extension.
         let (_, mut quic) = endpoint.connect(now, config, remote, "0.0.0.0")?;
         let mut datagram = Vec::new();
-        let first_datagram = quic.poll_transmit(now, 1, &mut datagram).map(|_| datagram);
+        let dial = (quic.poll_transmit(now, 1, &mut datagram)).map(|_| UnansweredDial {
+            first_datagram: datagram,
+            proof: None,
+            dialer,
+            dial_key: keys.dial_key,
+        });
         Ok(Self {
-            first_datagram,
+            dial,
             ..Self::new(now, socket, endpoint, quic)
         })
     }
@@ -181,18 +195,25 @@ impl<S> Connection<S> {
         mut deliver: impl FnMut(Bytes, Instant, &mut Budget),
     ) {
         let remote = self.quic.remote_address();
-        self.deadline = now;
         budget.charge_work(DATAGRAM_NS / 2);
         self.is_readable = network.receive_datagrams(Some(&self.socket), |datagram| {
             if budget.is_overdrawn() {
                 return;
+            }
+            if let Some(dial) = &mut self.dial
+                && let Some(proof) = create_proof(datagram.bytes, dial.dialer, &dial.dial_key)
+            {
+                if dial.proof.replace(proof).is_none() {
+                    self.deadline = now;
+                }
+                return budget.charge_work(DATAGRAM_NS);
             }
             let (bytes, response) = (BytesMut::from(datagram.bytes), &mut Vec::new());
             if let Some(DatagramEvent::ConnectionEvent(_, event)) = self
                 .endpoint
                 .handle(now, remote, None, None, bytes, response)
             {
-                self.first_datagram = None;
+                self.dial = None;
                 self.quic.handle_event(event);
             }
             let mut control_bytes = datagram.bytes.len();
@@ -205,6 +226,10 @@ impl<S> Connection<S> {
             }
             budget.charge_work(DATAGRAM_NS + control_bytes as u64 * CONTROL_BYTE_NS);
         });
+        // An ICMP error also makes the socket readable, and must not hasten the next dial.
+        if self.dial.is_none() {
+            self.deadline = now;
+        }
     }
 
     pub fn is_established(&self) -> bool {
@@ -230,13 +255,16 @@ impl<S> Connection<S> {
         network: &mut impl Network<Socket = S>,
         buffer: &mut Vec<u8>,
     ) -> usize {
-        if let Some(datagram) = &self.first_datagram {
+        if let Some(dial) = &self.dial {
             if now < self.deadline {
                 return 0;
             }
             self.deadline = now + DIAL_INTERVAL;
-            network.send_datagrams(&self.socket, datagram, datagram.len());
-            return datagram.len();
+            let datagrams = dial.proof.iter().chain([&dial.first_datagram]);
+            for datagram in datagrams.clone() {
+                network.send_datagrams(&self.socket, datagram, datagram.len());
+            }
+            return datagrams.map(Vec::len).sum();
         }
         self.quic.handle_timeout(now);
         let max_count = (MAX_TRANSMIT_BYTES / usize::from(self.quic.current_mtu())).max(1);

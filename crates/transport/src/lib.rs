@@ -8,7 +8,8 @@
 mod budget;
 mod connection;
 mod credentials;
-pub mod link;
+pub mod handshakes;
+mod link;
 mod network;
 mod peer;
 #[cfg(test)]

@@ -39,6 +39,9 @@ pub trait Network {
     /// Sends `bytes` as datagrams of `segment_bytes`. A failure is packet loss.
     fn send_datagrams(&mut self, socket: &Self::Socket, bytes: &[u8], segment_bytes: usize);
 
+    /// Sends one datagram from the listener to the source of `request`. A failure is packet loss.
+    fn send_reply(&mut self, request: Datagram<'_>, bytes: &[u8]);
+
     /// Reads a few datagrams from `socket`, or from the listener if it is `None`. Returns whether
     /// more may be waiting.
     fn receive_datagrams(

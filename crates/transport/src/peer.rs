@@ -8,9 +8,10 @@ use std::time::{Duration, Instant};
 
 use vumara_protocol::ReplicaId;
 
-use crate::budget::{Budget, HANDSHAKE_NS};
+use crate::budget::Budget;
 use crate::connection::Connection;
 use crate::credentials::{DialId, PeerKeys};
+use crate::handshakes::{AcceptedDials, Established, advance_handshake};
 use crate::link::{Link, MIN_FRAME_BYTES};
 use crate::{Datagram, Network};
 
@@ -25,7 +26,6 @@ pub enum Event<'a> {
     Message(ReplicaId, &'a [u8]),
 }
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_REDIAL_INTERVAL: Duration = Duration::from_millis(50);
 /// After this much work for one peer, the caller and the other peers get their turn.
 const MAX_WORK_PER_CALL_NS: i64 = 500_000;
@@ -46,12 +46,15 @@ pub(crate) struct Peer<S> {
     pub budget: Budget,
     pub active: Option<Session<S>>,
     /// The connections whose handshake is incomplete.
-    accepted: Option<Connection<S>>,
+    pub accepted: AcceptedDials<S>,
     dialed: Option<Connection<S>>,
-    accepted_id: DialId,
     next_dial_at: Instant,
     /// What the caller was last told.
     is_up: bool,
+}
+
+fn log_failure(peer: ReplicaId, error: &anyhow::Error) {
+    tracing::debug!(%peer, %error, "cannot start a handshake");
 }
 
 impl<S> Peer<S> {
@@ -70,9 +73,8 @@ impl<S> Peer<S> {
             max_message_bytes,
             budget: Budget::new(now),
             active: None,
-            accepted: None,
+            accepted: AcceptedDials::new(),
             dialed: None,
-            accepted_id: DialId::default(),
             next_dial_at: now,
             is_up: false,
         }
@@ -80,7 +82,9 @@ impl<S> Peer<S> {
 
     fn iter_connections(&self) -> impl Iterator<Item = &Connection<S>> {
         let active = self.active.iter().map(|session| &session.connection);
-        active.chain(&self.accepted).chain(&self.dialed)
+        active
+            .chain(self.accepted.iter_connections())
+            .chain(&self.dialed)
     }
 
     fn iter_connections_mut(&mut self) -> impl Iterator<Item = &mut Connection<S>> {
@@ -88,7 +92,9 @@ impl<S> Peer<S> {
             .active
             .iter_mut()
             .map(|session| &mut session.connection);
-        active.chain(&mut self.accepted).chain(&mut self.dialed)
+        active
+            .chain(self.accepted.iter_connections_mut())
+            .chain(&mut self.dialed)
     }
 
     pub fn has_remote(&self, remote: SocketAddr) -> bool {
@@ -101,7 +107,7 @@ impl<S> Peer<S> {
 
     pub fn set_identity(&mut self, keys: PeerKeys, address: SocketAddr) {
         if (keys.dial_key, address) != (self.keys.dial_key, self.address) {
-            (self.active, self.accepted, self.dialed) = (None, None, None);
+            (self.active, self.accepted, self.dialed) = (None, AcceptedDials::new(), None);
             (self.keys, self.address) = (keys, address);
         }
     }
@@ -113,28 +119,20 @@ impl<S> Peer<S> {
         }
     }
 
-    fn log_failure(&self, error: &anyhow::Error) {
-        tracing::debug!(peer = %self.id, %error, "cannot start a handshake");
-    }
-
+    /// Returns whether the dialer must first answer a challenge.
     pub fn accept_connection(
         &mut self,
         now: Instant,
         network: &mut impl Network<Socket = S>,
         id: DialId,
         first: Datagram<'_>,
-    ) {
-        self.budget.refill_balance(now);
-        if id == self.accepted_id || self.budget.is_overdrawn() {
-            return;
-        }
-        self.budget.charge_work(HANDSHAKE_NS);
-        let result = (network.accept_peer(self.id, first.source, first.local_ip))
-            .map_err(Into::into)
-            .and_then(|socket| Connection::accept(now, socket, &self.keys, first));
-        if let Ok(connection) = result.inspect_err(|error| self.log_failure(error)) {
-            (self.accepted, self.accepted_id) = (Some(connection), id);
-        }
+    ) -> bool {
+        (self.accepted).add_dial(now, (first.source, id), &mut self.budget, || {
+            let result = (network.accept_peer(self.id, first.source, first.local_ip))
+                .map_err(Into::into)
+                .and_then(|socket| Connection::accept(now, socket, &self.keys, first));
+            result.inspect_err(|error| log_failure(self.id, error)).ok()
+        })
     }
 
     /// Reads the sockets as far as the budget allows. The kernel drops what then overflows them.
@@ -147,8 +145,14 @@ impl<S> Peer<S> {
         // A busy caller calls less often, and must not read less per second for that.
         let max_work_ns = self.budget.refill_balance(now).max(MAX_WORK_PER_CALL_NS);
         let min_balance_ns = (self.budget.get_balance_ns() - max_work_ns).max(0);
-        for is_dialed in [false, true] {
-            self.advance_handshake(now, network, is_dialed, handle_event);
+        if let Some(accepted) = (self.accepted).advance_handshakes(now, network, &mut self.budget)
+            && !self.has_crossed_dial(&accepted.0)
+        {
+            self.start_session(now, accepted, handle_event);
+        }
+        if let Some(dialed) = advance_handshake(&mut self.dialed, now, network, &mut self.budget) {
+            self.budget.charge_handshake();
+            self.start_session(now, dialed, handle_event);
         }
         let id = self.id;
         while let Some(Session {
@@ -191,54 +195,26 @@ impl<S> Peer<S> {
         }
     }
 
-    fn advance_handshake(
+    fn start_session(
         &mut self,
         now: Instant,
-        network: &mut impl Network<Socket = S>,
-        is_dialed: bool,
+        (connection, frames): Established<S>,
         handle_event: &mut impl FnMut(Event<'_>) -> Duration,
     ) {
-        let slot = if is_dialed {
-            &mut self.dialed
-        } else {
-            &mut self.accepted
-        };
-        let Some(connection) = slot else {
-            return;
-        };
-        // They follow the peer's last handshake packet, and must reach the caller after `Up`.
-        let mut frames = Vec::new();
-        if connection.is_readable && self.budget.get_balance_ns() > 0 {
-            connection.receive_frames(now, network, &mut self.budget, |frame, _, _| {
-                frames.push(frame)
-            });
-        }
-        if let Err(error) = connection.check_state() {
-            tracing::debug!(peer = %self.id, %error, "the handshake has failed");
-            *slot = None;
-        } else if !connection.is_established() {
-            slot.take_if(|connection| now >= connection.started_at + HANDSHAKE_TIMEOUT);
-        } else if let Some(connection) = slot.take()
-            && (is_dialed || !self.has_crossed_dial(&connection))
-        {
-            if is_dialed {
-                self.budget.charge_work(HANDSHAKE_NS);
+        self.report_state(false, handle_event);
+        self.report_state(true, handle_event);
+        let mut link = Link::new(now, connection.quic.rtt(), self.max_message_bytes);
+        for frame in frames {
+            if !self.budget.is_overdrawn() {
+                let deliver = |bytes: &[u8]| handle_event(Event::Message(self.id, bytes));
+                link.handle_frame(now, now, &frame, &mut self.budget, deliver);
             }
-            self.report_state(false, handle_event);
-            self.report_state(true, handle_event);
-            let mut link = Link::new(now, connection.quic.rtt(), self.max_message_bytes);
-            for frame in frames {
-                if !self.budget.is_overdrawn() {
-                    let deliver = |bytes: &[u8]| handle_event(Event::Message(self.id, bytes));
-                    link.handle_frame(now, now, &frame, &mut self.budget, deliver);
-                }
-            }
-            self.active = Some(Session {
-                connection,
-                link,
-                established_at: now,
-            });
         }
+        self.active = Some(Session {
+            connection,
+            link,
+            established_at: now,
+        });
     }
 
     /// If both replicas complete their dial at once, both keep that of the lower index.
@@ -268,7 +244,7 @@ impl<S> Peer<S> {
                 .and_then(|socket| {
                     Connection::dial(now, socket, (&self.keys, self.own_id), self.address)
                 });
-            self.dialed = result.inspect_err(|error| self.log_failure(error)).ok();
+            self.dialed = result.inspect_err(|error| log_failure(self.id, error)).ok();
         }
         if let Some(Session {
             connection, link, ..

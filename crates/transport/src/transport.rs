@@ -9,6 +9,7 @@ use vumara_protocol::{Priority, PublicKey, REPLICA_COUNT, ReplicaId, ReplicaMask
 
 use crate::Event;
 use crate::budget::{Budget, DATAGRAM_NS};
+use crate::credentials::challenge::{ChallengeSecret, parse_proof};
 use crate::credentials::{PeerKeys, parse_dial_id};
 use crate::peer::Peer;
 use crate::{Credentials, Datagram, LinkStatus, Network};
@@ -27,6 +28,7 @@ pub struct Transport<N: Network> {
     is_listener_readable: bool,
     /// Shared by all senders that have no connection.
     listener_budget: Budget,
+    challenge_secret: ChallengeSecret,
     next_warning_at: Instant,
     buffer: Vec<u8>,
 }
@@ -61,6 +63,7 @@ impl<N: Network> Transport<N> {
                 .collect::<Result<_>>()?,
             is_listener_readable: true,
             listener_budget: Budget::new(now),
+            challenge_secret: ChallengeSecret::generate(),
             next_warning_at: now,
             buffer: Vec::new(),
         })
@@ -117,17 +120,22 @@ impl<N: Network> Transport<N> {
         let budget = &mut self.listener_budget;
         budget.refill_balance(now);
         let min_balance_ns = (budget.get_balance_ns() - MAX_LISTENER_WORK_PER_CALL_NS).max(0);
-        // After a pause of this process many dials wait, of which only the last can be current.
-        let mut dials: [_; REPLICA_COUNT] = Default::default();
+        let mut dials = Vec::new();
         while self.is_listener_readable && budget.get_balance_ns() > min_balance_ns {
             self.is_listener_readable = self.network.receive_datagrams(None, |datagram| {
                 budget.charge_work(DATAGRAM_NS + datagram.bytes.len() as u64 / 4);
+                let source = datagram.source;
+                if let Some((dialer, mac)) = parse_proof(datagram.bytes)
+                    && let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == dialer)
+                    && (self.challenge_secret).verify_proof(source, &peer.keys.dial_key, &mac)
+                {
+                    peer.accepted.proven_source = Some(source);
+                }
                 let Some((dialer, id)) = parse_dial_id(datagram.bytes) else {
                     return;
                 };
-                let source = datagram.source;
                 if (self.peers.iter()).any(|peer| peer.id == dialer && peer.keys.verify_dial_id(&id)) {
-                    dials[dialer.index()] = Some((id, source, datagram.local_ip, datagram.bytes.to_vec()));
+                    dials.push((dialer, id, source, datagram.local_ip, datagram.bytes.to_vec()));
                 } else if now >= self.next_warning_at {
                     self.next_warning_at = now + WARNING_INTERVAL;
                     tracing::warn!(
@@ -137,10 +145,10 @@ impl<N: Network> Transport<N> {
                 }
             });
         }
-        for (dialer, dial) in ReplicaId::all().zip(dials) {
+        // After a pause of this process many dials wait, of which only the last can be current.
+        for (dialer, id, source, local_ip, bytes) in dials.into_iter().rev() {
             // A second socket for one remote address would take the datagrams of the first.
-            if let Some((id, source, local_ip, bytes)) = dial
-                && !self.peers.iter().any(|peer| peer.has_remote(source))
+            if !self.peers.iter().any(|peer| peer.has_remote(source))
                 && let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == dialer)
             {
                 let first = Datagram {
@@ -149,7 +157,11 @@ impl<N: Network> Transport<N> {
                     local_ip,
                     bytes: &bytes,
                 };
-                peer.accept_connection(now, &mut self.network, id, first);
+                if peer.accept_connection(now, &mut self.network, id, first) {
+                    let challenge = self.challenge_secret.create_challenge(source);
+                    self.network.send_reply(first, &challenge);
+                    self.listener_budget.charge_work(2 * DATAGRAM_NS);
+                }
             }
         }
     }

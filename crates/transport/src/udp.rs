@@ -49,6 +49,12 @@ impl UdpSocket {
             remote,
         })
     }
+
+    fn send_transmit(&self, transmit: &Transmit<'_>) {
+        if let Err(error) = self.state.try_send((&self.socket).into(), transmit) {
+            tracing::trace!(remote = %transmit.destination, %error, "cannot send a datagram");
+        }
+    }
 }
 
 /// The [`Network`] of a replica process. It uses the tokens from 0 to `REPLICA_COUNT`.
@@ -135,10 +141,18 @@ impl Network for UdpNetwork {
                 segment_size: Some(segment_bytes),
                 src_ip: None,
             };
-            if let Err(error) = socket.state.try_send((&socket.socket).into(), &transmit) {
-                tracing::trace!(remote = %socket.remote, %error, "cannot send a datagram");
-            }
+            socket.send_transmit(&transmit);
         }
+    }
+
+    fn send_reply(&mut self, request: Datagram<'_>, bytes: &[u8]) {
+        self.listener.send_transmit(&Transmit {
+            destination: request.source,
+            ecn: None,
+            contents: bytes,
+            segment_size: None,
+            src_ip: request.local_ip,
+        });
     }
 
     fn receive_datagrams(

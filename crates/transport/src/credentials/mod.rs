@@ -1,5 +1,6 @@
 //! The keys by which two replicas recognize each other.
 
+pub(crate) mod challenge;
 mod tls;
 
 use std::sync::Arc;
@@ -15,9 +16,12 @@ const PREFIX_BYTES: usize = 8;
 /// The longest connection ID of QUIC: the prefix and its MAC.
 const DIAL_ID_BYTES: usize = 20;
 
+/// QUIC pads a first datagram to this length, so a challenge is far shorter than its cause.
+const MIN_DIAL_BYTES: usize = 1_200;
+
 /// The destination connection ID of a dialer's first datagram. Its MAC lets the listener drop an
-/// outsider's datagram for the cost of one hash, and charge a handshake to the right peer. It can be
-/// replayed, so only TLS authenticates the peer.
+/// outsider's datagram for the cost of one hash. It can be replayed, so only TLS or a [`challenge`]
+/// authenticates the peer.
 pub(crate) type DialId = [u8; DIAL_ID_BYTES];
 
 /// A replica's own key, and what it expects of its peers.
@@ -82,6 +86,6 @@ pub(crate) fn parse_dial_id(datagram: &[u8]) -> Option<(ReplicaId, DialId)> {
     };
     let id: &DialId = rest
         .first_chunk()
-        .filter(|_| usize::from(*id_bytes) == DIAL_ID_BYTES)?;
+        .filter(|_| usize::from(*id_bytes) == DIAL_ID_BYTES && datagram.len() >= MIN_DIAL_BYTES)?;
     Some((ReplicaId::new(id[0].into())?, *id))
 }

@@ -105,3 +105,17 @@ fn a_replaced_key_ends_its_link() {
     world.start_replica(&credentials);
     assert_recovery(&mut world, ms(102));
 }
+
+/// An ICMP error makes the dialer's socket readable, without a datagram.
+#[test]
+fn a_refused_dial_is_repeated_only_every_25_ms() {
+    let mut world = World::connect(1, DISTANT);
+    world.wire.borrow_mut().dials.clear();
+    for _ in 0..500 {
+        world.get_replica(0).mark_readable(Some(get_id(1)));
+        world.run_for(ms(1));
+    }
+    let dials = &world.wire.borrow().dials;
+    let count = dials.iter().filter(|it| it.0 == get_address(1)).count();
+    assert!((19..=21).contains(&count), "count={count}");
+}

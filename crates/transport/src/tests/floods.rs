@@ -1,5 +1,7 @@
 //! What a faulty peer or an outsider can cost.
 
+use std::net::SocketAddr;
+
 use bytes::Bytes;
 
 use super::*;
@@ -126,4 +128,73 @@ fn work_that_the_caller_reports_is_charged() {
     world.run_for(ms(100));
     assert_below(ms(40), world.find_delay(Vote, start, 1.0));
     assert_below(world.find_delay(Vote, start, 1.0), ms(66));
+}
+
+/// Returns several dials of each of the replicas 0 and 1 to the other, as an outsider can record them.
+fn record_dials() -> Vec<(SocketAddr, Vec<u8>)> {
+    let mut dials = Vec::new();
+    for index in [0, 1] {
+        let mut world = World::connect(0, DISTANT);
+        world.start_replica(&create_credentials(index));
+        world.run_for(ms(20_000));
+        dials.append(&mut world.wire.borrow_mut().dials);
+    }
+    dials.retain(|dial| [0, 1].map(get_address).contains(&dial.0));
+    dials.dedup();
+    dials
+}
+
+/// Each millisecond, sends both replicas a dial from another port, and some bytes to the sockets
+/// that those dials may have opened.
+fn replay_dials(
+    world: &mut World,
+    dials: &[(SocketAddr, Vec<u8>)],
+    byte_count: usize,
+    step: usize,
+) {
+    let mut wire = world.wire.borrow_mut();
+    for destination in [0, 1].map(get_address) {
+        let own_dials = Vec::from_iter(dials.iter().filter(|dial| dial.0 == destination));
+        let bytes = &own_dials[step % own_dials.len()].1;
+        let get_source = |step| SocketAddr::new(get_address(9).ip(), (step % 50) as u16);
+        wire.send_packet(
+            get_source(step),
+            destination,
+            &bytes[..byte_count.min(bytes.len())],
+        );
+        (0..4).for_each(|it| wire.send_packet(get_source(it), destination, &[0x40; 1_200]));
+    }
+}
+
+#[test]
+fn replayed_dials_delay_no_link() {
+    let dials = record_dials();
+    for byte_count in [26, usize::MAX] {
+        let mut world = World::connect(2, NEAR);
+        let start = world.read_clock();
+        for step in 0..1_000 {
+            replay_dials(&mut world, &dials, byte_count, step);
+            world.send_message((1, 0), Vote, 200);
+            world.run_for(ms(1));
+        }
+        world.run_for(ms(1));
+        assert_below(world.find_delay(Vote, start, 1.0), ms(1));
+        assert_eq!(world.link_events, []);
+    }
+}
+
+#[test]
+fn replayed_dials_delay_a_restart_by_one_round_trip() {
+    let (dials, mut world) = (record_dials(), World::connect(2, DISTANT));
+    for step in 0..5_000 {
+        replay_dials(&mut world, &dials, usize::MAX, step);
+        match step % 500 {
+            100 => world.start_replica(&create_credentials(step / 500 % 2)),
+            255 => (BOTH_WAYS.iter()).for_each(|&route| world.send_message(route, Vote, 200)),
+            _ => {}
+        }
+        world.run_for(ms(1));
+    }
+    let start = world.transfers[0].sent_at;
+    assert_below(world.find_delay(Vote, start, 1.0), ms(30));
 }

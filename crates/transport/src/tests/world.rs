@@ -9,8 +9,9 @@ use std::time::{Duration, Instant};
 
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
-use vumara_protocol::{Priority, ReplicaId, ReplicaMask, SigningKey};
+use vumara_protocol::{Priority, REPLICA_COUNT, ReplicaId, ReplicaMask, SigningKey};
 
+use crate::credentials::parse_dial_id;
 use crate::{Credentials, Datagram, Event, Network, Transport};
 
 pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
@@ -67,6 +68,8 @@ pub struct Wire {
     pub conditions: Conditions,
     pub sent_bytes: usize,
     pub dropped_bytes: usize,
+    /// The first datagrams of all dials, with their destinations.
+    pub dials: Vec<Packet>,
     random: ChaCha8Rng,
     in_flight: BTreeMap<(Instant, usize), (SocketAddr, Packet)>,
     sockets: BTreeMap<SocketKey, (Option<ReplicaId>, VecDeque<Packet>)>,
@@ -82,6 +85,9 @@ impl Wire {
             loss_rate,
             bottleneck,
         } = self.conditions;
+        if get_host(source) < REPLICA_COUNT && parse_dial_id(bytes).is_some() {
+            self.dials.push((destination, bytes.to_vec()));
+        }
         if !self.sockets.keys().any(|key| key.0 == destination) {
             return;
         }
@@ -156,6 +162,11 @@ impl Network for Host {
         }
     }
 
+    fn send_reply(&mut self, request: Datagram<'_>, bytes: &[u8]) {
+        let Socket(wire, (listener, _)) = &self.0;
+        (wire.borrow_mut()).send_packet(*listener, request.source, bytes);
+    }
+
     fn receive_datagrams(
         &mut self,
         socket: Option<&Socket>,
@@ -208,6 +219,7 @@ impl World {
             conditions,
             sent_bytes: 0,
             dropped_bytes: 0,
+            dials: Vec::new(),
             random: ChaCha8Rng::seed_from_u64(1),
             in_flight: BTreeMap::new(),
             sockets: BTreeMap::new(),
