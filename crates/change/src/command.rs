@@ -189,4 +189,11 @@ pub enum ChangeRefusal {
     UnknownChange,
     #[error("no closure has this identifier")]
     UnknownClosure,
+    #[error(
+        "restriction={} covers the removed block={}, whose track a new block may be; lift it, after \
+         imposing it again on its remaining blocks",
+        id.0,
+        block.0
+    )]
+    RemovedTrackRestricted { id: RestrictionId, block: BlockId },
 }

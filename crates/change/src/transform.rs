@@ -1,13 +1,12 @@
 //! Carries the state of the movement-authority rules across a change.
 
+use crate::restrictions::transform_restrictions;
 use crate::{Change, ChangeRefusal, Link};
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use vumara_authority::{
-    BlockId, BlockRecord, Configuration, MAX_RESTRICTION_BLOCK_COUNT, Parameters, Passage, Release,
-    Restriction, Snapshot, TrainId,
+    BlockId, BlockRecord, Configuration, Parameters, Passage, Release, Restriction, Snapshot,
+    TrainId,
 };
-use vumara_layout::Replacement;
 
 /// Returns the configuration that `change` makes of `current`. `earlier_links` and
 /// `initial_parameters` are what devices with an old cluster file may still use.
@@ -49,23 +48,6 @@ pub fn derive_configuration<'a>(
     })
 }
 
-/// Adds to `restriction` the blocks that replace any that it covers. Returns its block count.
-fn extend_restriction(restriction: &mut Restriction, replacements: &[Replacement]) -> usize {
-    let (Restriction::Closure { blocks }
-    | Restriction::StopBlocks { blocks }
-    | Restriction::SpeedLimit { blocks, .. }) = restriction
-    else {
-        return 0;
-    };
-    let is_covered = |block: &BlockId| blocks.binary_search(block).is_ok();
-    let added_blocks: BTreeSet<BlockId> = (replacements.iter())
-        .filter(|replacement| replacement.retired_blocks.iter().any(is_covered))
-        .flat_map(|replacement| replacement.added_blocks.iter().copied())
-        .collect();
-    blocks.extend(added_blocks);
-    blocks.len()
-}
-
 /// Converts `snapshot` from the configuration `current` to `next`, which `change` derives from it.
 pub(crate) fn transform_snapshot(
     mut snapshot: Snapshot,
@@ -74,13 +56,11 @@ pub(crate) fn transform_snapshot(
 ) -> Result<Snapshot, ChangeRefusal> {
     check_retired_blocks(&snapshot, change, current)?;
     (snapshot.passages).retain(|passage| !change.layout.retired_blocks.contains(&passage.block));
-    let replacements = current.layout.list_replacements(&change.layout);
-    for record in &mut snapshot.restrictions {
-        if extend_restriction(&mut record.restriction, &replacements) > MAX_RESTRICTION_BLOCK_COUNT
-        {
-            return Err(ChangeRefusal::RestrictionTooLarge { id: record.id });
-        }
-    }
+    transform_restrictions(
+        &mut snapshot.restrictions,
+        (&current.layout, &change.layout),
+        current.rules_version,
+    )?;
     convert_report_ages(&mut snapshot, &current.parameters, &next.parameters);
     (snapshot.blocks).resize(next.layout.block_count() as usize, BlockRecord::Silent);
     (snapshot.trains).resize_with(next.train_count as usize, Default::default);

@@ -52,15 +52,6 @@ pub struct LayoutChange {
     pub added_routes: Vec<(String, Vec<SegmentId>)>,
 }
 
-/// Retired blocks, and the added blocks that take over their restrictions.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Replacement {
-    /// In ascending order.
-    pub retired_blocks: Vec<BlockId>,
-    /// In ascending order.
-    pub added_blocks: Vec<BlockId>,
-}
-
 /// A layout as lists that can be edited.
 struct Draft {
     positions_dm: Vec<[i32; 2]>,
@@ -156,48 +147,6 @@ impl Layout {
         change
     }
 
-    /// Groups the retired and added blocks of a valid `change` that are connected through shared
-    /// boundaries or names. Groups without a retired or without an added block are omitted.
-    pub fn list_replacements(&self, change: &LayoutChange) -> Vec<Replacement> {
-        let retired =
-            (change.retired_blocks.iter()).map(|&block| (block, self.define_block(block)));
-        let added = (self.block_count()..)
-            .map(BlockId)
-            .zip(change.added_blocks.iter().cloned());
-        let blocks: BTreeMap<BlockId, BlockDefinition> = retired.chain(added).collect();
-        let list_joints = |block: BlockId| {
-            let BlockDefinition { name, links, .. } = &blocks[&block];
-            let numbers = links.iter().flat_map(|&(from, to)| [from, to]);
-            numbers.map(Joint::Boundary).chain([Joint::Name(name)])
-        };
-        let mut members = HashMap::<Joint<'_>, Vec<BlockId>>::new();
-        for &block in blocks.keys() {
-            list_joints(block).for_each(|joint| members.entry(joint).or_default().push(block));
-        }
-        let mut replacements = Vec::new();
-        for &first in &change.retired_blocks {
-            let (mut group, mut pending) = (BTreeSet::new(), vec![first]);
-            while let Some(block) = pending.pop() {
-                if group.insert(block) {
-                    pending.extend(
-                        list_joints(block)
-                            .filter_map(|it| members.remove(&it))
-                            .flatten(),
-                    );
-                }
-            }
-            let (retired_blocks, added_blocks): (Vec<_>, Vec<_>) =
-                (group.into_iter()).partition(|&block| self.contains_block(block));
-            if !added_blocks.is_empty() {
-                replacements.push(Replacement {
-                    retired_blocks,
-                    added_blocks,
-                });
-            }
-        }
-        replacements
-    }
-
     fn get_labels(&self, block: BlockId) -> BlockLabels {
         BlockLabels {
             is_platform: self.is_platform(block),
@@ -205,7 +154,7 @@ impl Layout {
         }
     }
 
-    fn define_block(&self, block: BlockId) -> BlockDefinition {
+    pub(crate) fn define_block(&self, block: BlockId) -> BlockDefinition {
         BlockDefinition {
             name: self.block_name(block).into(),
             length_m: self.block_length_m(block),
@@ -213,13 +162,6 @@ impl Layout {
             labels: self.get_labels(block),
         }
     }
-}
-
-/// What two blocks of one [`Replacement`] can have in common.
-#[derive(PartialEq, Eq, Hash)]
-enum Joint<'a> {
-    Boundary(u32),
-    Name(&'a str),
 }
 
 fn is_retired_name(name: &str, block: BlockId) -> bool {

@@ -54,6 +54,7 @@ fn a_split_retires_one_block_and_keeps_the_other_identifiers() {
     let expected = Replacement {
         retired_blocks: vec![BlockId(1)],
         added_blocks: vec![BlockId(3), BlockId(4)],
+        is_complete: true,
     };
     assert_eq!(before.list_replacements(&change), [expected]);
     assert_eq!(after.compute_change(&target), Default::default());

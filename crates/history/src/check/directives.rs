@@ -106,8 +106,12 @@ pub(super) fn list_extensions(context: &Context<'_>, steps: &[CommandStep]) -> V
                     let mut replacements = change.replacements.clone();
                     replacements
                         .retain(|it| it.retired_blocks.iter().any(|block| blocks.contains(block)));
+                    for replacement in replacements.iter().filter(|it| it.is_complete) {
+                        blocks.retain(|block| !replacement.retired_blocks.contains(block));
+                    }
                     blocks.extend(replacements.into_iter().flat_map(|it| it.added_blocks));
                     blocks.sort_unstable();
+                    blocks.dedup();
                 }
                 if new != *old {
                     let value = (owner, new);

@@ -1,0 +1,66 @@
+//! Carries restrictions to the blocks that replace retired ones. No sequence of changes leaves a
+//! piece of track with fewer restrictions: where its identity is unknown, the change is refused.
+
+#[cfg(test)]
+mod tests;
+
+use crate::ChangeRefusal;
+use std::collections::BTreeSet;
+use vumara_authority::{
+    BlockId, MAX_RESTRICTION_BLOCK_COUNT, Restriction, RestrictionRecord, RulesVersion,
+};
+use vumara_layout::{Layout, LayoutChange, Replacement};
+
+/// Turns `blocks`, the ascending blocks of a restriction, into those that it has after a change.
+/// A retired block remains only if some of its track may have been removed.
+fn replace_blocks(blocks: &mut Vec<BlockId>, replacements: &[Replacement]) {
+    let is_covered = |block: &BlockId| blocks.binary_search(block).is_ok();
+    let covered = Vec::from_iter(
+        (replacements.iter())
+            .filter(|replacement| replacement.retired_blocks.iter().any(is_covered)),
+    );
+    let replaced_blocks: BTreeSet<_> = (covered.iter().filter(|it| it.is_complete))
+        .flat_map(|replacement| &replacement.retired_blocks)
+        .collect();
+    blocks.retain(|block| !replaced_blocks.contains(block));
+    let added_blocks = covered.iter().flat_map(|it| &it.added_blocks);
+    blocks.extend(BTreeSet::from_iter(added_blocks));
+}
+
+/// Adapts `records` to `change` of `layout`. After a refusal they must be discarded.
+pub(crate) fn transform_restrictions(
+    records: &mut [RestrictionRecord],
+    (layout, change): (&Layout, &LayoutChange),
+    rules_version: RulesVersion,
+) -> Result<(), ChangeRefusal> {
+    let is_checked = rules_version != RulesVersion::V2;
+    let replacements = if is_checked {
+        layout.list_replacements(change)
+    } else {
+        let mut replacements = layout.list_connected_replacements(change);
+        (replacements.iter_mut()).for_each(|replacement| replacement.is_complete = false);
+        replacements
+    };
+    for RestrictionRecord {
+        id, restriction, ..
+    } in records
+    {
+        let (Restriction::Closure { blocks }
+        | Restriction::StopBlocks { blocks }
+        | Restriction::SpeedLimit { blocks, .. }) = restriction
+        else {
+            continue;
+        };
+        if is_checked
+            && !change.added_blocks.is_empty()
+            && let Some(&block) = blocks.iter().find(|&&block| layout.is_retired(block))
+        {
+            return Err(ChangeRefusal::RemovedTrackRestricted { id: *id, block });
+        }
+        replace_blocks(blocks, &replacements);
+        if blocks.len() > MAX_RESTRICTION_BLOCK_COUNT {
+            return Err(ChangeRefusal::RestrictionTooLarge { id: *id });
+        }
+    }
+    Ok(())
+}

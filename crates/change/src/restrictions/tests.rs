@@ -1,0 +1,173 @@
+use super::*;
+use rand::rngs::ChaCha8Rng;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use vumara_authority::{DispatcherId, RestrictionId};
+use vumara_layout::{LayoutBuilder, Point};
+
+/// The real track is a row of sections of this length. A layout has some of them.
+const SECTION_LENGTH_M: u32 = 100;
+const SECTION_COUNT: u32 = 12;
+
+/// The sections of each block, by its name.
+type Track = BTreeMap<String, Range<u32>>;
+
+fn create_track(blocks: &[(&str, Range<u32>)]) -> Track {
+    (blocks
+        .iter()
+        .map(|(name, sections)| (name.to_string(), sections.clone())))
+    .collect()
+}
+
+fn create_layout(track: &Track, y_m: f64) -> Layout {
+    let (mut builder, mut numbers) = (LayoutBuilder::default(), BTreeMap::new());
+    for (name, sections) in track {
+        let [from, to] = [sections.start, sections.end].map(|index| {
+            let x_m = f64::from(index * SECTION_LENGTH_M);
+            *(numbers.entry(index))
+                .or_insert_with(|| builder.add_boundary(Point { x_m, y_m }).unwrap())
+        });
+        let length_m = sections.len() as u32 * SECTION_LENGTH_M;
+        builder.add_block(name, length_m, &[(from, to)]).unwrap();
+    }
+    builder.build().unwrap()
+}
+
+/// A layout with one stop order.
+struct Network {
+    layout: Layout,
+    record: RestrictionRecord,
+    rules_version: RulesVersion,
+}
+
+impl Network {
+    fn new(track: &Track, stopped_name: &str) -> Self {
+        let layout = create_layout(track, 0.0);
+        let blocks = vec![layout.find_block(stopped_name).unwrap()];
+        Self {
+            layout,
+            record: RestrictionRecord {
+                id: RestrictionId(1),
+                owner: DispatcherId(0),
+                restriction: Restriction::StopBlocks { blocks },
+            },
+            rules_version: RulesVersion::V3,
+        }
+    }
+
+    fn change_layout(&mut self, target: &Layout) -> Result<(), ChangeRefusal> {
+        let change = self.layout.compute_change(target);
+        let mut records = [self.record.clone()];
+        transform_restrictions(&mut records, (&self.layout, &change), self.rules_version)?;
+        [self.record] = records;
+        self.layout = self.layout.apply_changes([&change]).unwrap();
+        Ok(())
+    }
+
+    fn change_track(&mut self, blocks: &[(&str, Range<u32>)]) -> Result<(), ChangeRefusal> {
+        self.change_layout(&create_layout(&create_track(blocks), 0.0))
+    }
+
+    fn list_stopped_names(&self) -> Vec<&str> {
+        let Restriction::StopBlocks { blocks } = &self.record.restriction else {
+            unreachable!("`new` creates a stop order");
+        };
+        Vec::from_iter(blocks.iter().map(|&block| self.layout.block_name(block)))
+    }
+}
+
+#[test]
+fn a_renamed_line_keeps_its_restrictions() {
+    let track = create_track(&[("A", 0..2), ("B1", 4..5), ("B2", 5..6)]);
+    let renamed = [("A", 0..2), ("C1", 4..5), ("C2", 5..6)];
+    let mut network = Network::new(&track, "B1");
+    network.change_track(&renamed).unwrap();
+    assert_eq!(network.list_stopped_names(), ["#retired-1", "C1", "C2"]);
+
+    let mut network = Network::new(&track, "B1");
+    network.rules_version = RulesVersion::V2;
+    network.change_track(&renamed).unwrap();
+    assert_eq!(network.list_stopped_names(), ["#retired-1"]);
+}
+
+#[test]
+fn no_block_is_added_while_removed_track_is_restricted() {
+    let blocks = [("A", 0..1), ("B", 1..2), ("C", 2..3)];
+    let mut network = Network::new(&create_track(&blocks), "B");
+    network.change_track(&[("A", 0..1), ("C", 2..3)]).unwrap();
+    let (id, block) = (RestrictionId(1), BlockId(1));
+    let refusal = ChangeRefusal::RemovedTrackRestricted { id, block };
+    assert_eq!(network.change_track(&blocks), Err(refusal));
+    assert_eq!(network.change_track(&[("A", 0..1)]), Ok(()));
+}
+
+#[test]
+fn a_replaced_block_leaves_the_restriction_and_does_not_restrict_its_neighbor() {
+    let mut network = Network::new(&create_track(&[("A", 0..1), ("B", 1..3), ("C", 3..4)]), "B");
+    (network.change_track(&[("A", 0..1), ("B1", 1..2), ("B2", 2..3), ("C", 3..4)])).unwrap();
+    (network.change_track(&[("A", 0..1), ("B1", 1..2), ("B2", 2..3), ("D", 3..4)])).unwrap();
+    assert_eq!(network.list_stopped_names(), ["B1", "B2"]);
+}
+
+#[test]
+fn track_that_passes_between_two_line_ends_keeps_its_restrictions_and_no_other_track_gets_them() {
+    let track = create_track(&[("A", 0..1), ("B", 1..3), ("C", 4..5)]);
+    let mut network = Network::new(&track, "B");
+    (network.change_track(&[("A", 0..1), ("D", 2..4), ("C", 4..5), ("E", 5..6)])).unwrap();
+    assert_eq!(network.list_stopped_names(), ["#retired-1", "D"]);
+}
+
+/// Keeps a random share of the blocks of `track`, and divides or omits the other sections at random.
+/// Names are reused for other sections.
+fn draw_track(track: &Track, random: &mut ChaCha8Rng) -> Track {
+    let mut track = track.clone();
+    let kept_share = [0.0, 0.5, 0.9][random.random_range(0..3)];
+    track.retain(|_, _| random.random_bool(kept_share));
+    let mut names = Vec::from_iter((0..2 * SECTION_COUNT).map(|index| format!("B{index}")));
+    names.retain(|name| !track.contains_key(name));
+    names.shuffle(random);
+    let mut start = 0;
+    while start < SECTION_COUNT {
+        let is_free = |index: &u32| !track.values().any(|it| it.contains(index));
+        let free_count = (start..SECTION_COUNT).take_while(is_free).count() as u32;
+        let end = start + random.random_range(1..=3).min(free_count.max(1));
+        if free_count > 0 && (track.is_empty() || random.random_bool(0.8)) {
+            track.insert(names.pop().unwrap(), start..end);
+        }
+        start = end;
+    }
+    track
+}
+
+#[test]
+fn no_sequence_of_changes_takes_a_restriction_from_its_track() {
+    let mut checked_count = 0;
+    for seed in 0..3_000 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let (mut track, mut y_m) = (draw_track(&Track::new(), &mut random), 0.0);
+        let index = random.random_range(0..track.len());
+        let (name, stopped) = track.clone().into_iter().nth(index).unwrap();
+        let mut network = Network::new(&track, &name);
+        for _ in 0..6 {
+            let target = draw_track(&track, &mut random);
+            let target_y_m = y_m + f64::from(random.random_bool(0.1));
+            if (network.change_layout(&create_layout(&target, target_y_m))).is_err() {
+                continue;
+            }
+            (track, y_m) = (target, target_y_m);
+            let stopped_names = network.list_stopped_names();
+            for (name, sections) in &track {
+                if sections.start < stopped.end && stopped.start < sections.end {
+                    assert!(
+                        stopped_names.contains(&name.as_str()),
+                        "seed={seed} name={name}"
+                    );
+                    checked_count += 1;
+                }
+            }
+        }
+    }
+    assert!(checked_count > 5_000, "checked_count={checked_count}");
+}
