@@ -9,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use vumara_authority::{Configuration, DispatcherId, Encoding, Parameters, RulesVersion, Snapshot};
+use vumara_layout::{Layout, Replacement};
 use vumara_protocol::{
     AnswerCertificate, BatchId, Cluster, KEY_ACTIVATION_TICKS, LayoutTag, get_layout_tag,
 };
@@ -81,6 +82,25 @@ impl ChangeLog {
         })
     }
 
+    /// Returns the replacements of all applied changes, oldest first. It builds the layout before
+    /// each change that replaces a block.
+    fn list_replacements(&self, initial: &Arc<Layout>) -> Result<Vec<Replacement>, String> {
+        let (mut layout, mut skipped, mut replacements) = (initial.clone(), Vec::new(), Vec::new());
+        for applied in &self.changes {
+            let change =
+                Change::decode(&applied.bytes).map_err(|error| format!("change: {error}"))?;
+            if !change.layout.retired_blocks.is_empty() && !change.layout.added_blocks.is_empty() {
+                if !skipped.is_empty() {
+                    let next = layout.apply_changes(&std::mem::take(&mut skipped));
+                    layout = Arc::new(next.map_err(|error| format!("changed layout: {error}"))?);
+                }
+                replacements.extend(layout.list_replacements(&change.layout));
+            }
+            skipped.push(change.layout);
+        }
+        Ok(replacements)
+    }
+
     /// Iterates over the changes that have a certificate.
     pub fn iter_published(&self) -> impl Iterator<Item = PublishedChange> {
         self.changes.iter().map_while(|change| {
@@ -145,6 +165,7 @@ pub struct Configurations {
     initial_parameters: Parameters,
     initial_layout_tag: LayoutTag,
     current: Configuration,
+    replacements: Vec<Replacement>,
 }
 
 impl Configurations {
@@ -156,6 +177,7 @@ impl Configurations {
     ) -> Result<Self, String> {
         Ok(Self {
             chain: log.verify_chain(cluster)?,
+            replacements: log.list_replacements(&initial.layout)?,
             log,
             initial_parameters: initial.parameters,
             initial_layout_tag: get_layout_tag(&initial.layout.digest()),
@@ -176,6 +198,11 @@ impl Configurations {
     /// The newest layout, parameters and device counts.
     pub fn current(&self) -> &Configuration {
         &self.current
+    }
+
+    /// The blocks that the applied changes have replaced, oldest first.
+    pub fn replacements(&self) -> &[Replacement] {
+        &self.replacements
     }
 
     /// Returns the tag of every layout that the cluster has had. A segment means the same in all
@@ -220,7 +247,9 @@ impl Configurations {
                 && other.expires_at_ms >= context.timestamp_ms.max(context.time_ms)
                 && (other.byte_count, &other.bytes) == (byte_count, &bytes)
         });
-        if !is_confirmation {
+        let is_expired = context.rules_version >= RulesVersion::V3
+            && context.timestamp_ms.saturating_add(window_ms) < context.time_ms;
+        if is_expired || !is_confirmation {
             return Err(ClusterReply::AwaitingConfirmation.into());
         }
         self.log.proposals.retain(|_, other| other.bytes != bytes);
@@ -321,6 +350,11 @@ impl Configurations {
     ) -> Result<Snapshot, ChangeRefusal> {
         let configurations = (&convert(&self.current), &convert(&transition.configuration));
         let snapshot = transform_snapshot(snapshot, &transition.change, configurations)?;
+        (self.replacements).extend(
+            self.current
+                .layout
+                .list_replacements(&transition.change.layout),
+        );
         (self.chain, self.current) = (transition.chain, transition.configuration);
         let link = self.chain.iter_links().next_back().cloned();
         self.log.changes.extend(link.map(|link| AppliedChange {

@@ -188,7 +188,9 @@ impl Fleet {
     pub(crate) fn check_waits(&self, world: &mut World) {
         for (client_index, process) in self.clients.iter().enumerate() {
             for device in &process.devices {
-                if let Some((_, scheduled_at)) = device.waits.front() {
+                if let Some((_, scheduled_at)) = device.waits.front()
+                    && !world.operator.is_retired(device.class)
+                {
                     world.check_wait(client_index, *scheduled_at, device.class);
                 }
             }
@@ -285,6 +287,9 @@ impl Fleet {
         device.due_at = now + interval_us;
         device.issue_times.extend(ticket.map(|_| now));
         device.waits.extend(ticket.map(|ticket| (ticket, now)));
+        if world.operator.is_retired(device.class) {
+            device.waits.clear();
+        }
     }
 
     /// Enters the next permitted block, if there is one, and sends a new request.

@@ -13,7 +13,8 @@ use vumara_change::{Amendment, Chain, Change, ClusterCommand, ClusterReply, Repl
 use vumara_client::{Client, DispatcherHandle, Ticket};
 use vumara_layout::{BlockDefinition, LayoutChange};
 use vumara_protocol::{
-    AnswerCertificate, Digest, Identity, PublicKey, REPLICA_COUNT, ReplicaId, ReplicaMask,
+    AnswerCertificate, DeviceClass, Digest, Identity, PublicKey, REPLICA_COUNT, ReplicaId,
+    ReplicaMask,
 };
 
 /// Above the identifiers that dispatcher 0 uses.
@@ -72,6 +73,13 @@ impl Operator {
             .all(|(host, peer)| {
                 self.known_numbers[host.index()] >= self.key_numbers[peer.replica.index()]
             })
+    }
+
+    /// Returns whether `class` is the sensor of a block that an executed change has retired. Replicas
+    /// owe it no acknowledgement.
+    pub(crate) fn is_retired(&self, class: DeviceClass) -> bool {
+        let mut executed = self.changes.iter().take(self.chain.number() as usize);
+        matches!(class, DeviceClass::Sensor(block) if executed.any(|change| change.layout.retired_blocks.contains(&BlockId(block))))
     }
 
     pub(crate) fn get_step(&self) -> ChangeStep {

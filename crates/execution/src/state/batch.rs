@@ -2,7 +2,7 @@
 //! unacknowledged occupation, and then the commands about the cluster itself.
 
 use super::clock::Timestamps;
-use super::reconfiguration::RetiredTrack;
+use super::retired_track::RetiredTrack;
 use super::session::{Session, is_state_change};
 use super::table::{DeviceTable, TableWriter};
 use super::{LastAnswers, StateMachine};
@@ -10,7 +10,7 @@ use crate::ExecutionError;
 use std::sync::Arc;
 use vumara_authority::{
     Authority, BlockId, Command, CommandReply, Detection, Device, DispatcherId, Encoding, Report,
-    Request, SafetyMonitor, SensorState, TrainId,
+    Request, RulesVersion, SafetyMonitor, SensorState, TrainId,
 };
 use vumara_change::{ClusterCommand, CommandContext, Configurations};
 use vumara_protocol::frame::{Acknowledgement, MAX_DECISION_BYTES};
@@ -247,9 +247,25 @@ impl<'a> BatchRun<'a> {
         }
     }
 
+    #[inline]
+    fn has_version_3_rules(&self) -> bool {
+        self.timestamps.rules_version >= RulesVersion::V3
+    }
+
     /// Applies the session rules. Returns `None` if `input` is ignored.
     #[inline]
     fn admit_input(&mut self, input_index: u32, input: &Input) -> Option<Verdict> {
+        self.admit_device_input(input_index, input, false)
+    }
+
+    /// The sensor of a retired block opens no session, and its reports are ignored.
+    #[inline]
+    fn admit_device_input(
+        &mut self,
+        input_index: u32,
+        input: &Input,
+        is_retired_sensor: bool,
+    ) -> Option<Verdict> {
         let header = &input.header;
         let mut stored = self.table.load_session(header.device);
         if self.timestamps.clock.is_some() && stored.is_rotation(header) {
@@ -260,8 +276,10 @@ impl<'a> BatchRun<'a> {
             match outcome {
                 // A session of version 1 has stated no layout.
                 Outcome::Executed if stored.height < clock.start_height => return None,
+                Outcome::Executed if is_retired_sensor => return None,
                 Outcome::Executed | Outcome::KeysRevoked => {}
-                _ if self.layout_tags.iter().any(|tag| tag == input.payload()) => {}
+                _ if !is_retired_sensor
+                    && self.layout_tags.iter().any(|tag| tag == input.payload()) => {}
                 _ => (outcome, session) = (Outcome::LayoutMismatch, stored.number()),
             }
         }
@@ -283,7 +301,8 @@ impl<'a> BatchRun<'a> {
         block: BlockId,
     ) -> Option<Report> {
         use SensorState::{Clear, Disturbed, Occupied};
-        let verdict = self.admit_input(input_index, input)?;
+        let is_retired = self.has_version_3_rules() && self.retired_track.is_retired(block);
+        let verdict = self.admit_device_input(input_index, input, is_retired)?;
         self.executed.sensor_verdicts.push(verdict);
         let state_index = usize::from(input.header.value & REPORT_STATE_MASK);
         (verdict.outcome == Outcome::Executed).then(|| Report {
@@ -299,9 +318,17 @@ impl<'a> BatchRun<'a> {
         input: &Input,
         class: DeviceClass,
     ) -> Result<(), ExecutionError> {
+        let stored = self.table.load_session(input.header.device);
         let Some(verdict) = self.admit_input(input_index, input) else {
             return Ok(());
         };
+        if let (Outcome::SessionOpened, DeviceClass::Dispatcher(index)) = (verdict.outcome, class)
+            && stored.is_rotation(&input.header)
+            && self.has_version_3_rules()
+        {
+            self.authority.withdraw_proposals(DispatcherId(index));
+            self.configurations.withdraw_proposal(DispatcherId(index));
+        }
         if let (Outcome::SessionOpened, DeviceClass::Train(train)) = (verdict.outcome, class) {
             let mut reply = self.authority.describe_train(TrainId(train));
             self.monitor.check_description(TrainId(train), &reply)?;
@@ -323,7 +350,7 @@ impl<'a> BatchRun<'a> {
         input: &Input,
         dispatcher: DispatcherId,
     ) -> Result<(), ExecutionError> {
-        let Ok(command) = Command::decode(input.payload()) else {
+        let Ok(mut command) = Command::decode(input.payload()) else {
             if let (Some(_), Ok(command)) = (
                 self.timestamps.clock,
                 ClusterCommand::decode(input.payload()),
@@ -337,7 +364,14 @@ impl<'a> BatchRun<'a> {
         let Some(verdict) = self.admit_input(input_index, input) else {
             return Ok(());
         };
-        if let Some(refusal) = self.retired_track.find_refusal(&command) {
+        if self.has_version_3_rules() {
+            (self.retired_track)
+                .redirect_stop_order(&mut command, self.configurations.replacements());
+        }
+        if let Some(refusal) = self
+            .retired_track
+            .find_refusal(&command, self.timestamps.rules_version)
+        {
             self.encode_reply(&CommandReply::Refused(refusal))?;
             self.record_answer(input, verdict);
             return Ok(());

@@ -165,10 +165,16 @@ impl Timestamps<'_> {
     }
 
     /// A query that can show a block as clear is judged like a request. Any other command is dated
-    /// at this batch, unless its `reference_height` shows that it was delayed.
+    /// like a report, or at 0 if its `reference_height` proves nothing, so that a delay always counts.
     pub(super) fn date_command(&self, reference_height: u64, can_show_clear: bool) -> u64 {
         match (self.clock, can_show_clear) {
             (None, true) => self.time_ms,
+            (Some(clock), false) if self.rules_version >= RulesVersion::V3 => {
+                match reference_height < self.height {
+                    true => clock.get_time_ms(reference_height + 1),
+                    false => 0,
+                }
+            }
             (Some(_), false) => self.date_request(reference_height).min(self.time_ms),
             _ => self.date_request(reference_height),
         }

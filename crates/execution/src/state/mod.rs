@@ -6,6 +6,7 @@ mod clock;
 mod closure;
 mod image;
 mod reconfiguration;
+mod retired_track;
 pub(crate) mod session;
 pub(crate) mod table;
 
@@ -16,7 +17,7 @@ pub use image::{create_epoch_genesis, create_genesis, read_snapshot_chain};
 use crate::error::catch_panic;
 use crate::{ExecutionError, Implementation};
 use clock::{LogicalClock, convert_to_logical_time};
-use reconfiguration::RetiredTrack;
+use retired_track::RetiredTrack;
 use std::sync::{Arc, OnceLock};
 use table::DeviceTable;
 use vumara_authority::{Authority, Configuration, RulesVersion, SafetyMonitor, Snapshot};

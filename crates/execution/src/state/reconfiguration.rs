@@ -2,73 +2,14 @@
 
 use super::StateMachine;
 use super::clock::convert_to_logical_time;
+use super::retired_track::RetiredTrack;
 use crate::{ExecutionError, Implementation};
-use vumara_authority::{
-    Command, CommandRefusal, Configuration, Layout, Request, Restriction, SafetyMonitor, SegmentId,
-    Snapshot,
-};
+use vumara_authority::{Configuration, SafetyMonitor, Snapshot};
 use vumara_change::{
     Chain, ChangeLog, ChangeRefusal, ClusterCommand, ClusterReply, CommandContext,
     DEVICE_PAGE_LENGTH, DeviceSummary, Transition,
 };
 use vumara_protocol::DeviceId;
-
-/// No layout has this segment.
-const UNKNOWN_SEGMENT: SegmentId = SegmentId(u32::MAX);
-
-/// Keeps retired blocks out of the movement-authority rules, which do not know the concept.
-#[derive(Default)]
-pub(super) struct RetiredTrack {
-    /// By segment, and by block. Both are empty if no block is retired.
-    segment_flags: Vec<bool>,
-    block_flags: Vec<bool>,
-}
-
-impl RetiredTrack {
-    pub(super) fn new(layout: &Layout) -> Self {
-        let block_flags: Vec<_> = layout
-            .blocks()
-            .map(|block| layout.is_retired(block))
-            .collect();
-        if !block_flags.contains(&true) {
-            return Self::default();
-        }
-        let is_retired = |segment| block_flags[layout.segment_block(segment).index()];
-        Self {
-            segment_flags: layout.segments().map(is_retired).collect(),
-            block_flags,
-        }
-    }
-
-    /// Replaces the retired segments of `request`, so that the rules refuse it with `UnknownSegment`.
-    #[inline]
-    pub(super) fn hide_segments(&self, request: &mut Request) {
-        let (Request::Register { path } | Request::Move { path, .. }) = request;
-        if !self.segment_flags.is_empty() {
-            let is_retired =
-                |it: &&mut SegmentId| self.segment_flags.get(it.index()) == Some(&true);
-            (path.iter_mut().filter(is_retired)).for_each(|segment| *segment = UNKNOWN_SEGMENT);
-        }
-    }
-
-    /// A console with an old layout must not believe that it has restricted a block.
-    pub(super) fn find_refusal(&self, command: &Command) -> Option<CommandRefusal> {
-        let (Command::Impose { restriction, .. } | Command::ImposeWithReason { restriction, .. }) =
-            command
-        else {
-            return None;
-        };
-        let (Restriction::Closure { blocks }
-        | Restriction::StopBlocks { blocks }
-        | Restriction::SpeedLimit { blocks, .. }) = restriction
-        else {
-            return None;
-        };
-        (blocks.iter().copied())
-            .find(|block| self.block_flags.get(block.index()) == Some(&true))
-            .map(|block| CommandRefusal::UnknownBlock { block })
-    }
-}
 
 impl StateMachine {
     /// The current layout, parameters and device counts.

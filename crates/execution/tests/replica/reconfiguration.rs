@@ -14,7 +14,7 @@ use vumara_change::{
 use vumara_execution::{Implementation, StateMachine};
 use vumara_layout::{BlockDefinition, LayoutChange};
 use vumara_protocol::{
-    AnswerCertificate, AnswerProof, DeviceClass, DeviceId, Digest, Input, InputKind,
+    AnswerCertificate, AnswerProof, Batch, DeviceClass, DeviceId, Digest, Input, InputKind,
     KEY_ACTIVATION_TICKS, ReplicaId, SignatureDomain, SigningKey,
 };
 
@@ -26,8 +26,15 @@ struct Fixture {
 
 impl Fixture {
     fn start(implementation: Implementation) -> Self {
+        Self::start_with_rules(implementation, false)
+    }
+
+    /// Starts with the rules of version 2 if `is_version_2`.
+    fn start_with_rules(implementation: Implementation, is_version_2: bool) -> Self {
+        let mut replica = Replica::start_with(ROSTER, implementation);
+        replica.creates_version_2 = is_version_2;
         Self {
-            replica: Replica::start_with(ROSTER, implementation).populate(),
+            replica: replica.populate(),
             sequences: BTreeMap::new(),
         }
     }
@@ -129,6 +136,14 @@ impl Fixture {
             self.publish_link(&[4, 5, 6]),
             ClusterReply::Published { number }
         );
+    }
+
+    /// Closes `block` and applies `layout`, which retires it.
+    fn replace_block(&mut self, block: u32, layout: LayoutChange) {
+        self.close_block(100 + block, block);
+        self.apply_change(&self.prepare_change(layout, |_| {}));
+        let id = RestrictionId(100 + block);
+        self.send_command::<CommandReply>(0, &Command::Lift { id });
     }
 
     fn get_device(&self, class: DeviceClass) -> u32 {
@@ -434,5 +449,178 @@ fn a_peer_that_has_not_executed_the_change_of_its_key_gets_no_results() {
         crate::relay::deliver_message(&mut fixture.replica, 1, request);
         let messages = crate::relay::take_messages(&mut fixture.replica);
         assert_eq!(messages.len(), expected_count);
+    }
+}
+
+#[test]
+fn no_report_command_or_query_for_a_retired_block_is_confirmed() {
+    use vumara_protocol::Outcome::{Executed, LayoutMismatch, SessionOpened};
+    for is_version_2 in [true, false] {
+        let mut fixture = Fixture::start_with_rules(get_tables(), is_version_2);
+        fixture.report_state(1, SensorState::Disturbed);
+        fixture.replace_block(1, split_block(1));
+        let (train, block) = (TrainId(0), BlockId(1));
+        let (blocks, device) = (vec![block], Device::Sensor(block));
+        let unknown_block = CommandRefusal::UnknownBlock { block };
+        let passage = Command::PermitPassage {
+            train,
+            blocks: blocks.clone(),
+            speed_kmh: 20,
+            closure: None,
+            giver: None,
+        };
+        for (command, refusal) in [
+            (Command::ShowBlock { block }, unknown_block),
+            (Command::PermitOnSight { train, blocks }, unknown_block),
+            (passage, unknown_block),
+            (
+                Command::RevokeKeys { device },
+                CommandRefusal::UnknownDevice,
+            ),
+        ] {
+            let reply: CommandReply = fixture.send_command(0, &command);
+            assert_eq!(
+                reply != CommandReply::Refused(refusal),
+                is_version_2,
+                "reply={reply:?}"
+            );
+        }
+
+        let image = fixture.replica.take_snapshot();
+        let deployment = &fixture.replica.deployment;
+        let mut state = StateMachine::restore(
+            &deployment.cluster,
+            &deployment.configuration,
+            &get_tables(),
+            &image,
+        )
+        .unwrap();
+        let outcomes = [
+            create_report(1, 100, SensorState::Occupied),
+            create_open(1, 1, 2),
+        ]
+        .map(|input| {
+            let executed = state
+                .execute_batch(&fixture.replica.create_batch([input]))
+                .unwrap();
+            executed
+                .iter_acknowledgements()
+                .next()
+                .map(|it| it.1.outcome)
+        });
+        let expected = match is_version_2 {
+            true => [Some(Executed), Some(SessionOpened)],
+            false => [None, Some(LayoutMismatch)],
+        };
+        assert_eq!(outcomes, expected);
+    }
+}
+
+#[test]
+fn a_stop_order_covers_the_live_successors_of_its_retired_blocks() {
+    let stop_blocks = |blocks: &[u32]| Restriction::StopBlocks {
+        blocks: blocks.iter().copied().map(BlockId).collect(),
+    };
+    let refuse_block = |block| {
+        CommandReply::Refused(CommandRefusal::UnknownBlock {
+            block: BlockId(block),
+        })
+    };
+    for (is_version_2, is_restored) in [(true, false), (false, false), (false, true)] {
+        let mut fixture = Fixture::start_with_rules(get_tables(), is_version_2);
+        fixture.replace_block(1, split_block(1));
+        // Block 10 replaces block 9, and block 7 has no successor.
+        let mut replacement = split_block(1);
+        replacement.retired_blocks = [BlockId(9)].into();
+        replacement.added_boundaries_dm.clear();
+        replacement.added_blocks.remove(0);
+        fixture.replace_block(9, replacement);
+        let retired_blocks = [BlockId(7)].into();
+        fixture.replace_block(
+            7,
+            LayoutChange {
+                retired_blocks,
+                ..LayoutChange::default()
+            },
+        );
+        if is_restored {
+            let image = fixture.replica.take_snapshot();
+            fixture.replica.restore_image(image);
+        }
+        assert_eq!(
+            fixture.impose_restriction(1, stop_blocks(&[7])),
+            refuse_block(7)
+        );
+        let reply = fixture.impose_restriction(1, stop_blocks(&[0, 1, 7]));
+        if is_version_2 {
+            assert_eq!(reply, refuse_block(1));
+            continue;
+        }
+        let reply = fixture.send_command(
+            0,
+            &Command::ShowRestriction {
+                id: RestrictionId(1),
+            },
+        );
+        let CommandReply::Restriction { restriction, .. } = reply else {
+            panic!("reply={reply:?}");
+        };
+        assert_eq!(restriction, stop_blocks(&[0, 8, 10]));
+    }
+}
+
+#[test]
+fn a_delayed_change_confirms_no_newer_proposal() {
+    for is_version_2 in [true, false] {
+        let mut fixture = Fixture::start_with_rules(get_tables(), is_version_2);
+        let change = fixture.prepare_change(LayoutChange::default(), |_| {});
+        let payload = ClusterCommand::split_change(&change)[0].encode();
+        for _ in 0..100 {
+            let parent = fixture.replica.last_batch;
+            let batch = Batch::with_aged_height(
+                parent,
+                parent.view + 1,
+                0,
+                parent.height,
+                Vec::new(),
+                Default::default(),
+            );
+            let batch = if is_version_2 {
+                batch.into_version_2()
+            } else {
+                batch
+            };
+            fixture.replica.last_batch = batch.id();
+            fixture.replica.submit_batch(batch.into(), false);
+        }
+        let [recent, delayed] =
+            DISPATCHERS.map(|device| create_input(device, 2, InputKind::Command, &payload));
+        let height = fixture.replica.last_batch.height;
+        fixture.execute_input::<ClusterReply>(edit_header(&recent, |header| {
+            header.reference_height = height
+        }));
+        let reply: ClusterReply = fixture.execute_input(delayed);
+        assert_eq!(reply != ClusterReply::AwaitingConfirmation, is_version_2);
+    }
+}
+
+#[test]
+fn rotating_a_dispatchers_keys_deletes_its_proposals() {
+    for implementation in Implementation::list_all() {
+        for (is_version_2, generation) in [(true, 1), (false, 0), (false, 1)] {
+            let mut fixture = Fixture::start_with_rules(implementation.clone(), is_version_2);
+            let change = fixture.prepare_change(LayoutChange::default(), |_| {});
+            let removal = Command::BeginRemoval { train: TrainId(0) };
+            fixture.propose_change(0, &change);
+            fixture.send_command::<CommandReply>(0, &removal);
+            let open = create_open(DISPATCHERS[0], 1 - u32::from(generation), 2);
+            (fixture.replica)
+                .execute_batch([edit_header(&open, |header| header.generation = generation)]);
+            let is_kept = is_version_2 || generation == 0;
+            let reply: CommandReply = fixture.send_command(1, &removal);
+            assert_eq!(reply == CommandReply::Applied, is_kept);
+            let reply = fixture.propose_change(1, &change);
+            assert_eq!(reply != ClusterReply::AwaitingConfirmation, is_kept);
+        }
     }
 }

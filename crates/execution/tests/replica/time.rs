@@ -16,10 +16,15 @@ struct Machine {
     deployment: Deployment,
     state: StateMachine,
     sequence: u32,
+    rules_version: RulesVersion,
 }
 
 impl Machine {
     fn start() -> Self {
+        Self::start_with(RulesVersion::V3)
+    }
+
+    fn start_with(rules_version: RulesVersion) -> Self {
         let deployment = Deployment::new(ROSTER);
         let state = StateMachine::restore(
             &deployment.cluster,
@@ -31,6 +36,7 @@ impl Machine {
             deployment,
             state: state.unwrap(),
             sequence: 1,
+            rules_version,
         };
         machine.execute_batch(
             0,
@@ -69,6 +75,10 @@ impl Machine {
             Vec::new(),
             inputs,
         );
+        let batch = match self.rules_version {
+            RulesVersion::V2 => batch.into_version_2(),
+            RulesVersion::V3 => batch,
+        };
         self.state.execute_batch(&batch).unwrap()
     }
 
@@ -124,8 +134,8 @@ impl Machine {
     }
 
     fn confirm_command(&mut self, command: &Command) -> bool {
-        self.send_command(0, command, u64::MAX);
-        self.send_command(1, command, u64::MAX) == CommandReply::Applied
+        self.send_command(0, command, self.get_height());
+        self.send_command(1, command, self.get_height()) == CommandReply::Applied
     }
 }
 
@@ -249,7 +259,7 @@ fn proposal_expires_in_counted_time_and_a_delayed_one_is_old_on_arrival() {
         machine.send_command(0, &command, 2);
         machine.execute_steps(waited_steps);
         assert_eq!(
-            machine.send_command(1, &command, u64::MAX) == CommandReply::Applied,
+            machine.send_command(1, &command, machine.get_height()) == CommandReply::Applied,
             is_applied
         );
     }
@@ -260,7 +270,11 @@ fn dispatchers_get_expiries_in_batch_time() {
     let mut machine = Machine::start();
     machine.execute_steps(4);
     // Both batches have the time 0, and the second is 2 ms later in logical time.
-    let reply = machine.send_command(0, &Command::BeginRemoval { train: TrainId(0) }, u64::MAX);
+    let reply = machine.send_command(
+        0,
+        &Command::BeginRemoval { train: TrainId(0) },
+        machine.get_height(),
+    );
     assert_eq!(
         reply,
         CommandReply::AwaitingConfirmation {
@@ -293,27 +307,40 @@ fn open_with_another_layout_or_none_changes_nothing() {
 
 #[test]
 fn first_batch_of_version_3_selects_its_rules_for_all_later_batches() {
-    let mut machine = Machine::start();
-    let deployment = &machine.deployment;
-    machine.state = StateMachine::restore(
-        &deployment.cluster,
-        &deployment.configuration,
-        &get_tables(),
-        &deployment.genesis,
-    )
-    .unwrap();
     let (v2, v3) = (RulesVersion::V2, RulesVersion::V3);
-    for (is_version_3, expected) in [(false, v2), (true, v3), (false, v3)] {
-        let parent = machine.state.last_batch();
-        let batch = Batch::new(parent, parent.view + 1, 0, Vec::new(), Default::default());
-        let batch = if is_version_3 {
-            batch
-        } else {
-            batch.into_version_2()
-        };
-        machine.state.execute_batch(&batch).unwrap();
+    let mut machine = Machine::start_with(v2);
+    for (batch_version, expected) in [(v2, v2), (v3, v3), (v2, v3)] {
+        machine.rules_version = batch_version;
+        machine.execute_batch(0, []);
         assert_eq!(machine.state.rules_version(), expected);
         machine.restore_checkpoint();
         assert_eq!(machine.state.rules_version(), expected);
+    }
+}
+
+#[test]
+fn command_older_than_the_window_or_without_a_height_is_not_confirmed() {
+    let command = Command::BeginRemoval { train: TrainId(0) };
+    for rules_version in [RulesVersion::V2, RulesVersion::V3] {
+        for (delay_steps, reference_height) in [(64, 2), (200, 2), (200, u64::MAX)] {
+            for delayed_index in [0, 1] {
+                let mut machine = Machine::start_with(rules_version);
+                machine.execute_steps(delay_steps);
+                let replies = [0, 1].map(|index| {
+                    let is_delayed = index == delayed_index;
+                    let height = if is_delayed {
+                        reference_height
+                    } else {
+                        machine.get_height()
+                    };
+                    machine.send_command(index, &command, height)
+                });
+                assert_eq!(
+                    replies[1] == CommandReply::Applied,
+                    rules_version == RulesVersion::V2,
+                    "replies={replies:?}"
+                );
+            }
+        }
     }
 }

@@ -6,9 +6,9 @@ use super::sessions::{self, Chain};
 use super::{Context, Promise, texts};
 use crate::Micros;
 use vumara_authority::{
-    BlockId, Command, CommandRefusal, CommandReply, DispatcherId, Encoding, MAX_NAME_BYTE_COUNT,
-    MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH, MAX_REASON_BYTE_COUNT, MAX_RESTRICTION_BLOCK_COUNT,
-    Restriction, TrainId,
+    BlockId, Command, CommandRefusal, CommandReply, Device, DispatcherId, Encoding,
+    MAX_NAME_BYTE_COUNT, MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH, MAX_REASON_BYTE_COUNT,
+    MAX_RESTRICTION_BLOCK_COUNT, Restriction, TrainId,
 };
 use vumara_change::is_cluster_payload;
 use vumara_protocol::{DeviceClass, InputKind};
@@ -19,6 +19,8 @@ pub(super) struct CommandStep {
     pub subject: Subject,
     pub dispatcher: DispatcherId,
     pub reference_height: u64,
+    /// Whether its dispatcher later changes to new keys, which deletes its proposals.
+    pub has_later_keys: bool,
     pub earliest_sent_us: Micros,
     pub command: Command,
     pub reply: Option<CommandReply>,
@@ -28,13 +30,14 @@ impl CommandStep {
     /// Omits opens, commands about the cluster itself, and unanswered commands that cannot have had an effect.
     pub fn decode_chain(context: &Context<'_>, chain: Chain) -> impl Iterator<Item = Self> {
         let roster = context.header.roster;
+        let last_generation = (chain.iter().map(|(_, it)| it.input.header.generation)).max();
         let commands = chain.into_iter().filter(|(_, it)| {
             it.input.header.kind != InputKind::Open && !is_cluster_payload(it.input.payload())
         });
         commands.filter_map(move |(window, operation)| {
             let (header, subject) = (operation.input.header, operation.get_subject());
             let reply = (operation.response.as_ref()).map(|it| CommandReply::decode(&it.decision));
-            let (Ok(command), Ok(reply)) = (
+            let (Ok(mut command), Ok(reply)) = (
                 Command::decode(operation.input.payload()),
                 reply.transpose(),
             ) else {
@@ -47,6 +50,7 @@ impl CommandStep {
                 }
                 return None;
             };
+            redirect_stop_order(context, &mut command, window.from.height);
             if let Err(refusal) = validate_command(
                 context,
                 &command,
@@ -70,11 +74,37 @@ impl CommandStep {
                     _ => return None,
                 },
                 reference_height: header.reference_height,
+                has_later_keys: Some(header.generation) < last_generation,
                 earliest_sent_us: operation.earliest_sent_us,
                 command,
                 reply,
             })
         })
+    }
+}
+
+/// Gives a stop order in the batch at `height` the live successors of its retired blocks.
+fn redirect_stop_order(context: &Context<'_>, command: &mut Command, height: u64) {
+    if let Command::Impose { restriction, .. } | Command::ImposeWithReason { restriction, .. } =
+        command
+        && let Restriction::StopBlocks { blocks } = restriction
+        && blocks.len() <= MAX_RESTRICTION_BLOCK_COUNT
+        && blocks.is_sorted_by(|first, second| first < second)
+    {
+        let earlier = (context.header.changes.iter()).filter(|change| change.link.height < height);
+        let mut successors = blocks.clone();
+        for replacement in earlier.flat_map(|change| &change.replacements) {
+            if (replacement.retired_blocks.iter()).any(|block| successors.contains(block)) {
+                successors.extend(&replacement.added_blocks);
+            }
+        }
+        let layout = context.header.get_configuration(height).1;
+        successors.retain(|&block| !layout.contains_block(block) || !layout.is_retired(block));
+        successors.sort_unstable();
+        successors.dedup();
+        if !successors.is_empty() {
+            *blocks = successors;
+        }
     }
 }
 
@@ -107,15 +137,29 @@ fn validate_command(
         )?;
         blocks.iter().try_for_each(validate_block)
     };
+    let named_blocks = match command {
+        Command::Impose { restriction, .. } | Command::ImposeWithReason { restriction, .. } => {
+            get_blocks(restriction).unwrap_or_default()
+        }
+        Command::PermitOnSight { blocks, .. } | Command::PermitPassage { blocks, .. } => blocks,
+        Command::ShowBlock { block }
+        | Command::RevokeKeys {
+            device: Device::Sensor(block),
+        } => std::slice::from_ref(block),
+        _ => &[],
+    };
+    if let Some(&block) = named_blocks.iter().find(is_retired) {
+        return Err(match command {
+            Command::RevokeKeys { .. } => CommandRefusal::UnknownDevice,
+            _ => CommandRefusal::UnknownBlock { block },
+        });
+    }
     if let Command::ImposeWithReason { reason, .. } = command {
         texts::validate_text(reason, MAX_REASON_BYTE_COUNT)?;
     }
     match command {
         Command::Impose { restriction, .. } | Command::ImposeWithReason { restriction, .. } => {
             if let Some(blocks) = get_blocks(restriction) {
-                if let Some(&block) = blocks.iter().find(is_retired) {
-                    return Err(CommandRefusal::UnknownBlock { block });
-                }
                 validate_blocks(blocks, MAX_RESTRICTION_BLOCK_COUNT)?;
             }
             match restriction {

@@ -5,7 +5,7 @@ use super::position::{Position, Window};
 use super::{Context, Promise, Statistics, deadline};
 use std::collections::{BTreeMap, HashMap};
 use std::ops::RangeInclusive;
-use vumara_authority::{Command, CommandReply, Device, Encoding};
+use vumara_authority::{BlockId, Command, CommandReply, Device, Encoding};
 use vumara_protocol::{DeviceClass, DeviceId, InputKind, InputVersion, Outcome, get_layout_tag};
 
 /// The inputs of one device that may have changed the state, in execution order. Each has its
@@ -92,6 +92,12 @@ pub(super) fn classify_device(device: Device) -> DeviceClass {
     }
 }
 
+fn is_retired_sensor(context: &Context<'_>, device: DeviceId, height: u64) -> bool {
+    let (roster, layout) = context.header.get_configuration(height);
+    !context.header.changes.is_empty()
+        && matches!(roster.classify_device(device), Some(DeviceClass::Sensor(block)) if layout.is_retired(BlockId(block)))
+}
+
 fn find_earliest_height(context: &Context<'_>, operation: &Operation) -> u64 {
     let last_seen = context
         .batches
@@ -131,7 +137,11 @@ fn check_response(
         .batches
         .record_input(height, operation.earliest_sent_us);
     let (outcome, session) = (response.outcome, response.session);
+    let is_retired = is_retired_sensor(context, header.device, height);
     let has_layout = || {
+        if is_retired {
+            return false;
+        }
         let later_count = context.header.iter_configurations(height).count() - 1;
         (context
             .header
@@ -140,7 +150,7 @@ fn check_response(
         .any(|(_, layout)| operation.input.payload() == get_layout_tag(&layout.digest()))
     };
     let is_consistent = match (header.kind == InputKind::Open, outcome) {
-        (false, Outcome::Executed) => session == header.session && session != 0,
+        (false, Outcome::Executed) => !is_retired && session == header.session && session != 0,
         (true, Outcome::SessionOpened) => {
             has_layout() && Some(session) == header.session.checked_add(1)
         }
@@ -244,6 +254,7 @@ pub(super) fn check_device(
             && (rotations
                 .keys()
                 .any(|&generation| generation > header.generation.into())
+                || is_retired_sensor(context, header.device, u64::MAX)
                 || revocations.0.contains_key(&header.device)
                     && revocations
                         .get_generations(context, header.device, u64::MAX)

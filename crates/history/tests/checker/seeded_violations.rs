@@ -327,7 +327,6 @@ fn grant_on_a_report_that_is_too_old_in_real_time_breaks_freshness() {
 #[test]
 fn removal_within_the_permission_lifetime_in_real_time_breaks_exclusion() {
     assert_detected(Promise::Exclusion, "the train may move until", |script| {
-        script.min_reference_height = u64::MAX;
         let batch_interval_us = if script.is_faulty { 10_000 } else { 1_000_000 };
         script.service.aging_interval_us = batch_interval_us;
         let train = TrainId(0);
@@ -336,6 +335,7 @@ fn removal_within_the_permission_lifetime_in_real_time_breaks_exclusion() {
             Command::CompleteRemoval { train },
         ] {
             for dispatcher in [DISPATCHER, DISPATCHER + 1] {
+                script.min_reference_height = script.service.machine.last_batch().height;
                 let input = script.send_command(dispatcher, command.clone());
                 script.execute_input(input);
             }
