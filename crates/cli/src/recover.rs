@@ -25,10 +25,10 @@ pub struct Arguments {
     /// The directory to create, with the new cluster file, genesis and data directories
     #[arg(long, value_name = "DIRECTORY")]
     output: PathBuf,
-    /// The new epoch, above every one that has run [default: the old epoch plus 1]
+    /// The new epoch, above every one that has run [default: the highest of any input plus 1]
     #[arg(long, value_name = "N")]
     epoch: Option<u32>,
-    /// Continue from an earlier batch if the data that leads to the highest notarized one is lost
+    /// Continue although the inputs prove batches, changes or an epoch that they do not hold
     #[arg(long)]
     accept_data_loss: bool,
 }
@@ -67,20 +67,31 @@ fn read_audit_tail(path: &Path, config: &ClusterConfig, has_survivors: bool) -> 
         Some(fork) => eprintln!("warning: {fork}: the answers of the other history are lost"),
         None => {}
     }
-    let (snapshot, batches) = log.read_tail()?;
-    Ok(AuditTail { snapshot, batches })
+    let tail = log.read_tail()?;
+    Ok(AuditTail {
+        snapshot: tail.snapshot,
+        batches: tail.batches,
+        damage: tail.damage,
+        changes: tail.changes,
+        highest_epoch: tail.highest_epoch,
+    })
 }
 
 fn write_report(output: &mut impl Write, report: &RecoveryReport) -> io::Result<()> {
     let format_height =
         |height: Option<u64>| height.map_or("-".into(), |height| height.to_string());
-    writeln!(output, "NOTARIZED   SNAPSHOT  SURVIVOR")?;
+    writeln!(output, "NOTARIZED   SNAPSHOT  LOG      SURVIVOR")?;
     for survivor in &report.survivors {
         writeln!(
             output,
-            "{:>9}  {:>9}  {}",
+            "{:>9}  {:>9}  {:<7}  {}",
             format_height(survivor.highest_batch.map(|batch| batch.height)),
             format_height(survivor.snapshot_height),
+            if survivor.is_intact {
+                "intact"
+            } else {
+                "partial"
+            },
             survivor.path.display()
         )?;
     }
@@ -108,18 +119,13 @@ fn write_report(output: &mut impl Write, report: &RecoveryReport) -> io::Result<
     {
         eprintln!("warning: {error}");
     }
-    if let Some(batch) = report.lost_batch {
-        eprintln!(
-            "warning: the batches through notarized height={} are lost, with any answers in them",
-            batch.height
-        );
+    for loss in &report.losses {
+        eprintln!("warning: {loss}, so saved answers may be lost");
     }
-    let survivor_count = (report.survivors.iter())
-        .filter(|survivor| survivor.highest_batch.is_some())
-        .count();
+    let survivor_count = report.intact_count;
     if survivor_count < MATCH_QUORUM {
         eprintln!(
-            "warning: survivor_count={survivor_count} is below {MATCH_QUORUM}, so later batches may have been final without them"
+            "warning: survivor_count={survivor_count} with an intact log is below {MATCH_QUORUM}, so later batches may have been final without them"
         );
     }
     Ok(())

@@ -145,6 +145,15 @@ impl Instance {
             && (!proposes_inclusion(ballot) || self.get_notarized().is_some())
     }
 
+    /// Returns whether the highest ballot with evidence proposes to include the set. If the claims
+    /// hold the evidence of a ballot that has decided, this is that decision.
+    pub fn is_inclusion_presumed(&self) -> bool {
+        // A ballot's evidence includes the rejection of its predecessor.
+        (1..=self.get_current_ballot())
+            .rfind(|ballot| self.has_evidence(*ballot))
+            .is_some_and(proposes_inclusion)
+    }
+
     /// Returns the decision, once the claims prove one.
     pub fn get_decision(&self) -> Option<Decision> {
         if self.get_echoers(None).len() >= AGREEMENT_QUORUM {

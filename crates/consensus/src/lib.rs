@@ -38,7 +38,7 @@ pub use interface::{
     Action, ExecutionCommand, ExecutionEvent, LogRecord, RelayCommand, Reservation, StartState,
 };
 pub use node::Node;
-pub use replay::replay_ticks;
+pub use replay::{BatchChain, ConflictingHistories, Evidence, MissingHistory, replay_ticks};
 pub use settings::{Limits, MAX_SET_INPUTS, Settings};
 pub use status::{NodeStatus, PeerStatus, Phase};
 pub use tick::Role;

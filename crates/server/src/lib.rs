@@ -40,7 +40,7 @@ mod timer;
 pub use archive::ArchiveSettings;
 pub use config::{DeviceSettings, ListenAddresses, ReplicaConfig};
 pub use disaster_recovery::{
-    AuditTail, RecoveryOptions, RecoveryReport, SurvivorReport, recover_cluster,
+    AuditTail, DataLoss, RecoveryOptions, RecoveryReport, SurvivorReport, recover_cluster,
 };
 pub use hooks::{DeviceContext, DeviceInterceptor, Hooks, PeerContext, PeerInterceptor};
 pub use init::{InitOptions, assign_implementations, initialize_cluster};

@@ -166,11 +166,15 @@ fn is_storage_file(name: &str) -> bool {
     name == METADATA_NAME || log::is_log_file(name) || snapshot::parse_height(name).is_some()
 }
 
+/// Returns the owner of the directory, whatever `volume.identity` is.
+pub(crate) fn read_metadata(volume: &Volume) -> Result<Identity, ReadError> {
+    let (payload, _) = volume.read_envelope(METADATA_NAME, METADATA_SEED)?;
+    borsh::from_slice(&payload)
+        .map_err(|error| ReadError::Corrupt(format!("{METADATA_NAME} cannot be decoded: {error}")))
+}
+
 fn check_metadata(volume: &Volume) -> Result<(), ReadError> {
-    let found: Identity = borsh::from_slice(&volume.read_envelope(METADATA_NAME, METADATA_SEED)?)
-        .map_err(|error| {
-        ReadError::Corrupt(format!("{METADATA_NAME} cannot be decoded: {error}"))
-    })?;
+    let found = read_metadata(volume)?;
     if found != volume.identity {
         return Err(StorageError::ForeignDirectory {
             path: volume.path.clone(),

@@ -134,8 +134,8 @@ impl Volume {
         self.sync_names()
     }
 
-    /// Returns the verified payload of the file `name`.
-    pub fn read_envelope(&self, name: &str, seed: u64) -> Result<Vec<u8>, ReadError> {
+    /// Returns the verified payload of the file `name`, and its format version.
+    pub fn read_envelope(&self, name: &str, seed: u64) -> Result<(Vec<u8>, u32), ReadError> {
         let file = self.open_file(name)?;
         let mut bytes = vec![0; file.get_size()? as usize];
         file.read_at(0, &mut bytes)?;
@@ -158,7 +158,7 @@ impl Volume {
             .into());
         }
         bytes.truncate(payload_bytes);
-        Ok(bytes)
+        Ok((bytes, found))
     }
 }
 

@@ -104,6 +104,47 @@ impl FileSystem for OsFileSystem {
     }
 }
 
+/// The operating system's file system, for a reader that may lack the permission to write.
+pub(crate) struct ReadOnlyFileSystem;
+
+impl FileSystem for ReadOnlyFileSystem {
+    fn create_directory(&self, _: &Path) -> io::Result<()> {
+        Err(io::ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
+        OsFileSystem.list_directory(path)
+    }
+
+    fn sync_directory(&self, _: &Path) -> io::Result<()> {
+        Err(io::ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn create_file(&self, _: &Path) -> io::Result<Box<dyn File>> {
+        Err(io::ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn open_file(&self, path: &Path) -> io::Result<Box<dyn File>> {
+        // Opening a named pipe would block.
+        match fs::metadata(path)?.is_file() {
+            true => Ok(Box::new(fs::File::open(path)?)),
+            false => Err(io::Error::other("it is not a regular file")),
+        }
+    }
+
+    fn rename_file(&self, _: &Path, _: &Path) -> io::Result<()> {
+        Err(io::ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn remove_file(&self, _: &Path) -> io::Result<()> {
+        Err(io::ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn lock_directory(&self, path: &Path) -> io::Result<LockGuard> {
+        OsFileSystem.lock_directory(path)
+    }
+}
+
 struct DirectoryLock(fs::File);
 
 impl Drop for DirectoryLock {

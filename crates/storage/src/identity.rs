@@ -4,12 +4,12 @@ use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// The version of every format in a data directory. Version 2 only added kinds of log records, so
-/// the files of version 1 are read as they are.
-pub const FORMAT_VERSION: u32 = 2;
+/// The version of every format in a data directory. Version 2 added kinds of log records. Version 3
+/// fills unwritten log sectors, to which an older log is converted when it is opened.
+pub const FORMAT_VERSION: u32 = 3;
 
 /// The owner of a data directory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Identity {
     /// The cluster's identifier.
     pub cluster_id: [u8; 16],

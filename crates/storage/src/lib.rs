@@ -18,6 +18,6 @@ pub use directory::{DataDirectory, LogLoss, LogState};
 pub use error::StorageError;
 pub use file_system::{File, FileSystem, LockGuard, OsFileSystem};
 pub use identity::{FORMAT_VERSION, Identity};
-pub use log::{LogOptions, LogRecord, SECTOR_BYTES, WriteAheadLog};
+pub use log::{FILL_BYTE, LogOptions, LogRecord, SECTOR_BYTES, WriteAheadLog};
 pub use salvage::Salvage;
 pub use snapshot::{SnapshotStore, StoredSnapshot};

@@ -4,16 +4,16 @@
 //! results are therefore unverified: the caller must check them against signatures.
 
 use std::collections::BTreeMap;
-use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
+use std::sync::Arc;
 
-use crate::directory::lock_directory;
-use crate::envelope::TRAILER_BYTES;
-use crate::error::IoContext;
+use crate::directory::{lock_directory, read_metadata};
+use crate::envelope::{TRAILER_BYTES, Volume};
+use crate::error::{IoContext, ReadError};
+use crate::file_system::ReadOnlyFileSystem;
 use crate::log::sector::{decode_records, split_sector};
 use crate::{
-    FileSystem, LockGuard, LogRecord, OsFileSystem, SECTOR_BYTES, StorageError, StoredSnapshot,
-    log, snapshot,
+    Identity, LogRecord, OsFileSystem, SECTOR_BYTES, StorageError, StoredSnapshot, log, snapshot,
 };
 
 /// Bounds the segments that are tried as the continuation of one write.
@@ -21,9 +21,10 @@ const MAX_CONTINUATION_ATTEMPTS: usize = 1024;
 
 /// A data directory that is locked against replicas, and only read.
 pub struct Salvage {
-    path: PathBuf,
+    volume: Volume,
     names: Vec<String>,
-    _lock: LockGuard,
+    /// The owner, unless the metadata is missing or damaged.
+    pub identity: Option<Identity>,
 }
 
 /// Consecutive sectors of one write.
@@ -38,11 +39,31 @@ struct Fragment {
 impl Salvage {
     /// Locks the directory at `path`, which may be on a read-only file system.
     pub fn open(path: &Path) -> Result<Self, StorageError> {
-        Ok(Self {
+        let mut volume = Volume {
             _lock: lock_directory(&OsFileSystem, path)?,
-            names: (OsFileSystem.list_directory(path)).describe_failure("list", path)?,
+            file_system: Arc::new(ReadOnlyFileSystem),
             path: path.to_owned(),
+            identity: Identity::default(),
+            pacer: Default::default(),
+        };
+        let identity = match read_metadata(&volume) {
+            Err(ReadError::Fatal(error @ StorageError::UnsupportedVersion { .. })) => {
+                return Err(error);
+            }
+            result => result.ok(),
+        };
+        volume.identity = identity.unwrap_or_default();
+        Ok(Self {
+            names: volume.list_names()?,
+            volume,
+            identity,
         })
+    }
+
+    /// Returns the records of the log, oldest first, if a replica would find it intact.
+    pub fn read_intact_log(&self) -> Option<Vec<LogRecord>> {
+        self.identity
+            .and_then(|_| log::verify_log(&self.volume).ok())
     }
 
     /// Returns the records of all segments, including pruned and set-aside ones, in no particular
@@ -72,12 +93,13 @@ impl Salvage {
     }
 
     fn read_file(&self, name: &str) -> Result<Vec<u8>, StorageError> {
-        let path = self.path.join(name);
-        let read_regular_file = || match fs::metadata(&path)?.is_file() {
-            true => fs::read(&path),
-            false => Err(std::io::Error::other("it is not a regular file")),
+        let path = self.volume.path.join(name);
+        let read_content = || {
+            let file = self.volume.file_system.open_file(&path)?;
+            let mut bytes = vec![0; file.get_size()? as usize];
+            file.read_at(0, &mut bytes).map(|()| bytes)
         };
-        read_regular_file().describe_failure("read", &path)
+        read_content().describe_failure("read", &path)
     }
 }
 

@@ -52,7 +52,7 @@ impl SnapshotStore {
             .volume
             .read_envelope(&name, self.volume.derive_seed(&name))
         {
-            Ok(bytes) => Ok(Some(StoredSnapshot { height, bytes })),
+            Ok((bytes, _)) => Ok(Some(StoredSnapshot { height, bytes })),
             Err(ReadError::Corrupt(reason)) => {
                 tracing::warn!(height, reason, "ignoring an unreadable snapshot");
                 Ok(None)

@@ -12,6 +12,7 @@ use support::{Inode, MemoryFileSystem};
 use vumara_storage::{
     DataDirectory, Identity, LogLoss, LogOptions, LogRecord, LogState, StorageError, WriteAheadLog,
 };
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 const IDENTITY: Identity = Identity {
     cluster_id: [7; 16],
@@ -124,9 +125,10 @@ fn synced_records_survive_crashes_and_power_losses_at_any_operation() {
 fn every_subset_of_the_last_write_is_repaired() {
     for kept_sectors in 0..7 {
         let disk = create_written_disk();
+        // A sector that is not written keeps the fill byte of a new segment.
         for index in (0..3).filter(|index| kept_sectors & (1 << index) == 0) {
             edit_file(&disk, "log-0-1", |bytes| {
-                bytes[(1 + index) * 512..][..512].fill(0)
+                bytes[(1 + index) * 512..][..512].fill(0xa5)
             });
         }
         let (mut log, records) = open_intact_log(&disk).unwrap();
@@ -156,14 +158,76 @@ fn every_flipped_bit_is_corruption_even_in_the_last_write() {
 }
 
 #[test]
-fn a_zeroed_sector_before_the_last_write_is_corruption() {
+fn an_unwritten_sector_before_the_last_write_is_corruption() {
     for index in 0..8 {
         let disk = create_written_disk();
         edit_file(&disk, "log-0-0", |bytes| {
-            bytes[index * 512..][..512].fill(0)
+            bytes[index * 512..][..512].fill(0xa5)
         });
         assert!(is_corrupt(&disk), "index={index}");
     }
+}
+
+#[test]
+fn overwritten_sectors_are_corruption_even_at_the_end_of_the_log() {
+    for (value, first_index) in [0, 0xff, 7]
+        .into_iter()
+        .flat_map(|it| (0..12).map(move |index| (it, index)))
+    {
+        for end_index in [first_index + 1, 16] {
+            let disk = create_written_disk();
+            for index in first_index..end_index {
+                edit_file(&disk, &format!("log-0-{}", index / 8), |bytes| {
+                    bytes[index % 8 * 512..][..512].fill(value)
+                });
+            }
+            assert!(
+                is_corrupt(&disk),
+                "value={value} sectors={first_index}..{end_index}"
+            );
+        }
+    }
+}
+
+/// Returns a written disk as format version 2 left it, with zeros in unwritten sectors.
+fn create_version_2_disk(pruned_tick: u64) -> MemoryFileSystem {
+    let disk = create_written_disk();
+    open_intact_log(&disk).unwrap().0.prune(pruned_tick);
+    edit_file(&disk, "log-manifest", |bytes| {
+        let seed = xxh3_64(&borsh::to_vec(&(IDENTITY, "log-manifest")).unwrap());
+        bytes.truncate(bytes.len() - 20);
+        bytes.extend(2u32.to_le_bytes());
+        bytes.extend(xxh3_128_with_seed(bytes, seed).to_le_bytes());
+    });
+    for inode in &mut disk.0.lock().inodes {
+        let sectors = inode.visible.chunks_mut(512);
+        (sectors.filter(|sector| **sector == [0xa5; 512])).for_each(|sector| sector.fill(0));
+        inode.durable = inode.visible.clone();
+    }
+    disk
+}
+
+#[test]
+fn a_log_of_version_2_is_converted_whole_despite_a_power_loss() {
+    for seed in 0..200 {
+        let disk = create_version_2_disk(0);
+        disk.0.lock().remaining_operations = Some(seed % 50);
+        let _ = open_intact_log(&disk);
+        disk.0.lock().remaining_operations = None;
+        disk.lose_power(&mut ChaCha8Rng::seed_from_u64(seed.into()));
+        for _ in 0..2 {
+            assert_eq!(open_intact_log(&disk).unwrap().1.len(), 4, "seed={seed}");
+        }
+        edit_file(&disk, "log-0-1", |bytes| bytes[512..].fill(0));
+        assert!(is_corrupt(&disk), "seed={seed}");
+    }
+}
+
+#[test]
+fn a_pruned_log_of_version_2_without_a_write_is_corrupt() {
+    let disk = create_version_2_disk(3);
+    edit_file(&disk, "log-0-1", |bytes| bytes.fill(0));
+    assert!(is_corrupt(&disk));
 }
 
 #[test]

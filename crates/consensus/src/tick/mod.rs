@@ -288,13 +288,12 @@ impl Tick {
         self.select_sets(|decision| decision.map(Decision::is_inclusion))
     }
 
-    /// Like [`Self::list_included_sets`], but takes an undecided set as included if it is notarized.
+    /// Like [`Self::list_included_sets`], but presumes the decisions that are missing.
     pub(crate) fn list_likely_sets(&self) -> Option<Vec<&Arc<InputSet>>> {
         let mut owners = ReplicaId::all();
         self.select_sets(|decision| {
             let instance = self.statements.get_instance(owners.next()?);
-            let has_evidence = instance.has_evidence(1) && !instance.has_evidence(2);
-            Some(decision.map_or(has_evidence, Decision::is_inclusion))
+            Some(decision.map_or(instance.is_inclusion_presumed(), Decision::is_inclusion))
         })
     }
 

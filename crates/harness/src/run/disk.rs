@@ -50,9 +50,10 @@ pub fn copy_directory(source: &Path, destination: &Path) -> io::Result<u64> {
 
 /// Flips bits in a random, non-empty subset of the files, and returns the number of bits.
 ///
-/// Only non-zero bytes are chosen, because preallocated space holds no data to corrupt.
+/// Zeros and fill bytes are not chosen, because preallocated space holds no data to corrupt.
 pub fn corrupt_directory(directory: &Path, random: &mut impl RngExt) -> io::Result<u64> {
     const MAX_BITS_PER_FILE: usize = 16;
+    let is_data = |byte: &u8| ![0, vumara_storage::FILL_BYTE].contains(byte);
     let mut paths = list_files(directory)?;
     paths.shuffle(random);
     let mut flipped_count = 0;
@@ -61,15 +62,12 @@ pub fn corrupt_directory(directory: &Path, random: &mut impl RngExt) -> io::Resu
             continue;
         }
         let mut bytes = fs::read(&path)?;
-        let used_count = bytes
-            .iter()
-            .rposition(|&byte| byte != 0)
-            .map_or(0, |index| index + 1);
+        let used_count = bytes.iter().rposition(is_data).map_or(0, |index| index + 1);
         let bit_count = random.random_range(1..=MAX_BITS_PER_FILE).min(used_count);
         let starts = rand::seq::index::sample(random, used_count, bit_count);
         let mut indexes: Vec<usize> = starts
             .iter()
-            .filter_map(|start| (start..used_count).find(|&index| bytes[index] != 0))
+            .filter_map(|start| (start..used_count).find(|&index| is_data(&bytes[index])))
             .collect();
         indexes.sort_unstable();
         indexes.dedup();

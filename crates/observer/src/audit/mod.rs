@@ -3,20 +3,21 @@
 mod events;
 mod holder;
 mod interval;
+mod tail;
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use vumara_authority::{BlockId, Configuration, Layout};
 use vumara_config::ClusterConfig;
 use vumara_execution::{ExecutedBatch, Implementation, StateMachine};
-use vumara_protocol::{Batch, BatchId, Checkpoint, DeviceRoster, SnapshotImage};
+use vumara_protocol::{Batch, BatchId, Checkpoint, DeviceRoster};
 
 pub use events::{Event, EventDetail, EventFilter, describe_answer, get_restricted_blocks};
 pub use holder::HolderReport;
 pub use interval::Interval;
+pub use tail::LogTail;
 
 use crate::format_time;
 use crate::log::{
@@ -165,50 +166,11 @@ impl AuditLog {
         Ok(summary)
     }
 
-    /// Returns the newest certified snapshot, and the final batches after it.
-    pub fn read_tail(&self) -> Result<(SnapshotImage, Vec<Arc<Batch>>)> {
-        let (newest, _) = self.segments.last().expect("a log has a segment");
-        let (reader, image) = SegmentReader::open(newest, &self.config)?;
-        // The previous segment can reach further, until the newest has repeated its end.
-        let is_ahead = reader
-            .header
-            .get_previous_end()
-            .is_some_and(|end| end.height > newest.height);
-        let previous = self.segments.iter().nth_back(1).filter(|_| is_ahead);
-        let previous = previous
-            .map(|(file, _)| SegmentReader::open(file, &self.config))
-            .transpose()?;
-        let (mut batches, mut last_batch) = (Vec::new(), image.checkpoint.batch);
-        for mut reader in previous
-            .map(|(reader, _)| reader)
-            .into_iter()
-            .chain([reader])
-        {
-            while let Some(run) = reader.read_run()? {
-                for batch in run.batches {
-                    if batch.parent() == last_batch {
-                        last_batch = batch.id();
-                        batches.push(batch);
-                    }
-                }
-            }
-        }
-        Ok((image, batches))
-    }
-
     /// Checks that `reader`, which was read to its end, was not truncated. Returns whether its
     /// successor is missing from the log's directory.
     fn check_last_segment(&self, reader: &SegmentReader) -> Result<bool> {
-        let (extent, length) = (
-            reader.records.extent.unwrap_or_default(),
-            reader.records.offset(),
-        );
-        ensure!(
-            length >= extent.synced_length,
-            "{} was truncated: its records end at offset={length}, but synced_length={}",
-            reader.file.path.display(),
-            extent.synced_length
-        );
+        check_synced_length(reader)?;
+        let extent = reader.records.extent.unwrap_or_default();
         // A running observer may have created the successor since the log was opened.
         let is_successor = |file: &SegmentFile| {
             file.epoch == reader.file.epoch && file.height > reader.file.height
@@ -339,6 +301,18 @@ impl AuditLog {
             batch.height
         )
     }
+}
+
+/// Checks that `reader`, which was read to its end, had every record that was synced.
+fn check_synced_length(reader: &SegmentReader) -> Result<()> {
+    let synced_length = reader.records.extent.unwrap_or_default().synced_length;
+    let length = reader.records.offset();
+    ensure!(
+        length >= synced_length,
+        "{} was truncated: its records end at offset={length}, but synced_length={synced_length}",
+        reader.file.path.display()
+    );
+    Ok(())
 }
 
 /// Checks that `previous`, which was read to its end, ends where `next` says.

@@ -6,3 +6,4 @@ mod follower;
 mod labels;
 mod log;
 mod mock;
+mod tail;

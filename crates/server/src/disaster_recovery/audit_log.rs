@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use vumara_authority::Configuration;
+use vumara_change::PublishedChange;
+use vumara_consensus::BatchChain;
 use vumara_execution::Implementation;
 use vumara_protocol::{Batch, BatchId, Cluster, SnapshotImage};
 
-use super::evidence::Chain;
 use super::genesis::execute_chain;
 
 /// The end of an audit log, which the caller has verified.
@@ -18,6 +19,12 @@ pub struct AuditTail {
     pub snapshot: SnapshotImage,
     /// The consecutive final batches after it.
     pub batches: Vec<Arc<Batch>>,
+    /// The damage because of which the log ends before a batch that it once held.
+    pub damage: Option<String>,
+    /// The changes that the observer has stored.
+    pub changes: Vec<Arc<PublishedChange>>,
+    /// The highest epoch of any segment.
+    pub highest_epoch: u32,
 }
 
 impl AuditTail {
@@ -33,7 +40,7 @@ pub(super) fn add_final_state(
     tail: &AuditTail,
     snapshots: &mut BTreeMap<BatchId, SnapshotImage>,
 ) -> Result<()> {
-    let chain = Chain {
+    let chain = BatchChain {
         base: tail.snapshot.checkpoint.batch,
         batches: tail.batches.clone(),
     };
@@ -43,10 +50,13 @@ pub(super) fn add_final_state(
 }
 
 /// Returns the survivors' chain if it continues beyond the audit log, and otherwise the log's end.
-pub(super) fn choose_chain(survivor_chain: Option<Chain>, tail: &AuditTail) -> Result<Chain> {
+pub(super) fn choose_chain(
+    survivor_chain: Option<BatchChain>,
+    tail: &AuditTail,
+) -> Result<BatchChain> {
     let end = tail.get_last_batch();
     let Some(chain) = survivor_chain.filter(|chain| chain.get_tip() > end) else {
-        return Ok(Chain {
+        return Ok(BatchChain {
             base: end,
             batches: Vec::new(),
         });
@@ -75,9 +85,12 @@ mod tests {
         let tail = AuditTail {
             snapshot: SnapshotImage::new(root, vec![0]),
             batches: vec![recorded],
+            damage: None,
+            changes: Vec::new(),
+            highest_epoch: 0,
         };
         let choose_tip = |base, view| {
-            let chain = Chain {
+            let chain = BatchChain {
                 base,
                 batches: vec![create_child(base, view)],
             };

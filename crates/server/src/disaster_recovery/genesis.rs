@@ -6,10 +6,9 @@ use anyhow::{Context, Result, bail, ensure};
 use vumara_authority::{
     Configuration, DispatcherId, Restriction, RestrictionId, RestrictionRecord, Snapshot,
 };
+use vumara_consensus::BatchChain;
 use vumara_execution::{Implementation, StateMachine, create_epoch_genesis};
 use vumara_protocol::{Cluster, SnapshotImage};
-
-use super::evidence::Chain;
 
 /// The identifiers of the stop orders start here, plus twice the epoch. Dispatchers rarely choose
 /// such numbers, so a delayed `Lift` of another restriction does not hit one.
@@ -23,7 +22,7 @@ pub(super) fn execute_chain(
     (cluster, configuration): (&Arc<Cluster>, &Configuration),
     implementations: &[Implementation],
     base: &SnapshotImage,
-    chain: &Chain,
+    chain: &BatchChain,
 ) -> Result<SnapshotImage> {
     let execute_with = |implementation| -> Result<SnapshotImage> {
         let mut state = StateMachine::restore(cluster, configuration, implementation, base)?;

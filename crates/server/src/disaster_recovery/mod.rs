@@ -2,8 +2,9 @@
 //! `docs/operations.md` has the procedure and its limits.
 
 mod audit_log;
-mod evidence;
 mod genesis;
+mod reconstruction;
+mod survivor;
 #[cfg(test)]
 mod tests;
 
@@ -11,18 +12,17 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use vumara_authority::RestrictionRecord;
-use vumara_change::KeySchedule;
+use vumara_change::PublishedChange;
 use vumara_config::{ClusterConfig, ClusterDirectory};
-use vumara_execution::{Implementation, StateMachine};
-use vumara_protocol::{BatchId, ReplicaId, SnapshotImage};
-use vumara_storage::Salvage;
+use vumara_protocol::{BatchId, ReplicaId};
 
 pub use self::audit_log::AuditTail;
-use self::evidence::Evidence;
+pub use self::reconstruction::DataLoss;
+use self::reconstruction::{Inputs, Reconstruction};
+use self::survivor::Survivor;
 use crate::init::{create_cluster_directory, write_epoch_files};
-use crate::persistence::decode_snapshot;
 
 /// What to recover from.
 #[derive(Clone, Debug, Default)]
@@ -31,10 +31,10 @@ pub struct RecoveryOptions {
     pub survivors: Vec<PathBuf>,
     /// The end of an audit log of the old epoch, which may be newer than every survivor.
     pub audit_tail: Option<AuditTail>,
-    /// Above every epoch that has ever run. By default one more than the old one.
+    /// Above every epoch that has ever run. By default one more than the highest of any input.
     pub epoch: Option<u32>,
-    /// Whether to continue from an earlier batch if the survivors prove that a batch was notarized,
-    /// but lack the bodies or the snapshot that lead to it. That may lose saved answers.
+    /// Whether to continue in spite of a [`DataLoss`], or of inputs from a later epoch. That may
+    /// lose saved answers.
     pub accepts_data_loss: bool,
 }
 
@@ -47,6 +47,8 @@ pub struct SurvivorReport {
     pub highest_batch: Option<BatchId>,
     /// The height of its highest snapshot that 3 replicas signed.
     pub snapshot_height: Option<u64>,
+    /// Whether its log is of the old epoch, and has lost no record.
+    pub is_intact: bool,
     /// Files that could not be read or decoded.
     pub errors: Vec<String>,
 }
@@ -60,8 +62,10 @@ pub struct RecoveryReport {
     pub survivors: Vec<SurvivorReport>,
     /// The height of the snapshot that execution started from.
     pub base_height: u64,
-    /// A notarized batch that could not be reached, with [`RecoveryOptions::accepts_data_loss`].
-    pub lost_batch: Option<BatchId>,
+    /// How many distinct replicas have an intact log among the survivors.
+    pub intact_count: usize,
+    /// Empty without [`RecoveryOptions::accepts_data_loss`].
+    pub losses: Vec<DataLoss>,
     /// The restrictions that stop all trains until each of them is lifted.
     pub stop_orders: Vec<RestrictionRecord>,
 }
@@ -73,78 +77,45 @@ pub fn recover_cluster(
     options: &RecoveryOptions,
     output_directory: &Path,
 ) -> Result<RecoveryReport> {
-    let old_epoch = old_cluster.epoch;
-    let epoch = options.epoch.unwrap_or(old_epoch.saturating_add(1));
-    ensure!(
-        epoch > old_epoch,
-        "epoch={epoch} must be greater than the old epoch={old_epoch}"
-    );
+    let read_survivor = |path: &PathBuf| Survivor::read(path, old_cluster);
+    let survivors: Vec<_> = (options.survivors.iter().map(read_survivor)).collect::<Result<_>>()?;
+    let epoch = choose_epoch(old_cluster, options, &survivors)?;
     let initial = old_cluster.initial();
     let layout = initial.load_layout()?;
     let configuration = initial.to_authority_configuration(Arc::clone(&layout));
-    let mut newest = old_cluster.clone();
-    for survivor in &options.survivors {
-        // A damaged file contributes the links that verify.
-        let _ = newest.read_changes(&survivor.join(ClusterDirectory::CHANGES_FILE));
-    }
-    let verifying_cluster = KeySchedule::create_audit_cluster(newest.to_chain());
-    let mut evidence = Evidence::new(&verifying_cluster);
-    let (survivors, mut snapshots) = read_survivors(&options.survivors, &mut evidence)?;
-    ensure!(
-        options.audit_tail.is_some()
-            || (survivors.iter())
-                .any(|survivor| survivor.highest_batch.is_some()
-                    || survivor.snapshot_height.is_some()),
-        "none of survivors={:?} holds a certificate of cluster_id={} epoch={old_epoch}: \
-         expected the replicas' data directories, and the cluster file that they last ran with",
-        options.survivors,
-        old_cluster.cluster_id
-    );
+    let (mut newest, mut trusted_snapshots) = (old_cluster.clone(), BTreeMap::new());
     if let Some(tail) = &options.audit_tail {
-        audit_log::add_final_state(
-            (&initial.to_cluster(), &configuration),
-            tail,
-            &mut snapshots,
-        )?;
+        (tail.changes.iter()).try_for_each(|it| newest.add_change(PublishedChange::clone(it)))?;
+        let initial = (&initial.to_cluster(), &configuration);
+        audit_log::add_final_state(initial, tail, &mut trusted_snapshots)?;
     }
+    (survivors.iter()).for_each(|survivor| survivor.add_links(&mut newest));
     // Only survivors that never pruned their logs need the old genesis.
-    match old_cluster.load_genesis() {
-        Ok(image) => drop(snapshots.insert(image.checkpoint.batch, image)),
-        Err(error) if snapshots.is_empty() => return Err(error.into()),
-        Err(_) => {}
+    if let Ok(image) = old_cluster.load_genesis() {
+        trusted_snapshots.insert(image.checkpoint.batch, image);
     }
-    let chain = evidence.find_chain(&snapshots.keys().copied().collect())?;
-    let mut chain = match &options.audit_tail {
-        Some(tail) => audit_log::choose_chain(chain, tail)?,
-        None => chain.context("no survivor holds a certified snapshot")?,
+    let inputs = Inputs {
+        configuration: &configuration,
+        links: newest.to_chain(),
+        survivors: &survivors,
+        audit_tail: options.audit_tail.as_ref(),
+        trusted_snapshots,
     };
-    evidence.extend_chain(&mut chain);
-    let tip = chain.get_tip();
-    let lost_batch = evidence.find_highest(|batch| *batch > tip);
-    if let Some(lost) = lost_batch {
-        ensure!(
-            options.accepts_data_loss,
-            "height={} of tick={} is certified, but the survivors' snapshots and bodies reach only \
-             height={} of tick={}: add more survivors, even damaged ones, or pass --accept-data-loss",
-            lost.height,
-            lost.view,
-            tip.height,
-            tip.view
-        );
-    }
-    let implementations = Implementation::list_all();
-    let image = genesis::execute_chain(
-        (&initial.to_cluster(), &configuration),
-        &implementations,
-        &snapshots[&chain.base],
-        &chain,
-    )?;
-    let state = StateMachine::restore(
-        &initial.to_cluster(),
-        &configuration,
-        &implementations[0],
-        &image,
-    )?;
+    let Reconstruction {
+        image,
+        state,
+        base_height,
+        survivors,
+        losses,
+    } = inputs.reconstruct_state()?;
+    let descriptions: Vec<_> = losses.iter().map(ToString::to_string).collect();
+    ensure!(
+        losses.is_empty() || options.accepts_data_loss,
+        "{}. The inputs reach only height={}: add more survivors, even damaged ones, or pass \
+         --accept-data-loss",
+        descriptions.join("; "),
+        state.last_batch().height
+    );
     let configurations = (&configuration, state.configuration());
     let (genesis, stop_orders) = genesis::create_genesis(configurations, &image, epoch)?;
     let new_cluster = ClusterConfig {
@@ -165,45 +136,33 @@ pub fn recover_cluster(
     Ok(RecoveryReport {
         cluster,
         survivors,
-        base_height: chain.base.height,
-        lost_batch,
+        base_height,
+        intact_count: inputs.count_intact_survivors(),
+        losses,
         stop_orders,
     })
 }
 
-/// Adds the logs at `paths` to `evidence`, and returns the snapshots that it certifies.
-fn read_survivors(
-    paths: &[PathBuf],
-    evidence: &mut Evidence<'_>,
-) -> Result<(Vec<SurvivorReport>, BTreeMap<BatchId, SnapshotImage>)> {
-    let directories =
-        (paths.iter().map(|path| Salvage::open(path))).collect::<Result<Vec<_>, _>>()?;
-    let mut reports = Vec::new();
-    for (path, directory) in paths.iter().zip(&directories) {
-        let (records, errors) = directory.read_records();
-        let records =
-            (records.into_iter()).filter_map(|record| borsh::from_slice(&record.bytes).ok());
-        reports.push(SurvivorReport {
-            path: path.clone(),
-            highest_batch: evidence.add_survivor(records),
-            snapshot_height: None,
-            errors: errors.iter().map(ToString::to_string).collect(),
-        });
-    }
-    // One survivor's snapshot may be certified by another's log, so all logs come first.
-    let mut snapshots = BTreeMap::new();
-    for (report, directory) in reports.iter_mut().zip(&directories) {
-        for stored in directory.iter_snapshots() {
-            match stored.map_err(Into::into).and_then(decode_snapshot) {
-                Ok(image) if evidence.is_certified(&image.checkpoint) => {
-                    let batch = image.checkpoint.batch;
-                    report.snapshot_height = report.snapshot_height.max(Some(batch.height));
-                    snapshots.insert(batch, image);
-                }
-                Ok(_) => {}
-                Err(error) => report.errors.push(format!("{error:#}")),
-            }
-        }
-    }
-    Ok((reports, snapshots))
+/// Returns the number of the new epoch, which is above that of every input.
+fn choose_epoch(
+    old_cluster: &ClusterConfig,
+    options: &RecoveryOptions,
+    survivors: &[Survivor],
+) -> Result<u32> {
+    let old_epoch = old_cluster.epoch;
+    let highest_epoch = (survivors.iter().filter_map(|survivor| survivor.epoch))
+        .chain(options.audit_tail.as_ref().map(|tail| tail.highest_epoch))
+        .fold(old_epoch, u32::max);
+    ensure!(
+        highest_epoch == old_epoch || options.accepts_data_loss,
+        "an input is of epoch={highest_epoch}, but {} has epoch={old_epoch}: pass the cluster file \
+         of epoch={highest_epoch}, or --accept-data-loss to discard every epoch after {old_epoch}",
+        old_cluster.path.display()
+    );
+    let epoch = options.epoch.unwrap_or(highest_epoch.saturating_add(1));
+    ensure!(
+        epoch > highest_epoch,
+        "epoch={epoch} must be greater than the old epoch={highest_epoch}"
+    );
+    Ok(epoch)
 }

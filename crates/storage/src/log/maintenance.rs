@@ -46,10 +46,9 @@ impl SegmentManager {
         if demand.first_position > self.manifest.first_position {
             self.prune_segments(demand, spare_count)?;
         }
-        // While the writer waits, sparse files are ready sooner than preallocated ones.
-        self.add_segments(demand.end_segment, false)?;
+        self.add_segments(demand.end_segment)?;
         while self.manifest.get_end_segment() < demand.end_segment + spare_count {
-            self.add_segments(self.manifest.get_end_segment() + 1, true)?;
+            self.add_segments(self.manifest.get_end_segment() + 1)?;
         }
         Ok(())
     }
@@ -85,14 +84,13 @@ impl SegmentManager {
         })
     }
 
-    fn add_segments(&mut self, end_segment: u64, preallocate: bool) -> Result<(), StorageError> {
+    fn add_segments(&mut self, end_segment: u64) -> Result<(), StorageError> {
         let mut files = Vec::new();
         while self.manifest.get_end_segment() < end_segment {
-            files.push(self.manifest.create_segment(
-                &self.volume,
-                self.next_file_id,
-                preallocate,
-            )?);
+            files.push(
+                self.manifest
+                    .create_segment(&self.volume, self.next_file_id)?,
+            );
             self.manifest.file_ids.push(self.next_file_id);
             self.next_file_id += 1;
         }

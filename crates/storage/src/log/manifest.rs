@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::SECTOR_BYTES;
+use super::sector::{FILL_BYTE, SECTOR_BYTES};
 use crate::StorageError;
 use crate::envelope::{BULK_WRITE_BYTES, NamedFile, Volume};
 use crate::error::ReadError;
@@ -25,12 +25,16 @@ pub(super) struct Manifest {
     pub first_position: u64,
     /// The files of consecutive segments, from the one that contains `first_position`.
     pub file_ids: Vec<u64>,
+    /// Whether it was read in format version 1 or 2, whose unwritten sectors hold zeros.
+    #[borsh(skip)]
+    pub is_zero_filled: bool,
 }
 
 impl Manifest {
     pub fn read(volume: &Volume) -> Result<Self, ReadError> {
-        let payload = volume.read_envelope(MANIFEST_NAME, volume.derive_seed(MANIFEST_NAME))?;
-        let manifest: Self = borsh::from_slice(&payload).map_err(|error| {
+        let (payload, version) =
+            volume.read_envelope(MANIFEST_NAME, volume.derive_seed(MANIFEST_NAME))?;
+        let mut manifest: Self = borsh::from_slice(&payload).map_err(|error| {
             ReadError::Corrupt(format!("{MANIFEST_NAME} cannot be decoded: {error}"))
         })?;
         let file_ids: BTreeSet<u64> = manifest.file_ids.iter().copied().collect();
@@ -45,6 +49,7 @@ impl Manifest {
                 "{MANIFEST_NAME} is out of range: {manifest:?}"
             )));
         }
+        manifest.is_zero_filled = version < 3;
         Ok(manifest)
     }
 
@@ -78,25 +83,14 @@ impl Manifest {
         format!("log-{}-{file_id}", self.generation)
     }
 
-    /// Creates and syncs a segment file that reads as zeros. With `preallocate`, its blocks are
-    /// written, so that later syncs update no file system metadata.
-    pub fn create_segment(
-        &self,
-        volume: &Volume,
-        file_id: u64,
-        preallocate: bool,
-    ) -> Result<NamedFile, StorageError> {
+    /// Creates and syncs a segment file of unwritten sectors.
+    pub fn create_segment(&self, volume: &Volume, file_id: u64) -> Result<NamedFile, StorageError> {
         let segment_bytes = self.get_segment_bytes();
-        let zeros = vec![0; BULK_WRITE_BYTES.min(segment_bytes)];
-        let start = if preallocate {
-            0
-        } else {
-            segment_bytes - SECTOR_BYTES
-        };
-        let pieces = (start..segment_bytes)
-            .step_by(zeros.len())
-            .map(|offset| &zeros[..zeros.len().min(segment_bytes - offset)]);
-        volume.write_bulk_file(&self.format_file_name(file_id), start as u64, pieces)
+        let fill = vec![FILL_BYTE; BULK_WRITE_BYTES.min(segment_bytes)];
+        let pieces = (0..segment_bytes)
+            .step_by(fill.len())
+            .map(|offset| &fill[..fill.len().min(segment_bytes - offset)]);
+        volume.write_bulk_file(&self.format_file_name(file_id), 0, pieces)
     }
 }
 

@@ -11,8 +11,9 @@ use std::time::{Duration, Instant};
 
 use self::maintenance::{Demand, Maintenance};
 use self::manifest::{MANIFEST_NAME, MAX_SECTORS_PER_SEGMENT, Manifest, parse_segment_name};
+pub(crate) use self::recovery::verify_log;
 use self::sector::WriteBuffer;
-pub use self::sector::{LogRecord, SECTOR_BYTES};
+pub use self::sector::{FILL_BYTE, LogRecord, SECTOR_BYTES};
 use crate::StorageError;
 use crate::envelope::{NamedFile, Volume};
 use crate::error::ReadError;
@@ -264,6 +265,7 @@ pub(crate) fn create_log(
             .clamp(1, MAX_SECTORS_PER_SEGMENT),
         first_position: 0,
         file_ids: Vec::new(),
+        is_zero_filled: false,
     };
     let mut buffer = WriteBuffer::default();
     if let Some((tick, record)) = first_record {
@@ -273,7 +275,7 @@ pub(crate) fn create_log(
         .seal_sectors(manifest.derive_sector_seed(volume), 0)
         .chunks(manifest.get_segment_bytes());
     for file_id in 0..pieces.len().max(1) as u64 {
-        let file = manifest.create_segment(volume, file_id, true)?;
+        let file = manifest.create_segment(volume, file_id)?;
         if let Some(piece) = pieces.next() {
             file.write_at(0, piece)?;
             file.sync()?;

@@ -1,8 +1,11 @@
 //! Reads a log, and tells a torn last write from corruption.
 
+use std::ops::Range;
+
 use super::manifest::Manifest;
-use super::sector::{SECTOR_BYTES, Sector, decode_records, decode_sector};
+use super::sector::{FILL_BYTE, SECTOR_BYTES, Sector, decode_records, decode_sector};
 use super::{LogRecord, SegmentIndex};
+use crate::StorageError;
 use crate::envelope::{NamedFile, Volume};
 use crate::error::ReadError;
 
@@ -13,21 +16,29 @@ pub(super) struct RecoveredLog {
     pub end_position: u64,
     /// One file per entry of the manifest.
     pub files: Vec<NamedFile>,
+    last_write: Range<u64>,
+    /// The sectors of a torn last write.
+    torn_positions: Vec<u64>,
 }
 
-/// Verifies every sector, erases a torn last write and makes the remaining records durable.
-pub(super) fn recover_log(volume: &Volume, manifest: &Manifest) -> Result<RecoveredLog, ReadError> {
+/// Returns the records of the log if none is missing. It writes nothing.
+pub(crate) fn verify_log(volume: &Volume) -> Result<Vec<LogRecord>, ReadError> {
+    Ok(scan_log(volume, &Manifest::read(volume)?)?.records)
+}
+
+/// Verifies every sector.
+fn scan_log(volume: &Volume, manifest: &Manifest) -> Result<RecoveredLog, ReadError> {
     let seed = manifest.derive_sector_seed(volume);
     let mut log = RecoveredLog {
         records: Vec::new(),
         index: SegmentIndex::new(manifest.sectors_per_segment),
         end_position: manifest.first_position,
         files: Vec::new(),
+        last_write: 0..0,
+        torn_positions: Vec::new(),
     };
     // The sectors found so far of the write that starts at `log.end_position`.
     let mut write_payload = Vec::new();
-    let mut write_positions = Vec::new();
-    let mut last_write = log.end_position..log.end_position;
     let mut segment = vec![0; manifest.get_segment_bytes()];
     for (segment_index, &file_id) in (manifest.get_first_segment()..).zip(&manifest.file_ids) {
         let name = manifest.format_file_name(file_id);
@@ -51,6 +62,8 @@ pub(super) fn recover_log(volume: &Volume, manifest: &Manifest) -> Result<Recove
             };
             let (index, sector_count, payload) = match decode_sector(seed, position, sector) {
                 Sector::Unwritten => continue,
+                Sector::Zeroed if manifest.is_zero_filled => continue,
+                Sector::Zeroed => return Err(describe_corruption("reads as zeros")),
                 Sector::Damaged => return Err(describe_corruption("has a wrong checksum")),
                 Sector::Valid {
                     index,
@@ -63,25 +76,58 @@ pub(super) fn recover_log(volume: &Volume, manifest: &Manifest) -> Result<Recove
                 return Err(describe_corruption("follows an incomplete write"));
             }
             write_payload.extend_from_slice(payload);
-            write_positions.push(position);
-            if write_positions.len() == sector_count as usize {
+            log.torn_positions.push(position);
+            if log.torn_positions.len() == sector_count as usize {
                 let first_record = log.records.len();
                 decode_records(&write_payload, &mut log.records)
                     .ok_or_else(|| describe_corruption("ends a write with a truncated record"))?;
                 let ticks = log.records[first_record..].iter().map(|record| record.tick);
                 log.index
                     .record_write(log.end_position, ticks.max().unwrap_or(0));
-                last_write = log.end_position..position + 1;
-                log.end_position = last_write.end;
+                log.last_write = log.end_position..position + 1;
+                log.end_position = position + 1;
                 write_payload.clear();
-                write_positions.clear();
+                log.torn_positions.clear();
             }
         }
         log.files.push(file);
     }
-    if !write_positions.is_empty() {
+    // Pruning keeps the newest write.
+    if manifest.first_position > 0 && log.last_write.is_empty() {
+        return Err(ReadError::Corrupt(format!(
+            "the log has no write at first_position={}",
+            manifest.first_position
+        )));
+    }
+    Ok(log)
+}
+
+/// Converts the segments of format version 1 or 2, and then the manifest.
+fn fill_zeroed_sectors(
+    volume: &Volume,
+    manifest: &Manifest,
+    files: &[NamedFile],
+) -> Result<(), StorageError> {
+    let mut segment = vec![0; manifest.get_segment_bytes()];
+    for file in files {
+        file.read_at(0, &mut segment)?;
+        for sector in segment.as_chunks_mut::<SECTOR_BYTES>().0 {
+            if *sector == [0; SECTOR_BYTES] {
+                sector.fill(FILL_BYTE);
+            }
+        }
+        file.write_at(0, &segment)?;
+        file.sync()?;
+    }
+    manifest.write(volume)
+}
+
+/// Verifies every sector, erases a torn last write and makes the remaining records durable.
+pub(super) fn recover_log(volume: &Volume, manifest: &Manifest) -> Result<RecoveredLog, ReadError> {
+    let log = scan_log(volume, manifest)?;
+    if !log.torn_positions.is_empty() {
         tracing::warn!(
-            sector_count = write_positions.len(),
+            sector_count = log.torn_positions.len(),
             "erasing a torn last write from the log"
         );
     }
@@ -90,16 +136,19 @@ pub(super) fn recover_log(volume: &Volume, manifest: &Manifest) -> Result<Recove
         let offset = position % manifest.sectors_per_segment * SECTOR_BYTES as u64;
         (&log.files[segment_index as usize], offset)
     };
-    for (file, offset) in write_positions.into_iter().map(locate_sector) {
-        file.write_at(offset, &[0; SECTOR_BYTES])?;
+    for (file, offset) in log.torn_positions.iter().copied().map(locate_sector) {
+        file.write_at(offset, &[FILL_BYTE; SECTOR_BYTES])?;
     }
     // The last write can be visible but not durable: its process was killed, or its sync failed.
     // After a failure Linux keeps the pages and marks them clean, so they must be written again.
     let mut sector = [0; SECTOR_BYTES];
-    for (file, offset) in last_write.map(locate_sector) {
+    for (file, offset) in log.last_write.clone().map(locate_sector) {
         file.read_at(offset, &mut sector)?;
         file.write_at(offset, &sector)?;
     }
     log.files.iter().try_for_each(NamedFile::sync)?;
+    if manifest.is_zero_filled {
+        fill_zeroed_sectors(volume, manifest, &log.files)?;
+    }
     Ok(log)
 }

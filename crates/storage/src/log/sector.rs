@@ -2,8 +2,8 @@
 //!
 //! A sector is 488 bytes of payload and a trailer: its index within its write (u32), the write's
 //! sector count (u32), a checksum (u64) and a tag (u64) derived from its position in the log.
-//! Because every sector is verified separately, a sector that never reached the disk (tag and
-//! checksum both differ) can be told from a damaged one (only one differs), even in the last write.
+//! A sector that never reached the disk holds the fill byte, or a valid sector of another position
+//! from before its segment was recycled. So it can be told from a damaged one, even in the last write.
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -25,9 +25,14 @@ const TAG_OFFSET: usize = CHECKSUM_OFFSET + 8;
 /// Precedes each record. The padding after a write's last record is zero.
 const RECORD_MARKER: u8 = 1;
 
+/// Fills a new segment. Failed disks return 0x00 or 0xff, which must not pass for unwritten.
+pub const FILL_BYTE: u8 = 0xa5;
+
 pub(super) enum Sector<'a> {
-    /// Zeros, or content from before the segment was recycled.
+    /// [`FILL_BYTE`], or content from before the segment was recycled.
     Unwritten,
+    /// Unwritten before format version 3, and damaged since.
+    Zeroed,
     Damaged,
     Valid {
         index: u32,
@@ -66,9 +71,19 @@ pub(super) fn decode_sector(seed: u64, position: u64, sector: &[u8; SECTOR_BYTES
             sector_count,
             payload,
         },
-        (false, false) => Sector::Unwritten,
+        (false, _) if *sector == [0; SECTOR_BYTES] => Sector::Zeroed,
+        (false, _) if *sector == [FILL_BYTE; SECTOR_BYTES] || is_recycled(sector) => {
+            Sector::Unwritten
+        }
         _ => Sector::Damaged,
     }
+}
+
+/// Returns whether the checksum of `sector` matches under the tag that it holds.
+fn is_recycled(sector: &[u8; SECTOR_BYTES]) -> bool {
+    let tag = u64::from_le_bytes(*sector.last_chunk().expect("within the sector"));
+    let checksum = xxh3_64_with_seed(&sector[..CHECKSUM_OFFSET], tag);
+    sector[CHECKSUM_OFFSET..TAG_OFFSET] == checksum.to_le_bytes()
 }
 
 /// Appends the records in the concatenated payloads of one write to `records`.

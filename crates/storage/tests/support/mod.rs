@@ -14,7 +14,7 @@ use vumara_storage::{File, FileSystem, LockGuard, SECTOR_BYTES};
 #[derive(Default)]
 pub struct Inode {
     pub visible: Vec<u8>,
-    durable: Vec<u8>,
+    pub durable: Vec<u8>,
     /// The sectors that the next sync writes.
     dirty_sectors: BTreeSet<usize>,
 }

@@ -1,48 +1,72 @@
-//! Decides what the survivors' unverified records prove. No I/O.
+//! Decides what the survivors' unverified records prove.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
-use vumara_consensus::{LogRecord, replay_ticks};
+use super::LoggedTicks;
+use crate::LogRecord;
 use vumara_protocol::{
     Batch, BatchId, Certificate, Checkpoint, Cluster, MATCH_QUORUM, ReplicaMask, Statement,
 };
 
 /// The union of the survivors' logs. It does not matter who supplied a record: a body counts only
 /// if a certificate or a counted child names its digest.
-pub(super) struct Evidence<'a> {
+pub struct Evidence<'a> {
     cluster: &'a Cluster,
     bodies: BTreeMap<BatchId, Arc<Batch>>,
     /// Per survivor, its unverified notarizations and finalizations, highest view first.
     certificates: Vec<Vec<(BatchId, Certificate)>>,
     /// The unverified sets and statements, from which the batches after a certificate follow.
     tick_records: Vec<LogRecord>,
-    /// The verified signers.
-    checkpoint_signers: HashMap<Checkpoint, ReplicaMask>,
+    certified_checkpoints: HashSet<Checkpoint>,
 }
 
 /// A path from a trusted snapshot to a notarized batch.
-pub(super) struct Chain {
+pub struct BatchChain {
+    /// The last batch that the snapshot reflects.
     pub base: BatchId,
     /// In ascending height. Empty if `base` is the end.
     pub batches: Vec<Arc<Batch>>,
 }
 
-impl Chain {
+impl BatchChain {
+    /// Returns the last batch.
     pub fn get_tip(&self) -> BatchId {
         self.batches.last().map_or(self.base, |batch| batch.id())
     }
 }
 
+/// Two final batches are on different branches, which takes more than 2 faulty replicas.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error(
+    "the survivors hold conflicting histories, so more than 2 replicas were faulty: \
+     final batch={final_batch:?} is no ancestor of notarized batch={tip:?}"
+)]
+pub struct ConflictingHistories {
+    final_batch: BatchId,
+    tip: BatchId,
+}
+
+/// A part of the history that the logs prove, and do not hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum MissingHistory {
+    /// The highest certified batch, which no snapshot, bodies and ticks lead to.
+    #[error("height={} of tick={} is certified, but no input leads to it", .0.height, .0.view)]
+    Batch(BatchId),
+    /// The first decided tick whose outcome is unknown.
+    #[error("tick={0} was decided, but no survivor has logged its outcome")]
+    Tick(u64),
+}
+
 impl<'a> Evidence<'a> {
+    /// Creates the evidence of no survivor. `cluster` must know the keys of every tick.
     pub fn new(cluster: &'a Cluster) -> Self {
         Self {
             cluster,
             bodies: BTreeMap::new(),
             certificates: Vec::new(),
             tick_records: Vec::new(),
-            checkpoint_signers: HashMap::new(),
+            certified_checkpoints: HashSet::new(),
         }
     }
 
@@ -62,9 +86,14 @@ impl<'a> Evidence<'a> {
                     }
                 }
                 LogRecord::CheckpointVotes(votes) => {
-                    for vote in votes.iter().filter(|vote| vote.is_valid(self.cluster)) {
-                        let signers = self.checkpoint_signers.entry(vote.checkpoint);
-                        signers.or_default().insert(vote.signer);
+                    let Some(checkpoint) = votes.first().map(|vote| vote.checkpoint) else {
+                        continue;
+                    };
+                    let signers = (votes.iter())
+                        .filter(|vote| vote.checkpoint == checkpoint && vote.is_valid(self.cluster))
+                        .map(|vote| vote.signer);
+                    if signers.collect::<ReplicaMask>().len() >= MATCH_QUORUM {
+                        self.certified_checkpoints.insert(checkpoint);
                     }
                 }
                 LogRecord::Set(_) | LogRecord::Statements(_) => self.tick_records.push(record),
@@ -77,29 +106,37 @@ impl<'a> Evidence<'a> {
         highest
     }
 
-    /// Returns whether 3 replicas signed `checkpoint`, of which one is correct.
+    /// Returns whether one record holds the votes of 3 replicas for `checkpoint`. Those of different
+    /// records may be from replicas that were faulty at different times.
     pub fn is_certified(&self, checkpoint: &Checkpoint) -> bool {
-        (self.checkpoint_signers.get(checkpoint))
-            .is_some_and(|signers| signers.len() >= MATCH_QUORUM)
+        self.certified_checkpoints.contains(checkpoint)
     }
 
     /// Returns the batch of the highest view that is proven notarized and that `is_usable` accepts.
     ///
     /// Views decide, not heights: every batch that is notarized at or above a final batch's view
     /// extends that batch, whereas a higher batch of an earlier view may be on an abandoned branch.
-    pub fn find_highest(&self, is_usable: impl Fn(&BatchId) -> bool) -> Option<BatchId> {
+    fn find_highest(&self, is_usable: impl Fn(&BatchId) -> bool) -> Option<BatchId> {
         let notarized = (self.certificates.iter())
             .filter_map(|list| self.find_verified(list, |batch, _| is_usable(batch)));
-        let checkpoints = (self.checkpoint_signers.keys())
-            .filter(|checkpoint| self.is_certified(checkpoint))
+        notarized
+            .chain(self.iter_checkpoints().filter(&is_usable))
+            .max()
+    }
+
+    /// Iterates over the batches of the certified checkpoints.
+    fn iter_checkpoints(&self) -> impl Iterator<Item = BatchId> {
+        (self.certified_checkpoints.iter())
             .chain([&self.cluster.genesis])
-            .map(|checkpoint| checkpoint.batch);
-        notarized.chain(checkpoints.filter(&is_usable)).max()
+            .map(|checkpoint| checkpoint.batch)
     }
 
     /// Returns the chain to the highest notarized batch that bodies connect to one of `bases`,
     /// from the highest such base.
-    pub fn find_chain(&self, bases: &BTreeSet<BatchId>) -> Result<Option<Chain>> {
+    pub fn find_chain(
+        &self,
+        bases: &BTreeSet<BatchId>,
+    ) -> Result<Option<BatchChain>, ConflictingHistories> {
         let mut connected = bases.clone();
         // Identifiers sort by view, so a genuine parent precedes its children.
         for (id, batch) in &self.bodies {
@@ -116,22 +153,48 @@ impl<'a> Evidence<'a> {
             base = self.bodies[&base].parent();
         }
         batches.reverse();
-        let chain = Chain { base, batches };
+        let chain = BatchChain { base, batches };
         self.check_finalizations(&chain)?;
         Ok(Some(chain))
     }
 
     /// Extends `chain` by the batches of the ticks that the survivors logged after its tip.
-    pub fn extend_chain(&self, chain: &mut Chain) {
-        for batch in replay_ticks(self.cluster, chain.get_tip(), self.tick_records.iter()) {
-            if batch.parent() == chain.get_tip() {
-                chain.batches.push(batch);
+    /// `intact_count` of them are distinct replicas whose logs have lost no record.
+    pub fn extend_chain(
+        &mut self,
+        chain: &mut BatchChain,
+        intact_count: usize,
+    ) -> Result<Option<MissingHistory>, ConflictingHistories> {
+        let ticks = LoggedTicks::new(self.cluster, self.tick_records.iter());
+        loop {
+            let tip = chain.get_tip();
+            // A log is pruned only up to a checkpoint whose votes it holds.
+            let has_every_vote =
+                intact_count >= MATCH_QUORUM && self.iter_checkpoints().all(|batch| batch <= tip);
+            let missing_tick = ticks.find_missing_tick(tip, has_every_vote);
+            let mut batches = ticks.derive_batches(tip, missing_tick.unwrap_or(u64::MAX));
+            batches.truncate(match batches.first() {
+                Some(first) if first.parent() == tip => batches.len(),
+                _ => 0,
+            });
+            // The derived batches may connect later bodies, and a certificate of those.
+            (self.bodies).extend(batches.iter().map(|batch| (batch.id(), batch.clone())));
+            match self.find_chain(&[tip].into())? {
+                Some(certified) if certified.get_tip() > tip => {
+                    chain.batches.extend(certified.batches)
+                }
+                _ => {
+                    chain.batches.extend(batches);
+                    let unreached = self.find_highest(|batch| *batch > tip);
+                    return Ok((unreached.map(MissingHistory::Batch))
+                        .or(missing_tick.map(MissingHistory::Tick)));
+                }
             }
         }
     }
 
     /// Refuses to choose between histories, which exist only after more than 2 faults.
-    fn check_finalizations(&self, chain: &Chain) -> Result<()> {
+    fn check_finalizations(&self, chain: &BatchChain) -> Result<(), ConflictingHistories> {
         let ids: BTreeSet<_> = chain.batches.iter().map(|batch| batch.id()).collect();
         let views = chain.base.view..=chain.get_tip().view;
         let is_conflicting = |batch: &BatchId, certificate: &Certificate| {
@@ -141,13 +204,10 @@ impl<'a> Evidence<'a> {
                 && !ids.contains(batch)
         };
         for list in &self.certificates {
-            let conflicting = self.find_verified(list, is_conflicting);
-            ensure!(
-                conflicting.is_none(),
-                "the survivors hold conflicting histories, so more than 2 replicas were faulty: \
-                 final batch={conflicting:?} is no ancestor of notarized batch={:?}",
-                chain.get_tip()
-            );
+            if let Some(final_batch) = self.find_verified(list, is_conflicting) {
+                let tip = chain.get_tip();
+                return Err(ConflictingHistories { final_batch, tip });
+            }
         }
         Ok(())
     }

@@ -1,5 +1,7 @@
 //! Recovery from constructed survivors, so that each test controls exactly what they hold.
 
+mod losses;
+
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -8,7 +10,7 @@ use vumara_authority::{
     Authority, BlockId, Command, Configuration, DispatcherId, Encoding, Restriction, RestrictionId,
     RestrictionRecord, Snapshot,
 };
-use vumara_consensus::LogRecord;
+use vumara_consensus::{BatchChain, LogRecord, MissingHistory};
 use vumara_execution::{Implementation, StateMachine, create_epoch_genesis};
 use vumara_protocol::input_codec::EncodedInputs;
 use vumara_protocol::{
@@ -17,8 +19,7 @@ use vumara_protocol::{
 };
 use vumara_storage::{DataDirectory, LogOptions, LogState, OsFileSystem};
 
-use super::evidence::Chain;
-use super::{RecoveryOptions, RecoveryReport, genesis, recover_cluster};
+use super::{DataLoss, RecoveryOptions, RecoveryReport, genesis, recover_cluster};
 use crate::get_storage_identity;
 use crate::persistence::save_snapshot;
 use crate::test_cluster::TestCluster;
@@ -125,7 +126,7 @@ impl Fixture {
         height: usize,
         implementations: &[Implementation],
     ) -> anyhow::Result<SnapshotImage> {
-        let chain = Chain {
+        let chain = BatchChain {
             base: self.get_id(0),
             batches: self.batches[..height].to_vec(),
         };
@@ -146,12 +147,22 @@ impl Fixture {
         records: &[LogRecord],
         snapshots: &[&SnapshotImage],
     ) -> PathBuf {
+        let identity = get_storage_identity(&self.cluster.config, ReplicaId::FIRST);
+        self.write_survivor_as(identity, name, records, snapshots)
+    }
+
+    fn write_survivor_as(
+        &self,
+        identity: vumara_storage::Identity,
+        name: &str,
+        records: &[LogRecord],
+        snapshots: &[&SnapshotImage],
+    ) -> PathBuf {
         let path = self.cluster.directory.0.join(name);
         let options = LogOptions {
             segment_bytes: 1536,
             use_maintenance_thread: false,
         };
-        let identity = get_storage_identity(&self.cluster.config, ReplicaId::new(0).unwrap());
         let directory =
             DataDirectory::initialize(Arc::new(OsFileSystem), &path, identity, options).unwrap();
         let LogState::Intact { mut log, .. } = directory.open_log(options).unwrap() else {
@@ -323,7 +334,8 @@ fn a_gap_is_refused_unless_another_survivor_fills_it_or_the_loss_is_accepted() {
     let first = fixture.write_survivor("first", &fixture.list_records([1, 2, 3, 5, 6]), &[]);
     fixture.assert_refused(&[&first], "height=6 of tick=60 is certified");
     let report = fixture.assert_closures(&[&first], true, &[2, 3]);
-    assert_eq!(report.lost_batch, Some(fixture.get_id(6)));
+    let expected = DataLoss::History(MissingHistory::Batch(fixture.get_id(6)));
+    assert_eq!(report.losses, [expected]);
     let second = fixture.write_survivor("second", &fixture.list_records([4]), &[]);
     fixture.assert_closures(&[&first, &second], false, &[2, 3, 4, 5, 6]);
 }

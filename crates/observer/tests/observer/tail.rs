@@ -1,0 +1,63 @@
+//! What disaster recovery reads from the end of a damaged log.
+
+use std::fs;
+
+use vumara_observer::log::list_segments;
+
+use crate::chain::Chain;
+
+/// Returns the height that the tail reaches after `edit` has changed the newest segment, and its damage.
+fn read_edited_tail(edit: impl FnOnce(&mut Vec<u8>)) -> (u64, Option<String>) {
+    let chain = Chain::create();
+    let mut writer = chain.write_log(&[(0, 4), (4, 12)]);
+    writer.sync().unwrap();
+    drop(writer);
+    let path = list_segments(&chain.log_directory)
+        .unwrap()
+        .pop()
+        .unwrap()
+        .path;
+    let mut bytes = fs::read(&path).unwrap();
+    edit(&mut bytes);
+    fs::write(path, bytes).unwrap();
+    let tail = chain.open_log().unwrap().read_tail().unwrap();
+    (tail.batches.last().unwrap().id().height, tail.damage)
+}
+
+#[test]
+fn a_torn_write_after_the_synced_length_is_no_damage() {
+    for tear in [&[][..], &[0; 4096], &[1, 0, 0, 0, 254, 255, 255, 255, 9]] {
+        assert_eq!(read_edited_tail(|bytes| bytes.extend(tear)), (12, None));
+    }
+}
+
+#[test]
+fn a_truncated_or_changed_record_within_the_synced_length_is_damage() {
+    let (height, damage) = read_edited_tail(|bytes| bytes.truncate(bytes.len() - 1));
+    assert!(height == 10 && damage.unwrap().contains("was truncated"));
+    let (height, damage) = read_edited_tail(|bytes| *bytes.last_mut().unwrap() ^= 1);
+    assert!(height == 10 && damage.unwrap().contains("checksum"));
+}
+
+#[test]
+fn a_missing_segment_is_damage_if_it_had_later_batches() {
+    for (segments, index, expected) in [
+        ([(0, 4), (4, 12)], 1, Some("segment after")),
+        ([(0, 12), (4, 12)], 0, Some("segment before")),
+        ([(0, 4), (4, 12)], 0, None),
+    ] {
+        let chain = Chain::create();
+        let mut writer = chain.write_log(&segments[..1]);
+        chain.start_segment(&mut writer, segments[1].0);
+        if segments[0].1 < segments[1].1 {
+            chain.append_batches(&mut writer, segments[1].1);
+        }
+        drop(writer);
+        fs::remove_file(&list_segments(&chain.log_directory).unwrap()[index].path).unwrap();
+        let damage = chain.open_log().unwrap().read_tail().unwrap().damage;
+        match expected {
+            Some(expected) => assert!(damage.unwrap().contains(expected)),
+            None => assert_eq!(damage, None),
+        }
+    }
+}

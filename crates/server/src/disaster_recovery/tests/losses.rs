@@ -1,0 +1,228 @@
+//! Inputs that prove more than the logs hold: changes, later epochs and damaged audit logs.
+
+use vumara_change::{
+    Amendment, Change, ClusterCommand, ClusterReply, Link, ReplicaChange, SignedLink,
+};
+use vumara_config::{ClusterConfig, ClusterDirectory};
+use vumara_protocol::{
+    Answer, AnswerCertificate, AnswerProof, KEY_ACTIVATION_TICKS, SignatureDomain, SigningKey,
+};
+
+use super::*;
+use crate::AuditTail;
+
+pub(super) fn create_new_key() -> SigningKey {
+    SigningKey::from_seed([9; 32])
+}
+
+impl Fixture {
+    /// Returns the first change, which adds a train and replaces the key of replica 0.
+    pub(super) fn create_amendment(&self) -> Amendment {
+        let config = &self.cluster.config;
+        let [sensor_count, train_count, dispatcher_count] = config.roster.counts();
+        Amendment {
+            cluster_id: config.cluster_id,
+            number: 1,
+            layout_digest: config.layout_digest,
+            device_counts: [sensor_count, train_count + 1, dispatcher_count],
+            parameters: config.parameters,
+            replica: Some(ReplicaChange {
+                index: ReplicaId::FIRST,
+                public_key: Some(create_new_key().public_key()),
+                implementation: None,
+                addresses: None,
+            }),
+        }
+    }
+
+    /// Returns the cluster file with that change, which was applied and certified at `height`.
+    pub(super) fn publish_change(&self, height: u64) -> ClusterConfig {
+        let link = Link {
+            amendment: self.create_amendment(),
+            epoch: 0,
+            height,
+            first_tick: 10 * height + KEY_ACTIVATION_TICKS + 1,
+        };
+        let answer = Answer {
+            device: Default::default(),
+            input_digest: Default::default(),
+            outcome: vumara_protocol::Outcome::Executed,
+            session: 1,
+            height,
+            batch_time_ms: 0,
+            decision: ClusterReply::Current { link }.encode(),
+        };
+        let sign = |identity: Identity| AnswerProof {
+            replica: identity.replica,
+            signature: identity.sign_payload(SignatureDomain::AnswerRoot, &answer.compute_leaf()),
+            path: Default::default(),
+        };
+        let proofs = self.list_identities(3).map(sign).collect();
+        let certificate = AnswerCertificate { answer, proofs };
+        let mut config = self.cluster.config.clone();
+        (config.add_change(
+            SignedLink {
+                epoch: 0,
+                certificate,
+            }
+            .into(),
+        ))
+        .unwrap();
+        config
+    }
+
+    /// Returns the batches of heights 7 and 8, in which 2 dispatchers confirm that change.
+    pub(super) fn confirm_change(&self) -> [Arc<Batch>; 2] {
+        let change = Change {
+            amendment: self.create_amendment(),
+            layout: Default::default(),
+        };
+        let tag = vumara_protocol::get_layout_tag(&self.cluster.config.layout_digest.0);
+        let command = ClusterCommand::split_change(&change).remove(0).encode();
+        let create_child = |parent: BatchId, kind, payload: &[u8]| {
+            let inputs = [1, 2].map(|index| {
+                let class = DeviceClass::Dispatcher(index);
+                let number = u32::from(kind == InputKind::Command);
+                let header = InputHeader {
+                    device: self.cluster.config.roster.get_device_id(class).unwrap(),
+                    kind,
+                    session: number,
+                    sequence: number,
+                    reference_height: parent.height,
+                    ..InputHeader::default()
+                };
+                Input::new(header, payload)
+            });
+            let (view, inputs) = (parent.view + 10, EncodedInputs::encode(&inputs));
+            Arc::new(Batch::new(parent, view, view, Vec::new(), inputs))
+        };
+        let first = create_child(self.get_id(6), InputKind::Open, &tag);
+        let second = create_child(first.id(), InputKind::Command, &command);
+        [first, second]
+    }
+
+    fn recover_with(&self, options: &RecoveryOptions) -> anyhow::Result<RecoveryReport> {
+        let output_directory = tempfile::tempdir().unwrap();
+        recover_cluster(
+            &self.cluster.config,
+            options,
+            &output_directory.path().join("new"),
+        )
+    }
+}
+
+#[test]
+fn a_published_change_beyond_the_last_batch_is_a_loss() {
+    let fixture = Fixture::create();
+    let lagging = fixture.write_survivor("lagging", &fixture.list_records(1..=4), &[]);
+    let emptied = fixture.write_survivor("emptied", &[], &[]);
+    let changes_file = emptied.join(ClusterDirectory::CHANGES_FILE);
+    fixture
+        .publish_change(9)
+        .write_changes(&changes_file)
+        .unwrap();
+    fixture.assert_refused(&[&lagging, &emptied], "configuration_number=1 is certified");
+    let report = fixture.assert_closures(&[&lagging, &emptied], true, &[2, 3, 4]);
+    assert_eq!(
+        report.losses,
+        [DataLoss::Change {
+            number: 1,
+            height: 9
+        }]
+    );
+}
+
+#[test]
+fn a_key_that_only_the_batches_show_verifies_later_certificates() {
+    let fixture = Fixture::create();
+    let [first, second] = fixture.confirm_change();
+    let view = second.id().view + KEY_ACTIVATION_TICKS + 1;
+    let last = Arc::new(Batch::new(
+        second.id(),
+        view,
+        view,
+        Vec::new(),
+        Default::default(),
+    ));
+    let statement = Statement::Finalize(last.id());
+    let mut identities: Vec<_> = fixture.list_identities(5).collect();
+    identities[0].signer = Arc::new(create_new_key());
+    let sign = |identity: &Identity| (identity.replica, Vote::sign(identity, statement).signature);
+    let mut records = fixture.list_records(1..=6);
+    records.extend([
+        fixture.certify_statement(Statement::Finalize(second.id()), 5),
+        LogRecord::Certificate(Certificate {
+            statement,
+            signatures: identities.iter().map(sign).collect(),
+        }),
+    ]);
+    records.extend([first, second, last].map(LogRecord::Batch));
+    let survivor = fixture.write_survivor("survivor", &records, &[]);
+    fs::write(survivor.join(ClusterDirectory::CHANGES_FILE), "damaged").unwrap();
+    let report = fixture.recover_from(&[&survivor], false).unwrap();
+    assert_eq!(report.cluster.genesis.batch.height, 9);
+    assert_eq!(report.survivors[0].errors.len(), 1);
+}
+
+#[test]
+fn a_later_epoch_is_discarded_only_on_request_and_its_number_is_not_reused() {
+    let fixture = Fixture::create();
+    let old = fixture.write_survivor("old", &fixture.list_records(1..=4), &[]);
+    let identity = vumara_storage::Identity {
+        epoch: 2,
+        ..get_storage_identity(&fixture.cluster.config, ReplicaId::FIRST)
+    };
+    let later = fixture.write_survivor_as(identity, "later", &[], &[]);
+    fixture.assert_refused(&[&old, &later], "an input is of epoch=2");
+    let report = fixture.assert_closures(&[&old, &later], true, &[2, 3, 4]);
+    assert_eq!(report.cluster.epoch, 3);
+    let options = RecoveryOptions {
+        survivors: vec![old, later],
+        epoch: Some(2),
+        accepts_data_loss: true,
+        audit_tail: None,
+    };
+    let message = fixture.recover_with(&options).unwrap_err().to_string();
+    assert!(
+        message.contains("greater than the old epoch=2"),
+        "{message}"
+    );
+}
+
+#[test]
+fn a_damaged_audit_log_is_a_loss_unless_3_distinct_replicas_are_intact() {
+    let fixture = Fixture::create();
+    let write_log = |name: &str, index, extra_records: &[LogRecord]| {
+        let replica = ReplicaId::new(index).unwrap();
+        let identity = get_storage_identity(&fixture.cluster.config, replica);
+        let records = [extra_records, &fixture.list_records(1..=4)].concat();
+        fixture.write_survivor_as(identity, name, &records, &[])
+    };
+    let damaged = write_log("damaged", 3, &[]);
+    fs::write(damaged.join("log-0-1"), [0; 1536]).unwrap();
+    let mut options = RecoveryOptions {
+        survivors: vec![
+            write_log("first", 0, &[]),
+            write_log("second", 1, &[]),
+            write_log("copy", 1, &[]),
+            write_log("rejoined", 2, &[LogRecord::create_history_lost()]),
+            damaged,
+        ],
+        audit_tail: Some(AuditTail {
+            snapshot: fixture.create_snapshot(2),
+            batches: Vec::new(),
+            damage: Some("it was truncated".into()),
+            changes: Vec::new(),
+            highest_epoch: 0,
+        }),
+        ..RecoveryOptions::default()
+    };
+    let message = fixture.recover_with(&options).unwrap_err().to_string();
+    assert!(message.contains("it was truncated"), "{message}");
+    options.survivors.push(write_log("third", 4, &[]));
+    let report = fixture.recover_with(&options).unwrap();
+    assert_eq!(
+        (report.intact_count, report.cluster.genesis.batch.height),
+        (3, 4)
+    );
+}
