@@ -1,6 +1,7 @@
 //! The two statements about time in an input set: a wall clock reading and an aged height.
 
 use crate::peers::find_third_highest;
+use crate::timing::VOTE_LIFETIME;
 use crate::{MILLISECOND, Micros};
 use std::collections::VecDeque;
 use vumara_protocol::AGED_HEIGHT_INTERVAL_MS;
@@ -38,6 +39,8 @@ const AGING_STEP: Micros = AGED_HEIGHT_INTERVAL_MS * MILLISECOND / AGING_STEP_CO
 /// When recent heights will have been final for `AGED_HEIGHT_INTERVAL_MS`.
 #[derive(Debug, Default)]
 pub(crate) struct HeightAges {
+    /// When the process chose the nonce that its peers answer.
+    created_at: Micros,
     aged_height: u64,
     final_height: u64,
     /// `(aged_at, height)`, earliest first.
@@ -49,11 +52,19 @@ pub(crate) struct HeightAges {
 }
 
 impl HeightAges {
+    pub(crate) fn new(now: Micros) -> Self {
+        Self {
+            created_at: now,
+            ..Self::default()
+        }
+    }
+
     /// Records `final_height`. `now` must not be earlier than the decision of that height.
     pub(crate) fn record_final_height(&mut self, now: Micros, final_height: u64) {
         // `now` may precede the arrival of what peers have stated since the last record.
         let [count, previous_count] = self.recorded_counts;
-        if count > previous_count {
+        // The nonce is their challenge, so later statements could be those of successive liars.
+        if count > previous_count && now < self.created_at + VOTE_LIFETIME {
             self.inherit_ages(now, count);
         }
         self.recorded_counts = [self.peer_heights.len(), count];
@@ -117,6 +128,17 @@ mod tests {
             ages.record_final_height(now_ms * MILLISECOND, 9);
             assert_eq!(ages.get_aged_height(), expected, "now_ms={now_ms}");
         }
+    }
+
+    #[test]
+    fn statements_of_successive_liars_age_no_height() {
+        let mut ages = HeightAges::new(VOTE_LIFETIME);
+        ages.add_peer_heights([u64::MAX; _]);
+        ages.add_peer_heights([u64::MAX; _]);
+        (0..2).for_each(|_| ages.record_final_height(VOTE_LIFETIME, 0));
+        ages.add_peer_heights([u64::MAX; _]);
+        (2..6).for_each(|count| ages.record_final_height(count * VOTE_LIFETIME, 0));
+        assert_eq!(ages.get_aged_height(), 0);
     }
 
     #[test]

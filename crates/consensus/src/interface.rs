@@ -140,7 +140,7 @@ impl ExecutionCommand {
 /// What execution needs to exchange results with its peers.
 #[derive(Clone, Debug)]
 pub enum RelayCommand {
-    /// 4 peers have executed further, by [`crate::timing::MAX_EXECUTION_LAG`]. Repeated with every
+    /// 3 peers have executed further, by [`crate::timing::MAX_EXECUTION_LAG`]. Repeated with every
     /// heartbeat while that holds.
     ReportLag,
     /// A peer's message.

@@ -118,6 +118,7 @@ impl Lister {
             shedding_end: self.shedding_end,
             is_overloaded: self.is_overloaded(),
             input_count: burst_count.min(self.set_sizes.get_max_input_count()),
+            byte_count: self.set_sizes.get_max_byte_count(),
             // Bursts would fill a saturated link's queue faster than the hop bound follows, and split ticks.
             admission_count: match self.is_overloaded() {
                 true => self.window.compute_mean_count(interval),

@@ -21,6 +21,8 @@ const BURST_FACTOR: usize = 2;
 pub(crate) struct SetBudget {
     /// The most inputs in the set.
     pub(crate) input_count: usize,
+    /// The most bytes of their encoding.
+    pub(crate) byte_count: usize,
     /// The most inputs without priority that get their turn, including those of other owners.
     pub(crate) admission_count: usize,
     /// Only those that arrived before this time do.

@@ -44,6 +44,11 @@ impl SetSizes {
         (GROWTH_FACTOR * self.input_count + SLACK_INPUT_COUNT) as usize
     }
 
+    /// The most bytes of inputs in one set of this replica.
+    pub(crate) fn get_max_byte_count(self) -> usize {
+        (GROWTH_FACTOR * self.byte_count + SLACK_BYTES) as usize
+    }
+
     pub(crate) fn is_padded(self, set: &InputSet) -> bool {
         let [input_count, byte_count] = measure_set(set);
         input_count > PADDING_FACTOR * self.input_count + SLACK_INPUT_COUNT

@@ -1,6 +1,6 @@
 //! Settings and size limits. None of them affects safety.
 
-use crate::timing::{MAX_HOP_BOUND, MAX_TICK_INTERVAL};
+use crate::timing::{MAX_HOP_BOUND, MAX_TICK_INTERVAL, MIN_TICK_INTERVAL};
 use crate::{MILLISECOND, Micros};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,7 @@ pub const MAX_SET_INPUTS: usize = 131_072;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "StoredSettings")]
 pub struct Settings {
-    /// The shortest time between two ticks. Lower values trade processor time for latency.
+    /// The shortest time between two ticks that this replica proposes. Lower values trade processor time for latency.
     pub min_tick_interval_us: Micros,
     /// The hop bound on links without delay. It should exceed the scheduling delays of correct replicas.
     pub min_hop_bound_us: Micros,
@@ -69,7 +69,7 @@ impl Settings {
             (
                 "min_tick_interval_us",
                 self.min_tick_interval_us,
-                500..=MAX_TICK_INTERVAL,
+                MIN_TICK_INTERVAL..=MAX_TICK_INTERVAL,
             ),
             (
                 "min_hop_bound_us",

@@ -5,7 +5,8 @@
 use crate::message::Heartbeat;
 use crate::peers::{Peers, ReplicaList, find_third_highest};
 use crate::timing::{
-    MAX_HOP_BOUND, MAX_OPEN_TICKS, MAX_TICK_INTERVAL, TICKS_IN_FLIGHT, compute_hop_bound,
+    MAX_HOP_BOUND, MAX_OPEN_TICKS, MAX_TICK_INTERVAL, MIN_TICK_INTERVAL, TICKS_IN_FLIGHT,
+    compute_hop_bound,
 };
 use crate::{MILLISECOND, Micros, Settings};
 use std::ops::RangeInclusive;
@@ -192,7 +193,8 @@ impl TickClock {
         self.common_bound = common_bound.min(self.hop_bound);
         if positions.len() >= AGREEMENT_QUORUM {
             self.position = self.position.midpoint(find_midpoint(&positions));
-            self.interval = self.limit_interval(find_midpoint(&intervals));
+            // A replica that kept its own minimum would fall behind, and its sets would be late.
+            self.interval = find_midpoint(&intervals).clamp(MIN_TICK_INTERVAL, MAX_TICK_INTERVAL);
         }
     }
 
@@ -205,5 +207,28 @@ impl TickClock {
             hop_bound_us: self.own_hop_bound as u32,
             ..Heartbeat::default()
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::{create_identities, get_replica};
+
+    #[test]
+    fn replica_with_a_higher_minimum_adopts_the_common_interval() {
+        let settings = Settings {
+            min_tick_interval_us: 16 * MILLISECOND,
+            ..Settings::default()
+        };
+        let roster = create_identities()[0].cluster.roster;
+        let mut peers = Peers::new(get_replica(0), &settings, &roster);
+        let mut clock = TickClock::new(settings, 0);
+        for peer in peers.iter_ids() {
+            peers[peer]
+                .record_heartbeat(0, TickClock::new(Settings::default(), 0).create_heartbeat());
+        }
+        clock.synchronize(0, &peers, 0);
+        assert_eq!(clock.interval, Settings::default().min_tick_interval_us);
     }
 }

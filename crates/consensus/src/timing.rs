@@ -3,10 +3,14 @@
 //! `VOTE_LIFETIME` bounds how long a repaired replica counts as faulty.
 
 use crate::{MILLISECOND, Micros, SECOND};
-use vumara_protocol::Ballot;
+use vumara_protocol::{Ballot, KEY_ACTIVATION_TICKS};
 
 /// The first tick of every epoch. It is above any view of a stored batch of version 1.
 pub const FIRST_TICK: u64 = 1_000_000_000_000;
+
+/// Up to this tick, the epoch's first batch needs 5 sets, which name its predecessor. A replica that
+/// holds batches of version 1 signs no later tick until then, so a later first batch extends the genesis.
+pub const LAST_PREDECESSOR_TICK: u64 = FIRST_TICK + KEY_ACTIVATION_TICKS;
 
 /// How far a replica may sign ahead of the last tick that it knows to be decided. It covers the 10
 /// ticks that are normally in flight, when their latency suddenly triples. A restart costs this many ticks.
@@ -23,6 +27,8 @@ pub const PERIOD_TICKS: u64 = 64;
 /// 5% to the mean wait, and a machine that is short of processor time gets fewer ticks.
 pub const TICKS_IN_FLIGHT: u64 = 10;
 
+/// The shortest tick interval that a replica may propose.
+pub const MIN_TICK_INTERVAL: Micros = 500;
 /// The longest tick interval. The open ticks then cover the deadline.
 pub const MAX_TICK_INTERVAL: Micros = 32 * MILLISECOND;
 

@@ -28,6 +28,8 @@ pub enum SetContents {
     Replayed,
     /// Distinct listings, up to this percentage of the padding limit.
     Padded(u16),
+    /// This many zero bytes, which count as no listing.
+    Zeros(u16),
 }
 
 fn forge_reports(
@@ -71,6 +73,9 @@ impl SetContents {
                 forge_reports(first, count as usize, 1, height)
             }
             Self::Replayed => old_inputs.cloned().unwrap_or_default(),
+            Self::Zeros(byte_count) => PackedInputs {
+                bytes: vec![0; byte_count.into()],
+            },
             Self::Padded(percent) => {
                 let limit = 4 * set.get_input_count() + SLACK_INPUT_COUNT;
                 let count = (limit * usize::from(percent) / 100).min(MAX_SET_INPUTS);

@@ -59,6 +59,8 @@ pub(crate) struct History {
     period_end: (Option<BatchId>, u64),
     /// In the order of their ticks.
     pending_changes: VecDeque<PendingChange>,
+    /// No tick up to this one has had a batch, and the epoch has none of version 1.
+    pub(crate) empty_tick: u64,
     /// The synced snapshots that wait until this replica knows whether its key counts at their ticks.
     unsigned_images: Vec<Arc<SnapshotImage>>,
     is_replying: bool,
@@ -90,6 +92,7 @@ impl History {
             stable_height: 0,
             period_end: (None, 0),
             pending_changes: VecDeque::new(),
+            empty_tick: FIRST_TICK,
             unsigned_images: Vec::new(),
             is_replying: false,
             unsent_results: VecDeque::new(),
@@ -121,7 +124,7 @@ impl History {
     /// Returns the highest tick whose keys this replica certainly knows.
     pub(crate) fn get_known_key_tick(&self) -> u64 {
         let first_tick = self.pending_changes.front().map(|change| change.first_tick);
-        (first_tick.unwrap_or(self.chain.get_committed().view)).max(FIRST_TICK)
+        (first_tick.unwrap_or(self.chain.get_committed().view)).max(self.empty_tick)
             + KEY_ACTIVATION_TICKS
     }
 

@@ -10,7 +10,7 @@ mod listings;
 use crate::MAX_SET_INPUTS;
 use crate::message::InputSet;
 use crate::parallel::map_items;
-use crate::timing::{FIRST_TICK, PERIOD_TICKS};
+use crate::timing::{FIRST_TICK, LAST_PREDECESSOR_TICK, PERIOD_TICKS};
 use listings::{Listings, SHARD_COUNT, get_range_index};
 use std::sync::Arc;
 use vumara_protocol::input_codec::{EncodedInputs, InputEncoder};
@@ -94,8 +94,11 @@ impl Ledger {
                 self.tip = find_predecessor(cluster, sets);
             }
             self.time_ms = select_ranked(sets, sets.len() / 2, |set| set.wall_clock_ms);
-        } else if is_first_batch {
+        } else if is_first_batch && self.applied_tick <= LAST_PREDECESSOR_TICK {
             return AppliedTick::default();
+        } else if is_first_batch {
+            self.tip = cluster.genesis.batch;
+            self.time_ms = self.tip.time_ms;
         }
         let count_listings = |set: &&Arc<InputSet>| {
             set.inputs

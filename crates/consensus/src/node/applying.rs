@@ -76,6 +76,11 @@ impl Node {
             self.history.add_batch(batch, &mut self.outbox);
             self.commit_batches();
         }
+        let has_earlier_batches = self.predecessor.is_some()
+            || self.history.chain.get_highest() != self.identity.cluster.genesis.batch;
+        if !has_earlier_batches {
+            self.history.empty_tick = number;
+        }
         let committed_height = self.history.chain.get_committed().height;
         let is_committed = (self.ledger.get_tip()).is_none_or(|tip| tip.height <= committed_height);
         (self.lister).record_applied(number, own_set.as_deref(), applied, is_committed);
@@ -142,7 +147,10 @@ impl Node {
         self.commit_batches();
         (self.history).dispatch_batches(now, self.cursors.min_reply_height, &mut self.outbox);
         // An input is complete once this replica can answer it, with its own result or its peers'.
-        let relayed_tick = self.get_peers_executed_tick(now).min(applied_tick);
+        // Behind 4 of them it is an exception. With fewer, most replicas could fall behind without bound.
+        let relayed_tick = self
+            .get_peers_executed_tick(now, AGREEMENT_QUORUM - 1)
+            .min(applied_tick);
         let completed_tick = match self.history.execution.is_running() {
             true => self.get_executed_tick().max(relayed_tick),
             false => applied_tick,
@@ -159,18 +167,14 @@ impl Node {
         }
     }
 
-    /// Returns the highest tick that 4 peers have executed. Behind it this replica is an exception. With
-    /// fewer, most replicas could fall behind an overload without bound, and ask the rest for results.
-    pub(super) fn get_peers_executed_tick(&self, now: Micros) -> u64 {
+    /// Returns the highest tick that `peer_count` peers have executed.
+    pub(super) fn get_peers_executed_tick(&self, now: Micros, peer_count: usize) -> u64 {
         let heartbeats = self.peers.iter_heartbeats(now);
         let mut ticks: ReplicaList<_> = heartbeats
             .map(|(_, heartbeat)| heartbeat.executed_tick)
             .collect();
         ticks.sort_unstable();
-        ticks
-            .into_iter()
-            .nth_back(AGREEMENT_QUORUM - 2)
-            .unwrap_or(0)
+        ticks.into_iter().nth_back(peer_count - 1).unwrap_or(0)
     }
 
     /// Counts a verified vote on the last batch of a period.

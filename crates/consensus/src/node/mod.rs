@@ -1,6 +1,8 @@
 //! One replica's ordering logic: it connects the components of this crate.
 
 mod applying;
+#[cfg(test)]
+mod first_batch_tests;
 mod receiving;
 mod reporting;
 #[cfg(test)]
@@ -128,7 +130,7 @@ impl Node {
             peers,
             clock: TickClock::new(settings, now),
             wall_clock: WallClock::new(now, start.wall_clock_ms),
-            height_ages: HeightAges::default(),
+            height_ages: HeightAges::new(now),
             lister: Lister::new(own, roster, &settings),
             ticks: TickTable::new(own),
             participation: Participation::new(reservation, start.restart_nonce, own_statements),

@@ -55,9 +55,17 @@ impl Node {
                 owner,
                 digest,
             } => {
-                self.serve_tick(now, sender, tick, |tick, outbox| {
+                let serve = |tick: &Tick, outbox: &mut Outbox| {
                     tick.serve_set(sender, owner, digest, outbox)
-                });
+                };
+                if self.ticks.get_tick(tick).is_some()
+                    && let held = self.ticks.open_tick(tick)
+                    && held.record_set_request(sender, owner, digest)
+                {
+                    serve(held, &mut self.outbox);
+                } else {
+                    self.serve_tick(now, sender, tick, serve);
+                }
             }
             Message::Proposal {
                 tick,
@@ -155,15 +163,15 @@ impl Node {
             && signature_count <= REPLICA_COUNT;
         require(is_within_limits, "an oversized set")?;
         let byte_count = set.inputs.bytes.len() as u64;
-        if self.is_tick_expected(now, set.tick)
-            && self.peers[sender]
-                .set_budget
-                .try_spend_tokens(now, byte_count)
-        {
-            let hop = self.peers[sender].get_hop();
-            self.ticks
-                .update_tick(set.tick)
-                .add_set(now, sender, hop, set);
+        if !self.is_tick_expected(now, set.tick) || !self.peers[sender].set_budget.has_tokens(now) {
+            return Ok(());
+        }
+        let (peer, tick) = (&mut self.peers[sender], self.ticks.update_tick(set.tick));
+        let owner = set.owner;
+        tick.add_set(now, sender, peer.get_hop(), set);
+        // A set that is passed on must not displace the sender's own, so it costs only if it is false.
+        if owner == sender || tick.find_awaited_digest(owner).is_some() {
+            peer.set_budget.spend_tokens(now, byte_count);
         }
         Ok(())
     }

@@ -11,7 +11,9 @@ use crate::timing::{
 };
 use crate::{Action, LogRecord, Micros, RelayCommand};
 use std::sync::Arc;
-use vumara_protocol::{AGREEMENT_QUORUM, PackedInputs, ReplicaId, ReplicaMask, Statement, Vote};
+use vumara_protocol::{
+    AGREEMENT_QUORUM, MATCH_QUORUM, PackedInputs, ReplicaId, ReplicaMask, Statement, Vote,
+};
 
 /// Ticks stay in memory until a period's certificate replaces them, so at most this many may pass
 /// without one.
@@ -136,7 +138,8 @@ impl Node {
         self.cursors.heartbeat_at = now + HEARTBEAT_INTERVAL;
         self.outbox.wake_at(self.cursors.heartbeat_at);
         let executed_tick = self.get_executed_tick();
-        let lag_ticks = (self.get_peers_executed_tick(now)).saturating_sub(executed_tick);
+        let lag_ticks =
+            (self.get_peers_executed_tick(now, MATCH_QUORUM)).saturating_sub(executed_tick);
         // Under overload every device resends, and relaying would only take time from execution.
         if lag_ticks > MAX_EXECUTION_LAG / self.clock.interval && !self.lister.is_overloaded() {
             (self.outbox).push_action(Action::Relay(RelayCommand::ReportLag));
@@ -310,7 +313,8 @@ impl Node {
     /// Raises the horizon, with the next sync if there is one. A successor that resumes abstains up
     /// to it, so it is only a latency ahead of the clock, and the 2 syncs that the next one may take.
     pub(super) fn extend_reservation(&mut self, now: Micros) {
-        let base_tick = self.participation.get_base().view.max(FIRST_TICK);
+        // The first certificate may be for the period after `LAST_PREDECESSOR_TICK`.
+        let base_tick = (self.participation.get_base().view).max(FIRST_TICK + WINDOW_TICKS);
         let lead_count = TICKS_IN_FLIGHT + 2 * self.syncs.duration / self.clock.interval;
         let limit = (self.clock.get_listing_tick() + lead_count)
             .min(self.participation.get_max_open_tick() + 2 * self.syncs.opened_tick_count)

@@ -59,13 +59,19 @@ fn get_period(tick: u64) -> u16 {
 /// What an input waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Queue {
-    /// The next set, with priority.
+    /// The next set, with priority: an input of a dispatcher.
+    Command,
+    /// The same for a changed report.
     Urgent,
+    /// The same for an input of a train.
+    Request,
     /// The next set, after those.
     Admitted,
     /// Its turn in the [`ArrivalQueue`].
     Arrived,
 }
+
+const PRIORITY_QUEUES: [Queue; 3] = [Queue::Command, Queue::Urgent, Queue::Request];
 
 /// Returns whether `header` is obsolete once `other` is final. Only an input of the same keys and
 /// session counts, so that neither revoked keys nor a wrong session can lock a device out.
@@ -85,18 +91,26 @@ impl Entry {
     fn is_open(&self) -> bool {
         self.state != State::Closed
     }
+
+    /// Returns whether the input is listed, in a period that has ended by `applied_tick`.
+    fn is_listing_over(&self, applied_tick: u64) -> bool {
+        let period_lead = (self.listed_period).wrapping_sub(get_period(applied_tick + 1));
+        self.state == State::Listed && u64::from(period_lead) > WINDOW_TICKS.div_ceil(PERIOD_TICKS)
+    }
+
     /// Opens have no order among themselves. A failed open leaves no state to answer from, so each
     /// of its arrivals is ordered again. A resent input is listed again once its period has ended.
+    /// An input that a period has left unmatched no longer keeps out one of older keys or an older session.
     #[inline]
     fn is_replaced_by(&self, arrival: &InputHeader, applied_tick: u64) -> bool {
         let held = &self.header;
         match (arrival.kind, self.is_open()) {
-            (_, true) if arrival == held => {
-                let period_lead = self
-                    .listed_period
-                    .wrapping_sub(get_period(applied_tick + 1));
-                self.state == State::Listed
-                    && u64::from(period_lead) > WINDOW_TICKS.div_ceil(PERIOD_TICKS)
+            (_, true) if arrival == held => self.is_listing_over(applied_tick),
+            (_, true)
+                if (arrival.generation, arrival.session) != (held.generation, held.session)
+                    && (self.unmatched_count > 0 || self.is_listing_over(applied_tick)) =>
+            {
+                true
             }
             (InputKind::Open, true) => arrival.generation >= held.generation,
             (InputKind::Open, false) => true,
@@ -120,7 +134,7 @@ pub(crate) struct Pool {
     entries: [Vec<Entry>; 2],
     payloads: Payloads,
     /// By [`Queue`], the slots that wait to be listed.
-    waiting: [SlotSet; 3],
+    waiting: [SlotSet; 5],
     arrivals: ArrivalQueue,
     /// The slots that have lost an input since their last final one.
     shed: SlotSet,
@@ -174,14 +188,16 @@ impl Pool {
     }
 
     #[inline]
-    fn has_priority(&self, header: &InputHeader) -> bool {
+    fn find_priority_queue(&self, header: &InputHeader) -> Option<Queue> {
         match header.kind {
-            InputKind::Report => header.value & REPORT_CHANGED_FLAG != 0,
-            InputKind::Open => !matches!(
-                self.roster.classify_device(header.device),
-                Some(DeviceClass::Sensor(_))
-            ),
-            InputKind::Request | InputKind::Command => true,
+            InputKind::Report => (header.value & REPORT_CHANGED_FLAG != 0).then_some(Queue::Urgent),
+            InputKind::Open => match self.roster.classify_device(header.device) {
+                Some(DeviceClass::Sensor(_)) => None,
+                Some(DeviceClass::Dispatcher(_)) => Some(Queue::Command),
+                _ => Some(Queue::Request),
+            },
+            InputKind::Request => Some(Queue::Request),
+            InputKind::Command => Some(Queue::Command),
         }
     }
 
@@ -227,10 +243,7 @@ impl Pool {
 
     /// Lets the input of `entry` wait for the next set.
     fn requeue_slot(&mut self, slot: usize, entry: &Entry) {
-        let queue = match self.has_priority(&entry.header) {
-            true => Queue::Urgent,
-            false => Queue::Admitted,
-        };
+        let queue = (self.find_priority_queue(&entry.header)).unwrap_or(Queue::Admitted);
         self.get_waiting(queue).insert(slot);
     }
 
@@ -242,9 +255,9 @@ impl Pool {
             self.payloads.remove(id);
         }
         previous.state == State::Waiting
-            && match self.has_priority(&previous.header) {
-                true => self.get_waiting(Queue::Urgent).remove(slot),
-                false => [Queue::Arrived, Queue::Admitted]
+            && match self.find_priority_queue(&previous.header) {
+                Some(queue) => self.get_waiting(queue).remove(slot),
+                None => [Queue::Arrived, Queue::Admitted]
                     .into_iter()
                     .any(|queue| self.get_waiting(queue).remove(slot)),
             }
@@ -270,8 +283,8 @@ impl Pool {
                 pool.shed.insert(slot);
             }
             pool.shed_count += u64::from(was_waiting && header.kind == InputKind::Report);
-            if pool.has_priority(&header) {
-                pool.get_waiting(Queue::Urgent).insert(slot);
+            if let Some(queue) = pool.find_priority_queue(&header) {
+                pool.get_waiting(queue).insert(slot);
             } else {
                 pool.queue_arrival(slot);
             }
@@ -333,8 +346,9 @@ impl Pool {
     /// Drops the waiting inputs, most of which are in batches that this replica skipped. Their
     /// devices resend the others.
     pub(crate) fn drop_waiting(&mut self) {
-        for queue in 0..self.waiting.len() {
-            for slot in self.waiting[queue].take_slots(0, usize::MAX) {
+        // Those that wait for the turn of other owners are in no queue.
+        for slot in 0..2 * self.entries[0].len() {
+            if self.get_entry(slot).state == State::Waiting {
                 self.replace_entry(slot, Entry::default());
             }
         }

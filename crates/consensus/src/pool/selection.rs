@@ -1,7 +1,7 @@
 //! Which waiting inputs a set lists, which it leaves to other owners, and which are shed.
 
 use super::share::MAX_TURN;
-use super::{Entry, Pool, Queue, State, get_period};
+use super::{Entry, PRIORITY_QUEUES, Pool, Queue, State, get_period};
 use crate::Micros;
 use crate::listing_window::{REQUEST_WEIGHT, SetBudget};
 use crate::timing::{PERIOD_TICKS, SHED_DURATION, TICKS_IN_FLIGHT};
@@ -10,6 +10,8 @@ use vumara_protocol::{InputKind, InputRef, PackedInputs};
 
 /// Inputs without priority may always use this fraction of a set, if the window has room.
 const REGULAR_SHARE_DIVISOR: usize = 4;
+/// Payloads leave this fraction of the bytes of a set to the headers.
+const HEADER_SHARE_DIVISOR: usize = 4;
 
 impl Pool {
     /// Records that the inputs since the last call arrived at `now`. So do the shed ones that no
@@ -109,11 +111,13 @@ impl Pool {
     /// Leaves each new input with priority to the 5 owners of its first two turns, of which 3 are correct.
     fn defer_urgent(&mut self, tick: u64) {
         let mut deferred = Vec::new();
-        for slot in self.get_waiting(Queue::Urgent).take_slots(0, usize::MAX) {
-            if self.get_turn(slot) == MAX_TURN && self.unserved.insert(slot) {
-                deferred.push(slot as u32);
-            } else {
-                self.get_waiting(Queue::Urgent).insert(slot);
+        for queue in PRIORITY_QUEUES {
+            for slot in self.get_waiting(queue).take_slots(0, usize::MAX) {
+                if self.get_turn(slot) == MAX_TURN && self.unserved.insert(slot) {
+                    deferred.push(slot as u32);
+                } else {
+                    self.get_waiting(queue).insert(slot);
+                }
             }
         }
         self.urgent_turns.push_back((tick, deferred));
@@ -124,8 +128,10 @@ impl Pool {
         while let Some((_, slots)) = self.urgent_turns.pop_front_if(|held| held.0 <= tick) {
             for slot in slots.into_iter().map(|slot| slot as usize) {
                 let entry = *self.get_entry(slot);
-                if entry.state == State::Waiting && self.has_priority(&entry.header) {
-                    self.get_waiting(Queue::Urgent).insert(slot);
+                if entry.state == State::Waiting
+                    && let Some(queue) = self.find_priority_queue(&entry.header)
+                {
+                    self.get_waiting(queue).insert(slot);
                 }
             }
         }
@@ -150,12 +156,48 @@ impl Pool {
         if budget.is_overloaded && !is_near_period_end {
             self.defer_urgent(tick);
         }
-        let [urgent, admitted, _] = &mut self.waiting;
+        let candidates = self.take_candidates(fraction, limit);
+        let mut slots = self.mark_listed(tick, &candidates, budget.byte_count);
+        loop {
+            let (inputs, request_count) = self.pack_slots(slots.clone());
+            if inputs.bytes.len() <= budget.byte_count {
+                let weight = slots.len() + deferred_count + request_count * (REQUEST_WEIGHT - 1);
+                return (inputs, weight);
+            }
+            // Only packing tells the length of the headers.
+            for slot in
+                slots.split_off(slots.len() * budget.byte_count / inputs.bytes.len() * 7 / 8)
+            {
+                self.get_entry(slot).state = State::Waiting;
+                let entry = *self.get_entry(slot);
+                self.requeue_slot(slot, &entry);
+            }
+        }
+    }
+
+    /// Takes up to `limit` waiting slots, the most urgent first. Commands may use half of the room of
+    /// the inputs with priority, and changed reports half of the rest, or what the later classes leave.
+    fn take_candidates(&mut self, fraction: u32, limit: usize) -> Vec<usize> {
+        // Requests start among the trains, since most starts would otherwise favour the first ones.
+        let train_fraction =
+            (u64::from(self.roster.sensor_count) << 32) / self.entries[0].len().max(1) as u64;
+        let request_fraction =
+            train_fraction + ((u64::from(fraction) * ((1 << 32) - train_fraction)) >> 32);
+        let [commands, changed, requests, admitted, _] = &mut self.waiting;
         let urgent_limit = limit - admitted.len().min(limit / REGULAR_SHARE_DIVISOR);
-        let mut candidates = urgent.take_slots(fraction, urgent_limit);
-        candidates.append(&mut admitted.take_slots(fraction, limit - candidates.len()));
-        let mut slots = self.mark_listed(tick, &candidates);
-        // There are at most 4 ascending runs, which the stable sort merges in linear time.
+        let compute_share = |room: usize, later_count: usize| room - later_count.min(room / 2);
+        let later_count = changed.len() + requests.len();
+        let mut slots = commands.take_slots(fraction, compute_share(urgent_limit, later_count));
+        let room = urgent_limit - slots.len();
+        slots.append(&mut changed.take_slots(fraction, compute_share(room, requests.len())));
+        slots.append(&mut requests.take_slots(request_fraction as u32, urgent_limit - slots.len()));
+        slots.append(&mut admitted.take_slots(fraction, limit - slots.len()));
+        slots
+    }
+
+    /// Returns the inputs of `slots` in slot order, and how many of them are requests or commands.
+    fn pack_slots(&self, mut slots: Vec<usize>) -> (PackedInputs, usize) {
+        // There are at most 8 ascending runs, which the stable sort merges in linear time.
         slots.sort();
         let inputs = slots.iter().map(|slot| {
             let entry = &self.entries[slot % 2][slot / 2];
@@ -164,20 +206,16 @@ impl Pool {
                 payload: self.payloads.get(entry.payload),
             }
         });
-        let request_count = inputs
-            .clone()
-            .filter(|input| input.header.kind >= InputKind::Request)
-            .count();
-        (
-            PackedInputs::pack(inputs),
-            slots.len() + deferred_count + request_count * (REQUEST_WEIGHT - 1),
-        )
+        let is_request = |input: &InputRef<'_>| input.header.kind >= InputKind::Request;
+        let request_count = inputs.clone().filter(is_request).count();
+        (PackedInputs::pack(inputs), request_count)
     }
 
     /// Returns those of `candidates` whose payloads fit into a set. The others wait again.
-    fn mark_listed(&mut self, tick: u64, candidates: &[usize]) -> Vec<usize> {
+    fn mark_listed(&mut self, tick: u64, candidates: &[usize], byte_count: usize) -> Vec<usize> {
         let mut slots = Vec::with_capacity(candidates.len());
-        let mut payload_budget = self.limits.max_set_payload_bytes;
+        let mut payload_budget =
+            (self.limits.max_set_payload_bytes).min(byte_count - byte_count / HEADER_SHARE_DIVISOR);
         let prefetch = |pool: &Self, slot: usize| prefetch_item(&pool.entries[slot % 2], slot / 2);
         visit_prefetched(self, candidates.iter().copied(), prefetch, |pool, slot| {
             let entry = *pool.get_entry(slot);

@@ -1,6 +1,7 @@
 use super::*;
 use crate::listing_window::SetBudget;
-use crate::test_support::{create_input, create_report, get_replica};
+use crate::set_sizes::SetSizes;
+use crate::test_support::{create_input, create_report, create_set, get_replica};
 use crate::timing::SHED_DURATION;
 use vumara_protocol::{Input, ReplicaMask};
 
@@ -19,6 +20,7 @@ fn create_pool(inputs: &[Input]) -> Pool {
 
 const BUDGET: SetBudget = SetBudget {
     input_count: 1_024,
+    byte_count: usize::MAX,
     admission_count: usize::MAX,
     admission_end: Micros::MAX,
     shedding_end: 0,
@@ -411,4 +413,96 @@ fn open_is_never_shed() {
         take_inputs_within(&mut create_pool(&inputs), 1, budget),
         inputs
     );
+}
+
+#[test]
+fn no_burst_makes_a_set_look_padded() {
+    let create_request = |device| {
+        let header = create_input(device, InputKind::Request, 1, 1).header;
+        Input::new(header, &[device as u8; 512])
+    };
+    // Their headers have nothing in common, and so take the most bytes.
+    let create_irregular_report = |device: u32| {
+        let mut input = create_input(device, InputKind::Report, device << 20, !device << 16);
+        input.header.generation = (device as u16) << 4;
+        input.header.reference_height = u64::from(device).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        input
+    };
+    let inputs: Vec<_> = ((0..4_000).map(create_irregular_report))
+        .chain((4_000..4_090).map(create_request))
+        .collect();
+    let (mut pool, sizes, mut listed) = (create_pool(&inputs), SetSizes::default(), Vec::new());
+    let budget = SetBudget {
+        input_count: sizes.get_max_input_count(),
+        byte_count: sizes.get_max_byte_count(),
+        ..BUDGET
+    };
+    for tick in 0..10 {
+        let selected = take_inputs_within(&mut pool, tick, budget);
+        assert!(!sizes.is_padded(&create_set(0, &selected)), "tick={tick}");
+        listed.extend(selected);
+    }
+    listed.sort_by_key(|input| input.header.slot());
+    assert_eq!(listed, inputs);
+}
+
+#[test]
+fn flood_of_requests_starves_no_command_no_changed_report_and_no_train() {
+    let command = Input::new(
+        create_input(4_091, InputKind::Command, 1, 1).header,
+        &[7; 9],
+    );
+    let mut changed = create_report(10, 1);
+    changed.header.value |= REPORT_CHANGED_FLAG;
+    let requests = (4_000..4_090).map(|device| create_input(device, InputKind::Request, 1, 1));
+    let inputs: Vec<_> = requests.chain([changed.clone(), command.clone()]).collect();
+    let budget = SetBudget {
+        input_count: 40,
+        ..BUDGET
+    };
+    let mut last_train_count = 0;
+    for tick in 0..100 {
+        let selected = take_inputs_within(&mut create_pool(&inputs), tick, budget);
+        assert!(
+            selected.contains(&command) && selected.contains(&changed),
+            "tick={tick}"
+        );
+        last_train_count += usize::from(selected.contains(&inputs[89]));
+    }
+    assert!(
+        last_train_count >= 20,
+        "last_train_count={last_train_count}"
+    );
+}
+
+#[test]
+fn unordered_input_of_newer_keys_or_a_newer_session_locks_no_device_out() {
+    for kind in [InputKind::Open, InputKind::Request] {
+        let valid = [create_input(4_000, kind, 1, 1)];
+        let mut newer_keys = valid[0].clone();
+        newer_keys.header.generation = 2;
+        for unordered in [newer_keys, create_input(4_000, kind, 9, 1)] {
+            let mut pool = create_pool(std::slice::from_ref(&unordered));
+            take_inputs(&mut pool, 1);
+            pool.requeue_inputs([unordered.header].into_iter(), true);
+            pool.add_inputs(&valid.to_vec().into(), PERIOD_TICKS);
+            assert_eq!(take_inputs(&mut pool, PERIOD_TICKS + 1), valid);
+        }
+    }
+}
+
+#[test]
+fn dropped_input_that_awaited_other_owners_is_taken_again_when_it_is_resent() {
+    let inputs = Vec::from_iter((0..7).map(|device| create_report(device, 1)));
+    let mut pool = create_sharing_pool(0, ReplicaMask::ALL);
+    pool.add_inputs(&inputs.clone().into(), 0);
+    assert_eq!(take_inputs(&mut pool, 1).len(), 3);
+    pool.drop_waiting();
+    pool.add_inputs(&inputs.into(), PERIOD_TICKS);
+    let mut listed_count = 0;
+    for tick in PERIOD_TICKS + 1..PERIOD_TICKS + 4 {
+        listed_count += take_inputs(&mut pool, tick).len();
+        pool.end_turns(tick, tick + 1);
+    }
+    assert_eq!(listed_count, 7);
 }

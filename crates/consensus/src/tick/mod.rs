@@ -82,6 +82,8 @@ struct Progress {
     set_request_ballot: Ballot,
     /// The peers that were sent the proof of the decision.
     informed_peers: ReplicaMask,
+    /// The peers that were sent the set outside their budgets.
+    served_peers: ReplicaMask,
 }
 
 #[derive(Debug)]
@@ -135,20 +137,19 @@ impl Tick {
         }
     }
 
-    /// Holds `set` if it is a notarized one that is missing, or one that was requested.
-    pub(crate) fn add_notarized_set(&mut self, set: Arc<InputSet>) {
-        let requested = self.progress[set.owner.index()].requested_digest;
+    /// Returns the digest of a set of `owner` that is missing, and notarized or requested.
+    pub(crate) fn find_awaited_digest(&self, owner: ReplicaId) -> Option<Digest> {
+        let requested = self.progress[owner.index()].requested_digest;
         let is_missing = |digest: &Digest| {
-            self.statements
-                .get_instance(set.owner)
-                .get_notarized()
-                .is_none()
-                && self.sets.find_set(set.owner, *digest).is_none()
+            let notarized = self.statements.get_instance(owner).get_notarized();
+            notarized.is_none() && self.sets.find_set(owner, *digest).is_none()
         };
-        if let Some(digest) = self
-            .find_missing_set(set.owner)
-            .or(requested.filter(is_missing))
-        {
+        (self.find_missing_set(owner)).or(requested.filter(is_missing))
+    }
+
+    /// Holds `set` if it is awaited.
+    pub(crate) fn add_notarized_set(&mut self, set: Arc<InputSet>) {
+        if let Some(digest) = self.find_awaited_digest(set.owner) {
             self.sets.add_fetched(set, Some(digest), false);
         }
     }

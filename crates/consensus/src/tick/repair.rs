@@ -259,6 +259,19 @@ impl Tick {
         });
     }
 
+    /// Returns whether `peer` asks for this held set for the first time. An owner can withhold its
+    /// set from a peer, so whatever a replica has accepted, it must be able to pass on once.
+    pub(crate) fn record_set_request(
+        &mut self,
+        peer: ReplicaId,
+        owner: ReplicaId,
+        digest: Digest,
+    ) -> bool {
+        peer != owner
+            && self.sets.find_set(owner, digest).is_some()
+            && self.progress[owner.index()].served_peers.insert(peer)
+    }
+
     /// Sends `peer` the set of `owner` with `digest`, if it is here.
     pub(crate) fn serve_set(
         &self,

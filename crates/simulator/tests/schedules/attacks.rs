@@ -2,12 +2,16 @@
 
 use crate::support::*;
 use vumara_adversary::ReplyFault;
-use vumara_adversary::peer::{FloodFault, HeartbeatLies, Lateness, PeerFault, SetFault, Strategy};
+use vumara_adversary::peer::{
+    self, FloodFault, HeartbeatLies, Lateness, OtherSets, PeerFault, SetContents, SetFault,
+    Strategy, VoteMove,
+};
 use vumara_consensus::message::{Heartbeat, Message};
-use vumara_protocol::ReplicaId;
+use vumara_consensus::timing::{FIRST_TICK, LAST_PREDECESSOR_TICK, MAX_OPEN_TICKS};
+use vumara_protocol::{Claim, ReplicaId, TickStatement};
 use vumara_simulator::{
     Attack, Behaviour, CLIENT_COUNT, Config, Delivery, Fault, Healing, LinkSet, MILLISECOND,
-    Profile, Topology, climb_strategies,
+    Profile, SECOND, Simulation, Topology, climb_strategies,
 };
 
 const WITHHELD: PeerFault = PeerFault::LateProposal(Some(Lateness::Withheld));
@@ -269,4 +273,70 @@ fn late_sets_count_when_the_first_five_would_starve_an_input() {
     });
     cluster.run_for_ms(3_000);
     cluster.finish_within(200);
+}
+
+/// X completes the quorum of a new cluster, and keeps every set of A to D out of the ticks.
+#[test]
+fn faulty_fifth_voter_does_not_halt_a_new_cluster_for_good() {
+    let mut cluster = Cluster {
+        simulation: Simulation::new(create_config()),
+        log: MessageLog::default(),
+    };
+    cluster.stop_replicas(&[Y]);
+    let absence = cluster.stop_replicas(&[E]);
+    let identity = cluster.simulation.get_faulty_identity(X);
+    cluster
+        .simulation
+        .set_filter(to_mask(&[]), |from, to, message| {
+            drop_if(to == X && matches!(message, Message::Set(set) if set.owner == from))
+        });
+    cluster.run_for_ms(100);
+    // Their abstentions make X echo the sets as absent.
+    for tick in FIRST_TICK..=LAST_PREDECESSOR_TICK {
+        let is_near = |it: &Simulation| it.get_status(X).unwrap().tick + MAX_OPEN_TICKS >= tick;
+        assert!(
+            cluster.simulation.run_until(5 * SECOND, is_near),
+            "tick={tick}"
+        );
+        for owner in [A, B, C, D] {
+            let mut abstention = TickStatement::sign(&identity, tick, Claim::Abstain);
+            abstention.signer = owner;
+            let message = Message::Statements(vec![abstention.into()]);
+            cluster.simulation.inject_message(owner, X, message);
+        }
+    }
+    cluster.wait_until(|cluster| cluster.get_status(A).tick >= LAST_PREDECESSOR_TICK);
+    assert_eq!(cluster.simulation.get_final_batch().height, 0);
+    cluster.stop_replicas(&[X]);
+    cluster.simulation.end_fault(absence);
+    cluster.wait_until(|cluster| cluster.simulation.answers().len() >= 20);
+}
+
+/// The sets of X and Y are as large as correct replicas accept, and are included. A has to fetch them
+/// all, and every correct set needs its echo.
+#[test]
+fn replica_fetches_withheld_sets_as_fast_as_its_peers_accept_them() {
+    let national = Config {
+        topology: Topology::NATIONAL,
+        ..create_config()
+    };
+    for (config, byte_count) in [(create_config(), 16_000), (national, 32_000)] {
+        let mut cluster = Cluster::start(config);
+        let strategy = Strategy {
+            period_ticks: 1,
+            contents: SetContents::Zeros(byte_count),
+            set: peer::Delivery::new(1, 4, 0),
+            other_sets: OtherSets::Nothing,
+            echo: peer::Delivery::new(1, 4, 50),
+            denies_correct_sets: true,
+            swaps_echoes: false,
+            absent_echo: peer::Delivery::NEVER,
+            vote_move: VoteMove::SelfServing,
+            votes: peer::Delivery::new(1, 4, 0),
+            heartbeats: HeartbeatLies::NONE,
+        };
+        cluster.begin_attack(&[X, Y], PeerFault::Adaptive(strategy));
+        cluster.run_for_ms(5_000);
+        cluster.finish_within(500);
+    }
 }

@@ -234,3 +234,15 @@ fn waits_are_short_again_once_disks_are_unlimited() {
     cluster.run_for_ms(1_000);
     cluster.finish_within(60);
 }
+
+/// Only C, D and E are current, which suffices for a relay.
+#[test]
+fn two_lagging_replicas_in_a_quorum_of_five_relay_results() {
+    let mut cluster = Cluster::start_loaded(create_config_with_checkpoints(8_000));
+    cluster.isolate_client();
+    cluster.stop_replicas(&[X, Y]);
+    let faults = [(A, 50), (B, 50)].map(|(id, delay_ms)| cluster.slow_down_execution(id, delay_ms));
+    cluster.run_for_ms(6_000);
+    (faults.into_iter()).for_each(|fault| cluster.simulation.end_fault(fault));
+    cluster.finish_within(1_000);
+}

@@ -1,0 +1,10 @@
+# One faulty replica halted a new cluster for good
+
+- **Found by:** A model tester.
+- **Symptom:** It ran with 4 correct replicas for 2,048 ticks and kept their sets out. No tick followed, even with 7 correct replicas.
+- **Cause:** The first batch needed 5 sets, to learn its predecessor of version 1. Without a batch, a replica took the keys to be known for only 2,048 ticks.
+- **Fix:** Ticks without a batch change no key, so the known ticks advance with them. After 2,048 such ticks the first batch extends the genesis, whatever its
+  sets. A replica that holds batches of version 1 signs none of those ticks. No release decided one, so stored ticks replay as before.
+- **Test:** `faulty_fifth_voter_does_not_halt_a_new_cluster_for_good` in `schedules/attacks.rs`, and `consensus/src/node/first_batch_tests.rs`.
+- **Cost:** Such a first batch has the time of the genesis. The halt remains for the first start after an upgrade from data of version 1, where ignoring
+  the predecessor would lose grants. `vumara recover` ends it.
