@@ -6,6 +6,6 @@
 
 **Fix.** The reader builds its own pool of at most 8 threads, and reports a failure as an error.
 
-**Test.** `tests/cases/outside/import_panics_under_memory_limit.py`.
+**Test.** `an_import_fits_an_address_space_limit_on_a_machine_with_many_cores` in `crates/cli/tests/layout.rs`.
 
 **Cost.** A large PBF file is decoded on 8 cores instead of all. That was not timed.

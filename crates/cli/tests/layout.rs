@@ -74,3 +74,26 @@ fn failed_import_changes_no_file() {
         );
     }
 }
+
+/// An OpenStreetMap file with one railway way of 3 nodes.
+const SHORT_LINE_PBF: &str = "\
+    0000000d0a094f534d4865616465721828101c1a24789c53e2f32fce0d4ece48cd4dd40d33d03353e27249cd2b4e\
+    f5cb4f492d0600795b08dc0000000b0a074f534d44617461183a10311a36789ce312e462e0622f4acccc294face4\
+    620131846484a4b8989998989cd81ba6bcbec3ccc0e0c575e0d5469f03b37880080022630e410000000b0a074f53\
+    4d44617461182d10241a29789ce312e462e0622f4acccc294face462013184f8a5783918851819a518999c989998\
+    980080eb05b3";
+
+#[test]
+fn an_import_fits_an_address_space_limit_on_a_machine_with_many_cores() {
+    let directory = tempfile::tempdir().unwrap();
+    let bytes = hex::decode(SHORT_LINE_PBF).unwrap();
+    std::fs::write(directory.path().join("line.osm.pbf"), bytes).unwrap();
+    let script = r#"ulimit -v 2097152 && exec "$0" layout import line.osm.pbf --output a.json"#;
+    let output = Command::new("sh")
+        .args(["-c", script, env!("CARGO_BIN_EXE_vumara")])
+        .env("RAYON_NUM_THREADS", "1024")
+        .current_dir(directory.path())
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
