@@ -6,12 +6,14 @@ import selectors
 import socket
 
 import pytest
-from mock_replicas import CLUSTER
+from mock_replicas import CLUSTER, ManualClock, derive_keys
 
-from vumara.connection import Connection
+from vumara import Client
+from vumara.connection import READ_SIZE, Connection
 from vumara.wire import HELLO, FrameType, encode_frame
 
 STEP_MS = 20
+TRAIN_COUNT = 300
 HELLO_FRAME = encode_frame(
     FrameType.HELLO, HELLO.pack(2, CLUSTER.cluster_id, CLUSTER.epoch, 0, bytes(8))
 )
@@ -65,3 +67,56 @@ def test_slow_link_connects_at_its_first_attempt(handshake_ms):
 @pytest.mark.parametrize("partition_ms", range(10_000, 12_600, 420))
 def test_slow_link_connects_after_a_partition(partition_ms):
     assert measure_connection_time_ms(partition_ms, handshake_ms=1_000) <= 1_700
+
+
+@pytest.fixture
+def connected_pair():
+    """Yield a client whose replica 0 has sent its Hello, and that replica's socket."""
+    with contextlib.ExitStack() as stack:
+        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(7)]
+        replicas = tuple(
+            dataclasses.replace(replica, address=listener.getsockname())
+            for replica, listener in zip(CLUSTER.replicas, listeners, strict=True)
+        )
+        cluster = dataclasses.replace(CLUSTER, replicas=replicas, train_count=TRAIN_COUNT)
+        keys = {device: derive_keys(device) for device in range(4, 4 + TRAIN_COUNT)}
+        client = stack.enter_context(Client(cluster, keys, ManualClock()))
+        client.poll()
+        accepted = stack.enter_context(listeners[0].accept()[0])
+        accepted.sendall(HELLO_FRAME)
+        client.wait_until(lambda: client._connections[0].is_ready, 60)
+        yield client, accepted
+
+
+class EndlessSocket:
+    """Always has a full read of frames of 256 bytes, for a device that is not in the client."""
+
+    def __init__(self, monkeypatch, client):
+        self.frame_count = 0
+        stream_socket = client._connections[0]._stream.socket
+        key = client._selector.get_key(stream_socket)
+        monkeypatch.setattr(client._selector, "select", lambda _: [(key, selectors.EVENT_READ)])
+        monkeypatch.setattr(socket.socket, "recv", lambda _, size: self.read_frames(size // 256))
+
+    def read_frames(self, frame_count):
+        self.frame_count += frame_count
+        return encode_frame(FrameType.ANSWER, bytes(253)) * frame_count
+
+
+def test_one_poll_reads_an_answer_for_each_input_and_little_more(connected_pair, monkeypatch):
+    client, _ = connected_pair
+    source = EndlessSocket(monkeypatch, client)
+    for index in range(TRAIN_COUNT):
+        client.add_train(index, CLUSTER.layout_digest)
+    frames_per_read = READ_SIZE // 256
+    client.poll()
+    assert TRAIN_COUNT <= source.frame_count <= TRAIN_COUNT + frames_per_read
+    source.frame_count = 0
+    client.poll()
+    assert source.frame_count == frames_per_read
+
+
+def test_source_port_of_a_connection_stays_available_to_a_listener(connected_pair):
+    # Binding it could fail because of another process's connection, which may share the port.
+    stream_socket = connected_pair[0]._connections[0]._stream.socket
+    assert stream_socket.getsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR)

@@ -105,8 +105,10 @@ class Client:
                     connection.queue_input(sent, device.keys, now_ms)
         for connection in self._connections:
             connection.write_output(now_ms)
-        for key, _ in self._selector.select(min(timeout_s, MAX_POLL_TIMEOUT_S)):
-            key.data.read_input(key.fileobj, self._clock())
+        keys = [key for key, _ in self._selector.select(min(timeout_s, MAX_POLL_TIMEOUT_S))]
+        # Answers that stay unread cause resends, whose answers would lengthen the backlog.
+        while keys:
+            keys = [key for key in keys if key.data.read_input(key.fileobj, self._clock())]
         for connection in self._connections:
             connection.check_timeout(now_ms)
 

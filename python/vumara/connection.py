@@ -29,6 +29,10 @@ So attempts last from 2 to 32 intervals, and some suit any handshake of up to 4.
 """
 READ_SIZE = 16_384
 """Bounds the work that one replica can cause before the other six are read."""
+MAX_ANSWER_CREDIT = 4_096
+"""The most answers to earlier inputs for which one poll reads a replica more than once."""
+MIN_READ_COST = 8
+"""A full read holds at least this many answers of a correct replica, so it spends as much."""
 MAX_OUTPUT_SIZE = 16 << 20
 
 
@@ -45,6 +49,8 @@ class _Stream:
     is_suspected: bool = False
     requested_number: int = 0
     """The first link of the last request for links."""
+    answer_credit: int = 0
+    """The inputs that were sent, less the frames that were read."""
 
 
 class Connection:
@@ -83,6 +89,7 @@ class Connection:
         stream = self._stream
         if stream and stream.challenge and self.is_ready and len(stream.output) < MAX_OUTPUT_SIZE:
             stream.output += sent.encode_frame(keys.keys[self.replica], stream.challenge)
+            stream.answer_credit = min(stream.answer_credit + 1, MAX_ANSWER_CREDIT)
             self._ping_at_ms = min(self._ping_at_ms, now_ms + OVERDUE_MS)
 
     def request_links(self, first_number: int) -> None:
@@ -119,23 +126,32 @@ class Connection:
         except OSError as error:
             self._discard_socket(stream.socket, str(error))
 
-    def read_input(self, readable: object, now_ms: int) -> None:
-        """Read once from the socket `readable`, and pass each complete frame to the handler."""
+    def read_input(self, readable: object, now_ms: int) -> bool:
+        """Read once from the socket `readable`, and pass each complete frame to the handler.
+
+        Returns whether answers to this connection's inputs may still be waiting in the socket.
+        """
         source = next((found for found in self._list_sockets() if found is readable), None)
         if source is None:
-            return
+            return False
         try:
             data = source.recv(READ_SIZE)
             if not data:
                 raise ConnectionError("the replica closed the connection; check the device keys")
-            stream = self._keep_socket(source, now_ms)
+            stream, frame_count = self._keep_socket(source, now_ms), 0
             stream.input += data
             while stream is self._stream and (frame := pop_frame(stream.input)):
+                frame_count += 1
                 self._receive_frame(stream, *frame, now_ms)
         except BlockingIOError:
-            return
+            return False
         except (OSError, EncodingError) as error:
             self._discard_socket(source, str(error))
+            return False
+        is_full = len(data) == READ_SIZE
+        cost = max(frame_count, MIN_READ_COST * is_full)
+        stream.answer_credit = max(stream.answer_credit - cost, 0)
+        return is_full and stream.answer_credit > 0
 
     def check_timeout(self, now_ms: int) -> None:
         """Suspect a connection whose Hello or Pong is overdue. Call this after reading."""
@@ -187,6 +203,8 @@ class Connection:
             self._attempts[rank] = attempt
             attempt.setblocking(False)
             attempt.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            # The source port may be that of a replica on this host, which must be able to restart.
+            attempt.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
             code = attempt.connect_ex(address)
             if code not in (0, errno.EINPROGRESS, errno.EWOULDBLOCK):
                 raise OSError(code, os.strerror(code))
