@@ -322,6 +322,8 @@ class TrainModel(DeviceModel):
         for block in self.blocks:
             if expected or block.segment // 2 == link:
                 is_passable = block.detection is Detection.CLEAR or block.is_on_sight
+                if block.detection is Detection.OCCUPIED and block.speed_limit_kmh is None:
+                    is_passable = False
                 if block.is_stopped or (expected and not is_passable):
                     break
                 expected.append(block)
@@ -339,13 +341,17 @@ class DispatcherModel(DeviceModel):
     def __init__(self, device, seed):
         super().__init__(device, seed)
         self.command, self.executed = None, set()
+        # A command waits until `waits_until_ms` for a height, which must be known by then.
+        self.waits_until_ms = self.max_height = 0
+        self.answered_ms = None
 
     def call_application(self):
         encoding = encode_value(commands.Command, commands.Lift(self.now_ms))
         if self.command:
             self.expect_refusal("send_command", *encoding)
             return
-        self.command = encoding
+        self.command, self.waits_until_ms = encoding, self.now_ms + 7_000
+        self.max_height = self.height
         assert self.make_call("send_command", *encoding)
 
     def handle_reopening(self):
@@ -353,15 +359,20 @@ class DispatcherModel(DeviceModel):
 
     def check_input(self, sent):
         assert sent.payload == self.command, "an abandoned command was sent"
+        assert sent.reference_height <= self.max_height, "the command is dated too late"
 
     def apply_input(self, sent):
         assert sent.payload not in self.executed, "a command executed twice"
         self.executed.add(sent.payload)
         return encode_value(commands.CommandReply, commands.Applied())
 
-    def handle_answer(self, sent, outcome, *_):
+    def handle_answer(self, sent, outcome, height, _):
+        self.answered_ms = self.now_ms
+        if self.now_ms < self.waits_until_ms:
+            self.max_height = max(self.max_height, height)
         if outcome is Outcome.EXECUTED:
             self.command = None
 
     def check_state(self):
-        assert not (self.is_idle() and self.command), "a command was never sent"
+        may_wait = self.now_ms < self.waits_until_ms and self.answered_ms != self.now_ms
+        assert may_wait or not (self.is_idle() and self.command), "a command was never sent"

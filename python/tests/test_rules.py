@@ -43,6 +43,7 @@ from vumara.wire import InputKind, SessionOutcome
 ACCEPTED = Accepted(PathEnd())
 CLEAR_AFTER_OCCUPIED = 7
 PATH = [0, 2, 4, 6]
+OCCUPIED_ON_SIGHT = {"detection": Detection.OCCUPIED, "is_on_sight": True}
 
 
 def encode_reply(outcome=ACCEPTED, is_removed=False, stop_order=None, changes=None) -> bytes:
@@ -281,6 +282,8 @@ def test_omitted_block_stays_unusable_until_the_newest_request_is_certified(trai
         ({"changes": {4: {"detection": Detection.OCCUPIED}}}, [2, 4], [2, 4, 6]),
         ({"changes": {4: {"detection": Detection.UNKNOWN}}}, [0], [0, 2]),
         ({"changes": {4: {"detection": Detection.UNKNOWN, "is_on_sight": True}}}, [0], PATH),
+        ({"changes": {4: OCCUPIED_ON_SIGHT}}, [0], [0, 2]),
+        ({"changes": {4: OCCUPIED_ON_SIGHT | {"speed_limit_kmh": 40}}}, [0], PATH),
         ({"changes": {4: {"is_stopped": True}}}, [0], [0, 2]),
         ({"changes": {4: {"is_stopped": True}}}, [4, 6], []),
         ({"changes": {4: {"is_stopped": True}}}, [6], [6]),
@@ -324,3 +327,34 @@ def test_dispatcher_sends_one_command_at_a_time(clock):
     assert dispatcher.is_idle
     dispatcher.send_command(commands.Lift(2))
     assert get_pending_input(dispatcher).payload == b"\1\2\0\0\0"
+
+
+@pytest.fixture
+def idle_dispatcher(clock):
+    dispatcher = Dispatcher(create_context(clock), derive_keys(6))
+    certify_input(dispatcher, height=10)
+    clock.now_ms += 60_000
+    return dispatcher
+
+
+def test_idle_dispatcher_probes_before_a_command_that_needs_confirmation(idle_dispatcher, clock):
+    idle_dispatcher.send_command(commands.BeginRemoval(0))
+    assert idle_dispatcher.poll_transmission() is None
+    assert idle_dispatcher.is_waiting
+    assert idle_dispatcher.poll_probe() is not None
+    assert idle_dispatcher.poll_probe() is None
+    clock.now_ms += 300
+    probe, outcome = idle_dispatcher.poll_probe(), SessionOutcome.SESSION_MISMATCH
+    certify_input(idle_dispatcher, sent=probe, outcome=outcome, session=1, height=500)
+    assert idle_dispatcher.poll_transmission().reference_height == 500
+
+
+def test_command_whose_probes_are_unanswered_takes_the_height_of_its_call(idle_dispatcher, clock):
+    idle_dispatcher.send_command(commands.BeginRemoval(0))
+    clock.now_ms += 7_000
+    assert idle_dispatcher.poll_transmission().reference_height == 10
+
+
+def test_stop_order_waits_for_no_height(idle_dispatcher):
+    idle_dispatcher.send_command(commands.Impose(1, commands.StopAll()))
+    assert idle_dispatcher.poll_transmission().kind is InputKind.COMMAND

@@ -133,7 +133,7 @@ class Client:
 
     def wait_for_answers(self, *devices: Device, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
         """Poll until the newest input of each of `devices` has a certified answer."""
-        self.wait_until(lambda: all(device.pending is None for device in devices), timeout_s)
+        self.wait_until(lambda: not any(device.is_waiting for device in devices), timeout_s)
         for device in devices:
             if device.is_revoked:
                 keys = device.keys

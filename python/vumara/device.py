@@ -76,9 +76,14 @@ class Device(ABC):
         self._send_open()
 
     @property
+    def is_waiting(self) -> bool:
+        """Whether an input awaits its answer, or its reference height."""
+        return self.pending is not None or (self.is_open and self._is_deferred)
+
+    @property
     def is_idle(self) -> bool:
         """Whether the session is open and the newest input has a certified answer."""
-        return self.is_open and self.pending is None
+        return self.is_open and not self.is_waiting
 
     def reopen_session(self) -> None:
         """Abandon the pending input and open a new session.
@@ -230,7 +235,7 @@ class Device(ABC):
         self._send_deferred()
 
     def _send_deferred(self) -> None:
-        if not self._is_deferred or not self.is_open:
+        if not self._is_deferred or not self.is_open or self._is_awaiting_height():
             return
         # Otherwise the sequence continues across sessions. A new session can have the number of a
         # lost one, whose delayed inputs would suppress all new ones up to their own sequence.
@@ -247,6 +252,10 @@ class Device(ABC):
         device, generation, kind = self.keys.device, self.keys.generation, self._INPUT_KIND
         fields = (value, self._session, self._sequence, reference_height, self._payload)
         self.pending = self._create_pending(Input(device, generation, kind, *fields), now_ms)
+
+    def _is_awaiting_height(self) -> bool:
+        """Return whether the deferred input needs a newer reference height before it is sent."""
+        return False
 
     def _prepare_header(self, now_ms: int) -> tuple[int, int]:
         """Return `value` and `reference_height` of the input that is first sent at `now_ms`."""

@@ -1,11 +1,28 @@
 """A dispatcher console."""
 
+from . import commands
 from .borsh import decode_value, encode_value
 from .commands import Command, CommandReply
 from .config import DeviceKeys
-from .device import Device, DeviceContext, PendingInput
+from .device import PROBE_SESSION, Device, DeviceContext, PendingInput
 from .errors import CommandPendingError
-from .wire import InputKind
+from .wire import Answer, Input, InputKind
+
+MAX_HEIGHT_AGE_MS = 1_000
+"""The confirmation window starts at a command's reference height, so an older one needs a probe."""
+MAX_HEIGHT_WAIT_MS = 7_000
+"""A command that has waited this long takes the height of its call, so that the wait counts."""
+FIRST_PROBE_INTERVAL_MS = 250
+CONFIRMED_COMMANDS = (
+    commands.Lift,
+    commands.PermitOnSight,
+    commands.PermitPassage,
+    commands.BeginRemoval,
+    commands.CompleteRemoval,
+    commands.ReinstateTrain,
+    commands.RevokeKeys,
+)
+"""The commands that may need a second dispatcher."""
 
 
 class Dispatcher(Device):
@@ -18,12 +35,19 @@ class Dispatcher(Device):
         self.reply: CommandReply | None = None
         """The certified reply to the newest command, or `None` until it arrives."""
         self._pending_command: Command | None = None
+        # Of the newest command, if it is one of `CONFIRMED_COMMANDS`.
+        self._called_ms: int | None = None
+        self._known_height = 0
+        self._height_probe_at_ms = 0
 
     def send_command(self, command: Command) -> None:
         """Send `command`, once the previous one has a reply or `reopen_session` abandoned it."""
         if self._pending_command is not None:
             raise CommandPendingError(f"command={self._pending_command!r} has no reply yet")
-        self._submit_input(encode_value(Command, command, "command"))
+        payload, now_ms = encode_value(Command, command, "command"), self._clock()
+        self._called_ms = now_ms if isinstance(command, CONFIRMED_COMMANDS) else None
+        self._known_height, self._height_probe_at_ms = self._heights.newest_height, now_ms
+        self._submit_input(payload)
         self._pending_command = command
         self.reply = None
 
@@ -31,6 +55,39 @@ class Dispatcher(Device):
         """Abandon the pending command, which may have executed, and open a new session."""
         super().reopen_session()
         self._pending_command = None
+
+    def poll_transmission(self) -> Input | None:
+        """Return the input that is due to be sent to all replicas, if any."""
+        self._send_deferred()
+        return super().poll_transmission()
+
+    def poll_probe(self) -> Input | None:
+        """Return a probe to send to all replicas, also for a command that awaits a height."""
+        if self._called_ms is None or not (self.is_open and self._is_deferred):
+            return super().poll_probe()
+        now_ms = self._clock()
+        if now_ms < self._height_probe_at_ms:
+            return None
+        # The interval doubles, so that a probe outlasts the round trip before the next replaces it.
+        self._height_probe_at_ms = now_ms + max(now_ms - self._called_ms, FIRST_PROBE_INTERVAL_MS)
+        self._probe = self._create_open(PROBE_SESSION)
+        return self._probe.input
+
+    def _is_awaiting_height(self) -> bool:
+        now_ms, certified_ms = self._clock(), self._heights.certified_ms
+        if self._called_ms is None or now_ms >= self._called_ms + MAX_HEIGHT_WAIT_MS:
+            return False
+        return certified_ms is None or now_ms > certified_ms + MAX_HEIGHT_AGE_MS
+
+    def _prepare_header(self, now_ms: int) -> tuple[int, int]:
+        if self._called_ms is None:
+            return super()._prepare_header(now_ms)
+        is_overdue = now_ms >= self._called_ms + MAX_HEIGHT_WAIT_MS
+        return 0, self._known_height if is_overdue else self._heights.newest_height
+
+    def _handle_probe_answer(self, answer: Answer) -> None:
+        super()._handle_probe_answer(answer)
+        self._send_deferred()
 
     def _handle_answer(self, answered: PendingInput, decision: bytes) -> None:
         if answered.input.kind is InputKind.COMMAND:

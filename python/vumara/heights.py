@@ -13,7 +13,8 @@ class CertifiedHeights:
     def __init__(self, cluster: Cluster) -> None:
         self.set_parameters(cluster)
         self.newest_height = 0
-        self._certified_ms: int | None = None
+        self.certified_ms: int | None = None
+        """When `newest_height` was first certified."""
         self._probed_ms: int | None = None
         # (first_sent_ms, height) of answered inputs. Both ascend.
         self._answered: deque[tuple[int, int]] = deque()
@@ -29,13 +30,13 @@ class CertifiedHeights:
 
     def record_answer(self, now_ms: int, first_sent_ms: int, height: int) -> None:
         """Record that an input that was first sent at `first_sent_ms` is certified at `height`."""
-        is_later_input = self._certified_ms is not None and first_sent_ms > self._certified_ms
+        is_later_input = self.certified_ms is not None and first_sent_ms > self.certified_ms
         if is_later_input and height <= self.newest_height:
             # The cluster has lost batches that it had certified, and uses their heights again.
             self._answered.clear()
             self.newest_height = 0
         if height > self.newest_height:
-            self.newest_height, self._certified_ms = height, now_ms
+            self.newest_height, self.certified_ms = height, now_ms
         if not self._answered or self._answered[-1][0] < first_sent_ms:
             while self._answered and self._answered[-1][1] >= height:
                 self._answered.pop()
@@ -44,11 +45,11 @@ class CertifiedHeights:
 
     def is_newest_stale(self, now_ms: int) -> bool:
         """Return whether `newest_height` would date an observation at `now_ms` needlessly early."""
-        certified_ms = self._certified_ms
+        certified_ms = self.certified_ms
         return certified_ms is None or now_ms > certified_ms + self.observation_lifetime_ms
 
     def find_oldest_height(self, now_ms: int) -> int:
-        """Return the reference height of a request or command that is first sent at `now_ms`."""
+        """Return the reference height of a request or query that is first sent at `now_ms`."""
         self._discard_expired(now_ms)
         return self._answered[0][1] if self._answered else NO_HEIGHT
 

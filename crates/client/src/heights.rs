@@ -87,6 +87,11 @@ impl CertifiedHeights {
         self.newest_height
     }
 
+    /// When the newest height was first certified.
+    pub(crate) fn get_newest_certified_time(&self) -> Micros {
+        self.newest_certified_us
+    }
+
     /// Returns whether the newest height would date an observation at `now` needlessly early.
     #[inline]
     pub(crate) fn is_newest_stale(&self, now: Micros) -> bool {
@@ -98,7 +103,7 @@ impl CertifiedHeights {
         self.answered.get(expired_count)
     }
 
-    /// The reference height of a request or command that is first sent at `now`.
+    /// The reference height of a request or query that is first sent at `now`.
     pub(crate) fn find_oldest_height(&self, now: Micros) -> u64 {
         self.find_oldest(now).map_or(NO_HEIGHT, |entry| entry.1)
     }

@@ -5,6 +5,7 @@
 
 mod blocking;
 mod client;
+mod command_date;
 mod console;
 mod device_table;
 mod endpoint;

@@ -6,9 +6,10 @@ use vumara_protocol::{
     Answer, AnswerProof, DeviceKeys, Digest, InputKind, MAX_MERKLE_PATH_LENGTH, Outcome, ReplicaId,
 };
 
+use crate::command_date::CommandDate;
 use crate::monitor::AnsweredBatch;
 use crate::permission::Permission;
-use crate::session::{Intent, Outbox, Session};
+use crate::session::{Intent, Outbox, Session, SessionStatus};
 use crate::voter::{AnswerTally, SignatureChecker};
 use crate::{ConnectionError, DeviceHandle, Event, GroupId, Micros, Ticket};
 
@@ -28,8 +29,10 @@ pub(crate) struct SignedDevice {
     /// Stays empty for a dispatcher.
     pub(crate) permission: Permission,
     last_ticket: Ticket,
-    /// The payload of `last_ticket`, while it waits for the session to open.
+    /// The payload of `last_ticket`, while it waits for the session to open or for a height.
     deferred_payload: Option<Vec<u8>>,
+    /// Present if `last_ticket` is a command that may need a second dispatcher.
+    command_date: Option<CommandDate>,
     certified: CertifiedAnswer,
 }
 
@@ -40,6 +43,7 @@ impl SignedDevice {
             permission: Permission::default(),
             last_ticket: Ticket::default(),
             deferred_payload: None,
+            command_date: None,
             certified: CertifiedAnswer::default(),
         }
     }
@@ -83,6 +87,9 @@ impl SignedDevice {
         payload: Vec<u8>,
         outbox: &mut Outbox,
     ) -> Ticket {
+        if !self.is_train() {
+            self.command_date = CommandDate::start(now, &payload, &outbox.heights);
+        }
         self.deferred_payload = Some(payload);
         self.last_ticket.advance();
         self.send_deferred(now, outbox);
@@ -102,8 +109,30 @@ impl SignedDevice {
         self.session.replace_keys(now, keys, outbox);
     }
 
-    fn send_deferred(&mut self, now: Micros, outbox: &mut Outbox) {
+    /// Returns when [`Self::send_deferred`] is due, if a command waits only for a height.
+    pub(crate) fn get_date_check_time(&self) -> Option<Micros> {
+        let is_waiting =
+            self.deferred_payload.is_some() && self.session.status == SessionStatus::Open;
+        self.command_date
+            .filter(|_| is_waiting)
+            .map(|date| date.next_check_us)
+    }
+
+    /// Returns `None` while the deferred command waits for the answer to a probe.
+    fn obtain_reference_height(&mut self, now: Micros, outbox: &mut Outbox) -> Option<u64> {
+        let Some(date) = &mut self.command_date else {
+            return Some(outbox.heights.find_oldest_height(now));
+        };
+        let height = date.find_height(now, &outbox.heights);
+        if height.is_none() && date.claim_probe(now) {
+            self.session.send_probe(now, outbox);
+        }
+        height
+    }
+
+    pub(crate) fn send_deferred(&mut self, now: Micros, outbox: &mut Outbox) {
         if self.session.ensure_open(now, outbox)
+            && let Some(reference_height) = self.obtain_reference_height(now, outbox)
             && let Some(payload) = &self.deferred_payload.take()
         {
             let kind = if self.is_train() {
@@ -115,7 +144,7 @@ impl SignedDevice {
                 kind,
                 value: 0,
                 payload,
-                reference_height: outbox.heights.find_oldest_height(now),
+                reference_height,
                 ticket: self.last_ticket,
             };
             (self.permission).record_request(outbox.permission_lifetime_us);
@@ -163,6 +192,9 @@ impl SignedDevice {
             let answer = (outcome, session, height);
             if let Some(abandoned) = self.session.settle_probe(now, answer, outbox) {
                 (self.deferred_payload).get_or_insert_with(|| abandoned.input.payload().to_vec());
+            }
+            if self.get_date_check_time().is_some() {
+                self.send_deferred(now, outbox);
             }
         }
         Ok(())

@@ -290,6 +290,11 @@ impl Endpoint for Client {
         self.outbox.links.handle_timeout(now);
         self.discard_votes_of_lost_connections();
         self.refresh_heights(now);
+        for dispatcher in &mut self.dispatchers {
+            if dispatcher.get_date_check_time().is_some() {
+                dispatcher.send_deferred(now, &mut self.outbox);
+            }
+        }
         if now < self.next_resend_sweep_us {
             return;
         }
@@ -321,6 +326,7 @@ impl Endpoint for Client {
             .into_iter()
             .chain(resend)
             .chain(self.get_height_refresh_time())
+            .chain((self.dispatchers.iter()).filter_map(|it| it.get_date_check_time()))
             .min()
     }
 }

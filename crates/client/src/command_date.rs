@@ -1,0 +1,74 @@
+//! The reference height of a command that may need a second dispatcher.
+//!
+//! The confirmation window starts at that height. An old one shortens the window, so the command
+//! waits for a probe. A height from long after the call would hide that wait.
+
+use vumara_authority::{Command, Encoding};
+use vumara_change::ClusterCommand;
+
+use crate::Micros;
+use crate::heights::CertifiedHeights;
+
+/// The greatest age of the newest height at which a command needs no probe.
+const MAX_HEIGHT_AGE_US: Micros = 1_000_000;
+/// How long after the call a command may still take a new height.
+const MAX_WAIT_US: Micros = 7_000_000;
+/// Later intervals double, so that a probe outlasts the round trip before the next replaces it.
+const FIRST_PROBE_INTERVAL_US: Micros = 250_000;
+
+#[derive(Clone, Copy)]
+pub(crate) struct CommandDate {
+    called_us: Micros,
+    /// The newest height at `called_us`.
+    known_height: u64,
+    /// When a command that has no height yet needs the next probe, or ends its wait.
+    pub(crate) next_check_us: Micros,
+}
+
+impl CommandDate {
+    /// Returns `None` if the command in `payload` never needs a second dispatcher.
+    pub(crate) fn start(now: Micros, payload: &[u8], heights: &CertifiedHeights) -> Option<Self> {
+        let may_need_confirmation = match Command::decode(payload) {
+            Ok(command) => matches!(
+                command,
+                Command::Lift { .. }
+                    | Command::PermitOnSight { .. }
+                    | Command::PermitPassage { .. }
+                    | Command::BeginRemoval { .. }
+                    | Command::CompleteRemoval { .. }
+                    | Command::ReinstateTrain { .. }
+                    | Command::RevokeKeys { .. }
+            ),
+            Err(_) => matches!(
+                ClusterCommand::decode(payload),
+                Ok(ClusterCommand::ProposeChange { .. })
+            ),
+        };
+        may_need_confirmation.then(|| Self {
+            called_us: now,
+            known_height: heights.get_newest_height(),
+            next_check_us: now,
+        })
+    }
+
+    /// Returns the reference height for a transmission at `now`, or `None` to wait for a probe.
+    pub(crate) fn find_height(&self, now: Micros, heights: &CertifiedHeights) -> Option<u64> {
+        if now >= self.called_us + MAX_WAIT_US {
+            return Some(self.known_height);
+        }
+        (now <= heights.get_newest_certified_time() + MAX_HEIGHT_AGE_US)
+            .then(|| heights.get_newest_height())
+    }
+
+    /// Returns whether the caller must send a probe.
+    pub(crate) fn claim_probe(&mut self, now: Micros) -> bool {
+        let is_due = now >= self.next_check_us;
+        if is_due {
+            let interval_us = now
+                .saturating_sub(self.called_us)
+                .max(FIRST_PROBE_INTERVAL_US);
+            self.next_check_us = (now + interval_us).min(self.called_us + MAX_WAIT_US);
+        }
+        is_due
+    }
+}

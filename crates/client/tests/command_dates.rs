@@ -1,0 +1,66 @@
+//! Rule 19: the height at which a command's confirmation window starts.
+
+mod support;
+
+use support::*;
+use vumara_authority::{Command, Restriction, RestrictionId, TrainId};
+use vumara_client::{DeviceHandle, DispatcherHandle, GroupId};
+use vumara_protocol::{Answer, InputKind, Outcome};
+
+const REMOVAL: Command = Command::BeginRemoval { train: TrainId(0) };
+
+/// Returns a dispatcher that opened its session at height 10, and was not polled for 60 s.
+fn start_idle_dispatcher() -> (MockCluster, DispatcherHandle) {
+    let mut mock = MockCluster::new();
+    let keys = derive_keys(ROSTER.device_count() - 1, 0);
+    let dispatcher = mock.client.add_dispatcher(GroupId(0), keys).unwrap();
+    (mock.client).open_session(mock.now, DeviceHandle::Dispatcher(dispatcher));
+    let open = mock.get_last_input();
+    mock.send_answer(&[0, 1, 2], &create_answer(&open, Vec::new()));
+    mock.now += 60_000 * MS;
+    (mock, dispatcher)
+}
+
+#[test]
+fn idle_dispatcher_probes_before_a_command_that_needs_confirmation() {
+    let (mut mock, dispatcher) = start_idle_dispatcher();
+    (mock.client.send_command(mock.now, dispatcher, &REMOVAL)).unwrap();
+    let lost_probe = mock.get_last_input();
+    mock.run_for(300 * MS);
+    let probe = mock.get_last_input();
+    assert!(probe.header.kind == InputKind::Open && probe != lost_probe);
+    let answer = Answer {
+        outcome: Outcome::SessionMismatch,
+        session: 1,
+        height: 500,
+        ..create_answer(&probe, Vec::new())
+    };
+    mock.send_answer(&[0, 1, 2], &answer);
+    let header = mock.get_last_input().header;
+    assert_eq!(
+        (header.kind, header.reference_height),
+        (InputKind::Command, 500)
+    );
+}
+
+#[test]
+fn command_whose_probes_are_unanswered_takes_the_height_of_its_call() {
+    let (mut mock, dispatcher) = start_idle_dispatcher();
+    (mock.client.send_command(mock.now, dispatcher, &REMOVAL)).unwrap();
+    mock.run_for(7_100 * MS);
+    let command = mock.inputs[6]
+        .iter()
+        .find(|it| it.header.kind == InputKind::Command);
+    assert_eq!(command.map(|it| it.header.reference_height), Some(10));
+}
+
+#[test]
+fn stop_order_waits_for_no_height() {
+    let (mut mock, dispatcher) = start_idle_dispatcher();
+    let (id, restriction) = (RestrictionId(1), Restriction::StopAll);
+    (mock
+        .client
+        .send_command(mock.now, dispatcher, &Command::Impose { id, restriction }))
+    .unwrap();
+    assert_eq!(mock.get_last_input().header.kind, InputKind::Command);
+}
