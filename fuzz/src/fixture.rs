@@ -39,6 +39,7 @@ pub static CLUSTER: LazyLock<Arc<Cluster>> = LazyLock::new(|| {
     Arc::new(Cluster {
         id: ClusterId([1; 16]),
         epoch: 0,
+        inheritance: None,
         configuration_number: 0,
         roster: ROSTER,
         genesis: GENESIS.checkpoint,

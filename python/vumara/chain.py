@@ -8,7 +8,7 @@ from typing import Annotated, TypeAlias
 
 from .borsh import U8, U16, U32, U64, Record, decode_value, encode_value
 from .config import REPLICA_COUNT, Cluster, Replica, load_initial_cluster
-from .crypto import verify_cofactored_signature
+from .crypto import compute_hash, verify_cofactored_signature
 from .errors import ConfigError, EncodingError
 from .voter import QUORUM_SIZE
 from .wire import Proof
@@ -92,14 +92,33 @@ class _SignedLink(Record):
     proofs: tuple[_Proof, ...]
 
 
+class _LostLinkError(EncodingError):
+    """The link is from a part of the history that a recovery has lost."""
+
+
+def _check_inheritance(cluster: Cluster, signed: _SignedLink, link: _Link, encoding: bytes) -> bool:
+    """Raise if a recovery has lost the link. Return whether the cluster file names it."""
+    digests = cluster.inherited_links
+    is_named, is_valid = False, signed.epoch == cluster.epoch
+    if digests is None:
+        # Without the table, only the height tells. That is exact after a single recovery.
+        is_valid = is_valid or link.height <= cluster.genesis_height
+    elif link.number <= len(digests):
+        is_named = is_valid = compute_hash(b"vumara link", encoding) == digests[link.number - 1]
+    if not is_valid:
+        raise _LostLinkError(f"link number={link.number} of epoch={signed.epoch} was lost")
+    return is_named
+
+
 def follow_link(cluster: Cluster, encoding: bytes) -> Cluster:
-    """Return the next configuration. Raises `EncodingError` unless 3 keys of `cluster` agree."""
+    """Return the next configuration. Raises `EncodingError` unless `cluster` proves the link."""
     signed: _SignedLink = decode_value(_SignedLink, encoding)
     link: _Link = decode_value(_Link, bytes(signed.contents.decision))
     number = cluster.configuration_number + 1
     if (link.tag, link.number) != (CURRENT_LINK_TAG, number) or signed.epoch > cluster.epoch:
         raise EncodingError(f"the link does not lead to configuration_number={number}")
-    if (signer_count := _count_signers(cluster, signed)) < QUORUM_SIZE:
+    is_named = _check_inheritance(cluster, signed, link, encoding)
+    if not is_named and (signer_count := _count_signers(cluster, signed)) < QUORUM_SIZE:
         raise EncodingError(f"link number={number} has signer_count={signer_count}")
     replicas = list(cluster.replicas)
     if change := link.replica:
@@ -135,6 +154,9 @@ def load_cluster(path: str | os.PathLike[str]) -> Cluster:
         # Links alternate with the layouts' differences.
         for encoding in strings[::2]:
             cluster = follow_link(cluster, encoding)
+    except _LostLinkError:
+        # The file is from before a recovery. Replicas send this epoch's later links.
+        return cluster
     except (OSError, EncodingError) as error:
         raise ConfigError(f"{file}: {error}") from None
     return cluster

@@ -28,6 +28,7 @@ CLUSTER_FIELDS = (
     "roster",
     "parameters",
     "genesis",
+    "inheritance",
     "replicas",
 )
 
@@ -61,6 +62,10 @@ class Cluster:
     """How many changes the other fields reflect."""
     initial_counts: tuple[int, int, int] | None = None
     """The numbers of sensors, trains and dispatchers before any change."""
+    genesis_height: int = 0
+    """The height of the last batch that this epoch has taken over."""
+    inherited_links: tuple[bytes, ...] | None = None
+    """The digests of the links that this epoch starts with, if the cluster file names them."""
 
     def get_counts(self) -> tuple[int, int, int]:
         """Return the numbers of sensors, trains and dispatchers."""
@@ -127,7 +132,16 @@ def load_initial_cluster(path: str | os.PathLike[str]) -> Cluster:
             replicas=replicas,
             layout_digest=_parse_hex("layout_digest", table["layout_digest"], 32),
             layout_file=file.absolute().with_name("layout.bin"),
+            genesis_height=_get_integer(table["genesis"]["batch"], "height", 2**64 - 1),
+            inherited_links=_parse_inherited_links(table.get("inheritance")),
         )
+
+
+def _parse_inherited_links(table: Any) -> tuple[bytes, ...] | None:
+    if table is None:
+        return None
+    _check_fields(table, ("first_epoch", "link_digests"))
+    return tuple(_parse_hex("link_digests", digest, 32) for digest in table["link_digests"])
 
 
 def read_layout_digest(path: str | os.PathLike[str]) -> bytes:

@@ -42,6 +42,12 @@ pub enum ChainError {
     /// The previous configuration did not sign it.
     #[error("the link is not signed by the previous configuration: {0}")]
     Unsigned(#[from] CertificateError),
+    /// It is from a part of the history that a recovery has lost.
+    #[error("the link of epoch={epoch} was lost in a recovery")]
+    NotInherited {
+        /// The epoch in which it was signed.
+        epoch: u32,
+    },
     /// No correct replica applies such a change.
     #[error("the link has an invalid size, cluster_id, epoch, roster or replica key")]
     InvalidAmendment,
@@ -63,11 +69,13 @@ impl SignedLink {
         if self.epoch > previous.epoch || self.encode().len() > Self::MAX_BYTE_COUNT {
             return Err(ChainError::InvalidAmendment);
         }
-        let signers = Cluster {
-            epoch: self.epoch,
-            ..previous.clone()
-        };
-        self.certificate.verify(&signers)?;
+        if !self.check_inheritance(previous)? {
+            let signers = Cluster {
+                epoch: self.epoch,
+                ..previous.clone()
+            };
+            self.certificate.verify(&signers)?;
+        }
         Ok((link, next))
     }
 }

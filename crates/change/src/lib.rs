@@ -8,6 +8,7 @@ mod chain;
 mod change;
 mod closure;
 mod command;
+mod inheritance;
 mod key_schedule;
 mod link;
 mod log;

@@ -113,6 +113,27 @@ impl ChangeLog {
         })
     }
 
+    /// Gives the last change, which is unpublished, the link that the next epoch inherits.
+    pub fn publish_inherited(&mut self, signed_link: SignedLink) {
+        if let Some(last) = self.changes.last_mut() {
+            last.signed_link = Some(signed_link);
+        }
+    }
+
+    /// Appends a change of only a replica, which the next epoch inherits.
+    pub fn append_inherited(&mut self, link: Link, signed_link: SignedLink) {
+        let change = Change {
+            amendment: link.amendment.clone(),
+            layout: Default::default(),
+        };
+        self.proposals.clear();
+        self.changes.push(AppliedChange {
+            link,
+            signed_link: Some(signed_link),
+            bytes: Arc::new(change.encode()),
+        });
+    }
+
     /// Verifies the links from `initial` on.
     pub fn verify_chain(&self, initial: &Arc<Cluster>) -> Result<Chain, String> {
         let mut chain = Chain::new(initial.clone());

@@ -105,6 +105,24 @@ fn write_report(output: &mut impl Write, report: &RecoveryReport) -> io::Result<
         report.base_height,
         cluster.genesis.batch.height - report.base_height
     )?;
+    for change in &report.completed_changes {
+        let index = change.index;
+        if let Some(key) = change.public_key {
+            let key = hex::encode(key.0);
+            writeln!(
+                output,
+                "Replica {index} needs the key file of public_key={key}."
+            )?;
+        }
+        if let Some(addresses) = change.addresses {
+            writeln!(output, "Replica {index} must start at {}.", addresses.peer)?;
+        }
+    }
+    writeln!(
+        output,
+        "A permission of the old epoch lasts up to {} ms.",
+        report.longest_lifetime_ms
+    )?;
     for record in &report.stop_orders {
         let (id, owner) = (record.id.0, record.owner.0);
         writeln!(

@@ -66,6 +66,8 @@ impl ClusterConfig {
     /// layout's difference if that was missing.
     pub fn add_change(&mut self, change: PublishedChange) -> Result<(), ChainError> {
         let amendment = change.signed_link.decode_link()?.amendment;
+        let mut chain = self.to_chain();
+        change.signed_link.check_inheritance(chain.current())?;
         let index = (amendment.number as usize).wrapping_sub(1);
         if let Some(known) = (self.history.as_mut()).and_then(|it| it.changes.get_mut(index)) {
             if known.signed_link.decode_link()?.amendment != amendment {
@@ -75,7 +77,6 @@ impl ClusterConfig {
             *layout = layout.take().or(change.layout);
             return Ok(());
         }
-        let mut chain = self.to_chain();
         chain.publish_link(change.signed_link.clone())?;
         let mut history = self.history.take().unwrap_or_else(|| ChangeHistory {
             initial: Arc::new(self.clone()),
@@ -124,19 +125,23 @@ impl ClusterConfig {
         Ok(self.number() > number)
     }
 
-    /// Adds the changes in the file at `path`, if it exists.
+    /// Adds the changes in the file at `path`, if it exists, up to one that a recovery has lost.
     pub fn read_changes(&mut self, path: &Path) -> Result<(), ConfigError> {
-        (1..)
-            .zip(read_published_changes(path)?)
-            .try_for_each(|(number, change): (u32, _)| {
-                (self.add_change(change)).map_err(|error| {
+        for (number, change) in (1u32..).zip(read_published_changes(path)?) {
+            match self.add_change(change) {
+                Err(ChainError::NotInherited { .. }) => break,
+                result => result.map_err(|error| {
                     ConfigError::new(path, format!("configuration_number={number}: {error}"))
-                })
-            })
+                })?,
+            }
+        }
+        Ok(())
     }
 
     /// Creates or atomically replaces the file of changes at `path`, and syncs it.
     pub fn write_changes(&self, path: &Path) -> Result<(), ConfigError> {
+        // A rename would replace a symbolic link, and leave its target stale.
+        let path = &fs::canonicalize(path).unwrap_or_else(|_| path.to_owned());
         let temporary_path = path.with_extension(format!("{}.new", process::id()));
         // A process with the same identifier may have crashed here.
         let _ = fs::remove_file(&temporary_path);
@@ -145,7 +150,8 @@ impl ClusterConfig {
             let entries = (self.published_changes().iter())
                 .map(|it| Ok((borsh::to_vec(&it.signed_link)?, borsh::to_vec(&it.layout)?)));
             borsh::to_writer(writer, &entries.collect::<io::Result<Vec<_>>>()?)
-        })?;
+        })
+        .inspect_err(|_| _ = fs::remove_file(&temporary_path))?;
         (fs::rename(&temporary_path, path))
             .and_then(|()| fs::File::open(path.with_file_name("."))?.sync_all())
             .map_err(|error| ConfigError::new(path, error))

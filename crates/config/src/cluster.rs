@@ -8,7 +8,7 @@ use vumara_authority::{Configuration, Parameters};
 use vumara_change::{KeySchedule, ReplicaAddresses};
 use vumara_layout::Layout;
 use vumara_protocol::{
-    Checkpoint, Cluster, ClusterId, DeviceRoster, Digest, Ed25519Verifier, HashDomain,
+    Checkpoint, Cluster, ClusterId, DeviceRoster, Digest, Ed25519Verifier, HashDomain, Inheritance,
     MAX_FAULTY_COUNT, PublicKey, REPLICA_COUNT, ReplicaId, SnapshotImage,
 };
 
@@ -73,6 +73,9 @@ pub struct ClusterConfig {
     pub parameters: Parameters,
     /// The state that this epoch starts from.
     pub genesis: Checkpoint,
+    /// The changes that a recovered epoch starts with.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub inheritance: Option<Inheritance>,
     /// Exactly 7, in index order.
     pub replicas: Vec<ReplicaEntry>,
 }
@@ -205,6 +208,7 @@ impl ClusterConfig {
             configuration_number: 0,
             roster: self.roster,
             genesis: self.genesis,
+            inheritance: self.inheritance.clone(),
             verifier: Arc::new(verifier),
         })
     }

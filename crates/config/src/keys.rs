@@ -2,10 +2,13 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use vumara_protocol::{ClusterId, DeviceId, DeviceKeys, MasterSecret, REPLICA_COUNT, SigningKey};
+use vumara_protocol::{
+    ClusterId, DeviceId, DeviceKeys, DeviceSecrets, MasterSecret, REPLICA_COUNT, SecretSource,
+    SigningKey,
+};
 
 use crate::file::{create_redacted_error, read_text};
-use crate::{ConfigError, FormatVersion, Visibility, read_toml};
+use crate::{ClusterConfig, ConfigError, FormatVersion, Visibility, read_toml};
 
 /// One replica's secrets (`replica.key`).
 #[derive(Clone, Serialize, Deserialize)]
@@ -53,7 +56,20 @@ impl ProvisioningKeys {
         Ok(keys)
     }
 
-    /// Derives the keys of `device` in key generation `generation`.
+    /// Returns a function that derives the keys of any device of `config`, in a key generation.
+    pub fn create_issuer(
+        &self,
+        config: &ClusterConfig,
+    ) -> impl Fn(DeviceId, u16) -> DeviceKeys + use<> {
+        let epochs = config.to_chain().list_key_epochs();
+        let secrets = (self.master_secrets).map(|secret| DeviceSecrets::new(secret, &epochs));
+        move |device, generation| {
+            let secrets = secrets.each_ref().map(|it| it.get_secret(device));
+            DeviceKeys::derive(&secrets, device, generation)
+        }
+    }
+
+    /// Derives the keys of `device`, which no recovered epoch has added, in key generation `generation`.
     pub fn derive_keys(&self, device: DeviceId, generation: u16) -> DeviceKeys {
         DeviceKeys::derive(&self.master_secrets, device, generation)
     }

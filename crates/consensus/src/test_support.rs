@@ -12,6 +12,7 @@ pub(crate) fn create_identities() -> Vec<Identity> {
     let cluster = Arc::new(Cluster {
         id: ClusterId([1; 16]),
         epoch: 0,
+        inheritance: None,
         configuration_number: 0,
         roster: DeviceRoster {
             sensor_count: 100,

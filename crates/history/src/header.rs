@@ -64,6 +64,7 @@ impl Header {
         Arc::new(Cluster {
             id: self.cluster_id,
             epoch: self.epoch,
+            inheritance: None,
             configuration_number: 0,
             roster: self.roster,
             genesis: SnapshotImage::new(BatchId::default(), Vec::new()).checkpoint,

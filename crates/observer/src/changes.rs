@@ -1,17 +1,35 @@
 //! Follows configuration changes, and keeps them in the audit log's directory.
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use vumara_config::{ClusterConfig, ClusterDirectory};
 
-/// Returns `config` with the changes that an observer has stored in `log_directory`.
+use crate::log::list_segments;
+
+/// Returns `config` with the changes that an observer has stored in `log_directory`, and those
+/// of the previous epoch that this one has inherited.
 pub fn add_stored_changes(config: &ClusterConfig, log_directory: &Path) -> Result<ClusterConfig> {
     let mut config = config.clone();
-    let name = format!("{}-{}", config.epoch, ClusterDirectory::CHANGES_FILE);
-    config.read_changes(&log_directory.join(name))?;
+    config.read_changes(&get_changes_file(log_directory, config.epoch))?;
+    if config.inheritance.is_some() {
+        let mut epochs: Vec<_> = list_segments(log_directory)
+            .into_iter()
+            .flatten()
+            .map(|it| it.epoch)
+            .collect();
+        epochs.retain(|epoch| *epoch < config.epoch);
+        if let Some(epoch) = epochs.into_iter().max() {
+            // It only helps to find replicas that have moved, which have the same links.
+            let _ = config.read_changes(&get_changes_file(log_directory, epoch));
+        }
+    }
     Ok(config)
+}
+
+fn get_changes_file(log_directory: &Path, epoch: u32) -> PathBuf {
+    log_directory.join(format!("{epoch}-{}", ClusterDirectory::CHANGES_FILE))
 }
 
 /// Returns the indexes of the blocks that the changes of `config` are known to have retired.
@@ -25,8 +43,7 @@ pub fn list_retired_blocks(config: &ClusterConfig) -> BTreeSet<u32> {
 /// Stores the changes of `config`, which the log's later signatures need.
 pub fn store_changes(config: &ClusterConfig, log_directory: &Path) -> Result<()> {
     if config.number() > 0 {
-        let name = format!("{}-{}", config.epoch, ClusterDirectory::CHANGES_FILE);
-        config.write_changes(&log_directory.join(name))?;
+        config.write_changes(&get_changes_file(log_directory, config.epoch))?;
     }
     Ok(())
 }

@@ -1,8 +1,8 @@
 //! The public facts of a cluster, and one replica's identity in it.
 
 use crate::{
-    Checkpoint, DeviceRoster, ReplicaId, ReplicaMask, Signature, SignatureDomain, SignedMessage,
-    Signer, Verifier,
+    Checkpoint, DeviceRoster, Inheritance, ReplicaId, ReplicaMask, Signature, SignatureDomain,
+    SignedMessage, Signer, Verifier,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -64,19 +64,28 @@ pub struct Cluster {
     pub roster: DeviceRoster,
     /// The state that this epoch starts from. Its batch has tick 0.
     pub genesis: Checkpoint,
+    /// `None` in epoch 0, and in an epoch whose cluster file has no such table.
+    pub inheritance: Option<Inheritance>,
     /// [`crate::Ed25519Verifier`] over the replicas' public keys.
     pub verifier: Arc<dyn Verifier>,
 }
 
 impl Cluster {
     /// Returns the bytes to sign for `payload`: domain, cluster identifier, epoch and payload.
+    ///
+    /// Two recoveries can give one epoch different genesis states. So after one, what replicas sign
+    /// for each other ends with the genesis, and at most one of those states has a quorum.
     pub fn encode_message(
         &self,
         domain: SignatureDomain,
         payload: &impl BorshSerialize,
     ) -> Vec<u8> {
-        borsh::to_vec(&(domain as u8, self.id, self.epoch, payload))
-            .expect("writing to a Vec cannot fail")
+        let message = (domain as u8, self.id, self.epoch, payload);
+        match self.inheritance.is_some() && !matches!(domain, SignatureDomain::AnswerRoot) {
+            true => borsh::to_vec(&(message, self.genesis)),
+            false => borsh::to_vec(&message),
+        }
+        .expect("writing to a Vec cannot fail")
     }
 
     /// Returns whether `signer` signed `payload` in `domain`, with its key of `tick`.

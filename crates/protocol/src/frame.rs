@@ -19,7 +19,7 @@ use crate::reader::Reader;
 use crate::{
     Answer, AnswerProof, Challenge, ClusterId, DecodeError, DeviceId, Digest, INPUT_HEADER_BYTES,
     Input, InputHeader, InputList, InputRef, LayoutTag, MAX_COMMAND_BYTES, MAX_MERKLE_PATH_LENGTH,
-    MacKey, MacTag, MasterSecret, Outcome, REPLICA_COUNT, ReplicaId, Signature, TAG_BATCH_LENGTH,
+    MacKey, MacTag, Outcome, REPLICA_COUNT, ReplicaId, SecretSource, Signature, TAG_BATCH_LENGTH,
 };
 use arrayvec::ArrayVec;
 use borsh::BorshDeserialize;
@@ -255,7 +255,7 @@ impl<'a> UnverifiedInput<'a> {
     #[inline]
     pub fn verify_tags(
         inputs: &[Self],
-        secret: &MasterSecret,
+        secret: &impl SecretSource,
         challenge: Challenge,
     ) -> impl Iterator<Item = Option<InputRef<'a>>> {
         let contents: ArrayVec<_, TAG_BATCH_LENGTH> = inputs.iter().map(Self::get_input).collect();
@@ -276,7 +276,7 @@ impl<'a> UnverifiedInput<'a> {
 #[inline]
 fn compute_expected_tags(
     inputs: &[InputRef<'_>],
-    secret: &MasterSecret,
+    secret: &impl SecretSource,
     challenge: Challenge,
 ) -> ArrayVec<MacTag, TAG_BATCH_LENGTH> {
     let keys = secret.derive_keys(inputs.iter().map(|input| &input.header));
@@ -293,7 +293,11 @@ fn compute_expected_tags(
 }
 
 /// Returns the sum of the tags of `inputs`, with keys derived from `secret`.
-pub fn sum_input_tags(inputs: &InputList, secret: &MasterSecret, challenge: Challenge) -> MacTag {
+pub fn sum_input_tags(
+    inputs: &InputList,
+    secret: &impl SecretSource,
+    challenge: Challenge,
+) -> MacTag {
     let mut iterator = inputs.iter();
     let sum_chunk = |_| -> MacTag {
         let chunk: ArrayVec<_, TAG_BATCH_LENGTH> =

@@ -11,6 +11,7 @@ mod columns;
 mod digest;
 pub mod frame;
 mod ids;
+mod inheritance;
 mod input;
 pub mod input_codec;
 mod input_list;
@@ -36,13 +37,17 @@ pub use ids::{
     AGREEMENT_QUORUM, DeviceId, MATCH_QUORUM, MAX_FAULTY_COUNT, REPLICA_COUNT, ReplicaId,
     ReplicaMask,
 };
+pub use inheritance::Inheritance;
 pub use input::{
     INPUT_HEADER_BYTES, Input, InputError, InputHeader, InputKind, InputRef, InputVersion,
     LayoutTag, MAX_COMMAND_BYTES, MAX_REQUEST_BYTES, REPORT_CHANGED_FLAG,
     REPORT_CLEAR_AFTER_OCCUPIED, REPORT_STATE_MASK, get_layout_tag,
 };
 pub use input_list::{InputList, InputRecord, InputRecords};
-pub use mac::{Challenge, DeviceKeys, MacKey, MacTag, MasterSecret, TAG_BATCH_LENGTH};
+pub use mac::{
+    Challenge, DeviceKeys, DeviceSecrets, MacKey, MacTag, MasterSecret, SecretSource,
+    TAG_BATCH_LENGTH,
+};
 pub use packed_inputs::PackedInputs;
 pub use priority::Priority;
 pub use reader::DecodeError;

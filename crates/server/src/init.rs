@@ -150,6 +150,7 @@ fn write_cluster(
         format_version: FormatVersion,
         cluster_id: ClusterId(rand::random()),
         epoch: 0,
+        inheritance: None,
         layout_digest: Digest(options.layout.digest()),
         rules_digest: Digest::default(),
         roster: DeviceRoster {

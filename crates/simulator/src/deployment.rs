@@ -93,6 +93,7 @@ impl Deployment {
             cluster: Arc::new(Cluster {
                 id: ClusterId(random.random()),
                 epoch: 0,
+                inheritance: None,
                 configuration_number: 0,
                 roster: DeviceRoster {
                     sensor_count: block_count,

@@ -7,7 +7,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use vumara_change::Change;
 use vumara_client::ConsoleError;
 use vumara_config::{ClusterConfig, read_change_file};
@@ -103,6 +103,12 @@ fn describe_change(config: &ClusterConfig, change: &Change) -> Result<String> {
 
 fn finish_change(console: &mut Console, config: &mut ClusterConfig) -> Result<()> {
     let number = console.client.publish_change(console.timeout)?;
+    ensure!(
+        number >= config.number(),
+        "the cluster has configuration_number={number}, but changes.bin has {}: delete it, and run \
+         `vumara change sync`",
+        config.number()
+    );
     console.fetch_changes(config, number)?;
     console.save_changes(config)
 }

@@ -171,8 +171,8 @@ fn issue_keys(
         generations
             .extend(old_keys.map(|keys| (keys.device, keys.generation.saturating_add(generation))));
     }
-    let keys = (generations.iter())
-        .map(|(&device, &generation)| provisioning.derive_keys(device, generation));
+    let issue_keys = provisioning.create_issuer(&config);
+    let keys = (generations.iter()).map(|(&device, &generation)| issue_keys(device, generation));
     let generation = generations.values().copied().max().unwrap_or(generation);
     create_file(&output, Visibility::Secret, |writer| {
         write_device_keys(writer, config.cluster_id, keys)

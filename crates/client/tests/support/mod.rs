@@ -184,6 +184,7 @@ impl MockCluster {
         let cluster = Arc::new(Cluster {
             id: ClusterId([9; 16]),
             epoch: EPOCH,
+            inheritance: None,
             configuration_number: 0,
             roster,
             genesis: SnapshotImage::new(BatchId::default(), vec![0]).checkpoint,

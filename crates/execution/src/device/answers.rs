@@ -9,7 +9,7 @@ use vumara_protocol::frame::{
     Acknowledgement, ExecutedReport, MAX_GROUP_LENGTH, write_acknowledgement_group_frame,
     write_answer_group_frames,
 };
-use vumara_protocol::{InputHeader, InputKind, MacTag, Outcome, TAG_BATCH_LENGTH};
+use vumara_protocol::{InputHeader, InputKind, MacTag, Outcome, SecretSource, TAG_BATCH_LENGTH};
 
 impl DeviceEndpoint {
     /// Drains `outbox` into the connections' output buffers, and holds nothing back.
@@ -127,7 +127,7 @@ impl DeviceEndpoint {
         &self,
         items: &[(InputHeader, Acknowledgement)],
     ) -> ArrayVec<MacTag, TAG_BATCH_LENGTH> {
-        let keys = (self.verifier.master_secret).derive_keys(items.iter().map(|item| &item.0));
+        let keys = (self.verifier.secrets).derive_keys(items.iter().map(|item| &item.0));
         let items =
             (items.iter().zip(&keys)).map(|((input, contents), key)| (contents, key, input));
         Acknowledgement::compute_tags(self.cluster.epoch, items)

@@ -157,7 +157,7 @@ impl Connection {
         inputs: &[UnverifiedInput<'_>],
         context: &mut ReceiveContext<'_>,
     ) -> Result<(), ConnectionError> {
-        let secret = &context.verifier.master_secret;
+        let secret = &context.verifier.secrets;
         let results = UnverifiedInput::verify_tags(inputs, secret, self.challenge);
         for (result, UnverifiedInput { header, .. }) in results.zip(inputs) {
             let (device, generation) = (header.device, header.generation);
@@ -174,7 +174,7 @@ impl Connection {
     ) -> Result<(), ConnectionError> {
         let mut inputs = std::mem::take(context.group_buffer);
         group.decode_into(&mut inputs)?;
-        let secret = &context.verifier.master_secret;
+        let secret = &context.verifier.secrets;
         if sum_input_tags(&inputs, secret, self.challenge) != group.tag_sum {
             return Err(ConnectionError::InvalidTagSum(inputs.len()));
         }

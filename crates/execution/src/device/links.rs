@@ -3,6 +3,7 @@
 use super::DeviceEndpoint;
 use vumara_authority::Encoding;
 use vumara_change::Chain;
+use vumara_protocol::DeviceSecrets;
 use vumara_protocol::frame::LinkFrame;
 
 /// The most requested links in one response.
@@ -32,6 +33,8 @@ impl DeviceEndpoint {
     /// Accepts the devices of `chain`, and sends its newest link on every connection if that is new.
     pub(super) fn follow_chain(&mut self, chain: &Chain) {
         self.verifier.roster = chain.current().roster;
+        let master_secret = self.verifier.secrets.master_secret;
+        self.verifier.secrets = DeviceSecrets::new(master_secret, &chain.list_key_epochs());
         let frames = &mut self.link_frames.0;
         let known_count = frames.len();
         while let Some(signed_link) = chain.get_signed_link(frames.len() as u32 + 1) {

@@ -24,7 +24,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use vumara_consensus::Micros;
 use vumara_protocol::frame::{Hello, PROTOCOL_VERSION};
-use vumara_protocol::{Challenge, Cluster, HashDomain, InputList, MasterSecret, ReplicaId};
+use vumara_protocol::{
+    Challenge, Cluster, DeviceSecrets, HashDomain, InputList, MasterSecret, ReplicaId,
+};
 
 /// Derives the seed of a connection's rate limiter from the master secret and the challenge.
 const SAMPLING_DOMAIN: HashDomain = HashDomain::new("vumara rate sampling");
@@ -86,7 +88,7 @@ impl DeviceEndpoint {
     ) -> Self {
         Self {
             verifier: Verifier {
-                master_secret,
+                secrets: DeviceSecrets::new(master_secret, &[]),
                 roster: cluster.roster,
             },
             cluster,
@@ -110,7 +112,7 @@ impl DeviceEndpoint {
         if slot_index == slots.len() {
             slots.push(None);
         }
-        let secrets = [&self.verifier.master_secret.0.0[..], &challenge.0].concat();
+        let secrets = [&self.verifier.secrets.master_secret.0.0[..], &challenge.0].concat();
         let sampling_seed = SAMPLING_DOMAIN.hash_bytes(&secrets).0;
         let sampling_seed = u64::from_le_bytes(*sampling_seed.first_chunk()?);
         slots[slot_index] = Some(Connection::new(id, challenge, sampling_seed));

@@ -4,7 +4,7 @@ use super::links::LinkFrames;
 use super::senders::SenderTable;
 use crate::Received;
 use vumara_consensus::Micros;
-use vumara_protocol::{DeviceRoster, InputList, MasterSecret};
+use vumara_protocol::{DeviceRoster, DeviceSecrets, InputList};
 
 /// Totals since the endpoint was created.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -25,7 +25,7 @@ pub struct EndpointStatistics {
 
 /// What checking an input requires, besides the connection's challenge.
 pub(super) struct Verifier {
-    pub(super) master_secret: MasterSecret,
+    pub(super) secrets: DeviceSecrets,
     pub(super) roster: DeviceRoster,
 }
 

@@ -122,10 +122,7 @@ impl ImageWriter {
         // Growing by doubling would copy the image, and leave the allocator blocks of every size.
         let mut bytes =
             Vec::with_capacity(roster.device_count() as usize * TYPICAL_BYTES_PER_DEVICE);
-        if !changes.is_empty() {
-            borsh::to_writer(&mut bytes, &(CHANGES_TAG, changes))
-                .expect("writing to a Vec cannot fail");
-        }
+        write_changes(&mut bytes, changes);
         borsh::to_writer(&mut bytes, &header)
             .and_then(|()| clock.map_or(Ok(()), |clock| borsh::to_writer(&mut bytes, clock)))
             .expect("writing to a Vec cannot fail");
@@ -201,6 +198,12 @@ pub(super) struct DecodedImage {
     pub(super) snapshot: Snapshot,
 }
 
+fn write_changes(bytes: &mut Vec<u8>, changes: &ChangeLog) {
+    if !changes.is_empty() {
+        borsh::to_writer(bytes, &(CHANGES_TAG, changes)).expect("writing to a Vec cannot fail");
+    }
+}
+
 /// Removes the changes from the start of `bytes`.
 fn read_changes(bytes: &mut &[u8]) -> Result<ChangeLog, String> {
     if bytes.first() != Some(&CHANGES_TAG) {
@@ -211,6 +214,18 @@ fn read_changes(bytes: &mut &[u8]) -> Result<ChangeLog, String> {
         true => Err("the section is empty".into()),
         false => Ok(changes),
     }
+}
+
+/// Returns `image` with `changes`, which lead to the same layout, parameters and roster as its own.
+pub fn replace_snapshot_changes(
+    image: &SnapshotImage,
+    changes: &ChangeLog,
+) -> Result<SnapshotImage, ExecutionError> {
+    let (mut remainder, mut bytes) = (&image.bytes[..], Vec::new());
+    read_changes(&mut remainder).map_err(ExecutionError::InvalidSnapshot)?;
+    write_changes(&mut bytes, changes);
+    bytes.extend_from_slice(remainder);
+    Ok(SnapshotImage::new(image.checkpoint.batch, bytes))
 }
 
 /// Returns the chain in `image` without restoring it, or `None` if the restore will fail on it.

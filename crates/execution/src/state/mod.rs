@@ -12,7 +12,9 @@ pub(crate) mod table;
 
 pub use batch::ExecutedBatch;
 pub use checkpoint::CheckpointJob;
-pub use image::{create_epoch_genesis, create_genesis, read_snapshot_chain};
+pub use image::{
+    create_epoch_genesis, create_genesis, read_snapshot_chain, replace_snapshot_changes,
+};
 
 use crate::error::catch_panic;
 use crate::{ExecutionError, Implementation};

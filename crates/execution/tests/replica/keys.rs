@@ -51,6 +51,7 @@ impl Deployment {
         let cluster = Arc::new(Cluster {
             id: ClusterId([0xc1; 16]),
             epoch: 1,
+            inheritance: None,
             configuration_number: 0,
             roster,
             genesis: genesis.checkpoint,

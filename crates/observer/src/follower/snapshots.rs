@@ -159,6 +159,7 @@ mod tests {
         let cluster = Cluster {
             id: ClusterId([0; 16]),
             epoch: 0,
+            inheritance: None,
             configuration_number: 0,
             roster: DeviceRoster::EMPTY,
             genesis: checkpoint,

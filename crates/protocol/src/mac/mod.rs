@@ -9,8 +9,11 @@ mod tests;
 
 pub(crate) use lanes::compute_tags;
 
-use crate::{DeviceId, InputHeader, REPLICA_COUNT};
-use arrayvec::ArrayVec;
+mod secrets;
+
+pub use secrets::{DeviceSecrets, SecretSource};
+
+use crate::{DeviceId, REPLICA_COUNT};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use siphasher::sip128::{Hasher128, SipHasher24};
@@ -91,17 +94,6 @@ impl MasterSecret {
     #[inline]
     pub fn derive_key(&self, device: DeviceId, generation: u16) -> MacKey {
         MacKey(self.0.compute_tag(&encode_key_name(device, generation)).0)
-    }
-
-    /// Derives the keys of the senders of at most [`TAG_BATCH_LENGTH`] `inputs`.
-    #[inline]
-    pub fn derive_keys<'a>(
-        &self,
-        inputs: impl ExactSizeIterator<Item = &'a InputHeader>,
-    ) -> ArrayVec<MacKey, TAG_BATCH_LENGTH> {
-        let names = inputs.map(|input| (self.0, encode_key_name(input.device, input.generation)));
-        let tags = compute_tags::<TAG_BATCH_LENGTH, _>(names);
-        tags.iter().map(|tag| MacKey(tag.0)).collect()
     }
 }
 

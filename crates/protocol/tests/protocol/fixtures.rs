@@ -26,6 +26,7 @@ pub fn create_cluster() -> Cluster {
     Cluster {
         id: ClusterId([0xc1; 16]),
         epoch: 1,
+        inheritance: None,
         configuration_number: 0,
         roster: DeviceRoster {
             sensor_count: 4,

@@ -3,6 +3,7 @@
 
 mod audit_log;
 mod genesis;
+mod inheritance;
 mod reconstruction;
 mod survivor;
 #[cfg(test)]
@@ -14,8 +15,9 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use vumara_authority::RestrictionRecord;
-use vumara_change::PublishedChange;
+use vumara_change::{PublishedChange, ReplicaChange};
 use vumara_config::{ClusterConfig, ClusterDirectory};
+use vumara_execution::replace_snapshot_changes;
 use vumara_protocol::{BatchId, ReplicaId};
 
 pub use self::audit_log::AuditTail;
@@ -66,6 +68,10 @@ pub struct RecoveryReport {
     pub intact_count: usize,
     /// Empty without [`RecoveryOptions::accepts_data_loss`].
     pub losses: Vec<DataLoss>,
+    /// The changes of replicas that were unfinished or lost, and that the new epoch starts with.
+    pub completed_changes: Vec<ReplicaChange>,
+    /// The longest `permission_lifetime_ms` of any configuration that the inputs show.
+    pub longest_lifetime_ms: u64,
     /// The restrictions that stop all trains until each of them is lifted.
     pub stop_orders: Vec<RestrictionRecord>,
 }
@@ -116,15 +122,18 @@ pub fn recover_cluster(
         descriptions.join("; "),
         state.last_batch().height
     );
+    let inherited = inheritance::inherit_changes(old_cluster, &inputs.links, &state, epoch);
+    let image = replace_snapshot_changes(&image, &inherited.log)?;
     let configurations = (&configuration, state.configuration());
     let (genesis, stop_orders) = genesis::create_genesis(configurations, &image, epoch)?;
     let new_cluster = ClusterConfig {
         epoch,
         genesis: genesis.checkpoint,
+        inheritance: Some(inherited.inheritance),
         ..initial.clone()
     };
     let mut changed = new_cluster.clone();
-    (state.change_log().iter_published()).try_for_each(|change| changed.add_change(change))?;
+    (inherited.log.iter_published()).try_for_each(|change| changed.add_change(change))?;
     let cluster = create_cluster_directory(output_directory, |staging| {
         write_epoch_files(staging, &new_cluster, &layout, &genesis)?;
         let replica_paths = ReplicaId::all().map(|replica| staging.get_replica_directory(replica));
@@ -133,12 +142,17 @@ pub fn recover_cluster(
         }
         Ok(())
     })?;
+    let longest_lifetime_ms = (inputs.links.iter_links().chain(state.chain().iter_links()))
+        .map(|link| link.amendment.parameters.permission_lifetime_ms)
+        .fold(initial.parameters.permission_lifetime_ms, u64::max);
     Ok(RecoveryReport {
         cluster,
         survivors,
         base_height,
         intact_count: inputs.count_intact_survivors(),
         losses,
+        completed_changes: inherited.completed,
+        longest_lifetime_ms,
         stop_orders,
     })
 }

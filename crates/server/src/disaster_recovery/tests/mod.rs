@@ -1,5 +1,6 @@
 //! Recovery from constructed survivors, so that each test controls exactly what they hold.
 
+mod inheritance;
 mod losses;
 
 use std::fs;
@@ -10,6 +11,7 @@ use vumara_authority::{
     Authority, BlockId, Command, Configuration, DispatcherId, Encoding, Restriction, RestrictionId,
     RestrictionRecord, Snapshot,
 };
+use vumara_config::ClusterConfig;
 use vumara_consensus::{BatchChain, LogRecord, MissingHistory};
 use vumara_execution::{Implementation, StateMachine, create_epoch_genesis};
 use vumara_protocol::input_codec::EncodedInputs;
@@ -196,13 +198,13 @@ impl Fixture {
         result
     }
 
-    fn restore_state(&self, image: &SnapshotImage) -> StateMachine {
-        let cluster = self.cluster.config.to_cluster();
+    fn restore_genesis(&self, config: &ClusterConfig) -> StateMachine {
+        let cluster = config.initial().to_cluster();
         StateMachine::restore(
             &cluster,
             &self.configuration,
             &Implementation::list_all()[0],
-            image,
+            &config.load_genesis().unwrap(),
         )
         .unwrap()
     }
@@ -215,7 +217,7 @@ impl Fixture {
         expected: &[u32],
     ) -> RecoveryReport {
         let report = self.recover_from(survivors, accepts_data_loss).unwrap();
-        let state = self.restore_state(&report.cluster.load_genesis().unwrap());
+        let state = self.restore_genesis(&report.cluster);
         let mut restrictions = state.export_snapshot().unwrap().restrictions;
         assert_eq!(
             restrictions.split_off(restrictions.len() - 2),
@@ -263,7 +265,7 @@ fn one_survivor_yields_its_certified_snapshot_and_every_later_notarized_batch() 
         .roster
         .get_device_id(DeviceClass::Dispatcher(0))
         .unwrap();
-    let state = fixture.restore_state(&report.cluster.load_genesis().unwrap());
+    let state = fixture.restore_genesis(&report.cluster);
     assert_eq!(state.get_session(dispatcher), Some((0, 1)));
 }
 

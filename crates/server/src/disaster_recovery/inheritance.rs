@@ -1,0 +1,69 @@
+//! Decides which changes the new epoch starts with. No I/O.
+
+use vumara_change::{Amendment, Chain, ChangeLog, Link, ReplicaChange, SignedLink};
+use vumara_config::ClusterConfig;
+use vumara_execution::StateMachine;
+use vumara_protocol::Inheritance;
+
+pub(super) struct InheritedChanges {
+    /// Every link is published.
+    pub log: ChangeLog,
+    pub inheritance: Inheritance,
+    /// The changes of replicas that the last state had not published.
+    pub completed: Vec<ReplicaChange>,
+}
+
+/// Returns the changes of `state` for the new `epoch`. `known` has the links of every input.
+///
+/// A replica may already have the key or the address of a change that `state` lacks, and its old key
+/// may be stolen. So that part of a lost change is repeated, as a new link.
+pub(super) fn inherit_changes(
+    old_cluster: &ClusterConfig,
+    known: &Chain,
+    state: &StateMachine,
+    epoch: u32,
+) -> InheritedChanges {
+    let (mut log, chain) = (state.change_log().clone(), state.chain());
+    let (height, mut completed) = (state.last_batch().height, Vec::new());
+    let create_unsigned =
+        |link: &Link| SignedLink::create_unsigned(link.clone(), old_cluster.epoch, height);
+    let links = chain.iter_links().zip(known.iter_links());
+    let common_count = links.take_while(|(own, other)| own == other).count();
+    if let Some(link) = (chain.iter_links().nth(chain.published_number() as usize)).cloned() {
+        let number = link.amendment.number;
+        // Devices may hold that certificate.
+        let signed = (known.get_signed_link(number)).filter(|_| number as usize <= common_count);
+        log.publish_inherited(signed.cloned().unwrap_or_else(|| create_unsigned(&link)));
+        completed.extend(link.amendment.replica);
+    }
+    let configuration = state.configuration();
+    let lost = known.iter_links().skip(common_count);
+    let replicas = lost.filter_map(|link| link.amendment.replica.clone());
+    for (number, replica) in (chain.number() + 1..).zip(replicas) {
+        let link = Link {
+            amendment: Amendment {
+                cluster_id: old_cluster.cluster_id,
+                number,
+                layout_digest: vumara_protocol::Digest(configuration.layout.digest()),
+                device_counts: chain.current().roster.counts(),
+                parameters: configuration.parameters,
+                replica: Some(replica.clone()),
+            },
+            epoch: old_cluster.epoch,
+            height,
+            first_tick: state.last_batch().view,
+        };
+        log.append_inherited(link.clone(), create_unsigned(&link));
+        completed.push(replica);
+    }
+    let links = log.iter_published().map(|change| change.signed_link);
+    let inheritance = Inheritance {
+        first_epoch: (old_cluster.inheritance.as_ref()).map_or(epoch, |it| it.first_epoch),
+        link_digests: links.map(|link| link.compute_digest()).collect(),
+    };
+    InheritedChanges {
+        log,
+        inheritance,
+        completed,
+    }
+}

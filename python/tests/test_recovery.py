@@ -1,0 +1,74 @@
+"""The client in an epoch that has lost a change."""
+
+import dataclasses
+import shutil
+
+import pytest
+from local_cluster import TIMEOUT_S, LocalCluster
+from test_changes import apply_change, run_vumara
+from test_cluster import LAYOUT, PARAMETERS
+
+from vumara import Client, load_cluster, load_device_keys
+from vumara.chain import follow_link
+from vumara.config import load_initial_cluster
+from vumara.errors import EncodingError
+
+
+def install_epoch(cluster):
+    for path in (cluster.directory / "epoch-1").iterdir():
+        if path.is_dir():
+            shutil.rmtree(cluster.directory / path.name / "data")
+            shutil.copytree(path, cluster.directory / path.name, dirs_exist_ok=True)
+        else:
+            shutil.copy(path, cluster.directory)
+
+
+def test_links_and_device_keys_of_a_lost_change_are_invalid(tmp_path):
+    with LocalCluster(tmp_path, LAYOUT, PARAMETERS) as cluster:
+        directory, added_train = cluster.directory, cluster.config.train_count + 1
+        apply_change(cluster, "kept", "--add-trains 1")
+        cluster.kill_replicas()
+        for index in range(3):
+            shutil.copytree(directory / f"replica-{index}/data", directory / f"old-{index}")
+        cluster.start_replicas()
+        apply_change(cluster, "lost", "--add-trains 1 --replica 6 --implementation relations")
+        run_vumara(cluster, f"keys issue --train {added_train} --output lost.keys")
+        run_vumara(cluster, f"keys issue --train {added_train - 1} --output kept.keys")
+        cluster.kill_replicas()
+        stale_changes = (directory / "changes.bin").read_bytes()
+        run_vumara(cluster, "recover --accept-data-loss --output epoch-1 old-0 old-1 old-2")
+        install_epoch(cluster)
+
+        # The second link has no signatures, and repeats only the change of the replica.
+        config = load_cluster(directory)
+        assert (config.configuration_number, config.train_count) == (2, added_train)
+        (directory / "changes.bin").write_bytes(stale_changes)
+        config = load_cluster(directory)
+        assert (config.configuration_number, config.train_count) == (1, added_train)
+
+        length = int.from_bytes(stale_changes[16:20], "little")
+        first_link, initial = stale_changes[20 : 20 + length], load_initial_cluster(directory)
+        without_table = dataclasses.replace(initial, inherited_links=None)
+        assert follow_link(without_table, first_link).configuration_number == 1
+        for other in (
+            dataclasses.replace(initial, inherited_links=()),
+            dataclasses.replace(without_table, genesis_height=0),
+        ):
+            with pytest.raises(EncodingError, match="number=1 of epoch=0 was lost"):
+                follow_link(other, first_link)
+
+        cluster.start_replicas()
+        assert run_vumara(cluster, "change sync") == "Configuration 2 is in force.\n"
+        apply_change(cluster, "repeated", "--add-trains 1")
+        run_vumara(cluster, f"keys issue --train {added_train} --output repeated.keys")
+        config = load_cluster(directory)
+        lost, kept, repeated = (
+            load_device_keys(directory / f"{name}.keys", config)
+            for name in ("lost", "kept", "repeated")
+        )
+        assert lost.keys() == repeated.keys()
+        [[lost_keys], [repeated_keys]] = lost.values(), repeated.values()
+        assert not set(lost_keys.keys) & set(repeated_keys.keys)
+        with Client(config, kept | repeated) as client:
+            for index in (added_train - 1, added_train):
+                client.wait_for_answers(client.add_train(index), timeout_s=TIMEOUT_S)
