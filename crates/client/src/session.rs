@@ -261,12 +261,13 @@ impl<T: Tally> Session<T> {
             if outbox.resends.admit_resend(now, priority) {
                 self.resend_input(now, (ReplicaMask::ALL, priority), outbox);
             }
-            if self.unanswered_check_count >= PROBE_CHECK_COUNT
-                && self.status == SessionStatus::Open
-                && outbox.probe_budget.try_spend(now)
-            {
-                self.send_probe(now, outbox);
-            }
+        }
+        // Inputs that supersede each other are never due.
+        if self.unanswered_check_count >= PROBE_CHECK_COUNT
+            && self.status == SessionStatus::Open
+            && outbox.probe_budget.try_spend(now)
+        {
+            self.send_probe(now, outbox);
         }
         is_due
     }

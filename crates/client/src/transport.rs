@@ -177,6 +177,8 @@ impl Transport {
         stream.set_nodelay(true)?;
         // Closing resets the connection, so that it neither retransmits nor holds its port.
         rustix::net::sockopt::set_socket_linger(&stream, Some(Duration::ZERO))?;
+        // The source port may be that of a replica on this host, which must be able to restart.
+        rustix::net::sockopt::set_socket_reuseaddr(&stream, true)?;
         let slot_index = connection.slot_index();
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.poll

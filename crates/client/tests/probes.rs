@@ -168,3 +168,14 @@ fn probes_are_rare_during_an_outage_and_frequent_after_a_lost_session() {
     mock.run_for(500 * MS);
     assert_eq!(list_probes(&mock).len(), 8);
 }
+
+#[test]
+fn a_train_whose_requests_supersede_each_other_before_any_resend_probes() {
+    let mut mock = MockCluster::new();
+    let train = mock.add_train(0);
+    for _ in 0..30 {
+        mock.request_path(train, &[0, 2]);
+        mock.run_for(200 * MS);
+    }
+    assert_eq!(list_probes(&mock).len(), 1);
+}

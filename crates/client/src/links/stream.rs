@@ -4,10 +4,13 @@ use vumara_protocol::Challenge;
 use vumara_protocol::frame::{MAX_GROUP_LENGTH, PING_FRAME};
 
 use crate::Micros;
-use crate::timing::{CLOSE_TIMEOUT_US, OVERDUE_US, SWEEP_INTERVAL_US};
+use crate::timing::{CLOSE_TIMEOUT_US, MAX_ROUND_TRIP_US, OVERDUE_US, SWEEP_INTERVAL_US};
 
 /// A correct replica also answers the earlier inputs of a device that did not arrive here.
 const ANSWERS_PER_INPUT: usize = 4;
+
+/// After this many late pongs in a row, the queue is drained to measure the round trip again.
+const LATE_PONG_LIMIT: u8 = 2;
 
 #[derive(Clone, Copy)]
 pub(super) enum Liveness {
@@ -96,6 +99,9 @@ impl Stream {
 ///
 /// The kernels' buffers hold seconds of grouped inputs, and no priority applies within them. So a
 /// busy connection always has one ping among its inputs, whose age is the delay of that queue.
+///
+/// Late pongs can also mean that the path has become longer. Unchanged reports then pause for two
+/// more pings: the first drains the queue, and the second measures the path alone.
 #[derive(Default)]
 pub(super) struct FlowControl {
     /// Unchanged reports are not sent while this holds.
@@ -105,7 +111,10 @@ pub(super) struct FlowControl {
     next_ping_us: Micros,
     /// The inputs since the last such ping.
     input_count: usize,
+    /// The minimum since the path was last found to be longer.
     min_round_trip_us: Micros,
+    /// The late pongs in a row, and then the one that has drained the queue.
+    late_pong_count: u8,
     /// The grouped answers that may still be decoded. One byte of a group can state 128.
     answer_credit: usize,
 }
@@ -117,12 +126,18 @@ impl FlowControl {
         self.answer_credit = self.answer_credit.saturating_add(ANSWERS_PER_INPUT);
     }
 
+    fn is_late(&self, waited_us: Micros) -> bool {
+        // A lost packet in each direction adds a round trip each, and is no backlog.
+        waited_us > 3 * self.min_round_trip_us + OVERDUE_US
+    }
+
     /// Returns whether a ping must be written now.
     pub(super) fn poll_ping(&mut self, now: Micros) -> bool {
         let waited_us = self.ping_sent_us.map_or(0, |sent_us| now - sent_us);
-        // A lost packet in each direction adds a round trip each, and is no backlog.
-        self.is_backlogged = waited_us > 3 * self.min_round_trip_us + OVERDUE_US;
-        let is_due = self.input_count >= MAX_GROUP_LENGTH && now >= self.next_ping_us;
+        let is_draining = self.late_pong_count >= LATE_PONG_LIMIT;
+        self.is_backlogged = is_draining || self.is_late(waited_us);
+        let is_due =
+            (is_draining || self.input_count >= MAX_GROUP_LENGTH) && now >= self.next_ping_us;
         if is_due {
             // A replica with a full output buffer drops pongs, so the ping is repeated eventually.
             (self.input_count, self.next_ping_us) = (0, now + CLOSE_TIMEOUT_US);
@@ -133,8 +148,16 @@ impl FlowControl {
 
     pub(super) fn record_pong(&mut self, now: Micros) {
         if let Some(sent_us) = self.ping_sent_us.take() {
-            self.min_round_trip_us = self.min_round_trip_us.min(now - sent_us);
-            (self.is_backlogged, self.next_ping_us) = (false, sent_us + SWEEP_INTERVAL_US);
+            let round_trip_us = now - sent_us;
+            self.min_round_trip_us = self.min_round_trip_us.min(round_trip_us);
+            let (is_late, count) = (self.is_late(round_trip_us), self.late_pong_count);
+            if is_late && count > LATE_PONG_LIMIT {
+                self.min_round_trip_us = round_trip_us.min(MAX_ROUND_TRIP_US);
+            }
+            let is_counted = count == LATE_PONG_LIMIT || (is_late && count < LATE_PONG_LIMIT);
+            self.late_pong_count = if is_counted { count + 1 } else { 0 };
+            self.is_backlogged = self.late_pong_count >= LATE_PONG_LIMIT;
+            self.next_ping_us = sent_us + SWEEP_INTERVAL_US;
         }
     }
 
@@ -144,5 +167,62 @@ impl FlowControl {
         let credit = (self.answer_credit.min(max_credit)).checked_sub(answer_count);
         self.answer_credit = credit.unwrap_or(0);
         credit.is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    /// Offers 40 reports per sweep to a link that carries `capacity` per sweep, and whose round trip
+    /// has risen from 1 ms. Returns the share that is sent, and the longest queueing delay, after
+    /// the first 5 s.
+    fn run_link(round_trip_us: Micros, capacity: Micros) -> (f64, Micros) {
+        let mut flow = FlowControl {
+            min_round_trip_us: 1_000,
+            ..Default::default()
+        };
+        let (mut pong_times, mut drained_us) = (VecDeque::new(), 0);
+        let (mut sent_count, mut max_delay_us) = (0, 0);
+        for sweep in 0..1_250 {
+            let now = sweep * SWEEP_INTERVAL_US;
+            if sweep == 250 {
+                (sent_count, max_delay_us) = (0, 0);
+            }
+            while pong_times.pop_front_if(|time_us| *time_us <= now).is_some() {
+                flow.record_pong(now);
+            }
+            (0..40).for_each(|_| flow.record_input());
+            drained_us = drained_us.max(now);
+            if !flow.is_backlogged {
+                sent_count += 1;
+                drained_us += 40 * SWEEP_INTERVAL_US / capacity;
+            }
+            max_delay_us = max_delay_us.max(drained_us - now);
+            if flow.poll_ping(now) {
+                pong_times.push_back(drained_us + round_trip_us);
+            }
+        }
+        (f64::from(sent_count) / 1_000.0, max_delay_us)
+    }
+
+    #[test]
+    fn longer_round_trip_is_no_backlog() {
+        for round_trip_us in [200_000, 450_000, 900_000] {
+            assert_eq!(
+                run_link(round_trip_us, 400).0,
+                1.0,
+                "round_trip_us={round_trip_us}"
+            );
+        }
+    }
+
+    #[test]
+    fn lasting_overload_is_not_taken_for_a_longer_round_trip() {
+        let (sent_share, max_delay_us) = run_link(1_000, 20);
+        assert!(sent_share > 0.4, "sent_share={sent_share}");
+        assert!(max_delay_us < 600_000, "max_delay_us={max_delay_us}");
     }
 }
