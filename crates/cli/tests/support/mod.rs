@@ -125,6 +125,19 @@ impl LocalCluster {
         }
     }
 
+    /// Takes over the existing cluster in `temporary`, and starts nothing.
+    pub fn open(temporary: TempDir) -> Self {
+        let directory = ClusterDirectory(temporary.path().to_owned());
+        let mut ports = PortReservations::default();
+        Self {
+            processes: Default::default(),
+            config: vumara_launcher::reserve_cluster_addresses(&directory, &mut ports).unwrap(),
+            directory,
+            _ports: ports,
+            _temporary: temporary,
+        }
+    }
+
     pub fn start() -> Self {
         let mut cluster = Self::create();
         cluster.start_replicas(0..REPLICA_COUNT);

@@ -1,0 +1,112 @@
+//! Opens a whole cluster that ran under the rules of version 2, and upgrades it.
+//!
+//! Its keys protect nothing. Its history has an input for each rule that version 3 changed: a permit
+//! for a block that becomes occupied and is withdrawn, a confirmation after a key rotation and one
+//! without a height, and a report, query, stop order and passage for retired block 5. Replicas 6 and
+//! 5 were killed before its last commands. `answers.jsonl` is what that version printed for
+//! `audit replay`.
+
+mod support;
+
+use std::path::Path;
+use std::process::Command as Process;
+
+use support::{LocalCluster, TIMEOUT, run_vumara};
+use tempfile::TempDir;
+use vumara_authority::{
+    BlockId, Command, CommandRefusal, CommandReply, RestrictionId, SegmentId, TrainId,
+};
+use vumara_client::DispatcherClient;
+use vumara_config::read_device_keys;
+use vumara_protocol::REPLICA_COUNT;
+
+const ANSWERS: &str = include_str!("fixtures/released-version-2/answers.jsonl");
+const LAST_HEIGHT: u64 = 115;
+
+fn extract_fixture() -> TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    let archive = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/tests/fixtures/released-version-2/cluster.tar.xz"
+    );
+    let status = (Process::new("tar").args(["xf", archive, "--strip-components=1"]))
+        .current_dir(&directory)
+        .status();
+    assert!(status.unwrap().success());
+    directory
+}
+
+fn replay_audit_log(directory: &Path, implementation: &str) -> String {
+    let output = run_vumara(
+        directory,
+        [
+            "audit",
+            "replay",
+            "--cluster=.",
+            "--implementation",
+            implementation,
+        ],
+    );
+    assert!(output.status.success(), "output={output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[test]
+fn every_implementation_replays_the_audit_log_to_the_certified_answers() {
+    let directory = extract_fixture();
+    for name in ["tables", "records", "bitsets", "relations"] {
+        assert_eq!(
+            replay_audit_log(directory.path(), name),
+            ANSWERS,
+            "implementation={name}"
+        );
+    }
+}
+
+#[test]
+fn replicas_with_different_last_batches_agree_where_the_new_rules_begin() {
+    let mut cluster = LocalCluster::open(extract_fixture());
+    cluster.start_replicas(0..REPLICA_COUNT);
+    let _observer = cluster.start_observer();
+    let key_file = cluster.directory.0.join("devices/dispatcher-4.keys");
+    let keys = read_device_keys(&key_file, cluster.config.cluster_id)
+        .unwrap()
+        .remove(0);
+    let mut console =
+        DispatcherClient::connect(&cluster.create_service_config(), keys, TIMEOUT).unwrap();
+    let mut send_command = |command| console.send_command(&command, TIMEOUT).unwrap().reply;
+
+    let reply = send_command(Command::ShowTrain { train: TrainId(0) });
+    let CommandReply::Train { record, .. } = reply else {
+        panic!("reply={reply:?}");
+    };
+    assert_eq!(
+        (record.path, record.permit),
+        (vec![SegmentId(2), SegmentId(4)], vec![BlockId(3)])
+    );
+    let reply = send_command(Command::ShowRestriction {
+        id: RestrictionId(9),
+    });
+    assert!(
+        matches!(reply, CommandReply::Restriction { .. }),
+        "reply={reply:?}"
+    );
+    let block = BlockId(5);
+    assert_eq!(
+        send_command(Command::ShowBlock { block }),
+        CommandReply::Refused(CommandRefusal::UnknownBlock { block })
+    );
+
+    for index in 0..REPLICA_COUNT {
+        cluster.wait_for_status(index, "a new checkpoint is stable", |status| {
+            assert_eq!(status.node.execution_alarm_count, 0, "replica={index}");
+            status.node.stable_height > LAST_HEIGHT
+        });
+    }
+    support::wait_until("the audit log has the new answers", || {
+        let output = run_vumara(&cluster.directory.0, ["audit", "replay", "--cluster=."]);
+        output.status.success()
+            && (output.stdout.strip_prefix(ANSWERS.as_bytes()))
+                .is_some_and(|later| !later.is_empty())
+    });
+}
