@@ -142,8 +142,8 @@ class Client:
                 )
             if device.has_layout_mismatch:
                 raise LayoutMismatchError(
-                    f"the layout of device={device.keys.device} differs from the cluster's:"
-                    " install the cluster's layout file"
+                    f"the layout of device={device.keys.device} differs from the cluster's,"
+                    " or its block is retired: install the cluster's layout file"
                 )
 
     def execute_command(

@@ -11,7 +11,7 @@ use support::{
     list_segments, run_vumara, wait_until,
 };
 use vumara_authority::{
-    BlockId, Layout, Outcome, Request, RequestRefusal, SegmentId, SensorState, TrainReply,
+    Layout, Outcome, Request, RequestRefusal, SegmentId, SensorState, TrainReply,
 };
 use vumara_client::{ClientError, SensorClient, ServiceConfig, TrainClient};
 use vumara_config::{ClusterConfig, ClusterDirectory, read_device_keys};
@@ -161,7 +161,7 @@ fn a_train_crosses_a_split_and_a_change_of_parameters() {
     let mut sensors = SensorClient::new(&service, keys).unwrap();
     let path = [0, 2, 4, 6, 8, 16, 18, 12, 14].map(SegmentId);
     wait_until("the new blocks are granted", || {
-        for block in (1..layout.block_count()).map(BlockId) {
+        for block in (layout.blocks().skip(1)).filter(|&block| !layout.is_retired(block)) {
             sensors.set_state(block, SensorState::Clear).unwrap();
         }
         sensors.run_for(Duration::from_millis(20)).unwrap();

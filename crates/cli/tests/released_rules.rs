@@ -21,7 +21,6 @@ use vumara_config::read_device_keys;
 use vumara_protocol::REPLICA_COUNT;
 
 const ANSWERS: &str = include_str!("fixtures/released-version-2/answers.jsonl");
-const LAST_HEIGHT: u64 = 115;
 
 fn extract_fixture() -> TempDir {
     let directory = tempfile::tempdir().unwrap();
@@ -97,10 +96,15 @@ fn replicas_with_different_last_batches_agree_where_the_new_rules_begin() {
         CommandReply::Refused(CommandRefusal::UnknownBlock { block })
     );
 
+    let last_answer = console
+        .send_command(&Command::ShowBlock { block }, TIMEOUT)
+        .unwrap()
+        .certificate
+        .answer;
     for index in 0..REPLICA_COUNT {
         cluster.wait_for_status(index, "a new checkpoint is stable", |status| {
             assert_eq!(status.node.execution_alarm_count, 0, "replica={index}");
-            status.node.stable_height > LAST_HEIGHT
+            status.node.stable_height >= last_answer.height
         });
     }
     support::wait_until("the audit log has the new answers", || {

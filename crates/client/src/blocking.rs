@@ -71,9 +71,11 @@ pub enum ClientError {
     /// The device needs keys of the cluster's current generation for it.
     #[error("the keys of device={0} are revoked, or of a generation that has not been issued")]
     KeysRevoked(DeviceId),
-    /// The device numbers blocks and segments differently from the cluster.
+    /// The device numbers blocks and segments differently from the cluster, or is the sensor of a
+    /// retired block.
     #[error(
-        "the layout of device={0} differs from the cluster's: install the cluster's layout file"
+        "the layout of device={0} differs from the cluster's, or its block is retired: install \
+         the cluster's layout file"
     )]
     LayoutMismatch(DeviceId),
     /// The [`SensorClient`] has no keys for this block.
