@@ -10,6 +10,7 @@ use vumara_authority::CommandReply;
 use vumara_client::{DispatcherClient, ServiceConfig};
 use vumara_config::{ClusterConfig, ClusterDirectory, read_device_keys};
 use vumara_protocol::{DeviceClass, DeviceKeys};
+use vumara_service::fetch_links;
 
 pub const EXIT_STATUS_HELP: &str = "\
 Exit status:
@@ -69,7 +70,7 @@ pub struct ConsoleArguments {
 }
 
 impl ConsoleArguments {
-    pub fn load_keys(&self, config: &ClusterConfig) -> Result<DeviceKeys> {
+    fn load_keys(&self, config: &ClusterConfig) -> Result<DeviceKeys> {
         let path = self.keys.clone().unwrap_or_else(|| {
             ClusterDirectory(config.path.with_file_name(""))
                 .get_dispatcher_key_file(self.dispatcher.unwrap_or(0))
@@ -91,12 +92,14 @@ impl ConsoleArguments {
     }
 
     pub fn connect(&self, config: &ClusterConfig) -> Result<Console> {
-        self.connect_with(config, self.load_keys(config)?)
-    }
-
-    pub fn connect_with(&self, config: &ClusterConfig, keys: DeviceKeys) -> Result<Console> {
+        let mut newest = config.clone();
+        let keys = match self.load_keys(config) {
+            // A change that the console's files lack may have added the dispatcher.
+            Err(_) if fetch_links(&mut newest) => self.load_keys(&newest)?,
+            keys => keys?,
+        };
         let timeout = Duration::from_secs(self.timeout_s);
-        let client = DispatcherClient::connect(&ServiceConfig::from(config), keys, timeout)
+        let client = DispatcherClient::connect(&ServiceConfig::from(&newest), keys, timeout)
             .context("cannot open the dispatcher's session, so no command was sent")?;
         Ok(Console {
             client,

@@ -282,8 +282,8 @@ fn a_command_without_a_certified_reply_has_an_unknown_result() {
 }
 
 #[test]
-fn invalid_arguments_are_refused_before_connecting() {
-    let cluster = LocalCluster::create_with_layout(Layout::straight_line(5_000), 2);
+fn invalid_arguments_are_refused_and_send_no_command() {
+    let cluster = start_cluster(5_000, 4);
     for (line, expected) in [
         ("stop", "required"),
         ("stop B1 b2", r#""b2" is not the name of a block"#),
@@ -307,6 +307,42 @@ fn invalid_arguments_are_refused_before_connecting() {
         ),
     ] {
         assert_refused(&run_dispatch(&cluster, line), &[expected]);
+    }
+    assert_output(&cluster, "list", 0, "no restrictions");
+    assert_output(&cluster, "list-proposals", 0, "no proposals");
+}
+
+#[test]
+fn a_repeated_stop_completes_an_area_or_says_that_it_is_incomplete() {
+    let cluster = start_cluster(4_100, 2);
+    let layout = cluster.config.load_layout().unwrap();
+    let x_m = layout
+        .block_position(layout.find_block("B4095").unwrap())
+        .x_m;
+    // The first part alone, as after a lost reply.
+    let line = format!("stop --rectangle 0,-1,{x_m},1 --id 50");
+    assert_output(&cluster, &line, 0, "stop on 4096 blocks");
+    let text = assert_output(&cluster, "stop --prefix B --id 50", REFUSED, "All 2");
+    assert_eq!(find_suggestion(&text), "lift 50 51");
+    assert_output(&cluster, "show-block B4099", 0, "in force");
+
+    let expected = "INCOMPLETE: only 0 of the area's 2";
+    assert_output(&cluster, "close --prefix B --id 50", REFUSED, expected);
+    let expected = r#""is_incomplete": true"#;
+    assert_output(&cluster, "--json close --prefix B", REFUSED, expected);
+}
+
+#[test]
+fn listed_proposals_and_trains_have_block_names() {
+    let cluster = start_cluster(8, 4);
+    cluster.grant_path();
+    let line = "permit-passage 0 --speed-kmh 20 B3";
+    assert_output(&cluster, line, AWAITING_CONFIRMATION, "");
+    for (line, expected) in [
+        ("list-proposals", json!({"3": "B3"})),
+        ("list-trains", json!({"0": "B0", "1": "B1", "2": "B2"})),
+    ] {
+        assert_eq!(query_results(&cluster, line)[0]["block_names"], expected);
     }
 }
 

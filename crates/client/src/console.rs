@@ -1,14 +1,15 @@
-//! A dispatcher's part in a configuration change.
+//! A dispatcher's commands about the cluster itself, such as a configuration change.
 
 use std::time::{Duration, Instant};
 
-use vumara_authority::Encoding;
+use vumara_authority::{Encoding, RestrictionId};
 use vumara_change::{
-    Change, ChangeRefusal, ClusterCommand, ClusterReply, DeviceSummary, PublishedChange,
+    Change, ChangeRefusal, ClusterCommand, ClusterReply, DeviceSummary, Link, PublishedChange,
+    SignedLink, TrackState,
 };
 use vumara_protocol::DeviceId;
 
-use crate::{ClientError, DispatcherClient};
+use crate::{Certified, ClientError, DispatcherClient};
 
 /// The time between two queries while a new key's tick is ahead.
 const ACTIVATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -81,35 +82,91 @@ impl DispatcherClient {
         }
     }
 
+    /// Returns the number of the newest published configuration, and the link of the next one if
+    /// that is already applied. It neither waits for that link nor publishes it.
+    pub fn show_configuration(
+        &mut self,
+        timeout: Duration,
+    ) -> Result<(u32, Option<Link>), ConsoleError> {
+        let command = ClusterCommand::ShowConfiguration;
+        match self.send_cluster_command(&command, timeout)?.reply {
+            ClusterReply::Published { number } => Ok((number, None)),
+            ClusterReply::Pending { link } | ClusterReply::Current { link } => {
+                Ok((link.amendment.number.saturating_sub(1), Some(link)))
+            }
+            reply => Err(reply.into()),
+        }
+    }
+
+    /// Reads the published link to configuration `number`, without the layout's difference.
+    pub fn fetch_link(
+        &mut self,
+        number: u32,
+        timeout: Duration,
+    ) -> Result<SignedLink, ConsoleError> {
+        let offset = u32::MAX;
+        let command = ClusterCommand::ReadChange { number, offset };
+        match self.send_cluster_command(&command, timeout)?.reply {
+            ClusterReply::ChangePart { signed_link, .. } => Ok(signed_link),
+            reply => Err(reply.into()),
+        }
+    }
+
     /// Reads the published change that led to configuration `number`.
     pub fn fetch_change(
         &mut self,
         number: u32,
         timeout: Duration,
     ) -> Result<PublishedChange, ConsoleError> {
+        Ok(PublishedChange {
+            signed_link: self.fetch_link(number, timeout)?,
+            layout: Some(self.fetch_applied_change(number, timeout)?.layout),
+        })
+    }
+
+    /// Reads the change that led to configuration `number`, whether or not it is published.
+    pub fn fetch_applied_change(
+        &mut self,
+        number: u32,
+        timeout: Duration,
+    ) -> Result<Change, ConsoleError> {
         let mut encoding = Vec::new();
         loop {
             let offset = encoding.len() as u32;
-            let command = ClusterCommand::ReadChange { number, offset };
+            let command = ClusterCommand::ReadAppliedChange { number, offset };
             match self.send_cluster_command(&command, timeout)?.reply {
-                ClusterReply::ChangePart {
-                    byte_count,
-                    signed_link,
-                    bytes,
-                } => {
+                ClusterReply::AppliedChangePart { byte_count, bytes } => {
                     encoding.extend(bytes);
                     if encoding.len() >= byte_count as usize {
-                        let layout =
-                            Some(Change::decode(&encoding).map_err(ClientError::from)?.layout);
-                        return Ok(PublishedChange {
-                            signed_link,
-                            layout,
-                        });
+                        return Ok(Change::decode(&encoding).map_err(ClientError::from)?);
                     }
                 }
                 reply => return Err(reply.into()),
             }
         }
+    }
+
+    /// Sends [`ClusterCommand::CheckClosure`]. Like [`Self::send_command`], it repeats the query
+    /// while a block is `Unknown` and its sensor has not had time to report.
+    pub fn check_closure(
+        &mut self,
+        id: RestrictionId,
+        timeout: Duration,
+    ) -> Result<Certified<ClusterReply>, ClientError> {
+        let command = ClusterCommand::CheckClosure { id };
+        self.repeat_while_warming_up(
+            timeout,
+            |client| client.send_cluster_command(&command, timeout),
+            |reply| {
+                matches!(
+                    reply,
+                    ClusterReply::Closure {
+                        track: TrackState::Unknown { .. },
+                        ..
+                    }
+                )
+            },
+        )
     }
 
     /// Lists all devices, in order of their identifiers.

@@ -5,7 +5,9 @@ use vumara_authority::{
     BlockId, Command, Device, DispatcherId, Layout, MAX_PASSAGE_SPEED_KMH,
     MAX_RESTRICTION_BLOCK_COUNT, Restriction, RestrictionId, TrainId,
 };
+use vumara_observer::audit::get_restricted_blocks;
 
+use super::order::Order;
 use super::selection::{Selection, find_block};
 
 #[derive(clap::Subcommand)]
@@ -108,7 +110,7 @@ pub enum Action {
 #[derive(clap::Args)]
 pub struct Area {
     #[command(flatten)]
-    selection: Selection,
+    pub selection: Selection,
     #[command(flatten)]
     options: RestrictionOptions,
 }
@@ -140,12 +142,7 @@ pub enum DeviceArgument {
 }
 
 pub enum Plan {
-    /// Imposes each restriction until one is refused. Without `first_id`, identifiers are random.
-    Impose {
-        restrictions: Vec<Restriction>,
-        first_id: Option<u32>,
-        reason: Option<String>,
-    },
+    Impose(Order),
     /// Sends each command, whatever the replies to the others.
     Send(Vec<Command>),
     /// Sends the query for the first page of a list, and then for each following page.
@@ -155,20 +152,28 @@ pub enum Plan {
 impl Action {
     /// Whether the arguments or the reply can name a block.
     pub fn needs_layout(&self) -> bool {
+        self.lists_blocks()
+            || matches!(
+                self,
+                Self::Stop(_)
+                    | Self::Close(_)
+                    | Self::LimitSpeed { .. }
+                    | Self::PermitOnSight { .. }
+                    | Self::PermitPassage { .. }
+                    | Self::RevokeKeys(DeviceArgument::Sensor { .. })
+                    | Self::ShowBlock { .. }
+            )
+    }
+
+    /// Whether the reply can name blocks that the arguments do not.
+    pub fn lists_blocks(&self) -> bool {
         matches!(
             self,
-            Self::Stop(_)
-                | Self::Close(_)
-                | Self::LimitSpeed { .. }
-                | Self::PermitOnSight { .. }
-                | Self::PermitPassage { .. }
-                | Self::ListTrains
+            Self::ListTrains
                 | Self::ListPassages(_)
                 | Self::ListProposals
-                | Self::RevokeKeys(DeviceArgument::Sensor { .. })
                 | Self::ShowRestriction { .. }
                 | Self::ShowTrain(_)
-                | Self::ShowBlock { .. }
         )
     }
 
@@ -193,9 +198,9 @@ impl Action {
             }
             Self::StopTrain { train, options } => {
                 let train = TrainId(*train);
-                return options.create_plan(vec![Restriction::StopTrain { train }]);
+                return options.create_plan(Restriction::StopTrain { train });
             }
-            Self::StopAll(options) => return options.create_plan(vec![Restriction::StopAll]),
+            Self::StopAll(options) => return options.create_plan(Restriction::StopAll),
             Self::Lift { ids } => {
                 let ids = ids.iter().copied().map(RestrictionId);
                 return Ok(Plan::Send(ids.map(|id| Command::Lift { id }).collect()));
@@ -295,29 +300,25 @@ impl Area {
         create_restriction: impl Fn(Vec<BlockId>) -> Restriction,
     ) -> Result<Plan> {
         let blocks = self.selection.find_blocks(layout)?;
-        let parts = blocks.chunks(MAX_RESTRICTION_BLOCK_COUNT);
-        (self.options).create_plan(
-            parts
-                .map(|part| create_restriction(part.to_vec()))
-                .collect(),
-        )
+        self.options.create_plan(create_restriction(blocks))
     }
 }
 
 impl RestrictionOptions {
-    fn create_plan(&self, restrictions: Vec<Restriction>) -> Result<Plan> {
+    fn create_plan(&self, restriction: Restriction) -> Result<Plan> {
         if let Some(id) = self.id {
-            let count = restrictions.len();
+            let block_count = get_restricted_blocks(&restriction).len();
+            let count = block_count.div_ceil(MAX_RESTRICTION_BLOCK_COUNT).max(1);
             ensure!(
                 id.checked_add(count as u32 - 1).is_some(),
                 "--id {id} leaves too few identifiers for restriction_count={count}"
             );
         }
-        Ok(Plan::Impose {
-            restrictions,
+        Ok(Plan::Impose(Order {
+            restriction,
             first_id: self.id,
             reason: self.reason.clone(),
-        })
+        }))
     }
 }
 

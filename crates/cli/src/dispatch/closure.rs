@@ -1,65 +1,44 @@
 //! Checks whether closed track is empty. The rules know only holders, and a removed or
 //! unregistered train holds nothing.
 
-use serde::Serialize;
-use vumara_authority::{BlockId, Command, CommandReply, Detection, Restriction};
+use vumara_authority::{BlockId, CommandReply, RestrictionKind};
+use vumara_change::{ClusterReply, TrackState};
+use vumara_client::Certified;
 
-use super::session::{Exchange, Session};
+use super::session::Exchange;
+use crate::console::Console;
 
-/// `close` checks this many blocks, one round trip each. `show-restriction` checks all.
-const MAX_BLOCK_COUNT_ON_IMPOSE: usize = 64;
-
-/// What is known about the blocks of a closure that no train holds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(tag = "state", rename_all = "snake_case")]
-pub enum TrackState {
-    Clear,
-    Occupied { block: BlockId },
-    Unknown { block: BlockId },
+/// The result of [`check_closure`].
+pub enum ClosureCheck {
+    Checked(Box<Certified<TrackState>>),
+    /// There was no reply, or the closure has been lifted or changed since the exchange.
     Unchecked,
 }
 
-/// Queries the blocks if `exchange` imposed or showed a closure that no train holds.
-pub fn check_closure(session: &mut Session, exchange: &Exchange) -> Option<TrackState> {
-    let (summary, blocks, max_block_count) = match (&exchange.command, &exchange.reply) {
-        (
-            Command::Impose {
-                restriction: Restriction::Closure { blocks },
-                ..
-            }
-            | Command::ImposeWithReason {
-                restriction: Restriction::Closure { blocks },
-                ..
-            },
-            CommandReply::Imposed(summary),
-        ) => (summary, blocks, MAX_BLOCK_COUNT_ON_IMPOSE),
-        (
-            _,
-            CommandReply::Restriction {
-                summary,
-                restriction: Restriction::Closure { blocks },
-            },
-        ) => (summary, blocks, usize::MAX),
-        _ => return None,
+/// Asks for the state of the track if `exchange` imposed or showed a closure that no train holds.
+/// `printed_blocks` are the blocks that the output lists for it.
+pub fn check_closure(
+    console: &mut Console,
+    exchange: &Exchange,
+    printed_blocks: &[BlockId],
+) -> Option<ClosureCheck> {
+    let (CommandReply::Imposed(summary) | CommandReply::Restriction { summary, .. }) =
+        &exchange.reply
+    else {
+        return None;
     };
-    if !summary.is_in_force {
+    if summary.kind != RestrictionKind::Closure || !summary.is_in_force {
         return None;
     }
-    if blocks.len() > max_block_count {
-        return Some(TrackState::Unchecked);
-    }
-    let find_obstacle = |&block: &BlockId| match session.send_query(&Command::ShowBlock { block }) {
-        Ok(CommandReply::Block { detection, .. }) => match detection {
-            Detection::Clear => None,
-            Detection::Occupied => Some(TrackState::Occupied { block }),
-            Detection::Unknown => Some(TrackState::Unknown { block }),
-        },
-        _ => Some(TrackState::Unchecked),
-    };
-    Some(
-        blocks
-            .iter()
-            .find_map(find_obstacle)
-            .unwrap_or(TrackState::Clear),
-    )
+    let answer = console.client.check_closure(summary.id, console.timeout);
+    Some(match answer {
+        Ok(Certified {
+            reply: ClusterReply::Closure { track, blocks },
+            certificate,
+        }) if blocks == printed_blocks => {
+            let reply = track;
+            ClosureCheck::Checked(Certified { reply, certificate }.into())
+        }
+        _ => ClosureCheck::Unchecked,
+    })
 }

@@ -1,9 +1,12 @@
 //! `vumara dispatch`
 
 mod action;
+mod blocks;
 mod closure;
 mod command_line;
+mod configuration;
 mod lists;
+mod order;
 mod output;
 mod selection;
 mod session;
@@ -14,12 +17,13 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
-use vumara_config::ClusterConfig;
 use vumara_storage::{FileSystem, OsFileSystem};
 
 use crate::arguments::ClusterArgument;
-use crate::console::{ConsoleArguments, EXIT_STATUS_HELP, Status};
-use action::Action;
+use crate::console::{Console, ConsoleArguments, EXIT_STATUS_HELP, Status};
+use action::{Action, Plan};
+use configuration::KnownConfiguration;
+use order::Progress;
 use session::{Exchange, Session};
 
 #[derive(clap::Args)]
@@ -40,25 +44,9 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
-    let mut config = arguments.cluster.load_config()?;
-    let keys = arguments.console.load_keys(&config)?;
-    // An order to stop a train or everything must not wait for a layout of any size.
-    let create_plan = |config: &ClusterConfig| -> Result<_> {
-        let layout = (arguments.action.needs_layout())
-            .then(|| config.load_layout())
-            .transpose()?;
-        Ok((
-            arguments
-                .action
-                .create_plan(layout.as_deref(), arguments.json)?,
-            layout,
-        ))
-    };
-    let (mut plan, mut layout) = create_plan(&config)?;
-    let mut console = arguments.console.connect_with(&config, keys)?;
-    if layout.is_some() && console.follow_changes(&mut config)? {
-        (plan, layout) = create_plan(&config)?;
-    }
+    let config = arguments.cluster.load_config()?;
+    let mut known = KnownConfiguration::load(config, arguments.action.needs_layout())?;
+    let (console, plan) = connect_and_plan(&arguments, &mut known)?;
     let certificate_file = (arguments.certificate.as_ref())
         .map(|path| {
             File::create_new(path)
@@ -67,16 +55,23 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         .transpose()?;
 
     // Output follows the last command, so that a closed pipe cannot leave an area half stopped.
-    let mut session = Session::new(console.client, console.timeout);
-    let failure = session.execute_plan(&plan).err();
-    let exchanges = session.take_exchanges();
-    let track_states: Vec<_> = (exchanges.iter())
+    let (mut session, mut progress) = (Session::new(console), Progress::default());
+    let action = &arguments.action;
+    let failure = execute_plan(&mut session, &mut progress, &mut known, action, &plan).err();
+    let Session {
+        mut console,
+        exchanges,
+    } = session;
+    let closure_checks: Vec<_> = (exchanges.iter())
         .map(|exchange| {
-            failure
-                .is_none()
-                .then(|| closure::check_closure(&mut session, exchange))?
+            let layout = known.get_layout().filter(|_| failure.is_none())?;
+            closure::check_closure(&mut console, exchange, &exchange.list_blocks(layout))
         })
         .collect();
+    let prints_lifetime = !arguments.json && exchanges.iter().any(output::states_lifetime);
+    let max_lifetime_ms = (prints_lifetime && failure.is_none())
+        .then(|| known.fetch_max_lifetime_ms(&mut console))
+        .flatten();
     let status = (exchanges.iter())
         .map(|exchange| Status::from_reply(&exchange.reply))
         .chain(failure.as_ref().map(|_| Status::Unknown))
@@ -85,9 +80,10 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         status,
         plan: &plan,
         exchanges: &exchanges,
-        track_states: &track_states,
-        permission_lifetime_ms: config.parameters.permission_lifetime_ms,
-        layout: layout.as_deref(),
+        progress: &progress,
+        closure_checks: &closure_checks,
+        max_lifetime_ms,
+        layout: known.get_layout(),
     };
     let text = match arguments.json {
         true => report.format_json()?,
@@ -95,7 +91,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     };
     let print_result = io::stdout().write_all(text.as_bytes());
     if let Some(error) = failure {
-        eprintln!("error: {error}");
+        eprintln!("error: {error:#}");
         eprintln!(
             "The last command may or may not take effect. Once the cluster answers, `list` or a \
              `show-` command settles it and shows the state."
@@ -111,6 +107,57 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         bail!("the commands were sent, but their result cannot be printed: {error}");
     }
     Ok(status.to_exit_code())
+}
+
+/// Resolves names in the cluster's current layout. Only a stop whose names the console knows does
+/// not wait for that: see [`order::Order::impose_stop`].
+fn connect_and_plan(
+    arguments: &Arguments,
+    known: &mut KnownConfiguration,
+) -> Result<(Console, Plan)> {
+    let action = &arguments.action;
+    let local_plan = action.create_plan(known.get_layout(), arguments.json);
+    let mut console = match (arguments.console.connect(known.get_config()), &local_plan) {
+        (Err(error), Err(cause)) => return Err(error.context(format!("{cause:#}"))),
+        (console, _) => console?,
+    };
+    let is_known_stop = matches!(action, Action::Stop(_)) && local_plan.is_ok();
+    let has_changed = action.needs_layout()
+        && !is_known_stop
+        && (known.update_layout(&mut console))
+            .context("cannot read the current layout, so no command was sent")?;
+    let plan = match has_changed {
+        true => action.create_plan(known.get_layout(), arguments.json)?,
+        false => local_plan?,
+    };
+    Ok((console, plan))
+}
+
+fn execute_plan(
+    session: &mut Session,
+    progress: &mut Progress,
+    known: &mut KnownConfiguration,
+    action: &Action,
+    plan: &Plan,
+) -> Result<()> {
+    let mut result = match (plan, action) {
+        (Plan::Impose(order), Action::Stop(area)) => {
+            order.impose_stop(session, progress, known, &area.selection)
+        }
+        (Plan::Impose(order), _) => order.impose(session, progress),
+        (Plan::Send(commands), _) => {
+            (commands.iter().cloned()).try_for_each(|command| Ok(session.send_command(command)?))
+        }
+        (Plan::List(first_query), _) => session.read_pages(first_query).map_err(Into::into),
+    };
+    if action.lists_blocks() {
+        // A change may have been applied meanwhile. Without it the replies cannot be printed.
+        result = result.and_then(|()| known.update_layout(&mut session.console).map(drop));
+        if result.is_err() {
+            session.exchanges.clear();
+        }
+    }
+    result
 }
 
 fn write_certificates(file: File, path: &Path, exchanges: &[Exchange]) -> io::Result<()> {

@@ -4,14 +4,16 @@ use std::collections::BTreeMap;
 
 use serde_json::json;
 use vumara_authority::{
-    BlockId, Command, CommandRefusal, CommandReply, Detection, Device, Layout, RestrictionKind,
+    BlockId, Command, CommandRefusal, CommandReply, Detection, Layout, RestrictionKind,
     RestrictionSummary, TrainRecord, TrainStatus,
 };
-use vumara_observer::audit::get_restricted_blocks;
+use vumara_change::TrackState;
 
 use super::Status;
 use super::action::Plan;
-use super::closure::TrackState;
+use super::blocks::list_held_blocks;
+use super::closure::ClosureCheck;
+use super::order::Progress;
 use super::session::Exchange;
 
 /// A confirmation names this many blocks. `show-restriction` names all.
@@ -21,9 +23,11 @@ pub struct Report<'a> {
     pub status: Status,
     pub plan: &'a Plan,
     pub exchanges: &'a [Exchange],
+    pub progress: &'a Progress,
     /// One per exchange.
-    pub track_states: &'a [Option<TrackState>],
-    pub permission_lifetime_ms: u64,
+    pub closure_checks: &'a [Option<ClosureCheck>],
+    /// The longest `permission_lifetime_ms` that a train may use, if it is known.
+    pub max_lifetime_ms: Option<u64>,
     /// Present if a command or reply can name a block.
     pub layout: Option<&'a Layout>,
 }
@@ -33,8 +37,8 @@ impl Report<'_> {
         let results =
             self.exchanges
                 .iter()
-                .zip(self.track_states)
-                .map(|(exchange, track_state)| {
+                .zip(self.closure_checks)
+                .map(|(exchange, closure_check)| {
                     let block_names: BTreeMap<_, _> = (self.list_blocks(exchange).into_iter())
                         .map(|block| (block.0, self.get_block_name(block)))
                         .collect();
@@ -45,21 +49,34 @@ impl Report<'_> {
                         "batch_time_ms": exchange.certificate.answer.batch_time_ms,
                         "block_names": block_names,
                     });
-                    if let Some(track_state) = track_state {
-                        result["track"] = json!(track_state);
+                    match closure_check {
+                        Some(ClosureCheck::Checked(track)) => result["track"] = json!(track.reply),
+                        Some(ClosureCheck::Unchecked) => {
+                            result["track"] = json!({"state": "unchecked"})
+                        }
+                        None => {}
                     }
                     if let CommandReply::Train { record, .. } = &exchange.reply {
                         result["held_blocks"] = json!(self.list_held_blocks(record));
                     }
                     result
                 });
-        let document = json!({"status": self.status, "results": results.collect::<Vec<_>>()});
+        let mut document = json!({"status": self.status, "results": results.collect::<Vec<_>>()});
+        if self.progress.is_incomplete() {
+            document["is_incomplete"] = json!(true);
+        }
         Ok(serde_json::to_string_pretty(&document)? + "\n")
     }
 
     pub fn format_text(&self) -> String {
-        let mut lines: Vec<_> = (self.exchanges.iter().zip(self.track_states))
-            .flat_map(|(exchange, track_state)| self.describe_exchange(exchange, *track_state))
+        let tracks = self.closure_checks.iter().map(|check| match check {
+            Some(ClosureCheck::Checked(track)) => Some(track),
+            _ => None,
+        });
+        let mut lines: Vec<_> = (self.exchanges.iter().zip(tracks.clone()))
+            .flat_map(|(exchange, track)| {
+                self.describe_exchange(exchange, track.map(|it| it.reply))
+            })
             .collect();
         match self.plan {
             Plan::List(query) if lines.is_empty() && self.status == Status::Applied => {
@@ -71,17 +88,17 @@ impl Report<'_> {
                 };
                 lines.push(format!("There are no {subject}."));
             }
-            Plan::Impose { restrictions, .. } => {
-                lines.extend(self.summarize_parts(restrictions.len()))
-            }
+            Plan::Impose(_) => lines.extend(self.summarize_parts()),
             _ => {}
         }
-        if let Some(last) = self.exchanges.last() {
-            let mut signers: Vec<_> = (last.certificate.proofs.iter())
+        let certificates = (self.exchanges.iter().map(|exchange| &exchange.certificate))
+            .chain(tracks.flatten().map(|track| &track.certificate));
+        if let Some(certificate) = certificates.last() {
+            let mut signers: Vec<_> = (certificate.proofs.iter())
                 .map(|proof| proof.replica.index())
                 .collect();
             signers.sort_unstable();
-            let height = last.certificate.answer.height;
+            let height = certificate.answer.height;
             lines.push(format!(
                 "Certified by replicas {signers:?} at height {height}."
             ));
@@ -92,21 +109,28 @@ impl Report<'_> {
             .collect()
     }
 
-    fn summarize_parts(&self, part_count: usize) -> Vec<String> {
-        let ids: Vec<_> = (self.exchanges.iter())
-            .filter_map(|exchange| match &exchange.reply {
-                CommandReply::Imposed(summary) => Some(summary.id.0.to_string()),
-                _ => None,
-            })
-            .collect();
+    fn summarize_parts(&self) -> Vec<String> {
+        let Progress {
+            ids, missing_count, ..
+        } = self.progress;
+        let part_count = ids.len() + missing_count;
         let mut lines = Vec::new();
+        match (self.progress.is_incomplete(), missing_count) {
+            (true, 0) => lines.push(
+                "INCOMPLETE: the area may have newer blocks, which are not stopped.".to_owned(),
+            ),
+            (true, _) => lines.push(format!(
+                "INCOMPLETE: only {} of the area's {part_count} restrictions are confirmed.",
+                ids.len()
+            )),
+            (false, 0) if self.status == Status::Refused && part_count > 1 => lines.push(format!(
+                "All {part_count} restrictions of the area are imposed: the refused ones already were."
+            )),
+            _ if self.status != Status::Applied => return lines,
+            _ => {}
+        }
         if !ids.is_empty() {
-            if ids.len() < part_count {
-                lines.push(format!(
-                    "INCOMPLETE: only {} of the area's {part_count} restrictions are imposed.",
-                    ids.len()
-                ));
-            }
+            let ids: Vec<_> = ids.iter().map(|id| id.0.to_string()).collect();
             lines.push(format!("To lift: vumara dispatch lift {}", ids.join(" ")));
         }
         lines
@@ -187,12 +211,14 @@ impl Report<'_> {
                 .iter()
                 .map(|entry| self.describe_proposal(entry))
                 .collect(),
-            CommandReply::Restriction {
-                summary,
-                restriction,
-            } => {
-                let names = (get_restricted_blocks(restriction).iter())
-                    .map(|&block| format!("  {}", self.get_block_name(block)));
+            CommandReply::Restriction { summary, .. } => {
+                let blocks = self.list_blocks(exchange);
+                let names =
+                    (blocks.iter()).map(|&block| format!("  {}", self.get_block_name(block)));
+                let summary = &RestrictionSummary {
+                    block_count: blocks.len() as u16,
+                    ..*summary
+                };
                 [self.describe_summary(summary, track_state)]
                     .into_iter()
                     .chain(names)
@@ -258,10 +284,13 @@ impl Report<'_> {
             RestrictionKind::SpeedLimit { speed_kmh } => format!("{speed_kmh} km/h on {blocks}"),
         };
         let state = match (summary.kind, track_state) {
-            _ if !summary.is_in_force => {
+            _ if !summary.is_in_force || matches!(track_state, Some(TrackState::Held { .. })) => {
                 "NOT YET IN FORCE: a train still holds one of its blocks".to_owned()
             }
             (_, Some(TrackState::Clear)) => "in force".to_owned(),
+            (_, Some(TrackState::Retired)) => {
+                "NOT PROTECTED: all its blocks are retired".to_owned()
+            }
             (_, Some(TrackState::Occupied { block })) => format!(
                 "NOT PROTECTED: block {} is occupied",
                 self.quote_names(&[block])
@@ -273,10 +302,14 @@ impl Report<'_> {
             (RestrictionKind::Closure, _) => {
                 "NOT CHECKED: `show-restriction` tells whether its blocks are clear".to_owned()
             }
-            _ => format!(
-                "ordered: a train without contact may go on for {} s after the order",
-                self.permission_lifetime_ms.div_ceil(1000)
-            ),
+            _ => match self.max_lifetime_ms {
+                Some(lifetime_ms) => format!(
+                    "ordered: a train without contact may go on for {} s after the order",
+                    lifetime_ms.div_ceil(1000)
+                ),
+                None => "ordered: a train without contact may go on until its permission lapses"
+                    .to_owned(),
+            },
         };
         format!(
             "{}: {effect}, by dispatcher {}, {state}",
@@ -284,40 +317,12 @@ impl Report<'_> {
         )
     }
 
-    /// Returns every block that the command or its reply names.
     fn list_blocks(&self, exchange: &Exchange) -> Vec<BlockId> {
-        match (&exchange.command, &exchange.reply) {
-            (
-                Command::Impose { restriction, .. } | Command::ImposeWithReason { restriction, .. },
-                _,
-            )
-            | (_, CommandReply::Restriction { restriction, .. }) => {
-                get_restricted_blocks(restriction).to_vec()
-            }
-            (Command::PermitOnSight { blocks, .. } | Command::PermitPassage { blocks, .. }, _) => {
-                blocks.clone()
-            }
-            (_, CommandReply::Passages { entries }) => {
-                entries.iter().map(|passage| passage.block).collect()
-            }
-            (
-                Command::ShowBlock { block }
-                | Command::RevokeKeys {
-                    device: Device::Sensor(block),
-                },
-                _,
-            ) => vec![*block],
-            (_, CommandReply::Train { record, .. }) => {
-                [&self.list_held_blocks(record)[..], &record.permit].concat()
-            }
-            _ => Vec::new(),
-        }
+        (self.layout).map_or_else(Vec::new, |layout| exchange.list_blocks(layout))
     }
 
     pub(super) fn list_held_blocks(&self, record: &TrainRecord) -> Vec<BlockId> {
-        (record.path.iter())
-            .map(|&segment| self.get_layout().segment_block(segment))
-            .collect()
+        list_held_blocks(self.get_layout(), record)
     }
 
     fn format_block_field(&self, label: &str, blocks: &[BlockId]) -> String {
@@ -340,6 +345,16 @@ impl Report<'_> {
     fn get_layout(&self) -> &Layout {
         self.layout
             .expect("the layout is loaded for every action that names a block")
+    }
+}
+
+/// Whether the text for `exchange` can state how long a train may go on.
+pub fn states_lifetime(exchange: &Exchange) -> bool {
+    match &exchange.reply {
+        CommandReply::Imposed(summary) | CommandReply::Restriction { summary, .. } => {
+            summary.kind != RestrictionKind::Closure
+        }
+        reply => matches!(reply, CommandReply::Reasons { .. }),
     }
 }
 

@@ -22,46 +22,66 @@ pub struct Selection {
 }
 
 impl Selection {
-    /// Returns the blocks in ascending order. A selector that matches nothing is an error.
+    /// Returns the live blocks in ascending order. A selector that matches nothing is an error.
     pub fn find_blocks(&self, layout: &Layout) -> Result<Vec<BlockId>> {
-        let mut blocks = (self.names.iter())
-            .map(|name| find_block(layout, name))
-            .collect::<Result<Vec<_>>>()?;
-        let mut add_matches = |selector: String, is_match: &dyn Fn(BlockId) -> bool| {
-            let previous_count = blocks.len();
-            blocks.extend(layout.blocks().filter(|&block| is_match(block)));
-            ensure!(blocks.len() > previous_count, "{selector} matches no block");
-            Ok(())
-        };
-        for prefix in &self.prefix {
+        let matches = self.match_selectors(layout).collect::<Result<Vec<_>>>()?;
+        Ok(merge_matches(matches))
+    }
+
+    /// Like [`Self::find_blocks`], but skips a selector that matches nothing.
+    pub fn list_matches(&self, layout: &Layout) -> Vec<BlockId> {
+        merge_matches(self.match_selectors(layout).flatten())
+    }
+
+    fn match_selectors(&self, layout: &Layout) -> impl Iterator<Item = Result<Vec<BlockId>>> {
+        let names = (self.names.iter()).map(|name| Ok(vec![find_block(layout, name)?]));
+        let prefixes = self.prefix.iter().map(|prefix| {
             let prefix = normalize_name(prefix);
-            add_matches(format!("--prefix {prefix:?}"), &|block| {
+            filter_blocks(layout, format!("--prefix {prefix:?}"), |block| {
                 layout.block_name(block).starts_with(&*prefix)
-            })?;
-        }
-        for rectangle in &self.rectangle {
+            })
+        });
+        let rectangles = self.rectangle.iter().map(|rectangle| {
             let Rectangle { min, max } = rectangle;
             let selector = format!(
                 "--rectangle {},{},{},{}",
                 min.x_m, min.y_m, max.x_m, max.y_m
             );
-            add_matches(selector, &|block| {
+            filter_blocks(layout, selector, |block| {
                 layout.block_segments(block).any(|segment| {
                     rectangle.intersects_line(
                         layout.boundary_position(layout.segment_entry(segment)),
                         layout.boundary_position(layout.segment_exit(segment)),
                     )
                 })
-            })?;
-        }
-        blocks.sort_unstable();
-        blocks.dedup();
-        Ok(blocks)
+            })
+        });
+        names.chain(prefixes).chain(rectangles)
     }
+}
+
+fn filter_blocks(
+    layout: &Layout,
+    selector: String,
+    is_match: impl Fn(BlockId) -> bool,
+) -> Result<Vec<BlockId>> {
+    let blocks: Vec<_> = (layout.blocks())
+        .filter(|&block| is_match(block) && !layout.is_retired(block))
+        .collect();
+    ensure!(!blocks.is_empty(), "{selector} matches no block");
+    Ok(blocks)
+}
+
+fn merge_matches(matches: impl IntoIterator<Item = Vec<BlockId>>) -> Vec<BlockId> {
+    let mut blocks: Vec<_> = matches.into_iter().flatten().collect();
+    blocks.sort_unstable();
+    blocks.dedup();
+    blocks
 }
 
 pub fn find_block(layout: &Layout, name: &str) -> Result<BlockId> {
     (layout.find_block(name))
+        .filter(|&block| !layout.is_retired(block))
         .with_context(|| format!("{name:?} is not the name of a block in the layout"))
 }
 

@@ -1,0 +1,124 @@
+//! Brings a console's files up to the configuration that the replicas execute, published or not.
+
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use vumara_change::{Link, PublishedChange};
+use vumara_config::{ClusterConfig, ClusterDirectory};
+use vumara_layout::Layout;
+
+use crate::console::Console;
+
+pub struct KnownConfiguration {
+    config: ClusterConfig,
+    /// The changes in the file beside the cluster file.
+    saved_changes: Vec<Arc<PublishedChange>>,
+    /// A change that is applied, and whose link has no certificate yet.
+    unpublished_link: Option<Link>,
+    /// Whether [`Self::update_links`] has succeeded.
+    has_all_links: bool,
+    layout: Option<Arc<Layout>>,
+}
+
+impl KnownConfiguration {
+    /// An order to stop a train or everything must not wait for a layout of any size, so the layout
+    /// is loaded only if `needs_layout`.
+    pub fn load(config: ClusterConfig, needs_layout: bool) -> Result<Self> {
+        Ok(Self {
+            layout: (needs_layout.then(|| config.load_known_layout())).transpose()?,
+            saved_changes: config.published_changes().to_vec(),
+            unpublished_link: None,
+            has_all_links: false,
+            config,
+        })
+    }
+
+    pub fn get_config(&self) -> &ClusterConfig {
+        &self.config
+    }
+
+    pub fn get_layout(&self) -> Option<&Layout> {
+        self.layout.as_deref()
+    }
+
+    /// Returns the longest `permission_lifetime_ms` that the cluster has had, since a train without
+    /// contact may have missed a change. Returns `None` if the replicas do not tell their links.
+    pub fn fetch_max_lifetime_ms(&mut self, console: &mut Console) -> Option<u64> {
+        if !self.has_all_links {
+            self.update_links(console).ok()?;
+            self.save_changes();
+        }
+        let chain = self.config.to_chain();
+        (chain.iter_links().chain(&self.unpublished_link))
+            .map(|link| &link.amendment.parameters)
+            .chain([&self.config.initial().parameters])
+            .map(|parameters| parameters.permission_lifetime_ms)
+            .max()
+    }
+
+    /// Downloads what the layout lacks. Returns whether the layout has changed.
+    pub fn update_layout(&mut self, console: &mut Console) -> Result<bool> {
+        self.update_links(console)?;
+        let expected_digest = (self.unpublished_link.as_ref())
+            .map_or(self.config.layout_digest, |link| {
+                link.amendment.layout_digest
+            });
+        if self.get_layout().map(Layout::digest) == Some(expected_digest.0) {
+            self.save_changes();
+            return Ok(false);
+        }
+        for number in 1..=self.config.number() {
+            let change = &self.config.published_changes()[number as usize - 1];
+            if change.layout.is_none() {
+                let change = console.client.fetch_change(number, console.timeout)?;
+                self.config.add_change(change)?;
+            }
+        }
+        let mut layout = self.config.load_layout()?;
+        self.save_changes();
+        if let Some(link) = &self.unpublished_link
+            && layout.digest() != expected_digest.0
+        {
+            let number = link.amendment.number;
+            let change = (console.client).fetch_applied_change(number, console.timeout)?;
+            layout = layout.apply_changes([&change.layout])?.into();
+        }
+        ensure!(
+            layout.digest() == expected_digest.0,
+            "the changes do not lead to layout_digest={expected_digest}"
+        );
+        self.layout = Some(layout);
+        Ok(true)
+    }
+
+    /// Takes one round trip, and one per missing link. It waits for no key's activation.
+    fn update_links(&mut self, console: &mut Console) -> Result<()> {
+        let (published_number, unpublished_link) =
+            console.client.show_configuration(console.timeout)?;
+        for number in self.config.number() + 1..=published_number {
+            let signed_link = console.client.fetch_link(number, console.timeout)?;
+            self.config.add_change(signed_link.into())?;
+        }
+        ensure!(
+            self.config.number() == published_number,
+            "{} has configuration_number={}, but the cluster has only {published_number}",
+            ClusterDirectory::CHANGES_FILE,
+            self.config.number()
+        );
+        (self.unpublished_link, self.has_all_links) = (unpublished_link, true);
+        Ok(())
+    }
+
+    /// Spares the next invocation the download. Other tools need every layout's difference in the file.
+    fn save_changes(&mut self) {
+        let changes = self.config.published_changes();
+        if changes == self.saved_changes || changes.iter().any(|change| change.layout.is_none()) {
+            return;
+        }
+        self.saved_changes = changes.to_vec();
+        let path = (self.config.path).with_file_name(ClusterDirectory::CHANGES_FILE);
+        if let Err(error) = self.config.write_changes(&path) {
+            eprintln!("warning: the next command downloads the changes again: {error}");
+        }
+    }
+}

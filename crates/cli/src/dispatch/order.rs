@@ -1,0 +1,212 @@
+//! Imposes an order, in several restrictions if its area needs them.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
+
+use anyhow::{Context, Result};
+use vumara_authority::{
+    BlockId, Command, CommandRefusal, CommandReply, MAX_RESTRICTION_BLOCK_COUNT, Restriction,
+    RestrictionId,
+};
+use vumara_observer::audit::get_restricted_blocks;
+
+use super::configuration::KnownConfiguration;
+use super::selection::Selection;
+use super::session::{Exchange, Session};
+
+/// Random identifiers need no query before a stop, and a repeated `lift` is unlikely to find a
+/// newer restriction under the same one. Six digits can be read aloud.
+const RANDOM_IDS: Range<u32> = 100_000..1_000_000;
+const MAX_ID_RETRY_COUNT: usize = 32;
+
+pub struct Order {
+    /// With all blocks of the area, however many.
+    pub restriction: Restriction,
+    /// Without it, identifiers are random.
+    pub first_id: Option<u32>,
+    pub reason: Option<String>,
+}
+
+/// How much of an order is known to be imposed.
+#[derive(Default)]
+pub struct Progress {
+    /// The order's restrictions, including those that an earlier invocation imposed.
+    pub ids: Vec<RestrictionId>,
+    /// The restrictions that were refused, unanswered or not sent.
+    pub missing_count: usize,
+    /// Whether the area may have blocks that the console's layout lacks.
+    pub is_area_unconfirmed: bool,
+}
+
+impl Progress {
+    /// An order of one restriction that fails needs no more than its refusal or error.
+    pub fn is_incomplete(&self) -> bool {
+        match self.ids.len() {
+            0 => self.missing_count > 1,
+            _ => self.missing_count > 0 || self.is_area_unconfirmed,
+        }
+    }
+}
+
+impl Order {
+    /// Imposes the restrictions until one is refused.
+    pub fn impose(&self, session: &mut Session, progress: &mut Progress) -> Result<()> {
+        let blocks = get_restricted_blocks(&self.restriction);
+        self.impose_parts(session, progress, blocks).map(drop)
+    }
+
+    /// Stops the blocks that the console knows before it asks for anything, so that no download
+    /// delays them. The replicas substitute the successors of retired blocks. Then it stops the
+    /// blocks of `selection` that only a newer layout has.
+    pub fn impose_stop(
+        &self,
+        session: &mut Session,
+        progress: &mut Progress,
+        known: &mut KnownConfiguration,
+        selection: &Selection,
+    ) -> Result<()> {
+        let mut blocks = get_restricted_blocks(&self.restriction).to_vec();
+        progress.is_area_unconfirmed = true;
+        while self.impose_parts(session, progress, &blocks)?
+            && known.update_layout(&mut session.console)?
+        {
+            let layout = known
+                .get_layout()
+                .expect("update_layout() loads the layout");
+            let covered_blocks = read_covered_blocks(session, &progress.ids)?;
+            // A name that has been retired needs no match if the replicas have stopped its successors.
+            if progress.missing_count > 0 && selection.find_blocks(layout).is_err() {
+                return Ok(());
+            }
+            session.exchanges.retain(|it| !is_unknown_block(&it.reply));
+            blocks = selection.list_matches(layout);
+            blocks.retain(|block| !covered_blocks.contains(block));
+            progress.missing_count = 0;
+            if blocks.is_empty() {
+                break;
+            }
+        }
+        progress.is_area_unconfirmed = false;
+        Ok(())
+    }
+
+    /// Returns whether each part was imposed, or was refused only because its blocks are retired.
+    fn impose_parts(
+        &self,
+        session: &mut Session,
+        progress: &mut Progress,
+        blocks: &[BlockId],
+    ) -> Result<bool> {
+        let mut parts: VecDeque<_> = match blocks.is_empty() {
+            true => [blocks].into(),
+            false => blocks.chunks(MAX_RESTRICTION_BLOCK_COUNT).collect(),
+        };
+        let is_stop = matches!(self.restriction, Restriction::StopBlocks { .. });
+        progress.missing_count = parts.len();
+        while let Some(part) = parts.pop_front() {
+            let restriction = self.create_part(part);
+            let id = self.send_part(session, &restriction, progress.ids.len())?;
+            match session.get_last_reply() {
+                CommandReply::Imposed(_) => {}
+                // The successors of retired blocks have made the part too large.
+                CommandReply::Refused(CommandRefusal::TooManyBlocks) if part.len() > 1 => {
+                    session.exchanges.pop();
+                    let (first, second) = part.split_at(part.len() / 2);
+                    parts.push_front(second);
+                    parts.push_front(first);
+                    progress.missing_count += 1;
+                    continue;
+                }
+                reply if is_stop && is_unknown_block(reply) => continue,
+                // A repeated command continues where the reply to an earlier one was lost.
+                CommandReply::Refused(CommandRefusal::IdentifierInUse) => {
+                    if read_restriction(session, id)? != Some(restriction) {
+                        return Ok(false);
+                    }
+                }
+                _ => return Ok(false),
+            }
+            progress.ids.push(id);
+            progress.missing_count -= 1;
+        }
+        Ok(true)
+    }
+
+    fn create_part(&self, blocks: &[BlockId]) -> Restriction {
+        let blocks = blocks.to_vec();
+        match self.restriction {
+            Restriction::Closure { .. } => Restriction::Closure { blocks },
+            Restriction::StopBlocks { .. } => Restriction::StopBlocks { blocks },
+            Restriction::SpeedLimit { speed_kmh, .. } => {
+                Restriction::SpeedLimit { blocks, speed_kmh }
+            }
+            Restriction::StopTrain { .. } | Restriction::StopAll => self.restriction.clone(),
+        }
+    }
+
+    /// Sends the restriction with this `index` in the order, and returns its identifier.
+    fn send_part(
+        &self,
+        session: &mut Session,
+        restriction: &Restriction,
+        index: usize,
+    ) -> Result<RestrictionId> {
+        let mut retry_count = 0;
+        loop {
+            let id = RestrictionId(match self.first_id {
+                Some(first_id) => (first_id.checked_add(index as u32))
+                    .with_context(|| format!("--id {first_id} leaves too few identifiers"))?,
+                None => rand::random_range(RANDOM_IDS),
+            });
+            let restriction = restriction.clone();
+            session.send_command(match self.reason.clone() {
+                Some(reason) => Command::ImposeWithReason {
+                    id,
+                    restriction,
+                    reason,
+                },
+                None => Command::Impose { id, restriction },
+            })?;
+            let is_in_use =
+                *session.get_last_reply() == CommandReply::Refused(CommandRefusal::IdentifierInUse);
+            if !is_in_use || self.first_id.is_some() || retry_count == MAX_ID_RETRY_COUNT {
+                return Ok(id);
+            }
+            session.exchanges.pop();
+            retry_count += 1;
+        }
+    }
+}
+
+fn is_unknown_block(reply: &CommandReply) -> bool {
+    matches!(
+        reply,
+        CommandReply::Refused(CommandRefusal::UnknownBlock { .. })
+    )
+}
+
+fn read_restriction(session: &mut Session, id: RestrictionId) -> Result<Option<Restriction>> {
+    Ok(
+        match session.send_query(&Command::ShowRestriction { id })? {
+            CommandReply::Restriction { restriction, .. } => Some(restriction),
+            _ => None,
+        },
+    )
+}
+
+/// Returns the blocks that the replicas have stored for the stops `ids`, and adds them to their exchanges.
+fn read_covered_blocks(session: &mut Session, ids: &[RestrictionId]) -> Result<BTreeSet<BlockId>> {
+    let mut covered_blocks = BTreeSet::new();
+    for &id in ids {
+        let Some(Restriction::StopBlocks { blocks }) = read_restriction(session, id)? else {
+            continue;
+        };
+        covered_blocks.extend(&blocks);
+        let is_imposition =
+            |it: &&mut Exchange| matches!(&it.reply, CommandReply::Imposed(it) if it.id == id);
+        if let Some(exchange) = session.exchanges.iter_mut().find(is_imposition) {
+            exchange.stored_blocks = Some(blocks);
+        }
+    }
+    Ok(covered_blocks)
+}

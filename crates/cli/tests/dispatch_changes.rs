@@ -1,0 +1,182 @@
+//! `vumara dispatch` with older files, and while a change is unpublished.
+
+mod support;
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Output;
+
+use serde_json::Value;
+use support::{LocalCluster, TIMEOUT, assert_refused, run_vumara};
+use vumara_authority::{Layout, Parameters};
+use vumara_client::DispatcherClient;
+use vumara_config::{ClusterDirectory, read_change_file, read_device_keys};
+use vumara_layout::{LayoutBuilder, Point};
+use vumara_protocol::REPLICA_COUNT;
+
+/// The test's line, with `B5` in two halves and the new block `B8` at its end.
+fn create_next_layout() -> Layout {
+    let names = ["B0", "B1", "B2", "B3", "B4", "B5a", "B5b", "B6", "B7", "B8"];
+    let (mut builder, mut x_m) = (LayoutBuilder::default(), 0.0);
+    builder.add_boundary(Point::default()).unwrap();
+    for (number, name) in (0..).zip(names) {
+        let length_m = if name.starts_with("B5") { 250 } else { 500 };
+        x_m += f64::from(length_m);
+        builder.add_boundary(Point { x_m, y_m: 0.0 }).unwrap();
+        let links = [(number, number + 1)];
+        builder.add_block(name, length_m, &links).unwrap();
+    }
+    builder.build().unwrap()
+}
+
+fn run_line(cluster: &LocalCluster, line: &str) -> Output {
+    let has_session = line.starts_with("dispatch") || line.starts_with("change confirm");
+    let timeout = has_session.then_some("--timeout-s=60");
+    let arguments = line.split(' ').chain(timeout).chain(["--cluster=."]);
+    run_vumara(&cluster.directory.0, arguments)
+}
+
+#[track_caller]
+fn expect_status(cluster: &LocalCluster, line: &str, expected: i32) -> String {
+    let output = run_line(cluster, line);
+    assert_eq!(output.status.code(), Some(expected), "{line}: {output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+fn get_changes_file(cluster: &LocalCluster) -> PathBuf {
+    cluster.directory.0.join(ClusterDirectory::CHANGES_FILE)
+}
+
+fn connect_dispatcher(cluster: &LocalCluster, index: u32) -> DispatcherClient {
+    let path = cluster.directory.get_dispatcher_key_file(index);
+    let mut keys = read_device_keys(&path, cluster.config.cluster_id).unwrap();
+    DispatcherClient::connect(&cluster.create_service_config(), keys.remove(0), TIMEOUT).unwrap()
+}
+
+/// Applies a change with `options`, and leaves its link unpublished.
+fn apply_change(cluster: &LocalCluster, options: &str) {
+    let path = cluster.directory.0.join("next.change");
+    let line = format!("change prepare {options} --output next.change");
+    expect_status(cluster, &line, 0);
+    let change = read_change_file(&path).unwrap();
+    fs::remove_file(path).unwrap();
+    for (index, expected) in [(0, false), (1, true)] {
+        let is_applied = connect_dispatcher(cluster, index).propose_change(&change, TIMEOUT);
+        assert_eq!(is_applied.unwrap(), expected);
+    }
+}
+
+fn publish_change(cluster: &LocalCluster) {
+    let mut dispatcher = connect_dispatcher(cluster, 1);
+    dispatcher.publish_change(TIMEOUT).unwrap();
+}
+
+/// Closure 7 covers `B5`, and then its halves.
+fn start_with_unpublished_layout(options: &str) -> LocalCluster {
+    let cluster = LocalCluster::start();
+    let path = cluster.directory.0.join("network.json");
+    create_next_layout().save(path).unwrap();
+    expect_status(&cluster, "dispatch close B5 --id 7", 0);
+    apply_change(&cluster, &format!("--layout network.json{options}"));
+    cluster
+}
+
+fn list_stopped_blocks(cluster: &LocalCluster, ids: &[u32]) -> Vec<String> {
+    let mut names = Vec::new();
+    for id in ids {
+        let text = expect_status(cluster, &format!("dispatch show-restriction {id}"), 0);
+        assert!(text.contains("stop on"), "{text}");
+        let lines = text.lines().filter_map(|line| line.strip_prefix("  "));
+        names.extend(lines.map(String::from));
+    }
+    names.sort();
+    names
+}
+
+fn list_lift_ids(text: &str) -> Vec<u32> {
+    let (_, rest) = text.split_once("vumara dispatch lift ").unwrap();
+    let ids = rest.lines().next().unwrap().split(' ');
+    ids.map(|id| id.parse().unwrap()).collect()
+}
+
+#[test]
+fn a_stop_covers_every_live_block_while_a_change_is_unpublished() {
+    let cluster = start_with_unpublished_layout("");
+    for (selection, expected) in [
+        ("--prefix B", "B0 B1 B2 B3 B4 B5a B5b B6 B7 B8"),
+        ("--rectangle 2400,-1,3100,1", "B4 B5a B5b B6"),
+        ("B1 B5b B8", "B1 B5b B8"),
+    ] {
+        let text = expect_status(&cluster, &format!("dispatch stop {selection}"), 0);
+        assert!(!text.contains("retired"), "{text}");
+        let names = list_stopped_blocks(&cluster, &list_lift_ids(&text));
+        assert_eq!(names.join(" "), expected);
+    }
+    // No stop has waited for the link, or published it.
+    let configuration = connect_dispatcher(&cluster, 1).show_configuration(TIMEOUT);
+    assert!(matches!(configuration, Ok((0, Some(_)))));
+}
+
+#[test]
+fn queries_name_only_live_blocks_while_a_change_is_unpublished() {
+    let cluster = start_with_unpublished_layout("");
+    let text = expect_status(&cluster, "dispatch show-restriction 7", 0);
+    let expected = "7: closure of 2 blocks, by dispatcher 0, \
+                    NOT PROTECTED: block B5a has no valid report\n  B5a\n  B5b\nCertified";
+    assert!(text.starts_with(expected), "{text}");
+    for name in ["B5", "#retired-5"] {
+        let output = run_line(&cluster, &format!("dispatch show-block {name}"));
+        assert_refused(&output, &["is not the name of a block"]);
+    }
+}
+
+#[test]
+fn a_console_with_the_first_files_stops_known_blocks_first_and_then_follows_the_chain() {
+    let cluster = start_with_unpublished_layout(" --add-dispatchers 1");
+    publish_change(&cluster);
+    let line = "dispatch --json stop --rectangle 3100,-1,9000,1 --id 20";
+    let document: Value = serde_json::from_str(&expect_status(&cluster, line, 0)).unwrap();
+    assert_eq!(document["results"].as_array().unwrap().len(), 2);
+    assert_eq!(list_stopped_blocks(&cluster, &[20]), ["B6", "B7"]);
+    assert_eq!(list_stopped_blocks(&cluster, &[21]), ["B8"]);
+
+    // The download is saved, so the next selection is made in the layout with a retired block.
+    assert!(get_changes_file(&cluster).exists());
+    for command in ["stop", "close", "limit-speed --speed-kmh 30"] {
+        let line = format!("dispatch {command} --rectangle 2400,-1,3100,1");
+        let text = expect_status(&cluster, &line, 0);
+        assert!(text.contains("  B4 B6 B5a B5b\n"), "{text}");
+    }
+
+    let index = cluster.config.roster.dispatcher_count;
+    let line = format!("keys issue --dispatcher {index} --output added.keys");
+    expect_status(&cluster, &line, 0);
+    for line in ["dispatch stop B8", "dispatch stop-all --keys added.keys"] {
+        _ = fs::remove_file(get_changes_file(&cluster));
+        expect_status(&cluster, line, 0);
+    }
+}
+
+#[test]
+fn a_stop_states_the_longest_lifetime_that_a_train_may_use() {
+    let parameters = Parameters {
+        permission_lifetime_ms: 5_000,
+        ..Parameters::default()
+    };
+    let mut cluster = LocalCluster::create_with_parameters(Layout::straight_line(8), 2, parameters);
+    cluster.start_replicas(0..REPLICA_COUNT);
+    for lifetime_ms in [60_000, 2_000] {
+        let text = format!("permission_lifetime_ms = {lifetime_ms}");
+        fs::write(cluster.directory.0.join("limits.toml"), text).unwrap();
+        apply_change(&cluster, "--parameters limits.toml");
+        for is_published in [false, true] {
+            if is_published {
+                publish_change(&cluster);
+            }
+            for line in ["dispatch stop-all", "dispatch list"] {
+                let text = expect_status(&cluster, line, 0);
+                assert!(text.contains("may go on for 60 s"), "{text}");
+            }
+        }
+    }
+}
