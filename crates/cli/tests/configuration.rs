@@ -289,3 +289,18 @@ fn a_new_master_secret_is_written_through_a_symbolic_link() {
     assert_ne!(fs::read(&target).unwrap(), old_secrets);
     assert_eq!(read_mode(&target), 0o600);
 }
+
+#[test]
+fn export_layout_refuses_to_replace_the_clusters_layout() {
+    let parent = tempfile::tempdir().unwrap();
+    assert!(run_vumara(parent.path(), SMALL_INIT).status.success());
+    let export_layout =
+        |path| run_vumara(parent.path(), ["change", "export-layout", "--output", path]);
+    assert_refused(
+        &export_layout("./vumara-data/layout.bin"),
+        &["the cluster's first layout"],
+    );
+    for _ in 0..2 {
+        assert!(export_layout("layout.bin").status.success());
+    }
+}

@@ -10,7 +10,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, anyhow, ensure};
 use vumara_change::Change;
 use vumara_client::ConsoleError;
-use vumara_config::{ClusterConfig, read_change_file};
+use vumara_config::{ClusterConfig, ClusterDirectory, read_change_file};
 
 use crate::arguments::ClusterArgument;
 use crate::console::{Console, ConsoleArguments, EXIT_STATUS_HELP, Status};
@@ -66,7 +66,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             print_change(&config, &change, &file)?;
             return Ok(confirm_change(&mut console, &mut config, &change)?.to_exit_code());
         }
-        Action::ExportLayout { output } => config.load_layout()?.save(output)?,
+        Action::ExportLayout { output } => export_layout(&config, &output)?,
         Action::Sync { console } => {
             finish_change(&mut console.connect(&config)?, &mut config)?;
             writeln!(
@@ -77,6 +77,17 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn export_layout(config: &ClusterConfig, output: &Path) -> Result<()> {
+    let layout = config.load_layout()?;
+    let first_layout = config.path.with_file_name(ClusterDirectory::LAYOUT_FILE);
+    anyhow::ensure!(
+        output.canonicalize().ok() != Some(first_layout.canonicalize()?),
+        "output={} is the cluster's first layout, to which every change refers",
+        output.display()
+    );
+    Ok(layout.save(output)?)
 }
 
 fn print_change(config: &ClusterConfig, change: &Change, path: &Path) -> Result<()> {
