@@ -34,6 +34,14 @@ pub(crate) fn accept_connection(listener: &TcpListener) -> Option<(TcpStream, So
     }
 }
 
+/// Limits what the kernel buffers for `stream` and has not sent. 0 restores the system's default.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub(crate) fn limit_unsent_bytes(stream: &TcpStream, byte_count: u32) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(stream).set_tcp_notsent_lowat(byte_count)?;
+    Ok(())
+}
+
 /// Waits for events. An interrupted wait returns none.
 pub(crate) fn wait_for_events(
     poll: &mut mio::Poll,

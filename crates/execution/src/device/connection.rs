@@ -16,6 +16,11 @@ use vumara_protocol::{
     Challenge, DecodeError, DeviceId, InputError, InputKind, InputRef, TAG_BATCH_LENGTH,
 };
 
+/// The buffers that an idle connection keeps before its first valid input.
+pub(super) const IDLE_BUFFER_BYTES: usize = 1 << 10;
+/// Before its first valid input, a connection with this many unsent bytes gets no more links.
+const MAX_UNAUTHENTICATED_OUTPUT_BYTES: usize = 8 << 10;
+
 /// Why a connection must be closed.
 #[derive(Debug, thiserror::Error)]
 pub enum ConnectionError {
@@ -135,7 +140,10 @@ impl Connection {
                     }
                 }
                 Some(DeviceFrame::LinkRequest(first_number)) => {
+                    let has_room = !self.first_senders.is_empty()
+                        || self.get_output().len() < MAX_UNAUTHENTICATED_OUTPUT_BYTES;
                     if self.limiter.admit_ping()
+                        && has_room
                         && let Some(output) = self.reserve_output()
                     {
                         context.link_frames.write_response(first_number, output);
@@ -253,12 +261,20 @@ impl Connection {
         &self.output[self.sent_byte_count..]
     }
 
+    /// Returns the bytes that the buffers occupy.
+    pub(super) fn get_capacity(&self) -> usize {
+        self.partial_frame.capacity() + self.output.capacity()
+    }
+
     pub(super) fn consume_output(&mut self, byte_count: usize) {
         self.sent_byte_count = (self.sent_byte_count + byte_count).min(self.output.len());
         // Compacting only when half is sent moves each byte at most once on average.
         if self.sent_byte_count * 2 >= self.output.len() {
             self.output.drain(..self.sent_byte_count);
             self.sent_byte_count = 0;
+            if self.first_senders.is_empty() {
+                self.output.shrink_to(IDLE_BUFFER_BYTES / 2);
+            }
         }
     }
 }

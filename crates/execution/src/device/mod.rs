@@ -16,7 +16,7 @@ pub use receive_context::EndpointStatistics;
 pub use senders::MAX_CONNECTIONS_PER_SENDER;
 
 use crate::{ConnectionId, Received};
-use connection::Connection;
+use connection::{Connection, IDLE_BUFFER_BYTES};
 use links::LinkFrames;
 use receive_context::{ReceiveContext, Verifier};
 use senders::SenderTable;
@@ -30,6 +30,9 @@ use vumara_protocol::{
 
 /// Derives the seed of a connection's rate limiter from the master secret and the challenge.
 const SAMPLING_DOMAIN: HashDomain = HashDomain::new("vumara rate sampling");
+
+/// What one thread buffers for all connections that have carried no valid input.
+const MAX_UNAUTHENTICATED_BYTES: usize = 32 << 20;
 
 /// Connections by slot index.
 #[derive(Default)]
@@ -194,6 +197,19 @@ impl DeviceEndpoint {
             {
                 return Some(id);
             }
+        }
+    }
+
+    /// Returns the connections that the driver must close, because those without a valid input
+    /// buffer over 32 MiB together. It takes linear time.
+    pub fn list_costly_connections(&self) -> Vec<ConnectionId> {
+        let connections = (self.connections.slots.iter().flatten()).filter(|connection| {
+            connection.first_senders.is_empty() && connection.get_capacity() > IDLE_BUFFER_BYTES
+        });
+        let total_bytes: usize = connections.clone().map(Connection::get_capacity).sum();
+        match total_bytes > MAX_UNAUTHENTICATED_BYTES {
+            true => connections.map(|connection| connection.id).collect(),
+            false => Vec::new(),
         }
     }
 

@@ -302,3 +302,28 @@ fn output_of_a_device_that_never_reads_is_bounded() {
     assert!((MIN_OUTPUT_LIMIT_BYTES..MIN_OUTPUT_LIMIT_BYTES + 48).contains(&unsent_count));
     assert!(replica.exchange_input(link, &executed).is_some());
 }
+
+#[test]
+fn the_buffers_of_all_connections_without_a_key_are_bounded_together() {
+    let mut replica = Replica::start().populate();
+    let incomplete_frame = [&20_000u16.to_le_bytes()[..], &[1; 19_999]].concat();
+    let (device, idle) = (connect_sensors(&mut replica, &[1]), replica.connect());
+    replica.send_bytes(device, &incomplete_frame).unwrap();
+    replica.send_bytes(idle, &PING_FRAME).unwrap();
+    let mut expected = Vec::new();
+    for count in [2_000, 2_000] {
+        assert_eq!(replica.get_endpoint(device).list_costly_connections(), []);
+        for _ in 0..count {
+            let link = replica.connect();
+            replica.send_bytes(link, &incomplete_frame).unwrap();
+            expected.push(link.id);
+        }
+    }
+    let lists = replica
+        .endpoints
+        .iter()
+        .map(|it| it.list_costly_connections());
+    let mut costly = lists.collect::<Vec<_>>().concat();
+    costly.sort();
+    assert_eq!(costly, expected);
+}

@@ -624,3 +624,22 @@ fn rotating_a_dispatchers_keys_deletes_its_proposals() {
         }
     }
 }
+
+#[test]
+fn a_host_without_a_key_that_never_reads_gets_few_links() {
+    let mut fixture = Fixture::start(get_tables());
+    let change = fixture.prepare_change(LayoutChange::default(), |it| it.device_counts[1] += 1);
+    fixture.apply_change(&change);
+    let (replica, mut request) = (&mut fixture.replica, Vec::new());
+    vumara_protocol::frame::write_link_request_frame(&mut request, 1);
+    let link = replica.connect();
+    for _ in 0..100 {
+        replica.now += vumara_execution::RATE_WINDOW_US;
+        replica.send_bytes(link, &request.repeat(64)).unwrap();
+    }
+    let unsent_count = replica.read_bytes(link).len();
+    assert!((1..16 << 10).contains(&unsent_count), "{unsent_count}");
+    replica.now += vumara_execution::RATE_WINDOW_US;
+    replica.send_bytes(link, &request).unwrap();
+    assert!(!replica.read_bytes(link).is_empty());
+}

@@ -17,7 +17,7 @@ use crate::hooks::{DeviceContext, DeviceInterceptor};
 use crate::inbox::Inbox;
 use crate::lifecycle::Shutdown;
 use crate::metrics::Metrics;
-use crate::socket::{ReadyStream, wait_for_events};
+use crate::socket::{ReadyStream, limit_unsent_bytes, wait_for_events};
 use crate::timer::{Clock, WAKER_TOKEN};
 
 /// One read per connection per turn, so a busy connection delays the others by at most this much.
@@ -33,6 +33,8 @@ const IDLE_TIMEOUT_US: Micros = 60_000_000;
 const WRITE_TIMEOUT_US: Micros = 10_000_000;
 /// The time allowed for the first authenticated input, once the connection limit is 3/4 reached.
 const AUTHENTICATION_TIMEOUT_US: Micros = 3_000_000;
+/// What the kernel may hold unsent for a connection without a valid input.
+const MAX_UNAUTHENTICATED_UNSENT_BYTES: u32 = 8 << 10;
 const MAX_INTERCEPTED_BYTES: usize = 16 << 20;
 
 /// What all device threads share.
@@ -227,6 +229,7 @@ impl DeviceThread {
                 Token(index),
                 Interest::READABLE | Interest::WRITABLE,
             )
+            .and_then(|()| limit_unsent_bytes(&stream, MAX_UNAUTHENTICATED_UNSENT_BYTES))
             .is_err()
         {
             self.endpoint.close_connection(id);
@@ -316,9 +319,13 @@ impl DeviceThread {
         }
         connection.last_received = now;
         let first_input = self.received.inputs.len();
+        let was_authenticated = self.endpoint.is_authenticated(id);
         self.endpoint
             .handle_bytes(id, now, bytes, &mut self.received)
             .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+        if !was_authenticated && self.endpoint.is_authenticated(id) {
+            limit_unsent_bytes(&connection.socket.stream, 0)?;
+        }
         if let Some(interceptor) = &mut self.interceptor {
             let mut context = DeviceContext {
                 challenge: connection.challenge,
@@ -404,6 +411,10 @@ impl DeviceThread {
             .collect();
         for (id, error) in expired {
             self.close_connection(id, &error);
+        }
+        for id in self.endpoint.list_costly_connections() {
+            let reason = "the connections without a valid input buffer too much";
+            self.close_connection(id, &io::Error::new(io::ErrorKind::InvalidData, reason));
         }
     }
 
