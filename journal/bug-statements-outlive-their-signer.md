@@ -1,14 +1,14 @@
 # Statements about ticks outlived their signer
 
-- **Found by:** A model's code review.
-- **Symptom:** Not shown on processes. A liar could leave echoes and votes 256 ticks ahead, but counted as faulty for 96. A replica that was stalled at a tick added up statements of any age.
-- **Cause:** The window for statements was that for sets, and an unverified statement never expired.
-- **Fix:** Statements are kept up to 96 ticks above the decided one. One that completes no quorum is dropped after 1 s, unless a repair brings it again.
+- **Found by:** A model's code review, and then a model tester.
+- **Symptom:** A repaired liar's echo, 250 ticks ahead, let 2 later liars fork the history. A replica that was stalled at a tick added up statements of any age.
+- **Cause:** Statements were kept for 256 ticks ahead, longer than a liar counts as faulty, and an unverified statement never expired.
+- **Fix:** Statements are kept up to 64 ticks above the decided one. One that completes no quorum is dropped after 1 s, unless a repair brings it again.
 - **Test:** `statements_of_successive_liars_decide_no_tick` and `no_statement_is_kept_above_the_ticks_in_which_a_liar_counts_as_faulty`.
-- **Cost:** A replica that is over 64 ticks behind and hears under 3 peers gets later statements only by a repair.
+- **Cost:** A replica that is over 32 ticks behind and hears under 3 peers gets later statements only by a repair.
 
 ## What remains
 
 Statements are dated by arrival, and a verified one never expires, because it is evidence that peers and logs pass on. So a replica that stays cut off in
 the middle of a split ballot, or whose network holds messages back, can still combine the statements of successive liars about that one tick. Dating them by a challenge
-would make them worthless as evidence. Keys that are erased as ticks pass would end it, but the keys are fixed by the configuration.
+would make them worthless as evidence. Nor does a window help if a liar hands statements for later ticks to the next liar: that is a stolen key. Keys that are erased as ticks pass would end it, but the keys are fixed by the configuration.

@@ -22,7 +22,7 @@
 
 | Place | State |
 |---|---|
-| Listings of inputs | They are forgotten after 64 ticks, and a liar counts as faulty for 96. |
+| Listings of inputs | [Fixed separately](bug-future-set-forges-input.md). |
 | Signatures of a link | They are an answer's certificate, which the client collects. No replica collects them. |
 | Relayed results | They expire 150 ms after their arrival, and count only for an input that the replica asked for within 1 s. They have no challenge. |
 | A whole certificate from one sender | Liars that hand their signatures on can build one. That is a stolen key, which only its replacement ends. |

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use vumara_config::ClusterConfig;
-use vumara_protocol::{AGREEMENT_QUORUM, EquivocationProof, REPLICA_COUNT};
-use vumara_server::ClusterSummary;
+use vumara_protocol::{AGREEMENT_QUORUM, EquivocationProof, MAX_FAULTY_COUNT, REPLICA_COUNT};
+use vumara_server::{Alarm, ClusterSummary};
 
 use crate::arguments::ClusterArgument;
 
@@ -136,6 +136,21 @@ fn write_table(output: &mut impl Write, summary: &ClusterSummary) -> Result<()> 
             let (tick, proof) = (proof.first.tick, serde_json::to_string(proof)?);
             notes.push(format!("Replica {} signed conflicting statements in tick {tick}. Proof, for --verify-proof:\n{proof}", replica.replica));
         }
+    }
+    let lost_indexes: Vec<_> = (summary.replicas.iter())
+        .filter(|replica| {
+            replica
+                .status
+                .as_ref()
+                .is_some_and(|status| status.alarms.contains(&Alarm::HistoryLost))
+        })
+        .map(|replica| replica.replica.index())
+        .collect();
+    if lost_indexes.len() > MAX_FAULTY_COUNT {
+        notes.push(format!(
+            "Replicas {lost_indexes:?} lack their vote history, and the others are too few to let them rejoin. \
+             If that lasts, run `vumara recover`: see \"Recovering from 3 or more lost disks\" in docs/operations.md."
+        ));
     }
     writeln!(
         output,

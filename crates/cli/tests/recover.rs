@@ -244,6 +244,26 @@ fn saved_grants_and_closures_survive_4_lost_disks_and_trains_stop_until_2_dispat
 }
 
 #[test]
+fn status_names_the_cause_of_a_halt_by_3_emptied_disks_and_recover_loses_nothing() {
+    let mut cluster = LocalCluster::start();
+    cluster.grant_path();
+    for index in 0..3 {
+        cluster.stop_replica(index, Signal::KILL);
+        fs::remove_dir_all(cluster.get_replica_path(index, "data")).unwrap();
+    }
+    (0..3).for_each(|index| cluster.spawn_replica(index));
+    wait_until("status names the cause", || {
+        let output = run_vumara(&cluster.directory.0, ["status", "--cluster=."]);
+        let text = String::from_utf8_lossy(&output.stdout);
+        !output.status.success() && text.contains("Replicas [0, 1, 2] lack their vote history")
+    });
+    kill_replicas(&mut cluster);
+    install_next_epoch(&mut cluster, &[3, 4, 5, 6]);
+    cluster.start_replicas(0..7);
+    cluster.assert_path_is_held();
+}
+
+#[test]
 fn a_replica_or_a_data_directory_of_the_old_epoch_is_refused() {
     let mut cluster = LocalCluster::start();
     cluster.grant_path();

@@ -111,6 +111,7 @@ impl Lister {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.listed_at, now));
         self.listed_tick = tick;
         self.pool.record_arrival_time(now);
+        self.pool.set_tick_interval(interval);
         let interval = elapsed.clamp(interval, 2 * MAX_TICK_INTERVAL);
         let burst_count = self.window.compute_burst_count(interval);
         self.advance_shedding(now, peers);

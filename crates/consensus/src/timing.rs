@@ -16,6 +16,10 @@ pub const LAST_PREDECESSOR_TICK: u64 = FIRST_TICK + KEY_ACTIVATION_TICKS;
 /// ticks that are normally in flight, when their latency suddenly triples. A restart costs this many ticks.
 pub const MAX_OPEN_TICKS: u64 = 32;
 
+/// A replica keeps sets and statements up to this far above the last decided tick. A listing counts for
+/// one more period, so that is how long a repaired replica counts as faulty.
+pub const MAX_LEAD_TICKS: u64 = 2 * MAX_OPEN_TICKS;
+
 /// How far a replica may be behind its peers, or its disk behind its clock, while it takes part.
 pub const WINDOW_TICKS: u64 = 128;
 
@@ -56,6 +60,10 @@ pub const ANSWER_TIMEOUT: Micros = 500 * MILLISECOND;
 /// A replica lists only as many inputs as it completed in this time, so that under overload a
 /// request waits about this long. It exceeds the latency of a tick on a national network.
 pub const TARGET_LATENCY: Micros = 350 * MILLISECOND;
+
+/// An input that lacks 2 other listings is listed again for this long. It may reach the other owners
+/// this much later, over a link whose round trip still meets the deadline.
+pub const MAX_ARRIVAL_SKEW: Micros = SECOND / 2;
 
 /// A report that an overload has shed waits this long for a newer one, which is one report interval.
 pub const SHED_DURATION: Micros = 2 * SECOND;

@@ -10,9 +10,9 @@ use crate::message::{
     Heartbeat, InputSet, MAX_STATEMENTS_PER_MESSAGE, Message, RepairRequest, Request, Response,
 };
 use crate::outbox::Outbox;
-use crate::reservation::{FAULTY_TICKS_AFTER_LIE, RecentStatements};
+use crate::reservation::RecentStatements;
 use crate::tick::Tick;
-use crate::timing::{FIRST_TICK, PERIOD_TICKS, WINDOW_TICKS};
+use crate::timing::{FIRST_TICK, MAX_LEAD_TICKS, PERIOD_TICKS, WINDOW_TICKS};
 use std::sync::Arc;
 use vumara_protocol::{
     AGREEMENT_QUORUM, Certificate, CheckpointVote, EquivocationProof, MAX_BALLOT, REPLICA_COUNT,
@@ -143,12 +143,13 @@ impl Node {
             .min(self.participation.get_base().view)
             .max(FIRST_TICK - 1)
             + 1;
-        if tick <= applied_tick + 2 * WINDOW_TICKS {
+        if tick <= applied_tick + MAX_LEAD_TICKS {
             return tick >= first_tick;
         }
         let peers_tick = self.get_peers_applied_tick(now);
-        tick.saturating_add(2 * PERIOD_TICKS) > peers_tick
-            && tick <= peers_tick.saturating_add(2 * WINDOW_TICKS)
+        tick <= peers_tick.saturating_add(MAX_LEAD_TICKS)
+            && (tick <= applied_tick + 2 * WINDOW_TICKS
+                || tick.saturating_add(2 * PERIOD_TICKS) > peers_tick)
     }
 
     fn handle_set(
@@ -190,11 +191,7 @@ impl Node {
             && (statements.iter())
                 .all(|statement| statement.tick == tick && statement.is_well_formed());
         require(is_well_formed, "malformed statements")?;
-        // A liar counts as faulty only for so many ticks, and must leave no statement above them.
-        let decided_tick = (self.ledger.get_applied_tick()).max(self.get_peers_applied_tick(now));
-        if !self.is_tick_expected(now, tick)
-            || tick > decided_tick.saturating_add(FAULTY_TICKS_AFTER_LIE)
-        {
+        if !self.is_tick_expected(now, tick) {
             return Ok(());
         }
         // Without the tick's keys, only a link shows that its peer's key is the one that is held.

@@ -2,10 +2,9 @@
 //! simultaneous votes counts, and the same votes of successive liars do not.
 
 use crate::live_votes::compute_vote_id;
-use crate::message::{Heartbeat, Message};
-use crate::reservation::FAULTY_TICKS_AFTER_LIE;
-use crate::test_support::create_identities;
-use crate::timing::{FIRST_TICK, HEARTBEAT_INTERVAL, PERIOD_TICKS, VOTE_LIFETIME};
+use crate::message::{Heartbeat, InputSet, Message};
+use crate::test_support::{create_identities, create_set};
+use crate::timing::{FIRST_TICK, HEARTBEAT_INTERVAL, MAX_LEAD_TICKS, PERIOD_TICKS, VOTE_LIFETIME};
 use crate::{Action, ExecutionEvent, Micros, Node, Settings, StartState};
 use vumara_protocol::{
     BatchId, Checkpoint, CheckpointVote, Claim, Digest, Identity, Statement, TickStatement, Vote,
@@ -153,7 +152,19 @@ fn statements_of_successive_liars_decide_no_tick() {
 
 #[test]
 fn no_statement_is_kept_above_the_ticks_in_which_a_liar_counts_as_faulty() {
-    let last_tick = FIRST_TICK - 1 + FAULTY_TICKS_AFTER_LIE;
+    let last_tick = FIRST_TICK - 1 + MAX_LEAD_TICKS;
     assert!(is_decided_by_echoes(Timing::Simultaneous, last_tick));
     assert!(!is_decided_by_echoes(Timing::Simultaneous, last_tick + 1));
+}
+
+#[test]
+fn no_set_is_kept_whose_listings_outlast_the_ticks_in_which_a_liar_counts_as_faulty() {
+    let last_tick = FIRST_TICK - 1 + MAX_LEAD_TICKS;
+    for (tick, expected) in [(last_tick, true), (last_tick + 1, false)] {
+        let (node, _) = deliver_votes(Timing::Simultaneous, 1, |liar, _| {
+            let set = create_set(liar.replica.index(), &[]);
+            vec![Message::Set(InputSet { tick, ..set }.into())]
+        });
+        assert_eq!(node.ticks.get_tick(tick).is_some(), expected);
+    }
 }

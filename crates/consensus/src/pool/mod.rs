@@ -11,7 +11,7 @@ mod slot_set;
 #[cfg(test)]
 mod tests;
 
-use crate::timing::{PERIOD_TICKS, WINDOW_TICKS};
+use crate::timing::{MAX_ARRIVAL_SKEW, PERIOD_TICKS, WINDOW_TICKS};
 use crate::{Limits, Micros};
 use arrival_queue::ArrivalQueue;
 use payloads::{PayloadId, Payloads};
@@ -25,8 +25,8 @@ use vumara_protocol::{
     DeviceClass, DeviceRoster, InputHeader, InputKind, InputList, InputRef, REPORT_CHANGED_FLAG,
 };
 
-/// An input that lacks 2 other listings in this many periods waits for its device to resend it.
-const MAX_UNMATCHED_COUNT: u8 = 2;
+/// An input is listed in at least this many periods, before it waits for its device to resend it.
+const MIN_LISTING_COUNT: u8 = 2;
 
 /// A slot's newest input that is not final, or else its last final one.
 #[derive(Clone, Copy, Debug, Default)]
@@ -133,6 +133,8 @@ pub(crate) struct Pool {
     /// halves the pages that a tick touches.
     entries: [Vec<Entry>; 2],
     payloads: Payloads,
+    /// In how many periods an input is listed while it lacks 2 other listings.
+    max_listing_count: u8,
     /// By [`Queue`], the slots that wait to be listed.
     waiting: [SlotSet; 5],
     arrivals: ArrivalQueue,
@@ -159,6 +161,7 @@ impl Pool {
             roster,
             entries: Default::default(),
             payloads: Payloads::default(),
+            max_listing_count: MIN_LISTING_COUNT,
             waiting: Default::default(),
             share,
             arrivals: ArrivalQueue::default(),
@@ -180,6 +183,12 @@ impl Pool {
         self.arrivals.grow_to(2 * device_count);
         self.unserved.grow_to(2 * device_count);
         self.shed.grow_to(2 * device_count);
+    }
+
+    /// Lets the listings of an unmatched input cover `MAX_ARRIVAL_SKEW`, at ticks of `interval`.
+    pub(crate) fn set_tick_interval(&mut self, interval: Micros) {
+        let count = 1 + MAX_ARRIVAL_SKEW.div_ceil(PERIOD_TICKS * interval);
+        self.max_listing_count = u8::try_from(count).unwrap_or(u8::MAX);
     }
 
     /// The number of inputs that wait to be listed.
@@ -334,7 +343,7 @@ impl Pool {
             };
             if entry.state == State::Listed && entry.header == header {
                 entry.unmatched_count = entry.unmatched_count.saturating_add(is_unmatched.into());
-                if entry.unmatched_count < MAX_UNMATCHED_COUNT {
+                if entry.unmatched_count < self.max_listing_count {
                     entry.state = State::Waiting;
                     let entry = *entry;
                     self.requeue_slot(slot, &entry);

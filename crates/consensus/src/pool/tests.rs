@@ -171,7 +171,7 @@ fn resent_input_is_listed_again_only_after_its_period_and_unless_it_is_final() {
 #[test]
 fn input_expires_when_it_stays_unmatched_but_not_when_its_sets_are_excluded() {
     let input = create_report(1, 1);
-    for (is_unmatched, expected) in [(true, usize::from(MAX_UNMATCHED_COUNT)), (false, 1_000)] {
+    for (is_unmatched, expected) in [(true, usize::from(MIN_LISTING_COUNT)), (false, 1_000)] {
         let mut pool = create_pool(std::slice::from_ref(&input));
         let listings = (0..1_000).take_while(|tick| {
             let is_listed = !take_inputs(&mut pool, *tick).is_empty();
@@ -505,4 +505,34 @@ fn dropped_input_that_awaited_other_owners_is_taken_again_when_it_is_resent() {
         pool.end_turns(tick, tick + 1);
     }
     assert_eq!(listed_count, 7);
+}
+
+#[test]
+fn unmatched_input_is_listed_until_it_has_reached_the_most_distant_owner() {
+    for interval in [500, 2_000, 9_000, 32_000] {
+        let input = create_report(1, 1);
+        let mut pool = create_pool(std::slice::from_ref(&input));
+        pool.set_tick_interval(interval);
+        let listings = (0..1_000).take_while(|period| {
+            let is_listed = !take_inputs(&mut pool, period * PERIOD_TICKS).is_empty();
+            pool.requeue_inputs([input.header].into_iter(), true);
+            is_listed
+        });
+        // The first listing may be in the last tick of its period.
+        let (period, later_count) = (PERIOD_TICKS * interval, listings.count() as u64 - 1);
+        assert!((MAX_ARRIVAL_SKEW..MAX_ARRIVAL_SKEW + period).contains(&(later_count * period)));
+    }
+}
+
+#[test]
+fn resend_of_an_ordered_open_locks_no_device_out() {
+    let valid = [create_input(4_000, InputKind::Open, 1, 0)];
+    let mut refused = valid.clone();
+    refused[0].header.generation = 5;
+    let mut pool = create_pool(&[]);
+    mark_final(&mut pool, &refused);
+    pool.add_inputs(&refused.to_vec().into(), 0);
+    assert_eq!(take_inputs(&mut pool, 1), refused);
+    pool.add_inputs(&valid.to_vec().into(), PERIOD_TICKS);
+    assert_eq!(take_inputs(&mut pool, PERIOD_TICKS + 1), valid);
 }
