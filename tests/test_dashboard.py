@@ -4,11 +4,14 @@ Chromium is taken from the environment variable CHROMIUM, or else from PATH.
 """
 
 import contextlib
+import copy
+import json
 import os
 import re
 import shutil
 import signal
 import subprocess
+import time
 from urllib.parse import parse_qsl, urlsplit
 
 import pytest
@@ -30,8 +33,14 @@ LAYOUT = {
     ],
 }
 LAYOUT["blocks"][4]["station"] = LAYOUT["blocks"][5]["station"] = "Köln Süd"
-# No train loses contact on a slow machine.
-PARAMETERS = "permission_lifetime_ms = 3600000\nremoval_wait_ms = 7200000\n"
+# On a slow machine no train loses contact, and no report or proposal expires.
+PARAMETERS = """
+permission_lifetime_ms = 3600000
+removal_wait_ms = 7200000
+report_max_age_ms = 60000
+confirmation_window_ms = 3600000
+"""
+RUNNING_PATH = [0, 2, 4, 6, 8, 10]
 CLOSURE_COLOR = [0x1F, 0x62, 0xD6]
 COUNT_PIXELS = """color => {
     const canvas = document.getElementById("map");
@@ -90,8 +99,13 @@ def layout():
 
 
 @pytest.fixture
-def cluster(tmp_path, layout):
-    with LocalCluster(tmp_path, layout, PARAMETERS) as cluster:
+def parameters():
+    return PARAMETERS
+
+
+@pytest.fixture
+def cluster(tmp_path, layout, parameters):
+    with LocalCluster(tmp_path, layout, parameters) as cluster:
         yield cluster
 
 
@@ -200,6 +214,74 @@ def impose_restrictions(client, restrictions):
     return dispatcher
 
 
+def wait_until(is_done):
+    deadline = time.monotonic() + TIMEOUT_S
+    while not is_done():
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+
+
+def run_vumara(cluster, *arguments, expected_status=0):
+    command = [build_programs()["vumara"], *arguments, "--cluster=."]
+    result = subprocess.run(command, cwd=cluster.directory, capture_output=True, text=True)
+    assert result.returncode == expected_status, result
+    return result.stdout
+
+
+def apply_change(cluster, *options):
+    run_vumara(cluster, "change", "prepare", "--output=next.change", *options)
+    for dispatcher, status in [(2, 4), (3, 0)]:
+        arguments = ["next.change", f"--dispatcher={dispatcher}", f"--timeout-s={TIMEOUT_S}"]
+        run_vumara(cluster, "change", "confirm", *arguments, expected_status=status)
+    (cluster.directory / "next.change").unlink()
+
+
+def split_east(cluster):
+    """Closes `East` with restriction 7, and replaces it by `East A` and `East B`."""
+    layout = copy.deepcopy(LAYOUT)
+    layout["boundaries"].append({"name": "middle", "x_m": 1400, "y_m": 450})
+    layout["blocks"][7:] = [
+        {"name": "East A", "length_m": 200, "links": [["n7", "middle"]]},
+        {"name": "East B", "length_m": 200, "links": [["middle", "n0"]]},
+    ]
+    (cluster.directory / "next.json").write_text(json.dumps(layout))
+    with cluster.connect_client() as client:
+        closure = commands.Impose(7, commands.Closure((7,)))
+        client.execute_command(client.add_dispatcher(0), closure, TIMEOUT_S)
+    apply_change(cluster, "--layout=next.json")
+
+
+def report_states(client, sensors, states):
+    for block, state in states.items():
+        sensors[block].report_state(state)
+    client.wait_for_answers(*(sensors[block] for block in states), timeout_s=TIMEOUT_S)
+
+
+def request_path(client, train, sensors, path, states):
+    """Repeats the reports and the request until the reply shows each block as reported."""
+
+    def is_current():
+        report_states(client, sensors, states)
+        train.send_move(path)
+        client.wait_for_answers(train, timeout_s=TIMEOUT_S)
+        expected = [state.name.replace("DISTURBED", "UNKNOWN") for state in states.values()]
+        return [held.detection.name for held in train.reply.authority] == expected
+
+    wait_until(is_current)
+
+
+def create_running_train(client):
+    """Train 0 stands in `West`, and holds it and the next 5 blocks."""
+    sensors = [client.add_sensor(block) for block in range(6)]
+    states = dict.fromkeys(range(6), SensorState.CLEAR) | {0: SensorState.OCCUPIED}
+    report_states(client, sensors, states)
+    train = client.add_train(0)
+    train.send_registration([0])
+    client.wait_for_answers(train, timeout_s=TIMEOUT_S)
+    request_path(client, train, sensors, RUNNING_PATH, states)
+    return train, sensors, states
+
+
 def search_for(page, query):
     page.get_by_label("Train, station or block").fill(query)
     page.keyboard.press("Enter")
@@ -260,6 +342,7 @@ def test_shows_a_new_closure_and_a_stop_of_all_trains(cluster, page):
         impose_restrictions(client, [commands.Closure((3, 4)), commands.StopAll()])
     expect(page.locator("#restrictions li").first).to_have_text(
         f"Closure of {MARKUP_NAME} +1#0 · dispatcher 1"
+        f"NOT PROTECTED: {MARKUP_NAME} has no valid report"
     )
     expect(page.locator("#stop-banner")).to_be_visible()
     page.evaluate("() => new Promise(requestAnimationFrame)")
@@ -293,6 +376,9 @@ def test_shows_names_and_reasons_as_text_and_a_reserved_block(cluster, page):
     selection = page.locator("#selection")
     search_for(page, "West")
     expect(selection).to_contain_text("Reserved for train 0")
+    search_for(page, "<b>ic")
+    expect(selection.locator("h2 span")).to_have_text("Train 0")
+    search_for(page, "West")
     selection.get_by_role("button", name="train 0").click()
     expect(selection).to_contain_text(r"Train 0 “<b>IC\u{200b}7”")
     expect(selection).to_contain_text("Passage on: West")
@@ -307,6 +393,16 @@ def test_shows_killed_replicas_and_becomes_stale_without_a_quorum(cluster, page)
         expect(page.locator("#replicas tr").nth(1 + index)).to_contain_text("unreachable")
         expect(margin).to_have_text(f"Fault margin {expected_margin} of 2")
     expect(banner).to_be_hidden()
+    # The notes must not blame the others once those report their broken links.
+    url = page.url.partition("#")[0]
+    wait_until(
+        lambda: (
+            "peer_link_down" in page.request.get(f"{url}api/state").json()["replicas"][1]["alarms"]
+        )
+    )
+    expect(page.locator("#replicas p")).to_have_text(
+        ["Replica 0: unreachable", "Replica 3: unreachable"]
+    )
 
     cluster.processes[5].kill()
     expect(banner).to_be_visible()
@@ -468,3 +564,133 @@ def test_shows_a_train_s_authority_and_keeps_its_waiting_time(cluster, observer,
         expect(page.locator("#age")).to_contain_text("Live")
         # The restarted observer samples its log, so the time is a little late, and is not "now".
         assert fetch_since()["time_ms"] - expected_since["time_ms"] < 6000
+
+
+def test_shows_a_closure_as_in_force_only_if_its_track_is_clear(cluster, page):
+    row = page.locator("#restrictions li")
+    with cluster.connect_client() as client:
+        sensors = [client.add_sensor(block) for block in range(2)]
+        report_states(client, sensors, {0: SensorState.CLEAR, 1: SensorState.OCCUPIED})
+        train = client.add_train(0)
+        train.send_registration([2])
+        client.wait_for_answers(train, timeout_s=TIMEOUT_S)
+        impose_restrictions(client, [commands.Closure((0, 1))])
+        expect(row).to_contain_text("NOT YET IN FORCE: Bridge is held")
+        train.send_move([])
+        client.wait_for_answers(train, timeout_s=TIMEOUT_S)
+        expect(row).to_contain_text("NOT PROTECTED: Bridge is occupied")
+        report_states(client, sensors, {0: SensorState.CLEAR, 1: SensorState.CLEAR})
+        expect(row).to_have_text("Closure of West +1#0 · dispatcher 1In force")
+
+        # A held row must show all of a warning that needs a further line.
+        page.locator("#restrictions").evaluate("panel => { panel.style.width = '15rem' }")
+        page.locator("#restrictions h2").hover()
+        expect(row).to_have_attribute("style", re.compile("height"))
+        initial_height = row.bounding_box()["height"]
+        report_states(client, sensors, {1: SensorState.DISTURBED})
+    expect(row).to_contain_text("NOT PROTECTED: Bridge has no valid report")
+    assert row.evaluate("row => row.scrollHeight <= row.clientHeight")
+    assert row.bounding_box()["height"] > initial_height
+
+
+def test_a_page_that_loads_during_a_layout_change_draws_the_new_layout(cluster, page):
+    url, held_routes = page.url.partition("#")[0], []
+    old_digest = page.request.get(f"{url}api/state").json()["layout_digest"]
+    page.route("**/api/stations", lambda route: held_routes.append(route), times=1)
+    page.reload()
+    wait_until(lambda: page.title() and held_routes)
+    split_east(cluster)
+    wait_until(lambda: page.request.get(f"{url}api/state").json()["layout_digest"] != old_digest)
+    held_routes[0].continue_()
+    expect(page.locator("#restrictions li")).to_contain_text("Closure of East A +1#7")
+    expect(page.locator("#age")).to_contain_text("Live")
+
+
+def test_changes_keep_waiting_times_and_hide_retired_blocks(cluster, page):
+    def fetch_since():
+        return page.request.get(f"{url}api/trains/0").json()["chain"][0]["since"]
+
+    url = page.url.partition("#")[0]
+    with cluster.connect_client() as client:
+        create_deadlock(client)
+    expect(page.locator("#standing li")).to_contain_text(["Waiting"] * 3)
+    expected_since = fetch_since()
+    train_count = page.request.get(f"{url}api/state").json()["railway"]["train_count"]
+    apply_change(cluster, "--add-trains=1")
+    wait_until(lambda: page.request.get(f"{url}api/trains/{train_count}").ok)
+    split_east(cluster)
+    expect(page.locator("#restrictions li")).to_contain_text("Closure of East A +1#7")
+    assert fetch_since() == expected_since
+
+    open_address(page, "restriction=7")
+    expect(page.locator("#selection")).to_contain_text(re.compile("Blocks: East A, East B$"))
+    search_for(page, "retired")
+    expect(page.locator("#matches")).to_have_text("No train, station or block matches.")
+    assert page.request.get(f"{url}api/blocks/7").status == 404
+
+
+def test_shows_how_far_a_train_may_go_and_where_it_may_be(cluster, page):
+    selection = page.locator("#selection")
+    search_for(page, "0")
+    with cluster.connect_client() as client:
+        train, sensors, states = create_running_train(client)
+        expect(selection).to_contain_text("ends after: Siding, 2,000 m beyond its block")
+        request_path(client, train, sensors, RUNNING_PATH, states | {2: SensorState.OCCUPIED})
+        expect(selection).to_contain_text("ends after: Bridge, 400 m beyond its block")
+
+        states |= {0: SensorState.CLEAR, 3: SensorState.DISTURBED}
+        request_path(client, train, sensors, RUNNING_PATH, states)
+        expect(selection).to_contain_text(f"Position: unknown, perhaps {MARKUP_NAME}")
+        impose_restrictions(client, [commands.StopAll()])
+        request_path(client, train, sensors, RUNNING_PATH, states)
+    expect(selection).to_contain_text("Authority: none, it must not move")
+
+
+@pytest.mark.parametrize("parameters", ["permission_lifetime_ms = 3000"], ids=["short"])
+def test_a_train_that_only_opens_sessions_has_no_contact(cluster, page):
+    def fetch_view():
+        return page.request.get(f"{url}api/trains/0").json()["chain"][0]
+
+    def fetch_height():
+        return page.request.get(f"{url}api/state").json()["railway"]["height"]
+
+    url = page.url.partition("#")[0]
+    with cluster.connect_client() as client:
+        create_running_train(client)
+    expect(page.locator("#standing li")).to_contain_text("No contact")
+    expected_view = fetch_view()
+    with cluster.connect_client() as client:
+        train = client.add_train(0)
+        client.wait_for_answers(train, timeout_s=TIMEOUT_S)
+        height = train.certificate.answer.height
+    wait_until(lambda: fetch_height() >= height)
+    for field in ("state", "last_answer_ms"):
+        assert fetch_view()[field] == expected_view[field]
+
+
+def test_a_shared_address_shows_a_train_that_has_left_its_viewport(cluster, page):
+    with cluster.connect_client() as client:
+        create_deadlock(client)
+    expect(page.locator("#standing li")).to_have_count(3)
+    open_address(page, "train=0&x=2600&y=-900&scale=2")
+    page.wait_for_url(re.compile(r"#train=0&x=600\.0&y=-900\.0&scale=2\.0"))
+
+
+def test_a_stop_hides_no_wait_for_cycle(cluster, page):
+    with cluster.connect_client() as client:
+        trains = create_deadlock(client)
+        impose_restrictions(client, [commands.StopAll(), commands.StopBlocks((2,))])
+        for train, path in zip(trains[1:], [[4, 6], [7, 5]], strict=True):
+            train.send_move(path)
+        client.wait_for_answers(*trains, timeout_s=TIMEOUT_S)
+    expect(page.locator("#counts")).to_contain_text("2 stopped")
+    assert "Trains 1 → 2 → 1" in page.locator("#cycles").inner_text()
+
+
+def test_stays_live_while_the_mouse_button_is_held(cluster, page):
+    page.locator("#alarms .link").first.hover()
+    page.mouse.down()
+    with cluster.connect_client() as client:
+        impose_restrictions(client, [commands.StopAll()])
+    expect(page.locator("#stop-banner")).to_be_visible()
+    expect(page.locator("#age")).to_contain_text("Live")

@@ -14,22 +14,31 @@ const POLL_INTERVAL_MS = 500;
 const AGE_INTERVAL_MS = 250;
 const REQUEST_TIMEOUT_MS = 5000;
 const LAYOUT_TIMEOUT_MS = 30000;
+const MAX_CLICK_DURATION_MS = 1000;
 
-/** `{ geometry, blockNames, stations }` */
+/** `{ geometry, blockNames, stations }`. The name of a retired block is null. */
 let layout = null;
+/** The cluster, epoch and layout of every response that this page has used. */
+let layoutTag = null;
 let map = null;
 let describer = null;
 let search = null;
 /** The last response of `/api/state` that is on the screen, and both clocks when it was requested. */
 let shown = null;
 let hasPollFailed = false;
-/** `{ kind, index, isPending }`. While it is pending, the map has yet to move to it. */
+/** `{ kind, index, isPending, isFollowed }`. While it is pending, the map has yet to move to it. */
 let selection = null;
-/** Lists do not change between pressing and releasing a button, so that a click keeps its target. */
-let isPointerDown = false;
+/** Until this time the lists do not change, so that a click keeps its target. */
+let clickDeadlineMs = 0;
 
 async function fetchResponse(path, timeoutMs = REQUEST_TIMEOUT_MS) {
   const response = await fetch(`api/${path}`, { signal: AbortSignal.timeout(timeoutMs) });
+  const tag = response.headers.get("vumara-layout");
+  layoutTag ??= tag;
+  if (tag !== layoutTag && tag !== null) {
+    location.reload();
+    throw new Error(`path=${path} has layout=${tag}, expected ${layoutTag}`);
+  }
   if (response.ok) return response;
   throw new Error(`path=${path} returned status=${response.status}`, { cause: response.status });
 }
@@ -48,6 +57,8 @@ async function loadLayout() {
 function applyAddress(address) {
   if (address.viewport) map.setViewport(address.viewport);
   selectItem(address.selection?.kind ?? "none", address.selection?.index, !address.viewport);
+  // The train may have left the viewport since the address was copied.
+  if (selection?.kind === "trains") selection.isFollowed = true;
 }
 
 function updateAddress() {
@@ -69,7 +80,7 @@ async function refreshSelection() {
   if (!requested || !shown?.state.railway) return;
   const item = await fetchItem(requested);
   if (selection !== requested) return;
-  const wasVisible = map.selection?.link !== undefined && map.isLinkVisible(map.selection.link);
+  const wasVisible = requested.isFollowed || (map.selection?.link !== undefined && map.isLinkVisible(map.selection.link));
   map.selection = null;
   map.scheduleDraw();
   if (!item) return showAbsentSelection(requested.kind);
@@ -79,7 +90,7 @@ async function refreshSelection() {
   if (requested.isPending) map.showSelection();
   // The map follows a selected train, unless the user has moved it out of view.
   else if (wasVisible && link !== undefined && !map.isLinkVisible(link)) map.centerLink(link);
-  requested.isPending = false;
+  requested.isPending = requested.isFollowed = false;
 }
 
 function selectItem(kind, index, isPending = true) {
@@ -100,13 +111,14 @@ async function pollObserver() {
     if (!map) await loadLayout();
     const requestedAt = { monotonicMs: performance.now(), wallMs: Date.now() };
     const state = await (await fetchResponse("state")).json();
-    if (shown && ["cluster_id", "epoch", "layout_digest"].some((key) => state[key] !== shown.state[key])) {
-      return location.reload();
+    const { railway } = state;
+    if (railway && railway.train_names_hash !== shown?.state.railway?.train_names_hash) {
+      search.setTrainNames(await (await fetchResponse("train-names")).json());
     }
-    if (state.railway) map.setState(await (await fetchResponse("map")).arrayBuffer());
-    if (!isPointerDown) {
+    if (railway) map.setState(await (await fetchResponse("map")).arrayBuffer());
+    if (performance.now() >= clickDeadlineMs) {
       updateCluster(state);
-      if (state.railway) updateRailway(describer, state.railway);
+      if (railway) updateRailway(describer, railway);
       shown = { state, ...requestedAt };
       await refreshSelection();
     }
@@ -152,7 +164,7 @@ function updateAge() {
 
 function updateMatches() {
   const query = document.getElementById("search").value.trim();
-  updatePanel("matches", ...(shown ? search.listMatches(query, shown.state.train_count) : []));
+  updatePanel("matches", ...(shown ? search.listMatches(query, shown.state.railway?.train_count ?? 0) : []));
 }
 
 function handleShortcut(event) {
@@ -191,8 +203,10 @@ document.getElementById("zoom-all").addEventListener("click", () => map?.showAll
 addEventListener("click", ({ target }) => {
   if (target.dataset?.kind) selectItem(target.dataset.kind, Number(target.dataset.index));
 });
-addEventListener("pointerdown", ({ target, button }) => (isPointerDown = button === 0 && Boolean(target.dataset?.kind)));
-for (const type of ["pointerup", "pointercancel", "blur"]) addEventListener(type, () => (isPointerDown = false));
+addEventListener("pointerdown", ({ target, button }) => {
+  if (button === 0 && target.dataset?.kind) clickDeadlineMs = performance.now() + MAX_CLICK_DURATION_MS;
+});
+for (const type of ["pointerup", "pointercancel", "blur"]) addEventListener(type, () => (clickDeadlineMs = 0));
 addEventListener("keydown", handleShortcut);
 addEventListener("keydown", moveFocusInPanel);
 addEventListener("hashchange", () => map && applyAddress(readAddress(layout)));

@@ -47,11 +47,13 @@ export class TrackMap {
     this.linkBlocks = Uint32Array.from({ length: linkCount }, (_, link) => words[link * WORDS_PER_LINK]);
     this.blockLinks = new Uint32Array(blockNames.length);
     this.blockFlags = new Uint8Array(blockNames.length);
+    /** A retired block has a link of no length, which is neither drawn nor selected. */
+    this.isLinkRetired = Uint8Array.from(this.linkBlocks, (block) => blockNames[block] === null);
     this.trains = new Uint32Array(0);
     this.visibleLinks = new Uint32Array(linkCount);
     /** The clipped screen coordinates of `visibleLinks`. */
     this.lines = new Float32Array(4 * linkCount);
-    this.bounds = this.#computeBounds(() => true);
+    this.bounds = this.#computeBounds((link) => !this.isLinkRetired[link]);
     this.meanLength = 0;
     for (let link = linkCount - 1; link >= 0; link--) {
       const [x1, y1, x2, y2] = this.#getLink(link);
@@ -204,6 +206,7 @@ export class TrackMap {
     const margin = SEARCH_RADIUS_PIXELS;
     let count = 0;
     for (let link = 0, offset = 0; link < visibleLinks.length; link++, offset += WORDS_PER_LINK) {
+      if (this.isLinkRetired[link]) continue;
       const x1 = originX + coordinates[offset + 1] * scale, y1 = originY - coordinates[offset + 2] * scale;
       const x2 = originX + coordinates[offset + 3] * scale, y2 = originY - coordinates[offset + 4] * scale;
       // Track just outside the screen is included, since it may be the nearest to a label.

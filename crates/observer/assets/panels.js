@@ -42,9 +42,10 @@ export function describeTrain(describer, view, timeMs) {
 }
 
 export function describeRestriction(describer, restriction) {
-  const { id, owner, reason } = restriction;
+  const { id, owner, reason, track } = restriction;
   return [
     createRow(describer.describeRestriction(restriction), [describer.linkRestriction(id, `#${id}`), ` · dispatcher ${owner}`]),
+    track ? describer.describeTrack(track) : "",
     reason ? createElement("div", "muted", "Reason:", ...quoteText(reason)) : "",
   ];
 }
@@ -76,12 +77,16 @@ export function updateRailway(describer, railway) {
     [block, [createRow([describer.linkBlock(block)], SENSOR_ALARMS[kind], kind === "silent" ? "warning" : "critical")]]));
 }
 
-function listReplicaNotes(replica) {
+function listReplicaNotes(replica, replicas) {
+  // A link to a replica that is itself down is no fault of this one.
+  const peers = (replica.disconnected_peers ?? []).filter((peer) => replicas[peer]?.alarms);
   return [
+    !replica.alarms && "unreachable",
+    peers.length > 0 && `no link to replica ${peers.join(", ")}`,
     replica.has_equivocated && "signed conflicting votes",
     replica.invalid_response_count > 0 && `invalid responses to the observer: ${replica.invalid_response_count}`,
     replica.error?.startsWith("answered by") && replica.error,
-    ...(replica.alarms ?? []).filter((alarm) => alarm !== "no_quorum").map((alarm) => alarm.replaceAll("_", " ")),
+    ...(replica.alarms ?? []).filter((alarm) => !["no_quorum", "peer_link_down"].includes(alarm)).map((alarm) => alarm.replaceAll("_", " ")),
   ].filter(Boolean);
 }
 
@@ -109,7 +114,7 @@ export function updateCluster(state) {
   updatePanel("replicas",
     createHeading("Replicas", `${replicas.filter((replica) => replica.alarms).length} respond, ${healthyCount} healthy, 5 needed`),
     createElement("table", "", createElement("tr", "", ...titles), ...rows),
-    ...replicas.flatMap((replica) => listReplicaNotes(replica).map((note) =>
+    ...replicas.flatMap((replica) => listReplicaNotes(replica, replicas).map((note) =>
       createElement("p", "critical", `Replica ${replica.replica}: ${note}`))));
 
   const start = audit.first_batch?.height ? formatTime(audit.first_batch.time_ms) : "genesis";

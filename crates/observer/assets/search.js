@@ -1,6 +1,6 @@
 // Finds trains, stations and blocks, best match first.
 
-import { createElement, formatCount } from "./text.js";
+import { createElement, formatCount, quoteText } from "./text.js";
 
 const MAX_MATCH_COUNT = 50;
 
@@ -23,30 +23,44 @@ function rankMatch(name, query) {
   return rank;
 }
 
+function createItem(name, kind, index) {
+  return { name, foldedName: foldText(name), kind, index };
+}
+
 export class Search {
   constructor(layout, describer) {
     this.describer = describer;
-    this.stationCount = layout.stations.length;
-    this.names = layout.stations.map(({ name }) => name).concat(layout.blockNames);
-    this.foldedNames = this.names.map(foldText);
+    this.layoutItems = [
+      ...layout.stations.map(({ name }, station) => createItem(name, "stations", station)),
+      ...layout.blockNames.flatMap((name, block) => (name === null ? [] : [createItem(name, "blocks", block)])),
+    ];
+    this.trainItems = [];
+  }
+
+  /** Takes the response of `/api/train-names`. */
+  setTrainNames(entries) {
+    this.trainItems = entries.map(([train, name]) => createItem(name, "trains", train));
   }
 
   /** Returns the elements of the result list. */
   listMatches(text, trainCount) {
-    const { describer, names, stationCount } = this;
     const [exactName, query] = [text.normalize(), foldText(text)];
     if (!query) return [];
-    const matches = [];
-    this.foldedNames.forEach((name, index) => {
-      if (name.includes(query)) matches.push({ index, rank: names[index] === exactName ? -1 : rankMatch(name, query), length: name.length });
-    });
-    matches.sort((left, right) => left.rank - right.rank || left.length - right.length);
-    const rows = matches.slice(0, MAX_MATCH_COUNT).map(({ index }) =>
-      index < stationCount ? [describer.linkStation(index), " station"] : describer.describeBlock(index - stationCount));
+    const matches = [this.layoutItems, this.trainItems]
+      .flatMap((items) => items.filter(({ foldedName }) => foldedName.includes(query)))
+      .map((item) => ({ item, rank: item.name === exactName ? -1 : rankMatch(item.foldedName, query) }));
+    matches.sort((left, right) => left.rank - right.rank || left.item.foldedName.length - right.item.foldedName.length);
+    const rows = matches.slice(0, MAX_MATCH_COUNT).map(({ item }) => this.#describeItem(item));
     const train = Number(/^(?:train\s*)?(\d+)$/.exec(query)?.[1]);
-    if (train < trainCount) rows.unshift([describer.linkTrain(train)]);
+    if (train < trainCount) rows.unshift([this.describer.linkTrain(train)]);
     if (matches.length > MAX_MATCH_COUNT) rows.push([`and ${formatCount(matches.length - MAX_MATCH_COUNT)} more`]);
     if (!rows.length) rows.push(["No train, station or block matches."]);
     return rows.map((children) => createElement("p", "muted", ...children));
+  }
+
+  #describeItem({ name, kind, index }) {
+    if (kind === "stations") return [this.describer.linkStation(index), " station"];
+    if (kind === "trains") return [this.describer.linkTrain(index), ...quoteText(name)];
+    return this.describer.describeBlock(index);
   }
 }

@@ -26,13 +26,21 @@ function createBlockList(describer, name, blocks) {
   return blocks.length ? createField(name, ...joinItems(items)) : "";
 }
 
-function describeMovement(describer, train, frontBlock, lastBlock) {
+/** A train may not use every block that it holds. */
+function describeAuthority(describer, train, blocks) {
+  const { permitted_count: permittedCount, is_front_certain: isFrontCertain, reason } = train.chain[0];
+  if (!permittedCount) return createField("Authority", "none, it must not move");
+  return createField("Authority ends after", describer.linkBlock(blocks[permittedCount - 1]),
+    train.authority_ahead_m && isFrontCertain ? `, ${formatCount(train.authority_ahead_m)} m beyond its block` : "",
+    reason?.kind === "refused" ? ", unless its permission has lapsed" : "");
+}
+
+function describeMovement(describer, train, frontBlock, blocks) {
   const limits = train.speed_limits.map(({ block, speed_kmh: speedKmh }) => [`${speedKmh} km/h from `, describer.linkBlock(block)]);
   return [
-    createField("Position", ...describer.describeBlock(frontBlock)),
-    createField("Authority ends after", describer.linkBlock(lastBlock),
-      train.authority_ahead_m ? `, ${formatCount(train.authority_ahead_m)} m beyond its block` : ""),
-    createField("Speed limit", ...(limits.length ? joinItems(limits) : ["none"])),
+    createField("Position", train.chain[0].is_front_certain ? "" : "unknown, perhaps ", ...describer.describeBlock(frontBlock)),
+    describeAuthority(describer, train, blocks),
+    createField("Speed limit", ...(limits.length ? joinItems(limits) : [train.chain[0].last_answer_ms === null ? "unknown" : "none"])),
   ];
 }
 
@@ -42,7 +50,7 @@ export const SELECTION_PANELS = {
     const blocks = train.path.map((segment) => map.linkBlocks[segment >>> 1]);
     const chainLinks = train.chain.filter((view) => view.front !== null).map((view) => view.front >>> 1);
     showPanel(`Train ${train.chain[0].train}`,
-      ...(blocks.length ? describeMovement(describer, train, map.linkBlocks[chainLinks[0]], blocks.at(-1)) : []),
+      ...(blocks.length ? describeMovement(describer, train, map.linkBlocks[chainLinks[0]], blocks) : []),
       createElement("ol", "", ...train.chain.map((view) => createElement("li", "", ...describeTrain(describer, view, timeMs)))),
       train.is_cycle ? createElement("p", "critical", "Deadlock: this chain ends in a cycle.") : "",
       createBlockList(describer, "Holds, from its rear", blocks),

@@ -62,7 +62,8 @@ export class Describer {
   }
 
   linkBlock(block) {
-    return createLink("blocks", block, this.layout.blockNames[block]);
+    const name = this.layout.blockNames[block];
+    return name === null ? "a retired block" : createLink("blocks", block, name);
   }
 
   linkStation(station) {
@@ -97,15 +98,27 @@ export class Describer {
   }
 
   describeRestriction(restriction) {
-    const { kind, block_count: blockCount, held_count: heldCount } = restriction;
+    const { kind, block_count: blockCount } = restriction;
     if (kind === "stop_all") return ["Stop of all trains"];
     if (kind === "stop_train") return ["Stop of ", this.linkTrain(restriction.train, "train")];
     const labels = { closure: "Closure of ", stop_blocks: "Stop in ", speed_limit: `${restriction.speed_kmh} km/h in ` };
     return [
       labels[kind],
-      this.linkBlock(restriction.first_block),
+      blockCount ? this.linkBlock(restriction.first_block) : "retired blocks",
       ...(blockCount > 1 ? [" ", this.linkRestriction(restriction.id, `+${formatCount(blockCount - 1)}`)] : []),
-      heldCount ? createElement("div", "warning", `Not yet in force: ${heldCount} still held`) : "",
     ];
+  }
+
+  /** Whether a closure is in force, in the words of `vumara dispatch show-restriction`. */
+  describeTrack({ state, block }) {
+    // No link: the sentence changes with every report, and would take the focus with it.
+    const name = createElement("bdi", "", this.layout.blockNames[block]);
+    switch (state) {
+      case "clear": return createElement("div", "good", "In force");
+      case "held": return createElement("div", "warning", "NOT YET IN FORCE: ", name, " is held");
+      case "occupied": return createElement("div", "critical", "NOT PROTECTED: ", name, " is occupied");
+      case "unknown": return createElement("div", "critical", "NOT PROTECTED: ", name, " has no valid report");
+      default: return createElement("div", "critical", "NOT PROTECTED: all its blocks are retired");
+    }
   }
 }

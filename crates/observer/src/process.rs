@@ -27,10 +27,12 @@ pub fn run_observer(
     listener: &TcpListener,
     shutdown: &Shutdown,
 ) -> Result<()> {
+    let mut previous = None;
     loop {
         let stop = Shutdown::default();
         let config = add_stored_changes(&file_config, &options.log_directory)?;
-        let dashboard = Arc::new(Dashboard::new(&config, options)?);
+        let dashboard = Arc::new(Dashboard::new(&config, options, previous.as_deref())?);
+        previous = Some(dashboard.clone());
         let threads = start_threads(
             dashboard.clone(),
             options,

@@ -4,17 +4,18 @@ use anyhow::Result;
 use hyper::body::Bytes;
 use serde::Serialize;
 use serde_json::{Value, json};
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use vumara_authority::{
-    BlockId, BlockRecord, Configuration, Encoding, Holder, Layout, Restriction, RestrictionId,
-    RestrictionRecord, SegmentId, Snapshot, TrainId, TrainReply,
+    BlockId, BlockRecord, Configuration, Detection, Encoding, Holder, Layout, Outcome, Restriction,
+    RestrictionId, RestrictionRecord, SegmentId, Snapshot, TrainId, TrainReply,
 };
+use vumara_change::TrackState;
 use vumara_execution::StateMachine;
 use vumara_protocol::{BatchId, DeviceClass};
 
 use super::trains::{
-    Reason, Since, SpeedLimit, TrainCondition, TrainState, find_cycles, find_front_index,
-    list_speed_limits,
+    Reason, Since, TrainCondition, TrainState, find_cycles, find_front, list_speed_limits,
 };
 use crate::audit::get_restricted_blocks;
 
@@ -53,12 +54,14 @@ struct TrainView {
     condition: TrainCondition,
     /// The segment with the train's front, as far as the sensors tell.
     front: Option<SegmentId>,
+    is_front_certain: bool,
     /// When it began to stand, or to run, with this front.
     since: Since,
+    /// The batch time of `reply`.
     last_answer_ms: Option<u64>,
-    /// As its last reply states them.
+    /// The reply to its last request, if the observer has seen it.
     #[serde(skip)]
-    speed_limits: Vec<SpeedLimit>,
+    reply: Option<TrainReply>,
 }
 
 pub struct Frame {
@@ -85,6 +88,14 @@ impl Frame {
         // A retired block has no extent on the map, and its silence is no alarm.
         for block in layout.blocks().filter(|&block| layout.is_retired(block)) {
             snapshot.blocks[block.index()] = BlockRecord::Clear { age_ms: 0 };
+        }
+        for record in &mut snapshot.restrictions {
+            if let Restriction::Closure { blocks }
+            | Restriction::StopBlocks { blocks }
+            | Restriction::SpeedLimit { blocks, .. } = &mut record.restriction
+            {
+                blocks.retain(|&block| !layout.is_retired(block));
+            }
         }
         let holders = snapshot.list_holders(&layout);
         let mut frame = Self {
@@ -121,10 +132,22 @@ impl Frame {
         let record = &self.snapshot.trains[train.0 as usize];
         let device = (state.chain().current().roster).get_device_id(DeviceClass::Train(train.0));
         let answer = device.and_then(|device| state.get_last_answer(device));
-        let reply = answer
+        // A change may have added the train since the previous frame.
+        let previous_view = previous.and_then(|frame| frame.trains.get(train.0 as usize));
+        let mut last_answer_ms = answer.map(|answer| answer.batch_time_ms);
+        let mut reply = answer
             .map(|answer| TrainReply::decode(&answer.decision))
             .transpose()?;
-        let age_ms = answer.map(|answer| self.batch.time_ms.saturating_sub(answer.batch_time_ms));
+        // Opening a session renews no permission, and its reply shows no block as clear.
+        if (reply.as_ref()).is_some_and(|reply| reply.outcome == Outcome::Described) {
+            let has_same_path = |reply: &TrainReply| {
+                (reply.authority.iter().map(|held| &held.segment)).eq(&record.path)
+            };
+            let view = previous_view.filter(|view| view.reply.as_ref().is_some_and(has_same_path));
+            last_answer_ms = view.and_then(|view| view.last_answer_ms);
+            reply = view.and_then(|view| view.reply.clone());
+        }
+        let age_ms = last_answer_ms.map(|time_ms| self.batch.time_ms.saturating_sub(time_ms));
         let mut condition =
             TrainCondition::classify(configuration, record, reply.as_ref().zip(age_ms));
         // The reply is up to one request period old, and the holder may have moved on since.
@@ -134,12 +157,14 @@ impl Frame {
                 None => condition.reason = Some(Reason::AwaitingClear { block: *block }),
             }
         }
-        let occupancy = record.path.iter().map(|&segment| {
-            self.snapshot.blocks[self.layout.segment_block(segment).0 as usize]
-                == BlockRecord::Occupied
-        });
-        let front = record.path.get(find_front_index(occupancy)).copied();
-        let unchanged = (previous.map(|frame| &frame.trains[train.0 as usize])).filter(|view| {
+        condition.awaited_block = (condition.awaited_block)
+            .and_then(|(block, _)| Some((block, self.holders[block.index()]?.train)));
+        let position = find_front(
+            (record.path.iter())
+                .map(|&segment| self.get_detection(self.layout.segment_block(segment))),
+        );
+        let front = record.path.get(position.index).copied();
+        let unchanged = previous_view.filter(|view| {
             (view.condition.state.is_standing(), view.front)
                 == (condition.state.is_standing(), front)
         });
@@ -152,17 +177,25 @@ impl Frame {
             name: self.snapshot.find_name(train).map(escape_text),
             condition,
             front,
+            is_front_certain: position.is_certain,
             since: unchanged.map_or(new_since, |view| view.since),
-            speed_limits: reply
-                .map_or_else(Vec::new, |reply| list_speed_limits(&self.layout, &reply)),
-            last_answer_ms: answer.map(|answer| answer.batch_time_ms),
+            last_answer_ms,
+            reply,
         })
+    }
+
+    fn get_detection(&self, block: BlockId) -> Detection {
+        match self.snapshot.blocks[block.index()] {
+            BlockRecord::Clear { .. } => Detection::Clear,
+            BlockRecord::Occupied => Detection::Occupied,
+            BlockRecord::Silent | BlockRecord::Disturbed => Detection::Unknown,
+        }
     }
 
     /// Returns the train that `view` waits for, unless that one may yet clear the block by moving
     /// to the end of its own authority. Two trains that enter a passing loop are no deadlock.
     fn find_blocking_train(&self, view: &TrainView) -> Option<TrainId> {
-        let (block, holder) = view.condition.get_awaited_block()?;
+        let (block, holder) = view.condition.awaited_block?;
         let holder = &self.trains[holder.0 as usize];
         let is_front_block =
             holder.front.map(|front| self.layout.segment_block(front)) == Some(block);
@@ -254,7 +287,11 @@ impl Frame {
         let cycles = &self.cycles;
         let restrictions = &self.snapshot.restrictions;
         let is_stop_all = |record: &&RestrictionRecord| record.restriction == Restriction::StopAll;
+        let mut names_hasher = DefaultHasher::new();
+        self.list_train_names().hash(&mut names_hasher);
         json!({
+            "train_count": self.trains.len(),
+            "train_names_hash": names_hasher.finish().to_string(),
             "height": self.batch.height,
             "time_ms": self.batch.time_ms,
             "running_count": count_trains(TrainState::Running),
@@ -272,15 +309,22 @@ impl Frame {
         })
     }
 
+    /// Returns each named train's index and name, for the search.
+    pub fn list_train_names(&self) -> Vec<(u32, &str)> {
+        (self.trains.iter())
+            .filter_map(|view| Some((view.train.0, view.name.as_deref()?)))
+            .collect()
+    }
+
     fn describe_restriction(&self, record: &RestrictionRecord) -> Value {
         let blocks = get_restricted_blocks(&record.restriction);
         let mut description = match &record.restriction {
             Restriction::Closure { .. } => {
-                let held_count = blocks
-                    .iter()
-                    .filter_map(|block| self.holders[block.0 as usize])
-                    .count();
-                json!({ "kind": "closure", "held_count": held_count })
+                let track = TrackState::evaluate(blocks.iter().map(|&block| {
+                    let has_holder = self.holders[block.index()].is_some();
+                    (block, has_holder, self.get_detection(block))
+                }));
+                json!({ "kind": "closure", "track": track })
             }
             Restriction::StopBlocks { .. } => json!({ "kind": "stop_blocks" }),
             Restriction::StopTrain { train } => json!({ "kind": "stop_train", "train": train }),
@@ -310,7 +354,7 @@ impl Frame {
         let mut chain = vec![self.trains.get(train.0 as usize)?];
         let mut next = match chain[0].condition.reason {
             Some(Reason::Held { holder, .. }) => Some(holder),
-            _ => None,
+            _ => chain[0].condition.awaited_block.map(|(_, holder)| holder),
         };
         while let Some(awaited) = next
             && chain.len() < MAX_LIST_LENGTH
@@ -318,13 +362,15 @@ impl Frame {
         {
             let view = &self.trains[awaited.0 as usize];
             chain.push(view);
-            next = view.condition.get_awaited_block().map(|(_, holder)| holder);
+            next = view.condition.awaited_block.map(|(_, holder)| holder);
         }
         let last_train = chain[chain.len() - 1].train;
         let is_cycle = self.cycles.iter().any(|cycle| cycle.contains(&last_train));
         let record = &self.snapshot.trains[train.0 as usize];
-        let authority_ahead_m: u64 = (record.path.iter().rev())
-            .take_while(|&&segment| Some(segment) != chain[0].front)
+        let authority_ahead_m: u64 = (record.path.iter())
+            .take(chain[0].condition.permitted_count)
+            .skip_while(|&&segment| Some(segment) != chain[0].front)
+            .skip(1)
             .map(|&segment| {
                 self.layout
                     .block_length_m(self.layout.segment_block(segment))
@@ -338,7 +384,7 @@ impl Frame {
             "permit": record.permit,
             "passages": Vec::from_iter(self.snapshot.passages.iter().filter(|passage| passage.train == train)),
             "authority_ahead_m": authority_ahead_m,
-            "speed_limits": chain[0].speed_limits,
+            "speed_limits": Vec::from_iter(chain[0].reply.iter().flat_map(|reply| list_speed_limits(&self.layout, reply))),
         }))
     }
 
@@ -349,6 +395,9 @@ impl Frame {
             BlockRecord::Occupied => "occupied",
             BlockRecord::Disturbed => "disturbed",
         };
+        if self.layout.is_retired(block) {
+            return None;
+        }
         let restrictions = (self.snapshot.restrictions.iter())
             .filter(|record| {
                 get_restricted_blocks(&record.restriction)

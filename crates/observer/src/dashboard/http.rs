@@ -11,7 +11,7 @@ use hyper::body::{Bytes, Incoming};
 use hyper::http::uri::Authority;
 use hyper::{Method, Request, Response, StatusCode, header};
 use hyper_util::rt::TokioIo;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::net::TcpStream;
 use vumara_authority::{BlockId, RestrictionId, TrainId};
 use vumara_service::{Shutdown, accept_connections};
@@ -121,8 +121,9 @@ fn build_response(dashboard: &Dashboard, request: &Request<Incoming>) -> Respons
         .header(header::CACHE_CONTROL, "no-store")
         .header(header::ALLOW, "GET, HEAD")
         .header("cross-origin-resource-policy", "same-origin")
+        .header("vumara-layout", &dashboard.layout_tag)
         .body(Full::new(body))
-        .expect("the headers are constant and valid")
+        .expect("the headers are printable ASCII")
 }
 
 /// Another site can point its own DNS name at this address, but it cannot be an IP address or
@@ -164,6 +165,7 @@ fn route_request(dashboard: &Dashboard, request: &Request<Incoming>) -> Result<C
     let content = match path {
         "/api/state" => Some(encode_json(dashboard.describe_state())),
         "/api/map" => Some((BINARY, get_frame()?.map.clone())),
+        "/api/train-names" => Some(encode_json(json!(get_frame()?.list_train_names()))),
         "/api/geometry" => Some((BINARY, dashboard.geometry.clone())),
         "/api/block-names" => Some((JSON, dashboard.block_names.clone())),
         "/api/stations" => Some((JSON, dashboard.stations.clone())),

@@ -49,6 +49,10 @@ pub struct Dashboard {
     initial_configuration: Configuration,
     /// The layout that the page draws.
     layout: Arc<Layout>,
+    /// Identifies the cluster, the epoch and the layout. The page combines only responses with equal tags.
+    layout_tag: String,
+    /// The last frame before the configuration changed. Waiting times continue from it.
+    inherited_frame: Option<Arc<Frame>>,
     options: ObserverOptions,
     view: Mutex<View>,
     geometry: Bytes,
@@ -57,14 +61,26 @@ pub struct Dashboard {
 }
 
 impl Dashboard {
-    pub fn new(config: &ClusterConfig, options: &ObserverOptions) -> Result<Self> {
+    /// `previous` is the dashboard that this one replaces.
+    pub fn new(
+        config: &ClusterConfig,
+        options: &ObserverOptions,
+        previous: Option<&Self>,
+    ) -> Result<Self> {
         let layout = config.load_known_layout()?;
         let names: Vec<_> = layout
             .blocks()
-            .map(|block| escape_invisible(layout.block_name(block)))
+            .map(|block| {
+                (!layout.is_retired(block)).then(|| escape_invisible(layout.block_name(block)))
+            })
             .collect();
+        let (cluster_id, epoch) = (config.cluster_id, config.epoch);
         Ok(Self {
             config: config.clone(),
+            layout_tag: format!("{cluster_id}-{epoch}-{}", Digest(layout.digest())),
+            inherited_frame: previous
+                .filter(|it| (it.config.cluster_id, it.config.epoch) == (cluster_id, epoch))
+                .and_then(|it| it.get_frame().or(it.inherited_frame.clone())),
             follower: Mutex::default(),
             summary: Mutex::default(),
             options: options.clone(),
@@ -115,6 +131,7 @@ impl Dashboard {
                     "is_failed": replica.status.is_none() || replica.is_being_outvoted || replica.equivocation.is_some(),
                     "has_equivocated": replica.equivocation.is_some(),
                     "alarms": replica.status.as_ref().map(|status| &status.alarms),
+                    "disconnected_peers": replica.status.as_ref().map(|status| &status.disconnected_peers),
                     "error": replica.error.as_ref().or(source.error.as_ref()),
                     "invalid_response_count": source.invalid_response_count,
                 })
@@ -125,7 +142,6 @@ impl Dashboard {
             "cluster_id": self.config.cluster_id,
             "epoch": self.config.epoch,
             "layout_digest": Digest(self.layout.digest()),
-            "train_count": self.config.roster.train_count,
             "age_ms": age_ms,
             "stale_age_ms": STALE_AGE_MS,
             "error": error,

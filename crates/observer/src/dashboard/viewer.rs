@@ -74,7 +74,7 @@ fn execute_segment(dashboard: &Dashboard, file: &SegmentFile, shutdown: &Shutdow
             thread::sleep(POLL_INTERVAL);
             continue;
         }
-        let previous = dashboard.get_frame();
+        let previous = dashboard.get_frame().or(dashboard.inherited_frame.clone());
         // A new segment starts a few seconds back, and the display must not. Another layout than
         // the page's is either past, or restarts the observer's threads once it is published.
         let configuration = state.configuration();

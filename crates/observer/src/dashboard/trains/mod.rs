@@ -5,8 +5,8 @@ mod tests;
 
 use serde::Serialize;
 use vumara_authority::{
-    AuthorityEnd, BlockId, Configuration, Detection, Layout, Obstacle, Outcome, RestrictionId,
-    TrainId, TrainRecord, TrainReply, TrainStatus,
+    AuthorityEnd, BlockId, Configuration, Detection, HeldBlock, Layout, Obstacle, Outcome,
+    RestrictionId, TrainId, TrainRecord, TrainReply, TrainStatus,
 };
 
 /// A train's state on the map. `assets/painter.js` relies on the values.
@@ -106,10 +106,15 @@ pub enum Reason {
 pub struct TrainCondition {
     pub state: TrainState,
     pub reason: Option<Reason>,
+    /// The held block right ahead, and its holder. A stop order hides it from `reason`, but ends no wait.
+    #[serde(skip)]
+    pub awaited_block: Option<(BlockId, TrainId)>,
+    /// How many held blocks, from the rear, the last reply lets it use. It is 0 if it must not move.
+    pub permitted_count: usize,
 }
 
 impl TrainCondition {
-    /// `last_reply` is the train's newest reply, with its age.
+    /// `last_reply` is the reply to the train's newest request, with its age.
     pub fn classify(
         configuration: &Configuration,
         record: &TrainRecord,
@@ -139,50 +144,90 @@ impl TrainCondition {
                 }),
             ) => (Stopped, Some(Reason::StopOrder { restriction })),
             _ if refusal.is_some() => (Waiting, refusal),
-            (_, Some(reply)) => match find_limit(configuration, reply) {
+            (_, Some(reply)) => match find_limit(configuration, reply, true) {
                 (reason @ Some(Reason::BlockStopped { .. }), true) => (Stopped, reason),
                 (reason @ Some(_), true) => (Waiting, reason),
                 (reason, _) => (Running, reason),
             },
         };
-        Self { state, reason }
-    }
-
-    /// Returns the held block that this train waits for, and its holder.
-    pub fn get_awaited_block(&self) -> Option<(BlockId, TrainId)> {
-        match (self.state, &self.reason) {
-            (TrainState::Waiting, Some(Reason::Held { block, holder })) => Some((*block, *holder)),
+        let reply = reply.filter(|_| record.status == TrainStatus::Active);
+        let awaited_block = reply.and_then(|reply| match find_limit(configuration, reply, false) {
+            (Some(Reason::Held { block, holder }), true) => Some((block, holder)),
             _ => None,
+        });
+        Self {
+            state,
+            reason,
+            awaited_block,
+            permitted_count: reply.map_or(0, count_permitted_blocks),
         }
     }
 }
 
-/// Returns the index of the block with the train's front, given which held blocks are occupied:
-/// the last of the first occupied run.
-pub fn find_front_index(is_occupied: impl Iterator<Item = bool>) -> usize {
-    let run = (is_occupied.enumerate())
-        .skip_while(|(_, is_occupied)| !is_occupied)
-        .take_while(|(_, is_occupied)| *is_occupied);
-    run.last().map_or(0, |(index, _)| index)
+/// Where a train's front is among its held blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Front {
+    pub index: usize,
+    /// Otherwise a failed sensor may hide the train, or no sensor detects it.
+    pub is_certain: bool,
+}
+
+/// Takes the detection of each held block. The front is in the last block of the first occupied
+/// run. Without one, the train is taken to be in the first block that is not clear.
+pub fn find_front(detections: impl Iterator<Item = Detection> + Clone) -> Front {
+    let find_first = |expected| detections.clone().position(|actual| actual == expected);
+    let unknown_index = find_first(Detection::Unknown);
+    let Some(rear_index) = find_first(Detection::Occupied) else {
+        return Front {
+            index: unknown_index.unwrap_or(0),
+            is_certain: false,
+        };
+    };
+    let run = (detections.skip(rear_index)).take_while(|&it| it == Detection::Occupied);
+    Front {
+        index: rear_index + run.count() - 1,
+        is_certain: unknown_index.is_none_or(|index| index > rear_index),
+    }
+}
+
+fn find_front_index(reply: &TrainReply) -> usize {
+    find_front(reply.authority.iter().map(|held| held.detection)).index
+}
+
+/// Returns the first held block that rule 12 keeps the train from, and its index. Stops on blocks
+/// count only if `obeys_stops`.
+fn find_unusable_block(reply: &TrainReply, obeys_stops: bool) -> Option<(usize, &HeldBlock)> {
+    let front_index = find_front_index(reply);
+    reply.authority.iter().enumerate().find(|&(index, held)| {
+        let is_clear = held.detection == Detection::Clear;
+        let is_behind = index < front_index && is_clear;
+        (obeys_stops && held.is_stopped && !is_behind)
+            || (index > front_index && !is_clear && !held.is_on_sight)
+    })
+}
+
+fn count_permitted_blocks(reply: &TrainReply) -> usize {
+    match find_unusable_block(reply, true) {
+        _ if reply.stop_order.is_some() => 0,
+        Some((index, _)) if index <= find_front_index(reply) => 0,
+        Some((index, _)) => index,
+        None => reply.authority.len(),
+    }
 }
 
 /// Returns the first obstacle ahead of the train, and whether no usable block lies before it.
-fn find_limit(configuration: &Configuration, reply: &TrainReply) -> (Option<Reason>, bool) {
-    let occupancy = reply
-        .authority
-        .iter()
-        .map(|held| held.detection == Detection::Occupied);
-    let front_index = find_front_index(occupancy);
-    for (index, held) in reply.authority.iter().enumerate() {
+fn find_limit(
+    configuration: &Configuration,
+    reply: &TrainReply,
+    obeys_stops: bool,
+) -> (Option<Reason>, bool) {
+    let front_index = find_front_index(reply);
+    if let Some((index, held)) = find_unusable_block(reply, obeys_stops) {
         let block = configuration.layout.segment_block(held.segment);
-        let is_behind = index < front_index && held.detection == Detection::Clear;
         let reason = match held.detection {
-            _ if held.is_stopped && !is_behind => Reason::BlockStopped { block },
-            Detection::Occupied if index > front_index => Reason::Occupied { block },
-            Detection::Unknown if index > front_index && !held.is_on_sight => {
-                Reason::Unknown { block }
-            }
-            _ => continue,
+            _ if obeys_stops && held.is_stopped => Reason::BlockStopped { block },
+            Detection::Occupied => Reason::Occupied { block },
+            _ => Reason::Unknown { block },
         };
         return (Some(reason), index <= front_index + 1);
     }
