@@ -47,3 +47,75 @@ pub fn store_changes(config: &ClusterConfig, log_directory: &Path) -> Result<()>
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use vumara_change::{Amendment, Link, ReplicaAddresses, SignedLink};
+    use vumara_protocol::Inheritance;
+    use vumara_server::{InitOptions, initialize_cluster};
+
+    use super::*;
+
+    #[test]
+    fn an_observer_keeps_the_links_that_a_new_epoch_inherits() {
+        let (directory, log_directory) =
+            (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let addresses = std::array::from_fn(|index| {
+            let address = ([127, 0, 0, 1], index as u16 + 1).into();
+            ReplicaAddresses {
+                peer: address,
+                device: address,
+                follower: address,
+                http: address,
+            }
+        });
+        let layout = Arc::new(vumara_layout::Layout::straight_line(4));
+        let initial =
+            initialize_cluster(directory.path(), &InitOptions::new(layout, 2, addresses)).unwrap();
+        let links = [1, 2].map(|number| {
+            let amendment = Amendment {
+                cluster_id: initial.cluster_id,
+                number,
+                layout_digest: initial.layout_digest,
+                device_counts: initial.roster.counts(),
+                parameters: initial.parameters,
+                replica: None,
+            };
+            SignedLink::create_unsigned(
+                Link {
+                    amendment,
+                    epoch: 0,
+                    height: 1,
+                    first_tick: 1,
+                },
+                0,
+                1,
+            )
+        });
+        let create_epoch = |epoch, link_count| ClusterConfig {
+            epoch,
+            inheritance: Some(Inheritance {
+                first_epoch: 1,
+                link_digests: links[..link_count]
+                    .iter()
+                    .map(SignedLink::compute_digest)
+                    .collect(),
+            }),
+            ..initial.clone()
+        };
+        let mut old = create_epoch(1, 2);
+        (links.iter()).for_each(|link| old.add_change(link.clone().into()).unwrap());
+        store_changes(&old, log_directory.path()).unwrap();
+        std::fs::write(
+            log_directory
+                .path()
+                .join(format!("{:010}-{:020}.audit", 1, 0)),
+            "",
+        )
+        .unwrap();
+        let new = add_stored_changes(&create_epoch(3, 1), log_directory.path()).unwrap();
+        assert_eq!(new.number(), 1);
+    }
+}

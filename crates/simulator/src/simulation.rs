@@ -219,6 +219,7 @@ impl Simulation {
         world.update_connectivity();
         self.fleet.check_waits(world);
         self.count_faulty_ticks();
+        self.sample_recovery();
         tracing::debug!(time_us = self.world.now, "{}", self.describe_replicas());
     }
 

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use vumara_authority::{
-    Configuration, DispatcherId, Restriction, RestrictionId, RestrictionRecord, Snapshot,
+    BlockId, Configuration, DispatcherId, Restriction, RestrictionId, RestrictionRecord, SegmentId,
+    Snapshot,
 };
 use vumara_consensus::BatchChain;
 use vumara_execution::{Implementation, StateMachine, create_epoch_genesis};
@@ -58,14 +59,19 @@ pub(super) fn execute_chain(
 }
 
 /// Returns the genesis of `epoch`, which is `image` with all trains stopped, and its stop orders.
-/// `configuration` is the one that the changes in `image` make of `initial`.
+/// `configuration` is the one that the changes in `image` make of `initial`. `is_complete` states
+/// that no batch after `image` can have been answered.
 pub(super) fn create_genesis(
     (initial, configuration): (&Configuration, &Configuration),
     image: &SnapshotImage,
     epoch: u32,
+    is_complete: bool,
 ) -> Result<(SnapshotImage, Vec<RestrictionRecord>)> {
     let mut stop_orders = Vec::new();
     let genesis = create_epoch_genesis(initial, image, |snapshot| {
+        if !is_complete {
+            withdraw_permits(configuration, snapshot);
+        }
         stop_orders = choose_stop_orders(configuration, snapshot, epoch);
         snapshot.restrictions.extend_from_slice(&stop_orders);
         snapshot.restrictions.sort_by_key(|record| record.id);
@@ -76,6 +82,20 @@ pub(super) fn create_genesis(
         configuration.parameters.max_restrictions_per_dispatcher
     );
     Ok((genesis, stop_orders))
+}
+
+/// Withdraws every permit and passage as `WithdrawOnSight` does, and deletes every proposal. A lost
+/// batch may have used or withdrawn them.
+fn withdraw_permits(configuration: &Configuration, snapshot: &mut Snapshot) {
+    let is_on_path = |path: &[SegmentId], block: BlockId| {
+        (path.iter()).any(|segment| configuration.layout.segment_block(*segment) == block)
+    };
+    for train in &mut snapshot.trains {
+        (train.permit).retain(|block| is_on_path(&train.path, *block));
+    }
+    (snapshot.passages)
+        .retain(|it| is_on_path(&snapshot.trains[it.train.0 as usize].path, it.block));
+    snapshot.proposals.clear();
 }
 
 /// Assigns unused identifiers to the first dispatchers that are below their quota.

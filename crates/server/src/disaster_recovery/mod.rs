@@ -18,7 +18,7 @@ use vumara_authority::RestrictionRecord;
 use vumara_change::{PublishedChange, ReplicaChange};
 use vumara_config::{ClusterConfig, ClusterDirectory};
 use vumara_execution::replace_snapshot_changes;
-use vumara_protocol::{BatchId, ReplicaId};
+use vumara_protocol::{BatchId, MATCH_QUORUM, ReplicaId};
 
 pub use self::audit_log::AuditTail;
 pub use self::reconstruction::DataLoss;
@@ -124,8 +124,11 @@ pub fn recover_cluster(
     );
     let inherited = inheritance::inherit_changes(old_cluster, &inputs.links, &state, epoch);
     let image = replace_snapshot_changes(&image, &inherited.log)?;
+    let intact_count = inputs.count_intact_survivors();
+    let is_complete = intact_count >= MATCH_QUORUM && losses.is_empty();
     let configurations = (&configuration, state.configuration());
-    let (genesis, stop_orders) = genesis::create_genesis(configurations, &image, epoch)?;
+    let (genesis, stop_orders) =
+        genesis::create_genesis(configurations, &image, epoch, is_complete)?;
     let new_cluster = ClusterConfig {
         epoch,
         genesis: genesis.checkpoint,
@@ -149,7 +152,7 @@ pub fn recover_cluster(
         cluster,
         survivors,
         base_height,
-        intact_count: inputs.count_intact_survivors(),
+        intact_count,
         losses,
         completed_changes: inherited.completed,
         longest_lifetime_ms,

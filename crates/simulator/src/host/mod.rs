@@ -9,6 +9,7 @@ mod log;
 mod operation_limit;
 mod ordering;
 pub(crate) mod processor;
+mod recovery;
 mod snapshots;
 
 use crate::world::{HostId, World};

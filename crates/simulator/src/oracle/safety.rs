@@ -52,6 +52,10 @@ impl SafetyOracle {
         self.final_batch
     }
 
+    pub(crate) fn get_batch(&self, height: u64) -> Option<BatchId> {
+        self.chain.get(&height).copied()
+    }
+
     pub(crate) fn get_final_height(&self) -> u64 {
         self.get_final_batch().height
     }

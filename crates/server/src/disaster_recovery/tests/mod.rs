@@ -8,8 +8,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use vumara_authority::{
-    Authority, BlockId, Command, Configuration, DispatcherId, Encoding, Restriction, RestrictionId,
-    RestrictionRecord, Snapshot,
+    Authority, BlockId, Command, Configuration, DispatcherId, Encoding, Passage, Restriction,
+    RestrictionId, RestrictionRecord, SegmentId, Snapshot, TrainId,
 };
 use vumara_config::ClusterConfig;
 use vumara_consensus::{BatchChain, LogRecord, MissingHistory};
@@ -402,7 +402,7 @@ fn stop_orders_avoid_used_identifiers_and_dispatchers_at_their_quota() {
                 .extend((0..used_count).map(create_record))
         };
         let image = create_epoch_genesis(configuration, &base, amend).unwrap();
-        genesis::create_genesis((configuration, configuration), &image, 1)
+        genesis::create_genesis((configuration, configuration), &image, 1, true)
             .map(|(_, stop_orders)| stop_orders)
     };
     assert_eq!(recover_with(1).unwrap(), [1, 2].map(create_record));
@@ -413,4 +413,40 @@ fn stop_orders_avoid_used_identifiers_and_dispatchers_at_their_quota() {
             .to_string()
             .contains("no dispatcher")
     );
+}
+
+#[test]
+fn permits_and_passages_outside_a_path_are_withdrawn_if_batches_may_be_lost() {
+    let fixture = Fixture::create();
+    let (configuration, train) = (&fixture.configuration, TrainId(0));
+    let create_passage = |block| Passage {
+        train,
+        block: BlockId(block),
+        speed_kmh: 20,
+        closure: None,
+        is_handover: false,
+    };
+    let amend = |snapshot: &mut Snapshot| {
+        snapshot.trains[0].path = vec![SegmentId(0)];
+        snapshot.trains[0].permit = [0, 1].map(BlockId).into();
+        snapshot.passages = [0, 2].map(create_passage).into();
+    };
+    let base = fixture.cluster.config.load_genesis().unwrap();
+    let image = create_epoch_genesis(configuration, &base, amend).unwrap();
+    for (is_complete, expected_count) in [(true, 2), (false, 1)] {
+        let (genesis, _) =
+            genesis::create_genesis((configuration, configuration), &image, 1, is_complete)
+                .unwrap();
+        let check = |snapshot: &mut Snapshot| {
+            assert_eq!(
+                snapshot.trains[0].permit,
+                [0, 1].map(BlockId)[..expected_count]
+            );
+            assert_eq!(
+                snapshot.passages,
+                [0, 2].map(create_passage)[..expected_count]
+            );
+        };
+        create_epoch_genesis(configuration, &genesis, check).unwrap();
+    }
 }

@@ -1,0 +1,89 @@
+//! Checks that a disaster recovery from 3 intact disks would reach every certified answer.
+
+use crate::{Check, Random, Simulation};
+use rand::seq::IteratorRandom;
+use rand::{RngExt, SeedableRng};
+use vumara_change::KeySchedule;
+use vumara_consensus::{BatchChain, Evidence, LogRecord};
+use vumara_protocol::{BatchId, MATCH_QUORUM, ReplicaId};
+
+/// One periodic check in this many tries a recovery.
+const MEAN_CHECK_COUNT: u32 = 8;
+
+impl Simulation {
+    /// Call it periodically. It has its own random numbers, so it changes no schedule.
+    pub(crate) fn sample_recovery(&mut self) {
+        let mut random = Random::seed_from_u64(self.world.config.seed);
+        random.set_stream(self.world.now + 2);
+        if random.random_ratio(1, MEAN_CHECK_COUNT) {
+            let intact = ReplicaId::all().filter(|replica| self.is_disk_intact(*replica));
+            let survivors = intact.sample(&mut random, MATCH_QUORUM);
+            if survivors.len() == MATCH_QUORUM
+                && let Err(cause) = self.check_recovery(&survivors)
+            {
+                let message = format!("survivors={survivors:?}: {cause}");
+                self.world.add_violation(Check::Recovery, message);
+            }
+        }
+    }
+
+    fn is_disk_intact(&self, replica: ReplicaId) -> bool {
+        let is_history_lost =
+            |record: &LogRecord| matches!(record, LogRecord::Reservation(it) if it.is_history_lost);
+        self.world.is_correct(replica)
+            && !self.world.safety.find_damaged().contains(replica)
+            && !(self.hosts[replica.index()].disk.list_records().iter()).any(is_history_lost)
+    }
+
+    /// Recovers from the disks of `survivors`, and those of the faulty replicas.
+    fn check_recovery(&self, survivors: &[ReplicaId]) -> Result<(), String> {
+        let initial = &self.world.deployment.cluster;
+        let schedule = KeySchedule::new(vumara_change::Chain::new(initial.clone()));
+        for host in &self.hosts {
+            let chains = [
+                host.process.as_ref().map(|it| it.schedule.get_chain()),
+                Some(host.load_schedule(&self.world.deployment).get_chain()),
+            ];
+            (chains.iter().flatten()).for_each(|chain| _ = schedule.advance_to(chain));
+        }
+        let cluster = schedule.create_ordering_cluster(None);
+        let disks: Vec<_> = (self.hosts.iter())
+            .filter(|it| {
+                survivors.contains(&it.id.replica) || !self.world.is_correct(it.id.replica)
+            })
+            .map(|host| &host.disk)
+            .collect();
+        let mut evidence = Evidence::new(&cluster);
+        for disk in &disks {
+            evidence.add_survivor(disk.list_records().into_iter());
+        }
+        let bases = (disks.iter().flat_map(|disk| disk.snapshots.values()))
+            .filter(|image| evidence.is_certified(&image.checkpoint))
+            .map(|image| image.checkpoint.batch)
+            .chain([cluster.genesis.batch])
+            .collect();
+        let chain = evidence.find_chain(&bases).map_err(|it| it.to_string())?;
+        let mut chain = chain.ok_or("no batch is reachable")?;
+        match evidence.extend_chain(&mut chain, survivors.len()) {
+            Ok(None) => self.check_certified_answers(&chain),
+            Ok(Some(missing)) => Err(missing.to_string()),
+            Err(conflict) => Err(conflict.to_string()),
+        }
+    }
+
+    fn check_certified_answers(&self, chain: &BatchChain) -> Result<(), String> {
+        let height = self.answers().iter().map(|answer| answer.height).max();
+        let Some(height) = height.filter(|height| *height > chain.base.height) else {
+            return Ok(());
+        };
+        let mut batches = chain.batches.iter().map(|batch| batch.id());
+        let actual = batches.find(|batch: &BatchId| batch.height == height);
+        let expected = self.world.safety.get_batch(height);
+        match actual == expected {
+            true => Ok(()),
+            false => Err(format!(
+                "an answer of {expected:?} is certified, but the recovery has {actual:?}"
+            )),
+        }
+    }
+}
