@@ -221,6 +221,11 @@ def wait_until(is_done):
         time.sleep(0.05)
 
 
+def fetch_api(page, path):
+    """The observer resets its open connections when the configuration changes."""
+    return page.request.get(f"{page.url.partition('#')[0]}api/{path}", max_retries=3)
+
+
 def run_vumara(cluster, *arguments, expected_status=0):
     command = [build_programs()["vumara"], *arguments, "--cluster=."]
     result = subprocess.run(command, cwd=cluster.directory, capture_output=True, text=True)
@@ -237,16 +242,17 @@ def apply_change(cluster, *options):
 
 
 def split_east(cluster):
-    """Closes `East` with restriction 7, and replaces it by `East A` and `East B`."""
+    """Under closure 7, removes `Siding`, and replaces `East` by `East A` and `East B`."""
     layout = copy.deepcopy(LAYOUT)
     layout["boundaries"].append({"name": "middle", "x_m": 1400, "y_m": 450})
     layout["blocks"][7:] = [
         {"name": "East A", "length_m": 200, "links": [["n7", "middle"]]},
         {"name": "East B", "length_m": 200, "links": [["middle", "n0"]]},
     ]
+    del layout["blocks"][5]
     (cluster.directory / "next.json").write_text(json.dumps(layout))
     with cluster.connect_client() as client:
-        closure = commands.Impose(7, commands.Closure((7,)))
+        closure = commands.Impose(7, commands.Closure((5, 7)))
         client.execute_command(client.add_dispatcher(0), closure, TIMEOUT_S)
     apply_change(cluster, "--layout=next.json")
 
@@ -394,12 +400,7 @@ def test_shows_killed_replicas_and_becomes_stale_without_a_quorum(cluster, page)
         expect(margin).to_have_text(f"Fault margin {expected_margin} of 2")
     expect(banner).to_be_hidden()
     # The notes must not blame the others once those report their broken links.
-    url = page.url.partition("#")[0]
-    wait_until(
-        lambda: (
-            "peer_link_down" in page.request.get(f"{url}api/state").json()["replicas"][1]["alarms"]
-        )
-    )
+    wait_until(lambda: "peer_link_down" in fetch_api(page, "state").json()["replicas"][1]["alarms"])
     expect(page.locator("#replicas p")).to_have_text(
         ["Replica 0: unreachable", "Replica 3: unreachable"]
     )
@@ -594,13 +595,13 @@ def test_shows_a_closure_as_in_force_only_if_its_track_is_clear(cluster, page):
 
 
 def test_a_page_that_loads_during_a_layout_change_draws_the_new_layout(cluster, page):
-    url, held_routes = page.url.partition("#")[0], []
-    old_digest = page.request.get(f"{url}api/state").json()["layout_digest"]
+    held_routes = []
+    old_digest = fetch_api(page, "state").json()["layout_digest"]
     page.route("**/api/stations", lambda route: held_routes.append(route), times=1)
     page.reload()
     wait_until(lambda: page.title() and held_routes)
     split_east(cluster)
-    wait_until(lambda: page.request.get(f"{url}api/state").json()["layout_digest"] != old_digest)
+    wait_until(lambda: fetch_api(page, "state").json()["layout_digest"] != old_digest)
     held_routes[0].continue_()
     expect(page.locator("#restrictions li")).to_contain_text("Closure of East A +1#7")
     expect(page.locator("#age")).to_contain_text("Live")
@@ -608,16 +609,15 @@ def test_a_page_that_loads_during_a_layout_change_draws_the_new_layout(cluster, 
 
 def test_changes_keep_waiting_times_and_hide_retired_blocks(cluster, page):
     def fetch_since():
-        return page.request.get(f"{url}api/trains/0").json()["chain"][0]["since"]
+        return fetch_api(page, "trains/0").json()["chain"][0]["since"]
 
-    url = page.url.partition("#")[0]
     with cluster.connect_client() as client:
         create_deadlock(client)
     expect(page.locator("#standing li")).to_contain_text(["Waiting"] * 3)
     expected_since = fetch_since()
-    train_count = page.request.get(f"{url}api/state").json()["railway"]["train_count"]
+    train_count = fetch_api(page, "state").json()["railway"]["train_count"]
     apply_change(cluster, "--add-trains=1")
-    wait_until(lambda: page.request.get(f"{url}api/trains/{train_count}").ok)
+    wait_until(lambda: fetch_api(page, f"trains/{train_count}").ok)
     split_east(cluster)
     expect(page.locator("#restrictions li")).to_contain_text("Closure of East A +1#7")
     assert fetch_since() == expected_since
@@ -626,7 +626,7 @@ def test_changes_keep_waiting_times_and_hide_retired_blocks(cluster, page):
     expect(page.locator("#selection")).to_contain_text(re.compile("Blocks: East A, East B$"))
     search_for(page, "retired")
     expect(page.locator("#matches")).to_have_text("No train, station or block matches.")
-    assert page.request.get(f"{url}api/blocks/7").status == 404
+    assert fetch_api(page, "blocks/7").status == 404
 
 
 def test_shows_how_far_a_train_may_go_and_where_it_may_be(cluster, page):
@@ -649,14 +649,14 @@ def test_shows_how_far_a_train_may_go_and_where_it_may_be(cluster, page):
 @pytest.mark.parametrize("parameters", ["permission_lifetime_ms = 3000"], ids=["short"])
 def test_a_train_that_only_opens_sessions_has_no_contact(cluster, page):
     def fetch_view():
-        return page.request.get(f"{url}api/trains/0").json()["chain"][0]
+        return fetch_api(page, "trains/0").json()["chain"][0]
 
     def fetch_height():
-        return page.request.get(f"{url}api/state").json()["railway"]["height"]
+        return fetch_api(page, "state").json()["railway"]["height"]
 
-    url = page.url.partition("#")[0]
     with cluster.connect_client() as client:
-        create_running_train(client)
+        height = create_running_train(client)[0].certificate.answer.height
+    wait_until(lambda: fetch_height() >= height and fetch_view()["state"] == "silent")
     expect(page.locator("#standing li")).to_contain_text("No contact")
     expected_view = fetch_view()
     with cluster.connect_client() as client:
