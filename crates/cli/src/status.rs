@@ -7,8 +7,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use vumara_config::ClusterConfig;
+<<<<<<< ours
 use vumara_protocol::{AGREEMENT_QUORUM, EquivocationProof, MAX_FAULTY_COUNT, REPLICA_COUNT};
 use vumara_server::{Alarm, ClusterSummary};
+=======
+use vumara_protocol::{AGREEMENT_QUORUM, EquivocationProof, REPLICA_COUNT};
+use vumara_server::ClusterSummary;
+use vumara_service::fetch_links_from;
+>>>>>>> theirs
 
 use crate::arguments::ClusterArgument;
 
@@ -32,13 +38,16 @@ pub struct Arguments {
 
 /// Fails, after printing, if fewer than 5 replicas are healthy.
 pub fn run(arguments: Arguments) -> Result<()> {
-    let config = arguments.cluster.load_config()?;
+    let mut config = arguments.cluster.load_config()?;
     if let Some(path) = &arguments.verify_proof {
         return verify_proof(&config, path)
             .with_context(|| format!("{} is not a valid proof", path.display()));
     }
     let timeout = Duration::from_millis(arguments.timeout_ms);
     let mut summary = ClusterSummary::fetch(&config, timeout, None);
+    if follow_links(&mut config, &summary) {
+        summary = ClusterSummary::fetch(&config, timeout, None);
+    }
     if summary
         .replicas
         .iter()
@@ -60,6 +69,18 @@ pub fn run(arguments: Arguments) -> Result<()> {
         summary.fault_margin
     );
     Ok(())
+}
+
+/// Fetches the links of each replica that reports a newer configuration than `config`, which may
+/// have moved a replica or replaced its key. Returns whether there were any.
+fn follow_links(config: &mut ClusterConfig, summary: &ClusterSummary) -> bool {
+    let known_number = config.number();
+    for replica in &summary.replicas {
+        if (replica.status.as_ref()).is_some_and(|it| it.configuration_number > config.number()) {
+            fetch_links_from(replica.replica, config);
+        }
+    }
+    config.number() > known_number
 }
 
 fn verify_proof(config: &ClusterConfig, path: &Path) -> Result<()> {

@@ -292,6 +292,15 @@ fn a_replica_moves_and_changes_its_implementation() {
     cluster.start_replicas([6]);
     cluster.wait_for_status(6, "it has switched", |it| it.implementation == "relations");
 
+    fs::remove_file(cluster.directory.0.join(ClusterDirectory::CHANGES_FILE)).unwrap();
+    wait_until(
+        "status finds the moved replica from the first files",
+        || {
+            String::from_utf8_lossy(&run_line(&cluster, "vumara status").stdout)
+                .contains("Fault margin: 2")
+        },
+    );
+
     // The others need the moved replica now, and the train must find it.
     (0..2).for_each(|index| _ = cluster.stop_replica(index, Signal::KILL));
     wait_until("the moved replica signs an answer", || {
