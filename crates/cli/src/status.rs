@@ -7,14 +7,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use vumara_config::ClusterConfig;
-<<<<<<< ours
 use vumara_protocol::{AGREEMENT_QUORUM, EquivocationProof, MAX_FAULTY_COUNT, REPLICA_COUNT};
 use vumara_server::{Alarm, ClusterSummary};
-=======
-use vumara_protocol::{AGREEMENT_QUORUM, EquivocationProof, REPLICA_COUNT};
-use vumara_server::ClusterSummary;
 use vumara_service::fetch_links_from;
->>>>>>> theirs
 
 use crate::arguments::ClusterArgument;
 
