@@ -256,6 +256,17 @@ impl Authority for BitsetAuthority {
         self.build_snapshot()
     }
 
+    fn reconfigure(
+        &self,
+        configuration: &Configuration,
+        snapshot: &Snapshot,
+    ) -> Option<Box<dyn Authority>> {
+        let mut authority = snapshot::restore_without_restrictions(configuration, snapshot);
+        authority.restrictions = self.restrictions.clone();
+        (authority.restrictions).replace_blocks(&snapshot.restrictions, &mut authority.planes);
+        Some(Box::new(authority))
+    }
+
     fn clone_box(&self) -> Box<dyn Authority> {
         Box::new(self.clone())
     }

@@ -64,6 +64,21 @@ impl Entry {
     }
 }
 
+/// Returns the non-zero words of the ascending `blocks`.
+fn pack_words(blocks: &[BlockId]) -> Arc<[(usize, u64)]> {
+    let pack_run = |run: &[BlockId]| {
+        let word = run.iter().map(|block| 1u64 << locate_block(*block).1).sum();
+        (locate_block(run[0]).0, word)
+    };
+    let is_same_word =
+        |first: &BlockId, second: &BlockId| locate_block(*first).0 == locate_block(*second).0;
+    blocks.chunk_by(is_same_word).map(pack_run).collect()
+}
+
+fn lower_limits(limits_kmh: &mut [u16; 64], word: u64, speed_kmh: u16) {
+    iter_bits(word).for_each(|bit| limits_kmh[bit] = limits_kmh[bit].min(speed_kmh));
+}
+
 /// Splits `restriction` into its kind and its block list, if it has one.
 pub(crate) fn split_restriction(
     restriction: &Restriction,
@@ -80,10 +95,16 @@ pub(crate) fn split_restriction(
     }
 }
 
+/// What each restriction covers of one word.
+type WordsById = BTreeMap<RestrictionId, (RestrictionKind, u64)>;
+
 #[derive(Clone, Default)]
 pub(crate) struct Restrictions {
     pub(crate) entries: BTreeMap<RestrictionId, Entry>,
-    by_word: BTreeMap<(usize, RestrictionId), (RestrictionKind, u64)>,
+    /// Per word, shared with clones until it changes.
+    by_word: BTreeMap<usize, Arc<WordsById>>,
+    /// Per word, the lowest limit of each block. Meaningful where `Plane::Limited` is set.
+    speed_limits_kmh: BTreeMap<usize, [u16; 64]>,
     stop_orders: BTreeSet<(Option<TrainId>, RestrictionId)>,
     owned_counts: BTreeMap<DispatcherId, u32>,
 }
@@ -100,21 +121,23 @@ impl Restrictions {
         planes: &mut Planes,
     ) -> RestrictionSummary {
         let (kind, blocks) = split_restriction(&record.restriction);
-        let mut words = BTreeMap::new();
-        for (index, bit) in blocks.unwrap_or_default().iter().copied().map(locate_block) {
-            *words.entry(index).or_insert(0) += 1 << bit;
-        }
+        let words = pack_words(blocks.unwrap_or_default());
         let entry = Entry {
             owner: record.owner,
             kind,
             reason: reason.into(),
-            words: words.into_iter().collect(),
+            words,
         };
         for &(index, word) in entry.words.iter() {
-            self.by_word.insert((index, record.id), (kind, word));
+            self.get_writable_words(index)
+                .insert(record.id, (kind, word));
             let plane = match kind {
                 RestrictionKind::Closure => Plane::Closed,
-                RestrictionKind::SpeedLimit { .. } => Plane::Limited,
+                RestrictionKind::SpeedLimit { speed_kmh } => {
+                    let limits_kmh = self.speed_limits_kmh.entry(index).or_insert([u16::MAX; 64]);
+                    lower_limits(limits_kmh, word, speed_kmh);
+                    Plane::Limited
+                }
                 _ => Plane::Stopped,
             };
             planes.set_word(plane, index, planes.get_word(plane, index) | word);
@@ -133,7 +156,7 @@ impl Restrictions {
             return;
         };
         for &(index, _) in entry.words.iter() {
-            self.by_word.remove(&(index, id));
+            self.get_writable_words(index).remove(&id);
             self.rebuild_word(index, planes);
         }
         if let Some(target) = entry.get_stop_target() {
@@ -144,23 +167,70 @@ impl Restrictions {
             .and_modify(|count| *count -= 1);
     }
 
+    /// Adopts the blocks of `records`, which are otherwise the stored ones, and sets the empty `planes`.
+    pub(crate) fn replace_blocks(&mut self, records: &[RestrictionRecord], planes: &mut Planes) {
+        for record in records {
+            let (kind, blocks) = split_restriction(&record.restriction);
+            let words = pack_words(blocks.unwrap_or_default());
+            let entry = self
+                .entries
+                .get_mut(&record.id)
+                .expect("a change keeps every restriction");
+            let previous = std::mem::replace(&mut entry.words, words.clone());
+            if previous != words {
+                for (index, _) in previous
+                    .iter()
+                    .filter(|it| words.binary_search(it).is_err())
+                {
+                    self.get_writable_words(*index).remove(&record.id);
+                }
+                for &(index, word) in words
+                    .iter()
+                    .filter(|it| previous.binary_search(it).is_err())
+                {
+                    self.get_writable_words(index)
+                        .insert(record.id, (kind, word));
+                }
+            }
+        }
+        for index in Vec::from_iter(self.by_word.keys().copied()) {
+            self.rebuild_word(index, planes);
+        }
+    }
+
+    fn get_writable_words(&mut self, index: usize) -> &mut WordsById {
+        Arc::make_mut(self.by_word.entry(index).or_default())
+    }
+
     fn iter_word(
         &self,
         index: usize,
     ) -> impl Iterator<Item = (RestrictionId, RestrictionKind, u64)> {
-        (self.by_word.range((index, ALL_IDS.0)..=(index, ALL_IDS.1)))
-            .map(|(&(_, id), &(kind, word))| (id, kind, word))
+        (self
+            .by_word
+            .get(&index)
+            .into_iter()
+            .flat_map(|words| words.iter()))
+        .map(|(&id, &(kind, word))| (id, kind, word))
     }
 
-    fn rebuild_word(&self, index: usize, planes: &mut Planes) {
+    fn rebuild_word(&mut self, index: usize, planes: &mut Planes) {
         let (mut closed, mut stopped, mut limited) = (0, 0, 0);
+        let mut limits_kmh = [u16::MAX; 64];
         for (_, kind, word) in self.iter_word(index) {
             match kind {
                 RestrictionKind::Closure => closed |= word,
-                RestrictionKind::SpeedLimit { .. } => limited |= word,
+                RestrictionKind::SpeedLimit { speed_kmh } => {
+                    limited |= word;
+                    lower_limits(&mut limits_kmh, word, speed_kmh);
+                }
                 _ => stopped |= word,
             }
         }
+        match limited {
+            0 => self.speed_limits_kmh.remove(&index),
+            _ => self.speed_limits_kmh.insert(index, limits_kmh),
+        };
         planes.set_word(Plane::Closed, index, closed);
         planes.set_word(Plane::Stopped, index, stopped);
         planes.set_word(Plane::Limited, index, limited);
@@ -186,14 +256,10 @@ impl Restrictions {
         })
     }
 
+    /// `block` must be in `Plane::Limited`.
     pub(crate) fn find_speed_limit(&self, block: BlockId) -> Option<u16> {
-        let speeds = self
-            .iter_covering(block)
-            .filter_map(|(_, kind)| match kind {
-                RestrictionKind::SpeedLimit { speed_kmh } => Some(speed_kmh),
-                _ => None,
-            });
-        speeds.min()
+        let (index, bit) = locate_block(block);
+        Some(self.speed_limits_kmh.get(&index)?[bit])
     }
 
     pub(crate) fn find_stop_order(&self, train: TrainId) -> Option<RestrictionId> {

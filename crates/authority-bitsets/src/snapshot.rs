@@ -12,6 +12,23 @@ use vumara_authority::{
 
 /// Creates the implementation from `snapshot`, which passed [`Snapshot::validate`].
 pub fn restore(configuration: &Configuration, snapshot: &Snapshot) -> Box<dyn Authority> {
+    let mut authority = restore_without_restrictions(configuration, snapshot);
+    for record in &snapshot.restrictions {
+        let index = snapshot
+            .reasons
+            .binary_search_by_key(&record.id, |reason| reason.id);
+        let reason = index.map_or("", |index| &snapshot.reasons[index].reason);
+        authority
+            .restrictions
+            .insert(record, reason, &mut authority.planes);
+    }
+    Box::new(authority)
+}
+
+pub(crate) fn restore_without_restrictions(
+    configuration: &Configuration,
+    snapshot: &Snapshot,
+) -> BitsetAuthority {
     let block_count = snapshot.blocks.len();
     let mut authority = BitsetAuthority {
         configuration: configuration.clone(),
@@ -58,20 +75,11 @@ pub fn restore(configuration: &Configuration, snapshot: &Snapshot) -> Box<dyn Au
     for record in &snapshot.names {
         names.set_name(record.train, &record.name);
     }
-    for record in &snapshot.restrictions {
-        let index = snapshot
-            .reasons
-            .binary_search_by_key(&record.id, |reason| reason.id);
-        let reason = index.map_or("", |index| &snapshot.reasons[index].reason);
-        authority
-            .restrictions
-            .insert(record, reason, &mut authority.planes);
-    }
     for proposal in &snapshot.proposals {
         let proposals = &mut authority.proposals[proposal.dispatcher.0 as usize];
         proposals.insert(proposal.command.clone(), proposal.expires_at_ms);
     }
-    Box::new(authority)
+    authority
 }
 
 /// A proposal's dispatcher, command and expiry.

@@ -25,7 +25,8 @@ use crate::state::State;
 
 /// Builds the implementation from a `snapshot` that passed [`Snapshot::validate`].
 pub fn restore(configuration: &Configuration, snapshot: &Snapshot) -> Box<dyn Authority> {
-    Box::new(State::import(configuration, snapshot))
+    let restrictions = restrictions::RestrictionStore::import(configuration, snapshot);
+    Box::new(State::import(configuration, snapshot, restrictions))
 }
 
 impl Authority for State {
@@ -83,6 +84,19 @@ impl Authority for State {
 
     fn export_snapshot(&self) -> Snapshot {
         self.export()
+    }
+
+    fn reconfigure(
+        &self,
+        configuration: &Configuration,
+        snapshot: &Snapshot,
+    ) -> Option<Box<dyn Authority>> {
+        let restrictions = self.restrictions.reimport(configuration, snapshot);
+        Some(Box::new(Self::import(
+            configuration,
+            snapshot,
+            restrictions,
+        )))
     }
 
     fn clone_box(&self) -> Box<dyn Authority> {

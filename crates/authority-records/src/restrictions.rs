@@ -56,6 +56,24 @@ impl RestrictionStore {
         store
     }
 
+    /// Like [`Self::import`], for a `snapshot` whose records differ from these at most in their blocks.
+    pub fn reimport(&self, configuration: &Configuration, snapshot: &Snapshot) -> Self {
+        let mut store = self.clone();
+        let shard_count = (configuration.layout.block_count() as usize).div_ceil(SHARD_LENGTH);
+        store.block_index.resize(shard_count, Arc::default());
+        (store.owned_counts).resize(configuration.dispatcher_count as usize, 0);
+        let pairs = self.entries.values().zip(&snapshot.restrictions);
+        for (before, after) in pairs.filter(|(before, after)| before.record != **after) {
+            store.update_indexes(&after.subtract_blocks(&before.record), true);
+            store.update_indexes(&before.record.subtract_blocks(after), false);
+            let (record, reason) = (after.clone(), before.reason.clone());
+            store
+                .entries
+                .insert(after.id, Arc::new(Entry { record, reason }));
+        }
+        store
+    }
+
     pub fn export_records(&self) -> Vec<RestrictionRecord> {
         self.iter_records(MIN_ID).cloned().collect()
     }

@@ -39,7 +39,11 @@ pub struct State {
 }
 
 impl State {
-    pub fn import(configuration: &Configuration, snapshot: &Snapshot) -> Self {
+    pub fn import(
+        configuration: &Configuration,
+        snapshot: &Snapshot,
+        restrictions: RestrictionStore,
+    ) -> Self {
         let time_ms = snapshot.batch_time_ms;
         Self {
             configuration: configuration.clone(),
@@ -48,7 +52,7 @@ impl State {
             sensors: SensorStore::import(&configuration.parameters, &snapshot.blocks, time_ms),
             trains: TrainStore::import(&configuration.layout, snapshot),
             names: NameStore::import(configuration.train_count, &snapshot.names),
-            restrictions: RestrictionStore::import(configuration, snapshot),
+            restrictions,
             proposals: ProposalStore::import(
                 configuration.dispatcher_count,
                 &snapshot.proposals,

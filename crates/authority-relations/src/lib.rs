@@ -86,6 +86,18 @@ impl Authority for Database {
         snapshot::export_snapshot(self)
     }
 
+    fn reconfigure(
+        &self,
+        configuration: &Configuration,
+        snapshot: &Snapshot,
+    ) -> Option<Box<dyn Authority>> {
+        Some(Box::new(snapshot::reimport_snapshot(
+            self,
+            configuration,
+            snapshot,
+        )))
+    }
+
     fn clone_box(&self) -> Box<dyn Authority> {
         Box::new(self.clone())
     }

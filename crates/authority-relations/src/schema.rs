@@ -161,6 +161,25 @@ impl Database {
         Arc::make_mut(&mut self.restrictions).insert(id, Arc::new(record));
     }
 
+    /// Gives the stored restriction with the identifier of `record` the blocks of `record`.
+    pub fn update_coverage(&mut self, record: &RestrictionRecord) {
+        let (id, stored) = (record.id, &self.restrictions[&record.id]);
+        if **stored == *record {
+            return;
+        }
+        if let Some((blocks, effect)) =
+            project_coverage(&stored.subtract_blocks(record).restriction)
+        {
+            (blocks.iter()).for_each(|&block| self.covers.delete(block, &(effect, id)));
+        }
+        if let Some((blocks, effect)) =
+            project_coverage(&record.subtract_blocks(stored).restriction)
+        {
+            (blocks.iter()).for_each(|&block| self.covers.insert(block, (effect, id)));
+        }
+        Arc::make_mut(&mut self.restrictions).insert(id, Arc::new(record.clone()));
+    }
+
     pub fn insert_reason(&mut self, id: RestrictionId, reason: &str) {
         if !reason.is_empty() {
             Arc::make_mut(&mut self.reasons).insert(id, reason.into());

@@ -8,6 +8,34 @@ use vumara_authority::{
 use crate::schema::{Database, Observation};
 
 pub fn import_snapshot(configuration: &Configuration, snapshot: &Snapshot) -> Database {
+    let mut database = import_without_restrictions(configuration, snapshot);
+    for record in &snapshot.restrictions {
+        database.insert_restriction(record.clone());
+    }
+    database
+}
+
+/// Takes the relations of the restrictions from `previous`, whose own differ at most in their blocks.
+pub fn reimport_snapshot(
+    previous: &Database,
+    configuration: &Configuration,
+    snapshot: &Snapshot,
+) -> Database {
+    let mut database = Database {
+        restrictions: previous.restrictions.clone(),
+        owns: previous.owns.clone(),
+        covers: previous.covers.clone(),
+        stops_train: previous.stops_train.clone(),
+        stops_all: previous.stops_all.clone(),
+        ..import_without_restrictions(configuration, snapshot)
+    };
+    for record in &snapshot.restrictions {
+        database.update_coverage(record);
+    }
+    database
+}
+
+fn import_without_restrictions(configuration: &Configuration, snapshot: &Snapshot) -> Database {
     let time_ms = snapshot.batch_time_ms;
     let mut database = Database {
         configuration: configuration.clone(),
@@ -49,9 +77,6 @@ pub fn import_snapshot(configuration: &Configuration, snapshot: &Snapshot) -> Da
         database.set_status(train, record.status);
         database.replace_holds(train, &database.join_layout(&record.path));
         database.permits.replace_group(train, &record.permit);
-    }
-    for record in &snapshot.restrictions {
-        database.insert_restriction(record.clone());
     }
     for tuple in &snapshot.proposals {
         (database.proposes).upsert(tuple.dispatcher, &tuple.command, tuple.expires_at_ms);

@@ -30,7 +30,9 @@ use trains::TrainTable;
 
 /// Builds the implementation from a `snapshot` that passed [`Snapshot::validate`].
 pub fn restore(configuration: &Configuration, snapshot: &Snapshot) -> Box<dyn Authority> {
-    Box::new(Tables::from_snapshot(configuration, snapshot))
+    let restrictions =
+        RestrictionTable::from_records(configuration, &snapshot.restrictions, &snapshot.reasons);
+    Box::new(Tables::from_snapshot(configuration, snapshot, restrictions))
 }
 
 /// The whole state.
@@ -105,6 +107,20 @@ impl Authority for Tables {
 
     fn export_snapshot(&self) -> Snapshot {
         self.build_snapshot()
+    }
+
+    fn reconfigure(
+        &self,
+        configuration: &Configuration,
+        snapshot: &Snapshot,
+    ) -> Option<Box<dyn Authority>> {
+        let mut restrictions = self.restrictions.clone();
+        restrictions.replace_records(configuration, &snapshot.restrictions);
+        Some(Box::new(Self::from_snapshot(
+            configuration,
+            snapshot,
+            restrictions,
+        )))
     }
 
     fn clone_box(&self) -> Box<dyn Authority> {

@@ -51,21 +51,15 @@ impl RestrictionTable {
         records: &[RestrictionRecord],
         reasons: &[ReasonRecord],
     ) -> Self {
-        let empty_page = Arc::new(Page {
-            effects: [BlockEffect::default(); PAGE_BLOCK_COUNT],
-            closures: BTreeSet::new(),
-            stops: BTreeSet::new(),
-            speed_limits: BTreeSet::new(),
-        });
-        let page_count = (configuration.layout.block_count() as usize).div_ceil(PAGE_BLOCK_COUNT);
         let mut table = Self {
             records: BTreeMap::new(),
             reasons: BTreeMap::new(),
-            owned_counts: vec![0; configuration.dispatcher_count as usize],
-            pages: vec![empty_page; page_count],
+            owned_counts: Vec::new(),
+            pages: Vec::new(),
             train_stops: BTreeSet::new(),
             global_stops: BTreeSet::new(),
         };
+        table.grow_to(configuration);
         for record in records {
             table.insert_record(record.clone());
         }
@@ -73,6 +67,36 @@ impl RestrictionTable {
             table.store_reason(record.id, &record.reason);
         }
         table
+    }
+
+    fn grow_to(&mut self, configuration: &Configuration) {
+        let empty_page = Arc::new(Page {
+            effects: [BlockEffect::default(); PAGE_BLOCK_COUNT],
+            closures: BTreeSet::new(),
+            stops: BTreeSet::new(),
+            speed_limits: BTreeSet::new(),
+        });
+        let page_count = (configuration.layout.block_count() as usize).div_ceil(PAGE_BLOCK_COUNT);
+        self.pages.resize(page_count, empty_page);
+        self.owned_counts
+            .resize(configuration.dispatcher_count as usize, 0);
+    }
+
+    /// Adopts `records`, which differ from the stored ones at most in their blocks.
+    pub fn replace_records(
+        &mut self,
+        configuration: &Configuration,
+        records: &[RestrictionRecord],
+    ) {
+        self.grow_to(configuration);
+        for record in records {
+            let stored = Arc::clone(&self.records[&record.id]);
+            if *stored != *record {
+                self.update_indexes(&stored.subtract_blocks(record), false);
+                self.update_indexes(&record.subtract_blocks(&stored), true);
+                self.records.insert(record.id, Arc::new(record.clone()));
+            }
+        }
     }
 
     pub fn get_effect(&self, block: BlockId) -> BlockEffect {

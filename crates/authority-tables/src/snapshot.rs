@@ -7,7 +7,11 @@ use crate::{
 };
 
 impl Tables {
-    pub(crate) fn from_snapshot(configuration: &Configuration, snapshot: &Snapshot) -> Self {
+    pub(crate) fn from_snapshot(
+        configuration: &Configuration,
+        snapshot: &Snapshot,
+        restrictions: RestrictionTable,
+    ) -> Self {
         let mut blocks = BlockTable::from_records(
             &configuration.parameters,
             &snapshot.blocks,
@@ -22,11 +26,7 @@ impl Tables {
             counted_time_ms: snapshot.counted_time_ms,
             blocks,
             trains: TrainTable::from_records(&configuration.layout, &snapshot.trains),
-            restrictions: RestrictionTable::from_records(
-                configuration,
-                &snapshot.restrictions,
-                &snapshot.reasons,
-            ),
+            restrictions,
             proposals: ProposalTable::from_records(configuration, &snapshot.proposals),
             passages: PassageTable::from_records(&snapshot.passages),
             names: NameTable::from_records(configuration.train_count, &snapshot.names),

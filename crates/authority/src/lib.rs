@@ -130,6 +130,19 @@ pub trait Authority: Send {
     /// Returns the canonical form of the current state.
     fn export_snapshot(&self) -> Snapshot;
 
+    /// Returns what the [`Constructor`] would, but reuses the indexes of the restrictions, which take
+    /// seconds to build at the quotas. `snapshot` is this state after a change: it has the same
+    /// restrictions except for their blocks, and no fewer blocks, trains or dispatchers.
+    ///
+    /// With `None`, the caller uses the constructor.
+    fn reconfigure(
+        &self,
+        _configuration: &Configuration,
+        _snapshot: &Snapshot,
+    ) -> Option<Box<dyn Authority>> {
+        None
+    }
+
     /// Copies the state, so that another thread can export it. Execution pauses meanwhile.
     fn clone_box(&self) -> Box<dyn Authority>;
 }

@@ -172,6 +172,30 @@ pub struct RestrictionRecord {
     pub restriction: Restriction,
 }
 
+impl RestrictionRecord {
+    /// Returns this record without the blocks that `other` covers.
+    #[must_use]
+    pub fn subtract_blocks(&self, other: &Self) -> Self {
+        use Restriction::{Closure, SpeedLimit, StopBlocks};
+        let mut difference = self.clone();
+        if let Closure { blocks } | StopBlocks { blocks } | SpeedLimit { blocks, .. } =
+            &mut difference.restriction
+            && let Closure { blocks: covered }
+            | StopBlocks { blocks: covered }
+            | SpeedLimit {
+                blocks: covered, ..
+            } = &other.restriction
+        {
+            let mut covered = covered.iter().peekable();
+            blocks.retain(|block| {
+                while covered.next_if(|other| *other < block).is_some() {}
+                covered.peek() != Some(&block)
+            });
+        }
+        difference
+    }
+}
+
 /// A command that waits for a second dispatcher.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Proposal {

@@ -226,6 +226,12 @@ impl Configurations {
         &self.replacements
     }
 
+    /// Iterates over the parameters of every configuration, oldest first.
+    pub fn iter_parameters(&self) -> impl Iterator<Item = &Parameters> {
+        let later = (self.chain.iter_links()).map(|link| &link.amendment.parameters);
+        std::iter::once(&self.initial_parameters).chain(later)
+    }
+
     /// Returns the tag of every layout that the cluster has had. A segment means the same in all
     /// of them, so a session may state any.
     pub fn list_layout_tags(&self) -> Vec<LayoutTag> {

@@ -4,8 +4,8 @@ use crate::restrictions::transform_restrictions;
 use crate::{Change, ChangeRefusal, Link};
 use std::sync::Arc;
 use vumara_authority::{
-    BlockId, BlockRecord, Configuration, Parameters, Passage, Release, Restriction, Snapshot,
-    TrainId,
+    BlockId, BlockRecord, Configuration, Parameters, Passage, Release, Restriction, RulesVersion,
+    Snapshot, TrainId,
 };
 
 /// Returns the configuration that `change` makes of `current`. `earlier_links` and
@@ -56,6 +56,11 @@ pub(crate) fn transform_snapshot(
 ) -> Result<Snapshot, ChangeRefusal> {
     check_retired_blocks(&snapshot, change, current)?;
     (snapshot.passages).retain(|passage| !change.layout.retired_blocks.contains(&passage.block));
+    if current.rules_version >= RulesVersion::V3 {
+        for record in &mut snapshot.trains {
+            (record.permit).retain(|block| !change.layout.retired_blocks.contains(block));
+        }
+    }
     transform_restrictions(
         &mut snapshot.restrictions,
         (&current.layout, &change.layout),

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use vumara_authority::{
-    Authority, AuthorityEnd, BlockId, Command, CommandRefusal, CommandReply, Configuration,
-    Constructor, DispatcherId, Encoding, Layout, Outcome, Parameters, Report, Request,
-    RequestRefusal, Restriction, RestrictionId, RestrictionSummary, SafetyMonitor, SegmentId,
-    SensorState, Snapshot, TrainId, TrainReply, Violation,
+    Authority, AuthorityEnd, BlockId, BlockRecord, Command, CommandRefusal, CommandReply,
+    Configuration, Constructor, DispatcherId, Encoding, Layout, Outcome, Parameters, Report,
+    Request, RequestRefusal, Restriction, RestrictionId, RestrictionSummary, SafetyMonitor,
+    SegmentId, SensorState, Snapshot, TrainId, TrainReply, Violation,
 };
 
 /// The batch time at which a fixture starts.
@@ -174,6 +174,20 @@ impl Fixture {
         self.authority = (self.subject.restore)(&self.configuration, &snapshot);
         self.monitor = SafetyMonitor::restore(&self.configuration, &snapshot);
         self.advance_time(0);
+    }
+
+    /// Continues with `layout`, which has more blocks, after `edit` has adapted the restrictions.
+    pub fn reconfigure(&mut self, layout: Layout, edit: impl FnOnce(&mut Snapshot)) {
+        let mut snapshot = self.export_snapshot();
+        (snapshot.blocks).resize(layout.block_count() as usize, BlockRecord::Silent);
+        edit(&mut snapshot);
+        self.configuration.layout = Arc::new(layout);
+        self.configuration.dispatcher_count += 1;
+        self.authority = (self.authority.reconfigure(&self.configuration, &snapshot))
+            .unwrap_or_else(|| (self.subject.restore)(&self.configuration, &snapshot));
+        self.monitor = SafetyMonitor::restore(&self.configuration, &snapshot);
+        self.advance_time(0);
+        assert_eq!(self.export_snapshot(), snapshot);
     }
 
     /// Exports a clone, as a checkpoint does, and compares the snapshot with the monitor.

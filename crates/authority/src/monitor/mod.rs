@@ -89,9 +89,14 @@ impl SafetyMonitor {
                 monitor.blocks[configuration.layout.segment_block(segment).index()].holder = train;
             }
         }
+        // Closures can overlap a thousandfold, so they are counted before anything is hashed.
+        let mut closure_counts = vec![0; snapshot.blocks.len()];
         for (id, blocks) in list_closures(snapshot) {
-            monitor.add_closure(id, blocks);
+            (blocks.iter()).for_each(|block| closure_counts[block.index()] += 1);
+            monitor.closures.insert(id, blocks.into());
         }
+        let counts = (0..).map(BlockId).zip(closure_counts);
+        monitor.closure_counts = counts.filter(|(_, count)| *count > 0).collect();
         for &passage in &snapshot.passages {
             monitor.passages.insert_passage(passage);
         }

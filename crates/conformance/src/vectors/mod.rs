@@ -73,6 +73,7 @@ macro_rules! for_all_vectors {
             lift_deletes_its_proposals
             restrictions_are_listed_in_pages
             block_query_shows_all_restrictions
+            restrictions_follow_a_reconfiguration
             permit_checks_run_in_order
             permit_overrides_only_unknown
             permit_is_good_for_one_passage

@@ -291,3 +291,61 @@ pub fn block_query_shows_all_restrictions(subject: Subject) {
         );
     }
 }
+
+/// After a change, each restriction applies to exactly its new blocks, until it is lifted.
+pub fn restrictions_follow_a_reconfiguration(subject: Subject) {
+    let create_restrictions = |blocks: [u32; 3]| {
+        let stop = Restriction::StopBlocks {
+            blocks: build_blocks(blocks),
+        };
+        [close_blocks(blocks), stop, limit_speed(blocks, 30)]
+    };
+    let mut fixture = subject.start_line();
+    for (id, restriction) in (0..).zip(create_restrictions([1, 2, 70])) {
+        fixture.impose_restriction(id, restriction);
+    }
+    fixture.impose_restriction(3, limit_speed([1, 3], 50));
+    fixture.impose_restriction(4, Restriction::StopAll);
+    fixture.reconfigure(Layout::straight_line(700), |snapshot| {
+        for (record, next) in
+            (snapshot.restrictions.iter_mut()).zip(create_restrictions([2, 3, 699]))
+        {
+            record.restriction = next;
+        }
+    });
+    assert_eq!(fixture.describe_train(0).stop_order, Some(RestrictionId(4)));
+    for covered_blocks in [&[2, 3, 699][..], &[]] {
+        for block in [1, 2, 3, 70, 698, 699] {
+            let reply = fixture.send_command(
+                3,
+                &Command::ShowBlock {
+                    block: BlockId(block),
+                },
+            );
+            let CommandReply::Block {
+                closure,
+                speed_limit_kmh,
+                is_stopped,
+                ..
+            } = reply
+            else {
+                panic!("reply={reply:?}");
+            };
+            let expected = match covered_blocks.contains(&block) {
+                true => (Some(RestrictionId(0)), Some(30), true),
+                false => (None, [1, 3].contains(&block).then_some(50), false),
+            };
+            assert_eq!(
+                (closure, speed_limit_kmh, is_stopped),
+                expected,
+                "block={block}"
+            );
+        }
+        for id in 0..covered_blocks.len() as u32 {
+            fixture.expect_applied(0, &lift_restriction(id));
+        }
+    }
+    let (id, restriction) = (RestrictionId(5), close_blocks([699]));
+    let reply = fixture.send_command(3, &Command::Impose { id, restriction });
+    assert!(matches!(reply, CommandReply::Imposed(_)), "reply={reply:?}");
+}

@@ -15,6 +15,11 @@ const MAX_LEAD_MS: u64 = 2 * STEP_MS;
 /// The steps whose heights are kept. They span more than the greatest report age.
 const KEPT_STEP_COUNT: usize = 64;
 
+/// The limit in real time is enforced by heights. This one only expires silent sensors.
+pub(super) fn convert_report_age(real: &Parameters) -> u64 {
+    (real.report_max_age_ms).max(2 * real.report_interval_ms + MAX_LEAD_MS)
+}
+
 /// Returns `configuration` as the rules of `rules_version` run with it: its durations are in logical
 /// time, so that none ends early.
 pub(super) fn convert_to_logical_time(
@@ -23,8 +28,7 @@ pub(super) fn convert_to_logical_time(
 ) -> Configuration {
     let real = configuration.parameters;
     let parameters = Parameters {
-        // The limit in real time is enforced by heights. This one only expires silent sensors.
-        report_max_age_ms: (real.report_max_age_ms).max(2 * real.report_interval_ms + MAX_LEAD_MS),
+        report_max_age_ms: convert_report_age(&real),
         removal_wait_ms: real.removal_wait_ms + MAX_LEAD_MS,
         confirmation_window_ms: real.confirmation_window_ms + MAX_LEAD_MS,
         max_batch_step_ms: STEP_MS,

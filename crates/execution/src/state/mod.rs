@@ -167,7 +167,7 @@ impl StateMachine {
             clock.rules_version = RulesVersion::V3;
             self.configuration.rules_version = RulesVersion::V3;
             let snapshot = self.export_checked_snapshot()?;
-            self.import_snapshot(&snapshot);
+            self.reconfigure_rules(&snapshot);
         }
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! Executes the commands about the cluster itself, and applies a confirmed change.
 
 use super::StateMachine;
-use super::clock::convert_to_logical_time;
+use super::clock::{convert_report_age, convert_to_logical_time};
 use super::retired_track::RetiredTrack;
 use crate::{ExecutionError, Implementation};
 use vumara_authority::{Configuration, SafetyMonitor, Snapshot};
@@ -25,6 +25,14 @@ impl StateMachine {
     /// The applied changes, with their layouts' differences.
     pub fn change_log(&self) -> &ChangeLog {
         self.configurations.log()
+    }
+
+    /// Leaves in `snapshot` only the releases within the lowest report age of any configuration. A
+    /// change that raises the age gives every block an older release that no train has made.
+    pub fn retain_recent_releases(&self, snapshot: &mut Snapshot) {
+        let ages_ms = (self.configurations.iter_parameters()).map(convert_report_age);
+        let oldest_ms = (snapshot.batch_time_ms).saturating_sub(ages_ms.fold(u64::MAX, u64::min));
+        (snapshot.releases).retain(|release| release.released_at_ms >= oldest_ms);
     }
 
     /// Continues with `implementation`. It takes linear time.
@@ -94,7 +102,7 @@ impl StateMachine {
             Err(refusal) => return Ok(ClusterReply::Refused(refusal)),
         };
         self.configuration = convert(self.configurations.current());
-        self.import_snapshot(&snapshot);
+        self.reconfigure_rules(&snapshot);
         self.layout_tags = self.configurations.list_layout_tags();
         self.roster = self.chain().current().roster;
         self.retired_track = RetiredTrack::new(&self.configuration().layout);
@@ -108,6 +116,15 @@ impl StateMachine {
         let snapshot = self.authority.export_snapshot();
         self.monitor.check_snapshot(&snapshot)?;
         Ok(snapshot)
+    }
+
+    /// Like [`Self::import_snapshot`], for the current state under a new configuration.
+    pub(super) fn reconfigure_rules(&mut self, snapshot: &Snapshot) {
+        let Some(authority) = self.authority.reconfigure(&self.configuration, snapshot) else {
+            return self.import_snapshot(snapshot);
+        };
+        self.authority = authority;
+        self.monitor = SafetyMonitor::restore(&self.configuration, snapshot);
     }
 
     pub(super) fn import_snapshot(&mut self, snapshot: &Snapshot) {

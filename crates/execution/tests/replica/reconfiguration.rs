@@ -3,6 +3,8 @@
 use crate::driver::*;
 use crate::inputs::*;
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use vumara_authority::{
     AuthorityEnd, BlockId, Command, CommandRefusal, CommandReply, Device, DispatcherId, Encoding,
     Obstacle, Outcome, RequestRefusal, Restriction, RestrictionId, SensorState, TrainId,
@@ -136,6 +138,28 @@ impl Fixture {
             self.publish_link(&[4, 5, 6]),
             ClusterReply::Published { number }
         );
+    }
+
+    /// Advances the logical time by a second per step.
+    fn execute_steps(&mut self, step_count: u32) {
+        for _ in 0..step_count {
+            let parent = self.replica.last_batch;
+            let batch = Batch::with_aged_height(
+                parent,
+                parent.view + 1,
+                0,
+                parent.height,
+                Vec::new(),
+                Default::default(),
+            );
+            let batch = if self.replica.creates_version_2 {
+                batch.into_version_2()
+            } else {
+                batch
+            };
+            self.replica.last_batch = batch.id();
+            self.replica.submit_batch(batch.into(), false);
+        }
     }
 
     /// Closes `block` and applies `layout`, which retires it.
@@ -458,8 +482,14 @@ fn no_report_command_or_query_for_a_retired_block_is_confirmed() {
     for is_version_2 in [true, false] {
         let mut fixture = Fixture::start_with_rules(get_tables(), is_version_2);
         fixture.report_state(1, SensorState::Disturbed);
-        fixture.replace_block(1, split_block(1));
         let (train, block) = (TrainId(0), BlockId(1));
+        for index in [0, 1] {
+            let blocks = vec![block];
+            fixture.send_command::<CommandReply>(index, &Command::PermitOnSight { train, blocks });
+        }
+        fixture.replace_block(1, split_block(1));
+        let snapshot = fixture.get_state().export_snapshot().unwrap();
+        assert_eq!(snapshot.trains[0].permit.contains(&block), is_version_2);
         let (blocks, device) = (vec![block], Device::Sensor(block));
         let unknown_block = CommandRefusal::UnknownBlock { block };
         let passage = Command::PermitPassage {
@@ -575,24 +605,7 @@ fn a_delayed_change_confirms_no_newer_proposal() {
         let mut fixture = Fixture::start_with_rules(get_tables(), is_version_2);
         let change = fixture.prepare_change(LayoutChange::default(), |_| {});
         let payload = ClusterCommand::split_change(&change)[0].encode();
-        for _ in 0..100 {
-            let parent = fixture.replica.last_batch;
-            let batch = Batch::with_aged_height(
-                parent,
-                parent.view + 1,
-                0,
-                parent.height,
-                Vec::new(),
-                Default::default(),
-            );
-            let batch = if is_version_2 {
-                batch.into_version_2()
-            } else {
-                batch
-            };
-            fixture.replica.last_batch = batch.id();
-            fixture.replica.submit_batch(batch.into(), false);
-        }
+        fixture.execute_steps(100);
         let [recent, delayed] =
             DISPATCHERS.map(|device| create_input(device, 2, InputKind::Command, &payload));
         let height = fixture.replica.last_batch.height;
@@ -642,4 +655,43 @@ fn a_host_without_a_key_that_never_reads_gets_few_links() {
     replica.now += vumara_execution::RATE_WINDOW_US;
     replica.send_bytes(link, &request).unwrap();
     assert!(!replica.read_bytes(link).is_empty());
+}
+
+#[test]
+fn a_change_does_not_build_the_indexes_of_the_restrictions_again() {
+    for implementation in Implementation::list_all() {
+        let restore_count = Arc::new(AtomicUsize::new(0));
+        let counter = restore_count.clone();
+        let mut fixture = Fixture::start(implementation.wrap(move |authority, _| {
+            counter.fetch_add(1, Ordering::Relaxed);
+            authority
+        }));
+        let earlier_count = restore_count.load(Ordering::Relaxed);
+        fixture.replace_block(1, split_block(1));
+        assert_eq!(restore_count.load(Ordering::Relaxed), earlier_count);
+    }
+}
+
+#[test]
+fn a_higher_report_age_makes_no_block_recently_released() {
+    let mut fixture = Fixture::start(get_tables());
+    fixture.execute_steps(20);
+    fixture.apply_change(
+        &fixture.prepare_change(LayoutChange::default(), |amendment| {
+            amendment.parameters.report_max_age_ms = 60_000;
+        }),
+    );
+    let state = fixture.get_state();
+    let mut snapshot = state.export_snapshot().unwrap();
+    assert_eq!(snapshot.releases.len(), 8);
+    state.retain_recent_releases(&mut snapshot);
+    assert_eq!(snapshot.releases, []);
+
+    fixture.request_blocks(TRAINS[0], &[]);
+    let mut snapshot = fixture.get_state().export_snapshot().unwrap();
+    fixture.get_state().retain_recent_releases(&mut snapshot);
+    assert_eq!(
+        Vec::from_iter(snapshot.releases.iter().map(|it| it.block)),
+        [BlockId(0)]
+    );
 }

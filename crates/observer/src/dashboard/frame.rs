@@ -85,6 +85,7 @@ impl Frame {
         previous: Option<&Self>,
     ) -> Result<Self> {
         let (layout, mut snapshot) = (Arc::clone(&configuration.layout), state.export_snapshot()?);
+        state.retain_recent_releases(&mut snapshot);
         // A retired block has no extent on the map, and its silence is no alarm.
         for block in layout.blocks().filter(|&block| layout.is_retired(block)) {
             snapshot.blocks[block.index()] = BlockRecord::Clear { age_ms: 0 };

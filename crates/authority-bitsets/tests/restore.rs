@@ -1,0 +1,43 @@
+//! A restore at the highest quota of restrictions.
+
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use vumara_authority::{
+    BlockId, Configuration, DispatcherId, Layout, Parameters, Restriction, RestrictionId,
+    RestrictionRecord, Snapshot,
+};
+
+/// A linear restore makes 4 million insertions, and a quadratic one 137 billion reads.
+#[test]
+fn overlapping_restrictions_are_restored_in_linear_time() {
+    let restriction_count = 65_536;
+    let configuration = Configuration {
+        layout: Arc::new(Layout::straight_line(64 * 64)),
+        parameters: Parameters {
+            max_restrictions_per_dispatcher: restriction_count,
+            ..Parameters::default()
+        },
+        train_count: 0,
+        dispatcher_count: 1,
+        rules_version: Default::default(),
+    };
+    let create_record = |id| RestrictionRecord {
+        id: RestrictionId(id),
+        owner: DispatcherId(0),
+        restriction: Restriction::SpeedLimit {
+            blocks: (0..64).map(|word| BlockId(64 * word + id % 64)).collect(),
+            speed_kmh: 80,
+        },
+    };
+    let snapshot = Snapshot {
+        restrictions: (0..restriction_count).map(create_record).collect(),
+        ..Snapshot::genesis(&configuration)
+    };
+    let (sender, receiver) = mpsc::channel();
+    std::thread::spawn(move || {
+        let authority = vumara_authority_bitsets::restore(&configuration, &snapshot);
+        sender.send(authority.export_snapshot() == snapshot)
+    });
+    assert_eq!(receiver.recv_timeout(Duration::from_secs(120)), Ok(true));
+}
