@@ -65,6 +65,9 @@ pub const TARGET_LATENCY: Micros = 350 * MILLISECOND;
 /// this much later, over a link whose round trip still meets the deadline.
 pub const MAX_ARRIVAL_SKEW: Micros = SECOND / 2;
 
+/// The same for a command, whose 7 copies can take seconds on a console's uplink. A console waits this long.
+pub const MAX_COMMAND_ARRIVAL_SKEW: Micros = 30 * SECOND;
+
 /// A report that an overload has shed waits this long for a newer one, which is one report interval.
 pub const SHED_DURATION: Micros = 2 * SECOND;
 

@@ -23,7 +23,8 @@ impl World {
             return;
         };
         let is_forging = |fault: &Fault| matches!(fault, Fault::ForgedVotes { replicas } if replicas.contains(sender.replica));
-        if !self.faults.iter().any(is_forging) {
+        // A key that is being replaced signs no valid vote for the future, and would rightly be blamed.
+        if !self.faults.iter().any(is_forging) || self.operator.replacing.contains(sender.replica) {
             return;
         }
         self.count_effect(Effect::ForgedVotes);

@@ -11,7 +11,7 @@ mod slot_set;
 #[cfg(test)]
 mod tests;
 
-use crate::timing::{MAX_ARRIVAL_SKEW, PERIOD_TICKS, WINDOW_TICKS};
+use crate::timing::{MAX_ARRIVAL_SKEW, MAX_COMMAND_ARRIVAL_SKEW, PERIOD_TICKS, WINDOW_TICKS};
 use crate::{Limits, Micros};
 use arrival_queue::ArrivalQueue;
 use payloads::{PayloadId, Payloads};
@@ -133,8 +133,8 @@ pub(crate) struct Pool {
     /// halves the pages that a tick touches.
     entries: [Vec<Entry>; 2],
     payloads: Payloads,
-    /// In how many periods an input is listed while it lacks 2 other listings.
-    max_listing_count: u8,
+    /// In how many periods an input is listed while it lacks 2 other listings, and the same for a command.
+    max_listing_counts: [u8; 2],
     /// By [`Queue`], the slots that wait to be listed.
     waiting: [SlotSet; 5],
     arrivals: ArrivalQueue,
@@ -161,7 +161,7 @@ impl Pool {
             roster,
             entries: Default::default(),
             payloads: Payloads::default(),
-            max_listing_count: MIN_LISTING_COUNT,
+            max_listing_counts: [MIN_LISTING_COUNT; 2],
             waiting: Default::default(),
             share,
             arrivals: ArrivalQueue::default(),
@@ -185,10 +185,11 @@ impl Pool {
         self.shed.grow_to(2 * device_count);
     }
 
-    /// Lets the listings of an unmatched input cover `MAX_ARRIVAL_SKEW`, at ticks of `interval`.
+    /// Lets the listings of an unmatched input cover the skew of its arrivals, at ticks of `interval`.
     pub(crate) fn set_tick_interval(&mut self, interval: Micros) {
-        let count = 1 + MAX_ARRIVAL_SKEW.div_ceil(PERIOD_TICKS * interval);
-        self.max_listing_count = u8::try_from(count).unwrap_or(u8::MAX);
+        self.max_listing_counts = [MAX_ARRIVAL_SKEW, MAX_COMMAND_ARRIVAL_SKEW].map(|skew| {
+            u8::try_from(1 + skew.div_ceil(PERIOD_TICKS * interval)).unwrap_or(u8::MAX)
+        });
     }
 
     /// The number of inputs that wait to be listed.
@@ -343,7 +344,9 @@ impl Pool {
             };
             if entry.state == State::Listed && entry.header == header {
                 entry.unmatched_count = entry.unmatched_count.saturating_add(is_unmatched.into());
-                if entry.unmatched_count < self.max_listing_count {
+                if entry.unmatched_count
+                    < self.max_listing_counts[usize::from(header.kind == InputKind::Command)]
+                {
                     entry.state = State::Waiting;
                     let entry = *entry;
                     self.requeue_slot(slot, &entry);

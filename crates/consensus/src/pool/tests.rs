@@ -509,9 +509,14 @@ fn dropped_input_that_awaited_other_owners_is_taken_again_when_it_is_resent() {
 
 #[test]
 fn unmatched_input_is_listed_until_it_has_reached_the_most_distant_owner() {
-    for interval in [500, 2_000, 9_000, 32_000] {
-        let input = create_report(1, 1);
-        let mut pool = create_pool(std::slice::from_ref(&input));
+    let (report, command) = (
+        create_report(1, 1),
+        create_input(4_091, InputKind::Command, 1, 1),
+    );
+    let reports = [500, 2_000, 9_000, 32_000].map(|interval| (&report, interval, MAX_ARRIVAL_SKEW));
+    let commands = [2_000, 32_000].map(|interval| (&command, interval, MAX_COMMAND_ARRIVAL_SKEW));
+    for (input, interval, skew) in reports.into_iter().chain(commands) {
+        let mut pool = create_pool(std::slice::from_ref(input));
         pool.set_tick_interval(interval);
         let listings = (0..1_000).take_while(|period| {
             let is_listed = !take_inputs(&mut pool, period * PERIOD_TICKS).is_empty();
@@ -520,7 +525,7 @@ fn unmatched_input_is_listed_until_it_has_reached_the_most_distant_owner() {
         });
         // The first listing may be in the last tick of its period.
         let (period, later_count) = (PERIOD_TICKS * interval, listings.count() as u64 - 1);
-        assert!((MAX_ARRIVAL_SKEW..MAX_ARRIVAL_SKEW + period).contains(&(later_count * period)));
+        assert!((skew..skew + period).contains(&(later_count * period)));
     }
 }
 

@@ -335,6 +335,16 @@ fn replica_fetches_withheld_sets_as_fast_as_its_peers_accept_them() {
             votes: peer::Delivery::new(1, 4, 0),
             heartbeats: HeartbeatLies::NONE,
         };
+        // Without certificates, A cannot skip the ticks whose sets it lacks.
+        cluster
+            .simulation
+            .set_filter(to_mask(&[]), |from, _, message| {
+                let is_proof = matches!(
+                    message,
+                    Message::Finalize(_) | Message::Checkpoint(_) | Message::Response(_)
+                );
+                drop_if(is_faulty(from) && is_proof)
+            });
         cluster.begin_attack(&[X, Y], PeerFault::Adaptive(strategy));
         cluster.run_for_ms(5_000);
         cluster.finish_within(500);
