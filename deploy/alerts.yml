@@ -4,6 +4,9 @@
 # A faulty replica can export any series with any labels, except that Prometheus sets `job`,
 # `cluster` and `instance`. So each rule selects its job and aggregates all other labels away, and
 # a claim about the cluster or a peer counts instances instead of series or values.
+#
+# `increase` misses what a replica counts before its first scrape, so a counter above 0 also counts
+# while the uptime is within the window.
 groups:
   - name: vumara-replicas
     rules:
@@ -59,7 +62,8 @@ groups:
       - alert: VumaraOverloaded
         expr: >-
           count by (cluster) (count by (cluster, instance) (vumara_overloaded{job="vumara"} == 1
-          or increase(vumara_shed_inputs_total{job="vumara"}[1m]) > 0))
+          or increase(vumara_shed_inputs_total{job="vumara"}[1m]) > 0
+          or vumara_shed_inputs_total{job="vumara"} > 0 and on (cluster, instance) vumara_uptime_seconds{job="vumara"} < 60))
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} replicas have more inputs than they can order."
@@ -77,18 +81,22 @@ groups:
           summary: Replica {{ $labels.peer }} is reported to have signed conflicting votes. `vumara status` verifies the proof.
       - alert: VumaraReplicaOutvoted
         expr: >-
-          count by (cluster, peer) (count by (cluster, peer, instance) (increase(vumara_peer_outvoted_total{job="vumara", peer=~"[0-6]"}[5m]) > 0)) >= 3
+          count by (cluster, peer) (count by (cluster, peer, instance) (increase(vumara_peer_outvoted_total{job="vumara", peer=~"[0-6]"}[5m]) > 0
+          or vumara_peer_outvoted_total{job="vumara", peer=~"[0-6]"} > 0 and on (cluster, instance) vumara_uptime_seconds{job="vumara"} < 300)) >= 3
         labels: {severity: critical}
         annotations:
           summary: Replica {{ $labels.peer }} computed answers that differ from the majority's.
       - alert: VumaraInvalidMessages
         expr: >-
-          count by (cluster, peer) (count by (cluster, peer, instance) (increase(vumara_peer_violations_total{job="vumara", peer=~"[0-6]"}[5m]) > 0)) >= 3
+          count by (cluster, peer) (count by (cluster, peer, instance) (increase(vumara_peer_violations_total{job="vumara", peer=~"[0-6]"}[5m]) > 0
+          or vumara_peer_violations_total{job="vumara", peer=~"[0-6]"} > 0 and on (cluster, instance) vumara_uptime_seconds{job="vumara"} < 300)) >= 3
         labels: {severity: warning}
         annotations:
           summary: Replica {{ $labels.peer }} sends messages that no correct replica sends.
       - alert: VumaraExecutionFailed
-        expr: count by (cluster, instance) (increase(vumara_execution_failures_total{job="vumara"}[10m]) > 0)
+        expr: >-
+          count by (cluster, instance) (increase(vumara_execution_failures_total{job="vumara"}[10m]) > 0
+          or vumara_execution_failures_total{job="vumara"} > 0 and on (cluster, instance) vumara_uptime_seconds{job="vumara"} < 600)
         labels: {severity: critical}
         annotations:
           summary: The implementation on {{ $labels.instance }} was vetoed, panicked or diverged.
@@ -115,7 +123,9 @@ groups:
         annotations:
           summary: Over 1% of the log syncs on {{ $labels.instance }} take over 20 ms.
       - alert: VumaraConnectionLimit
-        expr: count by (cluster, instance) (increase(vumara_device_refusals_total{job="vumara"}[5m]) > 0)
+        expr: >-
+          count by (cluster, instance) (increase(vumara_device_refusals_total{job="vumara"}[5m]) > 0
+          or vumara_device_refusals_total{job="vumara"} > 0 and on (cluster, instance) vumara_uptime_seconds{job="vumara"} < 300)
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refuses device connections."
@@ -126,7 +136,9 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps no batches for observers."
       - alert: VumaraLogLinesDropped
-        expr: count by (cluster, instance) (increase(vumara_dropped_log_lines_total{job="vumara"}[5m]) > 0)
+        expr: >-
+          count by (cluster, instance) (increase(vumara_dropped_log_lines_total{job="vumara"}[5m]) > 0
+          or vumara_dropped_log_lines_total{job="vumara"} > 0 and on (cluster, instance) vumara_uptime_seconds{job="vumara"} < 300)
         labels: {severity: warning}
         annotations:
           summary: Nothing reads the standard error of {{ $labels.instance }}.

@@ -221,3 +221,37 @@ tests:
           - {labels: '{alertname="VumaraAuditGap", cluster="a", instance="o"}', value: 1}
           - {labels: '{alertname="VumaraAuditSpaceLow", cluster="a", instance="o"}', value: 1}
           - {labels: '{alertname="VumaraBatchTimeWrong", cluster="a", instance="o"}', value: 1}
+  - name: what a replica counts before its first scrape raises an alert, for the length of the window
+    interval: 15s
+    input_series:
+      - {series: 'vumara_shed_inputs_total{job="vumara", cluster="a", instance="r0"}', values: 1x60}
+      - {series: 'vumara_shed_inputs_total{job="vumara", cluster="a", instance="r3"}', values: 1x60}
+      - {series: 'vumara_execution_failures_total{job="vumara", cluster="a", instance="r0"}', values: 1x60}
+      - {series: 'vumara_execution_failures_total{job="vumara", cluster="a", instance="r3"}', values: 1x60}
+      - {series: 'vumara_device_refusals_total{job="vumara", cluster="a", instance="r0"}', values: 1x60}
+      - {series: 'vumara_device_refusals_total{job="vumara", cluster="a", instance="r3"}', values: 1x60}
+      - {series: 'vumara_dropped_log_lines_total{job="vumara", cluster="a", instance="r0"}', values: 1x60}
+      - {series: 'vumara_dropped_log_lines_total{job="vumara", cluster="a", instance="r3"}', values: 1x60}
+      - {series: 'vumara_uptime_seconds{job="vumara", cluster="a", instance="r0"}', values: 5+15x60}
+      - {series: 'vumara_peer_outvoted_total{job="vumara", cluster="a", instance="r0", peer="6"}', values: 1x60}
+      - {series: 'vumara_peer_violations_total{job="vumara", cluster="a", instance="r0", peer="6"}', values: 1x60}
+      - {series: 'vumara_uptime_seconds{job="vumara", cluster="a", instance="r1"}', values: 5+15x60}
+      - {series: 'vumara_peer_outvoted_total{job="vumara", cluster="a", instance="r1", peer="6"}', values: 1x60}
+      - {series: 'vumara_peer_violations_total{job="vumara", cluster="a", instance="r1", peer="6"}', values: 1x60}
+      - {series: 'vumara_uptime_seconds{job="vumara", cluster="a", instance="r2"}', values: 5+15x60}
+      - {series: 'vumara_peer_outvoted_total{job="vumara", cluster="a", instance="r2", peer="6"}', values: 1x60}
+      - {series: 'vumara_peer_violations_total{job="vumara", cluster="a", instance="r2", peer="6"}', values: 1x60}
+      - {series: 'vumara_uptime_seconds{job="vumara", cluster="a", instance="r3"}', values: 9000+15x60}
+    promql_expr_test:
+      - expr: count by (alertname, instance, peer) (ALERTS{alertstate="firing", alertname!="VumaraObserverDown"})
+        eval_time: 30s
+        exp_samples:
+          - {labels: '{alertname="VumaraOverloaded"}', value: 1}
+          - {labels: '{alertname="VumaraExecutionFailed", instance="r0"}', value: 1}
+          - {labels: '{alertname="VumaraConnectionLimit", instance="r0"}', value: 1}
+          - {labels: '{alertname="VumaraLogLinesDropped", instance="r0"}', value: 1}
+          - {labels: '{alertname="VumaraReplicaOutvoted", peer="6"}', value: 1}
+          - {labels: '{alertname="VumaraInvalidMessages", peer="6"}', value: 1}
+      - expr: count by (alertname, instance, peer) (ALERTS{alertstate="firing", alertname!="VumaraObserverDown"})
+        eval_time: 11m
+        exp_samples: []

@@ -107,6 +107,10 @@ fn verify_log(cluster: &LocalCluster, certificates: &[AnswerCertificate], change
             && summary["last_batch"]["height"].as_u64()
                 >= certificates.last().map(|it| it.answer.height)
     });
+    wait_until("the observer's links verify the certificates", || {
+        let output = run_line(cluster, "vumara audit verify-certificate answers.json");
+        output.status.success()
+    });
 }
 
 #[test]

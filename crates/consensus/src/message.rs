@@ -336,7 +336,7 @@ pub enum Response {
         retained_height: u64,
         /// The batches.
         batches: Vec<Arc<Batch>>,
-        /// The finalization of the last of `batches`.
+        /// The finalization of the last of `batches`, unless the message limit comes before one.
         finalization: Option<Certificate>,
     },
     /// The sender's votes.

@@ -11,17 +11,20 @@
 //! The viewer reads the log from disk, so slow execution cannot cause a gap in the log.
 //! [`audit`] answers questions about a log offline.
 
+mod activity;
 pub mod audit;
 mod changes;
 mod dashboard;
 mod evidence;
 mod follower;
+mod keys;
 pub mod log;
 mod metrics;
 mod options;
 mod process;
 mod time;
 
+pub use changes::add_stored_changes;
 pub use evidence::{CertifiedCheckpoint, FinalRun};
 pub use options::ObserverOptions;
 pub use process::run_observer;

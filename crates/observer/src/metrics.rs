@@ -4,6 +4,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use vumara_config::ClusterConfig;
 
+use crate::activity::ActiveDevices;
 use crate::changes::list_retired_blocks;
 use crate::follower::FollowerStatus;
 
@@ -11,6 +12,7 @@ use crate::follower::FollowerStatus;
 pub fn encode_metrics(
     config: &ClusterConfig,
     status: &FollowerStatus,
+    devices: ActiveDevices,
     fault_margin: Option<i32>,
 ) -> String {
     let mut registry = Registry::with_prefix("vumara_observer");
@@ -54,13 +56,13 @@ pub fn encode_metrics(
         ),
         (
             "active_sensors",
-            "Sensors with a final input within report_max_age_ms",
-            status.devices.sensor_count,
+            "Sensors with an executed input within report_max_age_ms",
+            devices.sensor_count,
         ),
         (
             "active_trains",
-            "Trains with a final input within report_max_age_ms",
-            status.devices.train_count,
+            "Trains with an executed input within report_max_age_ms",
+            devices.train_count,
         ),
     ];
     for (name, help, value) in gauges {

@@ -1,8 +1,10 @@
 //! Serves the [follower protocol](vumara_service::follower) from the node and the archive.
 
+mod budget;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use borsh::BorshDeserialize;
@@ -19,6 +21,7 @@ use vumara_service::follower::{Admission, Credential, Greeting, encode_frame};
 use crate::archive::Archive;
 use crate::metrics::Metrics;
 use crate::node_requester::NodeRequester;
+pub(crate) use budget::ServingBudget;
 
 /// A further connection closes the oldest one that has not authenticated.
 const MAX_HANDSHAKE_COUNT: usize = 64;
@@ -29,9 +32,6 @@ const MAX_CONNECTIONS_PER_OBSERVER: usize = 4;
 const MAX_REQUEST_BYTES: u32 = 256;
 /// The time allowed for sending the next request, and for reading a response.
 const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(30);
-/// Each request is charged at least this much, which limits all followers to about 1,000 a second
-/// at the default rate.
-const MIN_CHARGED_BYTES: usize = 32 << 10;
 
 pub(crate) struct FollowerService {
     pub cluster: Arc<Cluster>,
@@ -39,10 +39,7 @@ pub(crate) struct FollowerService {
     pub revoked_observers: BTreeSet<u16>,
     pub node: NodeRequester,
     pub archive: Arc<Archive>,
-    /// For all followers together.
-    pub bytes_per_s: u64,
-    /// The time at which the budget that the responses so far have spent is refilled.
-    pub budget_time: Mutex<Instant>,
+    pub budget: ServingBudget,
     /// The authenticated connections, with their observers.
     pub followers: Mutex<Vec<(u16, AbortHandle)>>,
     pub metrics: Arc<Metrics>,
@@ -80,7 +77,7 @@ impl FollowerService {
         if admission != Admission::Accepted {
             return Ok(stream.write_all(&encode_frame(&admission)).await?);
         }
-        let task = tokio::spawn(Arc::clone(&self).serve_follower(stream));
+        let task = tokio::spawn(Arc::clone(&self).serve_follower(credential.observer, stream));
         self.followers
             .lock()
             .push((credential.observer, task.abort_handle()));
@@ -110,20 +107,17 @@ impl FollowerService {
         }
     }
 
-    async fn serve_follower(self: Arc<Self>, mut stream: TcpStream) -> Result<()> {
+    async fn serve_follower(self: Arc<Self>, observer: u16, mut stream: TcpStream) -> Result<()> {
         let mut frame = encode_frame(&Admission::Accepted);
         loop {
-            let refilled_at = self.charge_bytes(frame.len());
             timeout(FOLLOWER_TIMEOUT, stream.write_all(&frame)).await??;
             self.metrics.follower_sent_bytes.inc_by(frame.len() as u64);
             drop(frame);
 
             let request = timeout(FOLLOWER_TIMEOUT, read_frame(&mut stream)).await??;
-            // The slack absorbs the timer's granularity of 1 ms.
-            if refilled_at > Instant::now() + Duration::from_millis(5) {
-                tokio::time::sleep_until(refilled_at.into()).await;
-            }
+            let turn = self.budget.wait_for_turn(observer).await;
             frame = encode_frame(&self.fetch_response(request).await?);
+            turn.charge_response(frame.len());
         }
     }
 
@@ -147,15 +141,6 @@ impl FollowerService {
         }
         Ok(response)
     }
-
-    fn charge_bytes(&self, byte_count: usize) -> Instant {
-        let cost = Duration::from_secs_f64(
-            byte_count.max(MIN_CHARGED_BYTES) as f64 / self.bytes_per_s as f64,
-        );
-        let mut budget_time = self.budget_time.lock();
-        *budget_time = (*budget_time).max(Instant::now()) + cost;
-        *budget_time
-    }
 }
 
 async fn read_frame<T: BorshDeserialize>(stream: &mut TcpStream) -> Result<T> {
@@ -167,4 +152,57 @@ async fn read_frame<T: BorshDeserialize>(stream: &mut TcpStream) -> Result<T> {
     let mut bytes = vec![0; length as usize];
     stream.read_exact(&mut bytes).await?;
     Ok(borsh::from_slice(&bytes)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use vumara_service::follower::FollowerClient;
+
+    use super::*;
+    use crate::node_requester::FollowerRequest;
+    use crate::test_support::create_identities;
+
+    #[test]
+    fn connections_of_one_observer_do_not_delay_another() {
+        let cluster = create_identities(0).remove(0).cluster;
+        let (requests, receiver) = std::sync::mpsc::channel::<FollowerRequest>();
+        std::thread::spawn(move || {
+            for request in receiver {
+                _ = request.responder.send(Response::Checkpoints(Vec::new()));
+            }
+        });
+        let poll = mio::Poll::new().unwrap();
+        let ordering_waker = Arc::new(mio::Waker::new(poll.registry(), mio::Token(0)).unwrap());
+        let service = Arc::new(FollowerService {
+            cluster: cluster.clone(),
+            master_secret: MasterSecret(vumara_protocol::MacKey([1; 16])),
+            revoked_observers: BTreeSet::new(),
+            node: NodeRequester {
+                requests,
+                ordering_waker,
+            },
+            archive: Arc::new(Archive::new(Default::default(), cluster.clone(), 0)),
+            // The smallest charge takes hours at this rate.
+            budget: ServingBudget::new(1),
+            followers: Mutex::default(),
+            metrics: Arc::default(),
+        });
+        let keys = [0, 1].map(|observer| derive_observer_key(&service.master_secret, observer));
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        builder.enable_all().build().unwrap().block_on(async {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let address = listener.local_addr().unwrap();
+            tokio::spawn(service.accept_followers(listener));
+            let connect = move |observer: u16| {
+                let (key, timeout) = (keys[usize::from(observer)], Duration::from_secs(30));
+                FollowerClient::connect(address, &cluster, observer, key, timeout).unwrap()
+            };
+            let fetch_votes = move || {
+                (0..MAX_CONNECTIONS_PER_OBSERVER).for_each(|_| drop(connect(1)));
+                connect(0).fetch_response(&Request::Checkpoints)
+            };
+            let response = tokio::task::spawn_blocking(fetch_votes).await.unwrap();
+            assert_eq!(response.unwrap(), Response::Checkpoints(Vec::new()));
+        });
+    }
 }

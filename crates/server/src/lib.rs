@@ -35,6 +35,8 @@ mod status;
 mod summary_tests;
 #[cfg(test)]
 mod test_cluster;
+#[cfg(test)]
+mod test_support;
 mod timer;
 
 pub use archive::ArchiveSettings;

@@ -228,6 +228,11 @@ fn register_status_metrics(registry: &mut Registry, status: &ReplicaStatus) {
     }
     for (name, help, seconds) in [
         (
+            "uptime_seconds",
+            "Time since the replica started",
+            status.uptime_ms as f64 / 1e3,
+        ),
+        (
             "final_age_seconds",
             "Time since a batch became final",
             (node.final_age_ms + status.node_age_ms) as f64 / 1e3,

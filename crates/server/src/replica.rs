@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use mio::Waker;
@@ -17,7 +17,7 @@ use vumara_storage::{DataDirectory, FileSystem, OsFileSystem, SnapshotStore, Wri
 use crate::archive::Archive;
 use crate::device::{Acceptor, DeviceShared, DeviceThread, reserve_connections};
 use crate::execution::{EventSender, ExecutionThread, SnapshotQueue};
-use crate::follower::FollowerService;
+use crate::follower::{FollowerService, ServingBudget};
 use crate::inbox::Inbox;
 use crate::lifecycle::{Shutdown, ThreadGroup};
 use crate::log_writer::create_log_writer;
@@ -252,7 +252,7 @@ fn start_threads(
     let archive = Arc::new(Archive::new(
         (config.archive.directory.clone())
             .unwrap_or_else(|| config.data_directory.with_added_extension("archive")),
-        cluster.epoch,
+        Arc::clone(&identity.cluster),
         config.archive.choose_max_bytes(&cluster.roster),
     ));
     let followers = Arc::new(FollowerService {
@@ -262,8 +262,7 @@ fn start_threads(
         node: node_requester.clone(),
         archive: Arc::clone(&archive),
         followers: Mutex::default(),
-        bytes_per_s: config.consensus.serving_bytes_per_s,
-        budget_time: Mutex::new(Instant::now()),
+        budget: ServingBudget::new(config.consensus.serving_bytes_per_s),
         metrics: Arc::clone(&metrics),
     });
     let archive_metrics = Arc::clone(&metrics);

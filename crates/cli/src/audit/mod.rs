@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use vumara_authority::{BlockId, TrainId};
 use vumara_config::ClusterConfig;
 use vumara_observer::audit::{AuditLog, EventFilter, Interval, Step, describe_answer};
-use vumara_observer::parse_time;
+use vumara_observer::{add_stored_changes, parse_time};
 use vumara_protocol::AnswerCertificate;
 
 use crate::arguments::ClusterArgument;
@@ -34,6 +34,9 @@ pub enum Arguments {
     VerifyCertificate {
         #[command(flatten)]
         cluster: ClusterArgument,
+        /// An audit log's directory, for the key replacements that its observer has stored [default: audit, beside the cluster file]
+        #[arg(long, value_name = "PATH")]
+        log: Option<PathBuf>,
         /// One JSON certificate, or one per line
         file: PathBuf,
     },
@@ -141,8 +144,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
             }
             check_completeness(&log, &summary.omissions, allow_gaps)?;
         }
-        Arguments::VerifyCertificate { cluster, file } => {
-            verify_certificates(output, &cluster.load_config()?, &file)
+        Arguments::VerifyCertificate { cluster, log, file } => {
+            let config = cluster.load_config()?;
+            let log = log.unwrap_or_else(|| config.path.with_file_name("audit"));
+            verify_certificates(output, &add_stored_changes(&config, &log)?, &file)
                 .with_context(|| format!("cannot verify {}", file.display()))?;
         }
         Arguments::Holder {
@@ -152,8 +157,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
             height,
             json,
         } => {
-            let log = open_log(&log)?;
-            let block = find_block(&log, &block)?;
+            let mut log = open_log(&log)?;
+            let block = find_block(&mut log, &block)?;
             let report = match height {
                 Some(height) => log.find_holder_at_height(block, height),
                 None => log.find_holder(block, at),
@@ -171,7 +176,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
             block,
             reports,
         } => {
-            let log = open_log(&log)?;
+            let mut log = open_log(&log)?;
+            if train >= Some(log.roster().train_count) {
+                log.load_logged_changes()?;
+            }
             let train_count = log.roster().train_count;
             if let Some(train) = train {
                 ensure!(
@@ -181,7 +189,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             }
             let filter = EventFilter {
                 train: train.map(TrainId),
-                block: block.map(|name| find_block(&log, &name)).transpose()?,
+                block: block.map(|name| find_block(&mut log, &name)).transpose()?,
                 has_all_reports: reports,
             };
             let summary = log.export_events(interval.to_interval(), filter, |event| {
@@ -208,7 +216,10 @@ fn open_log(arguments: &LogArguments) -> Result<AuditLog> {
     AuditLog::open(&path, &config, arguments.implementation.clone())
 }
 
-fn find_block(log: &AuditLog, name: &str) -> Result<BlockId> {
+fn find_block(log: &mut AuditLog, name: &str) -> Result<BlockId> {
+    if log.find_block(name).is_none() {
+        log.load_logged_changes()?;
+    }
     log.find_block(name)
         .with_context(|| format!("--block={name:?} is not in the layout"))
 }
@@ -225,7 +236,7 @@ fn verify_certificates(output: &mut impl Write, config: &ClusterConfig, path: &P
     {
         let certificate: AnswerCertificate = certificate?;
         (chain.verify_certificate(&certificate)).with_context(|| {
-            format!("the certificate at index={index} is not valid in {cluster:?}")
+            format!("the certificate at index={index} is not valid in {cluster:?} at configuration_number={} (a later key replacement needs a newer changes.bin, or --log)", config.number())
         })?;
         let mut description = describe_answer(&config.roster, &certificate.answer)?;
         description["signers"] = certificate

@@ -187,8 +187,12 @@ pub fn write_holder(output: &mut impl Write, report: &HolderReport) -> io::Resul
             writeln!(output, "  {label:<13} {}", describe_event(event))?;
         }
     }
+    if report.release.is_none() {
+        let start = describe_batch(report.searched_from);
+        writeln!(output, "  Last release: none after {start}")?;
+    }
     if report.is_on_sight {
-        let basis = if report.passage.is_some() {
+        let basis = if report.is_by_passage {
             "whatever the sensor reported"
         } else {
             "without a valid report"

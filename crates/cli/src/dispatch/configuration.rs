@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use vumara_change::{Link, PublishedChange};
 use vumara_config::{ClusterConfig, ClusterDirectory};
 use vumara_layout::Layout;
+use vumara_protocol::AnswerCertificate;
 
 use crate::console::Console;
 
@@ -54,6 +55,16 @@ impl KnownConfiguration {
             .chain([&self.config.initial().parameters])
             .map(|parameters| parameters.permission_lifetime_ms)
             .max()
+    }
+
+    /// Saves the links that `certificate` needs, so that it verifies offline on this machine.
+    pub fn save_links(&mut self, console: &mut Console, certificate: &AnswerCertificate) {
+        if (self.config.to_chain().verify_certificate(certificate)).is_err()
+            && let Err(error) = self.update_links(console)
+        {
+            eprintln!("warning: run `vumara change sync` to verify the certificates: {error:#}");
+        }
+        self.save_changes();
     }
 
     /// Downloads what the layout lacks. Returns whether the layout has changed.

@@ -100,6 +100,9 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     if let Some((file, path)) = certificate_file.zip(arguments.certificate) {
         write_certificates(file, &path, &exchanges)
             .context("the commands were sent, but their certificates cannot be written")?;
+        if let Some(last) = exchanges.last() {
+            known.save_links(&mut console, &last.certificate);
+        }
     }
     if let Err(error) = print_result
         && error.kind() != io::ErrorKind::BrokenPipe

@@ -55,14 +55,16 @@ impl History {
         batches
     }
 
-    /// The response must end with a batch that has its own finalization, so it may exceed
-    /// [`RESPONSE_BYTES`] to reach one, but not the message limit. If it is empty, the follower asks
-    /// another replica.
+    /// The response ends with a batch that has its own finalization, and may exceed
+    /// [`RESPONSE_BYTES`] to reach one. If the message limit comes first, it has no finalization, and
+    /// the follower asks for the rest. If it is empty, the follower asks another replica.
     fn list_final_batches(&self, first_height: u64) -> Response {
         let mut batches = Vec::new();
         let mut byte_count = 0;
         let mut certified = None;
-        let heights = first_height..=self.chain.get_committed().height;
+        let committed_height = self.chain.get_committed().height;
+        let last_certified = (self.chain.get_certificates().range(..=committed_height)).next_back();
+        let heights = first_height..=last_certified.map_or(0, |(height, _)| *height);
         for batch in heights.map_while(|height| self.chain.get_batch(height)) {
             byte_count += batch.byte_count();
             if byte_count + 2 * CERTIFICATE_BYTES > self.limits.max_message_bytes {
@@ -76,11 +78,66 @@ impl History {
                 break;
             }
         }
-        batches.truncate(certified.map_or(0, |(length, _)| length));
+        batches.truncate(certified.map_or(batches.len(), |(length, _)| length));
         Response::FinalBatches {
             retained_height: self.chain.get_retained_height(),
             batches,
             finalization: certified.map(|(_, finalization)| finalization.clone()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Settings;
+    use crate::outbox::Outbox;
+    use crate::test_support::create_identities;
+    use vumara_protocol::input_codec::EncodedInputs;
+    use vumara_protocol::{Certificate, Input, InputHeader, InputKind, Statement};
+
+    #[test]
+    fn serves_a_period_above_the_message_limit_in_parts() {
+        let (identity, settings) = (create_identities().remove(0), Settings::default());
+        let outbox = &mut Outbox::new(identity.replica);
+        let mut history = History::new(identity, &settings, (vec![], None), outbox);
+        let create_request = |device| {
+            let header = InputHeader {
+                device: vumara_protocol::DeviceId(device),
+                kind: InputKind::Request,
+                ..Default::default()
+            };
+            Input::new(header, &[7; 500])
+        };
+        let inputs = Vec::from_iter((0..400).map(create_request));
+        let mut expected: Vec<Arc<Batch>> = Vec::new();
+        for tick in 1..=65 {
+            let parent = history.chain.get_committed();
+            let batch = Batch::new(parent, tick, 0, Vec::new(), EncodedInputs::encode(&inputs));
+            history.chain.add_batch(Arc::new(batch));
+            expected.extend(history.chain.commit_next());
+        }
+        expected.pop();
+        let certificate = Certificate {
+            statement: Statement::Finalize(expected[63].id()),
+            signatures: Vec::new(),
+        };
+        (history.chain).add_certificate(expected[63].id(), certificate.clone());
+
+        let (mut actual, mut finalizations) = (Vec::new(), Vec::new());
+        while let response = history.list_final_batches(actual.len() as u64 + 1)
+            && borsh::object_length(&response).unwrap() < history.limits.max_message_bytes
+            && let Response::FinalBatches {
+                batches,
+                finalization,
+                ..
+            } = response
+            && !batches.is_empty()
+        {
+            actual.extend(batches);
+            finalizations.push(finalization);
+        }
+        assert!(actual == expected, "batch_count={}", actual.len());
+        assert_eq!(finalizations, [None, None, None, Some(certificate)]);
     }
 }

@@ -20,7 +20,7 @@ use crate::format_time;
 pub struct HolderReport {
     /// The block's name.
     pub block_name: String,
-    /// The last batch at or before the requested time.
+    /// The last batch before the first one that is after the requested time.
     pub batch: BatchId,
     /// The train that held the block, or for which it was reserved.
     pub holder: Option<TrainId>,
@@ -42,6 +42,8 @@ pub struct HolderReport {
     pub report: Option<Event>,
     /// Whether `grant` rested on a permit or passage instead of a report.
     pub is_on_sight: bool,
+    /// Whether `grant`, or the reservation, rested on a passage.
+    pub is_by_passage: bool,
     /// The two dispatchers' commands that gave it, or the reservation, as far as they
     /// follow `searched_from`.
     pub permit: Vec<Event>,
@@ -58,7 +60,7 @@ impl AuditLog {
     /// that time.
     pub fn find_holder(&self, block: BlockId, time_ms: Option<u64>) -> Result<HolderReport> {
         let Some(time_ms) = time_ms else {
-            return self.find_last_holder(block, Interval::ALL, "the end");
+            return self.find_last_holder(block, None, "the end");
         };
         let position = format!("time={}", format_time(time_ms));
         for range in &self.labels.disputed {
@@ -68,36 +70,43 @@ impl AuditLog {
                 "{position} names no batch: {range}, so ask for a height"
             );
         }
-        self.find_last_holder(
-            block,
-            Interval {
-                to_ms: time_ms,
-                ..Interval::ALL
-            },
-            &position,
-        )
+        let selection = self.select_batches(Interval {
+            from_ms: time_ms,
+            to_ms: time_ms,
+            ..Interval::ALL
+        })?;
+        let start = self.segments[0].1.batch;
+        let later_height = selection.later_height.filter(|_| selection.is_end_settled);
+        let Some(height) = later_height.map(|height| height.saturating_sub(1)) else {
+            bail!(
+                "{position} is not before the log's end by enough batches to show when they were decided"
+            );
+        };
+        ensure!(
+            height >= start.height && height > self.config.genesis.batch.height,
+            "{position} is before the log's start, the first batch after height={}",
+            start.height
+        );
+        let report = self.find_last_holder(block, Some(height), &position)?;
+        if let [_, Some(pause)] = selection.pauses {
+            bail!("{position} names no batch: {pause}, so ask for a height");
+        }
+        Ok(report)
     }
 
     /// Reports on `block` after the batch at `height`. Fails if the log lacks that batch.
     pub fn find_holder_at_height(&self, block: BlockId, height: u64) -> Result<HolderReport> {
-        self.find_last_holder(
-            block,
-            Interval {
-                to_height: height,
-                ..Interval::ALL
-            },
-            &format!("height={height}"),
-        )
+        self.find_last_holder(block, Some(height), &format!("height={height}"))
     }
 
-    /// Reports on `block` at the end of `interval`, which errors call `position`.
+    /// Reports on `block` at `height`, which errors call `position`, or at the end of the log.
     fn find_last_holder(
         &self,
         block: BlockId,
-        interval: Interval,
+        height: Option<u64>,
         position: &str,
     ) -> Result<HolderReport> {
-        let is_included = |batch: BatchId| !self.is_after(batch.into(), interval);
+        let is_included = |batch: BatchId| height.is_none_or(|height| batch.height <= height);
         let older_count = (self.segments).partition_point(|(_, start)| is_included(start.batch));
         let Some(mut index) = older_count.checked_sub(1) else {
             let start = self.segments[0].1.batch;
@@ -107,16 +116,16 @@ impl AuditLog {
                 start.height
             );
         };
-        let (causes, (summary, state)) = self.collect_causes(index, block, is_included)?;
+        let (mut causes, (summary, state)) = self.collect_causes(index, block, is_included)?;
         let end = summary.last_batch;
-        if interval == Interval::ALL {
+        if height.is_none() {
             ensure!(
                 !summary.lacks_newest_segment,
                 "the log lacks the segments after height {}",
                 end.height
             );
-        } else if !summary.has_later_batch && end.height != interval.to_height {
-            match summary.gaps.last() {
+        } else if Some(end.height) != height {
+            match (summary.gaps.last()).filter(|gap| gap.first_height > end.height) {
                 Some(gap) => bail!("{position} is in a gap of the log: {gap}"),
                 None => bail!(
                     "{position} is not before the log's end={} at height={}",
@@ -155,40 +164,45 @@ impl AuditLog {
             grant: None,
             report: None,
             is_on_sight: false,
+            is_by_passage: holding.is_some_and(|holding| holding.is_reserved),
             permit: Vec::new(),
             is_time_disputed: self.labels.find_dispute(end.height).is_some(),
             release: None,
             searched_from: summary.first_batch,
         };
-        report.add_earlier_causes(layout, block, causes);
-        let is_explained = |report: &HolderReport| match report.is_reserved
-            || report.find_on_sight_grant(layout, block).is_some()
-        {
-            true => report.permit.len() == 2,
-            false => report.holder.is_none() || report.report.is_some(),
-        };
-        while !is_explained(&report) && index > 0 {
-            index -= 1;
+        while !report.is_explained() {
+            if let Some(event) = causes.pop() {
+                if let Some(grant_height) = report.add_earlier_cause(layout, block, event) {
+                    report.is_by_passage = self.has_passage(holder, block, grant_height)?;
+                }
+                continue;
+            }
+            let Some(earlier_index) = index.checked_sub(1) else {
+                break;
+            };
             let end = report.searched_from;
-            let (causes, (summary, _)) =
-                self.collect_causes(index, block, |batch| batch.height <= end.height)?;
+            let (earlier, (summary, _)) =
+                self.collect_causes(earlier_index, block, |batch| batch.height <= end.height)?;
             // The block may have had other holders in a gap, so an older grant would prove nothing.
-            if summary
-                .gaps
-                .first()
-                .is_some_and(|gap| gap.first_height <= end.height)
+            let start = summary.first_batch;
+            if (summary.gaps.iter())
+                .any(|gap| (start.height + 1..=end.height).contains(&gap.first_height))
             {
                 break;
             }
-            report.searched_from = summary.first_batch;
-            report.add_earlier_causes(layout, block, causes);
-        }
-        report.is_on_sight = report.find_on_sight_grant(layout, block).is_some();
-        match report.is_on_sight || report.is_reserved {
-            true => report.report = None,
-            false => report.permit.clear(),
+            (index, causes, report.searched_from) = (earlier_index, earlier, start);
         }
         Ok(report)
+    }
+
+    /// Returns whether `train` had a passage on `block` after the batch at `height`. Commands
+    /// execute before the requests of their batch, so a grant in it saw the same passages.
+    fn has_passage(&self, train: Option<TrainId>, block: BlockId, height: u64) -> Result<bool> {
+        let count = (self.segments).partition_point(|(_, start)| start.batch.height <= height);
+        let (_, state) = self.replay_from(count - 1, |it| it.height <= height, |_| Ok(()))?;
+        let block = self.find_namesake(block, &state.configuration().layout);
+        Ok((state.export_snapshot()?.passages.iter())
+            .any(|passage| (Some(passage.train), Some(passage.block)) == (train, block)))
     }
 
     fn collect_causes(
@@ -212,58 +226,68 @@ impl AuditLog {
 }
 
 impl HolderReport {
-    /// Adds `events`, which precede all that were added before.
-    fn add_earlier_causes(&mut self, layout: &Layout, block: BlockId, events: Vec<Event>) {
-        for event in events.into_iter().rev() {
-            if event.released.contains(&self.block_name) && self.release.is_none() {
-                self.release = Some(event.clone());
+    /// Returns whether no earlier event can add anything.
+    fn is_explained(&self) -> bool {
+        self.release.is_some()
+            && match self.is_reserved || self.is_on_sight {
+                true => self.permit.len() == 2,
+                false => self.holder.is_none() || self.report.is_some(),
             }
-            let Some(holder) = self.holder else { continue };
-            // A passage lasts while the block is held, and puts its ceiling into the grant.
-            let grant = self.find_on_sight_grant(layout, block);
-            let is_by_passage =
-                self.passage.is_some() && grant.is_none_or(|held| held.speed_limit_kmh.is_some());
-            match &event.detail {
-                _ if self.grant.is_none() && !self.is_reserved => {
-                    self.grant = event.granted.contains(&self.block_name).then_some(event)
-                }
-                EventDetail::Report { .. } => _ = self.report.get_or_insert(event),
-                EventDetail::Command {
-                    command:
-                        command @ (Command::PermitOnSight { train, blocks }
-                        | Command::PermitPassage { train, blocks, .. }),
-                    dispatcher,
-                    reply,
-                } if *train == holder
-                    && blocks.contains(&block)
-                    && is_by_passage == matches!(command, Command::PermitPassage { .. }) =>
-                {
-                    let is_cause = match self.permit.as_slice() {
-                        [] => *reply == CommandReply::Applied,
-                        [
-                            Event {
-                                detail:
-                                    EventDetail::Command {
-                                        command: confirmed,
-                                        dispatcher: confirmer,
-                                        ..
-                                    },
-                                ..
-                            },
-                        ] => {
-                            matches!(reply, CommandReply::AwaitingConfirmation { .. })
-                                && command == confirmed
-                                && dispatcher != confirmer
-                        }
-                        _ => false,
-                    };
-                    if is_cause {
-                        self.permit.insert(0, event);
-                    }
-                }
-                _ => {}
-            }
+    }
+
+    /// Adds `event`, which precedes all that were added before. Returns its height if it is the
+    /// grant, and on sight.
+    fn add_earlier_cause(&mut self, layout: &Layout, block: BlockId, event: Event) -> Option<u64> {
+        if event.released.contains(&self.block_name) && self.release.is_none() {
+            self.release = Some(event.clone());
         }
+        let holder = self.holder?;
+        let needs_permit = self.is_reserved || self.is_on_sight;
+        match &event.detail {
+            _ if self.grant.is_none() && !self.is_reserved => {
+                self.grant = event.granted.contains(&self.block_name).then_some(event);
+                self.find_on_sight_grant(layout, block)?;
+                self.is_on_sight = true;
+                return self.grant.as_ref().map(|grant| grant.height);
+            }
+            EventDetail::Report { .. } if !needs_permit => _ = self.report.get_or_insert(event),
+            EventDetail::Command {
+                command:
+                    command @ (Command::PermitOnSight { train, blocks }
+                    | Command::PermitPassage { train, blocks, .. }),
+                dispatcher,
+                reply,
+            } if needs_permit
+                && *train == holder
+                && blocks.contains(&block)
+                && self.is_by_passage == matches!(command, Command::PermitPassage { .. }) =>
+            {
+                let is_cause = match self.permit.as_slice() {
+                    [] => *reply == CommandReply::Applied,
+                    [
+                        Event {
+                            detail:
+                                EventDetail::Command {
+                                    command: confirmed,
+                                    dispatcher: confirmer,
+                                    ..
+                                },
+                            ..
+                        },
+                    ] => {
+                        matches!(reply, CommandReply::AwaitingConfirmation { .. })
+                            && command == confirmed
+                            && dispatcher != confirmer
+                    }
+                    _ => false,
+                };
+                if is_cause {
+                    self.permit.insert(0, event);
+                }
+            }
+            _ => {}
+        }
+        None
     }
 
     /// Returns the entry of `block` in the reply of `grant`, if it is on sight.

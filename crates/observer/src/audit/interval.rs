@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 
+use super::timeline::Selection;
 use super::{AuditLog, ReplaySummary};
 use crate::format_time;
 use crate::log::Label;
@@ -75,6 +76,7 @@ impl AuditLog {
     pub(super) fn list_omissions(
         &self,
         interval: Interval,
+        selection: &Selection,
         summary: &ReplaySummary,
     ) -> Vec<String> {
         let (first, last) = (
@@ -110,7 +112,15 @@ impl AuditLog {
                 omissions.push(format!("{range}, so select those batches by height"));
             }
         }
-        if !summary.has_later_batch && last.height < interval.to_height {
+        for pause in selection.pauses.iter().flatten() {
+            omissions.push(format!("{pause}, so select those batches by height"));
+        }
+        omissions.dedup();
+        let has_end_batch = match selection.later_height {
+            Some(_) => selection.is_end_settled,
+            None => interval.to_ms == u64::MAX && summary.has_later_batch,
+        };
+        if !has_end_batch && last.height < interval.to_height {
             if interval.has_end() || self.is_before(last, interval) {
                 omissions.push(format!(
                     "the output ends with height {} ({})",

@@ -4,6 +4,7 @@ mod events;
 mod holder;
 mod interval;
 mod tail;
+mod timeline;
 
 use std::path::{Path, PathBuf};
 
@@ -81,6 +82,9 @@ pub struct AuditLog {
     /// Each file with the checkpoint that its header claims.
     segments: Vec<(SegmentFile, Checkpoint)>,
     other_epoch_segment_count: usize,
+    /// The batches before the first segment, if a segment of an earlier epoch shows that they were
+    /// missed instead of deleted.
+    initial_gap: Option<Gap>,
 }
 
 impl AuditLog {
@@ -105,6 +109,9 @@ impl AuditLog {
         };
         let directory = files[0].path.with_file_name("");
         let config = &crate::changes::add_stored_changes(config, &directory)?;
+        let segments: Vec<_> = (files.into_iter().map(read_checkpoint)).collect::<Result<_>>()?;
+        let initial_gap = Gap::find_between(config.genesis.batch, segments[0].1.batch)
+            .filter(|_| other_files.iter().any(|file| file.epoch < config.epoch));
         Ok(Self {
             path: path.to_owned(),
             labels: LabelRecord::load(&directory, config.epoch)?,
@@ -112,12 +119,16 @@ impl AuditLog {
             config: config.clone(),
             configuration: config.load_initial_configuration()?,
             implementation,
-            segments: files
-                .into_iter()
-                .map(read_checkpoint)
-                .collect::<Result<_>>()?,
+            segments,
+            initial_gap,
             other_epoch_segment_count: other_files.len(),
         })
+    }
+
+    /// Adds the changes that the log itself publishes, which a copy of it may have no file of.
+    pub fn load_logged_changes(&mut self) -> Result<()> {
+        let (_, state) = self.replay_from(self.segments.len() - 1, |_| true, |_| Ok(()))?;
+        Ok((state.change_log().iter_published()).try_for_each(|it| self.config.add_change(it))?)
     }
 
     /// The roster after the newest known change.
@@ -156,13 +167,13 @@ impl AuditLog {
         interval: Interval,
         visit: impl FnMut(Step<'_>) -> Result<()>,
     ) -> Result<ReplaySummary> {
-        interval.validate()?;
+        let selection = self.select_batches(interval)?;
         let older_count = (self.segments)
-            .partition_point(|(_, start)| self.is_before(start.batch.into(), interval));
-        let is_included = |batch: BatchId| !self.is_after(batch.into(), interval);
+            .partition_point(|(_, start)| start.batch.height < selection.first_height);
+        let is_included = |batch: BatchId| batch.height <= selection.last_height;
         let (mut summary, _) =
             self.replay_from(older_count.saturating_sub(1), is_included, visit)?;
-        summary.omissions = self.list_omissions(interval, &summary);
+        summary.omissions = self.list_omissions(interval, &selection, &summary);
         Ok(summary)
     }
 
@@ -180,14 +191,14 @@ impl AuditLog {
             && !list_segments(&self.path)?.iter().any(is_successor))
     }
 
-    /// Fails if the label of `batch` steps back where the observer recorded no dispute.
+    /// Fails if the label of `batch` steps back, and the observer's findings do not reach that far.
+    /// An earlier release could begin the dispute after the step that a pause had caused.
     fn check_label(&self, batch: &Batch) -> Result<()> {
         let (parent, id) = (batch.parent(), batch.id());
         ensure!(
             parent.time_ms.saturating_sub(id.time_ms) <= LABEL_TOLERANCE_MS
-                || [parent, id]
-                    .iter()
-                    .any(|batch| self.labels.find_dispute(batch.height).is_some()),
+                || (self.labels.disputed.last())
+                    .is_some_and(|range| range.before.is_none_or(|end| end.height >= id.height)),
             "the batch time steps back from {} to {} at height={}, which the epoch's .labels file must record: copy it with the segments",
             format_time(parent.time_ms),
             format_time(id.time_ms),
@@ -218,6 +229,7 @@ impl AuditLog {
         let mut summary = ReplaySummary {
             first_batch: state.last_batch(),
             other_epoch_segment_count: self.other_epoch_segment_count,
+            gaps: Vec::from_iter(self.initial_gap.filter(|_| first_index == 0)),
             disputed_labels: self.labels.disputed.clone(),
             ..ReplaySummary::default()
         };

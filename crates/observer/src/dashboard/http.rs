@@ -175,9 +175,11 @@ fn route_request(dashboard: &Dashboard, request: &Request<Incoming>) -> Result<C
                 .lock()
                 .as_ref()
                 .map(|summary| summary.fault_margin);
+            let devices = (dashboard.activity.lock()).count_devices(std::time::Instant::now());
             let text = crate::metrics::encode_metrics(
                 &dashboard.config,
                 &dashboard.follower.lock(),
+                devices,
                 fault_margin,
             );
             Some((vumara_service::OPEN_METRICS, text.into()))

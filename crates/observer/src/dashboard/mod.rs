@@ -21,6 +21,7 @@ use vumara_protocol::Digest;
 use vumara_service::ClusterSummary;
 
 use crate::ObserverOptions;
+use crate::activity::ActivityCounter;
 use crate::follower::FollowerStatus;
 use crate::time::read_unix_time_ms;
 use frame::Frame;
@@ -55,6 +56,7 @@ pub struct Dashboard {
     inherited_frame: Option<Arc<Frame>>,
     options: ObserverOptions,
     view: Mutex<View>,
+    activity: Mutex<ActivityCounter>,
     geometry: Bytes,
     block_names: Bytes,
     stations: Bytes,
@@ -85,6 +87,7 @@ impl Dashboard {
             summary: Mutex::default(),
             options: options.clone(),
             view: Mutex::default(),
+            activity: Mutex::new(ActivityCounter::new(config)),
             geometry: encode_geometry(&layout).into(),
             block_names: serde_json::to_vec(&names)?.into(),
             stations: list_stations(&layout).to_string().into(),

@@ -59,7 +59,10 @@ fn execute_segment(dashboard: &Dashboard, file: &SegmentFile, shutdown: &Shutdow
             _ => break,
         }
         if let Some(run) = reader.read_run()? {
-            (run.batches.iter()).try_for_each(|batch| state.execute_batch(batch).map(drop))?;
+            for batch in &run.batches {
+                let executed = state.execute_batch(batch)?;
+                (dashboard.activity.lock()).record_batch(&executed, Instant::now());
+            }
             let is_sample_due = dashboard.get_frame().is_none_or(|frame| {
                 state.last_batch().time_ms
                     >= frame

@@ -1,87 +1,99 @@
 //! Extends the audit log from the replicas in turn, and verifies everything that they send.
 
-mod activity;
+mod gap;
+mod parts;
 mod snapshots;
 mod sources;
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use vumara_config::{ClusterConfig, ObserverKeys};
+use vumara_consensus::Limits;
 use vumara_consensus::message::{Request, Response};
-use vumara_protocol::{
-    Batch, BatchId, Certificate, Cluster, MATCH_QUORUM, REPLICA_COUNT, ReplicaId, ReplicaMask,
-};
+use vumara_protocol::{BatchId, MATCH_QUORUM, REPLICA_COUNT, ReplicaId};
 use vumara_service::Shutdown;
 use vumara_service::follower::BACKLOG_BYTES;
 
+use crate::keys::ReplicaKeys;
 use crate::log::{ForkEvidence, ForkProof, LogPosition, LogWriter, Receipt};
 use crate::time::read_unix_time_ms;
 use crate::{CertifiedCheckpoint, FinalRun};
-use activity::{ActiveDevices, ActivityCounter};
+use gap::GapDetector;
+use parts::PartialRun;
 use snapshots::SnapshotFetcher;
 pub use sources::SourceStatus;
 use sources::Sources;
 
 /// The next replica is asked after this long, whether or not the previous one has responded.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// A gap is permanent, so every replica gets several chances to supply the next batch first.
-const MIN_REQUESTS_BEFORE_GAP: usize = 3 * REPLICA_COUNT;
+/// After this many requests without the next batch, the replicas' checkpoints are compared with the log.
+const MIN_STALLED_REQUEST_COUNT: usize = 3 * REPLICA_COUNT;
+/// How long empty responses show that the log is current. It covers several polls.
+const CAUGHT_UP_DURATION: Duration = Duration::from_secs(1);
 
 /// What the follower publishes to the other threads.
 #[derive(Clone, Debug, Default)]
 pub struct FollowerStatus {
     pub height: u64,
-    pub devices: ActiveDevices,
     pub log: LogPosition,
     pub sources: Vec<SourceStatus>,
 }
 
 pub struct Follower {
-    cluster: Arc<Cluster>,
+    keys: ReplicaKeys,
+    /// A segment that starts at or above this height has every link of `keys` in its snapshot.
+    link_height: u64,
     log: LogWriter,
     sources: Sources,
     snapshots: SnapshotFetcher,
-    activity: ActivityCounter,
     /// The last checkpoint that was compared with the log.
     compared_batch: Option<BatchId>,
     last_asked: ReplicaId,
     request_due_at: Instant,
     /// How many more responses prompt a request at once. Short ones from 2 replicas do not end it.
     backlog_count: usize,
-    /// The requests, and the replicas that claim to have pruned the next batch, since the log grew.
+    /// The requests since the log grew.
     request_count: usize,
-    pruned: ReplicaMask,
+    /// The responses since then from replicas that had no later batch, and the time of the last.
+    empty_responses: (usize, Instant),
+    gap: GapDetector,
+    partial_runs: [PartialRun; REPLICA_COUNT],
+    max_partial_bytes: usize,
 }
 
 impl Follower {
     pub fn new(config: &ClusterConfig, keys: &ObserverKeys, log: LogWriter) -> Result<Self> {
         Ok(Self {
-            cluster: config.to_cluster(),
+            keys: ReplicaKeys::new(config),
+            link_height: 0,
             log,
             sources: Sources::start(config, keys).context("cannot start the source threads")?,
             snapshots: SnapshotFetcher::new(),
-            activity: ActivityCounter::new(config),
             compared_batch: None,
             last_asked: ReplicaId::FIRST,
             request_due_at: Instant::now(),
             backlog_count: 0,
             request_count: 0,
-            pruned: ReplicaMask::default(),
+            empty_responses: (0, Instant::now()),
+            gap: GapDetector::default(),
+            partial_runs: Default::default(),
+            // A replica orders up to the next checkpoint beyond its limit.
+            max_partial_bytes: 2 * Limits::new(&config.roster).max_retained_bytes,
         })
     }
 
     /// Fails only if the log cannot be written.
     pub fn run(mut self, status: &Mutex<FollowerStatus>, shutdown: &Shutdown) -> Result<()> {
+        // The observer may have stopped before it stored the links in its newest records.
+        self.keys = self.log.read_keys();
         while !shutdown.is_requested() {
             *status.lock() = FollowerStatus {
                 height: self.log.last_batch().height,
                 log: self.log.position().clone(),
                 sources: self.sources.list_statuses(),
-                devices: self.activity.count_devices(Instant::now()),
             };
             if self.log.position().fork.is_some() {
                 std::thread::sleep(POLL_INTERVAL);
@@ -95,7 +107,7 @@ impl Follower {
     /// Sends the requests that are due and handles one response. Returns any evidence of a fork.
     fn extend_log(&mut self) -> Result<Option<ForkEvidence>> {
         self.log.run_maintenance()?;
-        if self.request_count >= MIN_REQUESTS_BEFORE_GAP {
+        if self.request_count >= MIN_STALLED_REQUEST_COUNT {
             // Replicas whose disks were rolled back have no next batch, but their checkpoints differ.
             self.snapshots.request_votes(&mut self.sources);
             let start = self
@@ -111,6 +123,12 @@ impl Follower {
         if let Some(heights) = self.get_needed_snapshot_heights()
             && let Some((start, image)) = self.snapshots.poll_snapshot(&mut self.sources, heights)
         {
+            self.keys.follow_snapshot(&image);
+            if let Err(error) = start.verify(self.keys.cluster()) {
+                let error = format!("{error:#}");
+                tracing::warn!(error, "discarding a snapshot that a replaced key signed");
+                return Ok(None);
+            }
             if let Some(evidence) = self.compare_checkpoint(&start) {
                 return Ok(Some(evidence));
             }
@@ -119,6 +137,10 @@ impl Follower {
             self.request_batches();
         }
         let Some((replica, response)) = self.sources.receive_response(self.request_due_at) else {
+            return Ok(None);
+        };
+        let Some(response) = response else {
+            self.gap.record_miss(replica, false, Instant::now());
             return Ok(None);
         };
         match self.verify_response(replica, response) {
@@ -136,14 +158,16 @@ impl Follower {
     }
 
     fn append_run(&mut self, run: &FinalRun) -> Result<()> {
+        // A large run is no backlog if it became final after 3 responses without it.
+        let (empty_count, empty_at) = self.empty_responses;
+        let was_current = empty_count >= MATCH_QUORUM && empty_at.elapsed() < CAUGHT_UP_DURATION;
         let receipt = Receipt {
             unix_time_ms: read_unix_time_ms(),
             instant: Instant::now(),
-            is_backlog: self.backlog_count > 0,
+            is_backlog: self.backlog_count > 0 && !was_current,
         };
         self.log.record_receipt(run, receipt)?;
         self.log.append_run(run)?;
-        self.activity.record_run(run, receipt.instant);
         self.record_progress();
         Ok(())
     }
@@ -173,7 +197,11 @@ impl Follower {
 
     fn record_progress(&mut self) {
         self.request_count = 0;
-        self.pruned = ReplicaMask::default();
+        self.empty_responses.0 = 0;
+        self.gap = GapDetector::default();
+        for run in &mut self.partial_runs {
+            run.find_next_height(self.log.last_batch());
+        }
     }
 
     fn request_batches(&mut self) {
@@ -181,21 +209,26 @@ impl Follower {
         let idle = self.sources.list_idle();
         let successor = idle.iter().find(|replica| *replica > self.last_asked);
         if let Some(replica) = successor.or(idle.iter().next()) {
-            let first_height = self.log.last_batch().height + 1;
-            self.sources
-                .send_request(replica, Request::FinalBatches { first_height });
+            self.request_next_batches(replica);
             self.last_asked = replica;
             self.request_count += 1;
         }
     }
 
+    fn request_next_batches(&mut self, replica: ReplicaId) {
+        let first_height =
+            self.partial_runs[replica.index()].find_next_height(self.log.last_batch());
+        (self.sources).send_request(replica, Request::FinalBatches { first_height });
+    }
+
     /// Returns the heights at which a new segment should start, if one should.
     fn get_needed_snapshot_heights(&self) -> Option<RangeInclusive<u64>> {
         let last_height = self.log.last_batch().height;
-        if self.pruned.len() >= MATCH_QUORUM && self.request_count >= MIN_REQUESTS_BEFORE_GAP {
+        if (self.gap).is_gap_certain(self.sources.list_rejected(), Instant::now()) {
             return Some(last_height + 1..=u64::MAX);
         }
-        Some(self.log.get_full_segment_height()? + 1..=last_height)
+        let min_height = (self.log.get_full_segment_height()? + 1).max(self.link_height);
+        Some(min_height..=last_height)
     }
 
     /// Returns the final run at the next height, if any. Fails if no correct replica sends `response`.
@@ -211,40 +244,43 @@ impl Follower {
         } = response
         else {
             self.snapshots
-                .handle_response(&self.cluster, replica, response)?;
+                .handle_response(self.keys.cluster(), replica, response)?;
             return Ok(None);
         };
-        if retained_height > self.log.last_batch().height + 1 {
-            self.pruned.insert(replica);
+        let (last_batch, now) = (self.log.last_batch(), Instant::now());
+        let is_pruned = retained_height > last_batch.height + 1;
+        if batches.is_empty() && !is_pruned {
+            self.empty_responses = (self.empty_responses.0.saturating_add(1), now);
         }
-        let byte_count: usize = batches.iter().map(|batch| batch.byte_count()).sum();
-        let run = self.verify_batches(batches, finalization)?;
-        if run.is_some() && byte_count >= BACKLOG_BYTES {
-            self.backlog_count = MATCH_QUORUM;
+        let mut partial = std::mem::take(&mut self.partial_runs[replica.index()]);
+        let mut run = None;
+        if !partial.add_batches(last_batch, batches) {
+            self.gap.record_miss(replica, is_pruned, now);
+        } else if let Some(finalization) = finalization {
+            let batches = partial.take_batches();
+            let byte_count: usize = batches.iter().map(|batch| batch.byte_count()).sum();
+            let run = run.insert(FinalRun {
+                batches,
+                finalization,
+            });
+            let mut keys = self.keys.clone();
+            let finalized = keys.verify_run(run, run.batches[0].parent())?;
+            if keys.cluster().configuration_number > self.keys.cluster().configuration_number {
+                (self.keys, self.link_height) = (keys, finalized.height);
+            }
+            if byte_count >= BACKLOG_BYTES {
+                self.backlog_count = MATCH_QUORUM;
+            }
+        } else {
+            partial.check_size(self.max_partial_bytes)?;
+            self.partial_runs[replica.index()] = partial;
+            self.request_next_batches(replica);
+            return Ok(None);
         }
         if self.backlog_count > 0 {
             self.backlog_count -= 1;
-            self.request_due_at = Instant::now();
+            self.request_due_at = now;
         }
         Ok(run)
-    }
-
-    fn verify_batches(
-        &self,
-        mut batches: Vec<Arc<Batch>>,
-        finalization: Option<Certificate>,
-    ) -> Result<Option<FinalRun>> {
-        let last_batch = self.log.last_batch();
-        // The log may have grown, or restarted at a snapshot, since the request was sent.
-        let is_next = |batch: &Arc<Batch>| batch.id().height == last_batch.height + 1;
-        let Some(next_index) = batches.iter().position(is_next) else {
-            return Ok(None);
-        };
-        let run = FinalRun {
-            batches: batches.split_off(next_index),
-            finalization: finalization.context("the batches have no finalization")?,
-        };
-        run.verify(&self.cluster, run.batches[0].parent())?;
-        Ok(Some(run))
     }
 }

@@ -29,6 +29,7 @@ struct Source {
     requests: Sender<Request>,
     pending_count: usize,
     paused_until: Instant,
+    rejected_until: Instant,
     status: SourceStatus,
 }
 
@@ -66,6 +67,7 @@ impl Sources {
                 requests,
                 pending_count: 0,
                 paused_until: Instant::now(),
+                rejected_until: Instant::now(),
                 status: SourceStatus::default(),
             })
         };
@@ -83,6 +85,14 @@ impl Sources {
             .collect()
     }
 
+    /// Returns the replicas that have lied recently.
+    pub fn list_rejected(&self) -> ReplicaMask {
+        let now = Instant::now();
+        ReplicaId::all()
+            .filter(|replica| self.sources[replica.index()].rejected_until > now)
+            .collect()
+    }
+
     /// Returns the usable replicas that owe no response.
     pub fn list_idle(&self) -> ReplicaMask {
         (self.list_usable().iter())
@@ -96,8 +106,8 @@ impl Sources {
         source.pending_count += usize::from(source.requests.try_send(request).is_ok());
     }
 
-    /// Returns the next unverified response, or `None` at `deadline` or when a request fails.
-    pub fn receive_response(&mut self, deadline: Instant) -> Option<(ReplicaId, Response)> {
+    /// Returns the next unverified response, which is absent if the request failed, or `None` at `deadline`.
+    pub fn receive_response(&mut self, deadline: Instant) -> Option<(ReplicaId, Option<Response>)> {
         let (replica, result) = self.responses.recv_deadline(deadline).ok()?;
         let source = &mut self.sources[replica.index()];
         source.pending_count -= 1;
@@ -109,7 +119,7 @@ impl Sources {
             }
         }
         source.status.error = error;
-        Some((replica, result.ok()?))
+        Some((replica, result.ok()))
     }
 
     /// Stops using a replica whose response failed verification.
@@ -118,6 +128,7 @@ impl Sources {
         tracing::warn!(%replica, error, "skipping a replica for {INVALID_RESPONSE_PAUSE:?}");
         let source = &mut self.sources[replica.index()];
         source.paused_until = Instant::now() + INVALID_RESPONSE_PAUSE;
+        source.rejected_until = source.paused_until;
         source.status.invalid_response_count += 1;
         source.status.error = Some(error);
     }

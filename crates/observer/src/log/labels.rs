@@ -1,8 +1,7 @@
 //! Finds the batches whose time labels cannot be trusted.
 //!
 //! A label is the replicas' wall clock, which can be wrong. The evidence against it is the
-//! observer's own clock, and a later step backwards. Between disputed ranges, labels increase to
-//! within [`LABEL_TOLERANCE_MS`].
+//! observer's own clock, and a later step backwards.
 
 use std::fmt;
 use std::path::{Path, PathBuf};
@@ -123,6 +122,13 @@ impl LabelRecord {
             .is_some_and(|range| range.before.is_none())
     }
 
+    /// Returns the label before the last jump forwards that a step back by `step_ms` can correct.
+    fn find_origin(&self, step_ms: u64) -> Label {
+        (self.forward_jumps.iter())
+            .rfind(|(_, size_ms)| size_ms.saturating_add(LABEL_TOLERANCE_MS) >= step_ms)
+            .map_or(Label::default(), |(label, _)| *label)
+    }
+
     fn open_dispute(&mut self, after: Label) {
         let after = self
             .find_dispute(after.height)
@@ -168,7 +174,7 @@ impl LabelMonitor {
 
     /// Judges ascending `labels`. Without a `receipt` it finds only steps.
     pub fn check_labels(&mut self, labels: impl Iterator<Item = Label>, receipt: Option<Receipt>) {
-        let (start, mut step_back_ms) = (self.previous, 0);
+        let (start, mut origin) = (self.previous, None::<Label>);
         let mut peak_ms = start.time_ms;
         for label in labels.filter(|label| label.height > start.height) {
             let jump_ms = label.time_ms.saturating_sub(self.previous.time_ms);
@@ -179,7 +185,11 @@ impl LabelMonitor {
                 self.record.forward_jumps.push((self.previous, jump_ms));
             }
             peak_ms = peak_ms.max(label.time_ms);
-            step_back_ms = step_back_ms.max(peak_ms - label.time_ms);
+            // Later jumps must not count: after a pause, labels step back and then forwards again.
+            if peak_ms - label.time_ms > LABEL_TOLERANCE_MS {
+                let found = self.record.find_origin(peak_ms - label.time_ms);
+                origin = origin.filter(|it| it.height < found.height).or(Some(found));
+            }
             self.previous = label;
         }
         let last = self.previous;
@@ -205,17 +215,13 @@ impl LabelMonitor {
                 count >= MIN_SLOW_RUN_COUNT && receipt.instant >= since + MIN_SLOW_DURATION
             });
         if !self.record.is_dispute_open() {
-            let has_stepped_back = step_back_ms > LABEL_TOLERANCE_MS;
-            if has_stepped_back && slow.is_none() {
+            if let Some(origin) = origin.filter(|_| slow.is_none()) {
                 // The observer's clock shared the error, or it was not watching. The error can have
-                // begun at the last jump of that size, or else before the log.
-                let mut jumps = self.record.forward_jumps.iter();
-                let origin = jumps.rfind(|(_, size_ms)| {
-                    size_ms.saturating_add(LABEL_TOLERANCE_MS) >= step_back_ms
-                });
-                self.record
-                    .open_dispute(origin.map_or(Label::default(), |(label, _)| *label));
-            } else if has_stepped_back || is_ahead || is_behind {
+                // begun at the last jump of that size, or else before the log, unless the labels
+                // returned to their peak and the observer's clock confirms it.
+                let is_transient = origin.height == 0 && is_confirmed && last.time_ms == peak_ms;
+                (self.record).open_dispute(if is_transient { start } else { origin });
+            } else if origin.is_some() || is_ahead || is_behind {
                 self.record.open_dispute(self.trusted);
             }
         }

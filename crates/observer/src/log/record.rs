@@ -10,7 +10,8 @@ use std::path::Path;
 use vumara_protocol::HashDomain;
 
 const MAGIC: &[u8; 8] = b"VUMARAAL";
-const FORMAT_VERSION: u32 = 2;
+/// Version 3 can contain batches of version 3.
+pub(super) const FORMAT_VERSION: u32 = 3;
 /// The magic and the version, which are the whole preamble of version 1.
 const EXTENT_OFFSET: u64 = 12;
 const EXTENT_BYTES: u64 = 16;
@@ -29,16 +30,21 @@ pub struct Extent {
 }
 
 impl Extent {
-    fn encode(self) -> [[u8; 8]; 2] {
-        let word = self.synced_length << 1 | u64::from(self.has_successor);
-        [word, !word].map(u64::to_le_bytes)
+    /// The copy depends on the segment's `version`, so that a changed version is detected.
+    fn compute_copy(word: u64, version: u32) -> u64 {
+        !word ^ u64::from(version - 2)
     }
 
-    fn read(input: &mut impl Read) -> io::Result<Self> {
+    fn encode(self, version: u32) -> [[u8; 8]; 2] {
+        let word = self.synced_length << 1 | u64::from(self.has_successor);
+        [word, Self::compute_copy(word, version)].map(u64::to_le_bytes)
+    }
+
+    fn read(input: &mut impl Read, version: u32) -> io::Result<Self> {
         let mut words = [[0; 8]; 2];
         input.read_exact(words.as_flattened_mut())?;
-        let [word, complement] = words.map(u64::from_le_bytes);
-        if word != !complement {
+        let [word, copy] = words.map(u64::from_le_bytes);
+        if copy != Self::compute_copy(word, version) {
             return Err(create_damage_error(format!(
                 "synced_length={} differs from its copy",
                 word >> 1
@@ -51,8 +57,8 @@ impl Extent {
     }
 
     /// Replaces the extent of the segment `file`. It lies within one sector.
-    pub fn overwrite(self, file: &File) -> io::Result<()> {
-        file.write_all_at(self.encode().as_flattened(), EXTENT_OFFSET)
+    pub fn overwrite(self, file: &File, version: u32) -> io::Result<()> {
+        file.write_all_at(self.encode(version).as_flattened(), EXTENT_OFFSET)
     }
 }
 
@@ -60,7 +66,7 @@ impl Extent {
 pub fn write_preamble(output: &mut impl Write) -> io::Result<()> {
     output.write_all(MAGIC)?;
     output.write_all(&FORMAT_VERSION.to_le_bytes())?;
-    output.write_all(Extent::default().encode().as_flattened())
+    output.write_all(Extent::default().encode(FORMAT_VERSION).as_flattened())
 }
 
 /// Writes one record.
@@ -77,6 +83,8 @@ fn create_damage_error(message: String) -> io::Error {
 
 /// Reads a segment's records. Damage is an error of the kind [`io::ErrorKind::InvalidData`].
 pub struct RecordReader {
+    /// The segment's format version.
+    pub version: u32,
     /// Absent in version 1.
     pub extent: Option<Extent>,
     input: BufReader<File>,
@@ -105,12 +113,13 @@ impl RecordReader {
             )));
         }
         let extent = (version > 1)
-            .then(|| Extent::read(&mut input))
+            .then(|| Extent::read(&mut input, version))
             .transpose()?;
         // The length is read after the extent, so a concurrent writer cannot make it the shorter.
         let offset = EXTENT_OFFSET + extent.map_or(0, |_| EXTENT_BYTES);
         let limit = input.get_ref().metadata()?.len().max(offset);
         Ok(Self {
+            version,
             extent,
             input,
             offset,

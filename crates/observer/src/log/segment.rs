@@ -1,15 +1,14 @@
 //! A segment's content: a header, a certified snapshot, and runs of final batches.
 
-use std::sync::Arc;
-
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use vumara_config::ClusterConfig;
-use vumara_protocol::{BatchId, Certificate, Cluster, ClusterId, Digest, SnapshotImage};
+use vumara_protocol::{BatchId, Certificate, ClusterId, Digest, SnapshotImage};
 
 use super::SegmentFile;
 use super::record::RecordReader;
 use crate::evidence::{get_finalized_batch, verify_finalization};
+use crate::keys::ReplicaKeys;
 use crate::{CertifiedCheckpoint, FinalRun};
 
 /// The first record of a segment. Every field is signed, or must equal the cluster file's.
@@ -61,7 +60,7 @@ impl SegmentHeader {
         Ok(())
     }
 
-    fn verify(&self, file: &SegmentFile, config: &ClusterConfig, cluster: &Cluster) -> Result<()> {
+    fn check_fields(&self, file: &SegmentFile, config: &ClusterConfig) -> Result<()> {
         self.check_cluster_id(config)?;
         let actual = (self.epoch, self.layout_digest, self.rules_digest);
         let expected = (
@@ -80,10 +79,24 @@ impl SegmentHeader {
             "epoch={} and height={height} differ from the file's name",
             self.epoch
         );
-        if let Some(finalization) = &self.previous_end {
-            verify_finalization(cluster, finalization)?;
+        Ok(())
+    }
+
+    fn verify_signatures(&self, file: &SegmentFile, keys: &ReplicaKeys) -> Result<()> {
+        self.start.verify(keys.cluster())?;
+        let Some(finalization) = &self.previous_end else {
+            return Ok(());
+        };
+        if verify_finalization(keys.cluster(), finalization).is_ok() {
+            return Ok(());
         }
-        self.start.verify(cluster)
+        // It can follow the snapshot, and need a link in the batches that this segment repeats.
+        let (mut keys, (_, mut records)) = (keys.clone(), Self::read(file)?);
+        records.read_record()?;
+        while let Ok(Some(payload)) = records.read_record() {
+            keys.follow_batches(&decode_record(&records, &payload)?.batches, usize::MAX);
+        }
+        verify_finalization(keys.cluster(), finalization).map(drop)
     }
 }
 
@@ -109,17 +122,15 @@ pub struct SegmentReader {
     pub records: RecordReader,
     /// The last batch that was read, or that of the snapshot.
     pub last_batch: BatchId,
-    cluster: Arc<Cluster>,
+    pub(crate) keys: ReplicaKeys,
 }
 
 impl SegmentReader {
     /// Verifies the header and the snapshot of `file`.
     pub fn open(file: &SegmentFile, config: &ClusterConfig) -> Result<(Self, SnapshotImage)> {
-        let cluster = config.to_cluster();
         let (header, mut records) = SegmentHeader::read(file)?;
         let path = file.path.display();
-        (header.verify(file, config, &cluster))
-            .with_context(|| format!("{path}: invalid header"))?;
+        (header.check_fields(file, config)).with_context(|| format!("{path}: invalid header"))?;
         let mut read_snapshot = || {
             let bytes = records.read_record()?.context("it is truncated")?;
             let image = SnapshotImage::new(header.start_batch(), bytes);
@@ -132,12 +143,16 @@ impl SegmentReader {
             Ok(image)
         };
         let image = read_snapshot().with_context(|| format!("{path}: invalid snapshot"))?;
+        let mut keys = ReplicaKeys::new(config);
+        keys.follow_snapshot(&image);
+        (header.verify_signatures(file, &keys))
+            .with_context(|| format!("{path}: invalid header"))?;
         let reader = Self {
             file: file.clone(),
             last_batch: header.start_batch(),
             header,
             records,
-            cluster,
+            keys,
         };
         Ok((reader, image))
     }
@@ -150,7 +165,7 @@ impl SegmentReader {
                 return Ok(None);
             };
             let run = decode_record(&self.records, &payload)?;
-            self.last_batch = run.verify(&self.cluster, self.last_batch)?;
+            self.last_batch = self.keys.verify_run(&run, self.last_batch)?;
             Ok(Some(run))
         };
         read_verified().with_context(|| {

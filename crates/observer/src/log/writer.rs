@@ -2,6 +2,8 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, BufWriter, Seek, SeekFrom, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -11,14 +13,15 @@ use vumara_protocol::{BatchId, Certificate, SnapshotImage};
 use vumara_storage::{FileSystem, LockGuard, OsFileSystem};
 
 use super::labels::LabelMonitor;
-use super::record::{Extent, write_preamble, write_record};
+use super::record::{Extent, FORMAT_VERSION, write_preamble, write_record};
 use super::retention::Pruner;
 use super::segment::decode_record;
 use super::{
     ForkEvidence, Gap, Label, LabelRecord, Receipt, Retention, SegmentFile, SegmentHeader,
-    list_segments,
+    SegmentReader, list_segments,
 };
 use crate::evidence::get_finalized_batch;
+use crate::keys::ReplicaKeys;
 use crate::{CertifiedCheckpoint, FinalRun};
 
 /// Unsynced batches are fetched again.
@@ -40,7 +43,7 @@ pub struct LogPosition {
     pub first_batch: Option<BatchId>,
     /// The size of the segments of all epochs.
     pub byte_count: u64,
-    /// The gaps between the retained segments of the current epoch.
+    /// The gaps in the current epoch that follow a retained segment.
     pub gaps: Vec<Gap>,
     /// Describes the evidence of a fork in the current epoch.
     pub fork: Option<String>,
@@ -57,8 +60,8 @@ struct OpenSegment {
     snapshot_end: u64,
     length: u64,
     last_finalization: Option<Certificate>,
-    /// A resumed segment of version 1 is completed in that format.
-    is_version_1: bool,
+    /// A resumed segment is completed in its own format.
+    version: u32,
 }
 
 impl OpenSegment {
@@ -70,10 +73,10 @@ impl OpenSegment {
         };
         (self.output.sync_data())
             .and_then(|()| {
-                if self.is_version_1 {
+                if self.version == 1 {
                     Ok(())
                 } else {
-                    extent.overwrite(&self.output)
+                    extent.overwrite(&self.output, self.version)
                 }
             })
             .with_context(|| format!("cannot sync {}", self.file.path.display()))
@@ -157,7 +160,7 @@ impl LogWriter {
             .abs_diff(segment.start_batch.time_ms);
         let is_old = Duration::from_millis(duration_ms) >= max_duration;
         let is_large = segment.length - segment.snapshot_end >= max_bytes.min(MAX_SEGMENT_BYTES);
-        (is_old || is_large || segment.is_version_1).then_some(segment.file.height)
+        (is_old || is_large || segment.version < FORMAT_VERSION).then_some(segment.file.height)
     }
 
     /// Appends a `run` that extends [`Self::last_batch`].
@@ -173,7 +176,7 @@ impl LogWriter {
         let segment = self.segment.as_mut().expect("a segment was started");
         let mut bytes = Vec::new();
         let mut payload = Vec::new();
-        match segment.is_version_1 {
+        match segment.version == 1 {
             true => borsh::to_writer(&mut payload, run),
             false => vumara_service::encode_run(&mut payload, &run.batches, &run.finalization),
         }?;
@@ -233,7 +236,7 @@ impl LogWriter {
             snapshot_end: length,
             length,
             last_finalization: None,
-            is_version_1: false,
+            version: FORMAT_VERSION,
         });
         self.apply_retention()
     }
@@ -256,6 +259,17 @@ impl LogWriter {
     pub fn sync(&mut self) -> Result<()> {
         self.unsynced_since = None;
         (self.segment.as_ref()).map_or(Ok(()), |segment| segment.sync(false))
+    }
+
+    /// Returns the keys after the links in the newest segment, as far as it is valid.
+    pub(crate) fn read_keys(&self) -> ReplicaKeys {
+        let file = self.segment.as_ref().map(|segment| &segment.file);
+        let Some(Ok((mut reader, _))) = file.map(|file| SegmentReader::open(file, &self.config))
+        else {
+            return ReplicaKeys::new(&self.config);
+        };
+        while let Ok(Some(_)) = reader.read_run() {}
+        reader.keys
     }
 
     /// Returns the recorded batch at `height`, which it reads from the disk.
@@ -394,10 +408,12 @@ impl LogWriter {
             tracing::error!(%path, length, ?extent, "the end of the audit log was removed");
             // What is fetched again replaces it, and the rest becomes a gap.
             if is_current_epoch {
-                Extent::default().overwrite(&output)?;
+                Extent::default().overwrite(&output, records.version)?;
             }
         }
         output.set_len(length)?;
+        let synced_length = records.extent.unwrap_or_default().synced_length;
+        rewrite_bytes(&output, synced_length.max(snapshot_end)..length)?;
         output.seek(SeekFrom::Start(length))?;
         output.sync_all()?;
         if !is_current_epoch {
@@ -418,7 +434,7 @@ impl LogWriter {
             start_batch: header.start_batch(),
             snapshot_end,
             length,
-            is_version_1: records.extent.is_none(),
+            version: records.version,
             last_finalization,
         });
         Ok(())
@@ -438,14 +454,28 @@ impl LogWriter {
             let last_batch = next.get_previous_end().unwrap_or(previous.start_batch());
             Gap::find_between(last_batch, next.start_batch())
         });
+        let initial_gap = (headers.first())
+            .filter(|_| retained.iter().any(|file| file.epoch < self.config.epoch))
+            .and_then(|first| Gap::find_between(self.config.genesis.batch, first.start_batch()));
         self.position = LogPosition {
             end: (self.segment.as_ref()).map(|segment| (segment.file.clone(), segment.length)),
             first_batch: headers.first().map(SegmentHeader::start_batch),
             byte_count,
-            gaps: gaps.collect(),
+            gaps: initial_gap.into_iter().chain(gaps).collect(),
             is_space_low: self.pruner.alarm_since.is_some(),
             ..std::mem::take(&mut self.position)
         };
         Ok(())
     }
+}
+
+/// After a failed sync Linux keeps the pages and marks them clean, so they must be written again.
+fn rewrite_bytes(file: &File, offsets: Range<u64>) -> io::Result<()> {
+    let mut buffer = vec![0; 1 << 20];
+    for offset in offsets.clone().step_by(buffer.len()) {
+        buffer.truncate((offsets.end - offset) as usize);
+        file.read_exact_at(&mut buffer, offset)?;
+        file.write_all_at(&buffer, offset)?;
+    }
+    Ok(())
 }

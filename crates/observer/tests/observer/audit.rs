@@ -1,10 +1,12 @@
 //! Questions about a log.
 
-use vumara_authority::{BlockId, TrainId};
+use vumara_authority::{BlockId, Command, Encoding, Restriction, RestrictionId, TrainId};
 use vumara_observer::audit::{Event, EventDetail, EventFilter, Interval};
 use vumara_observer::{format_time, parse_time};
 
-use crate::chain::{Chain, assert_error, get_time_ms};
+use vumara_protocol::InputKind;
+
+use crate::chain::{BLOCK_COUNT, Chain, assert_error, create_input, get_time_ms};
 
 const OVERLAPPING_SEGMENTS: [(u64, u64); 4] = [(0, 7), (4, 13), (10, 25), (25, 30)];
 
@@ -151,6 +153,7 @@ fn parses_times_only_with_an_offset() {
         );
     }
     assert_error(parse_time("2023-11-14T22:13:20"), "with an offset");
+    assert_error(parse_time("1700000000"), "Unix seconds");
     assert_eq!(format_time(u64::MAX), u64::MAX.to_string());
 }
 
@@ -190,4 +193,54 @@ fn explains_a_reservation_and_its_grant_by_the_passage() {
             [16, 17]
         );
     }
+}
+
+#[test]
+fn finds_the_last_release_in_an_earlier_segment() {
+    let chain = Chain::create();
+    chain.write_log(&[(0, 23), (23, 24), (24, 30)]);
+    let log = chain.open_log().unwrap();
+    for height in [25, 30] {
+        let report = log.find_holder_at_height(BlockId(2), height).unwrap();
+        assert_eq!(report.release.map(|event| event.height), Some(22));
+    }
+}
+
+#[test]
+fn explains_a_grant_by_its_permit_despite_an_earlier_and_a_later_passage() {
+    let (train, blocks) = (TrainId(0), vec![BlockId(2)]);
+    let create_passage = |speed_kmh| Command::PermitPassage {
+        train,
+        blocks: blocks.clone(),
+        speed_kmh,
+        closure: None,
+        giver: None,
+    };
+    let mut chain = Chain::create();
+    chain.build_batches(get_time_ms, |height| {
+        let command = match height {
+            5 => Some(Command::Impose {
+                id: RestrictionId(1),
+                restriction: Restriction::SpeedLimit {
+                    blocks: blocks.clone(),
+                    speed_kmh: 60,
+                },
+            }),
+            6 | 7 => Some(create_passage(20)),
+            8 => Some(Command::WithdrawOnSight { train }),
+            24 | 25 => Some(create_passage(10)),
+            _ => None,
+        };
+        let device = BLOCK_COUNT + 2 + height as u32 % 2;
+        let mut inputs = crate::chain::list_on_sight_inputs(height);
+        inputs.extend(
+            command.map(|it| create_input(height, device, InputKind::Command, 0, &it.encode())),
+        );
+        inputs
+    });
+    chain.write_log(&[(0, 18), (18, 22), (22, 30)]);
+    let report = (chain.open_log().unwrap().find_holder(BlockId(2), None)).unwrap();
+    assert!(report.passage.is_some() && report.is_on_sight);
+    let heights = report.permit.iter().map(|event| event.height);
+    assert_eq!(Vec::from_iter(heights), [15, 16]);
 }

@@ -24,13 +24,13 @@ use vumara_server::{InitOptions, initialize_cluster};
 
 pub const LAST_HEIGHT: u64 = 30;
 pub const UNLIMITED: Retention = Retention::UNLIMITED;
-const BLOCK_COUNT: u32 = 8;
+pub const BLOCK_COUNT: u32 = 8;
 
 pub fn get_time_ms(height: u64) -> u64 {
     1_700_000_000_000 + height * 1_000
 }
 
-fn create_input(height: u64, device: u32, kind: InputKind, value: u8, payload: &[u8]) -> Input {
+pub fn create_input(height: u64, device: u32, kind: InputKind, value: u8, payload: &[u8]) -> Input {
     let is_open = kind == InputKind::Open;
     let header = InputHeader {
         device: DeviceId(device),
@@ -228,6 +228,16 @@ impl Chain {
         get_time_ms: impl Fn(u64) -> u64,
         list_inputs: impl Fn(u64) -> Vec<Input>,
     ) {
+        let stamps = (1..=LAST_HEIGHT).map(|height| (height, get_time_ms(height)));
+        self.build_stamped_batches(stamps, list_inputs);
+    }
+
+    /// Like [`Self::build_batches`], with one batch per `(tick, time_ms)` of `stamps`.
+    pub fn build_stamped_batches(
+        &mut self,
+        stamps: impl Iterator<Item = (u64, u64)>,
+        list_inputs: impl Fn(u64) -> Vec<Input>,
+    ) {
         self.batches.clear();
         let config = &self.config;
         let configuration = config.to_authority_configuration(config.load_layout().unwrap());
@@ -239,12 +249,12 @@ impl Chain {
             &genesis,
         )
         .unwrap();
-        for height in 1..=LAST_HEIGHT {
+        for (height, (tick, time_ms)) in (1..).zip(stamps) {
             let inputs = EncodedInputs::encode(&list_inputs(height));
             let batch = Batch::with_aged_height(
                 state.last_batch(),
-                height,
-                get_time_ms(height),
+                tick,
+                time_ms,
                 height - 1,
                 Vec::new(),
                 inputs,

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use serde_json::json;
 
-use crate::chain::{LAST_HEIGHT, get_time_ms, list_inputs};
+use vumara_protocol::InputKind;
+
+use crate::chain::{BLOCK_COUNT, LAST_HEIGHT, create_input, get_time_ms, list_inputs};
 use crate::mock::Behaviour::*;
 use crate::mock::{Observer, start_replicas};
 
@@ -200,4 +202,79 @@ fn saves_the_evidence_of_a_fork_and_follows_no_second_history() {
         assert!(chain.open_log().unwrap().fork.unwrap().contains(".fork"));
         assert_eq!(chain.verify_log().unwrap().last_batch, recorded);
     }
+}
+
+#[test]
+fn joins_the_parts_of_a_run() {
+    let script = start_replicas([SendsParts; 7]);
+    let observer = Observer::start(&script);
+    observer.wait_for_height(LAST_HEIGHT);
+    observer.stop();
+    let summary = script.read().chain.verify_log().unwrap();
+    assert_eq!(summary.batch_count, LAST_HEIGHT);
+}
+
+#[test]
+fn waits_for_the_only_replica_with_an_archive() {
+    let mut behaviours = [KeepsNoArchive; 7];
+    behaviours[6] = StartsSlowly;
+    let script = start_replicas(behaviours);
+    let observer = Observer::start(&script);
+    observer.wait_for_height(LAST_HEIGHT);
+    observer.stop();
+    let summary = script.read().chain.verify_log().unwrap();
+    assert_eq!(summary.batch_count, LAST_HEIGHT);
+}
+
+#[test]
+fn counts_no_fenced_sensor_as_active() {
+    let script = start_replicas([Correct; 7]);
+    // Sensors 0 to 2 report in a session that they do not have.
+    script.write().chain.build_batches(get_time_ms, |height| {
+        let mut inputs = list_inputs(height);
+        inputs.retain(|input| height > 1 || input.header.device.0 > 2);
+        inputs
+    });
+    let observer = Observer::start(&script);
+    observer.wait_for_height(LAST_HEIGHT);
+    let has_count = |count| {
+        let metrics = observer.send_request("GET /metrics", "localhost");
+        metrics.contains(&format!("active_sensors {count}\n"))
+    };
+    observer.wait_for_state(|_| {
+        assert!(!has_count(8));
+        has_count(5)
+    });
+    observer.stop();
+}
+
+#[test]
+fn compares_the_labels_of_large_runs_with_its_clock() {
+    let script = start_replicas([Correct; 7]);
+    // The scripted batch times are years old. Execution ignores the padding.
+    script.write().final_height = 0;
+    script.write().chain.build_batches(get_time_ms, |height| {
+        let create_padding = |index| {
+            create_input(
+                height,
+                BLOCK_COUNT + 100 + index,
+                InputKind::Request,
+                0,
+                &[7; 500],
+            )
+        };
+        (0..300).map(create_padding).collect()
+    });
+    let observer = Observer::start(&script);
+    let is_disputed = (1..=LAST_HEIGHT).any(|height| {
+        script.write().final_height = height;
+        observer.wait_for_height(height);
+        let request_count = script.read().request_count.load(Ordering::Relaxed);
+        observer.wait_for_state(|_| {
+            script.read().request_count.load(Ordering::Relaxed) > request_count + 5
+        });
+        (observer.send_request("GET /metrics", "localhost")).contains("labels_disputed 1\n")
+    });
+    assert!(is_disputed);
+    observer.stop();
 }

@@ -208,11 +208,11 @@ fn refuses_a_second_writer_another_cluster_an_older_epoch_and_another_format() {
     assert_error(open_writer(&old_config), "has the older epoch=0");
     let path = &list_paths(&chain)[0];
     let mut bytes = fs::read(path).unwrap();
-    bytes[8] = 3;
+    bytes[8] = 4;
     fs::write(path, &bytes).unwrap();
     assert_error(
         open_writer(&chain.config),
-        "format_version=3, expected 1 to 2",
+        "format_version=4, expected 1 to 3",
     );
     assert_eq!(fs::read(path).unwrap(), bytes);
 }
@@ -288,4 +288,37 @@ fn a_log_of_format_version_1_verifies_and_is_resumed() {
         let report = log.find_holder(vumara_authority::BlockId(3), None).unwrap();
         assert_eq!(report.restrictions[0].id.0, 7);
     }
+}
+
+#[test]
+fn writes_unsynced_records_again_when_it_resumes() {
+    let count_written_bytes = || -> u64 {
+        let text = fs::read_to_string("/proc/thread-self/io").unwrap();
+        let count = text.lines().find_map(|line| line.strip_prefix("wchar: "));
+        count.unwrap().parse().unwrap()
+    };
+    let chain = Chain::create();
+    let mut writer = chain.write_log(&[(0, 10)]);
+    writer.sync().unwrap();
+    let synced_bytes = writer.position().byte_count;
+    chain.append_batches(&mut writer, 30);
+    let unsynced_bytes = writer.position().byte_count - synced_bytes;
+    drop(writer);
+    let start_count = count_written_bytes();
+    drop(chain.open_writer(UNLIMITED));
+    assert!(count_written_bytes() - start_count >= unsynced_bytes);
+    assert_eq!(chain.verify_log().unwrap().batch_count, 30);
+}
+
+#[test]
+fn reports_a_gap_at_the_start_of_a_later_epoch() {
+    let mut chain = Chain::create();
+    chain.write_log(&[(0, 4)]);
+    chain.set_epoch(1);
+    let writer = chain.write_log(&[(10, 30)]);
+    let summary = chain.verify_log().unwrap();
+    let heights = (summary.gaps.iter()).map(|gap| (gap.first_height, gap.last_height));
+    assert_eq!(Vec::from_iter(heights), [(1, 10)]);
+    assert_eq!(summary.gaps, writer.position().gaps);
+    assert_eq!(summary.omissions.len(), 1);
 }

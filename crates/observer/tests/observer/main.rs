@@ -3,7 +3,9 @@
 mod audit;
 mod chain;
 mod follower;
+mod keys;
 mod labels;
 mod log;
 mod mock;
 mod tail;
+mod timeline;

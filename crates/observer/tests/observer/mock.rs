@@ -3,7 +3,7 @@
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -31,6 +31,12 @@ pub enum Behaviour {
     SendsNotarization,
     /// Claims to have pruned every batch, and signs and serves a false snapshot.
     ForgesSnapshot,
+    /// Has pruned every batch.
+    KeepsNoArchive,
+    /// Has a finalization only at every tenth height, so its other responses have none.
+    SendsParts,
+    /// Like `Correct`, but takes 3 s for each response with batches at height 1.
+    StartsSlowly,
 }
 
 pub struct Script {
@@ -41,6 +47,8 @@ pub struct Script {
     /// Whether the checkpoint's snapshot is deleted between its votes and the request for it.
     pub is_snapshot_pruned: bool,
     pub has_refused_manifest: AtomicBool,
+    /// The requests for batches.
+    pub request_count: AtomicUsize,
 }
 
 impl Script {
@@ -89,8 +97,9 @@ impl Script {
     }
 
     fn list_batches(&self, behaviour: Behaviour, first_height: u64) -> Response {
+        self.request_count.fetch_add(1, Ordering::Relaxed);
         let retained_height = match behaviour {
-            Behaviour::ForgesSnapshot => u64::MAX,
+            Behaviour::ForgesSnapshot | Behaviour::KeepsNoArchive => u64::MAX,
             _ => self.retained_height,
         };
         if !(retained_height..=self.final_height).contains(&first_height) {
@@ -111,6 +120,7 @@ impl Script {
             Default::default(),
         ));
         match behaviour {
+            Behaviour::StartsSlowly if first_height == 1 => thread::sleep(Duration::from_secs(3)),
             Behaviour::ForgesAncestor => run.batches[0] = forged,
             Behaviour::ForgesFinalization => {
                 run.finalization = self
@@ -126,10 +136,12 @@ impl Script {
             }
             _ => {}
         }
+        let last_height = run.batches.last().unwrap().id().height;
+        let is_part = behaviour == Behaviour::SendsParts && !last_height.is_multiple_of(10);
         Response::FinalBatches {
             retained_height,
             batches: run.batches,
-            finalization: Some(run.finalization),
+            finalization: (!is_part).then_some(run.finalization),
         }
     }
 }
@@ -183,6 +195,7 @@ pub fn start_replicas(behaviours: [Behaviour; 7]) -> Arc<RwLock<Script>> {
         final_height: LAST_HEIGHT,
         is_snapshot_pruned: false,
         has_refused_manifest: AtomicBool::new(false),
+        request_count: AtomicUsize::new(0),
     }));
     for (index, listener) in listeners.into_iter().enumerate() {
         let script = Arc::downgrade(&script);

@@ -1,5 +1,6 @@
 //! One archive file: records of consecutive runs. A record is the run's last height and byte count,
-//! as little-endian `u64`s, and then the run.
+//! as little-endian `u64`s, and then the run. A run whose proof has no signatures continues in the
+//! next record.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -7,7 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use vumara_protocol::{Batch, Certificate};
+use vumara_protocol::{Batch, Certificate, ClusterId, Statement};
 use vumara_service::{decode_run, encode_run};
 
 const HEADER_BYTES: usize = 16;
@@ -23,20 +24,22 @@ pub struct FileName {
 }
 
 impl FileName {
-    pub fn to_path(self, directory: &Path) -> PathBuf {
+    /// Earlier releases stated no `cluster_id`.
+    pub fn to_path(self, directory: &Path, cluster_id: Option<ClusterId>) -> PathBuf {
+        let suffix = cluster_id.map_or_else(String::new, |id| format!("-{id}"));
         directory.join(format!(
-            "{:010}-{:020}.batches",
+            "{:010}-{:020}{suffix}.batches",
             self.epoch, self.first_height
         ))
     }
 
+    /// Parses the name of any cluster's file.
     pub fn parse_path(path: &Path) -> Option<Self> {
-        let (epoch, height) = path.file_stem()?.to_str()?.split_once('-')?;
-        let name = Self {
-            epoch: epoch.parse().ok()?,
-            first_height: height.parse().ok()?,
-        };
-        (name.to_path(path.parent()?) == path).then_some(name)
+        let mut fields = (path.file_name()?.to_str()?.strip_suffix(".batches")?).split('-');
+        Some(Self {
+            epoch: fields.next()?.parse().ok()?,
+            first_height: fields.next()?.parse().ok()?,
+        })
     }
 }
 
@@ -67,9 +70,16 @@ impl FileWriter {
     }
 }
 
-pub fn encode_record(batches: &[Arc<Batch>], finalization: &Certificate) -> io::Result<Vec<u8>> {
+pub fn encode_record(
+    batches: &[Arc<Batch>],
+    finalization: Option<&Certificate>,
+) -> io::Result<Vec<u8>> {
+    let unsigned = Certificate {
+        statement: Statement::Finalize(Default::default()),
+        signatures: Vec::new(),
+    };
     let mut run = Vec::new();
-    encode_run(&mut run, batches, finalization)?;
+    encode_run(&mut run, batches, finalization.unwrap_or(&unsigned))?;
     let last_height = batches.last().map_or(0, |batch| batch.id().height);
     Ok([
         &last_height.to_le_bytes(),
@@ -79,6 +89,9 @@ pub fn encode_record(batches: &[Arc<Batch>], finalization: &Certificate) -> io::
     .concat())
 }
 
+/// Consecutive batches, and the last one's proof of finality if it has its own.
+pub type Run = (Vec<Arc<Batch>>, Option<Certificate>);
+
 struct Record {
     last_height: u64,
     offset: u64,
@@ -86,10 +99,11 @@ struct Record {
 }
 
 impl Record {
-    fn read_run(&self, file: &File) -> io::Result<(Vec<Arc<Batch>>, Certificate)> {
+    fn read_run(&self, file: &File) -> io::Result<Run> {
         let mut bytes = vec![0; self.byte_count as usize];
         file.read_exact_at(&mut bytes, self.offset)?;
-        decode_run(&bytes)
+        let (batches, proof) = decode_run(&bytes)?;
+        Ok((batches, Some(proof).filter(|it| !it.signatures.is_empty())))
     }
 }
 
@@ -121,24 +135,30 @@ pub fn find_next_height(path: &Path) -> io::Result<Option<u64>> {
     Ok(last_batch.map(|batch| batch.id().height.saturating_add(1)))
 }
 
-/// Returns the batches from `first_height` to a proof of finality, if the file has that height.
-pub fn read_batches(
-    path: &Path,
-    first_height: u64,
-) -> io::Result<Option<(Vec<Arc<Batch>>, Certificate)>> {
+/// Returns the file's first proof of finality.
+pub fn find_finalization(path: &Path) -> io::Result<Option<Certificate>> {
+    let file = File::open(path)?;
+    Ok(iter_records(&file)?.find_map(|record| record.read_run(&file).ok()?.1))
+}
+
+/// Returns the batches from `first_height` to the end of a record, if the file has that height.
+pub fn read_batches(path: &Path, first_height: u64) -> io::Result<Option<Run>> {
     let file = File::open(path)?;
     let (mut batches, mut finalization, mut byte_count) = (Vec::new(), None, 0);
     for record in iter_records(&file)?.skip_while(|record| record.last_height < first_height) {
         byte_count += record.byte_count;
-        if finalization.is_some() && byte_count > MAX_JOINED_BYTES {
+        if !batches.is_empty() && byte_count > MAX_JOINED_BYTES {
             break;
         }
-        let (run, certificate) = record.read_run(&file)?;
+        let (run, certificate) = match record.read_run(&file) {
+            Err(_) if !batches.is_empty() => break,
+            result => result?,
+        };
         batches.extend(
             run.into_iter()
                 .filter(|batch| batch.id().height >= first_height),
         );
-        finalization = Some(certificate);
+        finalization = certificate;
     }
-    Ok(finalization.map(|finalization| (batches, finalization)))
+    Ok((!batches.is_empty()).then_some((batches, finalization)))
 }

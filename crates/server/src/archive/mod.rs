@@ -8,7 +8,7 @@ mod file;
 mod tests;
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
@@ -16,7 +16,7 @@ use std::{fs, io, thread};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use vumara_consensus::message::{Request, Response};
-use vumara_protocol::{Batch, Certificate, DeviceRoster};
+use vumara_protocol::{Batch, Certificate, Cluster, DeviceRoster};
 use vumara_service::{Shutdown, read_available_bytes};
 
 use crate::metrics::Metrics;
@@ -58,7 +58,7 @@ impl ArchiveSettings {
 
 pub(crate) struct Archive {
     directory: PathBuf,
-    epoch: u32,
+    cluster: Arc<Cluster>,
     max_bytes: u64,
     min_available_bytes: u64,
     /// The size of each file. The lock is never held during I/O.
@@ -66,10 +66,10 @@ pub(crate) struct Archive {
 }
 
 impl Archive {
-    pub fn new(directory: PathBuf, epoch: u32, max_bytes: u64) -> Self {
+    pub fn new(directory: PathBuf, cluster: Arc<Cluster>, max_bytes: u64) -> Self {
         Self {
             directory,
-            epoch,
+            cluster,
             max_bytes,
             min_available_bytes: MIN_AVAILABLE_BYTES,
             files: Mutex::default(),
@@ -79,7 +79,7 @@ impl Archive {
     /// Returns the final batches from `first_height` on, if the archive has that one.
     pub fn read_batches(&self, first_height: u64) -> Option<Response> {
         let name = FileName {
-            epoch: self.epoch,
+            epoch: self.cluster.epoch,
             first_height,
         };
         let name = *self
@@ -87,18 +87,15 @@ impl Archive {
             .lock()
             .range(..=name)
             .next_back()
-            .filter(|(name, _)| name.epoch == self.epoch)?
+            .filter(|(name, _)| name.epoch == self.cluster.epoch)?
             .0;
-        let (batches, finalization) =
-            (file::read_batches(&name.to_path(&self.directory), first_height))
-                .inspect_err(
-                    |error| tracing::debug!(%error, first_height, "cannot read the archive"),
-                )
-                .ok()??;
+        let (batches, finalization) = (file::read_batches(&self.get_path(name), first_height))
+            .inspect_err(|error| tracing::debug!(%error, first_height, "cannot read the archive"))
+            .ok()??;
         Some(Response::FinalBatches {
             retained_height: first_height,
             batches,
-            finalization: Some(finalization),
+            finalization,
         })
     }
 
@@ -126,6 +123,24 @@ impl Archive {
         }
     }
 
+    fn get_path(&self, name: FileName) -> PathBuf {
+        name.to_path(&self.directory, Some(self.cluster.id))
+    }
+
+    /// Returns whether the file at `path` is this cluster's. One of an earlier release is renamed,
+    /// unless this cluster did not sign it. Files of earlier epochs only await their deletion.
+    fn adopt_file(&self, path: &Path, name: FileName) -> io::Result<bool> {
+        if path != name.to_path(&self.directory, None) {
+            return Ok(path == self.get_path(name));
+        }
+        let is_own = name.epoch < self.cluster.epoch
+            || file::find_finalization(path)?.is_some_and(|it| it.verify(&self.cluster).is_ok());
+        if is_own {
+            fs::rename(path, self.get_path(name))?;
+        }
+        Ok(is_own)
+    }
+
     fn count_bytes(&self) -> u64 {
         self.files.lock().values().sum()
     }
@@ -149,7 +164,7 @@ impl Archive {
                 "byte_count={byte_count} does not fit: max_bytes={}, available_bytes={available_bytes}, min_available_bytes={}",
                 self.max_bytes, self.min_available_bytes
             )))?;
-            match fs::remove_file(oldest.to_path(&self.directory)) {
+            match fs::remove_file(self.get_path(oldest)) {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
                 _ => self.files.lock().remove(&oldest),
             };
@@ -168,16 +183,28 @@ struct ArchiveWriter<'a> {
 impl<'a> ArchiveWriter<'a> {
     fn open(archive: &'a Archive) -> io::Result<Self> {
         fs::create_dir_all(&archive.directory)?;
-        let mut files = BTreeMap::new();
-        for entry in fs::read_dir(&archive.directory)? {
-            let entry = entry?;
-            if let Some(name) = FileName::parse_path(&entry.path()) {
-                files.insert(name, entry.metadata()?.len());
+        let (mut files, mut foreign_count) = (BTreeMap::new(), 0);
+        for entry in fs::read_dir(&archive.directory)?.collect::<io::Result<Vec<_>>>()? {
+            let Some(name) = FileName::parse_path(&entry.path()) else {
+                continue;
+            };
+            if archive.adopt_file(&entry.path(), name)? {
+                files.insert(name, fs::metadata(archive.get_path(name))?.len());
+            } else {
+                foreign_count += 1;
             }
         }
-        let next_height = match files.keys().rfind(|name| name.epoch == archive.epoch) {
-            Some(name) => file::find_next_height(&name.to_path(&archive.directory))?
-                .unwrap_or(name.first_height),
+        if foreign_count > 0 {
+            let directory = archive.directory.display();
+            tracing::warn!(foreign_count, %directory, "ignoring archive files of another cluster");
+        }
+        let next_height = match files
+            .keys()
+            .rfind(|name| name.epoch == archive.cluster.epoch)
+        {
+            Some(name) => {
+                file::find_next_height(&archive.get_path(*name))?.unwrap_or(name.first_height)
+            }
             None => 0,
         };
         *archive.files.lock() = files;
@@ -198,10 +225,10 @@ impl<'a> ArchiveWriter<'a> {
         match node.send_request(request).blocking_recv() {
             Ok(Response::FinalBatches {
                 batches,
-                finalization: Some(finalization),
+                finalization,
                 ..
             }) if !batches.is_empty() => {
-                self.append_run(&batches, &finalization)?;
+                self.append_run(&batches, finalization.as_ref())?;
                 Ok(batches
                     .iter()
                     .map(|batch| batch.byte_count())
@@ -211,6 +238,13 @@ impl<'a> ArchiveWriter<'a> {
             Ok(Response::FinalBatches {
                 retained_height, ..
             }) if retained_height > self.next_height => {
+                if self.next_height > 0 {
+                    tracing::warn!(
+                        first_height = self.next_height,
+                        last_height = retained_height - 1,
+                        "the archive lacks batches that this replica has skipped or pruned"
+                    );
+                }
                 (self.next_height, self.file) = (retained_height, None);
                 Ok(true)
             }
@@ -218,7 +252,11 @@ impl<'a> ArchiveWriter<'a> {
         }
     }
 
-    fn append_run(&mut self, batches: &[Arc<Batch>], finalization: &Certificate) -> io::Result<()> {
+    fn append_run(
+        &mut self,
+        batches: &[Arc<Batch>],
+        finalization: Option<&Certificate>,
+    ) -> io::Result<()> {
         let archive = self.archive;
         let record = file::encode_record(batches, finalization)?;
         let max_file_bytes = MAX_FILE_BYTES.min(archive.max_bytes / MIN_FILE_COUNT);
@@ -237,11 +275,11 @@ impl<'a> ArchiveWriter<'a> {
             Some(open) => open,
             None => {
                 let name = FileName {
-                    epoch: archive.epoch,
+                    epoch: archive.cluster.epoch,
                     first_height,
                 };
                 self.file
-                    .insert((name, FileWriter::create(&name.to_path(&archive.directory))?))
+                    .insert((name, FileWriter::create(&archive.get_path(name))?))
             }
         };
         file.append_record(&record)?;

@@ -1,6 +1,7 @@
-use vumara_protocol::{BatchId, Statement};
+use vumara_protocol::{BatchId, Identity, Statement, Vote};
 
 use super::*;
+use crate::test_support::create_identities;
 
 const RUN_LENGTH: usize = 32;
 
@@ -14,23 +15,26 @@ fn create_batches(count: u64) -> Vec<Arc<Batch>> {
     (1..=count).map(create_child).collect()
 }
 
-fn append_batches(writer: &mut ArchiveWriter<'_>, batches: &[Arc<Batch>]) -> io::Result<()> {
-    batches.chunks(RUN_LENGTH).try_for_each(|run| {
-        let statement = Statement::Finalize(run.last().unwrap().id());
-        writer.append_run(
-            run,
-            &Certificate {
-                statement,
-                signatures: Vec::new(),
-            },
-        )
-    })
+fn sign_finalization(signers: &[Identity], run: &[Arc<Batch>]) -> Certificate {
+    let statement = Statement::Finalize(run.last().unwrap().id());
+    let votes = signers.iter().map(|signer| Vote::sign(signer, statement));
+    Certificate {
+        statement,
+        signatures: votes.map(|vote| (vote.signer, vote.signature)).collect(),
+    }
 }
 
-fn create_archive(directory: &std::path::Path, max_bytes: u64) -> Archive {
+fn append_batches(writer: &mut ArchiveWriter<'_>, batches: &[Arc<Batch>]) -> io::Result<()> {
+    let signers = &create_identities(0)[..1];
+    (batches.chunks(RUN_LENGTH))
+        .try_for_each(|run| writer.append_run(run, Some(&sign_finalization(signers, run))))
+}
+
+fn create_archive(directory: &Path, max_bytes: u64) -> Archive {
+    let cluster = create_identities(0).remove(0).cluster;
     Archive {
         min_available_bytes: 0,
-        ..Archive::new(directory.to_owned(), 0, max_bytes)
+        ..Archive::new(directory.to_owned(), cluster, max_bytes)
     }
 }
 
@@ -71,11 +75,10 @@ fn resumes_after_an_interrupted_write() {
     let (directory, batches) = (tempfile::tempdir().unwrap(), create_batches(128));
     let archive = create_archive(directory.path(), 1 << 20);
     append_batches(&mut ArchiveWriter::open(&archive).unwrap(), &batches[..96]).unwrap();
-    let path = FileName {
+    let path = archive.get_path(FileName {
         epoch: 0,
         first_height: 1,
-    }
-    .to_path(directory.path());
+    });
     let bytes = fs::read(&path).unwrap();
     fs::write(&path, &bytes[..bytes.len() - 1]).unwrap();
     let mut writer = ArchiveWriter::open(&archive).unwrap();
@@ -92,4 +95,51 @@ fn deletes_its_files_and_writes_nothing_when_the_disk_is_nearly_full() {
     archive.min_available_bytes = u64::MAX;
     assert!(ArchiveWriter::open(&archive).is_err());
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+}
+
+#[test]
+fn serves_the_parts_of_a_run_across_files() {
+    let (directory, batches) = (tempfile::tempdir().unwrap(), create_batches(64));
+    let archive = create_archive(directory.path(), 1 << 20);
+    let proof = sign_finalization(&create_identities(0)[..5], &batches);
+    let parts = [(&batches[..40], None), (&batches[40..], Some(proof))];
+    for (part, finalization) in parts {
+        let mut writer = ArchiveWriter::open(&archive).unwrap();
+        writer.append_run(part, finalization.as_ref()).unwrap();
+        let first_height = part[0].id().height;
+        let expected = Response::FinalBatches {
+            retained_height: first_height,
+            batches: part.to_vec(),
+            finalization,
+        };
+        assert_eq!(archive.read_batches(first_height), Some(expected));
+    }
+}
+
+#[test]
+fn uses_only_files_of_its_own_cluster() {
+    let batches = create_batches(64);
+    for (seed, has_cluster_id) in [(0, false), (0, true), (1, false), (1, true)] {
+        let (directory, signers) = (tempfile::tempdir().unwrap(), create_identities(seed));
+        let name = FileName {
+            epoch: 0,
+            first_height: 1,
+        };
+        let cluster_id = has_cluster_id.then_some(signers[0].cluster.id);
+        let path = name.to_path(directory.path(), cluster_id);
+        let proof = sign_finalization(&signers[..5], &batches);
+        let record = file::encode_record(&batches, Some(&proof)).unwrap();
+        fs::write(&path, &record).unwrap();
+        let archive = create_archive(directory.path(), 1 << 20);
+        let mut writer = ArchiveWriter::open(&archive).unwrap();
+        if seed == 0 {
+            assert_eq!(writer.next_height, 65);
+            assert_eq!(read_all(&archive, 1), batches);
+        } else {
+            assert_eq!((writer.next_height, archive.read_batches(1)), (0, None));
+            append_batches(&mut writer, &batches[..8]).unwrap();
+            assert_eq!(read_all(&archive, 1), batches[..8]);
+            assert_eq!(fs::read(&path).unwrap(), record);
+        }
+    }
 }

@@ -1,17 +1,17 @@
-//! Counts the devices that the cluster serves, from verified batches instead of replicas' reports.
+//! Counts the devices that the cluster serves, from executed batches instead of replicas' reports.
 
 use std::collections::{BTreeSet, HashMap};
 use std::time::{Duration, Instant};
 
 use vumara_config::ClusterConfig;
-use vumara_protocol::{DeviceClass, DeviceId, DeviceRoster};
+use vumara_execution::ExecutedBatch;
+use vumara_protocol::{DeviceClass, DeviceId, DeviceRoster, Outcome};
 
-use crate::FinalRun;
 use crate::changes::list_retired_blocks;
 
 const COUNT_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The devices with an input in a batch that arrived within the age limit of a report.
+/// The devices with an input that was executed within the age limit of a report.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ActiveDevices {
     pub sensor_count: u64,
@@ -23,6 +23,8 @@ pub struct ActivityCounter {
     retired_blocks: BTreeSet<u32>,
     window: Duration,
     seen_at: HashMap<DeviceId, Instant>,
+    /// A new segment repeats batches up to this height.
+    last_height: u64,
     counted: (Instant, ActiveDevices),
 }
 
@@ -33,17 +35,21 @@ impl ActivityCounter {
             retired_blocks: list_retired_blocks(config),
             window: Duration::from_millis(config.parameters.report_max_age_ms),
             seen_at: HashMap::new(),
+            last_height: 0,
             counted: (Instant::now(), ActiveDevices::default()),
         }
     }
 
-    pub fn record_run(&mut self, run: &FinalRun, now: Instant) {
-        for batch in &run.batches {
-            // Execution reports a batch that cannot be decoded.
-            _ = batch
-                .inputs()
-                .visit_inputs(|input| _ = self.seen_at.insert(input.header.device, now));
+    /// Inputs of a fenced session are ordered too, but have no outcome.
+    pub fn record_batch(&mut self, executed: &ExecutedBatch, now: Instant) {
+        if executed.batch.height <= self.last_height {
+            return;
         }
+        self.last_height = executed.batch.height;
+        let sensors = (executed.iter_acknowledgements()).map(|(_, it)| (it.device, it.outcome));
+        let others = (executed.iter_answers()).map(|(_, it)| (it.device, it.outcome));
+        let served = (sensors.chain(others)).filter(|(_, outcome)| *outcome == Outcome::Executed);
+        self.seen_at.extend(served.map(|(device, _)| (device, now)));
     }
 
     pub fn count_devices(&mut self, now: Instant) -> ActiveDevices {

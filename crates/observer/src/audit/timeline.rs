@@ -1,0 +1,216 @@
+//! Finds the heights of an interval from the labels alone, which need not ascend.
+//!
+//! A batch is labelled when its sets are sent, and decided later. If ordering pauses in between, its
+//! label is early by the length of the pause, and can be below those of the batches before it.
+
+use std::collections::VecDeque;
+use std::fmt;
+
+use anyhow::Result;
+use vumara_consensus::timing::{FIRST_TICK, MAX_OPEN_TICKS, MAX_TICK_INTERVAL, PERIOD_TICKS};
+use vumara_protocol::BatchId;
+
+use super::{AuditLog, Interval};
+use crate::format_time;
+use crate::log::{LABEL_TOLERANCE_MS, Label, SegmentReader};
+
+/// An idle cluster has one batch per period, which can exceed the tolerance without a pause.
+const MAX_TICK_MS: u64 = MAX_TICK_INTERVAL / 1_000 * 5 / 4;
+
+/// The batches from `first.height` to `last_height` were decided at unknown times from
+/// `first.time_ms` to `end_ms`.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Pause {
+    pub first: Label,
+    pub last_height: u64,
+    pub end_ms: u64,
+}
+
+impl fmt::Display for Pause {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "heights {} to {} were decided at unknown times from {} to {}, because ordering paused or the clocks jumped",
+            self.first.height,
+            self.last_height,
+            format_time(self.first.time_ms),
+            format_time(self.end_ms)
+        )
+    }
+}
+
+/// The heights that an interval needs.
+#[derive(Debug)]
+pub(super) struct Selection {
+    /// Every batch below it is before the interval.
+    pub first_height: u64,
+    /// Every batch above it is after the interval.
+    pub last_height: u64,
+    /// The first height that is after the interval. So were all later ones, whatever their labels.
+    pub later_height: Option<u64>,
+    /// The pause that contains the start of the interval, and the one that contains its end.
+    pub pauses: [Option<Pause>; 2],
+    /// Whether the log continues far enough to show a pause that contains the end of the interval.
+    pub is_end_settled: bool,
+}
+
+/// Finds the pauses in a sequence of batches.
+#[derive(Default)]
+struct PauseDetector {
+    /// The batch that first had the highest label.
+    peak: Option<BatchId>,
+    /// The batches that can have been undecided at that time.
+    open_batches: VecDeque<BatchId>,
+}
+
+impl PauseDetector {
+    /// Returns the pause that ends with `batch`.
+    fn add_batch(&mut self, batch: BatchId, follows_gap: bool) -> Option<Pause> {
+        let peak = *self.peak.get_or_insert(batch);
+        let tick_count = match follows_gap {
+            true => 0,
+            false => batch.view.saturating_sub(peak.view).min(PERIOD_TICKS),
+        };
+        let max_jump_ms = LABEL_TOLERANCE_MS.max(tick_count * MAX_TICK_MS);
+        let is_pause = batch.time_ms.abs_diff(peak.time_ms) > max_jump_ms;
+        let pause = if batch.time_ms > peak.time_ms {
+            let pause = is_pause.then(|| self.close_pause(batch.time_ms)).flatten();
+            self.peak = Some(batch);
+            let first_open_tick = get_first_open_tick(batch);
+            while (self
+                .open_batches
+                .pop_front_if(|it| it.view < first_open_tick))
+            .is_some()
+            {}
+            pause
+        } else {
+            is_pause.then_some(Pause {
+                first: batch.into(),
+                last_height: batch.height,
+                end_ms: peak.time_ms,
+            })
+        };
+        self.open_batches.push_back(batch);
+        pause
+    }
+
+    fn close_pause(&self, end_ms: u64) -> Option<Pause> {
+        Some(Pause {
+            first: Label {
+                height: self.open_batches.front()?.height,
+                time_ms: self.open_batches.iter().map(|it| it.time_ms).min()?,
+            },
+            last_height: self.open_batches.back()?.height,
+            end_ms,
+        })
+    }
+}
+
+/// Returns the lowest tick that can have been undecided when `batch` was labelled. Version 1 decided
+/// one batch at a time.
+fn get_first_open_tick(batch: BatchId) -> u64 {
+    match batch.view < FIRST_TICK {
+        true => batch.view,
+        false => batch.view - MAX_OPEN_TICKS,
+    }
+}
+
+impl AuditLog {
+    /// Maps `interval` to heights. For times, it reads the segments that can contain them.
+    pub(super) fn select_batches(&self, interval: Interval) -> Result<Selection> {
+        interval.validate()?;
+        let mut selection = Selection {
+            first_height: interval.from_height,
+            last_height: interval.to_height,
+            later_height: None,
+            pauses: [None; 2],
+            is_end_settled: true,
+        };
+        if (interval.from_ms, interval.to_ms) == (0, u64::MAX) {
+            return Ok(selection);
+        }
+        let widened = Interval {
+            from_ms: interval.from_ms.saturating_sub(LABEL_TOLERANCE_MS),
+            to_ms: interval.to_ms.saturating_add(LABEL_TOLERANCE_MS),
+            ..interval
+        };
+        let starts = || self.segments.iter().map(|(_, start)| start.batch);
+        // A snapshot's own label can be early, so one more segment is read.
+        let first_index = (starts().position(|it| !self.is_before(it.into(), widened)))
+            .unwrap_or(self.segments.len())
+            .saturating_sub(2);
+        let mut last_near = (starts().rfind(|it| !self.is_after((*it).into(), widened)))
+            .unwrap_or(self.segments[first_index].1.batch);
+        let (mut first_height, mut last_batch, mut read_batch) = (None, None, last_near);
+        let mut detector = PauseDetector::default();
+        self.visit_batch_ids(first_index, |batch, follows_gap| {
+            let label = Label::from(batch);
+            if !self.is_before(label, interval) {
+                first_height.get_or_insert(batch.height);
+            }
+            match self.is_after(label, interval) {
+                true => _ = selection.later_height.get_or_insert(batch.height),
+                false => last_batch = Some(batch),
+            }
+            let pause = match self.labels.find_dispute(batch.height) {
+                // The dispute covers the times from its start, but not the batches that were open.
+                Some(range) => std::mem::take(&mut detector).close_pause(range.after.time_ms),
+                None if batch == self.config.genesis.batch => None,
+                None => detector.add_batch(batch, follows_gap),
+            };
+            let bounds_ms = [interval.from_ms.checked_sub(1), Some(interval.to_ms)];
+            for (found, bound_ms) in selection.pauses.iter_mut().zip(bounds_ms) {
+                *found = found.or(pause.filter(|pause| {
+                    bound_ms.is_some_and(|it| (pause.first.time_ms..pause.end_ms).contains(&it))
+                }));
+            }
+            if !self.is_after(label, widened) && batch.height > last_near.height {
+                last_near = batch;
+            }
+            read_batch = batch;
+            batch.view <= last_near.view.saturating_add(PERIOD_TICKS)
+        })?;
+        selection.first_height = first_height.unwrap_or(read_batch.height + 1);
+        if interval.to_ms < u64::MAX {
+            selection.last_height = last_batch.map_or(0, |batch| batch.height);
+            selection.is_end_settled = selection.later_height.is_some()
+                && last_batch.is_none_or(|last| last.view < get_first_open_tick(read_batch));
+        }
+        Ok(selection)
+    }
+
+    /// Passes each verified batch and snapshot once to `visit`, with whether a gap precedes it,
+    /// until that returns false.
+    fn visit_batch_ids(
+        &self,
+        first_index: usize,
+        mut visit: impl FnMut(BatchId, bool) -> bool,
+    ) -> Result<()> {
+        let mut last_height = None;
+        let mut visit_once = |batch: BatchId, follows_gap| {
+            let is_repeated = Some(batch.height) <= last_height;
+            last_height = last_height.max(Some(batch.height));
+            is_repeated || visit(batch, follows_gap)
+        };
+        let mut previous = None;
+        for (file, _) in &self.segments[first_index..] {
+            let (mut reader, _) = SegmentReader::open(file, &self.config)?;
+            if let Some(previous) = &previous {
+                super::check_succession(previous, &reader)?;
+            }
+            if !visit_once(reader.last_batch, true) {
+                return Ok(());
+            }
+            while let Some(run) = reader.read_run()? {
+                for batch in &run.batches {
+                    self.check_label(batch)?;
+                    if !visit_once(batch.id(), false) {
+                        return Ok(());
+                    }
+                }
+            }
+            previous = Some(reader);
+        }
+        Ok(())
+    }
+}

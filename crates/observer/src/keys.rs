@@ -1,0 +1,87 @@
+//! Follows the replicas' keys through the links that snapshots and batches contain.
+//!
+//! The writer and the readers of a log both do so, and therefore agree on the keys of each record.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use vumara_authority::Encoding;
+use vumara_change::{Chain, ClusterCommand, KeySchedule, SignedLink, is_cluster_payload};
+use vumara_config::ClusterConfig;
+use vumara_protocol::{Batch, BatchId, Cluster, InputKind, InputRef, SnapshotImage};
+
+use crate::FinalRun;
+
+/// Limits the signature checks that batches without a valid finalization can cause.
+const MAX_UNPROVEN_INVALID_LINKS: usize = 64;
+
+#[derive(Clone)]
+pub(crate) struct ReplicaKeys {
+    chain: Chain,
+    cluster: Arc<Cluster>,
+}
+
+impl ReplicaKeys {
+    pub fn new(config: &ClusterConfig) -> Self {
+        Self {
+            chain: config.to_chain(),
+            cluster: config.to_cluster(),
+        }
+    }
+
+    pub fn cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    /// Adds the published links of `image`, which need not be certified: each link is.
+    pub fn follow_snapshot(&mut self, image: &SnapshotImage) {
+        let chain = vumara_execution::read_snapshot_chain(image, self.chain.get_cluster(0));
+        while let Some(link) =
+            (chain.as_ref()).and_then(|chain| chain.get_signed_link(self.chain.number() + 1))
+            && self.add_link(link.clone())
+        {}
+    }
+
+    /// Adds the links that `batches` publish, unless `max_invalid_count` invalid ones come first.
+    pub fn follow_batches(&mut self, batches: &[Arc<Batch>], max_invalid_count: usize) {
+        let mut invalid_count = 0;
+        let mut visit = |input: InputRef<'_>| {
+            if input.header.kind == InputKind::Command
+                && is_cluster_payload(input.payload)
+                && invalid_count < max_invalid_count
+                && let Ok(ClusterCommand::PublishLink { certificate }) =
+                    ClusterCommand::decode(input.payload)
+            {
+                let epoch = self.cluster.epoch;
+                invalid_count += usize::from(!self.add_link(SignedLink { epoch, certificate }));
+            }
+        };
+        for batch in batches {
+            // Execution reports a batch that cannot be decoded.
+            _ = batch.inputs().visit_inputs(&mut visit);
+        }
+    }
+
+    /// Like [`FinalRun::verify`], under the keys that result from the links in `run` itself.
+    pub fn verify_run(&mut self, run: &FinalRun, parent: BatchId) -> Result<BatchId> {
+        let (number, result) = (self.chain.number(), run.verify(&self.cluster, parent));
+        let max_invalid_count = match result {
+            Ok(_) => usize::MAX,
+            Err(_) => MAX_UNPROVEN_INVALID_LINKS,
+        };
+        self.follow_batches(&run.batches, max_invalid_count);
+        match self.chain.number() > number {
+            true => self.verify_run(run, parent),
+            false => result,
+        }
+    }
+
+    /// Returns whether `link` is the valid next one.
+    fn add_link(&mut self, link: SignedLink) -> bool {
+        let is_next = self.chain.publish_link(link).is_ok();
+        if is_next {
+            self.cluster = KeySchedule::create_audit_cluster(self.chain.clone());
+        }
+        is_next
+    }
+}
