@@ -38,6 +38,8 @@ class DeviceModel:
         self.generation = 0
         # Whether the device can tell from its next open that another process has had a session.
         self.is_takeover_known = False
+        # Whether the pending open names a guessed session, and whether a later process fenced it.
+        self.is_guess = self.is_fenced = False
         self.inputs, self.calls = [], []
         # The newest input without a certified answer, and its answer once it has executed.
         self.pending = self.stored_answer = self.probe = None
@@ -65,9 +67,12 @@ class DeviceModel:
         self.calls.append((self.now_ms, name, numbers, new_inputs))
         for sent in new_inputs:
             self.inputs.append(sent)
-            if sent.session == PROBE_SESSION:
+            if sent.session == PROBE_SESSION and name not in ("start", "replace_keys"):
                 self.probe = sent
                 continue
+            assert not self.is_fenced, "a fenced device took the session back"
+            self.is_guess = name in ("start", "replace_keys")
+            assert not (self.is_guess and self.CLASS_INDEX == 1) or sent.session == PROBE_SESSION
             self.pending, self.stored_answer = sent, None
             if sent.kind is not InputKind.OPEN:
                 self.check_input(sent)
@@ -92,6 +97,7 @@ class DeviceModel:
 
     def replace_keys(self):
         self.generation = self.current[0] + self.random.randrange(2)
+        self.is_fenced = False
         self.handle_reopening()
         assert self.make_call("replace_keys", 0, self.generation)
 
@@ -104,6 +110,9 @@ class DeviceModel:
     def take_session(self):
         generation, session = self.current
         self.current = self.random.choice([(generation, session + 1), (generation + 1, 1)])
+        if self.pending and self.pending.kind is InputKind.OPEN:
+            # The open is no longer the last input, so a resend is decided again.
+            self.stored_answer = None
 
     def decide_input(self, sent):
         """Return the outcome, session, height and decision, or `None` if `sent` is ignored."""
@@ -128,7 +137,13 @@ class DeviceModel:
         self.execute_input()
         if self.pending and self.stored_answer:
             sent, self.pending = self.pending, None
-            self.deliver_answer(sent, self.stored_answer)
+            outcome, session, *_ = self.stored_answer
+            is_overtaken = outcome is Outcome.SESSION_MISMATCH and session > sent.session + 1
+            self.is_fenced = is_overtaken and not self.is_guess
+            if self.is_fenced:
+                self.pending = sent
+            answer, self.stored_answer = self.stored_answer, None
+            self.deliver_answer(sent, answer)
 
     def deliver_answer(self, sent, answer):
         outcome, session, height, decision = answer
@@ -204,7 +219,12 @@ class SensorModel(DeviceModel):
         if outcome is Outcome.EXECUTED:
             self.is_occupied_unacknowledged = self.is_change_unacknowledged = False
         is_old_clear = self.state is SensorState.CLEAR and not self.is_observed_since_reopening
-        if self.is_takeover_known and is_old_clear and sent.session != PROBE_SESSION:
+        if (
+            self.is_takeover_known
+            and is_old_clear
+            and sent is not self.probe
+            and not self.is_fenced
+        ):
             self.state = SensorState.OCCUPIED if self.is_occupied_unacknowledged else None
 
     def check_state(self):
@@ -284,9 +304,9 @@ class TrainModel(DeviceModel):
         return encode_value(TrainReply, TrainReply(outcome, False, stop_order, blocks))
 
     def handle_answer(self, sent, outcome, _, decision):
-        if outcome is Outcome.KEYS_REVOKED or self.is_takeover_known:
+        if outcome is Outcome.KEYS_REVOKED or self.is_takeover_known or self.is_fenced:
             self.limit_lifetime(0)
-        if sent.session == PROBE_SESSION and sent.generation != self.current[0]:
+        if sent is self.probe and sent.generation != self.current[0]:
             self.limit_lifetime(0)
         self.is_refused |= outcome is Outcome.KEYS_REVOKED
         if not decision:

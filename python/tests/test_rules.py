@@ -76,6 +76,7 @@ def sensor(clock):
 @pytest.fixture
 def train(clock):
     train = Train(create_context(clock), derive_keys(4))
+    certify_input(train, outcome=SessionOutcome.SESSION_MISMATCH, session=0)
     clock.now_ms += 300
     certify_input(train, encode_reply(Described()))
     train.send_move(PATH)
@@ -229,7 +230,7 @@ def test_layout_mismatch_ends_the_permission(train, clock):
     certify_input(train, encode_reply())
     train.reopen_session()
     assert get_pending_input(train).payload == bytes(range(8))
-    certify_input(train, outcome=SessionOutcome.LAYOUT_MISMATCH)
+    certify_input(train, outcome=SessionOutcome.LAYOUT_MISMATCH, session=1)
     assert (train.has_layout_mismatch, get_permitted_segments(train)) == (True, [])
 
 

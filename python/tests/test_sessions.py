@@ -1,9 +1,9 @@
 """Opens that follow a refusal, or that race with another process."""
 
 import pytest
-from mock_replicas import ManualClock, certify_input, create_context, derive_keys
+from mock_replicas import ManualClock, certify_input, create_context, derive_keys, get_pending_input
 
-from vumara import Dispatcher
+from vumara import Dispatcher, Sensor
 from vumara.wire import SessionOutcome
 
 
@@ -15,3 +15,12 @@ def test_refusal_of_an_earlier_open_is_forgotten(outcome):
     certify_input(dispatcher)
     assert dispatcher.is_idle
     assert (dispatcher.is_revoked, dispatcher.has_layout_mismatch) == (False, False)
+
+
+@pytest.mark.xfail(strict=True, reason="a guess of session 0 may or may not have succeeded")
+def test_sensor_whose_first_session_was_fenced_opens_no_other():
+    sensor = Sensor(create_context(ManualClock()), derive_keys(0))
+    # The open succeeded without an answer, and another process then opened session 2.
+    first_open = get_pending_input(sensor)
+    certify_input(sensor, outcome=SessionOutcome.SESSION_MISMATCH, session=first_open.session + 2)
+    assert get_pending_input(sensor) == first_open

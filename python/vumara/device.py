@@ -64,6 +64,7 @@ class Device(ABC):
         self._heights = context.heights
         self._layout_tag = context.layout_digest[:LAYOUT_TAG_SIZE]
         self._session = 0
+        self._is_session_certified = False
         self._sequence = 0
         # The newest payload, and whether it waits for the session to open.
         self._payload = b""
@@ -73,6 +74,7 @@ class Device(ABC):
         # The key generation and the number of the last session that this device opened.
         self._own_session: tuple[int, int] | None = None
         self._is_taken_over = False
+        self._guess_session(0)
         self._send_open()
 
     @property
@@ -92,6 +94,7 @@ class Device(ABC):
         If another process has had the session meanwhile, a train's permission ends.
         """
         self._is_deferred = False
+        self._guess_session(self._session)
         self._send_open()
 
     def replace_keys(self, keys: DeviceKeys) -> None:
@@ -171,6 +174,22 @@ class Device(ABC):
         """Act on a certified answer by which another process has had a session."""
         self._handle_session_end()
 
+    def _guess_session(self, session: int) -> None:
+        """Choose the number for an open that no answer has named.
+
+        A train asks for the current one, since `_is_fenced` cannot tell if a guess had succeeded.
+        """
+        self._session = PROBE_SESSION if self._INPUT_KIND is InputKind.REQUEST else session
+        self._is_session_certified = False
+
+    def _is_fenced(self, answer: Answer) -> bool:
+        """Return whether a later process has fenced the pending open, which may have succeeded.
+
+        A delayed open of an earlier process raises the number by at most one.
+        """
+        is_mismatch = answer.outcome == SessionOutcome.SESSION_MISMATCH
+        return is_mismatch and self._is_session_certified and answer.session > self._session + 1
+
     def _detect_takeover(self, answer: Answer) -> None:
         if answer.outcome == SessionOutcome.SESSION_OPENED:
             previous = (self.keys.generation, answer.session - 1)
@@ -199,15 +218,19 @@ class Device(ABC):
             self._handle_session_end()
         if answer.outcome == SessionOutcome.SESSION_MISMATCH and answer.session >= self._session:
             return
-        self._session = answer.session
+        self._session, self._is_session_certified = answer.session, True
         self._is_deferred |= self.pending is not None
         self._send_open()
 
     def _handle_certificate(self, answered: PendingInput, certificate: Certificate) -> None:
         answer = certificate.answer
+        if self._is_fenced(answer):
+            answered.voter = Voter(self.cluster, self.keys, answered.input)
+            self._handle_session_end()
+            return
         self.pending = self._probe = None
         self.certificate = certificate
-        self._session = answer.session
+        self._session, self._is_session_certified = answer.session, True
         self._detect_takeover(answer)
         if self._is_taken_over and answered.input.kind is InputKind.OPEN:
             self._handle_takeover()

@@ -270,6 +270,9 @@ impl Sensor {
         let Some(verdict) = entry.tally.add_vote(replica, result, input.kind) else {
             return;
         };
+        if (self.session).discard_fenced_answer(index, result.outcome, result.session) {
+            return;
+        }
         let Outstanding {
             ticket,
             first_sent_us,

@@ -103,6 +103,8 @@ pub(crate) struct Session<T> {
     is_in_resend_queue: [bool; 2],
     last_sent_us: Micros,
     number: u32,
+    /// The current open names a number that the cluster certified, and not a guess.
+    is_number_certified: bool,
     sequence: u32,
     pub(crate) handle: DeviceHandle,
     group: GroupId,
@@ -111,6 +113,15 @@ pub(crate) struct Session<T> {
     own_session: Option<(u16, u32)>,
     /// Another process has opened a session since `own_session`.
     is_taken_over: bool,
+}
+
+/// Returns the number for the first open with a set of keys. A train asks for the current one, since
+/// [`Session::discard_fenced_answer`] cannot tell whether a guess had succeeded.
+fn guess_session_number(handle: DeviceHandle) -> u32 {
+    match handle {
+        DeviceHandle::Train(_) => PROBE_SESSION,
+        _ => 0,
+    }
 }
 
 impl<T: Tally> Session<T> {
@@ -123,7 +134,8 @@ impl<T: Tally> Session<T> {
             is_resent: false,
             is_in_resend_queue: [false; 2],
             last_sent_us: 0,
-            number: 0,
+            number: guess_session_number(handle),
+            is_number_certified: false,
             sequence: 0,
             handle,
             group,
@@ -144,9 +156,18 @@ impl<T: Tally> Session<T> {
         self.status == SessionStatus::Open
     }
 
+    /// Lets an input that opens the session guess number 0. It has a deadline, for which asking for
+    /// the number takes too long under overload.
+    pub(crate) fn skip_number_query(&mut self) {
+        if self.status == SessionStatus::Closed {
+            self.number = 0;
+        }
+    }
+
     pub(crate) fn replace_keys(&mut self, now: Micros, keys: DeviceKeys, outbox: &mut Outbox) {
         self.keys = keys;
-        (self.number, self.sequence) = (0, 0);
+        (self.number, self.sequence) = (guess_session_number(self.handle), 0);
+        self.is_number_certified = false;
         self.outstanding.clear();
         self.send_open(now, outbox);
     }
@@ -308,6 +329,27 @@ impl<T: Tally> Session<T> {
         self.is_taken_over
     }
 
+    /// Discards the votes on the input at `index` if it is an open that a later process has fenced,
+    /// and returns whether it did. Such an open may have succeeded first, and stays unanswered.
+    ///
+    /// A delayed open of an earlier process raises the number by at most one.
+    #[inline]
+    pub(crate) fn discard_fenced_answer(
+        &mut self,
+        index: usize,
+        outcome: Outcome,
+        session_number: u32,
+    ) -> bool {
+        let is_fenced = outcome == Outcome::SessionMismatch
+            && self.is_number_certified
+            && session_number.saturating_sub(self.number) > 1;
+        if is_fenced {
+            let entry = &mut self.outstanding[index];
+            entry.tally = T::from(&entry.input);
+        }
+        is_fenced
+    }
+
     /// Returns whether the answer to a probe says that this session is the current one.
     pub(crate) fn is_confirmed_by(&self, outcome: Outcome, session_number: u32) -> bool {
         (outcome, session_number) == (Outcome::SessionMismatch, self.number)
@@ -337,7 +379,7 @@ impl<T: Tally> Session<T> {
         budget.extra_count = budget.extra_count.saturating_add(PROBES_PER_LOST_SESSION);
         let abandoned = self.outstanding.pop();
         self.outstanding.clear();
-        self.number = session_number;
+        (self.number, self.is_number_certified) = (session_number, true);
         self.send_open(now, outbox);
         abandoned
     }
@@ -372,7 +414,7 @@ impl<T: Tally> Session<T> {
                 self.is_taken_over = false;
             }
             Outcome::SessionMismatch => {
-                self.number = session_number;
+                (self.number, self.is_number_certified) = (session_number, true);
                 self.send_open(now, outbox);
             }
             Outcome::KeysRevoked => self.status = SessionStatus::KeysRevoked,

@@ -92,6 +92,7 @@ impl SignedDevice {
         }
         self.deferred_payload = Some(payload);
         self.last_ticket.advance();
+        self.session.skip_number_query();
         self.send_deferred(now, outbox);
         self.last_ticket
     }
@@ -230,10 +231,16 @@ impl SignedDevice {
             return Ok(());
         };
 
+        let Answer {
+            outcome, session, ..
+        } = certificate.answer;
+        if self.session.discard_fenced_answer(index, outcome, session) {
+            self.permission.revoke();
+            return Ok(());
+        }
         let settled = self.session.settle_input(index);
         let is_superseded = !self.session.outstanding.is_empty();
         let answer = &certificate.answer;
-        let (outcome, session) = (answer.outcome, answer.session);
         let batch = (answer.height, answer.batch_time_ms);
         if settled.ticket != Ticket::OPEN {
             self.certified.input_digest = answer.input_digest;

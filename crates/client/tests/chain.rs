@@ -135,6 +135,7 @@ fn a_train_keeps_its_permission_and_its_request_across_a_rotation() {
         .client
         .replace_keys(mock.now, DeviceHandle::Train(train), keys))
     .unwrap();
+    mock.state_session(0);
     let mut description = create_grant(&[0, 2]);
     description.outcome = vumara_authority::Outcome::Described;
     description.authority[1].detection = vumara_authority::Detection::Unknown;

@@ -224,6 +224,7 @@ fn revoked_device_stays_silent_until_it_gets_new_keys() {
     mock.client
         .replace_keys(mock.now, handle, derive_keys(ROSTER.sensor_count, 1))
         .unwrap();
+    mock.state_session(0);
     mock.answer_last_input(&TrainReply {
         outcome: Outcome::Described,
         ..create_grant(&[])

@@ -247,7 +247,7 @@ fn failed_open_is_counted_across_heights_and_retried_with_a_new_nonce() {
         let retry = mock.get_last_input().header;
         assert_eq!(
             (open.header.session, retry.session, retry.sequence),
-            (0, 41, 0)
+            (if device == 0 { 0 } else { u32::MAX }, 41, 0)
         );
         assert_ne!(retry.reference_height, open.header.reference_height);
         assert_eq!(

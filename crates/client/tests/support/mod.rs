@@ -389,6 +389,21 @@ impl MockCluster {
         self.send_answer(&[4, 5, 6], &answer);
     }
 
+    /// Answers a train's first open, which asks for the current `session`, and forgets that input.
+    pub fn state_session(&mut self, session: u32) {
+        let query = self.get_last_input();
+        assert_eq!(query.header.session, u32::MAX);
+        let answer = Answer {
+            outcome: Outcome::SessionMismatch,
+            session,
+            ..create_answer(&query, Vec::new())
+        };
+        self.send_answer(&[4, 5, 6], &answer);
+        for inputs in &mut self.inputs {
+            inputs.retain(|input| *input != query);
+        }
+    }
+
     /// Adds a sensor with an open session to group 0.
     pub fn add_sensor(&mut self, block: u32) -> SensorHandle {
         let sensor = self
@@ -408,6 +423,7 @@ impl MockCluster {
         let train = self.client.add_train(GroupId(0), keys).unwrap();
         self.client
             .open_session(self.now, DeviceHandle::Train(train));
+        self.state_session(0);
         self.answer_last_input(&TrainReply {
             outcome: vumara_authority::Outcome::Described,
             ..create_grant(&[])
