@@ -98,7 +98,7 @@ fn main() -> ExitCode {
         .downcast_ref::<io::Error>()
         .is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe)
     {
-        eprintln!("error: {error:#}");
+        vumara_service::write_last_line(format!("error: {error:#}"));
     }
     ExitCode::FAILURE
 }

@@ -1,5 +1,6 @@
 //! `vumara observer`
 
+use std::io::{self, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -95,7 +96,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         allowed_hosts: arguments.allowed_host,
     };
     let shutdown = Shutdown::on_signals()?;
-    println!("Dashboard: http://{address}/");
+    // The audit log must not depend on standard output.
+    _ = writeln!(io::stdout(), "Dashboard: http://{address}/");
     run_observer(config, &options, &listener, &shutdown)
 }
 

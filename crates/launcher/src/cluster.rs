@@ -24,7 +24,10 @@ pub fn reserve_cluster_addresses(
     directory: &ClusterDirectory,
     ports: &mut PortReservations,
 ) -> Result<ClusterConfig> {
-    let mut cluster = ClusterConfig::load(&directory.get_cluster_file())?;
+    // The files hold the configuration before all changes.
+    let mut cluster = ClusterConfig::load(&directory.get_cluster_file())?
+        .initial()
+        .clone();
     let listeners = cluster.replicas.iter_mut().flat_map(|entry| {
         let addresses = &mut entry.addresses;
         let tcp_addresses = [
@@ -54,12 +57,12 @@ pub fn reserve_cluster_addresses(
         ReplicaId::all().map(|replica| directory.get_replica_directory(replica));
     for parent in replica_directories.chain([directory.0.clone()]) {
         let path = parent.join(ClusterDirectory::CLUSTER_FILE);
-        if ClusterConfig::load(&path)?.replicas != cluster.replicas {
+        if ClusterConfig::load(&path)?.initial().replicas != cluster.replicas {
             let temporary_path = path.with_extension(format!("{}.tmp", std::process::id()));
             write_toml(&temporary_path, Visibility::Public, &cluster)?;
             fs::rename(&temporary_path, &path)
                 .with_context(|| format!("cannot replace {}", path.display()))?;
         }
     }
-    Ok(cluster)
+    Ok(ClusterConfig::load(&directory.get_cluster_file())?)
 }

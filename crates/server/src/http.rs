@@ -81,9 +81,13 @@ fn route_request(
         "/readyz" => {
             let alarms: Vec<_> = status.alarms.iter().map(|alarm| alarm.as_str()).collect();
             let text = format!(
-                "not ready: phase={:?} is_replying={} alarms={}",
+                "not ready: phase={:?} is_replying={} is_transferring={} log_lag_ms={} \
+                 execution_lag_ms={} alarms={}",
                 status.node.phase,
                 status.is_replying,
+                status.node.is_transferring,
+                status.log_lag_ms,
+                status.execution_lag_ms,
                 alarms.join(",")
             );
             (StatusCode::SERVICE_UNAVAILABLE, text)

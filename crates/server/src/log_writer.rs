@@ -11,6 +11,7 @@ use vumara_consensus::LogRecord;
 use vumara_storage::WriteAheadLog;
 
 use crate::metrics::Metrics;
+use crate::status::Progress;
 
 /// The work of [`vumara_consensus::Action`]s of the same names.
 pub(crate) enum LogCommand {
@@ -19,17 +20,21 @@ pub(crate) enum LogCommand {
     Prune(u64),
 }
 
-/// The ordering thread's end. The node bounds what is outstanding.
+/// The ordering thread's end. That thread fails if a sync hangs, which bounds what is outstanding.
 pub(crate) struct LogQueue {
     /// Appended records wait here for the next command that wakes the log thread.
     commands: Vec<LogCommand>,
     sender: Sender<Vec<LogCommand>>,
+    requested_sequence: u64,
     persisted_sequence: Arc<AtomicU64>,
 }
 
 impl LogQueue {
     pub fn push_command(&mut self, command: LogCommand) {
         let is_urgent = !matches!(command, LogCommand::Append(..));
+        if let LogCommand::Persist(sequence) = command {
+            self.requested_sequence = sequence;
+        }
         self.commands.push(command);
         if is_urgent {
             // The receiver is gone only during a shutdown.
@@ -39,6 +44,13 @@ impl LogQueue {
 
     pub fn get_persisted_sequence(&self) -> u64 {
         self.persisted_sequence.load(Ordering::Acquire)
+    }
+
+    pub fn get_progress(&self) -> Progress {
+        Progress {
+            requested: self.requested_sequence,
+            completed: self.get_persisted_sequence(),
+        }
     }
 }
 
@@ -60,6 +72,7 @@ pub(crate) fn create_log_writer(
     let queue = LogQueue {
         commands: Vec::new(),
         sender,
+        requested_sequence: 0,
         persisted_sequence: Arc::clone(&persisted_sequence),
     };
     let writer = LogWriter {

@@ -102,7 +102,7 @@ impl OrderingThread {
             if now >= next_status {
                 next_status = now + STATUS_INTERVAL;
                 (self.node).set_wall_clock(self.clock.read_micros(), self.wall_clock.read_ms());
-                self.publish_status(node_time, &mut violation_counts);
+                self.publish_status(node_time, &mut violation_counts)?;
             }
             deadline = self.clock.limit_deadline(
                 self.links.get_deadline(now),
@@ -151,7 +151,11 @@ impl OrderingThread {
         }
     }
 
-    fn publish_status(&mut self, now: Micros, violation_counts: &mut [u64; REPLICA_COUNT]) {
+    fn publish_status(
+        &mut self,
+        now: Micros,
+        violation_counts: &mut [u64; REPLICA_COUNT],
+    ) -> Result<()> {
         let status = self.node.get_status(now);
         for (peer, count) in status.peers.iter().zip(violation_counts) {
             if peer.violation_count.saturating_sub(*count) >= MAX_VIOLATIONS_PER_INTERVAL {
@@ -160,6 +164,6 @@ impl OrderingThread {
             }
             *count = peer.violation_count;
         }
-        self.status.publish_node_status(status);
+        (self.status).publish_node_status(Instant::now(), status, self.log.get_progress())
     }
 }

@@ -3,6 +3,8 @@
 //! Execution finds the links in the replicated state. A replica that has missed changes of its
 //! peers' keys or addresses cannot get that far, so it also asks their device ports.
 
+mod last_move;
+
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -14,9 +16,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use vumara_change::KeySchedule;
 use vumara_config::{ClusterConfig, ClusterDirectory, ReplicaKeys};
-use vumara_protocol::{REPLICA_COUNT, ReplicaId};
+use vumara_protocol::{PublicKey, REPLICA_COUNT, ReplicaId};
 use vumara_service::{Shutdown, fetch_links, fetch_links_from};
 
+use self::last_move::LastMove;
 use crate::ReplicaConfig;
 use crate::peer::LinkUpdate;
 use crate::status::StatusBoard;
@@ -24,27 +27,58 @@ use crate::status::StatusBoard;
 const SCHEDULE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// The time between two requests for links by a replica that is not ready.
 const FETCH_INTERVAL: Duration = Duration::from_millis(500);
+const KEY_WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Loads the cluster file with every link that this replica has stored. Fails unless `keys` are
-/// the replica's in the result, if necessary after asking the other replicas.
-pub(crate) fn load_cluster(config: &ReplicaConfig, keys: &ReplicaKeys) -> Result<ClusterConfig> {
+/// the replica's in the result, if necessary after waiting for the other replicas.
+pub(crate) fn load_cluster(
+    config: &ReplicaConfig,
+    keys: &ReplicaKeys,
+    shutdown: &Shutdown,
+) -> Result<ClusterConfig> {
     let (replica, public_key) = (config.replica_index, keys.to_signing_key().public_key());
     let mut cluster = ClusterConfig::load(&config.cluster_file)?;
     if let Err(error) = cluster.read_changes(&get_changes_file(config)) {
         tracing::warn!(%error, "continuing without the later stored links");
     }
-    if cluster.get_replica(replica).public_key != public_key {
-        fetch_links(&mut cluster);
-    }
+    wait_for_key(&mut cluster, public_key, shutdown);
     ensure!(
         cluster.get_replica(replica).public_key == public_key,
         "{}: signing_seed does not match the public_key of replica_index={replica} in {} at \
-         configuration_number={}; a new key works once `vumara change confirm` has finished",
+         configuration_number={}",
         config.key_file.display(),
         cluster.path.display(),
         cluster.number()
     );
+    LastMove::find(config, &cluster).map_or(Ok(()), |last_move| last_move.check_stored())?;
     Ok(cluster)
+}
+
+/// Asks the peers for links until some configuration has `public_key`. Peers that are starting too
+/// know no link yet, so no number of their responses shows that the key is wrong.
+fn wait_for_key(cluster: &mut ClusterConfig, public_key: PublicKey, shutdown: &Shutdown) {
+    let is_known = |cluster: &ClusterConfig| {
+        let chain = cluster.to_chain();
+        let new_keys = chain
+            .iter_links()
+            .filter_map(|link| link.amendment.get_new_key());
+        (new_keys
+            .map(|(_, key)| key)
+            .chain(cluster.initial().get_public_keys()))
+        .any(|key| key == public_key)
+    };
+    let mut warning_due_at = Instant::now();
+    while !is_known(cluster) && !shutdown.is_requested() {
+        if fetch_links(cluster) {
+            continue;
+        } else if Instant::now() >= warning_due_at {
+            warning_due_at = Instant::now() + KEY_WARNING_INTERVAL;
+            tracing::error!(
+                "waiting for a change that has this key: if none is confirmed, key_file is wrong"
+            );
+        }
+        thread::sleep(FETCH_INTERVAL);
+    }
 }
 
 fn get_changes_file(config: &ReplicaConfig) -> PathBuf {
@@ -65,6 +99,7 @@ pub(crate) struct ConfigurationThread {
     replica: ReplicaId,
     cluster: ClusterConfig,
     changes_file: PathBuf,
+    last_move: Option<LastMove>,
     dial_addresses: BTreeMap<ReplicaId, SocketAddr>,
     schedule: Arc<KeySchedule>,
     link_updates: Sender<LinkUpdate>,
@@ -83,6 +118,7 @@ impl ConfigurationThread {
             replica: config.replica_index,
             cluster: cluster.clone(),
             changes_file: get_changes_file(config),
+            last_move: LastMove::find(config, cluster),
             dial_addresses: config.dial_addresses.clone(),
             schedule,
             link_updates,
@@ -91,6 +127,7 @@ impl ConfigurationThread {
     }
 
     pub fn run(mut self, shutdown: &Shutdown) -> Result<()> {
+        (self.last_move.as_ref()).map_or(Ok(()), LastMove::write_file)?;
         if self.cluster.number() > 0 {
             self.cluster.write_changes(&self.changes_file)?;
         }

@@ -46,7 +46,7 @@ const RELAY_QUEUE_BYTES: usize = 8 << 20;
 pub fn run_replica(config_path: &Path, hooks: Hooks, shutdown: Shutdown) -> Result<()> {
     let config = ReplicaConfig::load(config_path)?.resolve_paths(config_path);
     let keys = ReplicaKeys::load(&config.key_file)?;
-    let cluster = load_cluster(&config, &keys)?;
+    let cluster = load_cluster(&config, &keys, &shutdown)?;
     cluster.check_diversity()?;
     let mut threads = ThreadGroup::new(shutdown);
     start_threads(&mut threads, &config, &cluster, &keys, hooks)?;

@@ -1,19 +1,28 @@
 //! Collects a replica's status from its threads.
 
+mod backlog;
+#[cfg(test)]
+mod tests;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use vumara_config::ClusterConfig;
 use vumara_consensus::{NodeStatus, Phase};
 use vumara_protocol::{REPLICA_COUNT, ReplicaId};
 use vumara_service::{Alarm, ReplicaStatus};
 
+use self::backlog::Backlog;
+pub(crate) use self::backlog::Progress;
 use crate::metrics::Metrics;
 
 /// The deadline that the service promises to trains.
 const MAX_FINAL_AGE_MS: u64 = 1_000;
+/// A disk that takes longer has failed. Meanwhile the log's queue grows.
+const LOG_SYNC_TIMEOUT: Duration = Duration::from_secs(30);
 /// Half of the tolerance beyond which observers dispute batch times.
 const MAX_CLOCK_OFFSET_MS: u64 = 1_000;
 /// A link that is redialled or merely slow is silent for less.
@@ -27,6 +36,8 @@ pub(crate) struct StatusBoard {
     started_at: Instant,
     node: Mutex<(Instant, NodeStatus)>,
     peers_live_at: Mutex<[Instant; REPLICA_COUNT]>,
+    log_backlog: Mutex<Backlog>,
+    execution_backlog: Mutex<Backlog>,
     is_replying: AtomicBool,
     metrics: Arc<Metrics>,
 }
@@ -48,12 +59,20 @@ impl StatusBoard {
             started_at,
             node,
             peers_live_at: Mutex::new([started_at; REPLICA_COUNT]),
+            log_backlog: Mutex::default(),
+            execution_backlog: Mutex::default(),
             is_replying: AtomicBool::new(false),
             metrics,
         }
     }
 
-    pub fn publish_node_status(&self, status: NodeStatus) {
+    /// Fails if a sync of the `log` hangs.
+    pub fn publish_node_status(
+        &self,
+        now: Instant,
+        status: NodeStatus,
+        log: Progress,
+    ) -> Result<()> {
         let proofs: Vec<_> = (status.peers.iter().zip(&self.node.lock().1.peers))
             .filter_map(|(peer, old)| {
                 peer.equivocation
@@ -65,11 +84,24 @@ impl StatusBoard {
         for proof in proofs.iter().flat_map(serde_json::to_string) {
             tracing::error!(%proof, "an equivocation proof, for `vumara status --verify-proof`");
         }
-        let now = Instant::now();
         for peer in status.peers.iter().filter(|peer| peer.is_live) {
             self.peers_live_at.lock()[peer.replica.index()] = now;
         }
+        let execution = Progress {
+            requested: status.final_height,
+            completed: status.executed_height,
+        };
+        self.execution_backlog
+            .lock()
+            .record_progress(now, execution);
         *self.node.lock() = (now, status);
+        let mut log_backlog = self.log_backlog.lock();
+        log_backlog.record_progress(now, log);
+        ensure!(
+            log_backlog.get_age() < LOG_SYNC_TIMEOUT,
+            "the disk has not synced the log within {LOG_SYNC_TIMEOUT:?}"
+        );
+        Ok(())
     }
 
     pub fn set_cluster(&self, cluster: ClusterConfig) {
@@ -99,6 +131,11 @@ impl StatusBoard {
         };
         let is_replying =
             self.is_replying.load(Ordering::Relaxed) && !is_raised(&Alarm::ExecutionFailed);
+        let [log_lag_ms, execution_lag_ms] = [&self.log_backlog, &self.execution_backlog]
+            .map(|backlog| backlog.lock().get_age().as_millis() as u64);
+        let is_current = log_lag_ms.max(execution_lag_ms) <= MAX_FINAL_AGE_MS
+            && !node.is_transferring
+            && !is_raised(&Alarm::NoQuorum);
         let cluster = self.cluster.lock();
         ReplicaStatus {
             replica: self.replica,
@@ -108,8 +145,10 @@ impl StatusBoard {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             implementation: cluster.get_replica(self.replica).implementation.clone(),
             uptime_ms: self.started_at.elapsed().as_millis() as u64,
-            is_ready: node.phase == Phase::Voting && is_replying && !is_raised(&Alarm::NoQuorum),
+            is_ready: node.phase == Phase::Voting && is_replying && is_current,
             is_replying,
+            log_lag_ms,
+            execution_lag_ms,
             alarms: Alarm::ALL.into_iter().filter(is_raised).collect(),
             disconnected_peers,
             device_connection_count,

@@ -129,7 +129,8 @@ fn a_clock_offset_in_either_direction_raises_an_alarm() {
     );
     for (offset_ms, expected) in [(1_000, false), (1_001, true), (-5_000, true)] {
         node.clock_offset_ms = offset_ms;
-        board.publish_node_status(node.clone());
+        (board.publish_node_status(std::time::Instant::now(), node.clone(), Default::default()))
+            .unwrap();
         assert_eq!(
             board
                 .get_status()

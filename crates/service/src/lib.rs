@@ -14,7 +14,7 @@ mod system;
 pub use lifecycle::{Shutdown, ThreadGroup};
 pub use links::{fetch_links, fetch_links_from};
 pub use listener::{accept_connection, accept_connections};
-pub use logging::{LogFormat, LogGuard, count_dropped_log_lines, install_logger};
+pub use logging::{LogFormat, LogGuard, count_dropped_log_lines, install_logger, write_last_line};
 pub use run_codec::{decode_run, encode_run};
 pub use status::{Alarm, ReplicaStatus, fetch_status};
 pub use summary::{ClusterSummary, ReplicaSummary};

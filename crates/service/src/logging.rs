@@ -1,8 +1,10 @@
 //! The process log. One thread writes it, so a blocked standard error blocks no other thread.
 
-use std::io::{self, IsTerminal};
+use std::io::{self, IsTerminal, Write};
+use std::sync::{OnceLock, mpsc};
+use std::thread;
+use std::time::Duration;
 
-use std::sync::OnceLock;
 use tracing_appender::non_blocking::{ErrorCounter, NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
@@ -10,12 +12,42 @@ use tracing_subscriber::filter::LevelFilter;
 /// Further lines are dropped and counted while standard error is blocked.
 const MAX_QUEUED_LINE_COUNT: usize = 16_384;
 
+/// How long a process that is ending waits for standard error.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
+
 static DROPPED_LINES: OnceLock<ErrorCounter> = OnceLock::new();
 
-/// Dropping it writes the queued lines, and waits for at most about 1 s.
+/// Dropping it writes the queued lines, and waits for at most 2 s.
 #[must_use = "dropping it ends the log"]
 pub struct LogGuard {
-    _worker: WorkerGuard,
+    worker: Option<WorkerGuard>,
+}
+
+impl Drop for LogGuard {
+    fn drop(&mut self) {
+        // With a full queue, the worker's guard prints a message itself.
+        let worker = self.worker.take();
+        run_with_timeout(move || drop(worker));
+    }
+}
+
+fn run_with_timeout(write: impl FnOnce() + Send + 'static) {
+    let (sender, receiver) = mpsc::channel::<()>();
+    _ = thread::Builder::new().spawn(move || {
+        write();
+        drop(sender);
+    });
+    _ = receiver.recv_timeout(EXIT_TIMEOUT);
+}
+
+/// Writes a process's last line to standard error. A supervisor restarts only a process that ends,
+/// so the line is dropped if standard error fails, or stays blocked after [`install_logger`].
+pub fn write_last_line(line: String) {
+    let write = move || _ = writeln!(io::stderr(), "{line}");
+    match DROPPED_LINES.get() {
+        Some(_) => run_with_timeout(write),
+        None => write(),
+    }
 }
 
 /// Returns the number of lines that were dropped because standard error was blocked.
@@ -58,5 +90,7 @@ pub fn install_logger(format: LogFormat) -> LogGuard {
         LogFormat::Text => builder.with_ansi(io::stderr().is_terminal()).init(),
         LogFormat::Json => builder.json().flatten_event(true).init(),
     }
-    LogGuard { _worker: worker }
+    LogGuard {
+        worker: Some(worker),
+    }
 }

@@ -74,10 +74,17 @@ pub struct ReplicaStatus {
     pub implementation: String,
     /// The time since it started.
     pub uptime_ms: u64,
-    /// Whether it votes, answers devices, and saw a batch become final within 1 s.
+    /// Whether it votes, answers devices, fetches no snapshot, saw a batch become final within 1 s,
+    /// and has neither lag above 1 s.
     pub is_ready: bool,
     /// Whether it answers devices.
     pub is_replying: bool,
+    /// How long the oldest record that is not synced yet has waited.
+    #[serde(default)]
+    pub log_lag_ms: u64,
+    /// How long the oldest final batch that is not executed yet has waited.
+    #[serde(default)]
+    pub execution_lag_ms: u64,
     /// The active alarms.
     pub alarms: Vec<Alarm>,
     /// The peers that it has not heard from for 2 s.

@@ -1,0 +1,92 @@
+use super::*;
+use crate::test_cluster::TestCluster;
+use vumara_consensus::{Node, Settings, StartState};
+use vumara_protocol::Identity;
+
+/// A voting replica whose ordering thread publishes its status in virtual time.
+struct Fixture {
+    board: StatusBoard,
+    node: NodeStatus,
+    log: Progress,
+    now: Instant,
+}
+
+impl Fixture {
+    fn start() -> Self {
+        let (cluster, replica) = (TestCluster::create(), ReplicaId::FIRST);
+        let identity = Identity {
+            cluster: cluster.config.to_cluster(),
+            replica,
+            signer: Arc::new(cluster.load_keys(replica).to_signing_key()),
+        };
+        let start = StartState {
+            snapshot: None,
+            records: Vec::new(),
+            older_snapshots: Vec::new(),
+            restart_nonce: 1,
+            wall_clock_ms: 0,
+        };
+        let mut node = Node::new(identity, Settings::default(), start, 0).get_status(0);
+        node.phase = Phase::Voting;
+        let board = StatusBoard::new(cluster.config, replica, 1, node.clone(), Arc::default());
+        board.set_replying(true);
+        Self {
+            board,
+            node,
+            log: Progress::default(),
+            // No real time passes before this one, so the published status is never old.
+            now: Instant::now() + Duration::from_secs(3_600),
+        }
+    }
+
+    /// Every 20 ms makes one batch final and requests one sync. Execution and the log complete all
+    /// but as many as `lags` gives, or nothing for `None`.
+    fn run_for(&mut self, duration_ms: u64, lags: [Option<u64>; 2]) -> Result<bool> {
+        for _ in 0..duration_ms / 20 {
+            self.now += Duration::from_millis(20);
+            self.node.final_height += 1;
+            self.log.requested += 1;
+            if let Some(lag) = lags[0] {
+                self.node.executed_height = self.node.final_height.saturating_sub(lag);
+            }
+            if let Some(lag) = lags[1] {
+                self.log.completed = self.log.requested.saturating_sub(lag);
+            }
+            (self.board).publish_node_status(self.now, self.node.clone(), self.log)?;
+        }
+        Ok(self.board.get_status().is_ready)
+    }
+}
+
+#[test]
+fn a_replica_whose_log_or_execution_is_over_1_s_behind_is_not_ready() {
+    for lags in [
+        [Some(0), None],
+        [Some(0), Some(60)],
+        [None, Some(0)],
+        [Some(60), Some(0)],
+    ] {
+        let mut fixture = Fixture::start();
+        assert!(fixture.run_for(5_000, [Some(40); 2]).unwrap());
+        assert!(!fixture.run_for(1_500, lags).unwrap(), "lags={lags:?}");
+        assert!(!fixture.run_for(1_500, lags).unwrap(), "lags={lags:?}");
+        assert!(fixture.run_for(20, [Some(0); 2]).unwrap());
+    }
+}
+
+#[test]
+fn a_replica_that_fetches_a_snapshot_is_not_ready() {
+    let mut fixture = Fixture::start();
+    fixture.node.is_transferring = true;
+    assert!(!fixture.run_for(20, [Some(0); 2]).unwrap());
+}
+
+#[test]
+fn a_sync_that_hangs_fails_the_replica_and_a_pause_of_the_process_does_not() {
+    let mut fixture = Fixture::start();
+    fixture.run_for(100, [Some(0), None]).unwrap();
+    fixture.now += Duration::from_secs(600);
+    fixture.run_for(28_000, [Some(0), None]).unwrap();
+    let error = fixture.run_for(2_000, [Some(0), None]).unwrap_err();
+    assert!(error.to_string().contains("has not synced"), "{error}");
+}
