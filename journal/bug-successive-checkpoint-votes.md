@@ -24,5 +24,5 @@
 |---|---|
 | Listings of inputs | [Fixed separately](bug-future-set-forges-input.md). |
 | Signatures of a link | They are an answer's certificate, which the client collects. No replica collects them. |
-| Relayed results | They expire 150 ms after their arrival, and count only for an input that the replica asked for within 1 s. They have no challenge. |
+| Relayed results | They expire 150 ms after their arrival, and are dropped unless their sender's last heartbeat is live. |
 | A whole certificate from one sender | Liars that hand their signatures on can build one. That is a stolen key, which only its replacement ends. |

@@ -7,7 +7,8 @@ use crate::finality::REPEATED_VOTE_COUNT;
 use crate::history::serving::MAX_CERTIFICATES_PER_RESPONSE;
 use crate::history::{MAX_IMAGE_COUNT, MAX_RESULTS_PER_HEARTBEAT};
 use crate::message::{
-    Heartbeat, InputSet, MAX_STATEMENTS_PER_MESSAGE, Message, RepairRequest, Request, Response,
+    Heartbeat, InputSet, MAX_STATEMENTS_PER_MESSAGE, Message, RelayMessage, RepairRequest, Request,
+    Response,
 };
 use crate::outbox::Outbox;
 use crate::reservation::RecentStatements;
@@ -106,6 +107,9 @@ impl Node {
                     self.height_ages.add_peer_heights(aging_heights);
                 }
             }
+            // Results are votes, and the heartbeats among which they arrive date them.
+            Message::Relay(RelayMessage::Results(_))
+                if !self.live_votes.find_signers(now, |_| true).contains(sender) => {}
             Message::Relay(message) => {
                 (self.relay).receive_message(now, sender, message, &mut self.outbox)
             }

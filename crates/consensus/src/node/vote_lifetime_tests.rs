@@ -2,10 +2,10 @@
 //! simultaneous votes counts, and the same votes of successive liars do not.
 
 use crate::live_votes::compute_vote_id;
-use crate::message::{Heartbeat, InputSet, Message};
+use crate::message::{Heartbeat, InputSet, Message, RelayMessage};
 use crate::test_support::{create_identities, create_set};
 use crate::timing::{FIRST_TICK, HEARTBEAT_INTERVAL, MAX_LEAD_TICKS, PERIOD_TICKS, VOTE_LIFETIME};
-use crate::{Action, ExecutionEvent, Micros, Node, Settings, StartState};
+use crate::{Action, ExecutionEvent, Micros, Node, RelayCommand, Settings, StartState};
 use vumara_protocol::{
     BatchId, Checkpoint, CheckpointVote, Claim, Digest, Identity, Statement, TickStatement, Vote,
 };
@@ -64,7 +64,6 @@ fn deliver_votes(
             }
         }
     }
-    let _ = node.poll(now);
     (node, now)
 }
 
@@ -137,10 +136,11 @@ fn results_of_successive_liars_raise_no_alarm() {
 
 /// Returns whether the absent echoes of the 6 peers decide `tick`.
 fn is_decided_by_echoes(timing: Timing, tick: u64) -> bool {
-    let (node, _) = deliver_votes(timing, 6, |liar, _| {
+    let (mut node, now) = deliver_votes(timing, 6, |liar, _| {
         let echo = TickStatement::sign(liar, tick, Claim::Echo([None; _]));
         vec![Message::Statements(vec![echo.into()])]
     });
+    let _ = node.poll(now);
     (node.ticks.get_tick(tick)).is_some_and(|tick| tick.list_included_sets().is_some())
 }
 
@@ -167,4 +167,19 @@ fn no_set_is_kept_whose_listings_outlast_the_ticks_in_which_a_liar_counts_as_fau
         });
         assert_eq!(node.ticks.get_tick(tick).is_some(), expected);
     }
+}
+
+/// Execution counts the results that arrive within 150 ms of each other.
+#[test]
+fn delayed_results_of_successive_liars_do_not_reach_execution() {
+    let (mut node, now) = deliver_votes(Timing::SuccessiveAndDelayed, 3, |_, heartbeat| {
+        let results = Message::Relay(RelayMessage::Results(Vec::new()));
+        vec![Message::Heartbeat(heartbeat), results]
+    });
+    let get_sender = |action| match action {
+        Action::Relay(RelayCommand::Message { sender, .. }) => Some(sender.index()),
+        _ => None,
+    };
+    let senders: Vec<_> = node.poll(now).into_iter().filter_map(get_sender).collect();
+    assert_eq!(senders, [3]);
 }
