@@ -10,6 +10,7 @@ import os
 import re
 import shutil
 import signal
+import socket
 import subprocess
 import time
 from urllib.parse import parse_qsl, urlsplit
@@ -222,8 +223,7 @@ def wait_until(is_done):
 
 
 def fetch_api(page, path):
-    """The observer resets its open connections when the configuration changes."""
-    return page.request.get(f"{page.url.partition('#')[0]}api/{path}", max_retries=3)
+    return page.request.get(f"{page.url.partition('#')[0]}api/{path}")
 
 
 def run_vumara(cluster, *arguments, expected_status=0):
@@ -605,6 +605,17 @@ def test_a_page_that_loads_during_a_layout_change_draws_the_new_layout(cluster, 
     held_routes[0].continue_()
     expect(page.locator("#restrictions li")).to_contain_text("Closure of East A +1#7")
     expect(page.locator("#age")).to_contain_text("Live")
+
+
+def test_a_change_resets_no_connection_of_a_loading_page(cluster, page):
+    old_digest = fetch_api(page, "state").json()["layout_digest"]
+    url = urlsplit(page.url)
+    with socket.create_connection((url.hostname, url.port), TIMEOUT_S) as connection:
+        connection.sendall(b"GET /main.js HTTP/1.1\r\n")
+        split_east(cluster)
+        wait_until(lambda: fetch_api(page, "state").json()["layout_digest"] != old_digest)
+        connection.sendall(b"Host: localhost\r\n\r\n")
+        assert connection.makefile("rb").readline() == b"HTTP/1.1 200 OK\r\n"
 
 
 def test_changes_keep_waiting_times_and_hide_retired_blocks(cluster, page):

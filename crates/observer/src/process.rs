@@ -1,4 +1,5 @@
-//! Starts the observer's threads, and restarts them when the cluster file or the configuration changes.
+//! Starts the observer's threads. All but the HTTP server restart when the cluster file or the
+//! configuration changes: a page reloads just then, and does not run if it loses a script.
 
 use std::net::TcpListener;
 use std::sync::Arc;
@@ -6,6 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use vumara_config::ClusterConfig;
 use vumara_service::{ClusterSummary, Shutdown, ThreadGroup};
 
@@ -27,20 +29,23 @@ pub fn run_observer(
     listener: &TcpListener,
     shutdown: &Shutdown,
 ) -> Result<()> {
-    let mut previous = None;
+    let create_dashboard = |file_config: &ClusterConfig, previous: Option<&Dashboard>| {
+        let config = add_stored_changes(file_config, &options.log_directory)?;
+        Dashboard::new(&config, options, previous).map(Arc::new)
+    };
+    let mut dashboard = create_dashboard(&file_config, None)?;
+    let served = Arc::new(Mutex::new(dashboard.clone()));
+    let server_stop = Shutdown::default();
+    let mut server = ThreadGroup::new(server_stop.clone());
+    let (shared, listener) = (served.clone(), listener.try_clone()?);
+    server.spawn_thread("http", move |stop| serve_dashboard(shared, listener, stop))?;
+    let is_ending = || shutdown.is_requested() || server_stop.is_requested();
     loop {
         let stop = Shutdown::default();
-        let config = add_stored_changes(&file_config, &options.log_directory)?;
-        let dashboard = Arc::new(Dashboard::new(&config, options, previous.as_deref())?);
-        previous = Some(dashboard.clone());
-        let threads = start_threads(
-            dashboard.clone(),
-            options,
-            listener.try_clone()?,
-            stop.clone(),
-        )?;
+        let config = dashboard.config.clone();
+        let threads = start_threads(dashboard.clone(), options, stop.clone())?;
         let (mut checked_at, mut last_end) = (Instant::now(), None);
-        while !shutdown.is_requested() && !stop.is_requested() {
+        while !is_ending() && !stop.is_requested() {
             thread::sleep(SHUTDOWN_POLL_INTERVAL);
             if checked_at.elapsed() < STATUS_INTERVAL {
                 continue;
@@ -70,16 +75,18 @@ pub fn run_observer(
         }
         stop.request();
         threads.join_threads()?;
-        if shutdown.is_requested() {
-            return Ok(());
+        if is_ending() {
+            server_stop.request();
+            return server.join_threads();
         }
+        dashboard = create_dashboard(&file_config, Some(&dashboard))?;
+        *served.lock() = dashboard.clone();
     }
 }
 
 fn start_threads(
     dashboard: Arc<Dashboard>,
     options: &ObserverOptions,
-    listener: TcpListener,
     stop: Shutdown,
 ) -> Result<ThreadGroup> {
     let config = &dashboard.config;
@@ -105,9 +112,6 @@ fn start_threads(
             thread::sleep(STATUS_INTERVAL);
         }
         Ok(())
-    })?;
-    threads.spawn_thread("http", move |stop| {
-        serve_dashboard(dashboard, listener, stop)
     })?;
     Ok(threads)
 }

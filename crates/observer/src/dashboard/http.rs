@@ -11,6 +11,7 @@ use hyper::body::{Bytes, Incoming};
 use hyper::http::uri::Authority;
 use hyper::{Method, Request, Response, StatusCode, header};
 use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::net::TcpStream;
 use vumara_authority::{BlockId, RestrictionId, TrainId};
@@ -76,8 +77,9 @@ const SCRIPTS: &[Asset] = include_scripts!(
 type Content = (&'static str, Bytes);
 type Refusal = (StatusCode, String);
 
+/// Answers each request from the `dashboard` that is current then.
 pub fn serve_dashboard(
-    dashboard: Arc<Dashboard>,
+    dashboard: Arc<Mutex<Arc<Dashboard>>>,
     listener: TcpListener,
     shutdown: &Shutdown,
 ) -> Result<()> {
@@ -98,8 +100,9 @@ pub fn serve_dashboard(
     })
 }
 
-async fn serve_connection(stream: TcpStream, dashboard: Arc<Dashboard>) -> Result<()> {
+async fn serve_connection(stream: TcpStream, dashboard: Arc<Mutex<Arc<Dashboard>>>) -> Result<()> {
     let service = hyper::service::service_fn(|request| {
+        let dashboard = dashboard.lock().clone();
         std::future::ready(Ok::<_, Infallible>(build_response(&dashboard, &request)))
     });
     let mut builder = hyper::server::conn::http1::Builder::new();

@@ -77,16 +77,20 @@ impl Dashboard {
             })
             .collect();
         let (cluster_id, epoch) = (config.cluster_id, config.epoch);
+        let layout_tag = format!("{cluster_id}-{epoch}-{}", Digest(layout.digest()));
+        // The page keeps its data while the threads restart, unless its layout is outdated.
+        let frame = (previous.filter(|it| it.layout_tag == layout_tag))
+            .and_then(|it| it.view.lock().frame.clone());
         Ok(Self {
             config: config.clone(),
-            layout_tag: format!("{cluster_id}-{epoch}-{}", Digest(layout.digest())),
+            layout_tag,
             inherited_frame: previous
                 .filter(|it| (it.config.cluster_id, it.config.epoch) == (cluster_id, epoch))
                 .and_then(|it| it.get_frame().or(it.inherited_frame.clone())),
             follower: Mutex::default(),
             summary: Mutex::default(),
             options: options.clone(),
-            view: Mutex::default(),
+            view: Mutex::new(View { frame, error: None }),
             activity: Mutex::new(ActivityCounter::new(config)),
             geometry: encode_geometry(&layout).into(),
             block_names: serde_json::to_vec(&names)?.into(),
