@@ -20,6 +20,10 @@ impl ClusterArgument {
     pub fn load_config(&self) -> Result<ClusterConfig> {
         Ok(ClusterConfig::load(&self.cluster)?)
     }
+
+    pub fn load_initial_config(&self) -> Result<ClusterConfig> {
+        Ok(ClusterConfig::load_initial(&self.cluster)?)
+    }
 }
 
 pub fn parse_replica(text: &str) -> Result<ReplicaId> {

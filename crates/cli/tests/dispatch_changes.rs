@@ -158,6 +158,31 @@ fn a_console_with_the_first_files_stops_known_blocks_first_and_then_follows_the_
 }
 
 #[test]
+fn a_stop_goes_out_despite_a_damaged_file_of_changes() {
+    let cluster = start_with_unpublished_layout("");
+    publish_change(&cluster);
+    expect_status(&cluster, "dispatch show-block B8", 0);
+    let path = get_changes_file(&cluster);
+    let bytes = fs::read(&path).unwrap();
+    fs::write(&path, &bytes[..bytes.len() / 2]).unwrap();
+    assert_refused(&run_line(&cluster, "dispatch close B1"), &["changes.bin"]);
+    expect_status(&cluster, "dispatch stop-all", 0);
+    let text = expect_status(&cluster, "dispatch stop B5 B6", 0);
+    let names = list_stopped_blocks(&cluster, &list_lift_ids(&text));
+    assert_eq!(names, ["B5a", "B5b", "B6"]);
+
+    // A layout's difference is not signed, so only its digest reveals the damage.
+    let mut bytes = fs::read(&path).unwrap();
+    let offset = bytes.windows(3).position(|it| it == b"B5a").unwrap();
+    bytes[offset] = b'X';
+    fs::write(&path, bytes).unwrap();
+    let text = expect_status(&cluster, "dispatch stop B1", 5);
+    assert!(text.contains("INCOMPLETE"), "{text}");
+    fs::remove_file(&path).unwrap();
+    assert_eq!(list_stopped_blocks(&cluster, &list_lift_ids(&text)), ["B1"]);
+}
+
+#[test]
 fn a_stop_states_the_longest_lifetime_that_a_train_may_use() {
     let parameters = Parameters {
         permission_lifetime_ms: 5_000,

@@ -84,15 +84,21 @@ impl ClusterConfig {
     /// Reads and validates a cluster file, or the one in the directory `path`, and the changes
     /// beside it.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let mut config = Self::load_initial(path)?;
+        config.read_changes(&config.path.with_file_name(ClusterDirectory::CHANGES_FILE))?;
+        Ok(config)
+    }
+
+    /// Like [`Self::load`], without the changes.
+    pub fn load_initial(path: &Path) -> Result<Self, ConfigError> {
         let path = if path.is_dir() {
             path.join(ClusterDirectory::CLUSTER_FILE)
         } else {
             path.to_owned()
         };
         let content = read_toml(&path, Visibility::Public)?;
-        let mut config = Self { path, ..content };
+        let config = Self { path, ..content };
         config.validate()?;
-        config.read_changes(&config.path.with_file_name(ClusterDirectory::CHANGES_FILE))?;
         Ok(config)
     }
 

@@ -165,6 +165,13 @@ impl Action {
             )
     }
 
+    pub fn is_stop(&self) -> bool {
+        matches!(
+            self,
+            Self::Stop(_) | Self::StopTrain { .. } | Self::StopAll(_)
+        )
+    }
+
     /// Whether the reply can name blocks that the arguments do not.
     pub fn lists_blocks(&self) -> bool {
         matches!(

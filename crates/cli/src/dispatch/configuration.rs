@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use vumara_change::{Link, PublishedChange};
-use vumara_config::{ClusterConfig, ClusterDirectory};
+use vumara_config::{ClusterConfig, ClusterDirectory, ConfigError};
 use vumara_layout::Layout;
 use vumara_protocol::AnswerCertificate;
 
+use super::action::Action;
 use crate::console::Console;
 
 pub struct KnownConfiguration {
@@ -22,11 +23,27 @@ pub struct KnownConfiguration {
 }
 
 impl KnownConfiguration {
-    /// An order to stop a train or everything must not wait for a layout of any size, so the layout
-    /// is loaded only if `needs_layout`.
-    pub fn load(config: ClusterConfig, needs_layout: bool) -> Result<Self> {
+    /// Adds the saved changes to the initial `config`. An order to stop a train or everything must not
+    /// wait for a layout of any size, so the layout is loaded only if `action` needs it. A stop goes
+    /// out despite a damaged file of changes, with what that file proves.
+    pub fn load(mut config: ClusterConfig, action: &Action) -> Result<Self> {
+        let tolerate_error = |error: ConfigError| match action.is_stop() {
+            true => {
+                eprintln!("warning: {error}");
+                Ok(())
+            }
+            false => Err(error),
+        };
+        let path = config.path.with_file_name(ClusterDirectory::CHANGES_FILE);
+        config.read_changes(&path).or_else(tolerate_error)?;
+        let load_layout = || {
+            config.load_known_layout().or_else(|error| {
+                tolerate_error(error)?;
+                config.initial().load_layout()
+            })
+        };
         Ok(Self {
-            layout: (needs_layout.then(|| config.load_known_layout())).transpose()?,
+            layout: action.needs_layout().then(load_layout).transpose()?,
             saved_changes: config.published_changes().to_vec(),
             unpublished_link: None,
             has_all_links: false,

@@ -44,8 +44,8 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
-    let config = arguments.cluster.load_config()?;
-    let mut known = KnownConfiguration::load(config, arguments.action.needs_layout())?;
+    let config = arguments.cluster.load_initial_config()?;
+    let mut known = KnownConfiguration::load(config, &arguments.action)?;
     let (console, plan) = connect_and_plan(&arguments, &mut known)?;
     let certificate_file = (arguments.certificate.as_ref())
         .map(|path| {
