@@ -1,9 +1,18 @@
-"""Opens that follow a refusal, or that race with another process."""
+"""Opens that follow a refusal or race with another process, and reports on a slow link."""
+
+import dataclasses
 
 import pytest
-from mock_replicas import ManualClock, certify_input, create_context, derive_keys, get_pending_input
+from mock_replicas import (
+    CLUSTER,
+    ManualClock,
+    certify_input,
+    create_context,
+    derive_keys,
+    get_pending_input,
+)
 
-from vumara import Dispatcher, Sensor
+from vumara import Dispatcher, Sensor, SensorState
 from vumara.wire import SessionOutcome
 
 
@@ -24,3 +33,18 @@ def test_sensor_whose_first_session_was_fenced_opens_no_other():
     first_open = get_pending_input(sensor)
     certify_input(sensor, outcome=SessionOutcome.SESSION_MISMATCH, session=first_open.session + 2)
     assert get_pending_input(sensor) == first_open
+
+
+def test_repetition_does_not_supersede_a_report_whose_acknowledgement_is_on_its_way():
+    clock = ManualClock()
+    sensor = Sensor(create_context(clock), derive_keys(0))
+    sensor.follow_cluster(dataclasses.replace(CLUSTER, report_interval_ms=200))
+    certify_input(sensor)
+    sensor.report_state(SensorState.CLEAR)
+    first_report = get_pending_input(sensor)
+    for _ in range(4):
+        clock.now_ms += 200
+        sensor.report_state(SensorState.CLEAR)
+    certify_input(sensor, sent=first_report, height=7)
+    assert sensor.acknowledged_state is SensorState.CLEAR
+    assert get_pending_input(sensor).reference_height == 7

@@ -79,11 +79,12 @@ class Sensor(Device):
 
     def _is_due(self, observation: _Observation) -> bool:
         reported = self._reported
-        return (
-            reported is None
-            or observation.state is not reported.state
-            or observation.observed_ms - reported.observed_ms >= self.cluster.report_interval_ms
-        )
+        if reported is None or observation.state is not reported.state:
+            return True
+        # Only the newest report's votes count, so a repetition leaves them time to arrive.
+        is_awaited = self.pending is not None and self._is_current(reported)
+        age_ms = observation.observed_ms - reported.observed_ms
+        return age_ms >= self.cluster.report_interval_ms and not is_awaited
 
     def _is_current(self, observation: _Observation) -> bool:
         """Return whether a height that is known now may still date `observation`."""

@@ -216,7 +216,10 @@ impl<T: Tally> Session<T> {
             .links
             .send_input(now, self.group, ReplicaMask::ALL, &input, &self.keys);
         if self.outstanding.len() == MAX_OUTSTANDING_COUNT {
-            self.outstanding.remove(0);
+            // With an interval far below the round trip, none of the newest reports is acknowledged.
+            let is_oldest_awaited = input.header.kind == InputKind::Report
+                && now < self.outstanding[0].first_sent_us + outbox.heights.observation_lifetime_us;
+            self.outstanding.remove(usize::from(is_oldest_awaited));
         }
         self.outstanding.push(Outstanding {
             tally: T::from(&input),

@@ -198,3 +198,22 @@ fn layout_mismatch_ends_the_permission() {
         []
     );
 }
+
+#[test]
+fn repetitions_do_not_displace_a_report_whose_acknowledgement_is_on_its_way() {
+    let mut mock = MockCluster::new();
+    let sensor = mock.add_sensor(0);
+    mock.client.report_state(mock.now, sensor, Clear);
+    let first = mock.get_last_input();
+    for _ in 0..9 {
+        mock.run_for(100 * MS);
+        mock.client.report_state(mock.now, sensor, Clear);
+    }
+    let contents = Acknowledgement {
+        height: 500,
+        ..create_acknowledgement(&first)
+    };
+    mock.send_acknowledgement(&[4, 5, 6], &first, contents);
+    mock.client.report_state(mock.now, sensor, Clear);
+    assert_eq!(mock.get_last_input().header.reference_height, 500);
+}
