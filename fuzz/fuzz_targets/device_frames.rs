@@ -3,7 +3,7 @@
 #![no_main]
 
 use vumara_execution::{DeviceEndpoint, Received};
-use vumara_fuzz::fixture::{self, CLUSTER, MASTER_SECRET, ROSTER};
+use vumara_fuzz::fixture::{self, MASTER_SECRET, ROSTER};
 use vumara_fuzz::{encode_step, iter_steps};
 use vumara_protocol::frame::{
     DeviceFrame, InputGroup, PING_FRAME, sum_input_tags, write_input_frame,
@@ -38,12 +38,8 @@ fn authenticate_group(bytes: &[u8]) -> Option<Vec<u8>> {
 }
 
 fn run_input(data: &[u8]) {
-    let mut endpoint = DeviceEndpoint::new(
-        CLUSTER.clone(),
-        ReplicaId::new(0).unwrap(),
-        MASTER_SECRET,
-        0,
-    );
+    let mut endpoint =
+        DeviceEndpoint::new(fixture::create_identity(ReplicaId::FIRST), MASTER_SECRET, 0);
     let connection = endpoint.open_connection(1, CHALLENGE).unwrap();
     let (mut received, mut now) = (Received::default(), 0);
     for (selector, bytes) in iter_steps(data) {

@@ -7,8 +7,8 @@ use vumara_execution::{Implementation, StateMachine};
 use vumara_fuzz::fixture::{self, CLUSTER, CONFIGURATION, GENESIS, derive_keys};
 use vumara_fuzz::{encode_step, encode_value, iter_steps};
 use vumara_protocol::frame::{
-    ExecutedReport, Hello, PROTOCOL_VERSION, write_acknowledgement_group_frame, write_answer_frame,
-    write_answer_group_frames,
+    DeviceFrame, ExecutedReport, Hello, PROTOCOL_VERSION, Sealer,
+    write_acknowledgement_group_frame, write_answer_frame, write_answer_group_frames,
 };
 use vumara_protocol::input_codec::EncodedInputs;
 use vumara_protocol::{
@@ -17,10 +17,12 @@ use vumara_protocol::{
 
 /// In a step's selector. The low 3 bits are the replica.
 const SIGNED_FLAG: u8 = 8;
+const CHALLENGE: Challenge = Challenge([3; 8]);
 
 struct Driver {
     client: Client,
     connections: [Option<ConnectionId>; 7],
+    sealers: [Option<Sealer>; 7],
     sent_inputs: Vec<Input>,
     now: u64,
 }
@@ -47,6 +49,7 @@ impl Driver {
         let mut driver = Self {
             client,
             connections: [None; 7],
+            sealers: [None; 7],
             sent_inputs: Vec::new(),
             now: 0,
         };
@@ -60,19 +63,34 @@ impl Driver {
             match action {
                 Action::Connect(connection) => {
                     self.connections[connection.replica.index()] = Some(connection);
+                    self.sealers[connection.replica.index()] = None;
                     let hello = Hello {
                         version: PROTOCOL_VERSION,
                         cluster_id: CLUSTER.id,
                         epoch: CLUSTER.epoch,
                         replica: connection.replica,
-                        challenge: Challenge([3; 8]),
+                        challenge: CHALLENGE,
                     };
                     let mut frame = Vec::new();
                     hello.write_frame(&mut frame);
                     self.client.handle_bytes(self.now, connection, &frame);
                 }
                 Action::Flush(connection) => {
-                    let byte_count = self.client.get_output(connection).len();
+                    let (index, mut output) = (
+                        connection.replica.index(),
+                        self.client.get_output(connection),
+                    );
+                    let byte_count = output.len();
+                    while let Some(frame) = DeviceFrame::parse(&mut output).unwrap() {
+                        if let DeviceFrame::Nonce(frame) = frame {
+                            let key = derive_keys(frame.device.0).keys[index];
+                            self.sealers[index] = Some(Sealer {
+                                key: self.sealers[index].map_or(key, |sealer| sealer.key),
+                                challenge: CHALLENGE,
+                                nonce: frame.nonce,
+                            });
+                        }
+                    }
                     self.client.consume_output(self.now, connection, byte_count);
                 }
                 Action::Close(_) => {}
@@ -93,8 +111,13 @@ impl Driver {
             .filter(|_| selector & SIGNED_FLAG != 0);
         let frame = answer.map(|answer| sign_answer(replica, &answer));
         if let Some(connection) = self.connections[replica.index()] {
-            self.client
-                .handle_bytes(self.now, connection, frame.as_deref().unwrap_or(bytes));
+            let (frames, mut sealed) = (frame.as_deref().unwrap_or(bytes), Vec::new());
+            // The longest pause marks a step whose bytes stay as they are, with any seals of their own.
+            match self.sealers[replica.index()].filter(|_| selector >> 4 != 15) {
+                Some(sealer) => sealer.write_frames(0, frames, &mut sealed),
+                None => sealed.extend_from_slice(frames),
+            }
+            self.client.handle_bytes(self.now, connection, &sealed);
         }
         self.perform_actions();
     }

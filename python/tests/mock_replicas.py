@@ -10,7 +10,7 @@ from vumara.config import Replica
 from vumara.crypto import compute_hash, compute_mac
 from vumara.device import Device, DeviceContext
 from vumara.heights import CertifiedHeights
-from vumara.wire import FrameType, Input, InputKind, SessionOutcome
+from vumara.wire import FrameType, Input, InputKind, SessionOutcome, encode_frame
 
 BATCH_TIME_MS = 1_700_000_000_000
 SIGNING_KEYS = [SigningKey(bytes([index + 1]) * 32) for index in range(7)]
@@ -79,6 +79,13 @@ def sign_answer(
     message = b"\x09vumara-v1\x01" + CLUSTER.cluster_id + struct.pack("<I", epoch) + root
     signature = SIGNING_KEYS[signer].sign(message).signature
     return FrameType.ANSWER, contents + struct.pack("<B64sI", replica, signature, 1) + sibling
+
+
+def seal_frame(key: bytes, challenge: bytes, nonce: bytes, frame: bytes, number: int = 0) -> bytes:
+    """Return `frame` after its Seal, which states the configuration `number`."""
+    fields = nonce + struct.pack("<I", number)
+    tag = compute_mac(key, b"\x0c" + challenge + fields + frame)
+    return encode_frame(FrameType.SEAL, fields + tag) + frame
 
 
 def get_pending_input(device: Device) -> Input:

@@ -33,6 +33,7 @@ def apply_change(cluster, name, options):
 def test_a_client_follows_changes_and_rotates_its_keys(tmp_path):
     with LocalCluster(tmp_path, LAYOUT, PARAMETERS) as cluster, cluster.connect_client() as client:
         train = register_train(client)
+        certificate = train.certificate
         longer = json.loads(json.dumps(LAYOUT))
         longer["boundaries"].append({"name": "end", "x_m": 9000, "y_m": 0})
         longer["blocks"].append({"name": "new", "length_m": 9, "links": [["n6", "end"]]})
@@ -45,6 +46,11 @@ def test_a_client_follows_changes_and_rotates_its_keys(tmp_path):
         config = load_cluster(cluster.directory)
         assert config.replicas[0].public_key.hex() == public_key
         assert config.replicas[0].address == ("::1", 3)
+        assert [key.public_key for key in config.replaced_keys] == [
+            cluster.config.replicas[0].public_key
+        ]
+        assert certificate.answer.height < config.replaced_keys[0].last_height
+        assert certificate.verify_proofs(config)
         with cluster.connect_client() as late_client:
             for follower in (client, late_client):
                 follower.wait_until(lambda it=follower: it.cluster == config, TIMEOUT_S)

@@ -13,6 +13,7 @@ from mock_replicas import (
     create_context,
     derive_keys,
     get_pending_input,
+    seal_frame,
     send_votes,
     sign_answer,
 )
@@ -100,10 +101,14 @@ class ReplicaHandler(socketserver.StreamRequestHandler):
         self.server.connection_count += 1
         hello = HELLO.pack(2, CLUSTER.cluster_id, CLUSTER.epoch, replica, bytes(8))
         self.wfile.write(encode_frame(FrameType.HELLO, hello))
+        key, nonce = derive_keys(DISPATCHER_DEVICE).keys[replica], None
         while frame := self.rfile.read(int.from_bytes(self.rfile.read(2), "little")):
             if behaviour == "silent" or (
                 behaviour == "first connection hangs" and self.server.connection_count == 1
             ):
+                continue
+            if frame[0] == FrameType.NONCE:
+                nonce = frame[-8:]
                 continue
             if frame[0] == FrameType.PING:
                 self.wfile.write(encode_frame(FrameType.PONG))
@@ -114,7 +119,10 @@ class ReplicaHandler(socketserver.StreamRequestHandler):
             is_open = sent.kind is InputKind.OPEN
             answer = encode_frame(*sign_answer(replica, sent, b"" if is_open else decision))
             if behaviour == "malformed":
-                answer = encode_frame(FrameType.ANSWER, answer[3:20]) + bytes(2)
+                answer = encode_frame(FrameType.ANSWER, answer[3:20])
+            answer = seal_frame(key, bytes(8), nonce, answer) + bytes(
+                2 * (behaviour == "malformed")
+            )
             self.wfile.write(answer * (20 if behaviour == "lying" else 1))
 
 

@@ -7,11 +7,11 @@ from pathlib import Path
 from typing import Annotated, TypeAlias
 
 from .borsh import U8, U16, U32, U64, Record, decode_value, encode_value
-from .config import REPLICA_COUNT, Cluster, Replica, load_initial_cluster
+from .config import REPLICA_COUNT, Cluster, ReplacedKey, Replica, load_initial_cluster
 from .crypto import compute_hash, verify_cofactored_signature
 from .errors import ConfigError, EncodingError
 from .voter import QUORUM_SIZE
-from .wire import Proof
+from .wire import MAX_LINK_SIZE, Proof
 
 CHANGES_PREAMBLE = b"VUMARACH\x01\0\0\0"
 CURRENT_LINK_TAG = 132
@@ -112,6 +112,8 @@ def _check_inheritance(cluster: Cluster, signed: _SignedLink, link: _Link, encod
 
 def follow_link(cluster: Cluster, encoding: bytes) -> Cluster:
     """Return the next configuration. Raises `EncodingError` unless `cluster` proves the link."""
+    if len(encoding) > MAX_LINK_SIZE:
+        raise EncodingError(f"the link has {len(encoding)} bytes, expected at most {MAX_LINK_SIZE}")
     signed: _SignedLink = decode_value(_SignedLink, encoding)
     link: _Link = decode_value(_Link, bytes(signed.contents.decision))
     number = cluster.configuration_number + 1
@@ -120,8 +122,11 @@ def follow_link(cluster: Cluster, encoding: bytes) -> Cluster:
     is_named = _check_inheritance(cluster, signed, link, encoding)
     if not is_named and (signer_count := _count_signers(cluster, signed)) < QUORUM_SIZE:
         raise EncodingError(f"link number={number} has signer_count={signer_count}")
-    replicas = list(cluster.replicas)
+    replicas, replaced_keys = list(cluster.replicas), cluster.replaced_keys
     if change := link.replica:
+        if change.public_key is not None:
+            old_key = replicas[change.index].public_key
+            replaced_keys += (ReplacedKey(change.index, old_key, signed.contents.height),)
         replicas[change.index] = _change_replica(replicas[change.index], change)
     return dataclasses.replace(
         cluster,
@@ -135,6 +140,7 @@ def follow_link(cluster: Cluster, encoding: bytes) -> Cluster:
         permission_lifetime_ms=link.permission_lifetime_ms,
         layout_digest=link.layout_digest.to_bytes(32, "little"),
         replicas=tuple(replicas),
+        replaced_keys=replaced_keys,
     )
 
 

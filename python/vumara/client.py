@@ -229,4 +229,6 @@ class Client:
         elif frame_type == FrameType.LINK:
             self._handle_link(connection, int.from_bytes(body[:4], "little"), body[4:])
         elif addressee := self._devices.get(int.from_bytes(body[:4], "little")):
-            addressee.handle_frame(connection.replica, frame_type, body)
+            now_ms = self._clock()
+            if connection in [each for each in self._connections if each.expire_votes(now_ms)]:
+                addressee.handle_frame(connection.replica, frame_type, body)

@@ -42,6 +42,15 @@ class Replica:
 
 
 @dataclass(frozen=True)
+class ReplacedKey:
+    """A replica's earlier public key, which counts for the answers up to `last_height`."""
+
+    replica: int
+    public_key: bytes
+    last_height: int
+
+
+@dataclass(frozen=True)
 class Cluster:
     """The public configuration that a device needs."""
 
@@ -66,6 +75,8 @@ class Cluster:
     """The height of the last batch that this epoch has taken over."""
     inherited_links: tuple[bytes, ...] | None = None
     """The digests of the links that this epoch starts with, if the cluster file names them."""
+    replaced_keys: tuple[ReplacedKey, ...] = ()
+    """The keys that changes have replaced, from the oldest."""
 
     def get_counts(self) -> tuple[int, int, int]:
         """Return the numbers of sensors, trains and dispatchers."""

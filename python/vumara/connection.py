@@ -14,6 +14,7 @@ from dataclasses import dataclass
 
 from .config import Cluster, DeviceKeys
 from .errors import EncodingError
+from .seals import SealVerifier
 from .wire import FrameType, Input, encode_frame, parse_hello, pop_frame
 
 OVERDUE_MS = 150
@@ -51,6 +52,8 @@ class _Stream:
     """The first link of the last request for links."""
     answer_credit: int = 0
     """The inputs that were sent, less the frames that were read."""
+    seals: SealVerifier | None = None
+    """Present from the first input on."""
 
 
 class Connection:
@@ -88,6 +91,9 @@ class Connection:
         """Queue `sent`, or drop it if the connection is down or full. Devices resend."""
         stream = self._stream
         if stream and stream.challenge and self.is_ready and len(stream.output) < MAX_OUTPUT_SIZE:
+            if stream.seals is None:
+                stream.seals = SealVerifier(self._cluster, self.replica, stream.challenge, keys)
+            stream.output += stream.seals.poll_nonce(now_ms)
             stream.output += sent.encode_frame(keys.keys[self.replica], stream.challenge)
             stream.answer_credit = min(stream.answer_credit + 1, MAX_ANSWER_CREDIT)
             self._ping_at_ms = min(self._ping_at_ms, now_ms + OVERDUE_MS)
@@ -104,8 +110,22 @@ class Connection:
         """Use the addresses of `cluster`, and reconnect if the replica has moved."""
         old, new = (each.replicas[self.replica] for each in (self._cluster, cluster))
         self._cluster = cluster
+        if self._stream and self._stream.seals:
+            self._stream.seals.follow_cluster(cluster)
+        if old.public_key != new.public_key:
+            self._handle_loss(self.replica)
         if old.address != new.address:
             self.close()
+
+    def expire_votes(self, now_ms: int) -> bool:
+        """Discard the replica's votes unless a seal is recent, and return whether they count."""
+        seals = self._stream.seals if self._stream else None
+        if seals is None or seals.expiry_ms is None:
+            return False
+        if now_ms >= seals.expiry_ms:
+            seals.expiry_ms = None
+            self._handle_loss(self.replica)
+        return seals.expiry_ms is not None
 
     def write_output(self, now_ms: int) -> None:
         """Connect or ping if that is due, and write what the socket accepts."""
@@ -141,7 +161,7 @@ class Connection:
             stream, frame_count = self._keep_socket(source, now_ms), 0
             stream.input += data
             while stream is self._stream and (frame := pop_frame(stream.input)):
-                frame_count += 1
+                frame_count += frame[0] != FrameType.SEAL
                 self._receive_frame(stream, *frame, now_ms)
         except BlockingIOError:
             return False
@@ -231,4 +251,20 @@ class Connection:
         self._ping_at_ms = now_ms + IDLE_PING_DELAY_MS
         if was_suspected and frame_type != FrameType.HELLO:
             self._handle_frame(self, FrameType.HELLO, b"")
-        self._handle_frame(self, frame_type, body)
+        if frame_type in (FrameType.HELLO, FrameType.LINK):
+            self._handle_frame(self, frame_type, body)
+        elif stream.seals:
+            self._receive_sealed_frame(stream, stream.seals, (frame_type, body), now_ms)
+
+    def _receive_sealed_frame(
+        self, stream: _Stream, seals: SealVerifier, frame: tuple[int, bytes], now_ms: int
+    ) -> None:
+        if frame[0] == FrameType.SEAL:
+            seals.record_seal(frame[1])
+        elif frame[0] == FrameType.KEY_PROOF:
+            seals.verify_key_proof(frame[1])
+        else:
+            for admitted in seals.admit_frame(*frame, now_ms, stream.output):
+                self._handle_frame(self, *admitted)
+            if seals.is_behind:
+                self.request_links(self._cluster.configuration_number + 1)

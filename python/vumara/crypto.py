@@ -7,6 +7,8 @@ import nacl.exceptions
 import nacl.signing
 from blake3 import blake3
 
+GROUP_ORDER = 2**252 + 27742317777372353535851937790883648493
+
 
 def compute_mac(key: bytes, message: bytes) -> bytes:
     """Return SipHash-2-4 of `message` in its 128-bit output mode."""
@@ -28,18 +30,27 @@ def verify_signature(public_key: bytes, message: bytes, signature: bytes) -> boo
 
 
 def verify_cofactored_signature(public_key: bytes, message: bytes, signature: bytes) -> bool:
-    """Check `8 * (S * B - k * A - R) = 0`, as replicas do. `public_key` must have prime order."""
+    """Check `8 * S * B = 8 * R + k * 8 * A` by the ZIP-215 rules, as replicas do.
+
+    `R` and the key `A` may have a component of small order. No replica has a key of small order.
+    """
     point, scalar = signature[:32], signature[32:]
+    if len(scalar) != 32 or int.from_bytes(scalar, "little") >= GROUP_ORDER:
+        return False
     digest = hashlib.sha512(point + public_key + message).digest()
     try:
         challenge = nacl.bindings.crypto_core_ed25519_scalar_reduce(digest)
-        expected = nacl.bindings.crypto_core_ed25519_sub(
-            nacl.bindings.crypto_scalarmult_ed25519_base_noclamp(scalar),
-            nacl.bindings.crypto_scalarmult_ed25519_noclamp(challenge, public_key),
+        product = nacl.bindings.crypto_scalarmult_ed25519_noclamp(
+            challenge, _multiply_by_cofactor(public_key)
         )
-        difference = nacl.bindings.crypto_core_ed25519_sub(expected, point)
-        for _ in range(3):
-            difference = nacl.bindings.crypto_core_ed25519_add(difference, difference)
+        expected = nacl.bindings.crypto_core_ed25519_add(_multiply_by_cofactor(point), product)
+        actual = _multiply_by_cofactor(nacl.bindings.crypto_scalarmult_ed25519_base_noclamp(scalar))
     except nacl.exceptions.CryptoError:
         return False
-    return bool(difference == (1).to_bytes(32, "little"))
+    return bool(actual == expected)
+
+
+def _multiply_by_cofactor(point: bytes) -> bytes:
+    for _ in range(3):
+        point = nacl.bindings.crypto_core_ed25519_add(point, point)
+    return point

@@ -1,9 +1,10 @@
 """The output voter: an answer counts once 3 distinct replicas have authenticated it."""
 
 from collections import deque
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from .config import Cluster, DeviceKeys
+from .crypto import verify_cofactored_signature
 from .wire import Answer, Input, Proof, parse_signed_answer, verify_acknowledgement
 
 QUORUM_SIZE = 3
@@ -18,9 +19,23 @@ class Certificate:
     proofs: tuple[Proof, ...]
 
     def verify_proofs(self, cluster: Cluster) -> bool:
-        """Return whether 3 distinct replicas of `cluster` signed `answer.contents`."""
-        contents = self.answer.contents
-        signers = {p.replica for p in self.proofs if p.verify_contents(cluster, contents)}
+        """Return whether 3 distinct replicas of one configuration signed `answer.contents`.
+
+        A key that a change of `cluster` has replaced counts only for answers up to that change.
+        """
+        replicas = list(cluster.replicas)
+        for key in reversed(cluster.replaced_keys):
+            if self.answer.height > key.last_height:
+                break
+            if self._has_quorum(cluster):
+                return True
+            replicas[key.replica] = replace(replicas[key.replica], public_key=key.public_key)
+            cluster = replace(cluster, replicas=tuple(replicas))
+        return self._has_quorum(cluster)
+
+    def _has_quorum(self, cluster: Cluster) -> bool:
+        contents, verify = self.answer.contents, verify_cofactored_signature
+        signers = {p.replica for p in self.proofs if p.verify_contents(cluster, contents, verify)}
         return len(signers) >= QUORUM_SIZE
 
 

@@ -14,11 +14,14 @@ from .errors import EncodingError
 PROTOCOL_VERSION = 2
 LAYOUT_TAG_SIZE = 8
 MAX_MERKLE_PATH_LENGTH = 32
+MAX_LINK_SIZE = 4_096
 HELLO = struct.Struct("<H16sIB8s")
 INPUT_HEADER = struct.Struct("<IHBBIIQ")
 ACKNOWLEDGEMENT = struct.Struct("<IIBIQQ")
 ANSWER_HEADER = struct.Struct("<I32sBIQQI")
 PROOF_HEADER = struct.Struct("<B64sI")
+NONCE = struct.Struct("<IH?8s")
+SEAL = struct.Struct("<8sI16s")
 
 
 class FrameType(IntEnum):
@@ -30,6 +33,9 @@ class FrameType(IntEnum):
     ANSWER = 4
     PING = 5
     PONG = 6
+    NONCE = 11
+    SEAL = 12
+    KEY_PROOF = 13
     LINK_REQUEST = 32
     LINK = 33
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use vumara_authority::{Encoding, Request, RequestRefusal, TrainReply};
 use vumara_protocol::frame::{
     Acknowledgement, ExecutedReport, PONG_FRAME, ReplicaFrame, write_acknowledgement_group_frame,
-    write_answer_frame, write_answer_group_frames,
+    write_answer_frame, write_answer_group_frames, write_key_proof_frame,
 };
 use vumara_protocol::{
     Answer, AnswerTree, DeviceClass, DeviceId, Identity, Input, InputKind, MasterSecret, Outcome,
@@ -137,7 +137,9 @@ impl WrongReplies {
                 ReplicaFrame::Hello(hello) => hello.write_frame(output),
                 ReplicaFrame::Link(link) => link.write_frame(output),
                 ReplicaFrame::Pong => output.extend_from_slice(&PONG_FRAME),
-                ReplicaFrame::Acknowledgement(..) => {}
+                ReplicaFrame::KeyProof(signature) => write_key_proof_frame(output, &signature),
+                // The driver seals the result.
+                ReplicaFrame::Acknowledgement(..) | ReplicaFrame::Seal(_) => {}
                 ReplicaFrame::AcknowledgementGroup(frame) => {
                     let reports = frame.decode().expect("the replica encoded this frame");
                     self.write_false_acknowledgements(reports, output);

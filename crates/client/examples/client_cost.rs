@@ -16,7 +16,7 @@ use support::{
 };
 use vumara_authority::{Encoding, SensorState};
 use vumara_client::{Action, Client, Endpoint, Event, GroupId};
-use vumara_protocol::frame::write_answer_frame;
+use vumara_protocol::frame::{DeviceFrame, write_answer_frame};
 use vumara_protocol::{AnswerTree, DeviceRoster, Input, ReplicaId};
 
 const ROSTER: DeviceRoster = DeviceRoster {
@@ -37,10 +37,17 @@ fn measure_cpu_time(total: &mut Duration, run: impl FnOnce()) {
 }
 
 /// Discards the output and the events, and collects the inputs that were sent.
-fn drain_client(client: &mut Client, now: u64, inputs: &mut Vec<Input>) {
+fn drain_client(mock: &mut MockCluster, inputs: &mut Vec<Input>) {
+    let (client, now) = (&mut mock.client, mock.now);
     client.handle_timeout(now);
     while let Some(action) = client.poll_action() {
         if let Action::Flush(connection) = action {
+            // A due nonce precedes the inputs.
+            if let Ok(Some(DeviceFrame::Nonce(frame))) =
+                DeviceFrame::parse(&mut client.get_output(connection))
+            {
+                mock.nonces.entry(connection).or_insert([frame; 2])[1] = frame;
+            }
             client.consume_output(now, connection, client.get_output(connection).len());
         }
     }
@@ -95,10 +102,13 @@ fn measure_period<T: Copy>(
             batch
                 .iter()
                 .for_each(|&handle| send_input(&mut mock.client, mock.now, handle));
-            drain_client(&mut mock.client, mock.now, &mut inputs);
+            drain_client(mock, &mut inputs);
         });
         while !inputs.is_empty() {
-            let outputs = encode_answers(mock, &mut inputs);
+            let mut outputs = encode_answers(mock, &mut inputs);
+            for (index, output) in outputs.iter_mut().enumerate() {
+                *output = mock.seal_frames(mock.connections[&(GroupId(0), index)], output);
+            }
             measure_cpu_time(&mut vote_time, || {
                 for (index, output) in outputs.iter().enumerate() {
                     mock.client.handle_bytes(
@@ -106,7 +116,7 @@ fn measure_period<T: Copy>(
                         mock.connections[&(GroupId(0), index)],
                         output,
                     );
-                    drain_client(&mut mock.client, mock.now, &mut inputs);
+                    drain_client(mock, &mut inputs);
                 }
             });
         }

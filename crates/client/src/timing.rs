@@ -22,6 +22,12 @@ pub(crate) const MAX_ROUND_TRIP_US: Micros = 1_000_000;
 /// A suspected connection or a connection attempt is closed after this time.
 pub(crate) const CLOSE_TIMEOUT_US: Micros = 3_000_000;
 
+/// A connection's votes count for this long after the client chose the newest nonce that the replica
+/// has sealed. It exceeds [`NONCE_INTERVAL_US`] plus twice [`MAX_ROUND_TRIP_US`].
+pub(crate) const VOTE_LIFETIME_US: Micros = 3_000_000;
+/// A connection's nonce is renewed with the first input after this time.
+pub(crate) const NONCE_INTERVAL_US: Micros = 250_000;
+
 /// The interval between two attempts on a replica that is not known to be reachable.
 pub(crate) const PROBE_INTERVAL_US: Micros = 25_000;
 /// The mean interval between two attempts on a reachable replica.

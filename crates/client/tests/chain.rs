@@ -3,10 +3,12 @@
 mod support;
 
 use support::*;
-use vumara_authority::{Encoding, Parameters};
+use vumara_authority::{Encoding, Parameters, SensorState};
 use vumara_change::{Amendment, ClusterReply, Link, ReplicaAddresses, ReplicaChange, SignedLink};
 use vumara_client::{ConnectionError, DeviceHandle, Endpoint, Event};
-use vumara_protocol::frame::{LinkFrame, write_answer_frame};
+use vumara_protocol::frame::{
+    LinkFrame, compute_key_digest, write_answer_frame, write_key_proof_frame,
+};
 use vumara_protocol::{
     Answer, AnswerCertificate, AnswerProof, Digest, Signature, SignatureDomain, Signer, SigningKey,
 };
@@ -69,6 +71,52 @@ fn encode_link(mock: &MockCluster, number: u32, signers: &[usize], signer_number
     frame
 }
 
+/// The statement under the new key of replica `index` that it has the key of `device` in `generation`.
+fn encode_key_proof(mock: &MockCluster, index: usize, device: u32, generation: u16) -> Vec<u8> {
+    let digest = compute_key_digest(&derive_keys(device, generation).keys[index]);
+    let message = (mock.cluster).encode_message(SignatureDomain::DeviceKey, &digest);
+    let mut frame = Vec::new();
+    write_key_proof_frame(&mut frame, &get_new_key(index).sign_message(&message));
+    frame
+}
+
+#[test]
+fn a_rekeyed_replica_acknowledges_only_after_it_has_signed_for_the_sensors_key() {
+    for (proven_generation, expected_count) in [(None, 0), (Some(1), 0), (Some(0), 1)] {
+        let mut mock = MockCluster::new();
+        let sensor = mock.add_sensor(0);
+        mock.send_bytes(6, &encode_link(&mock, 1, &[0, 1, 2], 0));
+        (mock.client).report_state(mock.now, sensor, SensorState::Occupied);
+        mock.run_for(100 * MS);
+        let input = mock.get_last_input();
+        let acknowledgement = create_acknowledgement(&input);
+        mock.send_acknowledgement(&[1], &input, acknowledgement);
+        mock.send_bytes(6, &encode_link(&mock, 2, &[2, 3, 4], 1));
+        if let Some(generation) = proven_generation {
+            mock.send_bytes(1, &encode_key_proof(&mock, 1, 0, generation));
+        }
+        mock.run_for(300 * MS);
+        mock.take_events();
+        mock.send_acknowledgement(&[5, 6], &input, acknowledgement);
+        assert!(mock.take_events().is_empty(), "the vote before the link");
+        mock.send_acknowledgement(&[1], &input, acknowledgement);
+        assert_eq!(mock.take_events().len(), expected_count);
+    }
+}
+
+#[test]
+fn an_answer_counts_only_once_the_client_has_the_links_that_its_replica_has() {
+    let mut mock = MockCluster::new();
+    let train = mock.add_train(0);
+    mock.configuration_number = 1;
+    let answer = mock.request_path(train, &[0, 2]);
+    mock.send_answer(&[4, 5, 6], &answer);
+    assert_eq!(mock.take_certificates(), []);
+    mock.send_bytes(6, &encode_link(&mock, 1, &[0, 1, 2], 0));
+    mock.send_answer(&[4, 5, 6], &answer);
+    assert_eq!(mock.take_certificates().len(), 1);
+}
+
 #[test]
 fn all_old_keys_together_certify_nothing_after_the_links() {
     let mut mock = MockCluster::new();
@@ -90,6 +138,10 @@ fn all_old_keys_together_certify_nothing_after_the_links() {
     assert_eq!(mock.connect_counts, [2, 1, 1, 1, 1, 1, 1]);
 
     let answer = mock.request_path(train, &[0, 2]);
+    let send_key_proof = |mock: &mut MockCluster, index| {
+        mock.send_bytes(index, &encode_key_proof(mock, index, answer.device.0, 0));
+    };
+    (0..7).for_each(|index| send_key_proof(&mut mock, index));
     mock.send_answer(&[0, 1, 2, 3, 4, 5, 6], &answer);
     assert_eq!(mock.take_certificates(), []);
     mock.run_for(200 * MS);
@@ -102,6 +154,7 @@ fn all_old_keys_together_certify_nothing_after_the_links() {
             &signature,
             [].iter(),
         );
+        send_key_proof(&mut mock, index);
         mock.send_bytes(index, &frame);
     }
     assert!(

@@ -264,12 +264,9 @@ fn frames_may_be_split_anywhere() {
     let train = mock.add_train(0);
     let answer = mock.request_path(train, &[0]);
     for (index, chunk_length) in [(0, 1), (1, 7), (2, 150)] {
-        for chunk in mock
-            .encode_answer(index, &answer, &[])
-            .repeat(2)
-            .chunks(chunk_length)
-        {
-            mock.send_bytes(index, chunk);
+        let frames = mock.encode_answer(index, &answer, &[]).repeat(2);
+        for chunk in mock.seal_for_replica(index, &frames).chunks(chunk_length) {
+            mock.send_raw_bytes(index, chunk);
         }
     }
     assert_eq!(mock.take_certificates().len(), 1);

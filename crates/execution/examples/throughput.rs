@@ -213,8 +213,8 @@ fn main() {
         ..DeviceRoster::EMPTY
     };
     let deployment = Deployment::new(roster);
-    let (cluster, identity) = (deployment.cluster.clone(), deployment.get_identity(REPLICA));
-    let mut endpoint = DeviceEndpoint::new(cluster, REPLICA, get_master_secret(REPLICA), 0);
+    let identity = deployment.get_identity(REPLICA);
+    let mut endpoint = DeviceEndpoint::new(identity.clone(), get_master_secret(REPLICA), 0);
     let mut executor = Executor::new(
         identity,
         deployment.configuration,

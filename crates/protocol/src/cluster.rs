@@ -81,7 +81,11 @@ impl Cluster {
         payload: &impl BorshSerialize,
     ) -> Vec<u8> {
         let message = (domain as u8, self.id, self.epoch, payload);
-        match self.inheritance.is_some() && !matches!(domain, SignatureDomain::AnswerRoot) {
+        let is_for_devices = matches!(
+            domain,
+            SignatureDomain::AnswerRoot | SignatureDomain::DeviceKey
+        );
+        match self.inheritance.is_some() && !is_for_devices {
             true => borsh::to_vec(&(message, self.genesis)),
             false => borsh::to_vec(&message),
         }

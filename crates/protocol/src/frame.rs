@@ -6,6 +6,7 @@ mod acknowledgement_group;
 mod answer_group;
 mod input_group;
 mod link;
+mod seal;
 
 pub use acknowledgement_group::{
     AcknowledgementGroupFrame, ExecutedReport, write_acknowledgement_group_frame,
@@ -13,6 +14,7 @@ pub use acknowledgement_group::{
 pub use answer_group::{AnswerGroup, AnswerGroupFrame, write_answer_group_frames};
 pub use input_group::{InputGroup, InputGroupFrame, MAX_GROUP_LENGTH};
 pub use link::{LinkFrame, MAX_LINK_BYTES, MAX_LINK_FRAME_BYTES, write_link_request_frame};
+pub use seal::{Nonce, NonceFrame, Seal, Sealer, compute_key_digest, write_key_proof_frame};
 
 use crate::mac::compute_tags;
 use crate::reader::Reader;
@@ -322,6 +324,8 @@ pub enum DeviceFrame<'a> {
     Ping,
     /// Asks for the links from this configuration number on.
     LinkRequest(u32),
+    /// Asks for seals.
+    Nonce(NonceFrame),
 }
 
 impl<'a> DeviceFrame<'a> {
@@ -343,6 +347,7 @@ impl<'a> DeviceFrame<'a> {
             }),
             GROUPING_TYPE => Self::Grouping(Grouping::read_body(&mut body)?),
             PING_TYPE => Self::Ping,
+            seal::NONCE_TYPE => Self::Nonce(NonceFrame::read_body(&mut body)?),
             link::LINK_REQUEST_TYPE => Self::LinkRequest(body.read_u32()?),
             _ => return Err(DecodeError::invalid_field("frame_type", frame_type)),
         };
@@ -503,6 +508,10 @@ pub enum ReplicaFrame<'a> {
     Pong,
     /// A link of the chain of configurations.
     Link(LinkFrame<'a>),
+    /// The seal of the next frame, which has not been checked.
+    Seal(Seal),
+    /// A signature on [`compute_key_digest`] of the key of the seals.
+    KeyProof(Signature),
 }
 
 impl<'a> ReplicaFrame<'a> {
@@ -531,6 +540,8 @@ impl<'a> ReplicaFrame<'a> {
             }),
             ANSWER_GROUP_TYPE => Self::AnswerGroup(AnswerGroupFrame(std::mem::take(&mut body.0))),
             PONG_TYPE => Self::Pong,
+            seal::SEAL_TYPE => Self::Seal(Seal::read_body(&mut body)?),
+            seal::KEY_PROOF_TYPE => Self::KeyProof(Signature(body.read_array()?)),
             link::LINK_TYPE => Self::Link(LinkFrame {
                 number: body.read_u32()?,
                 encoding: std::mem::take(&mut body.0),

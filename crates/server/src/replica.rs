@@ -167,12 +167,7 @@ fn start_threads(
     };
     let mut mailboxes = Vec::new();
     for index in 0..device_thread_count {
-        let endpoint = DeviceEndpoint::new(
-            Arc::clone(&identity.cluster),
-            replica,
-            keys.master_secret,
-            index,
-        );
+        let endpoint = DeviceEndpoint::new(identity.clone(), keys.master_secret, index);
         let thread = DeviceThread::new(
             shared.clone(),
             endpoint,

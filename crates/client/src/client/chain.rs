@@ -41,6 +41,10 @@ impl Client {
             self.cluster = Arc::new(cluster);
             self.checker = SignatureChecker::new(self.cluster.clone());
             self.set_parameters(&link.amendment.parameters);
+            if let Some((replica, _)) = link.amendment.get_new_key() {
+                self.outbox.links.require_key_proof(replica);
+                self.discard_votes_of_lost_connections();
+            }
             if let Some(replica) = &link.amendment.replica
                 && let Some(addresses) = replica.addresses
             {

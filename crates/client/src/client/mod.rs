@@ -99,6 +99,7 @@ impl Client {
         layout_digest: &[u8; 32],
         nonce_seed: [u8; 32],
     ) -> Self {
+        let links = Links::new(&cluster, nonce_seed);
         Self {
             checker: SignatureChecker::new(cluster.clone()),
             cluster,
@@ -111,7 +112,7 @@ impl Client {
             indexes: DeviceTable::default(),
             group_members: Vec::new(),
             outbox: Outbox {
-                links: Links::default(),
+                links,
                 events: VecDeque::new(),
                 resends: Default::default(),
                 nonces: ChaCha20Rng::from_seed(nonce_seed),

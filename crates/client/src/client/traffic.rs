@@ -80,9 +80,9 @@ impl Client {
         result
     }
 
-    /// A replica whose connection has ended may have been repaired, and then no longer counts as
-    /// faulty. It votes again after its next Hello.
-    fn discard_votes_of_lost_connections(&mut self) {
+    /// A replica whose connection has ended or has no recent seal may have been repaired, and then
+    /// no longer counts as faulty. It votes again after a resend.
+    pub(super) fn discard_votes_of_lost_connections(&mut self) {
         while let Some((group, replica)) = self.outbox.links.lost_connections.pop() {
             for &device in &self.group_members[group.0 as usize] {
                 with_session!(self, device, discard_votes(replica));
@@ -123,44 +123,76 @@ impl Client {
         mut bytes: &[u8],
     ) -> Result<Vec<u8>, ConnectionError> {
         let (replica, mut run) = (connection.replica, AcknowledgementRun::new());
-        while let Some(frame) = ReplicaFrame::parse(&mut bytes)? {
+        while let (start, Some(frame)) = (bytes, ReplicaFrame::parse(&mut bytes)?) {
+            let links = &mut self.outbox.links;
             match frame {
                 ReplicaFrame::Hello(hello) if !is_ready => {
                     self.handle_hello(now, connection, hello)?;
                     is_ready = true;
                 }
-                ReplicaFrame::Acknowledgement(acknowledgement, tag) if is_ready => {
-                    if let Some(index) = self.find_sensor(acknowledgement.device) {
-                        self.sensors[index].prefetch_state();
-                        run.push(ReceivedAcknowledgement {
-                            sensor_index: index,
-                            contents: acknowledgement,
-                            tag,
-                            verified_input: None,
-                        });
-                    }
-                    if run.is_full() {
-                        self.handle_acknowledgements(now, replica, &mut run);
-                    }
-                }
-                ReplicaFrame::AcknowledgementGroup(frame) if is_ready => {
-                    self.handle_acknowledgement_group(now, connection, &frame)?
-                }
-                ReplicaFrame::Answer(frame) if is_ready => {
-                    self.handle_answer(now, connection, &frame)?
-                }
-                ReplicaFrame::AnswerGroup(frame) if is_ready => {
-                    self.handle_answer_group(now, connection, &frame)?
-                }
-                ReplicaFrame::Link(frame) if is_ready => {
+                _ if !is_ready => return Err(ConnectionError::UnexpectedFrame),
+                ReplicaFrame::Hello(_) => return Err(ConnectionError::UnexpectedFrame),
+                ReplicaFrame::Link(frame) => {
+                    // The link may replace the key under which these were admitted.
+                    self.handle_acknowledgements(now, replica, &mut run);
                     self.handle_link(now, connection, &frame)?
                 }
-                ReplicaFrame::Pong if is_ready => self.outbox.links.record_pong(now, connection),
-                _ => return Err(ConnectionError::UnexpectedFrame),
+                ReplicaFrame::Seal(seal) => links.record_seal(connection, seal),
+                ReplicaFrame::KeyProof(signature) => {
+                    links.verify_key_proof(connection, &self.cluster, &signature)?
+                }
+                _ => {
+                    if matches!(frame, ReplicaFrame::Pong) {
+                        links.record_pong(now, connection);
+                    }
+                    let encoding = &start[..start.len() - bytes.len()];
+                    let number = self.cluster.configuration_number;
+                    if let Some(held) = links.admit_frame(now, connection, encoding, number) {
+                        let mut held = &held[..];
+                        while let Some(frame) = ReplicaFrame::parse(&mut held)? {
+                            self.handle_votes(now, connection, frame, &mut run)?;
+                        }
+                        self.handle_votes(now, connection, frame, &mut run)?;
+                    }
+                }
             }
         }
         self.handle_acknowledgements(now, replica, &mut run);
         Ok(bytes.to_vec())
+    }
+
+    /// Counts the votes in an admitted `frame`. A single acknowledgement joins `run`.
+    #[inline]
+    fn handle_votes(
+        &mut self,
+        now: Micros,
+        connection: ConnectionId,
+        frame: ReplicaFrame<'_>,
+        run: &mut AcknowledgementRun,
+    ) -> Result<(), ConnectionError> {
+        match frame {
+            ReplicaFrame::Acknowledgement(acknowledgement, tag) => {
+                if let Some(index) = self.find_sensor(acknowledgement.device) {
+                    self.sensors[index].prefetch_state();
+                    run.push(ReceivedAcknowledgement {
+                        sensor_index: index,
+                        contents: acknowledgement,
+                        tag,
+                        verified_input: None,
+                    });
+                }
+                if run.is_full() {
+                    self.handle_acknowledgements(now, connection.replica, run);
+                }
+                Ok(())
+            }
+            ReplicaFrame::AcknowledgementGroup(frame) => {
+                self.handle_acknowledgement_group(now, connection, &frame)
+            }
+            ReplicaFrame::Answer(frame) => self.handle_answer(now, connection, &frame),
+            ReplicaFrame::AnswerGroup(frame) => self.handle_answer_group(now, connection, &frame),
+            _ => Ok(()),
+        }
     }
 
     /// Takes each step for the whole `run`, so that cache misses overlap and tags share SIMD lanes.

@@ -4,14 +4,16 @@
 //! and the connection that it suspects. The first that delivers a byte is kept.
 
 mod dialer;
+mod seals;
 mod sending;
 mod stream;
 
 use std::collections::VecDeque;
 
-use vumara_protocol::{Challenge, MATCH_QUORUM, REPLICA_COUNT, ReplicaId, ReplicaMask};
+use vumara_protocol::{Challenge, Cluster, MATCH_QUORUM, REPLICA_COUNT, ReplicaId, ReplicaMask};
 
 use self::dialer::Dialer;
+use self::seals::NonceSource;
 use self::sending::{MIN_GATEWAY_DEVICE_COUNT, StagedInputs};
 use self::stream::{Liveness, Stream};
 use crate::endpoint::SLOTS_PER_LINK;
@@ -88,7 +90,9 @@ pub(crate) struct Links {
     /// For the groups that are added later. `None` is the default.
     pub(crate) answer_interval_ms: Option<u8>,
     pub(crate) monitor: Monitor,
-    /// The links whose connection has ended, until the client has discarded their votes.
+    nonce_source: NonceSource,
+    /// The links whose connection has ended or whose votes have expired,
+    /// until the client has discarded their votes.
     pub(crate) lost_connections: Vec<LinkId>,
 }
 
@@ -116,6 +120,18 @@ fn request_flush(actions: &mut VecDeque<Action>, stream: &Stream, id: LinkId) {
 }
 
 impl Links {
+    /// `nonce_seed` must be random and secret.
+    pub(crate) fn new(cluster: &Cluster, nonce_seed: [u8; 32]) -> Self {
+        let is_rekeyed = |replica: &ReplicaId| cluster.verifier.is_key_replaced(*replica);
+        Self {
+            nonce_source: NonceSource {
+                secret: nonce_seed,
+                rekeyed: ReplicaId::all().filter(is_rekeyed).collect(),
+            },
+            ..Self::default()
+        }
+    }
+
     pub(crate) fn add_group(&mut self, replicas: ReplicaMask) -> GroupId {
         let group = GroupId(self.groups.len() as u32);
         self.groups.push(Group {
@@ -222,6 +238,7 @@ impl Links {
             self.stop_dialing(id);
             self.monitor.record_connection(now, id.1);
         }
+        self.expire_votes(now, id.0);
         Some(state)
     }
 

@@ -51,6 +51,12 @@ impl Links {
             if stream.get_output().len() >= group.output_limit_bytes {
                 stream.has_overflowed = true;
             } else if !(is_sheddable && stream.flow.is_backlogged) {
+                if let Some(nonce) =
+                    (stream.seals).poll_nonce(now, replica, keys, &self.nonce_source)
+                {
+                    super::request_flush(&mut self.actions, stream, (group_id, replica));
+                    nonce.write_frame(&mut stream.output);
+                }
                 recipients.insert(replica);
                 secrets.push((keys.keys[replica.index()], challenge));
             }

@@ -3,6 +3,7 @@
 use vumara_protocol::Challenge;
 use vumara_protocol::frame::{MAX_GROUP_LENGTH, PING_FRAME};
 
+use super::seals::SealState;
 use crate::Micros;
 use crate::timing::{CLOSE_TIMEOUT_US, MAX_ROUND_TRIP_US, OVERDUE_US, SWEEP_INTERVAL_US};
 
@@ -44,6 +45,7 @@ pub(super) struct Stream {
     /// The replica has been told that it may group answers.
     pub(super) is_grouping: bool,
     pub(super) flow: FlowControl,
+    pub(super) seals: SealState,
 }
 
 impl Stream {
@@ -60,6 +62,7 @@ impl Stream {
             partial_frame: Vec::new(),
             has_overflowed: false,
             is_grouping: false,
+            seals: SealState::default(),
             flow: FlowControl {
                 min_round_trip_us: now - started_us,
                 ..FlowControl::default()

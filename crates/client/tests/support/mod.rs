@@ -15,7 +15,8 @@ use vumara_client::{
     SensorHandle, TrainHandle,
 };
 use vumara_protocol::frame::{
-    Acknowledgement, DeviceFrame, Hello, PONG_FRAME, PROTOCOL_VERSION, write_answer_frame,
+    Acknowledgement, DeviceFrame, Hello, NonceFrame, PONG_FRAME, PROTOCOL_VERSION, Sealer,
+    write_answer_frame,
 };
 use vumara_protocol::*;
 
@@ -73,6 +74,10 @@ pub struct MockCluster {
     pub ping_counts: [usize; REPLICA_COUNT],
     /// The established connections.
     pub connections: BTreeMap<(GroupId, usize), ConnectionId>,
+    /// The first and the newest nonce frame of each connection.
+    pub nonces: BTreeMap<ConnectionId, [NonceFrame; 2]>,
+    /// The number that seals state.
+    pub configuration_number: u32,
     verification_count: Arc<AtomicUsize>,
 }
 
@@ -206,6 +211,8 @@ impl MockCluster {
             connect_counts: [0; REPLICA_COUNT],
             ping_counts: [0; REPLICA_COUNT],
             connections: BTreeMap::new(),
+            nonces: BTreeMap::new(),
+            configuration_number: 0,
             verification_count,
         };
         mock.run_for(0);
@@ -310,8 +317,12 @@ impl MockCluster {
                 DeviceFrame::Ping => {
                     self.ping_counts[index] += 1;
                     if self.behaviours[index] == Behaviour::Responsive {
-                        self.client.handle_bytes(self.now, connection, &PONG_FRAME);
+                        let pong = self.seal_frames(connection, &PONG_FRAME);
+                        self.client.handle_bytes(self.now, connection, &pong);
                     }
+                }
+                DeviceFrame::Nonce(frame) => {
+                    self.nonces.entry(connection).or_insert([frame; 2])[1] = frame;
                 }
                 _ => {}
             }
@@ -328,8 +339,35 @@ impl MockCluster {
         self.inputs[6].last().unwrap().clone()
     }
 
+    /// Returns `frames` with the seals that the replica of `connection` would give them now.
+    pub fn seal_frames(&self, connection: ConnectionId, frames: &[u8]) -> Vec<u8> {
+        let Some([first, newest]) = self.nonces.get(&connection) else {
+            return frames.to_vec();
+        };
+        let sealer = Sealer {
+            key: derive_keys(first.device.0, first.generation).keys[connection.replica.index()],
+            challenge: get_challenge(connection),
+            nonce: newest.nonce,
+        };
+        let mut output = Vec::new();
+        sealer.write_frames(self.configuration_number, frames, &mut output);
+        output
+    }
+
+    /// Like [`Self::seal_frames`], for the connection of group 0 to replica `index`.
+    pub fn seal_for_replica(&mut self, index: usize, frames: &[u8]) -> Vec<u8> {
+        self.perform_actions();
+        self.seal_frames(self.connections[&(GroupId(0), index)], frames)
+    }
+
+    /// Seals `frames`, and delivers them from replica `index` to group 0.
+    pub fn send_bytes(&mut self, index: usize, frames: &[u8]) {
+        let bytes = self.seal_for_replica(index, frames);
+        self.send_raw_bytes(index, &bytes);
+    }
+
     /// Delivers `bytes` from replica `index` to group 0.
-    pub fn send_bytes(&mut self, index: usize, bytes: &[u8]) {
+    pub fn send_raw_bytes(&mut self, index: usize, bytes: &[u8]) {
         let connection = self.connections[&(GroupId(0), index)];
         self.client.handle_bytes(self.now, connection, bytes);
         self.perform_actions();

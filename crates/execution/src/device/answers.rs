@@ -1,6 +1,6 @@
 //! Turns the executor's answers into frames, which are grouped where a connection allows it.
 
-use super::{Connection, DeviceEndpoint};
+use super::DeviceEndpoint;
 use crate::handoff::{OutgoingAcknowledgement, OutgoingAnswers};
 use crate::{ConnectionId, Outbox};
 use arrayvec::ArrayVec;
@@ -33,9 +33,9 @@ impl DeviceEndpoint {
                 .collect();
             let tags = self.compute_tags(&items);
             for ((outgoing, (_, acknowledgement)), tag) in chunk.iter().zip(&items).zip(tags) {
-                if let Some(output) = self.reserve_answers(outgoing.arrival.connection, 1) {
+                self.write_sealed_answers(outgoing.arrival.connection, 1, |output| {
                     acknowledgement.write_tagged_frame(output, tag);
-                }
+                });
             }
         }
         outbox.clear();
@@ -51,7 +51,7 @@ impl DeviceEndpoint {
     }
 
     fn write_signed_answers(&mut self, group: &mut OutgoingAnswers) {
-        let (signed, replica) = (&*group.signed_tree, self.replica);
+        let (signed, replica) = (&*group.signed_tree, self.identity.replica);
         group.deliveries.sort_unstable();
         group.deliveries.dedup();
         let mut leaf_indexes = Vec::new();
@@ -62,11 +62,11 @@ impl DeviceEndpoint {
             for chunk in deliveries.chunks(if is_grouped { MAX_GROUP_LENGTH } else { 1 }) {
                 leaf_indexes.clear();
                 leaf_indexes.extend(chunk.iter().map(|&(_, leaf_index)| leaf_index));
-                if let Some(output) = self.reserve_answers(id, chunk.len()) {
+                self.write_sealed_answers(id, chunk.len(), |output| {
                     let tree = (&signed.answers[..], &signed.tree);
                     let signer = (replica, &signed.signature);
                     write_answer_group_frames(output, tree, &leaf_indexes, signer);
-                }
+                });
             }
         }
     }
@@ -111,9 +111,9 @@ impl DeviceEndpoint {
                 self.compute_tags(&items).into_iter().sum()
             };
             let tag_sum = group.chunks(TAG_BATCH_LENGTH).map(sum_tags).sum();
-            if let Some(output) = self.reserve_answers(id, group.len()) {
+            self.write_sealed_answers(id, group.len(), |output| {
                 write_acknowledgement_group_frame(output, group, tag_sum);
-            }
+            });
         }
         reports.clear();
         reports.shrink_to(MAX_GROUP_LENGTH);
@@ -130,12 +130,17 @@ impl DeviceEndpoint {
         let keys = (self.verifier.secrets).derive_keys(items.iter().map(|item| &item.0));
         let items =
             (items.iter().zip(&keys)).map(|((input, contents), key)| (contents, key, input));
-        Acknowledgement::compute_tags(self.cluster.epoch, items)
+        Acknowledgement::compute_tags(self.identity.cluster.epoch, items)
     }
 
-    /// Returns the buffer for `answer_count` answers, and counts them as sent or dropped.
+    /// Queues the `answer_count` answers that `write_frames` encodes, and counts them as sent or dropped.
     #[inline]
-    fn reserve_answers(&mut self, id: ConnectionId, answer_count: usize) -> Option<&mut Vec<u8>> {
+    fn write_sealed_answers(
+        &mut self,
+        id: ConnectionId,
+        answer_count: usize,
+        write_frames: impl FnOnce(&mut Vec<u8>),
+    ) {
         match self.connections.get_mut(id) {
             Some(connection) if connection.grouping.interval_ms > 0 => {
                 if connection.hold_answers(answer_count) {
@@ -144,11 +149,17 @@ impl DeviceEndpoint {
             }
             _ => drop(self.connections.mark_writable(id)),
         }
-        let output = (self.connections.get_mut(id)).and_then(Connection::reserve_output);
-        match output {
-            Some(_) => self.statistics.sent_answer_count += answer_count as u64,
-            None => self.statistics.dropped_answer_count += answer_count as u64,
+        if let Some(connection) = self.connections.get_mut(id)
+            && connection.reserve_output().is_some()
+        {
+            self.frame_buffer.clear();
+            write_frames(&mut self.frame_buffer);
+            let (seals, output) = (&mut connection.seals, &mut connection.output);
+            seals.write_key_proof(&self.identity, output);
+            seals.write_frames(self.link_frames.count_links(), &self.frame_buffer, output);
+            self.statistics.sent_answer_count += answer_count as u64;
+        } else {
+            self.statistics.dropped_answer_count += answer_count as u64;
         }
-        output
     }
 }

@@ -2,6 +2,7 @@
 
 use super::rate_limit::RateLimiter;
 use super::receive_context::ReceiveContext;
+use super::seals::SealState;
 use super::senders::Sender;
 use crate::{Arrival, ConnectionId};
 use arrayvec::ArrayVec;
@@ -58,6 +59,7 @@ pub(super) struct Connection {
     pub(super) is_listed: bool,
     pub(super) limiter: RateLimiter,
     pub(super) grouping: Grouping,
+    pub(super) seals: SealState,
     /// The answers that wait for `next_write_us`: those in `held_reports`, and some in `output`.
     pub(super) held_count: usize,
     /// Executed reports, whose acknowledgements will form groups.
@@ -79,6 +81,7 @@ impl Connection {
             is_listed: false,
             limiter: RateLimiter::new(sampling_seed),
             grouping: Grouping::default(),
+            seals: SealState::default(),
             held_reports: Vec::new(),
             held_count: 0,
             next_write_us: 0,
@@ -150,10 +153,18 @@ impl Connection {
                     }
                 }
                 Some(DeviceFrame::Ping) => {
-                    if self.limiter.admit_ping()
-                        && let Some(output) = self.reserve_output()
-                    {
-                        output.extend_from_slice(&PONG_FRAME);
+                    if self.limiter.admit_ping() && self.reserve_output().is_some() {
+                        let link_count = context.link_frames.count_links();
+                        (self.seals).write_frames(link_count, &PONG_FRAME, &mut self.output);
+                    }
+                }
+                Some(DeviceFrame::Nonce(frame)) => {
+                    if self.limiter.admit_ping() {
+                        (self.seals).handle_nonce(
+                            &frame,
+                            self.challenge,
+                            &context.verifier.secrets,
+                        );
                     }
                 }
             }

@@ -14,6 +14,10 @@ const MAX_RESPONSE_LINK_COUNT: usize = 8;
 pub(super) struct LinkFrames(Vec<Vec<u8>>);
 
 impl LinkFrames {
+    pub(super) fn count_links(&self) -> u32 {
+        self.0.len() as u32
+    }
+
     /// Appends the newest link, from which a device sees how many it lacks.
     pub(super) fn write_newest(&self, output: &mut Vec<u8>) {
         output.extend(self.0.last().into_iter().flatten());

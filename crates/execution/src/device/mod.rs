@@ -5,6 +5,7 @@ mod connection;
 mod links;
 mod rate_limit;
 mod receive_context;
+mod seals;
 mod senders;
 
 pub use connection::ConnectionError;
@@ -21,12 +22,9 @@ use links::LinkFrames;
 use receive_context::{ReceiveContext, Verifier};
 use senders::SenderTable;
 use std::collections::VecDeque;
-use std::sync::Arc;
 use vumara_consensus::Micros;
 use vumara_protocol::frame::{Hello, PROTOCOL_VERSION};
-use vumara_protocol::{
-    Challenge, Cluster, DeviceSecrets, HashDomain, InputList, MasterSecret, ReplicaId,
-};
+use vumara_protocol::{Challenge, DeviceSecrets, HashDomain, Identity, InputList, MasterSecret};
 
 /// Derives the seed of a connection's rate limiter from the master secret and the challenge.
 const SAMPLING_DOMAIN: HashDomain = HashDomain::new("vumara rate sampling");
@@ -67,8 +65,7 @@ impl Connections {
 ///
 /// Every method accepts the identifier of a closed connection, and then has no effect.
 pub struct DeviceEndpoint {
-    cluster: Arc<Cluster>,
-    replica: ReplicaId,
+    identity: Identity,
     thread_index: u8,
     verifier: Verifier,
     link_frames: LinkFrames,
@@ -77,30 +74,27 @@ pub struct DeviceEndpoint {
     holding_connections: Vec<ConnectionId>,
     /// Holds the inputs of one group until its tag sum is checked.
     group_buffer: InputList,
+    /// Holds the frames of some answers until they are sealed.
+    frame_buffer: Vec<u8>,
     senders: SenderTable,
     statistics: EndpointStatistics,
 }
 
 impl DeviceEndpoint {
     /// Creates the endpoint that serves [`crate::Output::outboxes`] at `thread_index`.
-    pub fn new(
-        cluster: Arc<Cluster>,
-        replica: ReplicaId,
-        master_secret: MasterSecret,
-        thread_index: u8,
-    ) -> Self {
+    pub fn new(identity: Identity, master_secret: MasterSecret, thread_index: u8) -> Self {
         Self {
             verifier: Verifier {
                 secrets: DeviceSecrets::new(master_secret, &[]),
-                roster: cluster.roster,
+                roster: identity.cluster.roster,
             },
-            cluster,
-            replica,
+            identity,
             thread_index,
             link_frames: LinkFrames::default(),
             connections: Connections::default(),
             holding_connections: Vec::new(),
             group_buffer: InputList::default(),
+            frame_buffer: Vec::new(),
             senders: SenderTable::default(),
             statistics: EndpointStatistics::default(),
         }
@@ -121,9 +115,9 @@ impl DeviceEndpoint {
         slots[slot_index] = Some(Connection::new(id, challenge, sampling_seed));
         let hello = Hello {
             version: PROTOCOL_VERSION,
-            cluster_id: self.cluster.id,
-            epoch: self.cluster.epoch,
-            replica: self.replica,
+            cluster_id: self.identity.cluster.id,
+            epoch: self.identity.cluster.epoch,
+            replica: self.identity.replica,
             challenge,
         };
         let output = self.connections.mark_writable(id)?.reserve_output()?;
@@ -227,6 +221,15 @@ impl DeviceEndpoint {
     /// Returns the connection's unsent bytes.
     pub fn get_output(&self, id: ConnectionId) -> &[u8] {
         self.connections.get(id).map_or(&[], Connection::get_output)
+    }
+
+    /// Replaces the seals in `output[start..]`, which has frames that an interceptor has written for
+    /// the connection.
+    pub fn renew_seals(&self, id: ConnectionId, output: &mut Vec<u8>, start: usize) {
+        if let Some(connection) = self.connections.get(id) {
+            let frames = output.split_off(start);
+            (connection.seals).write_frames(self.link_frames.count_links(), &frames, output);
+        }
     }
 
     /// Removes the first `byte_count` unsent bytes.

@@ -75,9 +75,8 @@ impl Replica {
         let deployment = Deployment::new(roster);
         let (identity, secret) = (deployment.get_identity(REPLICA), get_master_secret(REPLICA));
         Self {
-            endpoints: [0, 1].map(|thread_index| {
-                DeviceEndpoint::new(deployment.cluster.clone(), REPLICA, secret, thread_index)
-            }),
+            endpoints: [0, 1]
+                .map(|thread_index| DeviceEndpoint::new(identity.clone(), secret, thread_index)),
             executor: Executor::new(
                 identity,
                 deployment.configuration.clone(),

@@ -83,3 +83,21 @@ fn replica_produces_the_documented_frames() {
     let expected = ["answer_group", "acknowledged_group"].map(read_vector);
     assert_eq!(replica.read_bytes(link), expected.concat());
 }
+
+#[test]
+fn replica_produces_the_documented_seals() {
+    let roster = DeviceRoster {
+        sensor_count: 4,
+        train_count: 2,
+        dispatcher_count: 2,
+        ..DeviceRoster::EMPTY
+    };
+    let mut replica = Replica::start_with(roster, get_tables());
+    let link = replica.connect_with(Challenge([0, 1, 2, 3, 4, 5, 6, 7]));
+    replica.read_bytes(link);
+    let frames = ["nonce", "open"].map(read_vector).concat();
+    replica.send_bytes(link, &frames).unwrap();
+    replica.execute_batch(replica.pool.clone());
+    let expected = ["key_proof", "open_seal", "open_acknowledged"].map(read_vector);
+    assert_eq!(replica.read_bytes(link), expected.concat());
+}

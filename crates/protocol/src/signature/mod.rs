@@ -28,6 +28,8 @@ pub enum SignatureDomain {
     Vote = 3,
     /// A checkpoint.
     Checkpoint = 4,
+    /// The digest of a key that the replica shares with a device.
+    DeviceKey = 5,
     /// A claim about a tick of the agreement.
     TickStatement = 16,
 }
@@ -102,6 +104,11 @@ pub trait Verifier: Send + Sync {
         false
     }
 
+    /// Returns whether `replica` has another key than in the cluster file.
+    fn is_key_replaced(&self, _replica: ReplicaId) -> bool {
+        false
+    }
+
     /// Returns the verifier in which `replica` has `key`, or `None` if that key is invalid or has
     /// been in use, or if the scheme's keys are fixed.
     fn replace_key(&self, _replica: ReplicaId, _key: &PublicKey) -> Option<Arc<dyn Verifier>> {
@@ -163,6 +170,10 @@ impl Verifier for Ed25519Verifier {
             batch.queue((key, item.signature.0.into(), &add_prefix(item.message)));
         }
         batch.verify(rand::rng()).is_ok()
+    }
+
+    fn is_key_replaced(&self, replica: ReplicaId) -> bool {
+        PublicKey(self.keys[replica.index()].into()) != self.used_keys[replica.index()]
     }
 
     fn replace_key(&self, replica: ReplicaId, key: &PublicKey) -> Option<Arc<dyn Verifier>> {

@@ -64,3 +64,19 @@ fn small_order_and_non_canonical_points_are_accepted() {
         }
     }
 }
+
+/// The Python client's tests read the same file.
+#[test]
+fn shared_vectors_have_their_stated_validity() {
+    let lines = Vec::from_iter(include_str!("vectors.txt").lines().skip(1));
+    assert_eq!(lines.len(), 7);
+    for line in lines {
+        let [name, validity, key, signature] = *Vec::from_iter(line.split(' ')) else {
+            panic!("line={line} must have 4 fields");
+        };
+        let key = PublicKey(hex::FromHex::from_hex(key).unwrap());
+        let signature = Signature(hex::FromHex::from_hex(signature).unwrap());
+        let is_valid = verify_alone_and_batched(key, b"link", &signature);
+        assert_eq!(is_valid, validity == "valid", "name={name}");
+    }
+}

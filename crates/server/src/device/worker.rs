@@ -327,12 +327,14 @@ impl DeviceThread {
             limit_unsent_bytes(&connection.socket.stream, 0)?;
         }
         if let Some(interceptor) = &mut self.interceptor {
+            let start = connection.intercepted_output.len();
             let mut context = DeviceContext {
                 challenge: connection.challenge,
                 output: &mut connection.intercepted_output,
             };
             let inputs = self.received.inputs.iter().skip(first_input);
             interceptor.inspect_inputs(&mut context, &Vec::from_iter(inputs.map(Input::from)));
+            self.endpoint.renew_seals(id, context.output, start);
             self.write_output(id, now);
         }
         Ok(length)
@@ -351,6 +353,7 @@ impl DeviceThread {
         let frames = self.endpoint.get_output(id);
         let (written_bytes, consumed_bytes) = if let Some(interceptor) = &mut self.interceptor {
             let output = &mut connection.intercepted_output;
+            let start = output.len();
             interceptor.intercept_frames(
                 &mut DeviceContext {
                     challenge: connection.challenge,
@@ -358,6 +361,7 @@ impl DeviceThread {
                 },
                 frames,
             );
+            self.endpoint.renew_seals(id, output, start);
             if output.len() > MAX_INTERCEPTED_BYTES {
                 return Err(io::ErrorKind::OutOfMemory.into());
             }

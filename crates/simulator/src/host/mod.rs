@@ -146,12 +146,7 @@ impl Host {
             schedule,
             links: LinkFetches::default(),
             clock_skew_ms: skew_ms,
-            devices: DeviceThread::new(DeviceEndpoint::new(
-                identity.cluster.clone(),
-                replica,
-                secret,
-                0,
-            )),
+            devices: DeviceThread::new(DeviceEndpoint::new(identity.clone(), secret, 0)),
             ordering: OrderingThread::new(Node::new(
                 ordering_identity,
                 world.config.settings,

@@ -1,0 +1,50 @@
+//! Seals the answers of a connection whose device has sent a nonce.
+
+use vumara_protocol::frame::{NonceFrame, Sealer, compute_key_digest, write_key_proof_frame};
+use vumara_protocol::{Challenge, Identity, SecretSource, Signature, SignatureDomain};
+
+#[derive(Default)]
+pub(super) struct SealState {
+    sealer: Option<Sealer>,
+    is_key_proof_due: bool,
+    /// Kept, so that a connection costs at most one signature.
+    key_proof: Option<Signature>,
+}
+
+impl SealState {
+    pub(super) fn handle_nonce(
+        &mut self,
+        frame: &NonceFrame,
+        challenge: Challenge,
+        secrets: &impl SecretSource,
+    ) {
+        let sealer = self.sealer.get_or_insert_with(|| Sealer {
+            key: (secrets.get_secret(frame.device)).derive_key(frame.device, frame.generation),
+            challenge,
+            nonce: frame.nonce,
+        });
+        sealer.nonce = frame.nonce;
+        self.is_key_proof_due |= frame.needs_key_proof;
+    }
+
+    /// Appends the requested key proof. Call it only for a connection that has had a valid input.
+    pub(super) fn write_key_proof(&mut self, identity: &Identity, output: &mut Vec<u8>) {
+        if let Some(sealer) = &self.sealer
+            && std::mem::take(&mut self.is_key_proof_due)
+        {
+            let signature = self.key_proof.get_or_insert_with(|| {
+                identity.sign_payload(SignatureDomain::DeviceKey, &compute_key_digest(&sealer.key))
+            });
+            write_key_proof_frame(output, signature);
+        }
+    }
+
+    /// Appends `frames` to `output`, with seals if the device has asked for them.
+    #[inline]
+    pub(super) fn write_frames(&self, link_count: u32, frames: &[u8], output: &mut Vec<u8>) {
+        match &self.sealer {
+            Some(sealer) => sealer.write_frames(link_count, frames, output),
+            None => output.extend_from_slice(frames),
+        }
+    }
+}

@@ -1,0 +1,169 @@
+"""A vote counts only while the process that cast it is known to be running."""
+
+import dataclasses
+import secrets
+import selectors
+import struct
+
+import pytest
+from mock_replicas import CLUSTER, SIGNING_KEYS, ManualClock, derive_keys, seal_frame, sign_answer
+from nacl.signing import SigningKey
+from test_vectors import CHALLENGE, VECTORS, get_body
+
+from vumara import Client
+from vumara.config import ReplacedKey, Replica
+from vumara.crypto import compute_hash
+from vumara.seals import SealVerifier
+from vumara.wire import HELLO, NONCE, FrameType, encode_frame, pop_frame
+
+NEW_KEY = SigningKey(bytes([99]) * 32)
+VOTERS = (4, 5, 6)
+
+
+def replace_key(cluster, replica, key=NEW_KEY, last_height=1):
+    replicas = list(cluster.replicas)
+    replaced = ReplacedKey(replica, replicas[replica].public_key, last_height)
+    replicas[replica] = Replica(bytes(key.verify_key), replicas[replica].address)
+    return dataclasses.replace(
+        cluster,
+        replicas=tuple(replicas),
+        replaced_keys=(*cluster.replaced_keys, replaced),
+        configuration_number=cluster.configuration_number + 1,
+    )
+
+
+class MockSocket:
+    """The connection to one replica, which seals with the newest nonce that it has read."""
+
+    def __init__(self, connection, clock):
+        self.connection, self.clock, self.challenge = connection, clock, secrets.token_bytes(8)
+        self.frames, self.unread = {}, b""
+        connection._keep_socket(self, clock())
+        hello = HELLO.pack(2, CLUSTER.cluster_id, CLUSTER.epoch, connection.replica, self.challenge)
+        self.deliver_bytes(encode_frame(FrameType.HELLO, hello))
+
+    def close(self):
+        pass
+
+    def recv(self, _):
+        return self.unread
+
+    def deliver_bytes(self, data):
+        self.unread = data
+        self.connection.read_input(self, self.clock())
+
+    def seal_frame(self, frame_type, body=b"", number=0):
+        while frame := pop_frame(self.connection._stream.output):
+            self.frames[frame[0]] = frame[1]
+        device, _, _, nonce = NONCE.unpack(self.frames[FrameType.NONCE])
+        key = derive_keys(device).keys[self.connection.replica]
+        return seal_frame(key, self.challenge, nonce, encode_frame(frame_type, body), number)
+
+    def send_frame(self, *frame, number=0):
+        self.deliver_bytes(self.seal_frame(*frame, number=number))
+
+
+class MockCluster:
+    """A client whose one device waits for the answer to its first open."""
+
+    def __init__(self, is_sensor, cluster=CLUSTER):
+        self.clock = ManualClock()
+        self.client = Client(cluster, {0: derive_keys(0), 6: derive_keys(6)}, self.clock)
+        self.client._selector.close()
+        self.device = self.client.add_sensor(0) if is_sensor else self.client.add_dispatcher(0)
+        self.sent = self.device.pending.input
+        self.sockets = [MockSocket(each, self.clock) for each in self.client._connections]
+
+    @property
+    def is_certified(self):
+        return self.device.certificate is not None
+
+    def seal_vote(self, replica, number=0):
+        return self.sockets[replica].seal_frame(*sign_answer(replica, self.sent), number=number)
+
+    def send_votes(self, replicas, number=0):
+        for replica in replicas:
+            self.sockets[replica].deliver_bytes(self.seal_vote(replica, number))
+
+
+@pytest.fixture(autouse=True)
+def ignore_unregistration(monkeypatch):
+    monkeypatch.setattr(selectors.DefaultSelector, "unregister", lambda *_: None)
+
+
+@pytest.fixture(params=[True, False], ids=["sensor", "dispatcher"])
+def mock(request):
+    return MockCluster(request.param)
+
+
+@pytest.mark.parametrize(("pause_ms", "expected"), [(2_900, True), (3_000, False)])
+def test_votes_expire_although_their_connections_stay_open(mock, pause_ms, expected):
+    mock.send_votes([4, 5])
+    mock.clock.now_ms += pause_ms
+    mock.send_votes([6])
+    mock.sockets[6].send_frame(FrameType.PONG)
+    assert mock.is_certified == expected
+
+
+def test_delayed_votes_count_only_if_their_processes_still_respond(mock):
+    frames = {replica: mock.seal_vote(replica) for replica in VOTERS}
+    mock.clock.now_ms += 60_000
+    for replica, frame in frames.items():
+        mock.sockets[replica].deliver_bytes(frame)
+    for replica in VOTERS:
+        assert not mock.is_certified
+        mock.sockets[replica].send_frame(FrameType.PONG)
+        assert FrameType.PING in mock.sockets[replica].frames
+    assert mock.is_certified
+
+
+def test_votes_of_an_earlier_connection_and_unsealed_ones_do_not_count(mock):
+    for replica in VOTERS:
+        frame = mock.seal_vote(replica)
+        mock.sockets[replica] = MockSocket(mock.sockets[replica].connection, mock.clock)
+        mock.sockets[replica].send_frame(FrameType.PONG)
+        mock.sockets[replica].deliver_bytes(frame + encode_frame(*sign_answer(replica, mock.sent)))
+    assert not mock.is_certified
+    mock.send_votes(VOTERS)
+    assert mock.is_certified
+
+
+def test_client_that_lacks_a_link_of_the_replicas_counts_no_vote_and_requests_it(mock):
+    mock.send_votes(VOTERS, number=1)
+    assert not mock.is_certified
+    mock.sockets[4].seal_frame(FrameType.PONG)
+    assert mock.sockets[4].frames[FrameType.LINK_REQUEST] == struct.pack("<I", 1)
+
+
+@pytest.mark.parametrize("is_followed_online", [False, True])
+@pytest.mark.parametrize(
+    ("signer", "proven_device", "expected"),
+    [(None, 0, False), (SIGNING_KEYS[4], 0, False), (NEW_KEY, 1, False), (NEW_KEY, 0, True)],
+)
+def test_rekeyed_replica_acknowledges_only_after_it_has_signed_for_the_sensors_key(
+    is_followed_online, signer, proven_device, expected
+):
+    cluster = replace_key(CLUSTER, 4)
+    mock = MockCluster(True, CLUSTER if is_followed_online else cluster)
+    mock.sockets[4].connection.follow_cluster(cluster)
+    vote = mock.seal_vote(4)
+    if signer:
+        digest = compute_hash(b"vumara device key", derive_keys(proven_device).keys[4])
+        message = b"\x09vumara-v1\x05" + CLUSTER.cluster_id + struct.pack("<I", 1) + digest
+        mock.sockets[4].deliver_bytes(
+            encode_frame(FrameType.KEY_PROOF, signer.sign(message).signature)
+        )
+    mock.sockets[4].deliver_bytes(vote)
+    mock.send_votes([5, 6])
+    assert mock.is_certified == expected
+
+
+def test_documented_frames(monkeypatch):
+    monkeypatch.setattr(secrets, "token_bytes", lambda _: get_body("nonce")[-8:])
+    cluster = dataclasses.replace(CLUSTER, replaced_keys=(ReplacedKey(0, bytes(32), 0),))
+    seals = SealVerifier(cluster, 0, CHALLENGE, derive_keys(1))
+    assert seals.poll_nonce(0) == VECTORS["nonce"]
+    seals.verify_key_proof(get_body("key_proof"))
+    seals.record_seal(get_body("open_seal"))
+    frame = (FrameType.ACKNOWLEDGEMENT, get_body("open_acknowledged"))
+    assert seals.admit_frame(*frame, 0, bytearray()) == [frame]
