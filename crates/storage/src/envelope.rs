@@ -122,8 +122,19 @@ impl Volume {
         seed: u64,
         parts: &[&[u8]],
     ) -> Result<(), StorageError> {
+        self.write_versioned_envelope(name, seed, FORMAT_VERSION, parts)
+    }
+
+    /// Like [`Self::write_envelope`], in the format `version`.
+    pub fn write_versioned_envelope(
+        &self,
+        name: &str,
+        seed: u64,
+        version: u32,
+        parts: &[&[u8]],
+    ) -> Result<(), StorageError> {
         let temporary_name = format!("{name}{TEMPORARY_SUFFIX}");
-        let mut trailer = [MAGIC.as_slice(), &FORMAT_VERSION.to_le_bytes()].concat();
+        let mut trailer = [MAGIC.as_slice(), &version.to_le_bytes()].concat();
         let mut hasher = Xxh3::with_seed(seed);
         parts.iter().for_each(|part| hasher.update(part));
         hasher.update(&trailer);

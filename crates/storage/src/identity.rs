@@ -5,7 +5,7 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The version of every format in a data directory. Version 2 added kinds of log records. Version 3
-/// fills unwritten log sectors, to which an older log is converted when it is opened.
+/// fills unwritten log sectors, and an older log reaches it once its segments are pruned.
 pub const FORMAT_VERSION: u32 = 3;
 
 /// The owner of a data directory.

@@ -208,19 +208,32 @@ fn create_version_2_disk(pruned_tick: u64) -> MemoryFileSystem {
 }
 
 #[test]
-fn a_log_of_version_2_is_converted_whole_despite_a_power_loss() {
-    for seed in 0..200 {
-        let disk = create_version_2_disk(0);
-        disk.0.lock().remaining_operations = Some(seed % 50);
-        let _ = open_intact_log(&disk);
-        disk.0.lock().remaining_operations = None;
-        disk.lose_power(&mut ChaCha8Rng::seed_from_u64(seed.into()));
-        for _ in 0..2 {
-            assert_eq!(open_intact_log(&disk).unwrap().1.len(), 4, "seed={seed}");
-        }
-        edit_file(&disk, "log-0-1", |bytes| bytes[512..].fill(0));
-        assert!(is_corrupt(&disk), "seed={seed}");
+fn a_log_of_version_2_keeps_that_version_until_its_segments_are_pruned() {
+    let disk = create_version_2_disk(0);
+    let read_version = || {
+        let mut version = 0;
+        edit_file(&disk, "log-manifest", |bytes| {
+            version = bytes[bytes.len() - 20]
+        });
+        version
+    };
+    for tick in 4..20 {
+        let (mut log, records) = open_intact_log(&disk).unwrap();
+        assert_eq!((records.len() as u64, read_version()), (tick, 2));
+        log.append(tick, &[9; 1200]);
+        log.sync().unwrap();
     }
+    let (mut log, _) = open_intact_log(&disk).unwrap();
+    for tick in 20..60 {
+        log.append(tick, &[9; 1200]);
+        log.sync().unwrap();
+        log.prune(tick);
+        // A copy, because a start would take every listed segment for an old one.
+        let copy = MemoryFileSystem::default();
+        *copy.0.lock() = disk.0.lock().clone();
+        assert_eq!(open_intact_log(&copy).unwrap().1.last().unwrap().tick, tick);
+    }
+    assert_eq!(read_version(), 3);
 }
 
 #[test]

@@ -6,11 +6,13 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::sector::{FILL_BYTE, SECTOR_BYTES};
-use crate::StorageError;
 use crate::envelope::{BULK_WRITE_BYTES, NamedFile, Volume};
 use crate::error::ReadError;
+use crate::{FORMAT_VERSION, StorageError};
 
 pub(super) const MANIFEST_NAME: &str = "log-manifest";
+/// The last format version that filled new segments with zeros.
+const ZERO_FILLED_VERSION: u32 = 2;
 /// 128 MiB. A segment is read into memory at once.
 pub(super) const MAX_SECTORS_PER_SEGMENT: u64 = 1 << 18;
 /// Far above any real position or file id, and low enough that their byte offsets cannot overflow.
@@ -25,9 +27,9 @@ pub(super) struct Manifest {
     pub first_position: u64,
     /// The files of consecutive segments, from the one that contains `first_position`.
     pub file_ids: Vec<u64>,
-    /// Whether it was read in format version 1 or 2, whose unwritten sectors hold zeros.
+    /// The index after the last segment of format version 1 or 2, whose unwritten sectors hold zeros.
     #[borsh(skip)]
-    pub is_zero_filled: bool,
+    pub zero_filled_end: u64,
 }
 
 impl Manifest {
@@ -49,17 +51,26 @@ impl Manifest {
                 "{MANIFEST_NAME} is out of range: {manifest:?}"
             )));
         }
-        manifest.is_zero_filled = version < 3;
+        if version <= ZERO_FILLED_VERSION {
+            manifest.zero_filled_end = manifest.get_end_segment();
+        }
         Ok(manifest)
+    }
+
+    /// Returns whether a segment of an older format version is not yet pruned. Until then the
+    /// manifest keeps such a version, so an upgrade that never ran can be undone.
+    pub fn is_zero_filled(&self) -> bool {
+        self.get_first_segment() < self.zero_filled_end
     }
 
     pub fn write(&self, volume: &Volume) -> Result<(), StorageError> {
         let payload = borsh::to_vec(self).expect("encoding into a vector cannot fail");
-        volume.write_envelope(
-            MANIFEST_NAME,
-            volume.derive_seed(MANIFEST_NAME),
-            &[&payload],
-        )
+        let version = match self.is_zero_filled() {
+            true => ZERO_FILLED_VERSION,
+            false => FORMAT_VERSION,
+        };
+        let seed = volume.derive_seed(MANIFEST_NAME);
+        volume.write_versioned_envelope(MANIFEST_NAME, seed, version, &[&payload])
     }
 
     pub fn derive_sector_seed(&self, volume: &Volume) -> u64 {

@@ -265,7 +265,7 @@ pub(crate) fn create_log(
             .clamp(1, MAX_SECTORS_PER_SEGMENT),
         first_position: 0,
         file_ids: Vec::new(),
-        is_zero_filled: false,
+        zero_filled_end: 0,
     };
     let mut buffer = WriteBuffer::default();
     if let Some((tick, record)) = first_record {

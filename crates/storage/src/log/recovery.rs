@@ -5,7 +5,6 @@ use std::ops::Range;
 use super::manifest::Manifest;
 use super::sector::{FILL_BYTE, SECTOR_BYTES, Sector, decode_records, decode_sector};
 use super::{LogRecord, SegmentIndex};
-use crate::StorageError;
 use crate::envelope::{NamedFile, Volume};
 use crate::error::ReadError;
 
@@ -62,7 +61,7 @@ fn scan_log(volume: &Volume, manifest: &Manifest) -> Result<RecoveredLog, ReadEr
             };
             let (index, sector_count, payload) = match decode_sector(seed, position, sector) {
                 Sector::Unwritten => continue,
-                Sector::Zeroed if manifest.is_zero_filled => continue,
+                Sector::Zeroed if manifest.is_zero_filled() => continue,
                 Sector::Zeroed => return Err(describe_corruption("reads as zeros")),
                 Sector::Damaged => return Err(describe_corruption("has a wrong checksum")),
                 Sector::Valid {
@@ -102,26 +101,6 @@ fn scan_log(volume: &Volume, manifest: &Manifest) -> Result<RecoveredLog, ReadEr
     Ok(log)
 }
 
-/// Converts the segments of format version 1 or 2, and then the manifest.
-fn fill_zeroed_sectors(
-    volume: &Volume,
-    manifest: &Manifest,
-    files: &[NamedFile],
-) -> Result<(), StorageError> {
-    let mut segment = vec![0; manifest.get_segment_bytes()];
-    for file in files {
-        file.read_at(0, &mut segment)?;
-        for sector in segment.as_chunks_mut::<SECTOR_BYTES>().0 {
-            if *sector == [0; SECTOR_BYTES] {
-                sector.fill(FILL_BYTE);
-            }
-        }
-        file.write_at(0, &segment)?;
-        file.sync()?;
-    }
-    manifest.write(volume)
-}
-
 /// Verifies every sector, erases a torn last write and makes the remaining records durable.
 pub(super) fn recover_log(volume: &Volume, manifest: &Manifest) -> Result<RecoveredLog, ReadError> {
     let log = scan_log(volume, manifest)?;
@@ -147,8 +126,5 @@ pub(super) fn recover_log(volume: &Volume, manifest: &Manifest) -> Result<Recove
         file.write_at(offset, &sector)?;
     }
     log.files.iter().try_for_each(NamedFile::sync)?;
-    if manifest.is_zero_filled {
-        fill_zeroed_sectors(volume, manifest, &log.files)?;
-    }
     Ok(log)
 }

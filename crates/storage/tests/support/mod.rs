@@ -11,7 +11,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::RngExt;
 use vumara_storage::{File, FileSystem, LockGuard, SECTOR_BYTES};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Inode {
     pub visible: Vec<u8>,
     pub durable: Vec<u8>,
@@ -31,7 +31,7 @@ impl Inode {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Disk {
     pub inodes: Vec<Inode>,
     pub names: BTreeMap<PathBuf, usize>,
