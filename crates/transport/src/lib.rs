@@ -8,8 +8,8 @@
 mod budget;
 mod connection;
 mod credentials;
-pub mod handshakes;
-mod link;
+mod handshakes;
+pub mod link;
 mod network;
 mod peer;
 #[cfg(test)]
