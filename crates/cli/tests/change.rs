@@ -266,6 +266,17 @@ fn keys_are_replaced_while_a_train_a_replica_and_an_observer_miss_changes() {
     cluster.wait_for_audit_height(certificates[3].answer.height);
     expect_status(&cluster, "vumara change sync", 0);
     verify_log(&cluster, &certificates, 3);
+
+    // Any 3 of the other replicas include a new key, and this console has no file of links.
+    for index in [1, 3] {
+        cluster.stop_replica(index, Signal::KILL);
+    }
+    for line in [
+        "vumara dispatch --timeout-s 60 --certificate shown.json show-train 0",
+        "vumara audit verify-certificate --log absent shown.json",
+    ] {
+        expect_status(&cluster, line, 0);
+    }
 }
 
 #[test]

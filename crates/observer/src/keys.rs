@@ -2,18 +2,24 @@
 //!
 //! The writer and the readers of a log both do so, and therefore agree on the keys of each record.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
 use vumara_authority::Encoding;
 use vumara_change::{Chain, ClusterCommand, KeySchedule, SignedLink, is_cluster_payload};
 use vumara_config::ClusterConfig;
-use vumara_protocol::{Batch, BatchId, Cluster, InputKind, InputRef, SnapshotImage};
+use vumara_protocol::{
+    Batch, BatchId, Cluster, InputKind, InputRef, KEY_ACTIVATION_TICKS, SnapshotImage,
+};
 
 use crate::FinalRun;
+use crate::log::{SegmentReader, list_segments};
 
 /// Limits the signature checks that batches without a valid finalization can cause.
 const MAX_UNPROVEN_INVALID_LINKS: usize = 64;
+/// The batches from a link's certificate to its publication, which is the dispatcher's next command.
+const MAX_PUBLICATION_BATCHES: u64 = KEY_ACTIVATION_TICKS;
 
 #[derive(Clone)]
 pub(crate) struct ReplicaKeys {
@@ -27,6 +33,16 @@ impl ReplicaKeys {
             chain: config.to_chain(),
             cluster: config.to_cluster(),
         }
+    }
+
+    /// Returns the keys after the links in the newest segment of `directory`, as far as it is valid.
+    pub fn load(directory: &Path, config: &ClusterConfig) -> Result<Self> {
+        let file = (list_segments(directory)?.into_iter()).rfind(|it| it.epoch == config.epoch);
+        let Some(Ok((mut reader, _))) = file.map(|file| SegmentReader::open(&file, config)) else {
+            return Ok(Self::new(config));
+        };
+        while let Ok(Some(_)) = reader.read_run() {}
+        Ok(reader.keys)
     }
 
     pub fn cluster(&self) -> &Cluster {
@@ -74,6 +90,28 @@ impl ReplicaKeys {
             true => self.verify_run(run, parent),
             false => result,
         }
+    }
+
+    /// Runs `verify` for a stored proof of `batch`, also under keys that the observer may still have
+    /// had then. It learns of a link only when that is published, which follows its certificate.
+    pub fn verify_stored<T>(
+        &self,
+        batch: BatchId,
+        verify: impl Fn(&Cluster) -> Result<T>,
+    ) -> Result<T> {
+        let was_unpublished = |number: &u32| {
+            (self.chain.get_signed_link(number + 1)).is_some_and(|link| {
+                let height = link.certificate.answer.height;
+                link.epoch == self.cluster.epoch
+                    && batch.height <= height.saturating_add(MAX_PUBLICATION_BATCHES)
+            })
+        };
+        verify(&self.cluster).or_else(|error| {
+            ((0..self.chain.find_number_at_tick(batch.view)).rev())
+                .take_while(was_unpublished)
+                .find_map(|number| verify(self.chain.get_cluster(number)).ok())
+                .ok_or(error)
+        })
     }
 
     /// Returns whether `link` is the valid next one.

@@ -107,7 +107,7 @@ impl AuditLog {
             let checkpoint = SegmentHeader::read(&file)?.0.start.checkpoint;
             Ok((file, checkpoint))
         };
-        let directory = files[0].path.with_file_name("");
+        let directory = files[0].path.with_file_name(".");
         let config = &crate::changes::add_stored_changes(config, &directory)?;
         let segments: Vec<_> = (files.into_iter().map(read_checkpoint)).collect::<Result<_>>()?;
         let initial_gap = Gap::find_between(config.genesis.batch, segments[0].1.batch)
@@ -115,7 +115,7 @@ impl AuditLog {
         Ok(Self {
             path: path.to_owned(),
             labels: LabelRecord::load(&directory, config.epoch)?,
-            fork: ForkEvidence::describe_saved(&directory, &config.to_cluster())?,
+            fork: ForkEvidence::describe_saved(&directory, config)?,
             config: config.clone(),
             configuration: config.load_initial_configuration()?,
             implementation,
@@ -240,7 +240,7 @@ impl AuditLog {
                 .discarded_files
                 .extend(Some(discarded_path).filter(|path| path.exists()));
             let next_segment = segments.get(summary.segment_count);
-            while let Some(run) = reader.read_run()? {
+            while let Some(run) = reader.read_intact_run()? {
                 // A segment repeats the batches that its predecessor has beyond the snapshot.
                 let executed_height = state.last_batch().height;
                 for batch in run

@@ -201,7 +201,7 @@ impl AuditLog {
             if !visit_once(reader.last_batch, true) {
                 return Ok(());
             }
-            while let Some(run) = reader.read_run()? {
+            while let Some(run) = reader.read_intact_run()? {
                 for batch in &run.batches {
                     self.check_label(batch)?;
                     if !visit_once(batch.id(), false) {

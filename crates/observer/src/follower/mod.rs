@@ -88,7 +88,7 @@ impl Follower {
     /// Fails only if the log cannot be written.
     pub fn run(mut self, status: &Mutex<FollowerStatus>, shutdown: &Shutdown) -> Result<()> {
         // The observer may have stopped before it stored the links in its newest records.
-        self.keys = self.log.read_keys();
+        self.keys = self.log.read_keys()?;
         while !shutdown.is_requested() {
             *status.lock() = FollowerStatus {
                 height: self.log.last_batch().height,

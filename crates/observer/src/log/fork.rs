@@ -4,8 +4,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use vumara_protocol::{BatchId, Cluster};
+use vumara_config::ClusterConfig;
+use vumara_protocol::BatchId;
 
+use crate::keys::ReplicaKeys;
 use crate::{CertifiedCheckpoint, FinalRun};
 
 /// Proves that a batch is final.
@@ -32,11 +34,11 @@ impl ForkEvidence {
     }
 
     /// Verifies the evidence in `directory`, if there is any, and returns its description.
-    pub fn describe_saved(directory: &Path, cluster: &Cluster) -> Result<Option<String>> {
-        let path = Self::get_path(directory, cluster.epoch);
+    pub fn describe_saved(directory: &Path, config: &ClusterConfig) -> Result<Option<String>> {
+        let path = Self::get_path(directory, config.epoch);
         let describe = |bytes: Vec<u8>| -> Result<String> {
             let evidence: Self = borsh::from_slice(&bytes)?;
-            let conflicting = evidence.verify(cluster)?;
+            let conflicting = evidence.verify(ReplicaKeys::load(directory, config)?)?;
             Ok(format!(
                 "the cluster has forked: height={} is final with digest={} in the log, and with digest={} in {}",
                 conflicting.height,
@@ -49,7 +51,7 @@ impl ForkEvidence {
             .with_context(|| format!("{} is invalid", path.display()))
     }
 
-    fn verify(&self, cluster: &Cluster) -> Result<BatchId> {
+    fn verify(&self, mut keys: ReplicaKeys) -> Result<BatchId> {
         let conflicting = match &self.conflicting {
             ForkProof::Run(run) => {
                 let parent = run
@@ -57,9 +59,11 @@ impl ForkEvidence {
                     .first()
                     .context("the run has no batch")?
                     .parent();
-                run.verify(cluster, parent).map(|_| parent)
+                keys.verify_run(run, parent).map(|_| parent)
             }
-            ForkProof::Checkpoint(start) => start.verify(cluster).map(|()| start.checkpoint.batch),
+            ForkProof::Checkpoint(start) => start
+                .verify(keys.cluster())
+                .map(|()| start.checkpoint.batch),
         }?;
         ensure!(
             conflicting.height == self.recorded.height && conflicting != self.recorded,

@@ -17,6 +17,7 @@ const EXTENT_OFFSET: u64 = 12;
 const EXTENT_BYTES: u64 = 16;
 /// The length, and its complement. Without that, a changed length would look like an interrupted write.
 const PREFIX_BYTES: usize = 8;
+const SECTOR_BYTES: u64 = 512;
 const CHECKSUM_BYTES: usize = 8;
 const CHECKSUM_DOMAIN: HashDomain = HashDomain::new("vumara audit record");
 
@@ -91,6 +92,8 @@ pub struct RecordReader {
     offset: u64,
     /// The length of the record at `offset`, if its prefix has been consumed.
     pending_length: Option<usize>,
+    /// Whether the record at `offset` has a wrong length or checksum.
+    is_damaged: bool,
     limit: u64,
 }
 
@@ -124,6 +127,7 @@ impl RecordReader {
             input,
             offset,
             pending_length: None,
+            is_damaged: false,
             limit,
         })
     }
@@ -138,6 +142,23 @@ impl RecordReader {
         self.limit - self.offset
     }
 
+    /// Returns whether the remaining bytes were never synced, and include a sector that reads as
+    /// zeros from the last intact record on. A power loss leaves that, but a changed byte does not.
+    pub fn has_torn_end(&self) -> io::Result<bool> {
+        let is_unsynced = |it: Extent| self.offset >= it.synced_length && !it.has_successor;
+        let mut offset = self.offset;
+        while self.is_damaged && self.extent.is_some_and(is_unsynced) && offset < self.limit {
+            let end = (offset + 1).next_multiple_of(SECTOR_BYTES).min(self.limit);
+            let mut bytes = vec![0; (end - offset) as usize];
+            self.input.get_ref().read_exact_at(&mut bytes, offset)?;
+            if bytes.len() >= PREFIX_BYTES && bytes.iter().all(|byte| *byte == 0) {
+                return Ok(true);
+            }
+            offset = end;
+        }
+        Ok(false)
+    }
+
     /// Continues up to `length`, in a segment that has grown.
     pub fn extend_limit(&mut self, length: u64) {
         self.limit = self.limit.max(length);
@@ -150,6 +171,7 @@ impl RecordReader {
             self.input.read_exact(prefix.as_flattened_mut())?;
             let [length, complement] = prefix.map(u32::from_le_bytes);
             if length != !complement {
+                self.is_damaged = true;
                 return Err(create_damage_error(format!(
                     "record_length={length} differs from its copy"
                 )));
@@ -166,6 +188,7 @@ impl RecordReader {
         self.input.read_exact(&mut payload)?;
         let checksum = payload.split_off(length);
         if checksum != CHECKSUM_DOMAIN.hash_bytes(&payload).0[..CHECKSUM_BYTES] {
+            self.is_damaged = true;
             return Err(create_damage_error("the record's checksum is wrong".into()));
         }
         self.offset += count_bytes(length);

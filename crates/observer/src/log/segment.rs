@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use vumara_config::ClusterConfig;
-use vumara_protocol::{BatchId, Certificate, ClusterId, Digest, SnapshotImage};
+use vumara_protocol::{BatchId, Certificate, Cluster, ClusterId, Digest, SnapshotImage};
 
 use super::SegmentFile;
 use super::record::RecordReader;
@@ -83,11 +83,14 @@ impl SegmentHeader {
     }
 
     fn verify_signatures(&self, file: &SegmentFile, keys: &ReplicaKeys) -> Result<()> {
-        self.start.verify(keys.cluster())?;
+        keys.verify_stored(self.start_batch(), |cluster| self.start.verify(cluster))?;
         let Some(finalization) = &self.previous_end else {
             return Ok(());
         };
-        if verify_finalization(keys.cluster(), finalization).is_ok() {
+        let (end, verify_end) = (get_finalized_batch(finalization)?, |cluster: &Cluster| {
+            verify_finalization(cluster, finalization)
+        });
+        if keys.verify_stored(end, verify_end).is_ok() {
             return Ok(());
         }
         // It can follow the snapshot, and need a link in the batches that this segment repeats.
@@ -96,7 +99,7 @@ impl SegmentHeader {
         while let Ok(Some(payload)) = records.read_record() {
             keys.follow_batches(&decode_record(&records, &payload)?.batches, usize::MAX);
         }
-        verify_finalization(keys.cluster(), finalization).map(drop)
+        keys.verify_stored(end, verify_end).map(drop)
     }
 }
 
@@ -157,6 +160,14 @@ impl SegmentReader {
         Ok((reader, image))
     }
 
+    /// Like [`Self::read_run`], but ends before a write that a power loss has torn.
+    pub fn read_intact_run(&mut self) -> Result<Option<FinalRun>> {
+        match self.read_run() {
+            Err(_) if self.records.has_torn_end()? => Ok(None),
+            result => result,
+        }
+    }
+
     /// Returns the next run, or `None` if no complete record remains.
     pub fn read_run(&mut self) -> Result<Option<FinalRun>> {
         let offset = self.records.offset();
@@ -165,7 +176,10 @@ impl SegmentReader {
                 return Ok(None);
             };
             let run = decode_record(&self.records, &payload)?;
-            self.last_batch = self.keys.verify_run(&run, self.last_batch)?;
+            let (parent, end) = (self.last_batch, get_finalized_batch(&run.finalization)?);
+            self.last_batch = (self.keys.verify_run(&run, parent)).or_else(|_| {
+                (self.keys).verify_stored(end, |cluster| run.verify(cluster, parent))
+            })?;
             Ok(Some(run))
         };
         read_verified().with_context(|| {

@@ -18,7 +18,7 @@ use super::retention::Pruner;
 use super::segment::decode_record;
 use super::{
     ForkEvidence, Gap, Label, LabelRecord, Receipt, Retention, SegmentFile, SegmentHeader,
-    SegmentReader, list_segments,
+    list_segments,
 };
 use crate::evidence::get_finalized_batch;
 use crate::keys::ReplicaKeys;
@@ -261,15 +261,8 @@ impl LogWriter {
         (self.segment.as_ref()).map_or(Ok(()), |segment| segment.sync(false))
     }
 
-    /// Returns the keys after the links in the newest segment, as far as it is valid.
-    pub(crate) fn read_keys(&self) -> ReplicaKeys {
-        let file = self.segment.as_ref().map(|segment| &segment.file);
-        let Some(Ok((mut reader, _))) = file.map(|file| SegmentReader::open(file, &self.config))
-        else {
-            return ReplicaKeys::new(&self.config);
-        };
-        while let Ok(Some(_)) = reader.read_run() {}
-        reader.keys
+    pub(crate) fn read_keys(&self) -> Result<ReplicaKeys> {
+        ReplicaKeys::load(&self.directory, &self.config)
     }
 
     /// Returns the recorded batch at `height`, which it reads from the disk.
@@ -303,8 +296,7 @@ impl LogWriter {
     }
 
     fn load_fork(&mut self) -> Result<()> {
-        self.position.fork =
-            ForkEvidence::describe_saved(&self.directory, &self.config.to_cluster())?;
+        self.position.fork = ForkEvidence::describe_saved(&self.directory, &self.config)?;
         if let Some(fork) = &self.position.fork {
             tracing::error!(fork, "the observer follows no history until the next epoch");
         }

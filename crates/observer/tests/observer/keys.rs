@@ -9,7 +9,9 @@ use vumara_protocol::{
     ReplicaId, SignatureDomain, SigningKey,
 };
 
-use crate::chain::{BLOCK_COUNT, Chain, LAST_HEIGHT, create_input, get_time_ms, list_inputs};
+use crate::chain::{
+    BLOCK_COUNT, Chain, LAST_HEIGHT, assert_error, create_input, get_time_ms, list_inputs,
+};
 use crate::mock::Behaviour::*;
 use crate::mock::{Observer, start_replicas};
 
@@ -20,8 +22,8 @@ fn create_new_key() -> SigningKey {
     SigningKey::from_seed([99; 32])
 }
 
-/// Rebuilds `chain`, so that height 10 publishes the link that replaces the key of replica 0.
-fn publish_key_replacement(chain: &mut Chain) {
+/// Rebuilds `chain` up to `last_height`, so that height 10 publishes the link that replaces the key of replica 0.
+fn publish_key_replacement(chain: &mut Chain, last_height: u64) {
     let get_tick = |height| height * KEY_ACTIVATION_TICKS;
     let config = &chain.config;
     let link = Link {
@@ -59,7 +61,7 @@ fn publish_key_replacement(chain: &mut Chain) {
     let proofs = chain.identities[..3].iter().map(sign_answer).collect();
     let certificate = AnswerCertificate { answer, proofs };
     let payload = ClusterCommand::PublishLink { certificate }.encode();
-    let stamps = (1..=LAST_HEIGHT).map(|height| (get_tick(height), get_time_ms(height)));
+    let stamps = (1..=last_height).map(|height| (get_tick(height), get_time_ms(height)));
     chain.build_stamped_batches(stamps, |height| {
         let input = create_input(height, BLOCK_COUNT + 2, InputKind::Command, 0, &payload);
         let mut inputs = list_inputs(height);
@@ -71,7 +73,7 @@ fn publish_key_replacement(chain: &mut Chain) {
 #[test]
 fn records_no_finalization_with_a_replaced_key() {
     let script = start_replicas([Correct; 7]);
-    publish_key_replacement(&mut script.write().chain);
+    publish_key_replacement(&mut script.write().chain, LAST_HEIGHT);
     // Execution ignores the link, so no snapshot has it.
     script.write().checkpoint_height = LAST_HEIGHT;
     // The second run learns of the link from the log.
@@ -91,7 +93,7 @@ fn records_no_finalization_with_a_replaced_key() {
 #[test]
 fn verifies_a_new_key_without_a_file_of_changes() {
     let mut chain = Chain::create();
-    publish_key_replacement(&mut chain);
+    publish_key_replacement(&mut chain, LAST_HEIGHT);
     let mut writer = chain.write_log(&[(0, LAST_OLD_HEIGHT)]);
     let old_signer = std::mem::replace(&mut chain.identities[0].signer, Arc::new(create_new_key()));
     chain.append_batches(&mut writer, 20);
@@ -101,4 +103,18 @@ fn verifies_a_new_key_without_a_file_of_changes() {
     chain.identities[0].signer = new_signer;
     chain.append_batches(&mut writer, LAST_HEIGHT);
     assert_eq!(chain.verify_log().unwrap().batch_count, LAST_HEIGHT);
+}
+
+#[test]
+fn a_stored_signature_of_a_replaced_key_counts_only_while_the_link_can_be_unpublished() {
+    let max_height = LAST_OLD_HEIGHT + KEY_ACTIVATION_TICKS;
+    let mut chain = Chain::create();
+    publish_key_replacement(&mut chain, max_height + 1);
+    let mut writer = chain.write_log(&[(0, 20)]);
+    writer
+        .append_run(&chain.create_run(21..=max_height))
+        .unwrap();
+    assert_eq!(chain.verify_log().unwrap().batch_count, max_height);
+    chain.append_batches(&mut writer, max_height + 1);
+    assert_error(chain.verify_log(), "a signature does not verify");
 }

@@ -322,3 +322,27 @@ fn reports_a_gap_at_the_start_of_a_later_epoch() {
     assert_eq!(summary.gaps, writer.position().gaps);
     assert_eq!(summary.omissions.len(), 1);
 }
+
+#[test]
+fn verifies_up_to_a_zeroed_sector_only_if_that_was_not_synced() {
+    for is_synced in [false, true] {
+        let chain = Chain::create();
+        let mut writer = chain.write_log(&[(0, 10)]);
+        writer.sync().unwrap();
+        let (file, length) = writer.position().end.clone().unwrap();
+        chain.append_batches(&mut writer, 30);
+        if is_synced {
+            writer.sync().unwrap();
+        }
+        let mut bytes = fs::read(&file.path).unwrap();
+        bytes[(length as usize).next_multiple_of(512)..][..512].fill(0);
+        fs::write(&file.path, bytes).unwrap();
+        if is_synced {
+            assert_error(chain.verify_log(), "invalid record");
+        } else {
+            let summary = chain.verify_log().unwrap();
+            assert!((10..30).contains(&summary.last_batch.height));
+            assert!(summary.incomplete_byte_count >= 512);
+        }
+    }
+}
