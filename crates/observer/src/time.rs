@@ -1,6 +1,6 @@
 //! Batch times as text.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use jiff::Timestamp;
 
 /// Formats Unix milliseconds as RFC 3339 in UTC, or as a number if the year exceeds 9999.
@@ -13,11 +13,6 @@ pub fn format_time(time_ms: u64) -> String {
 /// Parses Unix milliseconds, or an RFC 3339 time with its offset.
 pub fn parse_time(text: &str) -> Result<u64> {
     let text = text.trim();
-    // As seconds these are the years 1973 to 5138, and as milliseconds 1970 to 1973.
-    ensure!(
-        !(text.parse::<u64>()).is_ok_and(|number| (100_000_000..100_000_000_000).contains(&number)),
-        "time={text} looks like Unix seconds, but must be Unix milliseconds: append 000"
-    );
     let parse_date = || u64::try_from(text.parse::<Timestamp>().ok()?.as_millisecond()).ok();
     text.parse().ok().or_else(parse_date).with_context(|| {
         format!(

@@ -30,6 +30,13 @@ impl Interval {
     };
 
     pub(super) fn validate(self) -> Result<()> {
+        for time_ms in [self.from_ms, self.to_ms] {
+            // As seconds these are the years 1973 to 5138, and as milliseconds 1970 to 1973.
+            ensure!(
+                !(100_000_000..100_000_000_000).contains(&time_ms),
+                "time={time_ms} looks like Unix seconds, but must be Unix milliseconds: append 000"
+            );
+        }
         ensure!(
             self.from_ms <= self.to_ms,
             "from={} must not be after to={}",

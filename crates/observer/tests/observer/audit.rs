@@ -153,7 +153,6 @@ fn parses_times_only_with_an_offset() {
         );
     }
     assert_error(parse_time("2023-11-14T22:13:20"), "with an offset");
-    assert_error(parse_time("1700000000"), "Unix seconds");
     assert_eq!(format_time(u64::MAX), u64::MAX.to_string());
 }
 
@@ -243,4 +242,17 @@ fn explains_a_grant_by_its_permit_despite_an_earlier_and_a_later_passage() {
     assert!(report.passage.is_some() && report.is_on_sight);
     let heights = report.permit.iter().map(|event| event.height);
     assert_eq!(Vec::from_iter(heights), [15, 16]);
+}
+
+#[test]
+fn refuses_a_time_in_unix_seconds() {
+    let chain = Chain::create();
+    chain.write_log(&[(0, 30)]);
+    let (log, time_s) = (chain.open_log().unwrap(), get_time_ms(10) / 1_000);
+    assert_error(log.find_holder(BlockId(2), Some(time_s)), "Unix seconds");
+    let interval = Interval {
+        to_ms: time_s,
+        ..Interval::ALL
+    };
+    assert_error(log.replay(interval, |_| Ok(())), "Unix seconds");
 }
