@@ -22,6 +22,12 @@ fn run_audit(cluster: &LocalCluster, arguments: &[&str]) -> std::process::Output
     )
 }
 
+/// A busy machine can stall the replicas for seconds, and a time within that names no batch.
+fn is_refused_for_pause(output: &std::process::Output) -> bool {
+    let message = String::from_utf8_lossy(&output.stderr);
+    message.contains("ordering paused") || message.contains("the clocks were wrong")
+}
+
 fn collect_lines<T: serde::de::DeserializeOwned>(
     cluster: &LocalCluster,
     arguments: &[&str],
@@ -60,6 +66,15 @@ fn every_implementation_replays_the_answers_that_the_train_received() {
     certificates.extend(collect_certificates(&cluster));
     let mut observer = cluster.start_observer();
     cluster.wait_for_audit_height(certificates[11].answer.height + 1);
+    let name = Layout::straight_line(8)
+        .block_name(vumara_authority::BlockId(1))
+        .to_owned();
+    let [held, released] = [6, 11].map(|index| &certificates[index].answer);
+    wait_until("the log has passed the ticks that were open then", || {
+        let time = format!("--at={}", released.batch_time_ms);
+        let output = run_audit(&cluster, &["holder", "--block", &name, &time]);
+        output.status.success() || is_refused_for_pause(&output)
+    });
     observer.send_signal(Signal::TERM);
     wait_until("the observer exits", || observer.poll_exit().is_some());
     assert!(observer.poll_exit().unwrap().success());
@@ -79,22 +94,25 @@ fn every_implementation_replays_the_answers_that_the_train_received() {
         assert!(replays[0].contains(&certificate.answer), "{certificate:?}");
     }
 
-    let name = Layout::straight_line(8)
-        .block_name(vumara_authority::BlockId(1))
-        .to_owned();
-    let [held_ms, released_ms] =
-        [6, 11].map(|index| certificates[index].answer.batch_time_ms.to_string());
-    for (time, expected) in [
-        (&held_ms, "was held by train 0"),
-        (&released_ms, "was held by no train"),
+    let run_query = |arguments: &[&str], [time, height]: [&str; 2], answer: &Answer| {
+        let run_at = |position: String| run_audit(&cluster, &[arguments, &[&position]].concat());
+        let mut output = run_at(format!("{time}={}", answer.batch_time_ms));
+        if is_refused_for_pause(&output) {
+            output = run_at(format!("{height}={}", answer.height));
+        }
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    };
+    for (answer, expected) in [
+        (held, "was held by train 0"),
+        (released, "was held by no train"),
     ] {
-        let output = run_audit(&cluster, &["holder", "--block", &name, "--at", time]);
-        assert!(
-            String::from_utf8_lossy(&output.stdout).contains(expected),
-            "{output:?}"
-        );
+        let text = run_query(&["holder", "--block", &name], ["--at", "--height"], answer);
+        assert!(text.contains(expected), "{text}");
     }
-    let events: Vec<Value> = collect_lines(&cluster, &["export", "--train=0", "--from", &held_ms]);
+    let text = run_query(&["export", "--train=0"], ["--from", "--from-height"], held);
+    let events =
+        Vec::from_iter((text.lines()).map(|it| serde_json::from_str::<Value>(it).unwrap()));
     assert!(events.iter().any(|event| event["released"][0] == *name));
     assert_refused(
         &run_audit(&cluster, &["export", "--to=2200-01-01T00:00:00Z"]),
