@@ -14,7 +14,7 @@ votes, which the Rust client had kept for sensors.
 Rejected: never counting a rekeyed replica with an older key file, since 5 ordinary rotations would lock out every sensor. A flag in the
 link, since it changes a stored format and depends on an operator to set it.
 
-**Tests.** `a_rekeyed_replica_acknowledges_only_after_it_has_signed_for_the_sensors_key` in `crates/client/tests/chain.rs`, and its
-counterpart in `python/tests/test_seals.py`.
+**Tests.** `a_rekeyed_replica_acknowledges_only_after_it_has_signed_for_the_sensors_key` in `crates/client/tests/chain.rs`,
+`a_client_that_starts_after_a_key_replacement_requires_the_key_proof` beside it, and their counterpart in `python/tests/test_seals.py`.
 
 **Cost.** One signature and one verification per connection to a replica whose key has been replaced.

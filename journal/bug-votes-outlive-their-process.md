@@ -18,5 +18,5 @@ answers to predictable future inputs, and a command must not be reissued. A nonc
 **Tests.** `crates/client/tests/seals.rs`, `python/tests/test_seals.py`, and the vectors of docs/protocol.md.
 
 **Cost.** 31 bytes and one SipHash on each side per answer frame or group, and 18 bytes per 250 ms of sending. Throughput was not measured.
-A path whose round trip always exceeds 3 s gets no certificate. The protocol stays at version 2: a device that sends no nonce works as before,
+A path whose round trip always exceeds 3 s gets no certificate, nor does an application that polls that rarely. The protocol stays at version 2: a device that sends no nonce works as before,
 without the protection. A new client needs new replicas. A repaired replica still counts as faulty for 3 s after its process has ended.

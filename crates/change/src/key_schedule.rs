@@ -138,6 +138,10 @@ impl Verifier for KeySchedule {
             && (offset > 0 || Change::decode(&bytes).is_ok_and(has_new_key))
     }
 
+    fn is_key_replaced(&self, replica: ReplicaId) -> bool {
+        self.get_chain().current().verifier.is_key_replaced(replica)
+    }
+
     fn replace_key(&self, replica: ReplicaId, key: &PublicKey) -> Option<Arc<dyn Verifier>> {
         self.get_chain()
             .current()

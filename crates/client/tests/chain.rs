@@ -4,13 +4,16 @@ mod support;
 
 use support::*;
 use vumara_authority::{Encoding, Parameters, SensorState};
-use vumara_change::{Amendment, ClusterReply, Link, ReplicaAddresses, ReplicaChange, SignedLink};
-use vumara_client::{ConnectionError, DeviceHandle, Endpoint, Event};
+use vumara_change::{
+    Amendment, Chain, ClusterReply, KeySchedule, Link, ReplicaAddresses, ReplicaChange, SignedLink,
+};
+use vumara_client::{Client, ConnectionError, DeviceHandle, Endpoint, Event};
 use vumara_protocol::frame::{
     LinkFrame, compute_key_digest, write_answer_frame, write_key_proof_frame,
 };
 use vumara_protocol::{
-    Answer, AnswerCertificate, AnswerProof, Digest, Signature, SignatureDomain, Signer, SigningKey,
+    Answer, AnswerCertificate, AnswerProof, Digest, ReplicaMask, Signature, SignatureDomain,
+    Signer, SigningKey,
 };
 
 fn get_new_key(index: usize) -> SigningKey {
@@ -102,6 +105,26 @@ fn a_rekeyed_replica_acknowledges_only_after_it_has_signed_for_the_sensors_key()
         mock.send_acknowledgement(&[1], &input, acknowledgement);
         assert_eq!(mock.take_events().len(), expected_count);
     }
+}
+
+#[test]
+fn a_client_that_starts_after_a_key_replacement_requires_the_key_proof() {
+    let mut mock = MockCluster::new();
+    let mut chain = Chain::new(mock.cluster.clone());
+    let frame = encode_link(&mock, 1, &[0, 1, 2], 0);
+    (chain.publish_link(SignedLink::decode(&frame[7..]).unwrap())).unwrap();
+    let cluster = KeySchedule::create_audit_cluster(chain);
+    mock.client = Client::new(cluster, &Parameters::default(), &LAYOUT_DIGEST, [2; 32]);
+    let group = mock.client.add_group(ReplicaMask::ALL);
+    let sensor = mock.client.add_sensor(group, derive_keys(0, 0)).unwrap();
+    mock.run_for(0);
+    (mock.client).open_session(mock.now, DeviceHandle::Sensor(sensor));
+    let open = mock.get_last_input();
+    mock.send_acknowledgement(&[0, 1, 2], &open, create_acknowledgement(&open));
+    assert!(mock.take_events().is_empty());
+    mock.send_bytes(0, &encode_key_proof(&mock, 0, 0, 0));
+    mock.send_acknowledgement(&[0], &open, create_acknowledgement(&open));
+    assert_eq!(mock.take_events().len(), 1);
 }
 
 #[test]
