@@ -1,0 +1,120 @@
+"""Shared code of the cases about `vumara recover` and backups."""
+
+import json
+import re
+import shutil
+import signal
+import subprocess
+import urllib.request
+from pathlib import Path
+
+from support import REPLICA_COUNT, Cluster, wait_until
+
+FIRST_TICK = 1_000_000_000_000
+
+
+def get_status(cluster: Cluster, index: int) -> dict | None:
+    """Return the `/status` report of replica `index`, or None if it does not respond."""
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        with opener.open(f"http://{cluster.host}:{7403 + 4 * index}/status", timeout=1) as response:
+            return json.load(response)
+    except (OSError, ValueError):
+        return None
+
+
+def is_ready(cluster: Cluster, index: int) -> bool:
+    return bool((get_status(cluster, index) or {}).get("is_ready"))
+
+
+def wait_until_ready(cluster: Cluster, indexes=range(REPLICA_COUNT), timeout_s: float = 30) -> bool:
+    return wait_until(lambda: all(is_ready(cluster, index) for index in indexes), timeout_s)
+
+
+def describe_replicas(cluster: Cluster) -> str:
+    lines = []
+    for index in range(REPLICA_COUNT):
+        if (status := get_status(cluster, index)) is None:
+            lines.append(f"replica {index}: no response")
+            continue
+        node = status["node"]
+        lines.append(
+            f"replica {index}: phase={node['phase']} is_ready={status['is_ready']}"
+            f" tick=FIRST_TICK+{node['tick'] - FIRST_TICK} final_height={node['final_height']}"
+            f" executed_height={node['executed_height']} stable_height={node['stable_height']}"
+        )
+    return "\n" + "\n".join(lines)
+
+
+def get_data_directory(cluster: Cluster, index: int) -> Path:
+    return cluster.directory / f"replica-{index}" / "data"
+
+
+def kill_replicas(cluster: Cluster, indexes=range(REPLICA_COUNT)) -> None:
+    """Send SIGKILL to all running replicas of `indexes` before waiting for any."""
+    indexes = [index for index in indexes if f"replica-{index}" in cluster.processes]
+    for index in indexes:
+        cluster.signal_replica(index, signal.SIGKILL)
+    for index in indexes:
+        cluster.kill_replica(index)
+
+
+def recover_cluster(cluster: Cluster, survivor_indexes, *options) -> subprocess.CompletedProcess:
+    """Perform steps 1 and 2 of "Recovering from 3 or more lost disks". The output is `epoch-1`."""
+    kill_replicas(cluster)
+    for index in set(range(REPLICA_COUNT)) - set(survivor_indexes):
+        shutil.rmtree(get_data_directory(cluster, index), ignore_errors=True)
+    survivors = [f"replica-{index}/data" for index in survivor_indexes]
+    return cluster.run(
+        "recover", "--cluster=cluster.toml", "--output=epoch-1", *options, *survivors
+    )
+
+
+def install_epoch(cluster: Cluster) -> None:
+    """Perform steps 3 and 4 of the recovery procedure, without starting any process."""
+    directory, output_directory = cluster.directory, cluster.directory / "epoch-1"
+    for index in range(REPLICA_COUNT):
+        replica_directory = directory / f"replica-{index}"
+        old_directory = directory / f"replica-{index}.epoch-0"
+        replica_directory.rename(old_directory)
+        (output_directory / f"replica-{index}").rename(replica_directory)
+        for name in ("replica.toml", "replica.key"):
+            shutil.copy2(old_directory / name, replica_directory)
+    (directory / "epoch-0").mkdir()
+    for name in ("cluster.toml", "layout.bin", "genesis.snapshot"):
+        shutil.copy2(directory / name, directory / "epoch-0")
+    for name in ("genesis.snapshot", "cluster.toml"):
+        (output_directory / name).rename(directory / name)
+
+
+def prepare_key_replacement(cluster: Cluster, index: int) -> str:
+    """Write `renewed-INDEX.key`, confirm its change as dispatcher 0, and return its name."""
+    renewed = cluster.run(
+        "keys", "renew-replica", f"--replica={index}", f"--output=renewed-{index}.key"
+    )
+    assert renewed.returncode == 0, renewed.stderr
+    public_key, name = re.search(r"[0-9a-f]{64}", renewed.stdout)[0], f"key-{index}.change"
+    options = (f"--replica={index}", f"--public-key={public_key}", f"--output={name}")
+    prepared = cluster.run("change", "prepare", *options)
+    assert prepared.returncode == 0, prepared.stderr
+    confirmed = cluster.run("change", "confirm", name, "--dispatcher=0")
+    assert confirmed.returncode == 4, confirmed.stderr
+    return name
+
+
+def start_with_renewed_key(cluster: Cluster, index: int) -> None:
+    kill_replicas(cluster, [index])
+    (cluster.directory / f"renewed-{index}.key").rename(
+        cluster.directory / f"replica-{index}/replica.key"
+    )
+    cluster.start_replica(index)
+
+
+def replace_replica_key(cluster: Cluster, index: int) -> None:
+    """Follow "Replacing a replica's key" in docs/reconfiguration.md."""
+    confirmed = cluster.run(
+        "change", "confirm", prepare_key_replacement(cluster, index), "--dispatcher=1"
+    )
+    assert confirmed.returncode == 0, confirmed.stderr
+    start_with_renewed_key(cluster, index)
+    assert wait_until_ready(cluster), describe_replicas(cluster)

@@ -1,0 +1,65 @@
+"""Runs the scripts in `cases/`. Each checks one promise on 7 replica processes."""
+
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from local_cluster import REPOSITORY, build_programs
+
+CASE_TIMEOUT_S = 600
+BROKEN_STATUS, UNDECIDED_STATUS = 1, 2
+
+
+class PromiseBrokenError(Exception):
+    """The case reached its assertion of the promise, which failed."""
+
+
+def mark_open_bug(name, reason, is_racy=False):
+    mark = pytest.mark.xfail(reason=reason, raises=PromiseBrokenError, strict=not is_racy)
+    return pytest.param(name, is_racy, marks=mark, id=name)
+
+
+CASES = [
+    pytest.param("stale_backup_never_rejoins", False, id="stale_backup_never_rejoins"),
+    mark_open_bug(
+        "replaced_keys_forge_answer_for_offline_device",
+        "an offline device cannot know that its keys were replaced",
+        is_racy=True,
+    ),
+    mark_open_bug("old_disk_votes_twice", "no peer exposes the old disk", is_racy=True),
+    mark_open_bug("third_empty_disk_halts_cluster", "a rejoin needs 5 replicas that can vote"),
+    mark_open_bug(
+        "slow_uplink_never_delivers_area_stop",
+        "the clients replace a connection that is still sending",
+        is_racy=True,
+    ),
+    mark_open_bug("reimport_retires_unchanged_blocks", "the projection's origin follows the data"),
+    mark_open_bug("full_restriction_blocks_split", "a restriction has at most 4,096 blocks"),
+]
+
+
+def run_case(name):
+    script = Path(__file__).parent / "cases" / f"{name}.py"
+    command = [sys.executable, script, build_programs()["vumara"], f"--source={REPOSITORY}"]
+    options = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
+    with subprocess.Popen(command, start_new_session=True, **options) as process:
+        try:
+            output, _ = process.communicate(timeout=CASE_TIMEOUT_S)
+        except BaseException:
+            os.killpg(process.pid, signal.SIGKILL)
+            raise
+    return process.returncode, output
+
+
+@pytest.mark.parametrize(("name", "is_racy"), CASES)
+def test_promise_holds(name, is_racy):
+    status, output = run_case(name)
+    # An import error also exits with 1.
+    if status == BROKEN_STATUS and "BUG: " in output:
+        raise PromiseBrokenError(output)
+    if status == UNDECIDED_STATUS and is_racy:
+        pytest.skip(f"the set-up lost a race:\n{output}")
+    assert status == 0, output
