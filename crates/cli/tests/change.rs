@@ -272,8 +272,8 @@ fn keys_are_replaced_while_a_train_a_replica_and_an_observer_miss_changes() {
         cluster.stop_replica(index, Signal::KILL);
     }
     for line in [
-        "vumara dispatch --timeout-s 60 --certificate shown.json show-train 0",
-        "vumara audit verify-certificate --log absent shown.json",
+        "vumara dispatch --timeout-s 60 --json --certificate stop.json stop-train 0",
+        "vumara audit verify-certificate --log absent stop.json",
     ] {
         expect_status(&cluster, line, 0);
     }
