@@ -177,7 +177,7 @@ def run_case(case: Case, arguments: argparse.Namespace, directory: Path) -> dict
     scenario_file.write_text(format_scenario(case, arguments))
     command = [arguments.harness, "run", scenario_file, "--report", report_file]
     result = subprocess.run(command, capture_output=True, text=True, check=False)
-    if result.returncode not in (0, 1):
+    if result.returncode not in (0, 1, 3):
         return f"exit_code={result.returncode}: {result.stderr.strip()[-300:]}"
     report: dict[str, Any] = json.loads(report_file.read_text())
     return report

@@ -243,7 +243,7 @@ def main() -> None:
             )
             command = [arguments.harness, "run", scenario, "--report", report]
             result = subprocess.run(command, capture_output=True, text=True, check=False)
-            if result.returncode in (0, 1):
+            if result.returncode in (0, 1, 3):
                 print(summarize_report(case, json.loads(report.read_text())), flush=True)
             else:
                 print(case, result.stderr.strip().splitlines()[-1][-120:], flush=True)

@@ -40,8 +40,8 @@ pub fn run_check(arguments: CheckArguments) -> Result<ExitCode> {
     report.publish(report_file)
 }
 
-/// Checks safety and reports how long that took. Timing is reported, not asserted, so there is no
-/// deadline: `excluded_us` only annotates the export and the checker's own longest wait.
+/// Checks safety and reports how long that took. [`Report`] judges timing, so there is no
+/// deadline here: `excluded_us` only annotates the export and the checker's own longest wait.
 pub fn check_directory(
     directory: &Path,
     excluded_us: &[Range<u64>],

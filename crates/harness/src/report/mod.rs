@@ -22,6 +22,7 @@ use crate::replica::PowerLossCounts;
 use crate::scenario::{FaultKind, Occurrence};
 use outage::{
     Outage, Recovery, SlotOutcome, ends_outside_outages, is_excluded, measure_recoveries,
+    measure_unexcused_wait_us,
 };
 
 pub use output::OutputFile;
@@ -29,6 +30,8 @@ pub use output::OutputFile;
 const FORMAT_VERSION: u32 = 1;
 const DEADLINE_MS: f64 = 1_000.0;
 const SECOND_US: u64 = 1_000_000;
+/// The exit code of a valid run without a violation, in which a counted wait exceeded the deadline.
+pub const DEADLINE_MISSED_EXIT_CODE: u8 = 3;
 
 #[derive(Serialize)]
 pub struct Report {
@@ -42,9 +45,10 @@ pub struct Report {
     pub faults: Vec<FaultReport>,
 
     pub format_version: u32,
-    /// Whether every wait outside the outages was within [`DEADLINE_MS`]. It does not affect the
-    /// exit code, because timing depends on the machine.
+    /// Whether every wait outside the outages was within [`DEADLINE_MS`].
     pub deadline_met: bool,
+    /// The longest wait outside the outages, if each ends at its heal or at the fifth start.
+    pub max_wait_without_allowances_ms: f64,
     pub invalid_reasons: Vec<String>,
     pub warnings: Vec<String>,
     pub duration_s: f64,
@@ -58,7 +62,8 @@ pub struct Report {
     pub excluded_us: Vec<Range<u64>>,
 }
 
-/// `offered` and `answered` count all inputs. The waits omit `excluded` of them.
+/// `offered` and `answered` count all inputs. The percentiles omit `excluded` of them, whose
+/// waits count in `max_ms` with their longest part outside the outages and allowances.
 #[derive(Serialize)]
 pub struct WaitReport {
     #[serde(flatten)]
@@ -187,6 +192,7 @@ impl Report {
         };
         let railway = load.railway;
         let excluded_us = outages.iter().map(Outage::get_excluded_us);
+        let unhealed_us = Vec::from_iter(outages.iter().map(Outage::get_unhealed_us));
         let mut report = Self {
             valid: true,
             violations: load.violations.clone(),
@@ -211,6 +217,10 @@ impl Report {
             faults: Vec::new(),
             format_version: FORMAT_VERSION,
             deadline_met: false,
+            max_wait_without_allowances_ms: [&load.requests, &load.reports, &load.commands]
+                .into_iter()
+                .map(|log| measure_max_wait_ms(log, &unhealed_us))
+                .fold(0.0, f64::max),
             invalid_reasons: Vec::new(),
             warnings: Vec::new(),
             duration_s: get_offset_s(load.end_us),
@@ -292,10 +302,15 @@ impl Report {
             file.write_json(self)?;
         }
         summary::print_summary(self)?;
-        Ok(match self.valid && self.violations.is_empty() {
-            true => ExitCode::SUCCESS,
-            false => ExitCode::FAILURE,
-        })
+        Ok(self.get_exit_code())
+    }
+
+    fn get_exit_code(&self) -> ExitCode {
+        match (self.valid && self.violations.is_empty(), self.deadline_met) {
+            (true, true) => ExitCode::SUCCESS,
+            (true, false) => ExitCode::from(DEADLINE_MISSED_EXIT_CODE),
+            (false, _) => ExitCode::FAILURE,
+        }
     }
 }
 
@@ -313,7 +328,14 @@ fn merge_slots(load: &LoadResult) -> BTreeMap<u64, SlotOutcome> {
     slots
 }
 
+fn measure_max_wait_ms(log: &WaitLog, excused_us: &[Range<u64>]) -> f64 {
+    let waits_us = (log.slots.iter())
+        .map(|(&start_us, slot)| measure_unexcused_wait_us(excused_us, start_us, slot));
+    convert_to_ms(waits_us.max().unwrap_or(0))
+}
+
 fn summarize_waits(log: &WaitLog, outages: &[Outage]) -> WaitReport {
+    let excluded_us = Vec::from_iter(outages.iter().map(Outage::get_excluded_us));
     let included = log.summarize(|start_us, slot| !is_excluded(outages, start_us, slot));
     let WaitSummary {
         offered, answered, ..
@@ -323,6 +345,7 @@ fn summarize_waits(log: &WaitLog, outages: &[Outage]) -> WaitReport {
         waits: WaitSummary {
             offered,
             answered,
+            max_ms: included.max_ms.max(measure_max_wait_ms(log, &excluded_us)),
             ..included
         },
     }

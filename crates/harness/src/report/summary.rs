@@ -78,9 +78,10 @@ pub(super) fn print_summary(report: &Report) -> io::Result<()> {
     }
     writeln!(
         output,
-        "deadline: {}, longest wait {:.1} of {DEADLINE_MS} ms",
+        "deadline: {}, longest wait {:.1} of {DEADLINE_MS} ms, or {:.1} ms without the allowances",
         if report.deadline_met { "met" } else { "missed" },
-        report.compute_max_wait_ms()
+        report.compute_max_wait_ms(),
+        report.max_wait_without_allowances_ms
     )?;
     let violations = &report.violations[..report.violations.len().min(MAX_LISTED_VIOLATIONS)];
     for (label, messages) in [
@@ -94,7 +95,7 @@ pub(super) fn print_summary(report: &Report) -> io::Result<()> {
     }
     let verdict = match (report.violations.is_empty(), report.valid) {
         (true, true) if report.deadline_met => "PASSED",
-        (true, true) => "DEADLINE MISSED (no violation; the exit code does not assert timing)",
+        (true, true) => "DEADLINE MISSED",
         (true, false) => "INVALID",
         (false, _) => "FAILED",
     };

@@ -63,8 +63,37 @@ fn long_waits_do_not_lengthen_an_exclusion() {
     ];
     let report = build_report(&slots, &[SHORT_OUTAGE]);
     assert_eq!(report.requests.inputs.excluded, 2);
-    assert_eq!(report.requests.inputs.waits.max_ms, 6_000.0);
+    assert_eq!(report.requests.inputs.waits.max_ms, 6_940.0);
     assert!(!report.deadline_met);
+}
+
+#[test]
+fn a_missed_deadline_has_its_own_exit_code() {
+    let get_exit_code = |slot| build_report(&[slot], &[]).get_exit_code();
+    assert_eq!(get_exit_code((0, 1_000, true)), ExitCode::SUCCESS);
+    assert_eq!(get_exit_code((0, 1_001, true)), ExitCode::from(3));
+    assert_eq!(get_exit_code((0, 14_000, false)), ExitCode::FAILURE);
+}
+
+#[test]
+fn a_wait_that_overlaps_an_outage_counts_with_its_longest_part_outside() {
+    for (slot, expected_ms) in [
+        ((1_900, 13_100, false), 11_990.0),
+        ((1_900, 3_000, true), 1_890.0),
+        ((500, 1_600, true), 1_500.0),
+        ((2_000, 1_000, true), 0.0),
+    ] {
+        let report = build_report(&[slot], &[SHORT_OUTAGE]);
+        assert_eq!(report.requests.inputs.waits.max_ms, expected_ms);
+        assert_eq!(report.deadline_met, expected_ms <= DEADLINE_MS);
+    }
+}
+
+#[test]
+fn the_longest_wait_without_allowances_counts_from_the_heal() {
+    let report = build_report(&[(1_950, 1_800, true)], &[SHORT_OUTAGE]);
+    assert_eq!(report.requests.inputs.waits.max_ms, 740.0);
+    assert_eq!(report.max_wait_without_allowances_ms, 1_740.0);
 }
 
 #[test]

@@ -146,7 +146,13 @@ impl Workspace {
         let report: Value =
             serde_json::from_slice(&fs::read(self.get_path("report.json")).unwrap()).unwrap();
         let has_passed = report["valid"] == true && report["violations"][0].is_null();
-        assert_eq!(status.code(), Some((!has_passed).into()));
+        // Whether the deadline was met depends on the test machine's load, so either is accepted.
+        let expected_code = match (has_passed, report["deadline_met"] == true) {
+            (true, true) => 0,
+            (true, false) => 3,
+            (false, _) => 1,
+        };
+        assert_eq!(status.code(), Some(expected_code));
         assert_eq!(
             String::from_utf8_lossy(&stdout).contains("PASSED"),
             has_passed && report["deadline_met"] == true

@@ -30,6 +30,11 @@ impl Outage {
     pub fn get_excluded_us(&self) -> Range<u64> {
         self.start_us..self.end_us.unwrap_or(u64::MAX)
     }
+
+    /// Returns the outage without its allowance.
+    pub fn get_unhealed_us(&self) -> Range<u64> {
+        self.start_us..self.heal_us.unwrap_or(u64::MAX)
+    }
 }
 
 /// What became of the inputs that were scheduled in one time slot.
@@ -91,6 +96,21 @@ pub fn is_excluded(outages: &[Outage], start_us: u64, slot: &WaitSlot) -> bool {
         .any(|excluded_us| {
             start_us + SLOT_US <= excluded_us.end && excluded_us.start < slot.last_completion_us
         })
+}
+
+/// Returns the longest time that an input of the slot at `start_us` waited outside all of
+/// `excused_us`, which ascend by their start. It can be too high by the slot's length.
+pub fn measure_unexcused_wait_us(excused_us: &[Range<u64>], start_us: u64, slot: &WaitSlot) -> u64 {
+    let end_us = slot.last_completion_us;
+    let (mut from_us, mut longest_us) = (start_us, 0);
+    for interval in excused_us
+        .iter()
+        .take_while(|interval| interval.start < end_us)
+    {
+        longest_us = longest_us.max(interval.start.saturating_sub(from_us));
+        from_us = from_us.max(interval.end);
+    }
+    (longest_us.max(end_us.saturating_sub(from_us))).min(slot.max_wait_us)
 }
 
 /// Returns whether the slot's unanswered inputs were still waiting outside every outage when the

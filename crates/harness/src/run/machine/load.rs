@@ -14,7 +14,7 @@ use vumara_load::Share;
 use crate::check::check_directory;
 use crate::load::{ShareResult, build_header, read_share};
 use crate::report::outage::{ScheduleClock, find_outages};
-use crate::report::{OutputFile, Report};
+use crate::report::{DEADLINE_MISSED_EXIT_CODE, OutputFile, Report};
 use crate::run::cluster::TestCluster;
 use crate::scenario::Scenario;
 
@@ -84,7 +84,8 @@ impl LoadMachine<'_> {
             self.interrupt.check()?;
             if let Some(status) = child.poll_exit() {
                 ensure!(
-                    matches!(status.code(), Some(0 | 1)),
+                    matches!(status.code(), Some(0 | 1))
+                        || status.code() == Some(DEADLINE_MISSED_EXIT_CODE.into()),
                     "{status}: {}",
                     child.read_log_tail()
                 );
