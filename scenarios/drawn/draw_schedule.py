@@ -109,7 +109,15 @@ class ScheduleDrawer:
         return end_s + (self.rejoin_s if kind in DISK_DAMAGE_KINDS else 0)
 
     def fill_interval(self, kinds: Iterator[str | None], start_s: float, end_s: float) -> None:
-        """Episodes mostly begin within 1 s of the previous one's end."""
+        """Two of three episodes begin within 1 s of the previous one's end."""
+        while start_s + MAX_EPISODE_S < end_s:
+            gap_s = self.random.choice([(2, 9), (2, 9), (10, 30)])
+            start_s = self.add_episode(str(next(kinds)), start_s) + self.random.randint(*gap_s) / 10
+
+    def fill_interval_with_margins(
+        self, kinds: Iterator[str | None], start_s: float, end_s: float
+    ) -> None:
+        """For separate machines: waits for each repaired liar to rejoin and count as correct."""
         # Only time without a fault counts toward a rejoin, because a fault can stall it.
         repaired_s, rejoining_s = -math.inf, 0.0
         while start_s + MAX_EPISODE_S < end_s:
@@ -148,12 +156,14 @@ def main() -> None:
     arguments = parser.parse_args()
     drawer = ScheduleDrawer(arguments.seed, arguments.rejoin_s)
     kinds = drawer.cycle_shuffled(list(KINDS_BY_RUNNER[arguments.runner]))
+    is_one_machine = arguments.runner == "run"
+    fill_interval = drawer.fill_interval if is_one_machine else drawer.fill_interval_with_margins
     start_s = 3.0
     for reserved_start_s, reserved_end_s in sorted(arguments.reserve):
-        drawer.fill_interval(kinds, start_s, reserved_start_s)
+        fill_interval(kinds, start_s, reserved_start_s)
         drawer.add_clock_offsets(reserved_start_s, reserved_end_s - reserved_start_s)
         start_s = reserved_end_s
-    drawer.fill_interval(kinds, start_s, arguments.duration_s)
+    fill_interval(kinds, start_s, arguments.duration_s)
     print(f"seed = {arguments.seed}\nduration_s = {arguments.duration_s}")
     print(arguments.tables.read_text() if arguments.tables else "", end="")
     for fault in drawer.faults:
