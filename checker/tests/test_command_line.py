@@ -10,8 +10,18 @@ from local_cluster import build_programs
 
 from checker import reader
 from checker.check import check_history
+from checker.model import HistoryError
 
-from .builder import BLOCK_COUNT, TRAIN_COUNT, build_railway
+from .builder import (
+    BLOCK_COUNT,
+    CLUSTER_ID,
+    DESCRIBED,
+    DISPATCHER_COUNT,
+    FIRST_DISPATCHER,
+    TRAIN_COUNT,
+    build_railway,
+    encode_reply,
+)
 
 ROOT_DIRECTORY = Path(__file__).parents[2]
 SCENARIO = """
@@ -94,3 +104,19 @@ def test_only_unregistered_trains_may_be_unrecorded(tmp_path: Path) -> None:
         path.write_text(text.replace('"unrecorded_devices": []', field))
         assert run_checker(path).returncode == 2
         assert run_checker(path, "--unregistered-trains").returncode == expected_status
+
+
+@pytest.mark.xfail(strict=True, raises=HistoryError, reason="the checker does not follow changes")
+def test_history_with_an_added_train_is_judged(tmp_path: Path) -> None:
+    history = build_railway()
+    amendment = {
+        "cluster_id": CLUSTER_ID.hex(),
+        "number": 1,
+        "device_counts": [BLOCK_COUNT, TRAIN_COUNT + 1, DISPATCHER_COUNT],
+        "replica": None,
+    }
+    link = {"amendment": amendment, "epoch": 0, "height": history.height, "first_tick": 0}
+    history.header_overrides["changes"] = [link]
+    # After the initial devices, identifiers alternate between sensors, trains and dispatchers.
+    history.open_session(FIRST_DISPATCHER + DISPATCHER_COUNT + 1, encode_reply(DESCRIBED))
+    assert check_history(history.write_history(tmp_path / "history.jsonl")).violations == []
