@@ -1,6 +1,6 @@
 //! The replicas' keys by tick, shared between threads.
 
-use crate::{Chain, Change, ClusterCommand};
+use crate::{Chain, Change, ClusterCommand, Link};
 use parking_lot::RwLock;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -55,7 +55,7 @@ impl KeySchedule {
         }
         Arc::new(Cluster {
             verifier: self.clone(),
-            configuration_number: chain.published_number(),
+            configuration_number: chain.number(),
             ..Cluster::clone(chain.get_cluster(0))
         })
     }
@@ -78,6 +78,11 @@ impl KeySchedule {
 }
 
 impl Chain {
+    /// Returns the last link if it has no certificate.
+    pub fn get_unpublished_link(&self) -> Option<&Link> {
+        (self.iter_links().next_back()).filter(|_| self.published_number() < self.number())
+    }
+
     /// Returns the number of the configuration whose keys sign the ordering statements of `tick`.
     pub fn find_number_at_tick(&self, tick: u64) -> u32 {
         let epoch = self.current().epoch;

@@ -46,6 +46,10 @@ pub struct NodeStatus {
     pub phase: Phase,
     /// The last applied tick.
     pub tick: u64,
+    /// Whether this replica and 4 peers have applied the last tick of its replaced key. The process
+    /// must then yield to the new key, without which no later tick may have a quorum.
+    #[serde(skip)]
+    pub is_key_expired: bool,
     /// The highest height known to be final.
     pub final_height: u64,
     /// The time of that batch.

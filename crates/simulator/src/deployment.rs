@@ -120,6 +120,10 @@ impl Deployment {
         self.signing_keys[replica.index()].key = key.0;
     }
 
+    pub(crate) fn get_key(&self, replica: ReplicaId) -> PublicKey {
+        PublicKey(self.signing_keys[replica.index()].key)
+    }
+
     pub(crate) fn get_identity(&self, replica: ReplicaId) -> Identity {
         Identity {
             cluster: self.cluster.clone(),

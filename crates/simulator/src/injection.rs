@@ -135,10 +135,7 @@ impl Simulation {
                 host.stop_process(&mut self.world, Stop::Kill);
                 self.world.count_effect(Effect::FullDisk);
             }
-            Halt::KeyRetired => {
-                host.stop_process(&mut self.world, Stop::Kill);
-                host.is_key_retired = true;
-            }
+            Halt::KeyRetired => host.retire_key(&mut self.world),
             Halt::CrashDue => {
                 host.remaining_action_count = None;
                 (self.injections.armed_crashes).retain(|(_, replica)| *replica != host.id.replica);
@@ -176,7 +173,7 @@ impl Simulation {
                     Stop::PowerLoss => Effect::PowerLoss,
                 }),
                 None if !host.is_running()
-                    && !host.is_key_retired
+                    && host.has_usable_key(world)
                     && !world.faults.is_disk_full(replica) =>
                 {
                     host.start_process(world)

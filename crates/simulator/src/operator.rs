@@ -3,7 +3,7 @@
 
 use crate::deployment::Deployment;
 use crate::world::{HOST_COUNT, HostId, World};
-use crate::{Effect, Simulation};
+use crate::{Effect, Micros, SECOND, Simulation};
 use rand::RngExt;
 use std::sync::Arc;
 use vumara_authority::{
@@ -19,6 +19,8 @@ use vumara_protocol::{
 
 /// Above the identifiers that dispatcher 0 uses.
 const FIRST_CLOSURE_ID: u32 = 100;
+/// How long the operator waits for a link's publication, after the old key's process has exited.
+const PUBLICATION_TIMEOUT_US: Micros = SECOND;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Step {
@@ -47,8 +49,12 @@ pub(crate) struct Operator {
     /// The replica whose new key is prepared and not yet installed.
     pub(crate) replacing: ReplicaMask,
     /// By replica, the configuration that introduced its installed key.
-    key_numbers: [u32; REPLICA_COUNT],
-    /// By host, the newest published configuration that its process knows.
+    pub(crate) key_numbers: [u32; REPLICA_COUNT],
+    /// The last replacement whose published link was copied to its replica.
+    installed_number: u32,
+    /// When the process of the replica in `replacing` exited.
+    pub(crate) retired_at: Option<Micros>,
+    /// By host, the newest configuration that its process knows.
     pub(crate) known_numbers: [u32; HOST_COUNT],
 }
 
@@ -62,6 +68,8 @@ impl Operator {
             chain: Chain::new(deployment.cluster.clone()),
             replacing: ReplicaMask::default(),
             key_numbers: [0; REPLICA_COUNT],
+            installed_number: 0,
+            retired_at: None,
             known_numbers: [0; HOST_COUNT],
         }
     }
@@ -235,27 +243,38 @@ impl Simulation {
         self.world.deployment.get_identity(replica)
     }
 
-    /// Restarts a replica with its new key once the link is published.
+    /// Restarts a replica with its new key once the link is published, or its process has exited
+    /// [`PUBLICATION_TIMEOUT_US`] ago.
     pub(crate) fn install_key(&mut self) {
         let world = &mut self.world;
-        let (operator, number) = (&world.operator, world.operator.changes.len() as u32);
-        if !operator.replacing.is_empty()
-            && operator.chain.published_number() == number
-            && let Some(change) = operator.changes.last()
-            && let Some((replica, key)) = change.amendment.get_new_key()
-        {
-            let chain = operator.chain.clone();
+        let Some(amendment) = world.operator.changes.last().map(|it| &it.amendment) else {
+            return;
+        };
+        let (number, Some((replica, key))) = (amendment.number, amendment.get_new_key()) else {
+            return;
+        };
+        let is_published = world.operator.chain.published_number() == number;
+        let is_overdue = (world.operator.retired_at)
+            .is_some_and(|time| world.now >= time + PUBLICATION_TIMEOUT_US);
+        let is_key_due = !world.operator.replacing.is_empty() && (is_published || is_overdue);
+        let is_link_due = is_published && world.operator.installed_number < number;
+        if is_key_due {
             world.deployment.replace_key(replica, &key);
             world.operator.key_numbers[replica.index()] = number;
-            for host in self
-                .hosts
-                .iter_mut()
-                .filter(|host| host.id.replica == replica)
-            {
-                host.install_key(world, &chain);
-            }
             world.operator.replacing = ReplicaMask::default();
+            world.operator.retired_at = None;
             world.count_effect(Effect::KeyChange);
+        }
+        for host in (self.hosts.iter_mut()).filter(|host| host.id.replica == replica) {
+            if is_key_due {
+                host.install_key(world);
+            }
+            if is_link_due {
+                host.install_links(&world.operator.chain);
+                world.operator.installed_number = number;
+            }
+        }
+        if is_key_due || is_link_due {
             self.reconcile_hosts();
         }
     }

@@ -178,7 +178,15 @@ impl Scheduler {
                     .choose_damageable_replica(absent.complement())
                     .filter(|_| is_key);
                 match replica {
-                    Some(replica) => _ = self.simulation.start_key_change(replica),
+                    Some(replica) => {
+                        let has_spares = self.simulation.find_unreliable_replicas() == self.faulty
+                            && absent.is_empty()
+                            && !self.faulty.contains(replica);
+                        self.simulation.start_key_change(replica);
+                        if has_spares && self.random.random() {
+                            self.run_key_change_with_five(replica);
+                        }
+                    }
                     None => {
                         let position = self.random.random_range(0..LINE_BLOCK_COUNT);
                         self.simulation.start_layout_change(position)
@@ -202,6 +210,31 @@ impl Scheduler {
         absence
             .into_iter()
             .for_each(|id| self.simulation.end_fault(id));
+    }
+
+    /// Stops 2 other replicas while the new key of `replica` is pending, until it has counted.
+    fn run_key_change_with_five(&mut self, replica: ReplicaId) {
+        let delay_us = self.random.random_range(0..6 * SECOND);
+        self.advance_time(delay_us);
+        let link = self.simulation.world.operator.chain.get_unpublished_link();
+        let Some(first_tick) = link.map(|link| link.first_tick) else {
+            return;
+        };
+        let correct = self.faulty.union(ReplicaMask::of(replica)).complement();
+        let added = self.draw_subset(correct, MAX_FAULTY_COUNT - self.faulty.len());
+        let crash = self.draw_crash(self.faulty.union(added));
+        let id = self.simulation.begin_fault(crash);
+        let end = self.simulation.now() + MAX_DURATION_US;
+        while self.simulation.get_final_batch().view < first_tick
+            && self.simulation.report().violations.is_empty()
+        {
+            self.advance_time(100 * MILLISECOND);
+            if self.simulation.now() > end {
+                let message = format!("5 replicas do not reach first_tick={first_tick}");
+                (self.simulation.world).add_violation(Check::Progress, message);
+            }
+        }
+        self.simulation.end_fault(id);
     }
 
     fn advance_time(&mut self, duration_us: Micros) {

@@ -41,6 +41,8 @@ pub(crate) struct Peer<S> {
     own_id: ReplicaId,
     pub id: ReplicaId,
     pub keys: PeerKeys,
+    /// For a key that is about to replace the peer's. They only accept dials.
+    pub pending_keys: Option<PeerKeys>,
     address: SocketAddr,
     max_message_bytes: usize,
     pub budget: Budget,
@@ -69,6 +71,7 @@ impl<S> Peer<S> {
             own_id,
             id,
             keys,
+            pending_keys: None,
             address,
             max_message_bytes,
             budget: Budget::new(now),
@@ -112,6 +115,11 @@ impl<S> Peer<S> {
         }
     }
 
+    /// Iterates over the keys with which the peer may dial.
+    pub fn iter_keys(&self) -> impl Iterator<Item = &PeerKeys> {
+        std::iter::once(&self.keys).chain(&self.pending_keys)
+    }
+
     pub fn set_max_message_bytes(&mut self, max_message_bytes: usize) {
         self.max_message_bytes = max_message_bytes;
         if let Some(session) = &mut self.active {
@@ -127,10 +135,12 @@ impl<S> Peer<S> {
         id: DialId,
         first: Datagram<'_>,
     ) -> bool {
+        let pending_keys = (self.pending_keys.as_ref()).filter(|keys| keys.verify_dial_id(&id));
+        let keys = pending_keys.unwrap_or(&self.keys);
         (self.accepted).add_dial(now, (first.source, id), &mut self.budget, || {
             let result = (network.accept_peer(self.id, first.source, first.local_ip))
                 .map_err(Into::into)
-                .and_then(|socket| Connection::accept(now, socket, &self.keys, first));
+                .and_then(|socket| Connection::accept(now, socket, keys, first));
             result.inspect_err(|error| log_failure(self.id, error)).ok()
         })
     }

@@ -79,7 +79,18 @@ impl<N: Network> Transport<N> {
         self.credentials.public_keys[id.index()] = public_key;
         let keys = PeerKeys::new(&self.credentials, id)?;
         if let Some(peer) = self.find_peer(id) {
+            peer.pending_keys = None;
             peer.set_identity(keys, address);
+        }
+        Ok(())
+    }
+
+    /// Also accepts a peer's dials with `public_key`, until the next [`Self::set_peer`] for it.
+    pub fn set_pending_key(&mut self, id: ReplicaId, public_key: PublicKey) -> Result<()> {
+        let mut credentials = self.credentials.clone();
+        credentials.public_keys[id.index()] = public_key;
+        if let Some(peer) = self.find_peer(id) {
+            peer.pending_keys = Some(PeerKeys::new(&credentials, id)?);
         }
         Ok(())
     }
@@ -127,14 +138,15 @@ impl<N: Network> Transport<N> {
                 let source = datagram.source;
                 if let Some((dialer, mac)) = parse_proof(datagram.bytes)
                     && let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == dialer)
-                    && (self.challenge_secret).verify_proof(source, &peer.keys.dial_key, &mac)
+                    && peer.iter_keys().any(|keys| (self.challenge_secret).verify_proof(source, &keys.dial_key, &mac))
                 {
                     peer.accepted.proven_source = Some(source);
                 }
                 let Some((dialer, id)) = parse_dial_id(datagram.bytes) else {
                     return;
                 };
-                if (self.peers.iter()).any(|peer| peer.id == dialer && peer.keys.verify_dial_id(&id)) {
+                let peer = self.peers.iter().find(|peer| peer.id == dialer);
+                if peer.is_some_and(|peer| peer.iter_keys().any(|keys| keys.verify_dial_id(&id))) {
                     dials.push((dialer, id, source, datagram.local_ip, datagram.bytes.to_vec()));
                 } else if now >= self.next_warning_at {
                     self.next_warning_at = now + WARNING_INTERVAL;

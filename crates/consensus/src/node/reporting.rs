@@ -2,9 +2,16 @@
 
 use super::Node;
 use crate::{MILLISECOND, Micros, NodeStatus, PeerStatus};
-use vumara_protocol::ReplicaId;
+use vumara_protocol::{AGREEMENT_QUORUM, ReplicaId};
 
 impl Node {
+    fn is_key_expired(&self, now: Micros) -> bool {
+        let last_tick = *self.identity.find_key_ticks().end();
+        let peer_ticks = (self.peers.iter_heartbeats(now)).map(|(_, it)| it.applied_tick);
+        self.ledger.get_applied_tick() >= last_tick
+            && peer_ticks.filter(|&tick| tick >= last_tick).count() >= AGREEMENT_QUORUM - 1
+    }
+
     /// Describes the ordering state at `now`.
     pub fn get_status(&self, now: Micros) -> NodeStatus {
         let own = self.identity.replica;
@@ -38,6 +45,7 @@ impl Node {
         NodeStatus {
             phase: self.participation.get_phase(),
             tick: self.ledger.get_applied_tick(),
+            is_key_expired: self.is_key_expired(now),
             final_height: highest.height,
             final_time_ms: highest.time_ms,
             final_age_ms: now.saturating_sub(self.cursors.applied_at) / MILLISECOND,

@@ -39,6 +39,8 @@ pub(crate) enum LinkEvent {
 pub enum LinkUpdate {
     /// A peer's key and dial address. If either is new, its link is replaced.
     Peer(ReplicaId, PublicKey, SocketAddr),
+    /// The key of an unpublished link, with which a peer may dial until its next [`Self::Peer`].
+    PendingKey(ReplicaId, PublicKey),
     /// The length limit of a message.
     MaxMessageBytes(usize),
 }
@@ -111,6 +113,7 @@ impl PeerLinks {
                 LinkUpdate::Peer(peer, key, address) => {
                     self.transport.set_peer(peer, key, address)?
                 }
+                LinkUpdate::PendingKey(peer, key) => self.transport.set_pending_key(peer, key)?,
                 LinkUpdate::MaxMessageBytes(limit) => self.transport.set_max_message_bytes(limit),
             }
         }

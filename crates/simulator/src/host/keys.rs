@@ -1,6 +1,6 @@
 //! The configuration thread: stores the published links, and fetches those that a replica missed.
 
-use super::Host;
+use super::{Halt, Host};
 use crate::deployment::Deployment;
 use crate::mailbox::Mailbox;
 use crate::world::World;
@@ -33,17 +33,38 @@ fn copy_published_links(chain: &Chain) -> Chain {
 impl Host {
     pub(super) fn load_schedule(&self, deployment: &Deployment) -> Arc<KeySchedule> {
         let schedule = KeySchedule::new(Chain::new(deployment.cluster.clone()));
-        for chain in self.installed_chain.iter().chain(&self.disk.chain) {
+        let own_key = Some((self.id.replica, deployment.get_key(self.id.replica)));
+        let pending = self.disk.retirement_chain.as_ref().filter(|chain| {
+            (chain.iter_links().next_back())
+                .is_some_and(|link| link.amendment.get_new_key() == own_key)
+        });
+        for chain in (self.installed_chain.iter().chain(&self.disk.chain)).chain(pending) {
             schedule.advance_to(chain);
         }
         schedule
+    }
+
+    /// Returns whether the installed key is current, and a process would find its link.
+    pub(crate) fn has_usable_key(&self, world: &World) -> bool {
+        let key_number = world.operator.key_numbers[self.id.replica.index()];
+        !self.is_key_retired
+            && self.load_schedule(&world.deployment).get_chain().number() >= key_number
+    }
+
+    /// Ends the process, whose key has no tick left.
+    pub(crate) fn retire_key(&mut self, world: &mut World) {
+        let chain = self.process.as_ref().map(|it| it.schedule.get_chain());
+        self.disk.retirement_chain = chain.as_deref().cloned();
+        self.is_key_retired = true;
+        world.operator.retired_at.get_or_insert(world.now);
+        self.stop_process(world, Stop::Kill);
     }
 
     /// Stores the links that the process knows, and gives their keys to its peer links.
     pub(super) fn store_links(&mut self, world: &mut World) {
         if let Some(chain) = self.process.as_ref().map(|it| it.schedule.get_chain()) {
             let number = chain.published_number();
-            world.operator.known_numbers[self.id.index()] = number;
+            world.operator.known_numbers[self.id.index()] = chain.number();
             if number > self.disk.chain.as_ref().map_or(0, Chain::number) {
                 self.disk.chain = Some(copy_published_links(&chain));
             }
@@ -87,10 +108,15 @@ impl Host {
         }
     }
 
-    /// Stops the process, so that the next one has the deployment's key and the links of `chain`.
-    pub(crate) fn install_key(&mut self, world: &mut World, chain: &Chain) {
+    /// Stops the process, so that the next one has the deployment's key.
+    pub(crate) fn install_key(&mut self, world: &mut World) {
         self.stop_process(world, Stop::Kill);
-        (self.is_key_retired, self.installed_chain) = (false, Some(chain.clone()));
+        self.is_key_retired = false;
+    }
+
+    /// Gives the next process the published links of `chain`.
+    pub(crate) fn install_links(&mut self, chain: &Chain) {
+        self.installed_chain = Some(copy_published_links(chain));
     }
 }
 
@@ -106,6 +132,13 @@ impl Simulation {
                 host.fetch_links(world, &chains, interval_us);
             }
             host.store_links(world);
+        }
+        for index in 0..self.hosts.len() {
+            let host = &self.hosts[index];
+            if !host.is_paused && (host.get_status(&self.world)).is_some_and(|it| it.is_key_expired)
+            {
+                self.halt_host(index, Halt::KeyRetired);
+            }
         }
     }
 }

@@ -8,7 +8,9 @@ use vumara_protocol::{
     BatchId, Certificate, Claim, Identity, KEY_ACTIVATION_TICKS, ReplicaId, Statement,
     TickStatement, Vote,
 };
-use vumara_simulator::{Config, Damage, Effect, Fault, Healing, MILLISECOND, SECOND, Simulation};
+use vumara_simulator::{
+    Config, Damage, Effect, Fault, Healing, MILLISECOND, SECOND, Simulation, Stop,
+};
 
 fn finish_change(simulation: &mut Simulation) {
     assert!(simulation.run_until(60 * SECOND, |it| !it.is_changing()));
@@ -245,4 +247,54 @@ fn layout_change_does_not_stop_a_slow_replica_in_a_quorum_of_five() {
     assert!(cluster.simulation.run_until(10 * SECOND, has_passed));
     cluster.simulation.end_fault(fault);
     cluster.finish_within(1_000);
+}
+
+#[test]
+fn five_replicas_finish_a_key_change_whenever_the_others_stop() {
+    let last_tick = KEY_ACTIVATION_TICKS;
+    for tick_count in [0, 100, last_tick - 2, last_tick + 2, last_tick + 6] {
+        let mut cluster = Cluster::start(Config::default());
+        cluster.simulation.start_key_change(C);
+        run_for_ticks(&mut cluster, tick_count);
+        cluster.stop_replicas(&[X, Y]);
+        finish_change(&mut cluster.simulation);
+        cluster.wait_for_batches(20);
+        cluster.finish();
+    }
+}
+
+#[test]
+fn five_replicas_finish_a_key_change_after_a_power_loss_between_the_keys() {
+    let mut cluster = Cluster::start(Config::default());
+    cluster.stop_replicas(&[X, Y]);
+    cluster.simulation.start_key_change(C);
+    assert!((cluster.simulation).run_until(60 * SECOND, |it| it.get_status(C).is_none()));
+    let outage = cluster.crash_replicas(&ALL, Stop::PowerLoss);
+    cluster.run_for_ms(2_000);
+    cluster.simulation.end_fault(outage);
+    finish_change(&mut cluster.simulation);
+    cluster.finish();
+}
+
+/// `absent` is the replica with the new key, or one that must learn of that key to reach it.
+#[test]
+fn a_replica_that_missed_an_unpublished_key_change_is_one_of_five() {
+    for (absent, interval_ms) in [(C, 1_000), (C, 60_000), (E, 1_000), (E, 60_000)] {
+        let mut cluster = Cluster::start(create_config_with_checkpoints(interval_ms));
+        let absence = cluster.stop_replicas(&[absent]);
+        cluster.simulation.start_key_change(C);
+        cluster.run_for_ms(500);
+        let isolations = [0, 1, 2].map(|client_index| {
+            cluster.simulation.begin_fault(Fault::DeviceIsolation {
+                client_index,
+                replicas: to_mask(&ALL),
+            })
+        });
+        run_for_ticks(&mut cluster, KEY_ACTIVATION_TICKS + 100);
+        cluster.stop_replicas(&[X, Y]);
+        cluster.simulation.end_fault(absence);
+        (isolations.into_iter()).for_each(|id| cluster.simulation.end_fault(id));
+        finish_change(&mut cluster.simulation);
+        cluster.finish();
+    }
 }

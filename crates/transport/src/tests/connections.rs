@@ -106,6 +106,24 @@ fn a_replaced_key_ends_its_link() {
     assert_recovery(&mut world, ms(102));
 }
 
+#[test]
+fn a_pending_key_gets_a_link_beside_the_current_one() {
+    let mut world = World::connect(2, DISTANT);
+    let (old, mut new) = (create_credentials(1), create_credentials(1));
+    new.signing_seed = create_credentials(2).signing_seed;
+    let (id, new_key) = (get_id(1), old.public_keys[2]);
+    world.get_replica(0).set_pending_key(id, new_key).unwrap();
+    for credentials in [&old, &new, &old, &new] {
+        world.start_replica(credentials);
+        assert_recovery(&mut world, ms(102));
+    }
+    (world.get_replica(0).set_peer(id, new_key, get_address(1))).unwrap();
+    assert_recovery(&mut world, ms(102));
+    world.start_replica(&old);
+    world.run_for(ms(3_000));
+    assert_eq!(world.get_replica(0).get_link_status(id), None);
+}
+
 /// An ICMP error makes the dialer's socket readable, without a datagram.
 #[test]
 fn a_refused_dial_is_repeated_only_every_25_ms() {
