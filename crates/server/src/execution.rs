@@ -1,15 +1,17 @@
-//! The execution thread and the snapshot thread.
+//! The execution thread, its relay thread, and the snapshot thread.
 
 use std::collections::VecDeque;
+use std::panic::resume_unwind;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use vumara_change::KeySchedule;
 use vumara_consensus::{ExecutionCommand, ExecutionEvent, RelayCommand};
-use vumara_execution::{Arrival, CheckpointJob, Executor, SnapshotRound, SnapshotWork};
+use vumara_execution::{Arrival, BatchJob, CheckpointJob, Executor, SnapshotRound, SnapshotWork};
 use vumara_protocol::Batch;
 use vumara_storage::SnapshotStore;
 
@@ -41,59 +43,110 @@ pub(crate) struct ExecutionThread {
 }
 
 impl ExecutionThread {
-    pub fn run(
-        mut self,
+    /// Also runs the relay thread, which gets the lock only while a batch executes.
+    pub fn run(self, before_execution: impl FnMut(&Batch), shutdown: &Shutdown) -> Result<()> {
+        let shared = &Mutex::new(self);
+        thread::scope(|scope| {
+            let (stop_sender, stop) = mpsc::channel::<()>();
+            let guard = shared.lock();
+            let builder = thread::Builder::new().name("relay".into());
+            let relay = builder.spawn_scoped(scope, move || {
+                while stop.recv_timeout(ARRIVAL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                    if let Some(mut guard) = shared.try_lock() {
+                        guard.serve_relay()?;
+                    }
+                }
+                anyhow::Ok(())
+            })?;
+            let is_stopped = || shutdown.is_requested() || relay.is_finished();
+            let result = Self::run_commands(guard, before_execution, is_stopped);
+            drop(stop_sender);
+            result.and(
+                relay
+                    .join()
+                    .unwrap_or_else(|payload| resume_unwind(payload)),
+            )
+        })
+    }
+
+    fn run_commands(
+        mut guard: MutexGuard<'_, Self>,
         mut before_execution: impl FnMut(&Batch),
-        shutdown: &Shutdown,
+        is_stopped: impl Fn() -> bool,
     ) -> Result<()> {
-        let (mut arrivals, mut relay_commands) = (Vec::new(), Vec::new());
-        let mut queue = VecDeque::new();
-        while !shutdown.is_requested() {
-            let executor_deadline = self.executor.next_deadline().unwrap_or(u64::MAX);
-            let deadline = self
-                .clock
-                .limit_deadline(Instant::now() + ARRIVAL_INTERVAL, executor_deadline);
+        let (mut arrivals, mut queue) = (Vec::new(), VecDeque::new());
+        while !is_stopped() {
+            let executor_deadline = guard.executor.next_deadline().unwrap_or(u64::MAX);
+            let deadline =
+                (guard.clock).limit_deadline(Instant::now() + ARRIVAL_INTERVAL, executor_deadline);
             if queue.is_empty() {
                 let timeout = deadline.saturating_duration_since(Instant::now());
-                match self.commands.recv_timeout(timeout) {
+                match guard.commands.recv_timeout(timeout) {
                     Ok(command) => queue.push_back(command),
                     Err(RecvTimeoutError::Timeout) => {}
                     Err(RecvTimeoutError::Disconnected) => break,
                 }
             }
-            (self.commands.try_iter()).for_each(|command| command.append_to(&mut queue));
-            let command = queue.pop_front();
-            match &command {
-                Some(ExecutionCommand::Execute { batch, .. }) => before_execution(batch),
-                Some(ExecutionCommand::SetReplying(is_replying)) => {
-                    self.status.set_replying(*is_replying)
+            (guard.commands.try_iter()).for_each(|command| command.append_to(&mut queue));
+            guard.take_arrivals(&mut arrivals);
+            guard.take_relay_commands()?;
+            match queue.pop_front() {
+                Some(ExecutionCommand::Execute {
+                    batch,
+                    is_checkpoint,
+                }) => {
+                    let job = guard.executor.begin_batch(batch.clone(), is_checkpoint);
+                    let (start, finished) = MutexGuard::unlocked(&mut guard, || {
+                        before_execution(&batch);
+                        (Instant::now(), job.map(BatchJob::run))
+                    });
+                    finished
+                        .into_iter()
+                        .for_each(|job| guard.executor.finish_batch(job));
+                    guard.deliver_output()?;
+                    (guard.metrics.execution_seconds).observe(start.elapsed().as_secs_f64());
+                    continue;
                 }
-                _ => {}
-            }
-            self.arrivals.swap_items(&mut arrivals);
-            self.executor.add_arrivals(&mut arrivals);
-            self.relay_commands.swap_items(&mut relay_commands);
-            if !relay_commands.is_empty() {
-                let now = self.clock.read_micros();
-                for command in relay_commands.drain(..) {
-                    self.executor.handle_relay_command(now, command);
+                Some(command) => {
+                    if let ExecutionCommand::SetReplying(is_replying) = command {
+                        guard.status.set_replying(is_replying);
+                    }
+                    guard.executor.handle_command(command);
                 }
-                self.deliver_output()?;
-                let answer_count = self.executor.statistics().relayed_answer_count;
-                let counter = &self.metrics.relayed_answer_count;
-                counter.inc_by(answer_count - counter.get());
+                None => {}
             }
-            let start = Instant::now();
-            let is_batch = matches!(command, Some(ExecutionCommand::Execute { .. }));
-            if let Some(command) = command {
-                self.executor.handle_command(command);
+            guard.deliver_output()?;
+        }
+        Ok(())
+    }
+
+    fn serve_relay(&mut self) -> Result<()> {
+        self.take_relay_commands()?;
+        if self.executor.is_lagging() {
+            self.take_arrivals(&mut Vec::new());
+            self.deliver_output()?;
+        }
+        Ok(())
+    }
+
+    /// `buffer` is empty before and after.
+    fn take_arrivals(&mut self, buffer: &mut Vec<Arrival>) {
+        self.arrivals.swap_items(buffer);
+        self.executor.add_arrivals(buffer);
+    }
+
+    fn take_relay_commands(&mut self) -> Result<()> {
+        let mut commands = Vec::new();
+        self.relay_commands.swap_items(&mut commands);
+        if !commands.is_empty() {
+            let now = self.clock.read_micros();
+            for command in commands {
+                self.executor.handle_relay_command(now, command);
             }
             self.deliver_output()?;
-            if is_batch {
-                self.metrics
-                    .execution_seconds
-                    .observe(start.elapsed().as_secs_f64());
-            }
+            let answer_count = self.executor.statistics().relayed_answer_count;
+            let counter = &self.metrics.relayed_answer_count;
+            counter.inc_by(answer_count - counter.get());
         }
         Ok(())
     }

@@ -1,10 +1,12 @@
 //! The execution thread's logic: commands from ordering in, events and answers out.
 
+mod batch_job;
 mod reconfiguration;
 mod relay;
 mod replies;
 mod routes;
 
+pub use batch_job::{BatchJob, FinishedJob};
 pub use reconfiguration::find_retirement_tick;
 pub use relay::VOTE_LIFETIME_US;
 pub use replies::RESIGN_INTERVAL_US;
@@ -12,15 +14,16 @@ pub use routes::MAX_ROUTES_PER_DEVICE;
 
 use crate::state::get_roster;
 use crate::state::table::DeviceTable;
-use crate::{Arrival, CheckpointJob, ExecutionError, Implementation, Outbox, StateMachine};
+use crate::{Arrival, CheckpointJob, Implementation, Outbox, StateMachine};
 use relay::{Requester, Responder};
-use replies::{Replies, build_tree};
+use replies::Replies;
 use routes::Routes;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use vumara_authority::Configuration;
 use vumara_change::Chain;
 use vumara_consensus::{ExecutionCommand, ExecutionEvent, Micros};
-use vumara_protocol::{Batch, DeviceId, Identity, SnapshotImage};
+use vumara_protocol::{DeviceId, Identity, SnapshotImage};
 
 /// Work for the driver, which drains every field.
 #[derive(Debug, Default)]
@@ -62,8 +65,12 @@ pub struct Executor {
     configuration: Configuration,
     implementation: Implementation,
     table: Arc<DeviceTable>,
-    /// Absent before the first restore, and after a failure.
+    /// Absent before the first restore, after a failure, and while `is_executing`.
     state: Option<StateMachine>,
+    /// Whether a [`BatchJob`] has the state.
+    is_executing: bool,
+    /// The devices whose inputs arrived during the job, and may have a stored answer.
+    unchecked_devices: BTreeSet<DeviceId>,
     is_reply_enabled: bool,
     routes: Routes,
     replies: Replies,
@@ -96,6 +103,8 @@ impl Executor {
             routes: Routes::new(table.clone()),
             table,
             state: None,
+            is_executing: false,
+            unchecked_devices: BTreeSet::new(),
             is_reply_enabled: false,
             chain: Chain::new(identity.cluster.clone()),
             retirement_tick: None,
@@ -117,7 +126,11 @@ impl Executor {
         let state = self.state.as_ref().filter(|_| self.is_reply_enabled);
         for arrival in (self.table).iter_prefetched(arrivals.iter(), |item| item.header.device) {
             let Some(state) = state else {
-                self.routes.add_route(arrival);
+                let is_resent = self.routes.add_route(arrival);
+                if self.is_executing && self.is_reply_enabled {
+                    self.unchecked_devices.insert(arrival.header.device);
+                    self.requester.record_arrival(arrival, is_resent);
+                }
                 continue;
             };
             let session = self.table.load_session(arrival.header.device);
@@ -141,8 +154,8 @@ impl Executor {
                 batch,
                 is_checkpoint,
             } => {
-                if self.execute_batch(&batch, is_checkpoint).is_err() {
-                    self.check_failure();
+                if let Some(job) = self.begin_batch(batch, is_checkpoint) {
+                    self.finish_batch(job.run());
                 }
             }
             ExecutionCommand::SetReplying(is_enabled) => {
@@ -171,7 +184,7 @@ impl Executor {
 
     /// Returns whether answers are enabled, and the state is restored and has not failed.
     pub fn is_replying(&self) -> bool {
-        self.is_reply_enabled && self.state.is_some()
+        self.is_reply_enabled && (self.state.is_some() || self.is_executing)
     }
 
     /// The replicated state. `None` before the first restore, and after a failure.
@@ -210,40 +223,16 @@ impl Executor {
         }
     }
 
-    fn execute_batch(&mut self, batch: &Batch, is_checkpoint: bool) -> Result<(), ExecutionError> {
-        let Some(state) = &mut self.state else {
-            return Ok(());
-        };
-        let executed = state.execute_batch(batch)?;
-        if is_checkpoint {
-            self.output.checkpoint_jobs.push(state.begin_checkpoint()?);
-        }
-        self.follow_state();
-        let answered_count = executed.sensor_verdicts.len() + executed.answers.len();
-        self.statistics.batch_count += 1;
-        self.statistics.input_count += executed.inputs.len() as u64;
-        self.statistics.ignored_input_count += (executed.inputs.len() - answered_count) as u64;
-
-        let tree = build_tree(&executed.answers);
-        let root_prefix = (tree.as_ref()).and_then(|tree| tree.root().0.first_chunk().copied());
-        self.output.events.push(ExecutionEvent::Executed {
-            batch: batch.id(),
-            result: root_prefix.map(u64::from_le_bytes),
-        });
-        if self.is_reply_enabled {
-            self.responder.record_batch(&executed);
-            let outboxes = &mut self.output.outboxes;
-            (self.replies).answer_batch(executed, tree, &self.table, &mut self.routes, outboxes);
-        }
-        Ok(())
-    }
-
     /// Answers the inputs that arrived and were executed while this replica was not replying.
     fn answer_waiting_routes(&mut self) {
+        self.answer_routes_of((0..self.table.device_count()).map(DeviceId));
+    }
+
+    fn answer_routes_of(&mut self, devices: impl Iterator<Item = DeviceId>) {
         let Some(state) = self.state.as_ref().filter(|_| self.is_reply_enabled) else {
             return;
         };
-        for device in (0..self.table.device_count()).map(DeviceId) {
+        for device in devices {
             let session = self.table.load_session(device);
             if session.is_open() {
                 (self.routes).resolve_routes(&session.last_input, true, |route| {

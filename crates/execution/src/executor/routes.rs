@@ -66,8 +66,13 @@ impl Routes {
         }
     }
 
-    /// Continues in `table`, a resized copy of the previous one.
+    /// Continues in `table`, which has no routes yet.
     pub(super) fn set_table(&mut self, table: Arc<DeviceTable>) {
+        for device in (0..table.device_count().min(self.device_count())).map(DeviceId) {
+            let (old, new) = (self.table.get_record(device), table.get_record(device));
+            new.route_input.store(&old.route_input.load(device));
+            (new.route_connection).store(old.route_connection.load(Relaxed), Relaxed);
+        }
         (self.earlier_routes).retain(|device, _| device.0 < table.device_count());
         self.table = table;
     }

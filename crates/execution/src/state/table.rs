@@ -95,7 +95,7 @@ impl DeviceTable {
         })
     }
 
-    /// Returns a table of `device_count` records that starts with these. It is this one if the count
+    /// Returns a table of `device_count` records that starts with these sessions. It is this one if the count
     /// is the same. Otherwise this one must not be written again, and its captures stay valid.
     pub(crate) fn resize(self: &Arc<Self>, device_count: u32) -> Arc<Self> {
         if self.device_count() == device_count {
@@ -104,10 +104,7 @@ impl DeviceTable {
         let table = Self::new(device_count);
         let mut writer = table.begin_writes();
         for device in (0..device_count.min(self.device_count())).map(DeviceId) {
-            let (old, new) = (self.get_record(device), table.get_record(device));
-            writer.store_session(&old.load_session(device));
-            new.route_input.store(&old.route_input.load(device));
-            (new.route_connection).store(old.route_connection.load(Relaxed), Relaxed);
+            writer.store_session(&self.load_session(device));
         }
         drop(writer);
         table

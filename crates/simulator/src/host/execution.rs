@@ -6,7 +6,7 @@ use crate::world::{HostId, World};
 use crate::{Effect, Fault, MILLISECOND, Micros, NEVER};
 use std::collections::VecDeque;
 use vumara_consensus::{ExecutionCommand, ExecutionEvent, RelayCommand};
-use vumara_execution::{Arrival, Executor};
+use vumara_execution::{Arrival, BatchJob, Executor};
 
 /// Without commands, the server looks for arrivals this often.
 const ARRIVAL_INTERVAL_US: Micros = 10 * MILLISECOND;
@@ -16,6 +16,8 @@ pub(super) struct ExecutionThread {
     arrivals: Vec<Arrival>,
     relay_commands: Vec<RelayCommand>,
     commands: VecDeque<ExecutionCommand>,
+    /// Present while the first command is a batch, during which the relay thread runs.
+    job: Option<BatchJob>,
     /// The end of the first command.
     command_ends_at: Micros,
     idle_deadline: Micros,
@@ -29,6 +31,7 @@ impl ExecutionThread {
             arrivals: Vec::new(),
             relay_commands: Vec::new(),
             commands: VecDeque::new(),
+            job: None,
             command_ends_at: NEVER,
             idle_deadline: NEVER,
             height: 0,
@@ -42,6 +45,8 @@ impl ExecutionThread {
     pub(super) fn next_deadline(&self) -> Micros {
         if self.commands.is_empty() {
             self.idle_deadline
+        } else if self.job.is_some() {
+            self.idle_deadline.min(self.command_ends_at)
         } else {
             self.command_ends_at
         }
@@ -73,7 +78,11 @@ impl ExecutionThread {
 
     fn begin_command(&mut self, host: HostId, world: &mut World) {
         let duration_us = match self.commands.front() {
-            Some(ExecutionCommand::Execute { batch, .. }) => {
+            Some(ExecutionCommand::Execute {
+                batch,
+                is_checkpoint,
+            }) => {
+                self.job = self.executor.begin_batch(batch.clone(), *is_checkpoint);
                 let slow_us = world.faults.find_newest(|fault| match fault {
                     Fault::SlowExecution { replicas, delay_us }
                         if replicas.contains(host.replica) =>
@@ -98,13 +107,20 @@ impl Process {
     pub(super) fn run_execution(&mut self, host: HostId, world: &mut World) -> Result<(), Halt> {
         let now = self.read_clock(world);
         let thread = &mut self.execution;
-        thread.executor.add_arrivals(&mut thread.arrivals);
+        let is_busy = thread.job.is_some() && world.now < thread.command_ends_at;
+        if !is_busy || thread.executor.is_lagging() {
+            thread.executor.add_arrivals(&mut thread.arrivals);
+        }
         for command in thread.relay_commands.drain(..) {
             thread.executor.handle_relay_command(now, command);
         }
-        if let Some(command) = thread.commands.pop_front() {
-            thread.executor.handle_command(command);
-            thread.begin_command(host, world);
+        let command = thread.commands.pop_front_if(|_| !is_busy);
+        let has_finished = command.is_some();
+        if let Some(command) = command {
+            match thread.job.take() {
+                Some(job) => thread.executor.finish_batch(job.run()),
+                None => thread.executor.handle_command(command),
+            }
         }
         let output = thread.executor.poll(now);
         if let Some(chain) = output.chain.take() {
@@ -128,6 +144,9 @@ impl Process {
             }
             world.check_execution_event(host.replica, &event);
             self.ordering.post_event(world.now, event);
+        }
+        if has_finished {
+            thread.begin_command(host, world);
         }
         let deadline = thread.executor.next_deadline().unwrap_or(NEVER);
         self.execution.idle_deadline = self.to_world_time(deadline).max(world.now + 1);

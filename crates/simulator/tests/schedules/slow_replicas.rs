@@ -45,6 +45,18 @@ fn replica_that_cannot_keep_up_answers_with_the_results_of_its_peers() {
 }
 
 #[test]
+fn relayed_answers_do_not_wait_for_the_running_batch() {
+    for delay_ms in [800, 3_000] {
+        let mut cluster = Cluster::start_loaded(create_config_with_checkpoints(8_000));
+        cluster.isolate_client();
+        let fault = cluster.slow_down_execution(C, delay_ms);
+        cluster.run_for_ms(7_000);
+        cluster.simulation.end_fault(fault);
+        cluster.finish_within(600);
+    }
+}
+
+#[test]
 fn no_results_are_relayed_while_no_device_needs_the_slow_replica() {
     let mut cluster = Cluster::start_loaded(create_config_with_checkpoints(8_000));
     cluster.clear_filter();

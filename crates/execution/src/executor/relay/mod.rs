@@ -20,13 +20,13 @@ use vumara_protocol::ReplicaId;
 const REQUEST_LIFETIME_US: Micros = 1_000_000;
 
 impl Executor {
-    /// Performs `command` at once, ahead of any queued batch. Its results are in the next
+    /// Performs `command` at once, ahead of any queued or running batch. Its results are in the next
     /// [`Self::poll`].
     pub fn handle_relay_command(&mut self, now: Micros, command: RelayCommand) {
         self.check_failure();
-        let Some(state) = self.state.as_ref().filter(|_| self.is_reply_enabled) else {
+        if !self.is_replying() {
             return;
-        };
+        }
         let RelayCommand::Message {
             sender,
             received_at,
@@ -46,7 +46,10 @@ impl Executor {
                         && (link.amendment.get_new_key()).is_some_and(|key| key.0 == sender)
                 });
                 if !is_key_replaced {
-                    self.responder.add_request(now, sender, &inputs, state);
+                    match &self.state {
+                        Some(state) => self.responder.add_request(now, sender, &inputs, state),
+                        None => self.responder.defer_request(sender, inputs),
+                    }
                 }
             }
             RelayMessage::Results(results) if self.retirement_tick.is_none() => {
@@ -58,6 +61,11 @@ impl Executor {
             }
             RelayMessage::Results(_) => {}
         }
+    }
+
+    /// Returns whether execution lags, so that arrivals must not wait for the end of a batch.
+    pub fn is_lagging(&self) -> bool {
+        self.requester.is_lagging()
     }
 
     fn answer_with_result(&mut self, result: &InputResult) {
@@ -73,6 +81,9 @@ impl Executor {
 
     /// Emits the requests and results that have accumulated.
     pub(super) fn poll_relay(&mut self, now: Micros) {
+        if let Some(state) = &self.state {
+            self.responder.add_deferred_requests(now, state);
+        }
         let inputs = self.requester.take_requests(now, &self.routes);
         let events = &mut self.output.events;
         if !inputs.is_empty() {

@@ -21,7 +21,7 @@ const SCANNED_ROUTES_PER_US: u32 = 4;
 
 /// What the peers' budgets answer within a request's lifetime. Above it, asking costs this replica
 /// more time than executing, so it asks only for requests, commands and changed reports.
-const MAX_REQUEST_COUNT: usize = 16_384;
+pub(super) const MAX_REQUEST_COUNT: usize = 16_384;
 
 struct Vote {
     peer: ReplicaId,
@@ -53,6 +53,10 @@ pub(in crate::executor) struct Requester {
 impl Requester {
     pub(super) fn record_lag(&mut self, now: Micros) {
         self.lag_reported_at = Some(now);
+    }
+
+    pub(super) fn is_lagging(&self) -> bool {
+        self.lag_reported_at.is_some()
     }
 
     /// Notes an input that waits for this replica's execution.

@@ -1,6 +1,7 @@
 //! The side of a replica that is current: sends the results that a peer has asked for.
 
 use super::REQUEST_LIFETIME_US;
+use super::requester::MAX_REQUEST_COUNT;
 use crate::state::session::is_state_change;
 use crate::{ExecutedBatch, StateMachine};
 use foldhash::HashMap;
@@ -23,9 +24,22 @@ pub(in crate::executor) struct Responder {
     subscriptions: HashMap<DeviceId, Subscription>,
     next_sweep_at: Micros,
     unsent: [Vec<InputResult>; REPLICA_COUNT],
+    /// By peer, what it asked for while a batch had the state.
+    deferred: [Vec<InputHeader>; REPLICA_COUNT],
 }
 
 impl Responder {
+    pub(super) fn defer_request(&mut self, peer: ReplicaId, inputs: Vec<InputHeader>) {
+        let deferred = &mut self.deferred[peer.index()];
+        deferred.extend(inputs.into_iter().take(MAX_REQUEST_COUNT - deferred.len()));
+    }
+
+    pub(super) fn add_deferred_requests(&mut self, now: Micros, state: &StateMachine) {
+        for (peer, inputs) in ReplicaId::all().zip(std::mem::take(&mut self.deferred)) {
+            self.add_request(now, peer, &inputs, state);
+        }
+    }
+
     pub(super) fn add_request(
         &mut self,
         now: Micros,
