@@ -6,11 +6,13 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use support::{BINARY, LocalCluster, create_id, run_vumara, wait_until};
 use vumara_config::{ClusterConfig, ReplicaKeys};
-use vumara_launcher::{PortReservations, build_replica_command, reserve_cluster_addresses};
+use vumara_launcher::{
+    ChildProcess, PortReservations, build_replica_command, reserve_cluster_addresses,
+};
 use vumara_protocol::ReplicaId;
 use vumara_server::ReplicaConfig;
 
@@ -36,9 +38,9 @@ fn read_log(cluster: &LocalCluster, index: usize) -> String {
     fs::read_to_string(cluster.get_replica_path(index, "log")).unwrap()
 }
 
-#[test]
-fn a_replica_with_a_new_key_waits_for_its_peers_and_the_change() {
-    let mut cluster = LocalCluster::create();
+/// Returns a stopped cluster, and the public key of `new.key`, which is for replica 0.
+fn create_cluster_with_new_key() -> (LocalCluster, String) {
+    let cluster = LocalCluster::create();
     for replica in ReplicaId::all() {
         // The key's activation takes 2,048 ticks.
         ReplicaConfig::edit_file(&cluster.directory, replica, |config| {
@@ -51,22 +53,56 @@ fn a_replica_with_a_new_key_waits_for_its_peers_and_the_change() {
         "keys renew-replica --replica=0 --output=new.key",
         0,
     );
+    let keys = ReplicaKeys::load(&cluster.directory.0.join("new.key")).unwrap();
+    (cluster, hex::encode(keys.to_signing_key().public_key().0))
+}
+
+fn install_new_key(cluster: &LocalCluster) {
     let key_file = cluster.get_replica_path(0, "replica.key");
-    fs::rename(cluster.directory.0.join("new.key"), &key_file).unwrap();
-    let public_key = ReplicaKeys::load(&key_file)
-        .unwrap()
-        .to_signing_key()
-        .public_key();
+    fs::rename(cluster.directory.0.join("new.key"), key_file).unwrap();
+}
+
+#[test]
+fn five_replicas_replace_the_key_of_one_of_them() {
+    let (mut cluster, public_key) = create_cluster_with_new_key();
+    cluster.start_replicas(0..5);
+    let line = format!("change prepare --replica=0 --public-key={public_key} --output=a.change");
+    expect_status(&cluster, &line, 0);
+    let confirm = "change confirm a.change --timeout-s=60";
+    expect_status(&cluster, &format!("{confirm} --dispatcher=0"), 4);
+    let mut command = Command::new(BINARY);
+    (command.current_dir(&cluster.directory.0))
+        .args(confirm.split(' '))
+        .args(["--dispatcher=1", "--cluster=."])
+        .stdout(Stdio::null());
+    let log_path = cluster.directory.0.join("confirm.log");
+    let confirmation = ChildProcess::spawn(command, &log_path, &[]).unwrap();
+    assert!(!cluster.wait_for_exit(0).success());
+    assert!(read_log(&cluster, 0).contains("start it with the new key file"));
+    drop(confirmation);
+    install_new_key(&cluster);
+    cluster.start_replicas([0]);
+    expect_status(&cluster, "change sync --timeout-s=60", 0);
+    assert_eq!(
+        ClusterConfig::load(&cluster.directory.get_cluster_file())
+            .unwrap()
+            .number(),
+        1
+    );
+    cluster.grant_path();
+}
+
+#[test]
+fn a_replica_with_a_new_key_waits_for_its_peers_and_the_change() {
+    let (mut cluster, public_key) = create_cluster_with_new_key();
+    install_new_key(&cluster);
     cluster.spawn_replica(0);
     wait_until("replica 0 has asked its peers", || {
         !read_log(&cluster, 0).is_empty()
     });
     assert!(read_log(&cluster, 0).contains("waiting for a change"));
     cluster.start_replicas(1..7);
-    apply_change(
-        &cluster,
-        &format!("--replica=0 --public-key={}", hex::encode(public_key.0)),
-    );
+    apply_change(&cluster, &format!("--replica=0 --public-key={public_key}"));
     cluster.wait_for_status(0, "it is ready", |status| status.is_ready);
 }
 

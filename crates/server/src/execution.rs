@@ -3,11 +3,12 @@
 use std::collections::VecDeque;
 use std::panic::resume_unwind;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use vumara_change::KeySchedule;
 use vumara_consensus::{ExecutionCommand, ExecutionEvent, RelayCommand};
@@ -32,6 +33,7 @@ pub(crate) struct ExecutionThread {
     pub clock: Clock,
     pub executor: Executor,
     pub schedule: Arc<KeySchedule>,
+    pub is_key_retired: Arc<AtomicBool>,
     pub commands: Receiver<ExecutionCommand>,
     pub arrivals: Arc<Inbox<Vec<Arrival>>>,
     pub relay_commands: Arc<Inbox<Vec<RelayCommand>>>,
@@ -156,10 +158,10 @@ impl ExecutionThread {
         if let Some(chain) = output.chain.take() {
             self.schedule.advance_to(&chain);
         }
-        ensure!(
-            !output.is_key_retired,
-            "a change has replaced this replica's key: start it with the new key file"
-        );
+        if output.is_key_retired {
+            self.is_key_retired.store(true, Ordering::SeqCst);
+            bail!("a change has replaced this replica's key: start it with the new key file");
+        }
         for (outbox, mailbox) in output.outboxes.iter_mut().zip(&self.mailboxes) {
             if !outbox.is_empty() {
                 mailbox.post_answers(outbox)?;

@@ -4,22 +4,26 @@
 //! peers' keys or addresses cannot get that far, so it also asks their device ports.
 
 mod last_move;
+mod pending_link;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::Sender;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
-use vumara_change::KeySchedule;
+use anyhow::{Context, Result, bail, ensure};
+use vumara_change::{KeySchedule, Link};
 use vumara_config::{ClusterConfig, ClusterDirectory, ReplicaKeys};
 use vumara_protocol::{PublicKey, REPLICA_COUNT, ReplicaId};
 use vumara_service::{Shutdown, fetch_links, fetch_links_from};
 
 use self::last_move::LastMove;
+pub(crate) use self::pending_link::load_chain;
+use self::pending_link::{get_pending_link_file, write_pending_link};
 use crate::ReplicaConfig;
 use crate::peer::LinkUpdate;
 use crate::status::StatusBoard;
@@ -41,9 +45,10 @@ pub(crate) fn load_cluster(
     if let Err(error) = cluster.read_changes(&get_changes_file(config)) {
         tracing::warn!(%error, "continuing without the later stored links");
     }
-    wait_for_key(&mut cluster, public_key, shutdown);
+    wait_for_key(config, &mut cluster, public_key, shutdown);
     ensure!(
-        cluster.get_replica(replica).public_key == public_key,
+        cluster.get_replica(replica).public_key == public_key
+            || load_chain(config, &cluster, public_key).number() > cluster.number(),
         "{}: signing_seed does not match the public_key of replica_index={replica} in {} at \
          configuration_number={}",
         config.key_file.display(),
@@ -56,9 +61,14 @@ pub(crate) fn load_cluster(
 
 /// Asks the peers for links until some configuration has `public_key`. Peers that are starting too
 /// know no link yet, so no number of their responses shows that the key is wrong.
-fn wait_for_key(cluster: &mut ClusterConfig, public_key: PublicKey, shutdown: &Shutdown) {
+fn wait_for_key(
+    config: &ReplicaConfig,
+    cluster: &mut ClusterConfig,
+    public_key: PublicKey,
+    shutdown: &Shutdown,
+) {
     let is_known = |cluster: &ClusterConfig| {
-        let chain = cluster.to_chain();
+        let chain = load_chain(config, cluster, public_key);
         let new_keys = chain
             .iter_links()
             .filter_map(|link| link.amendment.get_new_key());
@@ -74,7 +84,8 @@ fn wait_for_key(cluster: &mut ClusterConfig, public_key: PublicKey, shutdown: &S
         } else if Instant::now() >= warning_due_at {
             warning_due_at = Instant::now() + KEY_WARNING_INTERVAL;
             tracing::error!(
-                "waiting for a change that has this key: if none is confirmed, key_file is wrong"
+                "waiting for a change that has this key: if none is confirmed, key_file is wrong; \
+                 if one cannot finish, run the old key until its process exits"
             );
         }
         thread::sleep(FETCH_INTERVAL);
@@ -97,8 +108,14 @@ struct Fetchers {
 
 pub(crate) struct ConfigurationThread {
     replica: ReplicaId,
+    public_key: PublicKey,
     cluster: ClusterConfig,
     changes_file: PathBuf,
+    pending_link_file: PathBuf,
+    /// The number of the last unpublished link whose key the peer links have.
+    pending_number: u32,
+    /// Set by execution before it fails, once a batch follows the last tick of `public_key`.
+    pub is_key_retired: Arc<AtomicBool>,
     last_move: Option<LastMove>,
     dial_addresses: BTreeMap<ReplicaId, SocketAddr>,
     schedule: Arc<KeySchedule>,
@@ -110,6 +127,7 @@ impl ConfigurationThread {
     pub fn new(
         config: &ReplicaConfig,
         cluster: &ClusterConfig,
+        public_key: PublicKey,
         schedule: Arc<KeySchedule>,
         link_updates: Sender<LinkUpdate>,
         status: Arc<StatusBoard>,
@@ -117,7 +135,11 @@ impl ConfigurationThread {
         Self {
             replica: config.replica_index,
             cluster: cluster.clone(),
+            public_key,
             changes_file: get_changes_file(config),
+            pending_link_file: get_pending_link_file(config),
+            pending_number: 0,
+            is_key_retired: Arc::default(),
             last_move: LastMove::find(config, cluster),
             dial_addresses: config.dial_addresses.clone(),
             schedule,
@@ -133,15 +155,24 @@ impl ConfigurationThread {
         }
         let mut fetch_due_at = Instant::now() + FETCH_INTERVAL;
         let mut fetchers: [Fetchers; REPLICA_COUNT] = Default::default();
-        while !shutdown.is_requested() {
+        loop {
             thread::sleep(SCHEDULE_POLL_INTERVAL);
+            // These are read before the chain, which then has the link that caused them.
+            let (is_stopping, status) = (shutdown.is_requested(), self.status.get_status());
+            let is_key_expired =
+                status.node.is_key_expired || self.is_key_retired.load(Ordering::SeqCst);
             let chain = self.schedule.get_chain();
             if chain.published_number() > self.cluster.number() {
                 let mut next = self.cluster.clone();
                 next.follow_chain(&chain)?;
                 self.adopt_cluster(next)?;
             }
-            let status = self.status.get_status();
+            if let Some(link) = chain.get_unpublished_link() {
+                self.follow_pending_link(link, is_key_expired)?;
+            }
+            if is_stopping {
+                return Ok(());
+            }
             let is_due = Instant::now() >= fetch_due_at;
             if is_due {
                 fetch_due_at = Instant::now() + FETCH_INTERVAL;
@@ -160,6 +191,30 @@ impl ConfigurationThread {
                     self.start_fetch(peer.replica, &mut fetchers.periodic)?;
                 }
             }
+        }
+    }
+
+    /// Lets the new key of `link` order before the link is published. Fails once this process has
+    /// yielded to that key.
+    fn follow_pending_link(&mut self, link: &Link, is_key_expired: bool) -> Result<()> {
+        let number = link.amendment.number;
+        match link.amendment.get_new_key() {
+            Some((peer, key)) if peer != self.replica && self.pending_number < number => {
+                self.pending_number = number;
+                // The receiver is gone only during a shutdown.
+                let _ = self.link_updates.send(LinkUpdate::PendingKey(peer, key));
+            }
+            Some((peer, key))
+                if peer == self.replica && is_key_expired && key != self.public_key =>
+            {
+                write_pending_link(&self.pending_link_file, link).with_context(|| {
+                    format!("cannot write {}", self.pending_link_file.display())
+                })?;
+                bail!(
+                    "configuration_number={number} has replaced this replica's key: start it with the new key file"
+                );
+            }
+            _ => {}
         }
         Ok(())
     }
@@ -194,7 +249,7 @@ impl ConfigurationThread {
             self.cluster.get_replica(self.replica),
             next.get_replica(self.replica),
         );
-        if old.public_key != new.public_key {
+        if new.public_key != self.public_key {
             bail!(
                 "configuration_number={number} has replaced this replica's key: start it with the new key file"
             );

@@ -29,7 +29,7 @@ use crate::persistence::{
     choose_start_snapshot, get_storage_identity, load_older_snapshots, read_data_directory,
     replace_lost_log,
 };
-use crate::reconfiguration::{ConfigurationThread, load_cluster};
+use crate::reconfiguration::{ConfigurationThread, load_chain, load_cluster};
 use crate::service::ServiceThread;
 use crate::socket::bind_listener;
 use crate::status::StatusBoard;
@@ -134,7 +134,8 @@ fn start_threads(
     };
     let clock = Clock::start();
     let metrics = Arc::new(Metrics::default());
-    let schedule = KeySchedule::new(cluster.to_chain());
+    let public_key = keys.to_signing_key().public_key();
+    let schedule = KeySchedule::new(load_chain(config, cluster, public_key));
     let snapshot_chain =
         (start.snapshot.as_ref()).and_then(|image| read_snapshot_chain(image, &identity.cluster));
     let node = Node::new(
@@ -210,10 +211,12 @@ fn start_threads(
     let configuration = ConfigurationThread::new(
         config,
         cluster,
+        public_key,
         schedule.clone(),
         links.get_update_sender(),
         status.clone(),
     );
+    let is_key_retired = Arc::clone(&configuration.is_key_retired);
     threads.spawn_thread("configuration", |shutdown| configuration.run(shutdown))?;
 
     // The node bounds the outstanding commands, and thereby the events. Each follower has one request.
@@ -283,6 +286,7 @@ fn start_threads(
             device_thread_count.into(),
         ),
         schedule,
+        is_key_retired,
         commands,
         arrivals: shared.arrivals,
         relay_commands: Arc::clone(&relay_commands),
