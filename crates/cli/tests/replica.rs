@@ -5,14 +5,15 @@ mod support;
 use std::fs;
 use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use support::{LocalCluster, TIMEOUT, assert_refused, run_vumara, wait_until};
+use vumara_authority::Layout;
 use vumara_config::read_device_keys;
 use vumara_consensus::message::{Request, Response};
 use vumara_launcher::Signal;
 use vumara_protocol::frame::{PING_FRAME, PONG_FRAME, ReplicaFrame, write_input_frame};
-use vumara_protocol::{Claim, Digest, Input, InputHeader, Statement, TickStatement};
+use vumara_protocol::{Claim, DeviceKeys, Digest, Input, InputHeader, Statement, TickStatement};
 use vumara_service::follower::FollowerClient;
 use vumara_service::{Alarm, ClusterSummary};
 
@@ -161,30 +162,60 @@ fn unauthenticated_connections_are_refused_at_the_limit_and_then_evicted() {
     assert!(!fetch_page(&cluster, 0, "/metrics").contains("vumara_device_evictions_total 0\n"));
 }
 
+/// Connects to replica 0, and sends an open. Returns `None` if the connection is refused.
+fn connect_device(cluster: &LocalCluster, keys: &DeviceKeys) -> Option<TcpStream> {
+    const HELLO_FRAME_BYTES: usize = 34;
+    let header = InputHeader {
+        device: keys.device,
+        ..InputHeader::default()
+    };
+    let mut stream = connect_stream(cluster.config.replicas[0].addresses.device);
+    let mut bytes = [0; HELLO_FRAME_BYTES];
+    stream.read_exact(&mut bytes).ok()?;
+    let Ok(Some(ReplicaFrame::Hello(hello))) = ReplicaFrame::parse(&mut &bytes[..]) else {
+        panic!("expected a hello frame, found {bytes:?}");
+    };
+    let (mut frame, open) = (Vec::new(), Input::new(header, &[]));
+    write_input_frame(&mut frame, &open, &keys.keys[0], hello.challenge);
+    stream.write_all(&frame).unwrap();
+    Some(stream)
+}
+
+/// 38 of the 40 slots are in use, and the first connections never send again.
+#[test]
+fn devices_that_connect_again_displace_their_half_open_connections_at_the_limit() {
+    let mut cluster = LocalCluster::create_with_layout(Layout::straight_line(8), 38);
+    cluster.spawn_replica(0);
+    cluster.wait_for_status(0, "it listens", |_| true);
+    let key_file = cluster.directory.get_train_key_file();
+    let all_keys = read_device_keys(&key_file, cluster.config.cluster_id).unwrap();
+    // This is well before the idle timeout.
+    let deadline = Instant::now() + Duration::from_secs(40);
+    let connect_train = |keys| loop {
+        assert!(Instant::now() < deadline, "the replica refuses a train");
+        if let Some(stream) = connect_device(&cluster, keys) {
+            break stream;
+        }
+        std::thread::sleep(Duration::from_millis(20));
+    };
+    let mut old_streams: Vec<_> = all_keys.iter().map(connect_train).collect();
+    // In this order, trains also change between the 2 device threads.
+    let new_streams: Vec<_> = all_keys.iter().rev().map(connect_train).collect();
+    assert_closed(old_streams.pop().unwrap());
+    for mut stream in new_streams {
+        stream.write_all(&PING_FRAME).unwrap();
+        stream.read_exact(&mut [0]).unwrap();
+    }
+}
+
 #[test]
 fn one_train_cannot_keep_the_connection_limit_filled() {
-    const HELLO_FRAME_BYTES: usize = 34;
     let mut cluster = LocalCluster::create();
     cluster.spawn_replica(0);
     cluster.wait_for_status(0, "it listens", |_| true);
     let key_file = cluster.directory.get_train_key_file();
     let keys = &read_device_keys(&key_file, cluster.config.cluster_id).unwrap()[0];
-    let header = InputHeader {
-        device: keys.device,
-        ..InputHeader::default()
-    };
-    let connect_train = |_| {
-        let mut stream = connect_stream(cluster.config.replicas[0].addresses.device);
-        let mut bytes = [0; HELLO_FRAME_BYTES];
-        stream.read_exact(&mut bytes).unwrap();
-        let Ok(Some(ReplicaFrame::Hello(hello))) = ReplicaFrame::parse(&mut &bytes[..]) else {
-            panic!("expected a hello frame, found {bytes:?}");
-        };
-        let (mut frame, open) = (Vec::new(), Input::new(header, &[]));
-        write_input_frame(&mut frame, &open, &keys.keys[0], hello.challenge);
-        stream.write_all(&frame).unwrap();
-        stream
-    };
+    let connect_train = |_| connect_device(&cluster, keys).unwrap();
     let mut streams: Vec<_> = (0..40).map(connect_train).collect();
     // This is well before the idle timeout.
     streams[0]

@@ -163,6 +163,7 @@ fn start_threads(
         inputs: Arc::new(Inbox::new(inbox_bytes)),
         arrivals: Arc::new(Inbox::new(inbox_bytes)),
         max_connection_count,
+        connection_index: Arc::default(),
         poll_interval: Duration::from_micros(config.devices.poll_interval_us),
         metrics: Arc::clone(&metrics),
     };

@@ -2,10 +2,11 @@
 
 use std::io::{self, Read, Write};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use mio::event::Event;
 use mio::net::{TcpListener, TcpStream};
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, Socket, TcpKeepalive, Type};
 
 /// After a restart every device connects at once. The kernel lowers this to `net.core.somaxconn`.
 const LISTEN_BACKLOG: i32 = 16_384;
@@ -42,11 +43,21 @@ pub(crate) fn limit_unsent_bytes(stream: &TcpStream, byte_count: u32) -> io::Res
     Ok(())
 }
 
+/// Makes the kernel end a silent connection whose other end is gone: after 5 s if that resets the
+/// first probe, and otherwise after 10 s.
+pub(crate) fn enable_keepalive(stream: &TcpStream) -> io::Result<()> {
+    let keepalive = TcpKeepalive::new()
+        .with_time(Duration::from_secs(5))
+        .with_interval(Duration::from_secs(1))
+        .with_retries(5);
+    socket2::SockRef::from(stream).set_tcp_keepalive(&keepalive)
+}
+
 /// Waits for events. An interrupted wait returns none.
 pub(crate) fn wait_for_events(
     poll: &mut mio::Poll,
     events: &mut mio::Events,
-    timeout: Option<std::time::Duration>,
+    timeout: Option<Duration>,
 ) -> io::Result<()> {
     match poll.poll(events, timeout) {
         Err(error) if error.kind() == io::ErrorKind::Interrupted => Ok(()),

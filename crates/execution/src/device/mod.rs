@@ -24,7 +24,9 @@ use senders::SenderTable;
 use std::collections::VecDeque;
 use vumara_consensus::Micros;
 use vumara_protocol::frame::{Hello, PROTOCOL_VERSION};
-use vumara_protocol::{Challenge, DeviceSecrets, HashDomain, Identity, InputList, MasterSecret};
+use vumara_protocol::{
+    Challenge, DeviceId, DeviceSecrets, HashDomain, Identity, InputList, MasterSecret,
+};
 
 /// Derives the seed of a connection's rate limiter from the master secret and the challenge.
 const SAMPLING_DOMAIN: HashDomain = HashDomain::new("vumara rate sampling");
@@ -178,6 +180,11 @@ impl DeviceEndpoint {
     /// Returns whether the connection has carried a valid input.
     pub fn is_authenticated(&self, id: ConnectionId) -> bool {
         (self.connections.get(id)).is_some_and(|connection| !connection.first_senders.is_empty())
+    }
+
+    /// Returns the first two devices, with their key generations, that sent a valid input on `id`.
+    pub fn get_first_senders(&self, id: ConnectionId) -> &[(DeviceId, u16)] {
+        (self.connections.get(id)).map_or(&[], |connection| &connection.first_senders)
     }
 
     /// Returns the next connection that the driver must close, because each of its first two

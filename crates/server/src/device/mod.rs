@@ -1,12 +1,13 @@
 //! Device connections: one thread accepts them, and hands each to the least loaded device thread.
 
 mod read_queue;
+mod superseded;
 mod worker;
 
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token, Waker};
@@ -22,6 +23,10 @@ use crate::socket::{accept_connection, wait_for_events};
 /// Kept free for the log, snapshots, peers, followers and HTTP, so that devices cannot starve them.
 const RESERVED_FILE_COUNT: u64 = 384;
 const ACCEPT_INTERVAL: Duration = Duration::from_millis(100);
+/// At the limit, connections wait until none has been admitted for this long. That covers the round
+/// trip in which an admitted one supersedes its device's earlier one.
+const SLOT_TIMEOUT: Duration = Duration::from_millis(500);
+const SLOT_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Raises the soft open-file limit, and returns how many of `configured_count` connections fit.
 pub(crate) fn reserve_connections(configured_count: usize) -> usize {
@@ -63,6 +68,8 @@ pub(crate) struct DeviceMailbox {
     is_polling: AtomicBool,
     waker: Waker,
     connection_count: AtomicUsize,
+    /// Set while a new connection finds the limit reached.
+    is_slot_needed: AtomicBool,
 }
 
 impl DeviceMailbox {
@@ -89,13 +96,13 @@ impl Acceptor {
         poll.registry()
             .register(&mut self.listener, Token(0), Interest::READABLE)?;
         let mut events = Events::with_capacity(1);
-        let mut serial = 0;
+        let (mut serial, mut admitted_at) = (0, Instant::now());
         while !shutdown.is_requested() {
             let Some((stream, _)) = accept_connection(&self.listener) else {
                 wait_for_events(&mut poll, &mut events, Some(ACCEPT_INTERVAL))?;
                 continue;
             };
-            if self.metrics.device_connections.get() >= self.max_connection_count as i64 {
+            if !self.wait_for_slot(admitted_at + SLOT_TIMEOUT)? {
                 self.metrics.device_refusal_count.inc();
                 continue;
             }
@@ -106,10 +113,26 @@ impl Acceptor {
             let mailbox = least_loaded.expect("there is at least one device thread");
             mailbox.connection_count.fetch_add(1, Ordering::Relaxed);
             self.metrics.device_connections.inc();
-            serial += 1;
+            (serial, admitted_at) = (serial + 1, Instant::now());
             mailbox.deliveries.lock().connections.push((serial, stream));
             mailbox.waker.wake()?;
         }
         Ok(())
+    }
+
+    /// Has the threads close superseded connections. Returns whether a slot is free by `deadline`.
+    fn wait_for_slot(&self, deadline: Instant) -> io::Result<bool> {
+        while self.metrics.device_connections.get() >= self.max_connection_count as i64 {
+            for mailbox in &self.mailboxes {
+                if !mailbox.is_slot_needed.swap(true, Ordering::Relaxed) {
+                    mailbox.waker.wake()?;
+                }
+            }
+            if Instant::now() >= deadline {
+                return Ok(false);
+            }
+            std::thread::sleep(SLOT_POLL_INTERVAL);
+        }
+        Ok(true)
     }
 }

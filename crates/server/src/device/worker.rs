@@ -7,17 +7,19 @@ use std::time::{Duration, Instant};
 
 use mio::net::TcpStream;
 use mio::{Events, Interest, Poll, Token, Waker};
+use parking_lot::Mutex;
 use vumara_consensus::Micros;
 use vumara_execution::{Arrival, ConnectionId, DeviceEndpoint, Received};
 use vumara_protocol::{Challenge, Input, InputList};
 
 use super::read_queue::ReadQueue;
+use super::superseded::ConnectionIndex;
 use super::{Deliveries, DeviceMailbox};
 use crate::hooks::{DeviceContext, DeviceInterceptor};
 use crate::inbox::Inbox;
 use crate::lifecycle::Shutdown;
 use crate::metrics::Metrics;
-use crate::socket::{ReadyStream, limit_unsent_bytes, wait_for_events};
+use crate::socket::{ReadyStream, enable_keepalive, limit_unsent_bytes, wait_for_events};
 use crate::timer::{Clock, WAKER_TOKEN};
 
 /// One read per connection per turn, so a busy connection delays the others by at most this much.
@@ -44,6 +46,7 @@ pub(crate) struct DeviceShared {
     pub inputs: Arc<Inbox<InputList>>,
     pub arrivals: Arc<Inbox<Vec<Arrival>>>,
     pub max_connection_count: usize,
+    pub connection_index: Arc<Mutex<ConnectionIndex>>,
     pub poll_interval: Duration,
     pub metrics: Arc<Metrics>,
 }
@@ -92,6 +95,7 @@ impl DeviceThread {
             is_polling: AtomicBool::new(false),
             waker: Waker::new(poll.registry(), WAKER_TOKEN)?,
             connection_count: AtomicUsize::new(0),
+            is_slot_needed: AtomicBool::new(false),
         });
         Ok(Self {
             shared,
@@ -146,6 +150,9 @@ impl DeviceThread {
             }
             let pause = self.read_connections(now);
             self.write_deliveries(&mut deliveries, now);
+            if self.mailbox.is_slot_needed.swap(false, Ordering::Relaxed) {
+                self.close_superseded_connections();
+            }
             if now >= next_sweep {
                 next_sweep = now + SWEEP_INTERVAL_US;
                 self.close_expired_connections(now);
@@ -229,6 +236,7 @@ impl DeviceThread {
                 Token(index),
                 Interest::READABLE | Interest::WRITABLE,
             )
+            .and_then(|()| enable_keepalive(&stream))
             .and_then(|()| limit_unsent_bytes(&stream, MAX_UNAUTHENTICATED_UNSENT_BYTES))
             .is_err()
         {
@@ -319,11 +327,13 @@ impl DeviceThread {
         }
         connection.last_received = now;
         let first_input = self.received.inputs.len();
-        let was_authenticated = self.endpoint.is_authenticated(id);
+        let sender_count = self.endpoint.get_first_senders(id).len();
         self.endpoint
             .handle_bytes(id, now, bytes, &mut self.received)
             .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
-        if !was_authenticated && self.endpoint.is_authenticated(id) {
+        let senders = self.endpoint.get_first_senders(id);
+        if senders.len() > sender_count {
+            self.shared.connection_index.lock().set_senders(id, senders);
             limit_unsent_bytes(&connection.socket.stream, 0)?;
         }
         if let Some(interceptor) = &mut self.interceptor {
@@ -422,6 +432,17 @@ impl DeviceThread {
         }
     }
 
+    fn close_superseded_connections(&mut self) {
+        let ids = self.shared.connection_index.lock().list_superseded();
+        for id in ids {
+            // The others belong to other threads.
+            if find_connection(&mut self.connections, id).is_some() {
+                let reason = "the device has connected again, and the limit is reached";
+                self.close_connection(id, &io::Error::new(io::ErrorKind::TimedOut, reason));
+            }
+        }
+    }
+
     fn close_connection(&mut self, id: ConnectionId, error: &io::Error) {
         if self.connections[id.slot_index()]
             .take_if(|connection| connection.id == id)
@@ -434,6 +455,7 @@ impl DeviceThread {
                 self.shared.metrics.device_eviction_count.inc();
             }
             tracing::debug!(%error, "closing a device connection");
+            self.shared.connection_index.lock().remove_connection(id);
             self.endpoint.close_connection(id);
             self.release_connection();
         }
