@@ -255,6 +255,26 @@ fn pair_that_restarts_every_300_ms_keeps_the_deadline_and_the_hop_bound() {
     cluster.finish_within(1_000);
 }
 
+/// Five processes run at all times, but no 5 run together for over 300 ms. A new process waits for
+/// the answers of the pair that stops just after its start, which may show that its disk is old.
+#[test]
+#[should_panic(expected = "limit_ms=1000")]
+fn pairs_that_stop_30_ms_after_the_last_pair_starts_keep_the_deadline() {
+    let mut config = Config::default();
+    config.settings.min_tick_interval_us = 16_000;
+    config.settings.min_hop_bound_us = 40_000;
+    let mut cluster = Cluster::start_loaded(config);
+    for index in (0..60).step_by(2) {
+        let pair = [ALL[index % 7], ALL[(index + 1) % 7]];
+        let crash = cluster.crash_replicas(&pair, Stop::Kill);
+        cluster.run_for_ms(270);
+        cluster.simulation.end_fault(crash);
+        cluster.run_for_ms(30);
+    }
+    cluster.run_for_ms(1_500);
+    cluster.finish_within(1_000);
+}
+
 /// After a full restart, X shows each replica a genuine vote that it pruned long ago.
 #[test]
 fn pruned_vote_is_no_evidence_of_an_old_disk() {
