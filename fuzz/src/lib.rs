@@ -1,6 +1,7 @@
 //! What the fuzz targets share. `docs/verification.md` describes the targets.
 
 mod allocator;
+pub mod changes;
 pub mod fixture;
 pub mod signed_cluster;
 

@@ -3,9 +3,11 @@
 use std::path::Path;
 use std::sync::{Arc, LazyLock};
 
+use vumara_change::{Link, SignedLink};
 use vumara_config::ClusterConfig;
 use vumara_protocol::{
-    Certificate, Checkpoint, CheckpointVote, Identity, ReplicaId, SigningKey, Statement, Vote,
+    AnswerProof, Certificate, Checkpoint, CheckpointVote, Identity, ReplicaId, SignatureDomain,
+    SigningKey, Statement, Vote,
 };
 use vumara_server::initialize_cluster;
 
@@ -46,6 +48,18 @@ pub fn sign_checkpoint(checkpoint: Checkpoint) -> Vec<CheckpointVote> {
     iter_quorum()
         .map(|identity| CheckpointVote::sign(&identity, checkpoint))
         .collect()
+}
+
+pub fn sign_link(link: Link) -> SignedLink {
+    let mut signed_link = SignedLink::create_unsigned(link, CONFIG.epoch, 9);
+    let root = signed_link.certificate.answer.compute_leaf();
+    let proofs = iter_quorum().take(3).map(|identity| AnswerProof {
+        replica: identity.replica,
+        signature: identity.sign_payload(SignatureDomain::AnswerRoot, &root),
+        path: Vec::new(),
+    });
+    signed_link.certificate.proofs = proofs.collect();
+    signed_link
 }
 
 /// Writes the layout and the genesis into `directory`, and returns a configuration that uses them.
