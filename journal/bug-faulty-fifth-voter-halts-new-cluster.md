@@ -8,3 +8,4 @@
 - **Test:** `faulty_fifth_voter_does_not_halt_a_new_cluster_for_good` in `schedules/attacks.rs`, and `consensus/src/node/first_batch_tests.rs`.
 - **Cost:** Such a first batch has the time of the genesis. The halt remains for the first start after an upgrade from data of version 1, where ignoring
   the predecessor would lose grants. `vumara recover` ends it.
+  `faulty_fifth_voter_does_not_halt_the_first_start_on_data_of_version_1` shows it, as an expected failure.

@@ -6,3 +6,4 @@
 - **Fix:** The key schedule decodes the command. Only the last part of a proposal counts, and a proposal of one part only if it has a new key.
 - **Test:** `layout_change_does_not_stop_a_slow_replica_in_a_quorum_of_five` in `schedules/changes.rs`.
 - **Cost:** Ordering decodes cluster commands. A slow replica still waits for its execution after a key's proposal, or after a proposal of over 15 KiB, whose contents it cannot see.
+  `national_load_keeps_the_deadline_when_a_key_is_proposed_to_a_slow_quorum_of_five` shows the first, as an expected failure: waits reach 5.7 s at 20 ms per batch.

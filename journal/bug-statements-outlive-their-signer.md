@@ -12,3 +12,5 @@
 Statements are dated by arrival, and a verified one never expires, because it is evidence that peers and logs pass on. So a replica that stays cut off in
 the middle of a split ballot, or whose network holds messages back, can still combine the statements of successive liars about that one tick. Dating them by a challenge
 would make them worthless as evidence. Nor does a window help if a liar hands statements for later ticks to the next liar: that is a stolen key. Keys that are erased as ticks pass would end it, but the keys are fixed by the configuration.
+
+`statements_of_successive_liars_decide_no_split_ballot` is an expected failure: replica 0 decides a ballot that its peers can reject, from 2 pairs of liars 60 s apart.

@@ -66,7 +66,7 @@ impl Config {
             seed,
             has_twins: faulty_count > 0 && choose(&[0, 0, 1]) == 1,
             settings: Settings {
-                min_tick_interval_us: choose(&[2_000, 4_000, 8_000]),
+                min_tick_interval_us: choose(&[2_000, 4_000, 8_000, 16_000]),
                 checkpoint_interval_ms: choose(&[50, 200, 200, 500, 2_000]),
                 ..Settings::default()
             },

@@ -103,6 +103,11 @@ impl Simulation {
         self.hosts.iter_mut().for_each(Host::copy_disk);
     }
 
+    /// Appends `record` to every log, as an earlier release did. A process reads it when it starts.
+    pub fn append_to_logs(&mut self, record: &vumara_consensus::LogRecord) {
+        (self.hosts.iter_mut()).for_each(|host| host.append_to_log(record.clone()));
+    }
+
     /// The replicas that are faulty, had a defect, have not recovered from damage, or wait for a
     /// new key. Safety is promised while they are at most 2.
     pub fn find_unreliable_replicas(&self) -> ReplicaMask {

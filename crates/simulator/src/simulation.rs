@@ -207,10 +207,7 @@ impl Simulation {
         let world = &mut self.world;
         self.next_check_at = world.now + CHECK_INTERVAL_US;
         for host in &self.hosts {
-            if let Some(height) = host.get_replying_height()
-                && !world.safety.has_lost_votes(host.id.replica)
-                && (host.get_status(world)).is_some_and(|status| status.phase == Phase::Voting)
-            {
+            if let Some(height) = host.get_replying_height() {
                 world
                     .liveness
                     .record_replying(world.now, host.id.replica, height);

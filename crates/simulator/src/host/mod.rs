@@ -212,6 +212,10 @@ impl Host {
         self.disk_copy = self.disk.clone();
     }
 
+    pub(crate) fn append_to_log(&mut self, record: vumara_consensus::LogRecord) {
+        self.disk.append_records([(0, record)].into_iter());
+    }
+
     pub(crate) fn damage_disk(&mut self, damage: Damage) -> Effect {
         match damage {
             Damage::Wipe => {

@@ -66,11 +66,6 @@ impl SafetyOracle {
             .collect()
     }
 
-    pub(crate) fn has_lost_votes(&self, replica: ReplicaId) -> bool {
-        let damage = self.replicas[replica.index()].damage;
-        matches!(damage, Some(Damage::Wipe | Damage::CorruptLog))
-    }
-
     /// The replicas that a defect was injected into, repaired or not.
     pub(crate) fn find_defective(&self) -> ReplicaMask {
         ReplicaId::all()

@@ -6,9 +6,10 @@ use vumara_adversary::peer::{
     self, FloodFault, HeartbeatLies, Lateness, OtherSets, PeerFault, SetContents, SetFault,
     Strategy, VoteMove,
 };
+use vumara_consensus::LogRecord;
 use vumara_consensus::message::{Heartbeat, Message};
 use vumara_consensus::timing::{FIRST_TICK, LAST_PREDECESSOR_TICK, MAX_OPEN_TICKS};
-use vumara_protocol::{Claim, ReplicaId, TickStatement};
+use vumara_protocol::{Certificate, Claim, ReplicaId, Statement, TickStatement};
 use vumara_simulator::{
     Attack, Behaviour, CLIENT_COUNT, Config, Delivery, Fault, Healing, LinkSet, MILLISECOND,
     Profile, SECOND, Simulation, Topology, climb_strategies,
@@ -275,13 +276,49 @@ fn late_sets_count_when_the_first_five_would_starve_an_input() {
     cluster.finish_within(200);
 }
 
-/// X completes the quorum of a new cluster, and keeps every set of A to D out of the ticks.
-#[test]
-fn faulty_fifth_voter_does_not_halt_a_new_cluster_for_good() {
-    let mut cluster = Cluster {
+fn create_new_cluster() -> Cluster {
+    Cluster {
         simulation: Simulation::new(create_config()),
         log: MessageLog::default(),
-    };
+    }
+}
+
+/// Every log holds a notarization of version 1, which names no later batch than the genesis.
+fn create_upgraded_cluster() -> Cluster {
+    let mut cluster = create_new_cluster();
+    let record = LogRecord::Certificate(Certificate {
+        statement: Statement::Notarize(cluster.simulation.get_final_batch()),
+        signatures: Vec::new(),
+    });
+    let outage = cluster.stop_replicas(&ALL);
+    cluster.simulation.append_to_logs(&record);
+    cluster.simulation.end_fault(outage);
+    cluster
+}
+
+fn is_serving(simulation: &Simulation) -> bool {
+    simulation.answers().len() >= 20
+}
+
+#[test]
+fn faulty_fifth_voter_does_not_halt_a_new_cluster_for_good() {
+    let mut cluster = create_new_cluster();
+    exclude_first_sets(&mut cluster);
+    cluster.wait_until(|cluster| is_serving(&cluster.simulation));
+}
+
+#[test]
+#[should_panic(expected = "5 correct replicas answer nothing")]
+fn faulty_fifth_voter_does_not_halt_the_first_start_on_data_of_version_1() {
+    assert!((create_upgraded_cluster().simulation).run_until(5 * SECOND, is_serving));
+    let mut cluster = create_upgraded_cluster();
+    exclude_first_sets(&mut cluster);
+    let has_resumed = cluster.simulation.run_until(10 * SECOND, is_serving);
+    assert!(has_resumed, "5 correct replicas answer nothing");
+}
+
+/// X completes the first quorum, and keeps every set of A to D out of the ticks. Then E replaces it.
+fn exclude_first_sets(cluster: &mut Cluster) {
     cluster.stop_replicas(&[Y]);
     let absence = cluster.stop_replicas(&[E]);
     let identity = cluster.simulation.get_faulty_identity(X);
@@ -309,7 +346,6 @@ fn faulty_fifth_voter_does_not_halt_a_new_cluster_for_good() {
     assert_eq!(cluster.simulation.get_final_batch().height, 0);
     cluster.stop_replicas(&[X]);
     cluster.simulation.end_fault(absence);
-    cluster.wait_until(|cluster| cluster.simulation.answers().len() >= 20);
 }
 
 /// The sets of X and Y are as large as correct replicas accept, and are included. A has to fetch them

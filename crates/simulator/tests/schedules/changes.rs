@@ -45,10 +45,13 @@ fn a_wiped_replica_crosses_changes_that_leave_it_too_few_known_keys() {
             .get_effect_count(Effect::FetchedLink)
             > 0
     );
-    // The trains move at random, so reaching an added block can take long.
-    let has_moved =
-        |it: &Simulation| it.report().get_effect_count(Effect::MovementOnAddedBlock) > 0;
-    assert!(cluster.simulation.run_until(60 * SECOND, has_moved));
+    assert!(
+        cluster
+            .simulation
+            .report()
+            .get_effect_count(Effect::MovementOnAddedBlock)
+            > 0
+    );
     cluster.simulation.end_fault(outage);
     cluster.finish();
 }

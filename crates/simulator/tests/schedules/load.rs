@@ -32,10 +32,10 @@ fn tenfold_load_keeps_the_deadline_while_a_site_fails_and_returns() {
     cluster.finish_within(1_000);
 }
 
-/// Runs `reports_per_s` for 4 s, which is far above the capacity, and then a tenth of it. Each wait
-/// that ends after `recovery_ms` more must be under 1 s.
+/// Runs `reports_per_s` for 6 s, which is far above the capacity, and then a tenth of it for
+/// `recovery_ms` and 1 s more. Only the waits that end in that second are left to take.
 #[track_caller]
-fn run_overload(config: Config, reports_per_s: u64, recovery_ms: u64) {
+fn run_overload(config: Config, reports_per_s: u64, recovery_ms: u64) -> Cluster {
     let mut cluster = Cluster::start(Config {
         is_overloaded: true,
         ..config
@@ -43,7 +43,7 @@ fn run_overload(config: Config, reports_per_s: u64, recovery_ms: u64) {
     cluster
         .simulation
         .begin_fault(Fault::Load { reports_per_s });
-    cluster.run_for_ms(4_000);
+    cluster.run_for_ms(6_000);
     assert!(
         cluster.get_status(A).is_overloaded,
         "{:?}",
@@ -60,7 +60,7 @@ fn run_overload(config: Config, reports_per_s: u64, recovery_ms: u64) {
         "{waits:?}"
     );
     cluster.run_for_ms(1_000);
-    cluster.finish_within(1_000);
+    cluster
 }
 
 #[test]
@@ -73,7 +73,8 @@ fn requests_keep_the_deadline_while_the_processors_are_overloaded() {
         },
         300_000,
         3_000,
-    );
+    )
+    .finish_within(1_000);
 }
 
 #[test]
@@ -81,5 +82,40 @@ fn requests_keep_the_deadline_while_the_links_are_overloaded() {
     // A wait over 1 s that starts 3 s after the overload ends after 4 s.
     let mut config = create_national_config(60_000);
     config.topology.bytes_per_s = Some(1_500_000);
-    run_overload(config, 600_000, 3_000 + 1_000);
+    run_overload(config, 600_000, 3_000 + 1_000).finish_within(1_000);
+}
+
+/// The later load is just under that of a national railway.
+#[test]
+#[should_panic(expected = "reports are late after the overload")]
+fn reports_keep_the_deadline_3_s_after_an_overload_of_the_links() {
+    let mut config = create_national_config(100_000);
+    config.topology.bytes_per_s = Some(1_500_000);
+    let waits = run_overload(config, 300_000, 3_000).simulation.take_waits();
+    assert!(
+        waits.get_longest() <= SECOND,
+        "reports are late after the overload: {waits:?}"
+    );
+}
+
+/// Until C has executed the proposal, it does not know the keys of ticks that are 2,048 later.
+#[test]
+#[should_panic(expected = "the deadline is missed")]
+fn national_load_keeps_the_deadline_when_a_key_is_proposed_to_a_slow_quorum_of_five() {
+    let mut cluster = Cluster::start(Config {
+        spare_block_count: 2 * NATIONAL_REPORTS_PER_S as u32,
+        ..create_config_with_checkpoints(8_000)
+    });
+    let reports_per_s = NATIONAL_REPORTS_PER_S;
+    (cluster.simulation).begin_fault(Fault::Load { reports_per_s });
+    cluster.slow_down_execution(C, 20);
+    cluster.run_for_ms(1_000);
+    cluster.stop_replicas(&[X, Y]);
+    cluster.simulation.start_key_change(Y);
+    cluster.run_for_ms(8_000);
+    let waits = cluster.simulation.take_waits();
+    assert!(
+        waits.get_longest() <= SECOND,
+        "the deadline is missed: {waits:?}"
+    );
 }

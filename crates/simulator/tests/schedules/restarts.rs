@@ -102,15 +102,8 @@ fn two_disks_that_are_lost_within_a_window_cause_no_conflict() {
         let duration_us =
             cluster.wait_for_phase(A, Phase::Voting) + cluster.wait_for_phase(B, Phase::Voting);
         assert!(duration_us < SECOND, "duration_us={duration_us}");
-        // The oracle counts a rejoin once the log's base has passed it.
-        cluster.wait_until(|cluster| {
-            cluster
-                .simulation
-                .report()
-                .get_effect_count(Effect::RejoinByNonce)
-                == 2
-        });
-        cluster.finish();
+        cluster.run_for_ms(300);
+        assert_eq!(cluster.finish().get_effect_count(Effect::RejoinByNonce), 2);
     }
 }
 

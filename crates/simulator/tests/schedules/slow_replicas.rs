@@ -119,15 +119,31 @@ fn frequent_checkpoints_keep_the_backlog_of_a_slow_replica_short() {
     cluster.finish();
 }
 
-/// Every checkpoint of the slow period is worth restoring, but only the last one is needed.
-#[test]
-fn restores_do_not_queue_behind_slow_batches() {
+/// Runs 3 s in which C needs 250 ms per batch and 100 ms per restore.
+fn run_slow_restores() -> (Cluster, FaultId) {
     let mut cluster = Cluster::start(Config {
         snapshot_us: 100 * MILLISECOND,
         ..create_config_with_checkpoints(200)
     });
     let fault = cluster.slow_down_execution(C, 250);
     cluster.run_for_ms(3_000);
+    (cluster, fault)
+}
+
+#[test]
+#[should_panic(expected = "too many transfers")]
+fn slow_replica_transfers_at_most_one_snapshot_a_second() {
+    let transfer_count = run_slow_restores().0.get_status(C).transfer_count;
+    assert!(
+        transfer_count <= 3,
+        "too many transfers: transfer_count={transfer_count}"
+    );
+}
+
+/// Every checkpoint of the slow period is worth restoring, but only the last one is needed.
+#[test]
+fn restores_do_not_queue_behind_slow_batches() {
+    let (mut cluster, fault) = run_slow_restores();
     cluster.simulation.end_fault(fault);
     let height = cluster.simulation.get_final_batch().height;
     let duration_us = cluster.wait_until(|cluster| cluster.get_status(C).executed_height >= height);
@@ -173,6 +189,33 @@ fn slow_syncs_of_exactly_five_replicas_cause_no_backlog() {
         cluster.run_for_ms(4_000);
         cluster.finish_within(2 * delay_ms + 50);
     }
+}
+
+/// X and Y look healthy but never vote, from the moment at which the syncs slow down.
+fn run_slow_syncs(slow: &[ReplicaId], delay_ms: u64) -> Cluster {
+    let mut cluster = Cluster::start(create_config());
+    cluster.silence_faulty_replicas();
+    cluster.slow_down_disks(slow, delay_ms);
+    cluster.run_for_ms(10_000);
+    cluster
+}
+
+#[test]
+fn slow_syncs_of_exactly_five_replicas_cost_4_syncs_from_their_onset() {
+    for delay_ms in [20, 100, 250] {
+        run_slow_syncs(&CORRECT, delay_ms).finish_within(4 * delay_ms + 50);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a wait exceeds 4 syncs")]
+fn slow_syncs_of_one_among_exactly_five_replicas_cost_4_syncs_from_their_onset() {
+    let waits = run_slow_syncs(&[E], 250).simulation.take_waits();
+    let limit_us = (4 * 250 + 50) * MILLISECOND;
+    assert!(
+        waits.get_longest() <= limit_us,
+        "a wait exceeds 4 syncs: {waits:?}"
+    );
 }
 
 /// X and Y fall silent when the slow syncs end.
