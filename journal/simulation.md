@@ -257,3 +257,15 @@ No limit was raised, except where the table says so. A test that is not listed k
 | `session_probe_does_not_delay…` | `partition_of_ten_minutes_leaves_no_backlog` | 200 ms. The processes are paused for 589 s of it. |
 | `old_clear_report_is_not_fresh…` | `tests/time.rs` | True report ages |
 | `proposal_that_skips_a_checkpoint…` | None: a tick has no parent to skip | |
+
+## Campaigns on earlier schedules
+
+Seeds 20,000,000 to 20,099,999 cover 148 hours of virtual time and 58 million ticks under faults.
+**None breaks safety, and 17 miss the deadline.** All catch up.
+
+| A seed's longest counted wait | Under 200 ms | To 500 ms | To 1 s | To 2.7 s |
+|---|---|---|---|---|
+| Seeds | 80,216 | 18,787 | 980 | 17 |
+
+Of 20,000 seeds that also change the layout or keys, none breaks safety and 5 miss the deadline. With a
+[later fix](deadline-tail.md), 13 of the 22 pass, and 1 of 40,000 new seeds misses the deadline, at 1.3 s.
