@@ -5,8 +5,10 @@ from dataclasses import replace
 from typing import NamedTuple
 
 from .commands import Command, CommandEffects, Lifetime, build_lifetime, check_lowest_value
-from .encoding import CLEAR, UNKNOWN, Variant
+from .encoding import OCCUPIED, UNKNOWN, Variant
 from .model import INFINITY, Holding, Kind, Operation, Report
+
+PERMIT_CEILING_KMH = 40
 
 
 class Passage(NamedTuple):
@@ -72,10 +74,10 @@ class Passages:
     ) -> Lifetime:
         """`certain` and `possible` are the holdings of `block` by the train of `origin`.
 
-        A block stays in a permit exactly as long as it keeps a passage, but has no speed ceiling.
+        A block stays in a permit exactly as long as it keeps a passage.
         """
         origin_name, train = origin.command[:2]
-        speed_kmh = origin.command[3] if origin_name == "PermitPassage" else INFINITY
+        speed_kmh = origin.command[3] if origin_name == "PermitPassage" else PERMIT_CEILING_KMH
         start, latest = origin.operation.earliest, origin.operation.latest
         undoers, absences = [], []
         for name in (origin_name, "WithdrawOnSight", "BeginRemoval"):
@@ -116,10 +118,13 @@ class Passages:
         effects, position = self.effects, operation.earliest
         train = operation.device - effects.header.sensor_count
         own = [each.lifetime for each in self.find_passages(block, position) if each.train == train]
+        permits = self.permits.get((train, block), [])
         limits = [*effects.speed_limits.get(block, ()), *own]
+        if detection == OCCUPIED:
+            limits += permits
         check_lowest_value(limits, speed_limit_kmh, "speed_limit_kmh", operation, self.report)
         subject = f"train={train} {operation.describe()}: block={block}"
-        permits = self.permits.get((train, block), []) if detection != CLEAR else []
+        permits = permits if detection == UNKNOWN else []
         has_permit = any(position in each.possible for each in permits)
         # The reply to an open shows a clear block as unknown, and not as on sight.
         may_be_clear = operation.kind == Kind.OPEN and detection == UNKNOWN

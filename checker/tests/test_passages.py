@@ -153,7 +153,14 @@ def end_on_sight_by_withdrawal(history: HistoryBuilder, is_faulty: bool) -> None
 def end_on_sight_by_report(history: HistoryBuilder, is_faulty: bool) -> None:
     enter_block_by_permit(history)
     history.report_state(1, OCCUPIED)
-    history.request_move(0, [0, 1], encode_passing_reply(OCCUPIED, None, not is_faulty))
+    speed_limit_kmh = None if is_faulty else 40
+    history.request_move(0, [0, 1], encode_passing_reply(OCCUPIED, speed_limit_kmh, False))
+
+
+def show_occupied_block_on_sight_by_permit(history: HistoryBuilder, is_faulty: bool) -> None:
+    enter_block_by_permit(history)
+    history.report_state(1, OCCUPIED)
+    history.request_move(0, [0, 1], encode_passing_reply(OCCUPIED, 40, is_faulty))
 
 
 CASES: list[tuple[str, Case]] = [
@@ -165,6 +172,7 @@ CASES: list[tuple[str, Case]] = [
     ("durability", omit_on_sight_flag),
     ("durability", end_on_sight_by_withdrawal),
     ("durability", end_on_sight_by_report),
+    ("rules", show_occupied_block_on_sight_by_permit),
     ("freshness", register_on_clear_block),
     ("durability", enter_other_closure),
     ("durability", enter_reimposed_closure),

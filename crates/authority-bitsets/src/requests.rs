@@ -4,8 +4,8 @@ use crate::BitsetAuthority;
 use crate::mask::{build_mask, build_prefix, find_lowest, has_bit, iter_bits};
 use crate::planes::Plane;
 use vumara_authority::{
-    AuthorityEnd, BlockId, HeldBlock, MAX_PATH_LENGTH, Obstacle, Outcome, Request, RequestRefusal,
-    RulesVersion, SegmentId, TrainId, TrainReply, TrainStatus,
+    AuthorityEnd, BlockId, HeldBlock, MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH, Obstacle, Outcome,
+    Request, RequestRefusal, RulesVersion, SegmentId, TrainId, TrainReply, TrainStatus,
 };
 
 /// Refuses with the lowest index in `failures`, if there is one.
@@ -172,11 +172,12 @@ impl BitsetAuthority {
         let detection = self.detect_blocks(&blocks, judged_ms);
         let stopped = self.planes.gather_mask(Plane::Stopped, &blocks);
         let passages = record.gather_passages(&blocks, |_| true);
-        let permit_scope = match self.configuration.rules_version {
-            RulesVersion::V2 => detection.unknown(),
-            RulesVersion::V3 => !detection.clear,
+        let permitted = record.gather_permitted(&blocks);
+        let on_sight = (detection.unknown() & permitted) | passages;
+        let permit_ceilings = match self.configuration.rules_version {
+            RulesVersion::V2 => 0,
+            RulesVersion::V3 => permitted & !(detection.clear | detection.unknown()),
         };
-        let on_sight = (permit_scope & record.gather_permitted(&blocks)) | passages;
         let describe_block = |(index, segment): (usize, &SegmentId)| HeldBlock {
             segment: *segment,
             detection: detection.get_detection(index),
@@ -185,12 +186,12 @@ impl BitsetAuthority {
             is_on_sight: has_bit(on_sight, index),
         };
         let mut authority: Vec<_> = record.path.iter().enumerate().map(describe_block).collect();
-        for index in iter_bits(passages) {
+        for index in iter_bits(passages | permit_ceilings) {
             let ceiling_kmh = record
                 .find_passage(blocks[index])
-                .map(|passage| passage.speed_kmh);
+                .map_or(MAX_PASSAGE_SPEED_KMH, |passage| passage.speed_kmh);
             let limit_kmh = &mut authority[index].speed_limit_kmh;
-            *limit_kmh = ceiling_kmh.into_iter().chain(*limit_kmh).min();
+            *limit_kmh = Some(ceiling_kmh.min(limit_kmh.unwrap_or(u16::MAX)));
         }
         TrainReply {
             outcome,

@@ -1,9 +1,9 @@
 //! Read-only descriptions of the state (rule 9 and the queries).
 
 use vumara_authority::{
-    BlockId, CommandReply, Detection, HeldBlock, Outcome, PAGE_LENGTH, ReasonEntry, RestrictionId,
-    RestrictionKind, RestrictionRecord, RestrictionSummary, RulesVersion, TrainEntry, TrainId,
-    TrainReply,
+    BlockId, CommandReply, Detection, HeldBlock, MAX_PASSAGE_SPEED_KMH, Outcome, PAGE_LENGTH,
+    ReasonEntry, RestrictionId, RestrictionKind, RestrictionRecord, RestrictionSummary,
+    RulesVersion, TrainEntry, TrainId, TrainReply,
 };
 
 use crate::restrictions::split_restriction;
@@ -24,12 +24,15 @@ pub fn build_train_reply(
             detection,
             speed_limit_kmh: state.restrictions.find_speed_limit(block),
             is_stopped: state.restrictions.is_stopped(block),
-            is_on_sight: record.has_permit(block)
-                && match state.configuration.rules_version {
-                    RulesVersion::V2 => detection == Detection::Unknown,
-                    RulesVersion::V3 => detection != Detection::Clear,
-                },
+            is_on_sight: detection == Detection::Unknown && record.has_permit(block),
         };
+        if detection == Detection::Occupied
+            && state.configuration.rules_version != RulesVersion::V2
+            && record.has_permit(block)
+        {
+            let limit_kmh = held_block.speed_limit_kmh.unwrap_or(u16::MAX);
+            held_block.speed_limit_kmh = Some(limit_kmh.min(MAX_PASSAGE_SPEED_KMH));
+        }
         if let Some(passage) = record.find_passage(block) {
             let limit_kmh = held_block.speed_limit_kmh.unwrap_or(u16::MAX);
             held_block.speed_limit_kmh = Some(limit_kmh.min(passage.speed_kmh));

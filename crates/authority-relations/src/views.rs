@@ -1,9 +1,9 @@
 //! Derived relations and replies. Nothing here changes the state.
 
 use vumara_authority::{
-    BlockId, Detection, HeldBlock, Obstacle, Outcome, Restriction, RestrictionId, RestrictionKind,
-    RestrictionRecord, RestrictionSummary, RulesVersion, SegmentId, TrainId, TrainRecord,
-    TrainReply, TrainStatus,
+    BlockId, Detection, HeldBlock, MAX_PASSAGE_SPEED_KMH, Obstacle, Outcome, Restriction,
+    RestrictionId, RestrictionKind, RestrictionRecord, RestrictionSummary, RulesVersion, SegmentId,
+    TrainId, TrainRecord, TrainReply, TrainStatus,
 };
 
 use crate::{
@@ -136,18 +136,21 @@ impl Database {
         outcome: Outcome,
     ) -> TrainReply {
         let held = self.holds.select(train);
-        let on_sight_detections = match self.configuration.rules_version {
-            RulesVersion::V2 => &[Detection::Unknown][..],
-            RulesVersion::V3 => &[Detection::Unknown, Detection::Occupied],
-        };
+        let has_permit_ceilings = self.configuration.rules_version >= RulesVersion::V3;
         let join_block = |&PathTuple { segment, block, .. }| {
             let detection = self.select_detection(block, judged_at_ms);
+            let has_ceiling = has_permit_ceilings
+                && detection == Detection::Occupied
+                && self.permits.contains(train, &block);
+            let ceiling_kmh = has_ceiling.then_some(MAX_PASSAGE_SPEED_KMH);
             HeldBlock {
                 segment,
                 detection,
-                speed_limit_kmh: self.select_speed_limit(block),
+                speed_limit_kmh: (self.select_speed_limit(block).into_iter())
+                    .chain(ceiling_kmh)
+                    .min(),
                 is_stopped: self.is_stopped(block),
-                is_on_sight: on_sight_detections.contains(&detection)
+                is_on_sight: detection == Detection::Unknown
                     && self.permits.contains(train, &block),
             }
         };

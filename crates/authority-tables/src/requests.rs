@@ -1,8 +1,9 @@
 //! Train requests and their replies (rules 4 to 9), with the effects of passages (rules 20 and 21).
 
 use vumara_authority::{
-    AuthorityEnd, BlockId, Detection, HeldBlock, Layout, MAX_PATH_LENGTH, Obstacle, Outcome,
-    Passage, Request, RequestRefusal, RulesVersion, SegmentId, TrainId, TrainReply, TrainStatus,
+    AuthorityEnd, BlockId, Detection, HeldBlock, Layout, MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH,
+    Obstacle, Outcome, Passage, Request, RequestRefusal, RulesVersion, SegmentId, TrainId,
+    TrainReply, TrainStatus,
 };
 
 use crate::Tables;
@@ -194,18 +195,21 @@ impl Tables {
             let block = self.configuration.layout.segment_block(segment);
             let detection = self.blocks.get_detection(block, judged_at_ms);
             let effect = self.restrictions.get_effect(block);
-            let does_permit_apply = match detection {
-                Detection::Clear => false,
-                Detection::Occupied => self.configuration.rules_version != RulesVersion::V2,
-                Detection::Unknown => true,
-            };
             let mut held_block = HeldBlock {
                 segment,
                 detection,
                 speed_limit_kmh: effect.speed_limit_kmh,
                 is_stopped: effect.is_stopped,
-                is_on_sight: does_permit_apply && self.trains.is_in_permit(train, block),
+                is_on_sight: detection == Detection::Unknown
+                    && self.trains.is_in_permit(train, block),
             };
+            if detection == Detection::Occupied
+                && self.trains.is_in_permit(train, block)
+                && self.configuration.rules_version != RulesVersion::V2
+            {
+                let limit_kmh = effect.speed_limit_kmh.unwrap_or(u16::MAX);
+                held_block.speed_limit_kmh = Some(limit_kmh.min(MAX_PASSAGE_SPEED_KMH));
+            }
             if let Some(passage) = find_passage(passages, block) {
                 let limit_kmh = effect.speed_limit_kmh.unwrap_or(u16::MAX);
                 held_block.speed_limit_kmh = Some(limit_kmh.min(passage.speed_kmh));

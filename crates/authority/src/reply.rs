@@ -69,11 +69,11 @@ pub struct HeldBlock {
     pub segment: SegmentId,
     /// The block's detection state.
     pub detection: Detection,
-    /// The lowest of the block's speed limits and the ceiling of the train's passage on it.
+    /// The lowest of the block's speed limits and the ceilings of the train's passage and permit.
     pub speed_limit_kmh: Option<u16>,
     /// Whether a block stop covers the block.
     pub is_stopped: bool,
-    /// Whether the train has a passage on the block, or the block is in its permit and not clear.
+    /// Whether the train has a passage on the block, or the block is in its permit and unknown.
     pub is_on_sight: bool,
 }
 

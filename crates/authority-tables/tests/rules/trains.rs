@@ -188,7 +188,8 @@ fn permit_is_valid_for_one_passage() {
         .iter()
         .map(|held| held.is_on_sight)
         .collect();
-    assert_eq!(flags, [false, true, true, true]);
+    assert_eq!(flags, [false, true, false, true]);
+    assert_eq!(reply.authority[2].speed_limit_kmh, Some(40));
     fixture.send_move(0, build_path([2]));
     assert_eq!(fixture.get_train_record(0).permit, build_blocks([2, 9]));
     assert_eq!(fixture.send_move(0, vec![]).outcome, PATH_END);

@@ -4,8 +4,8 @@ use std::hint::black_box;
 
 use super::{NO_HOLDER, SafetyMonitor, Violation};
 use crate::{
-    BlockId, Detection, HeldBlock, Outcome, Request, RulesVersion, SegmentId, TrainId, TrainReply,
-    TrainStatus,
+    BlockId, Detection, HeldBlock, MAX_PASSAGE_SPEED_KMH, Outcome, Request, RulesVersion,
+    SegmentId, TrainId, TrainReply, TrainStatus,
 };
 
 /// The holder, during one request, of the train's blocks that the reply has not listed yet.
@@ -80,16 +80,16 @@ impl SafetyMonitor {
             let detection = self.get_detection(block, judged_at_ms);
             let passage = has_passages.then(|| self.passages.get_passage(train, block));
             let ceiling_kmh = passage.flatten().map(|passage| passage.speed_kmh);
-            let does_permit_apply = match self.configuration.rules_version {
-                RulesVersion::V2 => detection == Detection::Unknown,
-                RulesVersion::V3 => detection != Detection::Clear,
-            };
-            let is_on_sight =
-                ceiling_kmh.is_some() || (does_permit_apply && record.permit.contains(&block));
+            let is_on_sight = ceiling_kmh.is_some()
+                || (detection == Detection::Unknown && record.permit.contains(&block));
             if (held.detection, held.is_on_sight) != (detection, is_on_sight) {
                 return Err(Violation::WrongDetection { train, block });
             }
-            if let Some(ceiling_kmh) = ceiling_kmh
+            let has_permit_ceiling = detection == Detection::Occupied
+                && self.configuration.rules_version != RulesVersion::V2
+                && record.permit.contains(&block);
+            if let Some(ceiling_kmh) =
+                ceiling_kmh.or(has_permit_ceiling.then_some(MAX_PASSAGE_SPEED_KMH))
                 && held.speed_limit_kmh.is_none_or(|limit| limit > ceiling_kmh)
             {
                 return Err(Violation::CeilingExceeded {

@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 use vumara_authority::{
-    AuthorityEnd, BlockId, BlockRecord, Detection, HeldBlock, MAX_PATH_LENGTH, Obstacle, Outcome,
-    Request, RequestRefusal as Refusal, Restriction, RulesVersion, SegmentId, TrainId, TrainReply,
-    TrainStatus,
+    AuthorityEnd, BlockId, BlockRecord, Detection, HeldBlock, MAX_PASSAGE_SPEED_KMH,
+    MAX_PATH_LENGTH, Obstacle, Outcome, Request, RequestRefusal as Refusal, Restriction,
+    RulesVersion, SegmentId, TrainId, TrainReply, TrainStatus,
 };
 
 use super::{Model, refuse_if};
@@ -171,6 +171,10 @@ impl Model {
             let ceiling_kmh = self
                 .find_passage(train, block)
                 .map(|passage| passage.speed_kmh);
+            let is_permitted = record.permit.contains(&block);
+            let has_permit_ceiling = is_permitted
+                && detection == Detection::Occupied
+                && self.configuration.rules_version == RulesVersion::V3;
             HeldBlock {
                 segment,
                 detection,
@@ -178,13 +182,11 @@ impl Model {
                     .find_speed_limit(block)
                     .into_iter()
                     .chain(ceiling_kmh)
+                    .chain(has_permit_ceiling.then_some(MAX_PASSAGE_SPEED_KMH))
                     .min(),
                 is_stopped: self.is_stopped(block),
                 is_on_sight: ceiling_kmh.is_some()
-                    || (record.permit.contains(&block)
-                        && (detection == Detection::Unknown
-                            || (detection == Detection::Occupied
-                                && self.configuration.rules_version == RulesVersion::V3))),
+                    || (is_permitted && detection == Detection::Unknown),
             }
         };
         let stops = [Restriction::StopAll, Restriction::StopTrain { train }];

@@ -2,8 +2,8 @@
 
 use vumara_authority::SensorState::{Clear, Disturbed, Occupied};
 use vumara_authority::{
-    CommandRefusal as Refusal, CommandReply, Device, DispatcherId, RequestRefusal, RulesVersion,
-    TrainRecord, TrainStatus,
+    CommandRefusal as Refusal, CommandReply, Detection, Device, DispatcherId, RequestRefusal,
+    RulesVersion, TrainRecord, TrainStatus,
 };
 
 use super::*;
@@ -93,7 +93,7 @@ pub fn permit_overrides_only_unknown(subject: Subject) {
         fixture.report([1], state);
         fixture.expect_move(0, &[0, 2], 1, obstruct(1, obstacle));
     }
-    for (state, is_on_sight) in [(Disturbed, true), (Occupied, true), (Clear, false)] {
+    for (state, is_on_sight) in [(Disturbed, true), (Occupied, false), (Clear, false)] {
         fixture.report([1], state);
         assert_eq!(
             fixture.expect_grant(0, &[0, 2]).authority[1].is_on_sight,
@@ -124,8 +124,8 @@ pub fn permit_is_good_for_one_passage(subject: Subject) {
     assert_eq!(get_permit(&fixture), [0; 0]);
 }
 
-/// Rules 9 and 16: no command and no report but `Clear` ends on-sight movement in a held block.
-/// Under the rules of version 2, each of these did.
+/// Rules 9 and 16: a held block of a permit stays on sight, or has a ceiling while it is `Occupied`.
+/// Under the rules of version 2, each of these triggers allowed line speed.
 pub fn held_block_stays_on_sight_until_its_release(subject: Subject) {
     let triggers: [fn(&mut Fixture); 4] = [
         |fixture| fixture.confirm_command(&permit_on_sight(0, [2])),
@@ -145,8 +145,13 @@ pub fn held_block_stays_on_sight_until_its_release(subject: Subject) {
             fixture.confirm_command(&permit_on_sight(0, [1]));
             fixture.expect_grant(0, &[0, 2]);
             trigger(&mut fixture);
-            let is_on_sight = fixture.expect_grant(0, &[0, 2]).authority[1].is_on_sight;
-            assert_eq!(is_on_sight, rules_version == RulesVersion::V3);
+            let held = fixture.expect_grant(0, &[0, 2]).authority[1];
+            let expected = match (rules_version, held.detection) {
+                (RulesVersion::V2, _) => (false, None),
+                (RulesVersion::V3, Detection::Occupied) => (false, Some(40)),
+                (RulesVersion::V3, _) => (true, None),
+            };
+            assert_eq!((held.is_on_sight, held.speed_limit_kmh), expected);
             fixture.expect_grant(0, &[0]);
             assert!(!get_permit(&fixture).contains(&1));
         }

@@ -64,6 +64,8 @@ pub(super) struct PassageCandidates<'a> {
     pub is_unknown: bool,
     /// Whether it has one, or `None` if that is uncertain.
     pub exists: Option<bool>,
+    /// Whether a permit may give the block the ceiling `MAX_PASSAGE_SPEED_KMH` (rule 9).
+    pub may_have_permit_ceiling: bool,
 }
 
 impl PassageCandidates<'_> {
@@ -83,7 +85,9 @@ impl PassageCandidates<'_> {
     }
 
     pub fn may_have_ceiling(&self, speed_kmh: u16) -> bool {
-        self.is_unknown || self.passages.iter().any(|it| it.speed_kmh == speed_kmh)
+        self.is_unknown
+            || (self.may_have_permit_ceiling && speed_kmh == MAX_PASSAGE_SPEED_KMH)
+            || self.passages.iter().any(|it| it.speed_kmh == speed_kmh)
     }
 
     /// The highest speed that a reply may state, if the train certainly has a passage.

@@ -123,6 +123,7 @@ impl Passages {
             passages,
             is_unknown,
             exists: (is_certain || is_absent).then_some(is_certain),
+            may_have_permit_ceiling: false,
         }
     }
 }

@@ -8,8 +8,8 @@ use super::sensors::{Claim, Observation, ReadPoint};
 use super::trains::Train;
 use super::{KnownState, Promise, Statistics, paths};
 use vumara_authority::{
-    AuthorityEnd, BlockId, Detection, HeldBlock, Obstacle, Outcome, Request, RequestRefusal,
-    RestrictionId, TrainId, TrainReply,
+    AuthorityEnd, BlockId, Detection, HeldBlock, MAX_PASSAGE_SPEED_KMH, Obstacle, Outcome, Request,
+    RequestRefusal, RestrictionId, TrainId, TrainReply,
 };
 
 impl KnownState<'_> {
@@ -171,7 +171,7 @@ impl ReplyCheck<'_> {
         let mut passage =
             (self.known_state.passages).get_candidates(self.train, block, self.read_point.position);
         if let Some(held) = held
-            && (!held.is_on_sight || held.detection == Detection::Clear)
+            && (!held.is_on_sight || held.detection != Detection::Unknown)
         {
             passage.assume_existence(held.is_on_sight);
         }
@@ -291,7 +291,21 @@ impl ReplyCheck<'_> {
                 .layout
                 .segment_block(held.segment);
             known_state.check_detection(read_point, block, held.detection);
-            let passage = self.get_passage(block, Some(held));
+            let mut passage = self.get_passage(block, Some(held));
+            if held.detection == Detection::Occupied {
+                let is_permitted = self.is_permitted(block);
+                passage.may_have_permit_ceiling = is_permitted != Some(false);
+                let speed_kmh = held.speed_limit_kmh;
+                if is_permitted == Some(true)
+                    && speed_kmh.is_none_or(|it| it > MAX_PASSAGE_SPEED_KMH)
+                {
+                    let reason = format!(
+                        "speed_limit_kmh={speed_kmh:?} for block={} ignores the permit's ceiling",
+                        block.0
+                    );
+                    self.report_violation(Promise::Durability, reason);
+                }
+            }
             known_state.check_limits(
                 read_point,
                 block,
@@ -305,8 +319,8 @@ impl ReplyCheck<'_> {
                 Detection::Unknown if self.reply.outcome == Outcome::Described => self
                     .is_permitted(block)
                     .filter(|is_permitted| !is_permitted),
-                Detection::Unknown | Detection::Occupied => self.is_permitted(block),
-                Detection::Clear => Some(false),
+                Detection::Unknown => self.is_permitted(block),
+                Detection::Clear | Detection::Occupied => Some(false),
             };
             let expected = match passage.exists {
                 Some(true) => Some(true),

@@ -234,12 +234,17 @@ fn lost_name_reason_or_proposal_is_detected() {
 
 #[test]
 fn end_of_on_sight_movement_in_a_held_block_breaks_durability() {
-    let triggers: [fn(&mut Script); 2] = [
-        |script| script.execute_command(DISPATCHER, &Command::WithdrawOnSight { train: TRAIN }),
-        |script| script.execute_report(1, OCCUPIED),
+    type Trigger = fn(&mut Script);
+    let triggers: [(&str, Trigger); 2] = [
+        ("is_on_sight=false", |script| {
+            script.execute_command(DISPATCHER, &Command::WithdrawOnSight { train: TRAIN })
+        }),
+        ("the permit's ceiling", |script| {
+            script.execute_report(1, OCCUPIED)
+        }),
     ];
-    for trigger in triggers {
-        assert_detected(Promise::Durability, "is_on_sight=false", |script| {
+    for (reason, trigger) in triggers {
+        assert_detected(Promise::Durability, reason, |script| {
             script.execute_report(1, SensorState::Disturbed as u8);
             let blocks = vec![BlockId(1)];
             script.confirm_command(&Command::PermitOnSight {
@@ -249,7 +254,10 @@ fn end_of_on_sight_movement_in_a_held_block_breaks_durability() {
             script.execute_move(EASTBOUND_TRAIN, 2);
             trigger(script);
             script.execute_move(EASTBOUND_TRAIN, 2);
-            script.alter_decision(|reply: &mut TrainReply| reply.authority[1].is_on_sight = false);
+            script.alter_decision(|reply: &mut TrainReply| {
+                let held = &mut reply.authority[1];
+                (held.is_on_sight, held.speed_limit_kmh) = (false, None);
+            });
         });
     }
 }
