@@ -189,6 +189,8 @@ class SensorModel(DeviceModel):
     def handle_reopening(self):
         self.is_reopened_idle |= self.is_idle()
         self.is_observed_since_reopening = False
+        if self.generation != self.inputs[-1].generation and self.state is SensorState.CLEAR:
+            self.state = SensorState.OCCUPIED if self.is_occupied_unacknowledged else None
 
     def check_input(self, sent):
         value = sent.value & ~CHANGED_FLAG
@@ -387,7 +389,10 @@ class DispatcherModel(DeviceModel):
         return encode_value(commands.CommandReply, commands.Applied())
 
     def handle_answer(self, sent, outcome, height, _):
-        self.answered_ms = self.now_ms
+        sent_ms = next(call[0] for call in self.calls if sent in call[3])
+        # Only an input that was sent at most 1 s before the command's call can date the command.
+        if sent_ms + 1_000 >= self.waits_until_ms - 7_000:
+            self.answered_ms = self.now_ms
         if self.now_ms < self.waits_until_ms:
             self.max_height = max(self.max_height, height)
         if outcome is Outcome.EXECUTED:

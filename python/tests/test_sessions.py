@@ -12,7 +12,7 @@ from mock_replicas import (
     get_pending_input,
 )
 
-from vumara import Dispatcher, Sensor, SensorState
+from vumara import Dispatcher, Sensor, SensorState, commands
 from vumara.wire import SessionOutcome
 
 
@@ -48,3 +48,30 @@ def test_repetition_does_not_supersede_a_report_whose_acknowledgement_is_on_its_
     certify_input(sensor, sent=first_report, height=7)
     assert sensor.acknowledged_state is SensorState.CLEAR
     assert get_pending_input(sensor).reference_height == 7
+
+
+def test_unacknowledged_clear_is_abandoned_with_its_key_generation():
+    sensor = Sensor(create_context(ManualClock()), derive_keys(0))
+    certify_input(sensor)
+    sensor.report_state(SensorState.CLEAR)
+    sensor.replace_keys(dataclasses.replace(sensor.keys, generation=1))
+    certify_input(sensor)
+    assert sensor.is_idle
+    assert sensor.acknowledged_state is None
+    sensor.report_state(SensorState.CLEAR)
+    assert get_pending_input(sensor).value == SensorState.CLEAR
+
+
+def test_delayed_answer_does_not_date_the_next_command():
+    clock = ManualClock()
+    dispatcher = Dispatcher(create_context(clock), derive_keys(6))
+    clock.now_ms += 60_000
+    certify_input(dispatcher)
+    dispatcher.send_command(commands.Lift(1))
+    assert dispatcher.poll_transmission() is None
+    probe = dispatcher.poll_probe()
+    # A probe that follows the call dates the command, even with a round trip of over 1 s.
+    clock.now_ms += 1_500
+    mismatch = SessionOutcome.SESSION_MISMATCH
+    certify_input(dispatcher, sent=probe, outcome=mismatch, session=1, height=500)
+    assert get_pending_input(dispatcher).reference_height == 500

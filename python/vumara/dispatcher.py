@@ -77,6 +77,10 @@ class Dispatcher(Device):
         now_ms, certified_ms = self._clock(), self._heights.certified_ms
         if self._called_ms is None or now_ms >= self._called_ms + MAX_HEIGHT_WAIT_MS:
             return False
+        # A delayed answer carries a height that can be as old as its input.
+        sent_ms = self._heights.newest_sent_ms
+        if sent_ms is None or self._called_ms > sent_ms + MAX_HEIGHT_AGE_MS:
+            return True
         return certified_ms is None or now_ms > certified_ms + MAX_HEIGHT_AGE_MS
 
     def _prepare_header(self, now_ms: int) -> tuple[int, int]:

@@ -15,6 +15,8 @@ class CertifiedHeights:
         self.newest_height = 0
         self.certified_ms: int | None = None
         """When `newest_height` was first certified."""
+        self.newest_sent_ms: int | None = None
+        """When the latest answered input was first sent. `newest_height` was decided later."""
         self._probed_ms: int | None = None
         # (first_sent_ms, height) of answered inputs. Both ascend.
         self._answered: deque[tuple[int, int]] = deque()
@@ -35,6 +37,8 @@ class CertifiedHeights:
             # The cluster has lost batches that it had certified, and uses their heights again.
             self._answered.clear()
             self.newest_height = 0
+        if self.newest_sent_ms is None or first_sent_ms > self.newest_sent_ms:
+            self.newest_sent_ms = first_sent_ms
         if height > self.newest_height:
             self.newest_height, self.certified_ms = height, now_ms
         if not self._answered or self._answered[-1][0] < first_sent_ms:

@@ -66,6 +66,17 @@ class Sensor(Device):
         super().reopen_session()
         self._is_deferred, self._is_observed_since_reopening = is_unanswered, False
 
+    def replace_keys(self, keys: DeviceKeys) -> None:
+        """Open a session with `keys`, as `reopen_session` does.
+
+        Keys of another generation always abandon an unacknowledged `CLEAR`, since their session
+        numbers do not show a takeover in the current generation.
+        """
+        is_other_generation = keys.generation != self.keys.generation
+        super().replace_keys(keys)
+        if is_other_generation and self._is_deferred:
+            self._handle_takeover()
+
     def _handle_takeover(self) -> None:
         observation = self._observation
         if observation and not self._is_observed_since_reopening:

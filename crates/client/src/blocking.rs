@@ -417,8 +417,8 @@ pub struct SensorClient {
     driver: Driver,
     handles: BTreeMap<DeviceId, SensorHandle>,
     schedule: ReportSchedule,
-    /// Each sensor's newest change of state, until it has executed and no report is outstanding.
-    unacknowledged: BTreeMap<SensorHandle, (DeviceId, Ticket)>,
+    /// The sensors with a change of state that has neither executed nor been abandoned.
+    unacknowledged: BTreeMap<SensorHandle, DeviceId>,
 }
 
 impl SensorClient {
@@ -457,9 +457,9 @@ impl SensorClient {
             .ok_or(ClientError::UnknownBlock(block))?;
         let is_changed = self.schedule.get_state(sensor) != Some(state);
         if self.schedule.set_state(now, sensor, state, interval_us) {
-            let ticket = client.report_state(now, sensor, state);
+            client.report_state(now, sensor, state);
             if is_changed {
-                self.unacknowledged.insert(sensor, (device, ticket));
+                self.unacknowledged.insert(sensor, device);
             }
         }
         Ok(())
@@ -476,7 +476,8 @@ impl SensorClient {
     }
 
     /// Waits until 3 replicas have acknowledged every change of state. If the cluster has refused
-    /// a sensor's session, it fails once the other sensors' changes are acknowledged.
+    /// a sensor's session, it fails once the other sensors' changes are acknowledged. It does
+    /// not wait for a `Clear` that [`Self::replace_keys`] abandoned.
     ///
     /// It repeats no state, since the application cannot observe anything meanwhile. After a wait
     /// of over `report_max_age_ms` / 8, [`Self::run_for`] repeats none for one interval either.
@@ -504,7 +505,7 @@ impl SensorClient {
     }
 
     fn check_unacknowledged_sessions(&self) -> impl Iterator<Item = Result<(), ClientError>> {
-        self.unacknowledged.iter().map(|(&sensor, &(device, _))| {
+        self.unacknowledged.iter().map(|(&sensor, &device)| {
             let client = &self.driver.client;
             check_session(
                 device,
@@ -540,7 +541,6 @@ impl SensorClient {
         while let Some(event) = client.poll_event() {
             if let Event::Acknowledged {
                 sensor,
-                ticket,
                 acknowledgement,
                 ..
             } = event
@@ -548,10 +548,8 @@ impl SensorClient {
                 let device = DeviceHandle::Sensor(sensor);
                 let status = client.get_session_status(device);
                 refusal = refusal.or(check_session(acknowledgement.device, status).err());
-                if acknowledgement.outcome == Outcome::Executed
-                    && !client.has_outstanding_input(device)
-                    && (self.unacknowledged.get(&sensor)).is_some_and(|change| change.1 <= ticket)
-                {
+                // An open session sends at once, so each change is acknowledged or abandoned.
+                if status == SessionStatus::Open && !client.has_outstanding_input(device) {
                     self.unacknowledged.remove(&sensor);
                 }
             }

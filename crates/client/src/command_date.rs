@@ -56,8 +56,10 @@ impl CommandDate {
         if now >= self.called_us + MAX_WAIT_US {
             return Some(self.known_height);
         }
-        (now <= heights.get_newest_certified_time() + MAX_HEIGHT_AGE_US)
-            .then(|| heights.get_newest_height())
+        // A delayed answer carries a height that can be as old as its input.
+        let is_recent = now <= heights.get_newest_certified_time() + MAX_HEIGHT_AGE_US
+            && self.called_us <= heights.get_newest_sent_time() + MAX_HEIGHT_AGE_US;
+        is_recent.then(|| heights.get_newest_height())
     }
 
     /// Returns whether the caller must send a probe.

@@ -26,6 +26,8 @@ pub(crate) struct CertifiedHeights {
     newest_height: u64,
     /// When `newest_height` was first certified.
     newest_certified_us: Micros,
+    /// When the latest answered input was first sent, even if that is before the window.
+    newest_sent_us: Micros,
     /// `(first_sent_us, height)` of answered inputs within the window. Both ascend.
     answered: VecDeque<(Micros, u64)>,
 }
@@ -40,6 +42,7 @@ impl CertifiedHeights {
                 + max_age_us / SENSOR_SHARE_DIVISOR,
             newest_height: 0,
             newest_certified_us: 0,
+            newest_sent_us: 0,
             answered: VecDeque::new(),
         }
     }
@@ -62,6 +65,7 @@ impl CertifiedHeights {
             self.answered.clear();
             self.newest_height = 0;
         }
+        self.newest_sent_us = self.newest_sent_us.max(first_sent_us);
         if height > self.newest_height {
             (self.newest_height, self.newest_certified_us) = (height, now);
         }
@@ -90,6 +94,11 @@ impl CertifiedHeights {
     /// When the newest height was first certified.
     pub(crate) fn get_newest_certified_time(&self) -> Micros {
         self.newest_certified_us
+    }
+
+    /// When the latest answered input was first sent. The newest height was decided after that.
+    pub(crate) fn get_newest_sent_time(&self) -> Micros {
+        self.newest_sent_us
     }
 
     /// Returns whether the newest height would date an observation at `now` needlessly early.

@@ -100,7 +100,13 @@ impl Sensor {
     }
 
     /// Opens a session with `keys`, in which an unacknowledged observation is sent again.
+    ///
+    /// Another generation's session numbers do not show a takeover in this one, so a change of
+    /// generation abandons a `Clear`.
     pub(crate) fn replace_keys(&mut self, now: Micros, keys: DeviceKeys, outbox: &mut Outbox) {
+        if keys.generation != self.session.keys.generation {
+            self.abandon_clear();
+        }
         self.is_deferred |=
             (self.session.outstanding.iter()).any(|entry| entry.ticket != Ticket::OPEN);
         self.replaced_ticket = self.newest.ticket;
@@ -113,8 +119,12 @@ impl Sensor {
     fn handle_takeover(&mut self) {
         self.acknowledged = None;
         if self.newest.ticket == self.replaced_ticket {
-            (self.newest.state).take_if(|state| *state == SensorState::Clear);
+            self.abandon_clear();
         }
+    }
+
+    fn abandon_clear(&mut self) {
+        (self.newest.state).take_if(|state| *state == SensorState::Clear);
     }
 
     /// Sends the newest observation. A `Clear` states an unacknowledged `Occupied` along with it,

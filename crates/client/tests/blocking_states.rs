@@ -104,6 +104,20 @@ fn state_that_is_set_under_revoked_keys_executes_before_a_wait_succeeds() {
 }
 
 #[test]
+fn wait_ends_when_a_key_rotation_abandons_a_clear_from_before_a_takeover() {
+    let fixture = Fixture::new(2_000, 8_000);
+    let [mut sensors, mut successor] = [(); 2].map(|()| fixture.create_sensors(&[0]));
+    for gateway in [&mut sensors, &mut successor] {
+        gateway.set_state(BlockId(0), Occupied).unwrap();
+        gateway.wait_until_acknowledged(TIMEOUT).unwrap();
+    }
+    sensors.set_state(BlockId(0), Clear).unwrap();
+    sensors.replace_keys(fixture.derive_keys(0, 1)).unwrap();
+    sensors.wait_until_acknowledged(TIMEOUT).unwrap();
+    assert_eq!(fixture.read_detection(BlockId(0)), Detection::Occupied);
+}
+
+#[test]
 fn clear_expires_while_its_gateway_waits_for_another_sensor() {
     let fixture = Fixture::new(100, 800);
     let [mut sensors, mut successor] =

@@ -64,3 +64,27 @@ fn stop_order_waits_for_no_height() {
     .unwrap();
     assert_eq!(mock.get_last_input().header.kind, InputKind::Command);
 }
+
+#[test]
+fn delayed_answer_does_not_date_the_next_command() {
+    let mut mock = MockCluster::new();
+    let keys = derive_keys(ROSTER.device_count() - 1, 0);
+    let dispatcher = mock.client.add_dispatcher(GroupId(0), keys).unwrap();
+    (mock.client).open_session(mock.now, DeviceHandle::Dispatcher(dispatcher));
+    let open = mock.get_last_input();
+    mock.now += 60_000 * MS;
+    mock.send_answer(&[0, 1, 2], &create_answer(&open, Vec::new()));
+    (mock.client.send_command(mock.now, dispatcher, &REMOVAL)).unwrap();
+    let probe = mock.get_last_input();
+    assert_eq!(probe.header.kind, InputKind::Open);
+    // A probe that follows the call dates the command, even with a round trip of over 1 s.
+    mock.now += 1_500 * MS;
+    let answer = Answer {
+        outcome: Outcome::SessionMismatch,
+        session: 1,
+        height: 500,
+        ..create_answer(&probe, Vec::new())
+    };
+    mock.send_answer(&[0, 1, 2], &answer);
+    assert_eq!(mock.get_last_input().header.reference_height, 500);
+}

@@ -70,9 +70,10 @@ fn occupation_before_the_session_opens_is_reported() {
 
 #[test]
 fn unacknowledged_occupation_survives_replace_keys() {
-    for (last_state, expected) in [
-        (Occupied, CHANGED_TO_OCCUPIED),
-        (Clear, CLEAR_AFTER_OCCUPIED),
+    for (last_state, generation, expected) in [
+        (Occupied, 1, CHANGED_TO_OCCUPIED),
+        (Clear, 0, CLEAR_AFTER_OCCUPIED),
+        (Clear, 1, CHANGED_TO_OCCUPIED),
     ] {
         let mut mock = MockCluster::new();
         let sensor = mock.add_sensor(0);
@@ -80,11 +81,36 @@ fn unacknowledged_occupation_survives_replace_keys() {
         mock.client.report_state(mock.now, sensor, last_state);
         let device = DeviceHandle::Sensor(sensor);
         mock.client
-            .replace_keys(mock.now, device, derive_keys(0, 1))
+            .replace_keys(mock.now, device, derive_keys(0, generation))
             .unwrap();
+        if generation == 0 {
+            let open = mock.get_last_input();
+            let mismatch = Acknowledgement {
+                outcome: Outcome::SessionMismatch,
+                session: 1,
+                ..create_acknowledgement(&open)
+            };
+            mock.send_acknowledgement(&[0, 1, 2], &open, mismatch);
+        }
         assert_eq!(mock.acknowledge_last_input().header.kind, InputKind::Open);
         assert_eq!(mock.get_last_input().header.value, expected);
     }
+}
+
+#[test]
+fn unacknowledged_clear_is_abandoned_with_its_key_generation() {
+    let mut mock = MockCluster::new();
+    let sensor = mock.add_sensor(0);
+    mock.client.report_state(mock.now, sensor, Clear);
+    let device = DeviceHandle::Sensor(sensor);
+    (mock
+        .client
+        .replace_keys(mock.now, device, derive_keys(0, 1)))
+    .unwrap();
+    assert_eq!(mock.acknowledge_last_input().header.kind, InputKind::Open);
+    assert!(!mock.client.has_outstanding_input(device));
+    mock.client.report_state(mock.now, sensor, Clear);
+    assert_eq!(mock.get_last_input().header.kind, InputKind::Report);
 }
 
 #[test]

@@ -244,7 +244,8 @@ impl Client {
     /// train keeps its permission. An unanswered command is abandoned.
     ///
     /// If another process has had the session meanwhile, the permission ends, and an unanswered
-    /// `Clear` is abandoned, since that process may have reported a later `Occupied`.
+    /// `Clear` is abandoned, since that process may have reported a later `Occupied`. Keys of
+    /// another generation always abandon it, since their sessions do not show such a takeover.
     pub fn replace_keys(
         &mut self,
         now: Micros,
