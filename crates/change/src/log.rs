@@ -113,6 +113,11 @@ impl ChangeLog {
         })
     }
 
+    /// Deletes every proposal, for an epoch that lacks batches which may have withdrawn them.
+    pub fn withdraw_proposals(&mut self) {
+        self.proposals.clear();
+    }
+
     /// Gives the last change, which is unpublished, the link that the next epoch inherits.
     pub fn publish_inherited(&mut self, signed_link: SignedLink) {
         if let Some(last) = self.changes.last_mut() {

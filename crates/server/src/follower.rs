@@ -165,6 +165,7 @@ mod tests {
     #[test]
     fn connections_of_one_observer_do_not_delay_another() {
         let cluster = create_identities(0).remove(0).cluster;
+        let schedule = vumara_change::KeySchedule::new(vumara_change::Chain::new(cluster.clone()));
         let (requests, receiver) = std::sync::mpsc::channel::<FollowerRequest>();
         std::thread::spawn(move || {
             for request in receiver {
@@ -181,7 +182,7 @@ mod tests {
                 requests,
                 ordering_waker,
             },
-            archive: Arc::new(Archive::new(Default::default(), cluster.clone(), 0)),
+            archive: Arc::new(Archive::new(Default::default(), &schedule, 0)),
             // The smallest charge takes hours at this rate.
             budget: ServingBudget::new(1),
             followers: Mutex::default(),

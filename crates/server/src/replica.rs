@@ -251,7 +251,7 @@ fn start_threads(
     let archive = Arc::new(Archive::new(
         (config.archive.directory.clone())
             .unwrap_or_else(|| config.data_directory.with_added_extension("archive")),
-        Arc::clone(&identity.cluster),
+        &schedule,
         config.archive.choose_max_bytes(&cluster.roster),
     ));
     let followers = Arc::new(FollowerService {

@@ -15,6 +15,7 @@ use std::{fs, io, thread};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use vumara_change::KeySchedule;
 use vumara_consensus::message::{Request, Response};
 use vumara_protocol::{Batch, Certificate, Cluster, DeviceRoster};
 use vumara_service::{Shutdown, read_available_bytes};
@@ -66,10 +67,11 @@ pub(crate) struct Archive {
 }
 
 impl Archive {
-    pub fn new(directory: PathBuf, cluster: Arc<Cluster>, max_bytes: u64) -> Self {
+    /// `schedule` verifies stored finalizations, each with the keys of its tick.
+    pub fn new(directory: PathBuf, schedule: &Arc<KeySchedule>, max_bytes: u64) -> Self {
         Self {
             directory,
-            cluster,
+            cluster: schedule.create_ordering_cluster(None),
             max_bytes,
             min_available_bytes: MIN_AVAILABLE_BYTES,
             files: Mutex::default(),

@@ -1,4 +1,5 @@
-use vumara_protocol::{BatchId, Identity, Statement, Vote};
+use vumara_change::{Amendment, Chain, Link, ReplicaChange};
+use vumara_protocol::{BatchId, Identity, ReplicaId, SigningKey, Statement, Vote};
 
 use super::*;
 use crate::test_support::create_identities;
@@ -34,7 +35,11 @@ fn create_archive(directory: &Path, max_bytes: u64) -> Archive {
     let cluster = create_identities(0).remove(0).cluster;
     Archive {
         min_available_bytes: 0,
-        ..Archive::new(directory.to_owned(), cluster, max_bytes)
+        ..Archive::new(
+            directory.to_owned(),
+            &KeySchedule::new(Chain::new(cluster)),
+            max_bytes,
+        )
     }
 }
 
@@ -142,4 +147,51 @@ fn uses_only_files_of_its_own_cluster() {
             assert_eq!(fs::read(&path).unwrap(), record);
         }
     }
+}
+
+#[test]
+fn adopts_files_from_before_and_after_a_key_replacement() {
+    let (directory, batches) = (tempfile::tempdir().unwrap(), create_batches(64));
+    let old_signers = create_identities(0);
+    let (cluster, mut new_signers) = (&old_signers[0].cluster, old_signers.clone());
+    let new_key = SigningKey::from_seed([9; 32]);
+    let link = Link {
+        amendment: Amendment {
+            cluster_id: cluster.id,
+            number: 1,
+            layout_digest: Default::default(),
+            device_counts: cluster.roster.counts(),
+            parameters: Default::default(),
+            replica: Some(ReplicaChange {
+                index: ReplicaId::FIRST,
+                public_key: Some(new_key.public_key()),
+                implementation: None,
+                addresses: None,
+            }),
+        },
+        epoch: 0,
+        height: 1,
+        first_tick: batches[RUN_LENGTH].id().view,
+    };
+    new_signers[0].signer = Arc::new(new_key);
+    let mut chain = Chain::new(cluster.clone());
+    chain.append_link(link).unwrap();
+    for (run, signers) in batches.chunks(RUN_LENGTH).zip([&old_signers, &new_signers]) {
+        let name = FileName {
+            epoch: 0,
+            first_height: run[0].id().height,
+        };
+        let record = file::encode_record(run, Some(&sign_finalization(&signers[..5], run)));
+        fs::write(name.to_path(directory.path(), None), record.unwrap()).unwrap();
+    }
+    let archive = Archive {
+        min_available_bytes: 0,
+        ..Archive::new(
+            directory.path().to_owned(),
+            &KeySchedule::new(chain),
+            1 << 20,
+        )
+    };
+    assert_eq!(ArchiveWriter::open(&archive).unwrap().next_height, 65);
+    assert_eq!(read_all(&archive, 1), batches);
 }

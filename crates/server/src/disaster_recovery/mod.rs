@@ -122,10 +122,13 @@ pub fn recover_cluster(
         descriptions.join("; "),
         state.last_batch().height
     );
-    let inherited = inheritance::inherit_changes(old_cluster, &inputs.links, &state, epoch);
-    let image = replace_snapshot_changes(&image, &inherited.log)?;
     let intact_count = inputs.count_intact_survivors();
     let is_complete = intact_count >= MATCH_QUORUM && losses.is_empty();
+    let mut inherited = inheritance::inherit_changes(old_cluster, &inputs.links, &state, epoch);
+    if !is_complete {
+        inherited.log.withdraw_proposals();
+    }
+    let image = replace_snapshot_changes(&image, &inherited.log)?;
     let configurations = (&configuration, state.configuration());
     let (genesis, stop_orders) =
         genesis::create_genesis(configurations, &image, epoch, is_complete)?;

@@ -15,7 +15,7 @@ pub(super) struct Survivor {
     pub path: PathBuf,
     /// The epoch that its metadata states for this cluster.
     pub epoch: Option<u32>,
-    /// Its replica's index, if its log is of the old epoch and has lost no record.
+    /// Its replica's index, if its log is of the old epoch, is not empty and has lost no record.
     pub intact_index: Option<u8>,
     pub records: Vec<LogRecord>,
     pub snapshots: Vec<SnapshotImage>,
@@ -29,13 +29,15 @@ fn decode_records(records: Vec<vumara_storage::LogRecord>) -> impl Iterator<Item
     (records.into_iter()).filter_map(|record| borsh::from_slice(&record.bytes).ok())
 }
 
+/// An empty log proves nothing: the replica may have run on a copy of the unused directory.
 fn has_every_vote(directory: &Salvage) -> bool {
     let is_history_lost = |record| match record {
         LogRecord::Reservation(reservation) => reservation.is_history_lost,
         LogRecord::Version1Horizon(_, is_history_lost) => is_history_lost,
         _ => false,
     };
-    (directory.read_intact_log()).is_some_and(|log| !decode_records(log).any(is_history_lost))
+    (directory.read_intact_log())
+        .is_some_and(|log| !log.is_empty() && !decode_records(log).any(is_history_lost))
 }
 
 impl Survivor {

@@ -73,6 +73,11 @@ impl Fixture {
 
     /// Returns the batches of heights 7 and 8, in which 2 dispatchers confirm that change.
     pub(super) fn confirm_change(&self) -> [Arc<Batch>; 2] {
+        self.propose_change([1, 2])
+    }
+
+    /// Returns the batches of heights 7 and 8, in which each of `dispatchers` proposes that change.
+    fn propose_change<const N: usize>(&self, dispatchers: [u32; N]) -> [Arc<Batch>; 2] {
         let change = Change {
             amendment: self.create_amendment(),
             layout: Default::default(),
@@ -80,7 +85,7 @@ impl Fixture {
         let tag = vumara_protocol::get_layout_tag(&self.cluster.config.layout_digest.0);
         let command = ClusterCommand::split_change(&change).remove(0).encode();
         let create_child = |parent: BatchId, kind, payload: &[u8]| {
-            let inputs = [1, 2].map(|index| {
+            let inputs = dispatchers.map(|index| {
                 let class = DeviceClass::Dispatcher(index);
                 let number = u32::from(kind == InputKind::Command);
                 let header = InputHeader {
@@ -99,6 +104,15 @@ impl Fixture {
         let first = create_child(self.get_id(6), InputKind::Open, &tag);
         let second = create_child(first.id(), InputKind::Command, &command);
         [first, second]
+    }
+
+    /// Writes the directories of replicas 0 to 2, each with `records`.
+    fn write_quorum(&self, name: &str, records: &[LogRecord]) -> [PathBuf; 3] {
+        [0, 1, 2].map(|index| {
+            let replica = ReplicaId::new(index).unwrap();
+            let identity = get_storage_identity(&self.cluster.config, replica);
+            self.write_survivor_as(identity, &format!("{name}-{index}"), records, &[])
+        })
     }
 
     fn recover_with(&self, options: &RecoveryOptions) -> anyhow::Result<RecoveryReport> {
@@ -225,4 +239,30 @@ fn a_damaged_audit_log_is_a_loss_unless_3_distinct_replicas_are_intact() {
         (report.intact_count, report.cluster.genesis.batch.height),
         (3, 4)
     );
+}
+
+#[test]
+fn unused_data_directories_are_not_intact_survivors() {
+    let fixture = Fixture::create();
+    let [first, second, third] = &fixture.write_quorum("unused", &[]);
+    fixture.assert_refused(&[first, second, third], "holds a certificate");
+    let used = fixture.write_survivor("used", &fixture.list_records(1..=4), &[]);
+    let report = fixture.assert_closures(&[&used, second, third], false, &[2, 3, 4]);
+    assert_eq!(report.intact_count, 1);
+}
+
+#[test]
+fn a_proposed_change_is_withdrawn_if_batches_may_be_lost() {
+    let fixture = Fixture::create();
+    let [first, second] = fixture.propose_change([1]);
+    let mut records = fixture.list_records(1..=6);
+    records.push(fixture.certify_statement(Statement::Finalize(second.id()), 5));
+    records.extend([first, second].map(LogRecord::Batch));
+    let survivors = fixture.write_quorum("survivor", &records);
+    for (survivor_count, is_withdrawn) in [(3, false), (2, true)] {
+        let inputs = &survivors.each_ref()[..survivor_count];
+        let report = fixture.recover_from(inputs, false).unwrap();
+        let state = fixture.restore_genesis(&report.cluster);
+        assert_eq!(state.change_log().is_empty(), is_withdrawn);
+    }
 }
