@@ -344,8 +344,6 @@ class TrainModel(DeviceModel):
         for block in self.blocks:
             if expected or block.segment // 2 == link:
                 is_passable = block.detection is Detection.CLEAR or block.is_on_sight
-                if block.detection is Detection.OCCUPIED and block.speed_limit_kmh is None:
-                    is_passable = False
                 if block.is_stopped or (expected and not is_passable):
                     break
                 expected.append(block)

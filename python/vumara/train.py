@@ -11,8 +11,6 @@ from .errors import EncodingError
 from .movement import Accepted, Detection, HeldBlock, Move, Register, Request, TrainReply
 from .wire import InputKind
 
-MAX_PASSAGE_SPEED_KMH = 40
-
 
 class Train(Device):
     """Requests blocks, and tells on which of them the train may move."""
@@ -138,9 +136,4 @@ def _update_block(usable: HeldBlock, described: HeldBlock) -> HeldBlock:
 
 
 def _is_enterable(block: HeldBlock) -> bool:
-    if block.detection is Detection.OCCUPIED:
-        # A permit keeps an occupied block on sight for a train inside, but has no ceiling.
-        limit_kmh = block.speed_limit_kmh
-        if limit_kmh is None or limit_kmh > MAX_PASSAGE_SPEED_KMH:
-            return False
     return not block.is_stopped and (block.detection is Detection.CLEAR or block.is_on_sight)

@@ -1,8 +1,6 @@
 //! Rules 11 and 12: where a train may move.
 
-use vumara_authority::{
-    Detection, HeldBlock, MAX_PASSAGE_SPEED_KMH, Outcome, Request, SegmentId, TrainReply,
-};
+use vumara_authority::{Detection, HeldBlock, Outcome, Request, SegmentId, TrainReply};
 
 use crate::Micros;
 
@@ -119,14 +117,7 @@ impl Permission {
             return &[];
         }
         let is_passable = |held: &&HeldBlock| {
-            // A permit keeps an occupied block on sight for a train inside, but has no ceiling.
-            let has_ceiling = (held.speed_limit_kmh).is_some_and(|it| it <= MAX_PASSAGE_SPEED_KMH);
-            !held.is_stopped
-                && match held.detection {
-                    Detection::Clear => true,
-                    Detection::Occupied => held.is_on_sight && has_ceiling,
-                    Detection::Unknown => held.is_on_sight,
-                }
+            !held.is_stopped && (held.detection == Detection::Clear || held.is_on_sight)
         };
         &blocks[..entered_count + ahead.iter().take_while(is_passable).count()]
     }
