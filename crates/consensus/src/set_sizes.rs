@@ -35,7 +35,8 @@ impl SetSizes {
             .enumerate()
         {
             let size = find_third_highest(sets.clone().map(|set| measure_set(set)[index]));
-            *peak = (*peak - *peak / DECAY_TICK_COUNT).max(size.unwrap_or(0));
+            // Rounding up lets it reach 0, where a restarted replica starts.
+            *peak = (*peak - peak.div_ceil(DECAY_TICK_COUNT)).max(size.unwrap_or(0));
         }
     }
 
@@ -75,5 +76,8 @@ mod tests {
         assert_eq!(largest.get_input_count(), 2_024);
         (0..64).for_each(|_| sizes.record_sets([0; 7].map(create).iter()));
         assert!(!sizes.is_padded(&largest));
+        (0..1_000).for_each(|_| sizes.record_sets([0; 7].map(create).iter()));
+        let restarted = SetSizes::default();
+        assert!(!restarted.is_padded(&create(sizes.get_max_input_count())));
     }
 }
