@@ -25,9 +25,17 @@ def mark_open_bug(name, reason, is_racy=False):
 CASES = [
     pytest.param("stale_backup_never_rejoins", False, id="stale_backup_never_rejoins"),
     mark_open_bug(
+        "earlier_client_still_retakes_session",
+        "a delayed first open looks like a restart",
+        is_racy=True,
+    ),
+    mark_open_bug(
         "replaced_keys_forge_answer_for_offline_device",
         "an offline device cannot know that its keys were replaced",
         is_racy=True,
+    ),
+    mark_open_bug(
+        "recovered_sensor_ends_on_sight_inside_block", "`is_on_sight` would also admit a train"
     ),
     mark_open_bug("old_disk_votes_twice", "no peer exposes the old disk", is_racy=True),
     mark_open_bug("third_empty_disk_halts_cluster", "a rejoin needs 5 replicas that can vote"),
@@ -35,6 +43,9 @@ CASES = [
         "slow_uplink_never_delivers_area_stop",
         "the clients replace a connection that is still sending",
         is_racy=True,
+    ),
+    mark_open_bug(
+        "consecutive_pauses_misdate_grant", "only single long steps are refused", is_racy=True
     ),
     mark_open_bug("reimport_retires_unchanged_blocks", "the projection's origin follows the data"),
     mark_open_bug("full_restriction_blocks_split", "a restriction has at most 4,096 blocks"),

@@ -139,6 +139,10 @@ class Cluster:
             "replica-0"
         )
 
+    def start_observer(self, *options: str) -> subprocess.Popen:
+        command = [self.binary, "observer", "--cluster=.", f"--listen={self.host}:7480", *options]
+        return self.start_process("observer", command)
+
     def run(self, subcommand: str, *options, timeout_s: float = 120) -> subprocess.CompletedProcess:
         """Run `vumara SUBCOMMAND OPTIONS` in the cluster's directory, on its cluster file."""
         command = ["env", "VUMARA_CLUSTER=.", self.binary, subcommand, *map(str, options)]

@@ -188,3 +188,42 @@ fn added_devices_start_from_the_original_cluster_file() {
     sensors.wait_until_acknowledged(TIMEOUT).unwrap();
     assert_eq!(fixture.read_detection(block), Detection::Occupied);
 }
+
+#[test]
+#[should_panic(expected = "a retired sensor fails the wait for a live one")]
+fn gateway_with_a_retired_sensor_still_waits_for_its_other_sensors() {
+    let fixture = Fixture::new(2_000, 8_000);
+    let (live, retired) = (BlockId(0), BlockId(BLOCK_COUNT - 1));
+    let mut sensors = fixture.create_sensors(&[live.0, retired.0]);
+    let [layout, shorter_layout] = [BLOCK_COUNT, BLOCK_COUNT - 1].map(Layout::straight_line);
+    let change = (fixture
+        .cluster
+        .config
+        .prepare_change(&layout, &shorter_layout))
+    .unwrap();
+    let mut dispatchers = [0, 1].map(|index| fixture.connect_dispatcher(index));
+    let closure = Command::Impose {
+        id: vumara_authority::RestrictionId(1),
+        restriction: vumara_authority::Restriction::Closure {
+            blocks: vec![retired],
+        },
+    };
+    dispatchers[0].send_command(&closure, TIMEOUT).unwrap();
+    for dispatcher in &mut dispatchers {
+        dispatcher.propose_change(&change, TIMEOUT).unwrap();
+    }
+    dispatchers[1].publish_change(TIMEOUT).unwrap();
+
+    sensors.set_state(retired, Occupied).unwrap();
+    let refusal = sensors.wait_until_acknowledged(TIMEOUT);
+    assert!(
+        matches!(refusal, Err(ClientError::LayoutMismatch { .. })),
+        "refusal={refusal:?}"
+    );
+    sensors.set_state(live, Occupied).unwrap();
+    let result = sensors.wait_until_acknowledged(TIMEOUT);
+    assert!(
+        result.is_ok(),
+        "a retired sensor fails the wait for a live one: {result:?}"
+    );
+}
