@@ -205,3 +205,40 @@ fn a_stop_states_the_longest_lifetime_that_a_train_may_use() {
         }
     }
 }
+
+#[test]
+fn a_repeated_stop_completes_its_area_after_a_change() {
+    let cluster = start_with_unpublished_layout("");
+    publish_change(&cluster);
+    let line = "dispatch stop --prefix B --id 50";
+    expect_status(&cluster, line, 0);
+    for has_saved_layout in [true, false] {
+        // Only the first restriction remains, as after a lost reply.
+        expect_status(&cluster, "dispatch lift 51", 0);
+        if !has_saved_layout {
+            fs::remove_file(get_changes_file(&cluster)).unwrap();
+        }
+        for _ in 0..2 {
+            let text = expect_status(&cluster, line, 3);
+            assert!(text.contains("All 2 restrictions"), "{text}");
+            assert_eq!(list_stopped_blocks(&cluster, &[51]), ["B8"]);
+        }
+    }
+    // Another area does not adopt the restriction.
+    let text = expect_status(&cluster, "dispatch stop B5a --id 51", 3);
+    assert!(text.contains("INCOMPLETE"), "{text}");
+    assert!(!text.contains("To lift"), "{text}");
+}
+
+#[test]
+fn a_stop_that_names_removed_track_is_incomplete() {
+    let cluster = LocalCluster::start();
+    let path = cluster.directory.0.join("network.json");
+    Layout::straight_line(7).save(path).unwrap();
+    expect_status(&cluster, "dispatch close B7 --id 7", 0);
+    apply_change(&cluster, "--layout network.json");
+    let text = expect_status(&cluster, "dispatch stop B0 B7", 3);
+    assert!(text.contains("INCOMPLETE: \"B7\" is not"), "{text}");
+    assert_eq!(list_stopped_blocks(&cluster, &list_lift_ids(&text)), ["B0"]);
+    expect_status(&cluster, "dispatch stop --prefix B", 0);
+}

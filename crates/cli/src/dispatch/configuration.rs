@@ -1,11 +1,12 @@
 //! Brings a console's files up to the configuration that the replicas execute, published or not.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use vumara_change::{Link, PublishedChange};
 use vumara_config::{ClusterConfig, ClusterDirectory, ConfigError};
-use vumara_layout::Layout;
+use vumara_layout::{BlockId, Layout, LayoutChange};
 use vumara_protocol::AnswerCertificate;
 
 use super::action::Action;
@@ -17,6 +18,8 @@ pub struct KnownConfiguration {
     saved_changes: Vec<Arc<PublishedChange>>,
     /// A change that is applied, and whose link has no certificate yet.
     unpublished_link: Option<Link>,
+    /// The unpublished difference that `layout` includes.
+    unpublished_difference: Option<LayoutChange>,
     /// Whether [`Self::update_links`] has succeeded.
     has_all_links: bool,
     layout: Option<Arc<Layout>>,
@@ -46,6 +49,7 @@ impl KnownConfiguration {
             layout: action.needs_layout().then(load_layout).transpose()?,
             saved_changes: config.published_changes().to_vec(),
             unpublished_link: None,
+            unpublished_difference: None,
             has_all_links: false,
             config,
         })
@@ -57,6 +61,36 @@ impl KnownConfiguration {
 
     pub fn get_layout(&self) -> Option<&Layout> {
         self.layout.as_deref()
+    }
+
+    pub fn clone_layout(&self) -> Option<Arc<Layout>> {
+        self.layout.clone()
+    }
+
+    /// Returns whether each change that retired one of `blocks`, or a successor, replaced all its
+    /// track. [`Self::update_layout`] must have downloaded the differences.
+    pub fn has_complete_successors(&self, blocks: Vec<BlockId>) -> Result<bool> {
+        let mut blocks = BTreeSet::from_iter(blocks);
+        let mut layout = self.config.initial().load_layout()?;
+        let differences = (self.config.published_changes().iter())
+            .filter_map(|change| change.layout.as_ref())
+            .chain(&self.unpublished_difference);
+        for difference in differences {
+            for replacement in layout.list_replacements(difference) {
+                let count = blocks.len();
+                if replacement.is_complete {
+                    blocks.retain(|block| replacement.retired_blocks.binary_search(block).is_err());
+                }
+                if blocks.len() < count {
+                    blocks.extend(replacement.added_blocks);
+                }
+            }
+            if (difference.retired_blocks.iter()).any(|block| blocks.contains(block)) {
+                return Ok(false);
+            }
+            layout = layout.apply_changes([difference])?.into();
+        }
+        Ok(true)
     }
 
     /// Returns the longest `permission_lifetime_ms` that the cluster has had, since a train without
@@ -104,12 +138,14 @@ impl KnownConfiguration {
         }
         let mut layout = self.config.load_layout()?;
         self.save_changes();
+        self.unpublished_difference = None;
         if let Some(link) = &self.unpublished_link
             && layout.digest() != expected_digest.0
         {
             let number = link.amendment.number;
             let change = (console.client).fetch_applied_change(number, console.timeout)?;
             layout = layout.apply_changes([&change.layout])?.into();
+            self.unpublished_difference = Some(change.layout.clone());
         }
         ensure!(
             layout.digest() == expected_digest.0,

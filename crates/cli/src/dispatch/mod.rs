@@ -74,6 +74,7 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         .flatten();
     let status = (exchanges.iter())
         .map(|exchange| Status::from_reply(&exchange.reply))
+        .chain(progress.selector_errors.iter().map(|_| Status::Refused))
         .chain(failure.as_ref().map(|_| Status::Unknown))
         .fold(Status::Applied, Status::max);
     let report = output::Report {

@@ -36,13 +36,18 @@ pub struct Progress {
     pub missing_count: usize,
     /// Whether the area may have blocks that the console's layout lacks.
     pub is_area_unconfirmed: bool,
+    /// Whether an identifier has a stop that may be this order's, in another layout.
+    pub has_ambiguous_id: bool,
+    /// The errors of the selectors that match nothing now, and whose track has no complete successors.
+    pub selector_errors: Vec<String>,
 }
 
 impl Progress {
     /// An order of one restriction that fails needs no more than its refusal or error.
     pub fn is_incomplete(&self) -> bool {
         match self.ids.len() {
-            0 => self.missing_count > 1,
+            0 => self.missing_count > 1 || self.has_ambiguous_id,
+            _ if !self.selector_errors.is_empty() => true,
             _ => self.missing_count > 0 || self.is_area_unconfirmed,
         }
     }
@@ -67,9 +72,11 @@ impl Order {
     ) -> Result<()> {
         let mut blocks = get_restricted_blocks(&self.restriction).to_vec();
         progress.is_area_unconfirmed = true;
-        while self.impose_parts(session, progress, &blocks)?
-            && known.update_layout(&mut session.console)?
-        {
+        let first_layout = known.clone_layout().expect("a stop loads the layout");
+        while match self.impose_parts(session, progress, &blocks)? {
+            true => known.update_layout(&mut session.console)?,
+            false => self.adopt_earlier_stop(session, progress, known, selection)?,
+        } {
             let layout = known
                 .get_layout()
                 .expect("update_layout() loads the layout");
@@ -86,8 +93,58 @@ impl Order {
                 break;
             }
         }
+        let layout = known.get_layout().expect("a stop loads the layout");
+        for (blocks, error) in selection.list_lost_matches(&first_layout, layout) {
+            if !known.has_complete_successors(blocks)? {
+                progress.selector_errors.push(error.to_string());
+            }
+        }
         progress.is_area_unconfirmed = false;
         Ok(())
+    }
+
+    /// Counts the stop whose identifier refused the last part as the order's, if it overlaps the area
+    /// and differs from the part only in added or retired blocks. Returns whether it did.
+    fn adopt_earlier_stop(
+        &self,
+        session: &mut Session,
+        progress: &mut Progress,
+        known: &mut KnownConfiguration,
+        selection: &Selection,
+    ) -> Result<bool> {
+        let Some(Exchange {
+            command:
+                Command::Impose { id, restriction }
+                | Command::ImposeWithReason {
+                    id, restriction, ..
+                },
+            reply: CommandReply::Refused(CommandRefusal::IdentifierInUse),
+            ..
+        }) = session.exchanges.last().filter(|_| self.first_id.is_some())
+        else {
+            return Ok(false);
+        };
+        let id = *id;
+        let sent_blocks = BTreeSet::from_iter(get_restricted_blocks(restriction).iter().copied());
+        progress.has_ambiguous_id = true;
+        let Some(Restriction::StopBlocks { blocks }) = read_restriction(session, id)? else {
+            progress.has_ambiguous_id = false;
+            return Ok(false);
+        };
+        let stored_blocks = BTreeSet::from_iter(blocks);
+        known.update_layout(&mut session.console)?;
+        let initial_layout = known.get_config().initial().load_layout()?;
+        let layout = known.get_layout().expect("a stop loads the layout");
+        let is_changed =
+            |block: &BlockId| block.0 >= initial_layout.block_count() || layout.is_retired(*block);
+        let is_adopted = (stored_blocks.symmetric_difference(&sent_blocks)).all(is_changed)
+            && (selection.list_matches(layout).iter()).any(|block| stored_blocks.contains(block));
+        progress.has_ambiguous_id = !is_adopted && layout.digest() != initial_layout.digest();
+        if is_adopted {
+            progress.ids.push(id);
+            progress.missing_count -= 1;
+        }
+        Ok(is_adopted)
     }
 
     /// Returns whether each part was imposed, or was refused only because its blocks are retired.

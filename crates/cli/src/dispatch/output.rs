@@ -116,6 +116,11 @@ impl Report<'_> {
         let part_count = ids.len() + missing_count;
         let mut lines = Vec::new();
         match (self.progress.is_incomplete(), missing_count) {
+            (true, 0) if !self.progress.selector_errors.is_empty() => {
+                lines.extend(self.progress.selector_errors.iter().map(|error| {
+                    format!("INCOMPLETE: {error} after a change, and its track may not be stopped.")
+                }))
+            }
             (true, 0) => lines.push(
                 "INCOMPLETE: the area may have newer blocks, which are not stopped.".to_owned(),
             ),

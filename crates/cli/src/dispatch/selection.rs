@@ -33,6 +33,19 @@ impl Selection {
         merge_matches(self.match_selectors(layout).flatten())
     }
 
+    /// For each selector that matches only in `previous`, returns those blocks and its error in `current`.
+    pub fn list_lost_matches(
+        &self,
+        previous: &Layout,
+        current: &Layout,
+    ) -> Vec<(Vec<BlockId>, anyhow::Error)> {
+        (self
+            .match_selectors(previous)
+            .zip(self.match_selectors(current)))
+        .filter_map(|(previous, current)| previous.ok().zip(current.err()))
+        .collect()
+    }
+
     fn match_selectors(&self, layout: &Layout) -> impl Iterator<Item = Result<Vec<BlockId>>> {
         let names = (self.names.iter()).map(|name| Ok(vec![find_block(layout, name)?]));
         let prefixes = self.prefix.iter().map(|prefix| {
