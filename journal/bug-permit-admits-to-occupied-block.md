@@ -8,8 +8,8 @@ room showed authority through it.
 lets a train enter. Only the new clients compensated, and they took any low speed limit for a passage.
 
 **Fix.** A permit sets `is_on_sight` only for `Unknown`, as in version 2. Under version 3, a held block in the permit has a ceiling of
-40 km/h while it is `Occupied`. The clients no longer need a rule of their own.
+40 km/h while it is `Occupied`. No client enters it.
 
 **Tests.** The vector `held_block_stays_on_sight_until_its_release`, `permit_is_valid_for_one_passage`, and seeded violations for both checkers.
 
-**Cost.** A train that is already inside such a block is limited to 40 km/h, but is no longer told to run on sight.
+**Cost.** The reply no longer tells a train inside such a block to run on sight. [Its client does](bug-on-sight-ends-inside-block.md).

@@ -245,6 +245,7 @@ class TrainModel(DeviceModel):
         # When the newest and the last accepted request were sent, and when each lapses.
         self.newest = self.accepted = (0, 0)
         self.reply, self.blocks, self.is_refused = None, [], False
+        self.sight_links = set()
 
     def call_application(self):
         if self.random.random() < 0.05:
@@ -315,6 +316,7 @@ class TrainModel(DeviceModel):
             return
         self.reply, self.is_refused = decode_value(TrainReply, decision), False
         if outcome is Outcome.EXECUTED:
+            self.record_sight(self.reply.authority)
             self.blocks = list(self.reply.authority)
             if isinstance(self.reply.outcome, Accepted):
                 self.accepted = self.newest
@@ -328,6 +330,20 @@ class TrainModel(DeviceModel):
             if (block.detection, described.detection) == (Detection.CLEAR, Detection.UNKNOWN):
                 described = replace(described, detection=Detection.CLEAR)
             self.blocks[index] = described
+        self.record_sight(self.blocks)
+
+    def record_sight(self, blocks):
+        """Rule 12.1: `self.sight_links` are those in which the train runs on sight."""
+        other_links = {block.segment // 2 for block in self.blocks} - self.sight_links
+        self.sight_links = {
+            block.segment // 2
+            for block in blocks
+            if block.is_on_sight
+            or (
+                (block.detection, block.speed_limit_kmh) == (Detection.OCCUPIED, 40)
+                and block.segment // 2 not in other_links
+            )
+        }
 
     def check_state(self):
         if self.reply and not self.is_refused:
@@ -346,7 +362,7 @@ class TrainModel(DeviceModel):
                 is_passable = block.detection is Detection.CLEAR or block.is_on_sight
                 if block.is_stopped or (expected and not is_passable):
                     break
-                expected.append(block)
+                expected.append(replace(block, is_on_sight=block.segment // 2 in self.sight_links))
         return expected
 
 

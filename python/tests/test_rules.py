@@ -44,6 +44,8 @@ ACCEPTED = Accepted(PathEnd())
 CLEAR_AFTER_OCCUPIED = 7
 PATH = [0, 2, 4, 6]
 OCCUPIED_ON_SIGHT = {"detection": Detection.OCCUPIED, "is_on_sight": True}
+PERMIT = {"detection": Detection.UNKNOWN, "is_on_sight": True}
+CEILING = {"detection": Detection.OCCUPIED, "speed_limit_kmh": 40}
 
 
 def encode_reply(outcome=ACCEPTED, is_removed=False, stop_order=None, changes=None) -> bytes:
@@ -299,6 +301,27 @@ def test_omitted_block_stays_unusable_until_the_newest_request_is_certified(trai
 def test_stopping(train, fields, occupied_segments, expected):
     certify_input(train, encode_reply(**fields))
     assert get_permitted_segments(train, occupied_segments) == expected
+
+
+@pytest.mark.parametrize(
+    ("states", "expected"),
+    [
+        ([PERMIT, CEILING], True),
+        ([PERMIT, CEILING, CEILING | {"speed_limit_kmh": 20}], True),
+        ([{}, PERMIT, CEILING], True),
+        ([CEILING], True),
+        ([CEILING | {"speed_limit_kmh": 41}], False),
+        ([{"speed_limit_kmh": 40}, CEILING, CEILING], False),
+        ([PERMIT, {}, CEILING], False),
+    ],
+)
+def test_train_stays_on_sight_in_a_permitted_block_that_becomes_occupied(train, states, expected):
+    for state in states:
+        certify_input(train, encode_reply(changes={2: state}))
+        train.send_move(PATH)
+    assert get_permitted_segments(train) == [0]
+    flags = [block.is_on_sight for block in train.get_permitted_path([0, 2])]
+    assert flags == [False, expected, False, False]
 
 
 def test_restriction_in_a_refusal_is_obeyed(train):

@@ -11,6 +11,8 @@ from .errors import EncodingError
 from .movement import Accepted, Detection, HeldBlock, Move, Register, Request, TrainReply
 from .wire import InputKind
 
+_PERMIT_CEILING_KMH = 40
+
 
 class Train(Device):
     """Requests blocks, and tells on which of them the train may move."""
@@ -21,6 +23,7 @@ class Train(Device):
         super().__init__(context, keys)
         self.reply: TrainReply | None = None
         """The newest certified reply. Only `get_permitted_path` is a permission to move."""
+        # Their `is_on_sight` says how the train moves in a block. Only the reply's flag admits it.
         self._usable_blocks: tuple[HeldBlock, ...] = ()
         # When the last accepted request was first sent, and how long its permission lasts.
         self._accepted_sent_ms = self._accepted_lifetime_ms = 0
@@ -74,7 +77,8 @@ class Train(Device):
         entered, ahead = blocks[indexes[0] : indexes[-1] + 1], blocks[indexes[-1] + 1 :]
         if len(entered) != len(links) or any(block.is_stopped for block in entered):
             return ()
-        return entered + tuple(takewhile(_is_enterable, ahead))
+        admitted_links = {block.segment // 2 for block in reply.authority if block.is_on_sight}
+        return entered + tuple(takewhile(lambda it: _is_enterable(it, admitted_links), ahead))
 
     def _send_request(self, request: Request) -> None:
         self._submit_input(encode_value(Request, request))
@@ -114,7 +118,10 @@ class Train(Device):
         if isinstance(reply.outcome, Accepted):
             self._accepted_sent_ms = answered.first_sent_ms
             self._accepted_lifetime_ms = self._request_lifetime_ms
-        self._usable_blocks = reply.authority
+        previous = {block.segment // 2: block for block in self._usable_blocks}
+        self._usable_blocks = tuple(
+            _derive_on_sight(block, previous.get(block.segment // 2)) for block in reply.authority
+        )
 
     def _adopt_description(self, reply: TrainReply) -> None:
         """Update the usable blocks from the reply to an open, which adds none."""
@@ -132,8 +139,21 @@ def _update_block(usable: HeldBlock, described: HeldBlock) -> HeldBlock:
     """An open shows no block as clear, so a block stays as clear as the last request showed it."""
     is_hidden = (usable.detection, described.detection) == (Detection.CLEAR, Detection.UNKNOWN)
     detection = Detection.CLEAR if is_hidden else described.detection
-    return replace(described, segment=usable.segment, detection=detection)
+    return _derive_on_sight(replace(described, segment=usable.segment, detection=detection), usable)
 
 
-def _is_enterable(block: HeldBlock) -> bool:
-    return not block.is_stopped and (block.detection is Detection.CLEAR or block.is_on_sight)
+def _derive_on_sight(block: HeldBlock, previous: HeldBlock | None) -> HeldBlock:
+    """Rule 12.1: set `is_on_sight` if `block` has a permit's ceiling.
+
+    A speed limit looks the same, and is told apart by `previous`, the block's last state, which is
+    then not on sight.
+    """
+    is_slow = block.speed_limit_kmh is not None and block.speed_limit_kmh <= _PERMIT_CEILING_KMH
+    if block.detection is Detection.OCCUPIED and is_slow and (not previous or previous.is_on_sight):
+        return replace(block, is_on_sight=True)
+    return block
+
+
+def _is_enterable(block: HeldBlock, admitted_links: Collection[int]) -> bool:
+    is_admitted = block.detection is Detection.CLEAR or block.segment // 2 in admitted_links
+    return is_admitted and not block.is_stopped

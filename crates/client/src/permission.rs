@@ -1,6 +1,8 @@
 //! Rules 11 and 12: where a train may move.
 
-use vumara_authority::{Detection, HeldBlock, Outcome, Request, SegmentId, TrainReply};
+use vumara_authority::{
+    Detection, HeldBlock, MAX_PASSAGE_SPEED_KMH, Outcome, Request, SegmentId, TrainReply,
+};
 
 use crate::Micros;
 
@@ -8,7 +10,8 @@ use crate::Micros;
 pub(crate) struct Permission {
     /// The certified reply to the newest request that has one.
     pub(crate) reply: Option<TrainReply>,
-    /// The part of that reply's authority that every later request has retained, rear first.
+    /// The part of that reply's authority that every later request has retained, rear first. Here
+    /// `is_on_sight` says how a train moves in the block. Only the reply's flag admits it.
     relied_blocks: Vec<HeldBlock>,
     /// When the last accepted request was first sent.
     accepted_sent_us: Micros,
@@ -21,6 +24,21 @@ pub(crate) struct Permission {
 /// Segments 2k and 2k + 1 are each other's reverse.
 fn is_same_link(first: SegmentId, second: SegmentId) -> bool {
     first.0 | 1 == second.0 | 1
+}
+
+/// Returns `held` with `is_on_sight` also if it has a permit's ceiling. A speed limit looks the same,
+/// and is told apart by `previous`, the block's last state, which is then not on sight.
+fn derive_on_sight(held: HeldBlock, previous: Option<&HeldBlock>) -> HeldBlock {
+    let has_ceiling = held.detection == Detection::Occupied
+        && (held.speed_limit_kmh).is_some_and(|limit_kmh| limit_kmh <= MAX_PASSAGE_SPEED_KMH);
+    HeldBlock {
+        is_on_sight: held.is_on_sight || (has_ceiling && previous.is_none_or(|it| it.is_on_sight)),
+        ..held
+    }
+}
+
+fn find_block(blocks: &[HeldBlock], segment: SegmentId) -> Option<&HeldBlock> {
+    (blocks.iter()).find(|held| is_same_link(held.segment, segment))
 }
 
 impl Permission {
@@ -63,7 +81,9 @@ impl Permission {
             self.accepted_sent_us = first_sent_us;
             self.lapses_at_us = first_sent_us + self.request_lifetime_us;
         }
-        self.relied_blocks.clone_from(&reply.authority);
+        self.relied_blocks = (reply.authority.iter())
+            .map(|held| derive_on_sight(*held, find_block(&self.relied_blocks, held.segment)))
+            .collect();
         self.reply = Some(reply);
     }
 
@@ -73,17 +93,17 @@ impl Permission {
     /// the train could have relied on that just as long without the open.
     pub(crate) fn adopt_description(&mut self, reply: TrainReply) {
         let update_block = |relied: &HeldBlock| {
-            let mut authority = reply.authority.iter();
-            let held = authority.find(|held| is_same_link(held.segment, relied.segment))?;
+            let held = find_block(&reply.authority, relied.segment)?;
             let detection = match (relied.detection, held.detection) {
                 (Detection::Clear, Detection::Unknown) => Detection::Clear,
                 (_, detection) => detection,
             };
-            Some(HeldBlock {
+            let held = HeldBlock {
                 segment: relied.segment,
                 detection,
                 ..*held
-            })
+            };
+            Some(derive_on_sight(held, Some(relied)))
         };
         match self.relied_blocks.iter().map(update_block).collect() {
             Some(blocks) => self.relied_blocks = blocks,
@@ -102,8 +122,10 @@ impl Permission {
         now: Micros,
         is_occupying: impl Fn(SegmentId) -> bool,
     ) -> &[HeldBlock] {
-        let is_stopped = |reply: &TrainReply| reply.is_removed || reply.stop_order.is_some();
-        if now >= self.lapses_at_us || self.reply.as_ref().is_none_or(is_stopped) {
+        let Some(reply) = &self.reply else {
+            return &[];
+        };
+        if now >= self.lapses_at_us || reply.is_removed || reply.stop_order.is_some() {
             return &[];
         }
         let is_entered = |held: &HeldBlock| is_occupying(held.segment);
@@ -116,8 +138,10 @@ impl Permission {
         if entered.iter().any(|held| held.is_stopped) {
             return &[];
         }
+        let is_admitted =
+            |segment| find_block(&reply.authority, segment).is_some_and(|held| held.is_on_sight);
         let is_passable = |held: &&HeldBlock| {
-            !held.is_stopped && (held.detection == Detection::Clear || held.is_on_sight)
+            !held.is_stopped && (held.detection == Detection::Clear || is_admitted(held.segment))
         };
         &blocks[..entered_count + ahead.iter().take_while(is_passable).count()]
     }

@@ -160,6 +160,37 @@ fn train_stops_as_rule_12_requires() {
 }
 
 #[test]
+fn train_stays_on_sight_in_a_permitted_block_that_becomes_occupied() {
+    use Detection::{Clear, Occupied, Unknown};
+    let (permit, ceiling) = ((Unknown, None, true), (Occupied, Some(40), false));
+    // The successive states of segment 2, and whether a train inside it is then on sight.
+    let cases: [(&[_], bool); 7] = [
+        (&[permit, ceiling], true),
+        (&[permit, ceiling, (Occupied, Some(20), false)], true),
+        (&[(Clear, None, false), permit, ceiling], true),
+        (&[ceiling], true),
+        (&[(Occupied, Some(41), false)], false),
+        (&[(Clear, Some(40), false), ceiling, ceiling], false),
+        (&[permit, (Clear, None, false), ceiling], false),
+    ];
+    for (states, expected) in cases {
+        let mut mock = MockCluster::new();
+        let train = mock.add_train(0);
+        for &state in states {
+            let mut reply = create_grant(&[0, 2, 4]);
+            let held = &mut reply.authority[1];
+            (held.detection, held.speed_limit_kmh, held.is_on_sight) = state;
+            mock.request_path(train, &[0, 2, 4]);
+            mock.answer_last_input(&reply);
+        }
+        assert_eq!(list_permitted_segments(&mock, train, &[0]), [0]);
+        let blocks = (mock.client).get_permitted_blocks(mock.now, train, |it| it.0 <= 2);
+        let flags = Vec::from_iter(blocks.iter().map(|held| held.is_on_sight));
+        assert_eq!(flags, [false, expected, false], "states={states:?}");
+    }
+}
+
+#[test]
 fn dispatcher_has_one_command_at_a_time() {
     let mut mock = MockCluster::new();
     let device = ROSTER.device_count() - 1;
