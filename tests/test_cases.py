@@ -34,8 +34,10 @@ CASES = [
         "an offline device cannot know that its keys were replaced",
         is_racy=True,
     ),
-    mark_open_bug(
-        "recovered_sensor_ends_on_sight_inside_block", "`is_on_sight` would also admit a train"
+    pytest.param(
+        "recovered_sensor_ends_on_sight_inside_block",
+        False,
+        id="recovered_sensor_ends_on_sight_inside_block",
     ),
     mark_open_bug("old_disk_votes_twice", "no peer exposes the old disk", is_racy=True),
     mark_open_bug("third_empty_disk_halts_cluster", "a rejoin needs 5 replicas that can vote"),
