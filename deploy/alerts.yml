@@ -75,10 +75,17 @@ groups:
           summary: The wall clock of {{ $labels.instance }} differs from the others' by over 1 s.
       - alert: VumaraReplicaEquivocated
         expr: >-
-          count by (cluster, peer) (count by (cluster, peer, instance) (vumara_peer_equivocated{job="vumara", peer=~"[0-6]"} == 1))
+          count by (cluster, peer) (count by (cluster, peer, instance) (vumara_peer_equivocated{job="vumara", peer=~"[0-6]"} == 1)) >= 3
         labels: {severity: critical}
         annotations:
-          summary: Replica {{ $labels.peer }} is reported to have signed conflicting votes. `vumara status` verifies the proof.
+          summary: Replica {{ $labels.peer }} signed conflicting votes.
+      # Replicas pass a proof on, so fewer than 3 hold it only if they lie or the others missed it.
+      - alert: VumaraEquivocationClaimed
+        expr: >-
+          count by (cluster, peer) (count by (cluster, peer, instance) (vumara_peer_equivocated{job="vumara", peer=~"[0-6]"} == 1)) < 3
+        labels: {severity: warning}
+        annotations:
+          summary: One or two replicas claim that replica {{ $labels.peer }} signed conflicting votes. `vumara status` verifies the proof.
       - alert: VumaraReplicaOutvoted
         expr: >-
           count by (cluster, peer) (count by (cluster, peer, instance) (increase(vumara_peer_outvoted_total{job="vumara", peer=~"[0-6]"}[5m]) > 0

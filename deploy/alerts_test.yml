@@ -165,7 +165,7 @@ tests:
           - {labels: '{alertname="VumaraPeerLinkDown", cluster="a", instance="r1", peer="5"}', value: 1}
           - {labels: '{alertname="VumaraReplicaIsolated", cluster="a", peer="6"}', value: 1}
           - {labels: '{alertname="VumaraNoFaultMargin", cluster="a"}', value: 1}
-  - name: a claim about a peer needs 3 replicas or a proof
+  - name: a claim about a peer needs 3 replicas to be critical
     interval: 15s
     input_series:
       - {series: 'vumara_peer_outvoted_total{job="vumara", cluster="a", instance="r0", peer="6"}', values: 0+100x40}
@@ -181,13 +181,19 @@ tests:
       - {series: 'vumara_peer_violations_total{job="vumara", cluster="a", instance="r1", peer="5"}', values: 0+100x40}
       - {series: 'vumara_peer_violations_total{job="vumara", cluster="a", instance="r0", peer="5", copy="1"}', values: 0+100x40}
       - {series: 'vumara_peer_equivocated{job="vumara", cluster="a", instance="r0", peer="4"}', values: 1x40}
+      - {series: 'vumara_peer_equivocated{job="vumara", cluster="a", instance="r1", peer="4"}', values: 1x40}
+      - {series: 'vumara_peer_equivocated{job="vumara", cluster="a", instance="r2", peer="4"}', values: 1x40}
+      - {series: 'vumara_peer_equivocated{job="vumara", cluster="a", instance="r0", peer="3"}', values: 1x40}
+      - {series: 'vumara_peer_equivocated{job="vumara", cluster="a", instance="r1", peer="3"}', values: 1x40}
+      - {series: 'vumara_peer_equivocated{job="vumara", cluster="a", instance="r0", peer="3", copy="1"}', values: 1x40}
     promql_expr_test:
-      - expr: count by (alertname, cluster, instance, peer) (ALERTS{alertstate="firing", alertname=~"Vumara(ReplicaOutvoted|InvalidMessages|ReplicaEquivocated)"})
+      - expr: count by (alertname, cluster, instance, peer) (ALERTS{alertstate="firing", alertname=~"Vumara(ReplicaOutvoted|InvalidMessages|ReplicaEquivocated|EquivocationClaimed)"})
         eval_time: 9m
         exp_samples:
           - {labels: '{alertname="VumaraReplicaOutvoted", cluster="a", peer="6"}', value: 1}
           - {labels: '{alertname="VumaraInvalidMessages", cluster="a", peer="6"}', value: 1}
           - {labels: '{alertname="VumaraReplicaEquivocated", cluster="a", peer="4"}', value: 1}
+          - {labels: '{alertname="VumaraEquivocationClaimed", cluster="a", peer="3"}', value: 1}
   - name: overload and a slow disk
     interval: 15s
     input_series:
