@@ -11,6 +11,7 @@ use vumara_authority::{Layout, Request};
 use vumara_config::{ClusterConfig, ObserverKeys, Visibility, write_toml};
 use vumara_execution::Implementation;
 use vumara_launcher::Signal;
+use vumara_observer::log::{SegmentReader, list_segments};
 use vumara_protocol::{Answer, AnswerCertificate, ReplicaId, SigningKey};
 use vumara_service::Alarm;
 use vumara_service::follower::FollowerClient;
@@ -22,10 +23,33 @@ fn run_audit(cluster: &LocalCluster, arguments: &[&str]) -> std::process::Output
     )
 }
 
-/// A busy machine can stall the replicas for seconds, and a time within that names no batch.
-fn is_refused_for_pause(output: &std::process::Output) -> bool {
+/// Returns whether the labels of 2 batches that are at most 160 ticks apart differ by over 2 s.
+fn has_stall(cluster: &LocalCluster) -> bool {
+    let mut batches = Vec::new();
+    for file in list_segments(&cluster.directory.0.join("audit")).unwrap() {
+        let (mut reader, _) = SegmentReader::open(&file, &cluster.config).unwrap();
+        while let Some(run) = reader.read_run().unwrap() {
+            batches.extend(run.batches.iter().map(|batch| batch.id()));
+        }
+    }
+    batches.iter().any(|first| {
+        (batches
+            .iter()
+            .filter(|it| it.view.abs_diff(first.view) <= 160))
+        .any(|it| it.time_ms > first.time_ms + 2_000)
+    })
+}
+
+/// A busy machine can stall the replicas or the observer for seconds, and a time within that names
+/// no batch. A refusal counts only if the log shows its cause.
+fn is_refused_for_pause(cluster: &LocalCluster, output: &std::process::Output) -> bool {
     let message = String::from_utf8_lossy(&output.stderr);
-    message.contains("ordering paused") || message.contains("the clocks were wrong")
+    let has_dispute = || {
+        let summary: Vec<Value> = collect_lines(cluster, &["verify", "--json"]);
+        summary[0]["disputed_labels"][0].is_object()
+    };
+    (message.contains("ordering paused") && has_stall(cluster))
+        || (message.contains("the clocks were wrong") && has_dispute())
 }
 
 fn collect_lines<T: serde::de::DeserializeOwned>(
@@ -73,7 +97,7 @@ fn every_implementation_replays_the_answers_that_the_train_received() {
     wait_until("the log has passed the ticks that were open then", || {
         let time = format!("--at={}", released.batch_time_ms);
         let output = run_audit(&cluster, &["holder", "--block", &name, &time]);
-        output.status.success() || is_refused_for_pause(&output)
+        output.status.success() || is_refused_for_pause(&cluster, &output)
     });
     observer.send_signal(Signal::TERM);
     wait_until("the observer exits", || observer.poll_exit().is_some());
@@ -97,7 +121,7 @@ fn every_implementation_replays_the_answers_that_the_train_received() {
     let run_query = |arguments: &[&str], [time, height]: [&str; 2], answer: &Answer| {
         let run_at = |position: String| run_audit(&cluster, &[arguments, &[&position]].concat());
         let mut output = run_at(format!("{time}={}", answer.batch_time_ms));
-        if is_refused_for_pause(&output) {
+        if is_refused_for_pause(&cluster, &output) {
             output = run_at(format!("{height}={}", answer.height));
         }
         assert!(output.status.success(), "{output:?}");

@@ -24,6 +24,8 @@ pub(super) struct Pause {
     pub first: Label,
     pub last_height: u64,
     pub end_ms: u64,
+    /// A query can name the times from this one on.
+    refused_end_ms: u64,
 }
 
 impl fmt::Display for Pause {
@@ -59,7 +61,8 @@ pub(super) struct Selection {
 struct PauseDetector {
     /// The batch that first had the highest label.
     peak: Option<BatchId>,
-    /// The batches that can have been undecided at that time.
+    /// The batches that can have been undecided at that time. A tick with under 5 sets repeats the
+    /// previous tick's label, so that time can be from any tick after the peak's parent.
     open_batches: VecDeque<BatchId>,
 }
 
@@ -74,9 +77,13 @@ impl PauseDetector {
         let max_jump_ms = LABEL_TOLERANCE_MS.max(tick_count * MAX_TICK_MS);
         let is_pause = batch.time_ms.abs_diff(peak.time_ms) > max_jump_ms;
         let pause = if batch.time_ms > peak.time_ms {
-            let pause = is_pause.then(|| self.close_pause(batch.time_ms)).flatten();
+            let pause = match is_pause {
+                true => self.close_pause(batch.time_ms),
+                false => self.find_consecutive_pauses(batch, peak, max_jump_ms),
+            };
             self.peak = Some(batch);
-            let first_open_tick = get_first_open_tick(batch);
+            let parent = self.open_batches.back().filter(|_| !follows_gap);
+            let first_open_tick = get_first_open_tick(parent.map_or(batch.view, |it| it.view + 1));
             while (self
                 .open_batches
                 .pop_front_if(|it| it.view < first_open_tick))
@@ -88,10 +95,41 @@ impl PauseDetector {
                 first: batch.into(),
                 last_height: batch.height,
                 end_ms: peak.time_ms,
+                refused_end_ms: peak.time_ms,
             })
         };
         self.open_batches.push_back(batch);
         pause
+    }
+
+    /// Returns a pause if a batch can have been open for over `max_jump_ms` when `batch` was labelled,
+    /// although no single jump is that long. The last `max_jump_ms` of it are within the tolerance.
+    fn find_consecutive_pauses(
+        &self,
+        batch: BatchId,
+        peak: BatchId,
+        max_jump_ms: u64,
+    ) -> Option<Pause> {
+        let is_overdue = |open: &BatchId| {
+            // The batches of an idle cluster are so far apart that an older one is always listed.
+            let tick_count = match open.view < get_first_open_tick(peak.view) {
+                true => batch.view.saturating_sub(open.view),
+                false => 0,
+            };
+            batch.time_ms - open.time_ms > max_jump_ms.max(tick_count.saturating_mul(MAX_TICK_MS))
+        };
+        if !self.open_batches.iter().any(is_overdue) {
+            return None;
+        }
+        Some(Pause {
+            refused_end_ms: batch.time_ms - max_jump_ms,
+            ..self.close_pause(batch.time_ms)?
+        })
+    }
+
+    /// Returns whether a later label shows that the batch at `height` was decided.
+    fn is_decided(&self, height: u64) -> bool {
+        (self.open_batches.front()).is_none_or(|first| height < first.height)
     }
 
     fn close_pause(&self, end_ms: u64) -> Option<Pause> {
@@ -102,16 +140,17 @@ impl PauseDetector {
             },
             last_height: self.open_batches.back()?.height,
             end_ms,
+            refused_end_ms: end_ms,
         })
     }
 }
 
-/// Returns the lowest tick that can have been undecided when `batch` was labelled. Version 1 decided
+/// Returns the lowest tick that can have been undecided when `tick` was labelled. Version 1 decided
 /// one batch at a time.
-fn get_first_open_tick(batch: BatchId) -> u64 {
-    match batch.view < FIRST_TICK {
-        true => batch.view,
-        false => batch.view - MAX_OPEN_TICKS,
+fn get_first_open_tick(tick: u64) -> u64 {
+    match tick < FIRST_TICK {
+        true => tick,
+        false => tick - MAX_OPEN_TICKS,
     }
 }
 
@@ -161,7 +200,8 @@ impl AuditLog {
             let bounds_ms = [interval.from_ms.checked_sub(1), Some(interval.to_ms)];
             for (found, bound_ms) in selection.pauses.iter_mut().zip(bounds_ms) {
                 *found = found.or(pause.filter(|pause| {
-                    bound_ms.is_some_and(|it| (pause.first.time_ms..pause.end_ms).contains(&it))
+                    bound_ms
+                        .is_some_and(|it| (pause.first.time_ms..pause.refused_end_ms).contains(&it))
                 }));
             }
             if !self.is_after(label, widened) && batch.height > last_near.height {
@@ -169,12 +209,13 @@ impl AuditLog {
             }
             read_batch = batch;
             batch.view <= last_near.view.saturating_add(PERIOD_TICKS)
+                || last_batch.is_some_and(|last| !detector.is_decided(last.height))
         })?;
         selection.first_height = first_height.unwrap_or(read_batch.height + 1);
         if interval.to_ms < u64::MAX {
             selection.last_height = last_batch.map_or(0, |batch| batch.height);
             selection.is_end_settled = selection.later_height.is_some()
-                && last_batch.is_none_or(|last| last.view < get_first_open_tick(read_batch));
+                && last_batch.is_none_or(|last| detector.is_decided(last.height));
         }
         Ok(selection)
     }

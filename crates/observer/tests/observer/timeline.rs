@@ -12,8 +12,8 @@ use crate::chain::{Chain, UNLIMITED, get_time_ms, list_inputs};
 const BATCH_COUNT: u64 = 160;
 const TICKS_PER_BATCH: u64 = 8;
 const BATCH_INTERVAL_MS: u64 = 250;
-/// A pause below the tolerance, the open ticks, and the clock's error.
-const MAX_ERROR_MS: u64 = 2_000 + 1_000 + 700;
+/// The tolerance, and the clock's error.
+const MAX_ERROR_MS: u64 = 2_000 + 700;
 
 struct Random(u64);
 
@@ -152,6 +152,57 @@ fn a_query_by_time_agrees_with_a_plain_scan_or_is_refused() {
         export_count > 150 && holder_count > 250,
         "{export_count} {holder_count}"
     );
+}
+
+/// Writes a log whose label at each height is `get_offset_ms(height)` above that of a cluster that
+/// never pauses. Also returns the label by height.
+fn write_shifted_log(
+    ticks_per_batch: usize,
+    get_offset_ms: fn(u64) -> u64,
+) -> (Chain, impl Fn(u64) -> u64) {
+    let get_label = move |height| get_time_ms(0) + height * 16 + get_offset_ms(height);
+    let (mut chain, ticks) = (Chain::create(), (FIRST_TICK..).step_by(ticks_per_batch));
+    chain.build_stamped_batches(ticks.zip((1..=40).map(get_label)), list_inputs);
+    let run = chain.create_run(1..=40);
+    chain.open_writer(UNLIMITED).append_run(&run).unwrap();
+    (chain, get_label)
+}
+
+/// Asserts that every kind of query answers for `time_ms`, or that none does.
+#[track_caller]
+fn assert_answered(log: &AuditLog, time_ms: u64, is_answered: bool) {
+    let answers = [
+        log.find_holder(BlockId(2), Some(time_ms)).is_ok(),
+        export_heights(log, time_ms + 1, u64::MAX).is_some(),
+        export_heights(log, 0, time_ms).is_some(),
+    ];
+    assert_eq!(answers, [is_answered; 3], "time_ms={time_ms}");
+}
+
+#[test]
+fn refuses_a_time_within_consecutive_short_pauses() {
+    // Heights 17 to 20 are open during both pauses, and height 21 is labelled between them.
+    let (chain, get_label) = write_shifted_log(8, |height| match height {
+        ..=20 => 0,
+        21 => 1_800,
+        _ => 3_600,
+    });
+    let log = chain.open_log().unwrap();
+    assert_answered(&log, get_label(12), true);
+    for time_ms in [get_label(18), get_label(20), get_label(22) - 2_001] {
+        assert_answered(&log, time_ms, false);
+    }
+    assert_answered(&log, get_label(22), true);
+}
+
+#[test]
+fn a_label_from_an_earlier_tick_does_not_date_the_decision_of_open_batches() {
+    // A tick with under 5 sets repeats the previous tick's label, so that of height 21 can be from
+    // the tick after height 20. Height 19 can have been open then.
+    let (chain, get_label) = write_shifted_log(20, |height| 8_000 * u64::from(height > 21));
+    let log = chain.open_log().unwrap();
+    assert_answered(&log, get_label(18), true);
+    assert_answered(&log, get_label(19), false);
 }
 
 #[test]
