@@ -9,4 +9,4 @@ that agreed, and lost a certified closure without its warning.
 
 **Test.** `a_damaged_audit_log_is_a_loss_unless_3_distinct_replicas_are_intact`.
 
-**Cost.** None. The loss itself [has no fix](bug-recover-with-fewer-than-3-disks.md).
+**Cost.** None. Too few survivors [are refused](bug-recover-with-fewer-than-3-disks.md).

@@ -28,7 +28,7 @@ pub struct Arguments {
     /// The new epoch, above every one that has run [default: the highest of any input plus 1]
     #[arg(long, value_name = "N")]
     epoch: Option<u32>,
-    /// Continue although the inputs prove batches, changes or an epoch that they do not hold
+    /// Continue with fewer than 3 intact survivors, or although the inputs prove batches, changes or an epoch that they do not hold
     #[arg(long)]
     accept_data_loss: bool,
 }

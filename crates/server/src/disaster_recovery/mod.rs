@@ -35,8 +35,8 @@ pub struct RecoveryOptions {
     pub audit_tail: Option<AuditTail>,
     /// Above every epoch that has ever run. By default one more than the highest of any input.
     pub epoch: Option<u32>,
-    /// Whether to continue in spite of a [`DataLoss`], or of inputs from a later epoch. That may
-    /// lose saved answers.
+    /// Whether to continue in spite of a [`DataLoss`], of inputs from a later epoch, or of inputs
+    /// that cannot rule out a loss. That may lose saved answers.
     pub accepts_data_loss: bool,
 }
 
@@ -123,7 +123,20 @@ pub fn recover_cluster(
         state.last_batch().height
     );
     let intact_count = inputs.count_intact_survivors();
-    let is_complete = intact_count >= MATCH_QUORUM && losses.is_empty();
+    ensure!(
+        intact_count >= MATCH_QUORUM || options.accepts_data_loss,
+        "survivor_count={intact_count} with an intact log is below {MATCH_QUORUM}, so answers after \
+         height={} may have been saved without them: add more survivors, or pass --accept-data-loss",
+        state.last_batch().height
+    );
+    let has_batch = state.last_batch() != old_cluster.genesis.batch;
+    ensure!(
+        has_batch || options.accepts_data_loss,
+        "no input has a batch of epoch={}: pass the data directories that the replicas last ran \
+         with, or --accept-data-loss if that epoch never answered",
+        old_cluster.epoch
+    );
+    let is_complete = intact_count >= MATCH_QUORUM && has_batch && losses.is_empty();
     let mut inherited = inheritance::inherit_changes(old_cluster, &inputs.links, &state, epoch);
     if !is_complete {
         inherited.log.withdraw_proposals();

@@ -80,7 +80,7 @@ fn a_pending_key_replacement_is_finished() {
     records.push(fixture.certify_statement(Statement::Finalize(second.id()), 5));
     records.extend([first, second].map(LogRecord::Batch));
     let survivor = fixture.write_survivor("survivor", &records, &[]);
-    let report = fixture.recover_from(&[&survivor], false).unwrap();
+    let report = fixture.recover_without_proven_loss(&[&survivor]);
     let new = ClusterConfig::load(&report.cluster.path).unwrap();
     assert_eq!(new.replicas[0].public_key, create_new_key().public_key());
     assert_eq!(
@@ -96,7 +96,7 @@ fn two_genesis_states_of_one_epoch_accept_no_votes_of_each_other() {
     let clusters = [3, 4].map(|height| {
         let records = fixture.list_records(1..=height);
         let survivor = fixture.write_survivor(&height.to_string(), &records, &[]);
-        let report = fixture.recover_from(&[&survivor], false).unwrap();
+        let report = fixture.recover_without_proven_loss(&[&survivor]);
         report.cluster.to_cluster()
     });
     let identity = Identity {

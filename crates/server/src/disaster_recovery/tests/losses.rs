@@ -173,7 +173,7 @@ fn a_key_that_only_the_batches_show_verifies_later_certificates() {
     records.extend([first, second, last].map(LogRecord::Batch));
     let survivor = fixture.write_survivor("survivor", &records, &[]);
     fs::write(survivor.join(ClusterDirectory::CHANGES_FILE), "damaged").unwrap();
-    let report = fixture.recover_from(&[&survivor], false).unwrap();
+    let report = fixture.recover_without_proven_loss(&[&survivor]);
     assert_eq!(report.cluster.genesis.batch.height, 9);
     assert_eq!(report.survivors[0].errors.len(), 1);
 }
@@ -252,6 +252,44 @@ fn unused_data_directories_are_not_intact_survivors() {
 }
 
 #[test]
+fn fewer_than_3_intact_survivors_are_refused_unless_the_loss_is_accepted() {
+    let fixture = Fixture::create();
+    let [first, second, third] = &fixture.write_quorum("survivor", &fixture.list_records(1..=4));
+    fixture.assert_refused(&[first, second], "survivor_count=2 with an intact log");
+    fixture.assert_closures(&[first, second], false, &[2, 3, 4]);
+    fixture
+        .recover_from(&[first, second, third], false)
+        .unwrap();
+
+    // An audit log lags behind the replicas.
+    let mut options = RecoveryOptions {
+        audit_tail: Some(AuditTail {
+            snapshot: fixture.create_snapshot(2),
+            batches: Vec::new(),
+            damage: None,
+            changes: Vec::new(),
+            highest_epoch: 0,
+        }),
+        ..RecoveryOptions::default()
+    };
+    let message = fixture.recover_with(&options).unwrap_err().to_string();
+    assert!(message.contains("survivor_count=0"), "{message}");
+    options.accepts_data_loss = true;
+    let report = fixture.recover_with(&options).unwrap();
+    assert_eq!(report.cluster.genesis.batch.height, 2);
+}
+
+#[test]
+fn directories_that_decided_nothing_are_refused_unless_the_loss_is_accepted() {
+    let fixture = Fixture::create();
+    let records = [LogRecord::Version1Horizon([0; 2], false)];
+    let survivors = fixture.write_quorum("started", &records);
+    fixture.assert_refused(&survivors.each_ref(), "no input has a batch of epoch=0");
+    let report = fixture.assert_closures(&survivors.each_ref(), false, &[]);
+    assert_eq!(report.intact_count, 3);
+}
+
+#[test]
 fn a_proposed_change_is_withdrawn_if_batches_may_be_lost() {
     let fixture = Fixture::create();
     let [first, second] = fixture.propose_change([1]);
@@ -261,7 +299,7 @@ fn a_proposed_change_is_withdrawn_if_batches_may_be_lost() {
     let survivors = fixture.write_quorum("survivor", &records);
     for (survivor_count, is_withdrawn) in [(3, false), (2, true)] {
         let inputs = &survivors.each_ref()[..survivor_count];
-        let report = fixture.recover_from(inputs, false).unwrap();
+        let report = fixture.recover_without_proven_loss(inputs);
         let state = fixture.restore_genesis(&report.cluster);
         assert_eq!(state.change_log().is_empty(), is_withdrawn);
     }

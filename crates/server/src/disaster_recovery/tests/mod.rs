@@ -198,6 +198,14 @@ impl Fixture {
         result
     }
 
+    /// Accepts that `survivors` are too few, and asserts that they prove no loss.
+    #[track_caller]
+    fn recover_without_proven_loss(&self, survivors: &[&PathBuf]) -> RecoveryReport {
+        let report = self.recover_from(survivors, true).unwrap();
+        assert_eq!((&report.losses[..], report.cluster.epoch), (&[][..], 1));
+        report
+    }
+
     fn restore_genesis(&self, config: &ClusterConfig) -> StateMachine {
         let cluster = config.initial().to_cluster();
         StateMachine::restore(
@@ -213,10 +221,13 @@ impl Fixture {
     fn assert_closures(
         &self,
         survivors: &[&PathBuf],
-        accepts_data_loss: bool,
+        is_loss_proven: bool,
         expected: &[u32],
     ) -> RecoveryReport {
-        let report = self.recover_from(survivors, accepts_data_loss).unwrap();
+        let report = match is_loss_proven {
+            true => self.recover_from(survivors, true).unwrap(),
+            false => self.recover_without_proven_loss(survivors),
+        };
         let state = self.restore_genesis(&report.cluster);
         let mut restrictions = state.export_snapshot().unwrap().restrictions;
         assert_eq!(
