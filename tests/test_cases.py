@@ -46,9 +46,7 @@ CASES = [
         "the clients replace a connection that is still sending",
         is_racy=True,
     ),
-    mark_open_bug(
-        "consecutive_pauses_misdate_grant", "only single long steps are refused", is_racy=True
-    ),
+    pytest.param("consecutive_pauses_misdate_grant", True, id="consecutive_pauses_misdate_grant"),
     mark_open_bug("reimport_retires_unchanged_blocks", "the projection's origin follows the data"),
     mark_open_bug("full_restriction_blocks_split", "a restriction has at most 4,096 blocks"),
 ]
