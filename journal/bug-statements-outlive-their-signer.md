@@ -7,10 +7,4 @@
 - **Test:** `statements_of_successive_liars_decide_no_tick` and `no_statement_is_kept_above_the_ticks_in_which_a_liar_counts_as_faulty`.
 - **Cost:** A replica that is over 32 ticks behind and hears under 3 peers gets later statements only by a repair.
 
-## What remains
-
-Statements are dated by arrival, and a verified one never expires, because it is evidence that peers and logs pass on. So a replica that stays cut off in
-the middle of a split ballot, or whose network holds messages back, can still combine the statements of successive liars about that one tick. Dating them by a challenge
-would make them worthless as evidence. Nor does a window help if a liar hands statements for later ticks to the next liar: that is a stolen key. Keys that are erased as ticks pass would end it, but the keys are fixed by the configuration.
-
-`statements_of_successive_liars_decide_no_split_ballot` is an expected failure: replica 0 decides a ballot that its peers can reject, from 2 pairs of liars 60 s apart.
+Verified statements about one split ballot could still add up: see [bug-split-ballot-adds-successive-liars.md](bug-split-ballot-adds-successive-liars.md).

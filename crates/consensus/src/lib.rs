@@ -5,6 +5,7 @@
 
 pub mod agreement;
 mod clocks;
+mod confirmation;
 mod finality;
 mod history;
 mod interface;

@@ -6,7 +6,7 @@
 //! neither a delay in the network nor a pause of the recipient extends it.
 
 use crate::Micros;
-use crate::timing::{SILENCE_TIMEOUT, VOTE_LIFETIME};
+use crate::timing::VOTE_LIFETIME;
 use borsh::BorshSerialize;
 use std::collections::VecDeque;
 use vumara_protocol::{HashDomain, REPLICA_COUNT, ReplicaId, ReplicaMask};
@@ -77,12 +77,9 @@ impl Challenges {
         challenge
     }
 
-    /// Returns the expiry time of the votes of a heartbeat that arrives at `now` with
-    /// `returned_challenge`. They also end when their sender falls silent.
-    pub(crate) fn compute_expiry(&self, now: Micros, returned_challenge: u64) -> Micros {
+    /// Returns the time from which a heartbeat with `returned_challenge` proves nothing.
+    pub(crate) fn compute_expiry(&self, returned_challenge: u64) -> Micros {
         let entry = (self.recent.iter()).rfind(|(_, challenge)| *challenge == returned_challenge);
-        entry.map_or(0, |(created_at, _)| {
-            (created_at + VOTE_LIFETIME).min(now + SILENCE_TIMEOUT)
-        })
+        entry.map_or(0, |(created_at, _)| created_at + VOTE_LIFETIME)
     }
 }

@@ -218,6 +218,7 @@ pub struct Heartbeat {
     /// The last tick that the sender has applied and executed.
     pub executed_tick: u64,
     /// How long ago an unchanged report must have arrived for the sender to have room, or 0 for any.
+    #[borsh(serialize_with = "write_age", deserialize_with = "read_age")]
     pub admission_age_us: Micros,
     /// How long ago the sender last had a backlog that should be dropped.
     pub stale_age_us: Option<Micros>,
@@ -233,10 +234,26 @@ pub struct Heartbeat {
     pub results: Vec<(u64, u64)>,
     /// The last period ends and the checkpoints for which the sending process votes.
     pub vote_ids: Vec<VoteId>,
+    /// No process of the sender has signed more ticks above `applied_tick`. `u16::MAX` if unknown.
+    pub signed_tick_lead: u16,
+    /// If the recipient awaits them: its next tick, and the included sets of the consecutive ticks
+    /// that the sender has applied from there.
+    pub decisions: Option<Box<(u64, Vec<VoteId>)>>,
+    /// Whether the sender needs `decisions` for the ticks after `applied_tick`.
+    pub awaits_decisions: bool,
     /// Unpredictable, and new in every heartbeat.
     pub challenge: u64,
-    /// The recipient's last `challenge`, which dates `results` and `vote_ids`.
+    /// The recipient's last `challenge`, which dates `results`, `vote_ids`, `signed_tick_lead` and `decisions`.
     pub returned_challenge: u64,
+}
+
+/// Writes 4 bytes, which hold ages of up to 71 minutes.
+fn write_age<W: io::Write>(age_us: &Micros, writer: &mut W) -> io::Result<()> {
+    u32::try_from(*age_us).unwrap_or(u32::MAX).serialize(writer)
+}
+
+fn read_age<R: io::Read>(reader: &mut R) -> io::Result<Micros> {
+    u32::deserialize_reader(reader).map(Micros::from)
 }
 
 /// How a replica whose execution lags obtains results from its peers.

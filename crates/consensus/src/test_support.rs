@@ -1,6 +1,9 @@
 //! The identities and inputs of a small cluster, for unit tests.
 
-use crate::message::InputSet;
+use crate::confirmation::TickReport;
+use crate::message::{Heartbeat, InputSet, Message};
+use crate::timing::FIRST_TICK;
+use crate::{Action, LogRecord, Micros, Node, Settings, StartState};
 use std::sync::Arc;
 use vumara_protocol::{
     BatchId, Checkpoint, Cluster, ClusterId, DeviceId, DeviceRoster, Digest, Ed25519Verifier,
@@ -68,5 +71,62 @@ pub(crate) fn create_set(owner: usize, inputs: &[Input]) -> InputSet {
         restart_nonces: Vec::new(),
         predecessor: None,
         inputs: PackedInputs::pack(inputs.iter().map(InputRef::from)),
+    }
+}
+
+/// Starts replica 0 at time 0, with the restart nonce 1.
+pub(crate) fn start_node(records: Vec<LogRecord>) -> Node {
+    let start = StartState {
+        snapshot: None,
+        older_snapshots: Vec::new(),
+        records,
+        restart_nonce: 1,
+        wall_clock_ms: 0,
+    };
+    Node::new(
+        create_identities()[0].clone(),
+        Settings::default(),
+        start,
+        0,
+    )
+}
+
+/// Returns the challenge of the heartbeats that `node` sends at `now`.
+pub(crate) fn poll_challenge(node: &mut Node, now: Micros) -> u64 {
+    let find_challenge = |action| match action {
+        Action::Send {
+            message: Message::Heartbeat(heartbeat),
+            ..
+        } => Some(heartbeat.challenge),
+        _ => None,
+    };
+    node.poll(now).into_iter().find_map(find_challenge).unwrap()
+}
+
+/// Delivers an empty start answer and a heartbeat with `tick_report` from each of `peer_indices`.
+pub(crate) fn deliver_reports(
+    node: &mut Node,
+    now: Micros,
+    returned_challenge: u64,
+    peer_indices: &[usize],
+    tick_report: TickReport,
+) {
+    for peer in peer_indices
+        .iter()
+        .map(|index| ReplicaId::new(*index).unwrap())
+    {
+        let answer = Message::StartAnswer {
+            nonce: 1,
+            statements: Default::default(),
+            aging_heights: Default::default(),
+        };
+        node.handle_message(now, peer, answer);
+        let heartbeat = Heartbeat {
+            returned_challenge,
+            applied_tick: FIRST_TICK - 1,
+            ..Heartbeat::default()
+        };
+        let heartbeat = tick_report.clone().attach_to(heartbeat);
+        node.handle_message(now, peer, Message::Heartbeat(heartbeat));
     }
 }

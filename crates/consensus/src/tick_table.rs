@@ -31,6 +31,11 @@ impl TickTable {
         self.ticks.get(&number).map(|tick| &**tick)
     }
 
+    /// Returns whether the decisions and the included sets of the tick are here.
+    pub(crate) fn is_decided(&self, number: u64) -> bool {
+        (self.get_tick(number)).is_some_and(|tick| tick.list_included_sets().is_some())
+    }
+
     /// Returns the tick for a change, creating it if needed, and schedules its next step at once.
     pub(crate) fn update_tick(&mut self, number: u64) -> &mut Tick {
         self.timers.insert(number, 0);

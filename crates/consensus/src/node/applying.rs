@@ -1,11 +1,13 @@
 //! Applies decided ticks in order, and passes their batches on.
 
 use super::Node;
+use crate::confirmation::{MAX_DECISION_COUNT, TickReport};
 use crate::ledger::is_period_end;
 use crate::live_votes::compute_vote_id;
 use crate::outbox::Deferred;
 use crate::parallel::join_tasks;
 use crate::peers::ReplicaList;
+use crate::tick::Tick;
 use crate::timing::{PERIOD_TICKS, WINDOW_TICKS, compute_tick_timeout};
 use crate::{LogRecord, Micros};
 use vumara_protocol::{
@@ -22,10 +24,8 @@ impl Node {
         }
         // One tick per poll: a replica that is short of processor time still votes promptly, and its
         // backlog does not lengthen the round trips from which the timeouts follow.
-        let is_applied = self.apply_next_tick(now);
-        let next_tick = self.ticks.get_tick(self.ledger.get_applied_tick() + 1);
-        let is_next_decided = next_tick.is_some_and(|tick| tick.list_included_sets().is_some());
-        if is_next_decided {
+        let is_applied = self.confirm_next_tick(now) && self.apply_next_tick(now);
+        if is_applied && self.ticks.is_decided(self.ledger.get_applied_tick() + 1) {
             self.outbox.wake_at(now);
         }
         self.skip_to_proven_batch(now, !is_applied);
@@ -36,6 +36,34 @@ impl Node {
                 .min(self.ledger.get_applied_tick())
                 .saturating_sub(PERIOD_TICKS),
         );
+    }
+
+    /// Returns whether the next tick is decided, and [confirmed](crate::confirmation).
+    fn confirm_next_tick(&mut self, now: Micros) -> bool {
+        let number = self.ledger.get_applied_tick() + 1;
+        let max_signed_tick = self.participation.get_max_signed_tick();
+        let compute_id = || self.ticks.get_tick(number)?.compute_decision_id();
+        self.ticks.is_decided(number)
+            && (self.confirmations).confirm_decision(now, number, max_signed_tick, compute_id)
+    }
+
+    /// Returns what the next heartbeat tells `peer` about the ticks that it has yet to apply.
+    pub(super) fn create_tick_report(&self, now: Micros, peer: ReplicaId) -> TickReport {
+        let heartbeat = self.peers[peer].get_heartbeat(now);
+        let request = heartbeat.filter(|(_, heartbeat)| heartbeat.awaits_decisions);
+        let decisions = request.map(|(_, heartbeat)| {
+            let first_tick = heartbeat.applied_tick.saturating_add(1);
+            // The statements about a skipped tick are unconfirmed.
+            let ids = (first_tick..=self.ledger.get_applied_tick())
+                .take(MAX_DECISION_COUNT)
+                .map_while(|number| self.ticks.get_tick(number).filter(|tick| tick.is_applied))
+                .map_while(Tick::compute_decision_id);
+            (first_tick, ids.collect())
+        });
+        TickReport {
+            max_signed_tick: self.participation.get_max_signed_tick(),
+            decisions,
+        }
     }
 
     fn apply_next_tick(&mut self, now: Micros) -> bool {
@@ -70,7 +98,9 @@ impl Node {
         if own_set.is_some() && sets.iter().all(|set| set.owner != own) {
             self.clock.record_exclusion(number);
         }
-        self.ticks.open_tick(number).append_to_log(&mut self.outbox);
+        let tick = self.ticks.open_tick(number);
+        tick.is_applied = true;
+        tick.append_to_log(&mut self.outbox);
         if let Some(batch) = applied.batch.take() {
             tracing::trace!(tick = number, stage = "applied");
             self.history.add_batch(batch, &mut self.outbox);

@@ -1,9 +1,10 @@
 //! Which replicas may sign the ticks whose first batch extends the genesis without 5 sets.
 
+use crate::LogRecord;
+use crate::confirmation::TickReport;
 use crate::message::Message;
-use crate::test_support::create_identities;
+use crate::test_support::{create_identities, deliver_reports, poll_challenge, start_node};
 use crate::timing::{FIRST_TICK, LAST_PREDECESSOR_TICK};
-use crate::{LogRecord, Node, Settings, StartState};
 use vumara_protocol::{BatchId, Certificate, Claim, Statement, TickStatement};
 
 #[test]
@@ -21,14 +22,13 @@ fn replica_with_a_certificate_of_version_1_signs_no_tick_that_could_ignore_it() 
         (Vec::new(), LAST_PREDECESSOR_TICK + 2),
     ] {
         let identities = create_identities();
-        let start = StartState {
-            snapshot: None,
-            older_snapshots: Vec::new(),
-            records,
-            restart_nonce: 1,
-            wall_clock_ms: 0,
+        let mut node = start_node(records);
+        let challenge = poll_challenge(&mut node, 0);
+        let report = TickReport {
+            max_signed_tick: Some(FIRST_TICK + 2),
+            ..TickReport::default()
         };
-        let mut node = Node::new(identities[0].clone(), Settings::default(), start, 0);
+        deliver_reports(&mut node, 0, challenge, &[1, 2, 3, 4], report);
         for tick in FIRST_TICK..=FIRST_TICK + 2 {
             for peer in &identities[1..] {
                 let echo = TickStatement::sign(peer, tick, Claim::Echo([None; _]));

@@ -2,6 +2,8 @@
 
 mod applying;
 #[cfg(test)]
+mod confirmation_tests;
+#[cfg(test)]
 mod first_batch_tests;
 mod receiving;
 mod reporting;
@@ -12,6 +14,7 @@ mod ticking;
 mod vote_lifetime_tests;
 
 use crate::clocks::{HeightAges, WallClock};
+use crate::confirmation::Confirmations;
 use crate::finality::FinalityVotes;
 use crate::history::History;
 use crate::ledger::Ledger;
@@ -25,7 +28,7 @@ use crate::reservation::Participation;
 use crate::sync_meter::SyncMeter;
 use crate::tick_clock::TickClock;
 use crate::tick_table::TickTable;
-use crate::timing::FIRST_TICK;
+use crate::timing::{FIRST_TICK, WINDOW_TICKS};
 use crate::{Action, ExecutionEvent, Limits, LogRecord, Micros, Reservation, Settings, StartState};
 use vumara_protocol::{BatchId, Certificate, Identity, InputList, Statement};
 
@@ -77,6 +80,7 @@ pub struct Node {
     ledger: Ledger,
     finality: FinalityVotes,
     challenges: Challenges,
+    confirmations: Confirmations,
     /// By peer, the votes that its last heartbeat repeated.
     live_votes: LiveVotes<Vec<VoteId>>,
     history: History,
@@ -137,6 +141,7 @@ impl Node {
             ledger: Ledger::new(reservation.base, seed),
             finality: FinalityVotes::default(),
             challenges: Challenges::new(seed),
+            confirmations: Confirmations::default(),
             live_votes: LiveVotes::default(),
             history: History::new(
                 identity.clone(),
@@ -192,6 +197,11 @@ impl Node {
         chain.mark_final(base);
         // The base is logged only with the next horizon, and a held certificate is not taken again.
         self.raise_base(certified);
+        // A horizon is logged after the decisions of the ticks that are a window below it.
+        let applied_tick = (self.participation.get_durable_horizon()).saturating_sub(WINDOW_TICKS);
+        let logged_ticks = (self.ledger.get_applied_tick() + 1..=applied_tick)
+            .take_while(|number| self.ticks.is_decided(*number));
+        self.confirmations.logged_tick = logged_ticks.last().unwrap_or(0);
     }
 
     /// Pools `inputs`, which are authenticated and passed [`vumara_protocol::Input::validate`].

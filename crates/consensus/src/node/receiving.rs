@@ -3,6 +3,7 @@
 use super::Node;
 use crate::Micros;
 use crate::agreement::get_coordinator;
+use crate::confirmation::{MAX_DECISION_COUNT, TickReport};
 use crate::finality::REPEATED_VOTE_COUNT;
 use crate::history::serving::MAX_CERTIFICATES_PER_RESPONSE;
 use crate::history::{MAX_IMAGE_COUNT, MAX_RESULTS_PER_HEARTBEAT};
@@ -13,7 +14,7 @@ use crate::message::{
 use crate::outbox::Outbox;
 use crate::reservation::RecentStatements;
 use crate::tick::Tick;
-use crate::timing::{FIRST_TICK, MAX_LEAD_TICKS, PERIOD_TICKS, WINDOW_TICKS};
+use crate::timing::{FIRST_TICK, MAX_LEAD_TICKS, PERIOD_TICKS, SILENCE_TIMEOUT, WINDOW_TICKS};
 use std::sync::Arc;
 use vumara_protocol::{
     AGREEMENT_QUORUM, Certificate, CheckpointVote, EquivocationProof, MAX_BALLOT, REPLICA_COUNT,
@@ -278,7 +279,15 @@ impl Node {
             heartbeat.vote_ids.len() <= REPEATED_VOTE_COUNT + MAX_IMAGE_COUNT,
             "too many votes",
         )?;
-        let expires_at = (self.challenges).compute_expiry(now, heartbeat.returned_challenge);
+        let report = TickReport::take_from(&mut heartbeat);
+        require(
+            (report.decisions.as_ref()).is_none_or(|(_, ids)| ids.len() <= MAX_DECISION_COUNT),
+            "too many decisions",
+        )?;
+        let expires_at = self.challenges.compute_expiry(heartbeat.returned_challenge);
+        self.confirmations.record_report(sender, expires_at, report);
+        // Votes also end when their sender falls silent.
+        let expires_at = expires_at.min(now + SILENCE_TIMEOUT);
         for result in std::mem::take(&mut heartbeat.results) {
             self.history.compare_result(now, sender, expires_at, result);
         }

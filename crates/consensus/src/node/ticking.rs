@@ -156,6 +156,7 @@ impl Node {
             vote_ids: (self.finality.iter_last_vote_ids(self.identity.replica))
                 .chain(self.history.checkpoints.iter_own_vote_ids())
                 .collect(),
+            awaits_decisions: self.confirmations.awaits_decisions(now),
             challenge: self.challenges.create_challenge(now),
             ..self.clock.create_heartbeat()
         };
@@ -166,6 +167,7 @@ impl Node {
                 awaits_answer: !self.participation.has_answered(peer),
                 ..heartbeat.clone()
             };
+            let heartbeat = self.create_tick_report(now, peer).attach_to(heartbeat);
             (self.outbox).send_message(ReplicaMask::of(peer), Message::Heartbeat(heartbeat));
         }
     }
@@ -297,7 +299,9 @@ impl Node {
             .filter(|(_, tick)| tick.list_included_sets().is_none())
             .map(|(_, tick)| tick.request_repair(live, self.cursors.repair_count, &mut self.outbox))
             .collect();
-        if requests.is_empty() && missed_tick <= last_tick {
+        // Peers that have pruned a tick cannot confirm it, but hold a later certificate.
+        let is_unconfirmed = self.confirmations.unconfirmed_tick == first_tick;
+        if requests.is_empty() && missed_tick <= last_tick && !is_unconfirmed {
             return;
         }
         self.cursors.repaired_at = now;

@@ -3,12 +3,11 @@
 
 use crate::live_votes::compute_vote_id;
 use crate::message::{Heartbeat, InputSet, Message, RelayMessage};
-use crate::test_support::{create_identities, create_set};
+use crate::test_support::{create_identities, create_set, poll_challenge, start_node};
 use crate::timing::{FIRST_TICK, HEARTBEAT_INTERVAL, MAX_LEAD_TICKS, PERIOD_TICKS, VOTE_LIFETIME};
-use crate::{Action, ExecutionEvent, Micros, Node, RelayCommand, Settings, StartState};
+use crate::{Action, ExecutionEvent, Micros, Node, RelayCommand};
 use vumara_protocol::{
-    BatchId, Checkpoint, CheckpointVote, Claim, Digest, Identity, ReplicaMask, Statement,
-    TickStatement, Vote,
+    BatchId, Checkpoint, CheckpointVote, Claim, Digest, Identity, Statement, TickStatement, Vote,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -20,18 +19,6 @@ enum Timing {
     SuccessiveAndDelayed,
 }
 
-/// Returns the challenge of the heartbeats that `node` sends at `now`.
-fn poll_challenge(node: &mut Node, now: Micros) -> u64 {
-    let find_challenge = |action| match action {
-        Action::Send {
-            message: Message::Heartbeat(heartbeat),
-            ..
-        } => Some(heartbeat.challenge),
-        _ => None,
-    };
-    node.poll(now).into_iter().find_map(find_challenge).unwrap()
-}
-
 /// Delivers what `create_messages` returns for each of `liar_count` peers and a valid heartbeat of it.
 fn deliver_votes(
     timing: Timing,
@@ -39,14 +26,7 @@ fn deliver_votes(
     create_messages: impl Fn(&Identity, Heartbeat) -> Vec<Message>,
 ) -> (Node, Micros) {
     let identities = create_identities();
-    let start = StartState {
-        snapshot: None,
-        older_snapshots: Vec::new(),
-        records: Vec::new(),
-        restart_nonce: 1,
-        wall_clock_ms: 0,
-    };
-    let mut node = Node::new(identities[0].clone(), Settings::default(), start, 0);
+    let mut node = start_node(Vec::new());
     let (mut now, mut pending) = (0, Vec::new());
     for liar in &identities[1..=liar_count] {
         now += match timing {
@@ -149,40 +129,6 @@ fn is_decided_by_echoes(timing: Timing, tick: u64) -> bool {
 fn statements_of_successive_liars_decide_no_tick() {
     assert!(is_decided_by_echoes(Timing::Simultaneous, FIRST_TICK + 1));
     assert!(!is_decided_by_echoes(Timing::Successive, FIRST_TICK + 1));
-}
-
-/// Replicas 1 and 2 tell the others no, which rejects the ballot with the votes of 3, 4 and 6.
-/// Replica 0 is cut off until 1 and 2 have long been repaired, and 3 and 6 have become faulty.
-#[test]
-#[should_panic(expected = "a rejected ballot has decided")]
-fn statements_of_successive_liars_decide_no_split_ballot() {
-    let (identities, tick) = (create_identities(), FIRST_TICK + 1);
-    let (mut node, now) = deliver_votes(Timing::Simultaneous, 0, |_, _| Vec::new());
-    let mut is_decided_after = |now, votes: &[(usize, bool)]| {
-        let _ = node.poll(now);
-        for &(index, is_yes) in votes {
-            let yes = if is_yes {
-                ReplicaMask::ALL
-            } else {
-                ReplicaMask::default()
-            };
-            let claim = Claim::Votes {
-                ballot: 2,
-                yes,
-                no: yes.complement(),
-            };
-            let vote = TickStatement::sign(&identities[index], tick, claim);
-            node.handle_message(now, vote.signer, Message::Statements(vec![vote.into()]));
-        }
-        let _ = node.poll(now);
-        (node.ticks.get_tick(tick)).is_some_and(|tick| tick.list_included_sets().is_some())
-    };
-    assert!(!is_decided_after(
-        now,
-        &[(1, true), (2, true), (3, false), (4, false), (5, true)]
-    ));
-    let is_decided = is_decided_after(now + 60 * VOTE_LIFETIME, &[(3, true), (6, true)]);
-    assert!(!is_decided, "a rejected ballot has decided");
 }
 
 #[test]

@@ -134,6 +134,18 @@ impl Participation {
         self.get_max_open_tick().min(self.durable_horizon)
     }
 
+    /// Returns a tick above which no process of this replica has signed, once that is known.
+    pub(crate) fn get_max_signed_tick(&self) -> Option<u64> {
+        let earlier_tick = match &self.startup {
+            _ if self.is_admitted() => self.get_reserved_tick(),
+            Some(startup) if startup.has_answer_quorum() && !self.record.is_history_lost => {
+                self.previous_horizon
+            }
+            _ => return None,
+        };
+        Some((earlier_tick.max(self.record.floor_tick)).max(self.get_max_tick()))
+    }
+
     pub(crate) fn get_phase(&self) -> Phase {
         match self.startup {
             None => Phase::Voting,

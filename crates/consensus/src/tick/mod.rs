@@ -12,6 +12,7 @@ mod summary;
 mod voting;
 
 use crate::agreement::Decision;
+use crate::live_votes::{VoteId, compute_vote_id};
 use crate::message::{InputSet, MAX_STATEMENTS_PER_MESSAGE, Message};
 use crate::outbox::Outbox;
 use crate::set_sizes::SetSizes;
@@ -92,6 +93,8 @@ pub(crate) struct Tick {
     own: ReplicaId,
     /// When this replica's tick clock reached it.
     pub(crate) started_at: Option<Micros>,
+    /// Whether this process has applied it, and not skipped it.
+    pub(crate) is_applied: bool,
     sets: Sets,
     statements: Statements,
     /// The replicas whose echo or abstention came on their own link, including this one.
@@ -111,6 +114,7 @@ impl Tick {
             number,
             own,
             started_at: None,
+            is_applied: false,
             sets: Sets::default(),
             statements: Statements::new(),
             echo_senders: ReplicaMask::default(),
@@ -287,6 +291,18 @@ impl Tick {
     /// Returns the included sets, once all 7 agreements are decided and those sets are here.
     pub(crate) fn list_included_sets(&self) -> Option<Vec<&Arc<InputSet>>> {
         self.select_sets(|decision| decision.map(Decision::is_inclusion))
+    }
+
+    /// Returns the identifier of the included sets, once all 7 agreements are decided.
+    pub(crate) fn compute_decision_id(&self) -> Option<VoteId> {
+        let mut digests = [None; REPLICA_COUNT];
+        for owner in ReplicaId::all() {
+            let instance = self.statements.get_instance(owner);
+            if instance.get_decision()?.is_inclusion() {
+                digests[owner.index()] = Some(instance.get_notarized()?);
+            }
+        }
+        Some(compute_vote_id(&digests))
     }
 
     /// Like [`Self::list_included_sets`], but presumes the decisions that are missing.

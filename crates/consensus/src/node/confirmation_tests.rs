@@ -1,0 +1,159 @@
+//! The invariant of [`crate::confirmation`], at replica 0.
+
+use crate::confirmation::TickReport;
+use crate::live_votes::compute_vote_id;
+use crate::message::Message;
+use crate::test_support::{create_identities, deliver_reports, poll_challenge, start_node};
+use crate::timing::{FIRST_TICK, HEARTBEAT_INTERVAL, VOTE_LIFETIME, WINDOW_TICKS};
+use crate::{Action, LogRecord, Micros, Node, Reservation};
+use std::sync::Arc;
+use vumara_protocol::{Claim, Digest, REPLICA_COUNT, ReplicaMask, TickStatement};
+
+const LATER: Micros = 60 * VOTE_LIFETIME;
+
+/// A vote in ballot 2 of the first tick, which proposes to exclude every set.
+fn sign_vote(signer_index: usize, is_yes: bool) -> Arc<TickStatement> {
+    let yes = match is_yes {
+        true => ReplicaMask::ALL,
+        false => ReplicaMask::default(),
+    };
+    let claim = Claim::Votes {
+        ballot: 2,
+        yes,
+        no: yes.complement(),
+    };
+    TickStatement::sign(&create_identities()[signer_index], FIRST_TICK, claim).into()
+}
+
+fn deliver_votes(node: &mut Node, now: Micros, votes: &[(usize, bool)]) {
+    for &(index, is_yes) in votes {
+        let vote = sign_vote(index, is_yes);
+        node.handle_message(now, vote.signer, Message::Statements(vec![vote]));
+    }
+}
+
+fn is_applied(node: &mut Node, now: Micros) -> bool {
+    let _ = node.poll(now);
+    node.get_status(now).tick == FIRST_TICK
+}
+
+fn create_recent_report() -> TickReport {
+    TickReport {
+        max_signed_tick: Some(FIRST_TICK + WINDOW_TICKS - 1),
+        ..TickReport::default()
+    }
+}
+
+/// The report of a peer that is a window ahead, and has applied the first tick with `digest` for all sets.
+fn create_decision_report(digest: Option<Digest>) -> TickReport {
+    TickReport {
+        max_signed_tick: Some(FIRST_TICK + WINDOW_TICKS),
+        decisions: Some((FIRST_TICK, vec![compute_vote_id(&[digest; REPLICA_COUNT])])),
+    }
+}
+
+/// Replicas 1 and 2 tell the others no, which rejects the ballot with the votes of 3, 4 and 6.
+/// Replica 0 is cut off until 1 and 2 have long been repaired, and 3 and 6 have become faulty.
+/// Returns it with 5 yes votes, and its challenge from before the partition.
+fn collect_split_ballot() -> (Node, u64) {
+    let mut node = start_node(Vec::new());
+    let challenge = poll_challenge(&mut node, 0);
+    deliver_reports(
+        &mut node,
+        0,
+        challenge,
+        &[1, 2, 3, 4, 5, 6],
+        create_recent_report(),
+    );
+    let votes = [(1, true), (2, true), (3, false), (4, false), (5, true)];
+    deliver_votes(&mut node, 0, &votes);
+    assert!(!is_applied(&mut node, 0));
+    let _ = node.poll(LATER - HEARTBEAT_INTERVAL);
+    deliver_votes(&mut node, LATER, &[(3, true), (6, true)]);
+    (node, challenge)
+}
+
+#[test]
+fn statements_of_successive_liars_decide_no_split_ballot() {
+    let (mut node, old_challenge) = collect_split_ballot();
+    let challenge = poll_challenge(&mut node, LATER);
+    assert!(
+        !is_applied(&mut node, LATER),
+        "a rejected ballot has decided"
+    );
+    // Replica 5 was cut off too, so 1, 2 and 4 have helped the liars to decide the later ticks.
+    deliver_reports(&mut node, LATER, challenge, &[5], create_recent_report());
+    for lie in [create_recent_report(), create_decision_report(None)] {
+        deliver_reports(&mut node, LATER, challenge, &[3, 6], lie);
+        for (challenge, report) in [
+            (old_challenge, create_recent_report()),
+            (challenge, create_decision_report(Some(Digest::default()))),
+            (challenge, TickReport::default()),
+        ] {
+            deliver_reports(&mut node, LATER, challenge, &[1, 2, 4], report);
+            assert!(
+                !is_applied(&mut node, LATER),
+                "a rejected ballot has decided"
+            );
+        }
+    }
+}
+
+#[test]
+fn late_decision_is_applied_with_any_4_correct_peers_or_3_equal_decisions() {
+    for (recent_count, equal_count) in [(4, 0), (3, 1), (2, 2), (0, 3)] {
+        let (mut node, _) = collect_split_ballot();
+        let challenge = poll_challenge(&mut node, LATER);
+        for index in 1..=recent_count + equal_count {
+            assert!(!is_applied(&mut node, LATER));
+            let report = match index <= recent_count {
+                true => create_recent_report(),
+                false => create_decision_report(None),
+            };
+            deliver_reports(&mut node, LATER, challenge, &[index], report);
+        }
+        assert!(is_applied(&mut node, LATER));
+    }
+}
+
+/// After a power loss of all replicas, nobody else can confirm such a tick.
+#[test]
+fn logged_decision_a_window_below_the_horizon_is_applied_and_confirmed_to_a_peer() {
+    let restart_node = |horizon_tick| {
+        let votes = (1..=5).map(|index| sign_vote(index, true)).collect();
+        let reservation = Reservation {
+            horizon_tick,
+            ..Reservation::default()
+        };
+        start_node(vec![
+            LogRecord::Statements(votes),
+            LogRecord::Reservation(reservation),
+        ])
+    };
+    assert!(!is_applied(
+        &mut restart_node(FIRST_TICK + WINDOW_TICKS - 1),
+        0
+    ));
+    let mut node = restart_node(FIRST_TICK + WINDOW_TICKS);
+    assert!(is_applied(&mut node, 0));
+
+    let (mut peer, _) = collect_split_ballot();
+    assert!(!is_applied(&mut peer, LATER));
+    let exchange_heartbeat = |node: &mut Node| {
+        let find_heartbeat = |action| match action {
+            Action::Send {
+                message: Message::Heartbeat(heartbeat),
+                ..
+            } => Some(heartbeat),
+            _ => None,
+        };
+        let actions = node.poll(LATER + HEARTBEAT_INTERVAL);
+        actions.into_iter().find_map(find_heartbeat).unwrap()
+    };
+    let request = Message::Heartbeat(exchange_heartbeat(&mut peer));
+    node.handle_message(LATER, create_identities()[1].replica, request);
+    let report = TickReport::take_from(&mut exchange_heartbeat(&mut node));
+    assert_eq!(report.decisions, create_decision_report(None).decisions);
+    // No peer has shown whether its disk is old.
+    assert_eq!(report.max_signed_tick, None);
+}
