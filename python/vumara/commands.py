@@ -513,6 +513,16 @@ class ProposalPage(Record):
     next_index: U32 | None
 
 
+class PartlyImposed(Record):
+    """The reply to a stop order that is stored, but may not cover the track of `removed_blocks`.
+
+    The order named them, and a change has retired them without complete successors.
+    """
+
+    summary: RestrictionSummary
+    removed_blocks: tuple[U32, ...]
+
+
 CommandReply: TypeAlias = (
     Refused
     | AwaitingConfirmation
@@ -527,4 +537,5 @@ CommandReply: TypeAlias = (
     | TrainPage
     | PassageList
     | ProposalPage
+    | PartlyImposed
 )

@@ -35,8 +35,10 @@ pub use vumara_layout::{BlockId, Layout, SegmentId};
 /// The most segments in a path, and the most blocks in a command that permits on-sight movement or
 /// a passage.
 pub const MAX_PATH_LENGTH: usize = 64;
-/// The most blocks in one restriction.
+/// The most blocks in a restriction when it is imposed.
 pub const MAX_RESTRICTION_BLOCK_COUNT: usize = 4096;
+/// The most blocks to which changes of the layout can extend a restriction. It must fit in a reply.
+pub const MAX_STORED_RESTRICTION_BLOCK_COUNT: usize = 4992;
 /// The most entries in a page of restrictions, trains or proposals.
 pub const PAGE_LENGTH: usize = 32;
 /// The highest speed ceiling of a passage.

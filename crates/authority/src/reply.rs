@@ -212,6 +212,12 @@ pub enum CommandReply {
         entries: Vec<Proposal>,
         next_index: Option<u32>,
     },
+    /// The stop order was stored, but may not cover the track of `removed_blocks`: it named them,
+    /// and a change has retired them without complete successors. Only execution gives this reply.
+    PartlyImposed {
+        summary: RestrictionSummary,
+        removed_blocks: Vec<BlockId>,
+    },
 }
 
 /// A restriction in a [`CommandReply::Reasons`] page.

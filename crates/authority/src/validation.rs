@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use crate::{
     BlockId, BlockRecord, Command, Configuration, MAX_NAME_BYTE_COUNT, MAX_PASSAGE_SPEED_KMH,
-    MAX_PATH_LENGTH, MAX_REASON_BYTE_COUNT, MAX_RESTRICTION_BLOCK_COUNT, Restriction,
+    MAX_PATH_LENGTH, MAX_REASON_BYTE_COUNT, MAX_STORED_RESTRICTION_BLOCK_COUNT, Restriction,
     RestrictionId, Snapshot, TrainRecord, TrainStatus,
 };
 
@@ -149,7 +149,8 @@ impl Snapshot {
             "restrictions are not in strictly ascending order"
         );
         for record in &self.restrictions {
-            let is_block_list = |blocks| self.is_block_list(blocks, MAX_RESTRICTION_BLOCK_COUNT);
+            let is_block_list =
+                |blocks| self.is_block_list(blocks, MAX_STORED_RESTRICTION_BLOCK_COUNT);
             let is_valid = match &record.restriction {
                 Restriction::Closure { blocks } | Restriction::StopBlocks { blocks } => {
                     is_block_list(blocks)

@@ -97,7 +97,7 @@ fn largest_messages_fit_their_limits() {
     };
     assert_round_trip(Command::ImposeWithReason {
         id,
-        restriction: restriction.clone(),
+        restriction,
         reason: "x".repeat(MAX_REASON_BYTE_COUNT),
     });
     let summary = RestrictionSummary {
@@ -107,9 +107,16 @@ fn largest_messages_fit_their_limits() {
         block_count: 4096,
         is_in_force: true,
     };
+    assert_round_trip(CommandReply::PartlyImposed {
+        summary,
+        removed_blocks: vec![BlockId(0); MAX_RESTRICTION_BLOCK_COUNT],
+    });
     assert_round_trip(CommandReply::Restriction {
         summary,
-        restriction,
+        restriction: Restriction::SpeedLimit {
+            blocks: vec![BlockId(0); vumara_authority::MAX_STORED_RESTRICTION_BLOCK_COUNT],
+            speed_kmh,
+        },
     });
     let (train, blocks) = (TrainId(0), vec![BlockId(0); MAX_PATH_LENGTH]);
     let entry = TrainEntry {

@@ -176,9 +176,9 @@ pub enum ChangeRefusal {
     #[error("block={} would be retired, but train={} holds it", block.0, holder.0)]
     BlockHeld { block: BlockId, holder: TrainId },
     #[error(
-        "restriction={} would cover more than {} blocks",
+        "restriction={} would cover more than {} blocks; lift it, after imposing it again in parts",
         id.0,
-        vumara_authority::MAX_RESTRICTION_BLOCK_COUNT
+        vumara_authority::MAX_STORED_RESTRICTION_BLOCK_COUNT
     )]
     RestrictionTooLarge { id: RestrictionId },
     #[error("a dispatcher has more restrictions or proposals than the new quota allows")]
@@ -196,4 +196,10 @@ pub enum ChangeRefusal {
         block.0
     )]
     RemovedTrackRestricted { id: RestrictionId, block: BlockId },
+    #[error(
+        "a new line would lie on the track of block={}; remove the old blocks in the same change, or \
+         give separate track other positions",
+        block.0
+    )]
+    DuplicateTrack { block: BlockId },
 }

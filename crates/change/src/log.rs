@@ -58,9 +58,7 @@ impl ChangeLog {
         let Some(amendment) = self.changes.last().map(|last| &last.link.amendment) else {
             return Ok(initial.clone());
         };
-        let changes: Vec<Change> = (self.changes.iter().map(|it| Change::decode(&it.bytes)))
-            .collect::<Result<_, _>>()
-            .map_err(|error| format!("change: {error}"))?;
+        let changes = self.decode_changes()?;
         let layout = (initial
             .layout
             .apply_changes(changes.iter().map(|it| &it.layout)))
@@ -82,23 +80,17 @@ impl ChangeLog {
         })
     }
 
-    /// Returns the replacements of all applied changes, oldest first. It builds the layout before
-    /// each change that replaces a block.
-    fn list_replacements(&self, initial: &Arc<Layout>) -> Result<Vec<Replacement>, String> {
-        let (mut layout, mut skipped, mut replacements) = (initial.clone(), Vec::new(), Vec::new());
-        for applied in &self.changes {
-            let change =
-                Change::decode(&applied.bytes).map_err(|error| format!("change: {error}"))?;
-            if !change.layout.retired_blocks.is_empty() && !change.layout.added_blocks.is_empty() {
-                if !skipped.is_empty() {
-                    let next = layout.apply_changes(&std::mem::take(&mut skipped));
-                    layout = Arc::new(next.map_err(|error| format!("changed layout: {error}"))?);
-                }
-                replacements.extend(layout.list_replacements(&change.layout));
-            }
-            skipped.push(change.layout);
-        }
-        Ok(replacements)
+    /// Returns the replacements of all applied changes, oldest first.
+    fn list_replacements(&self, initial: &Layout) -> Result<Vec<Replacement>, String> {
+        let changes = self.decode_changes()?;
+        (initial.list_successive_replacements(changes.iter().map(|it| &it.layout)))
+            .map_err(|error| format!("changed layout: {error}"))
+    }
+
+    fn decode_changes(&self) -> Result<Vec<Change>, String> {
+        (self.changes.iter().map(|it| Change::decode(&it.bytes)))
+            .collect::<Result<_, _>>()
+            .map_err(|error| format!("change: {error}"))
     }
 
     /// Iterates over the changes that have a certificate.

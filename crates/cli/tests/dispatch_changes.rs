@@ -228,6 +228,13 @@ fn a_repeated_stop_completes_its_area_after_a_change() {
     let text = expect_status(&cluster, "dispatch stop B5a --id 51", 3);
     assert!(text.contains("INCOMPLETE"), "{text}");
     assert!(!text.contains("To lift"), "{text}");
+    // Nor does one that differs from it only in changed blocks.
+    expect_status(&cluster, "dispatch stop B0 B5a --id 60", 0);
+    for area in ["B0", "B0 B5b", "B0 B5a B8"] {
+        let text = expect_status(&cluster, &format!("dispatch stop {area} --id 60"), 3);
+        assert!(text.contains("INCOMPLETE"), "{text}");
+        assert!(!text.contains("To lift"), "{text}");
+    }
 }
 
 #[test]

@@ -231,3 +231,18 @@ fn unsupported_compression_is_named() {
         "LZ4",
     );
 }
+
+#[test]
+fn a_file_that_ends_within_a_blob_is_refused() {
+    let groups = [
+        encode_line(5),
+        encode_way(1, &[1, 2, 3], &[RAIL], &[]),
+        encode_way(2, &[3, 4, 5], &[RAIL], &[]),
+    ];
+    let bytes = encode_file("OsmSchema-V0.6", &groups);
+    let last_offset = encode_file("OsmSchema-V0.6", &groups[..2]).len();
+    import_bytes(&bytes).unwrap();
+    let accepted_lengths =
+        (last_offset + 1..bytes.len()).filter(|&length| import_bytes(&bytes[..length]).is_ok());
+    assert_eq!(Vec::from_iter(accepted_lengths), [0; 0]);
+}

@@ -53,9 +53,9 @@ pub struct LayoutChange {
 }
 
 /// A layout as lists that can be edited.
-struct Draft {
-    positions_dm: Vec<[i32; 2]>,
-    blocks: Vec<BlockDefinition>,
+pub(crate) struct Draft {
+    pub(crate) positions_dm: Vec<[i32; 2]>,
+    pub(crate) blocks: Vec<BlockDefinition>,
     routes: Vec<Route>,
 }
 
@@ -70,14 +70,7 @@ impl Layout {
         &self,
         changes: impl IntoIterator<Item = &'a LayoutChange>,
     ) -> Result<Self, LayoutError> {
-        let mut draft = Draft {
-            positions_dm: self.positions_dm.clone(),
-            blocks: self
-                .blocks()
-                .map(|block| self.define_block(block))
-                .collect(),
-            routes: self.routes.clone(),
-        };
+        let mut draft = Draft::new(self);
         for change in changes {
             draft.apply_change(change)?;
         }
@@ -207,6 +200,14 @@ impl BoundaryMap {
 }
 
 impl Draft {
+    pub(crate) fn new(layout: &Layout) -> Self {
+        Self {
+            positions_dm: layout.positions_dm.clone(),
+            blocks: Vec::from_iter(layout.blocks().map(|block| layout.define_block(block))),
+            routes: layout.routes.clone(),
+        }
+    }
+
     fn get_live_block(
         &mut self,
         field: &str,
@@ -217,7 +218,7 @@ impl Draft {
             .ok_or_else(|| LayoutError::new(field, id.0, "the block does not exist, or is retired"))
     }
 
-    fn apply_change(&mut self, change: &LayoutChange) -> Result<(), LayoutError> {
+    pub(crate) fn apply_change(&mut self, change: &LayoutChange) -> Result<(), LayoutError> {
         self.positions_dm.extend(&change.added_boundaries_dm);
         let boundary_count = self.positions_dm.len() as u32;
         for &id in &change.retired_blocks {

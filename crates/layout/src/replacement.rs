@@ -5,9 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::hash::Hash;
-use std::ops::RangeInclusive;
 
-use crate::{BlockDefinition, BlockId, Layout, LayoutChange};
+use crate::change::Draft;
+use crate::extent::{Extent, ExtentTree};
+use crate::{BlockDefinition, BlockId, Layout, LayoutChange, LayoutError};
 
 /// Retired blocks, and the added blocks that take over their restrictions.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -19,6 +20,40 @@ pub struct Replacement {
     /// Whether the added blocks are as long as the retired ones, and connect all their ends and
     /// remaining neighbours. Otherwise track may be removed, and a later change may add it again.
     pub is_complete: bool,
+}
+
+/// Returns the blocks that have taken over the restrictions of `blocks` and are not retired, in
+/// ascending order. `replacements` are those of all changes, oldest first.
+pub fn list_successors(
+    blocks: &[BlockId],
+    replacements: &[Replacement],
+    is_retired: impl Fn(BlockId) -> bool,
+) -> Vec<BlockId> {
+    let mut covered = BTreeSet::from_iter(blocks.iter().copied());
+    for replacement in replacements {
+        if (replacement.retired_blocks.iter()).any(|block| covered.contains(block)) {
+            covered.extend(&replacement.added_blocks);
+        }
+    }
+    Vec::from_iter(covered.into_iter().filter(|&block| !is_retired(block)))
+}
+
+/// Returns those of `blocks` whose track may be missing from their [successors](list_successors).
+pub fn list_removed_blocks(
+    blocks: &[BlockId],
+    replacements: &[Replacement],
+    is_retired: impl Fn(BlockId) -> bool,
+) -> Vec<BlockId> {
+    let is_removed = |block: &BlockId, replaced: &BTreeSet<BlockId>| {
+        is_retired(*block) && !replaced.contains(block)
+    };
+    let mut replaced = BTreeSet::new();
+    for replacement in replacements.iter().rev().filter(|it| it.is_complete) {
+        if !(replacement.added_blocks.iter()).any(|block| is_removed(block, &replaced)) {
+            replaced.extend(&replacement.retired_blocks);
+        }
+    }
+    Vec::from_iter((blocks.iter().copied()).filter(|block| is_removed(block, &replaced)))
 }
 
 /// What two blocks of one [`Group`] can have in common.
@@ -56,13 +91,6 @@ impl Side {
 struct Group {
     retired: Side,
     added: Side,
-}
-
-/// The lowest and the highest position on each axis.
-type Extent = [RangeInclusive<i32>; 2];
-
-fn is_overlapping(first: &Extent, second: &Extent) -> bool {
-    (first.iter().zip(second)).all(|(a, b)| a.start() <= b.end() && b.start() <= a.end())
 }
 
 impl Group {
@@ -104,9 +132,10 @@ fn find_transferred_track(groups: &[Group]) -> Option<Replacement> {
     let gains = list_candidates(|group| (&group.added, &group.retired));
     let [retired_blocks, added_blocks] =
         [(&losses, &gains), (&gains, &losses)].map(|(own, others)| {
-            let paired = own.iter().filter(|(index, extent, _)| {
-                (others.iter()).any(|other| other.0 != *index && is_overlapping(extent, &other.1))
-            });
+            let tree = ExtentTree::new(&mut Vec::from_iter(
+                others.iter().map(|it| (it.0, it.1.clone())),
+            ));
+            let paired = (own.iter()).filter(|(index, extent, _)| tree.has_overlap(extent, *index));
             Vec::from_iter(BTreeSet::from_iter(
                 paired.flat_map(|it| it.2.blocks.iter().copied()),
             ))
@@ -150,11 +179,73 @@ impl Layout {
     /// Lists which added blocks of a valid `change` can be the track of which retired ones. A block
     /// can be in two entries.
     pub fn list_replacements(&self, change: &LayoutChange) -> Vec<Replacement> {
+        pair_groups(&self.list_groups(change))
+    }
+
+    /// Joins the results of [`Self::list_replacements`] for the valid, successive `changes`. It
+    /// builds none of the layouts between them.
+    pub fn list_successive_replacements<'a>(
+        &self,
+        changes: impl IntoIterator<Item = &'a LayoutChange>,
+    ) -> Result<Vec<Replacement>, LayoutError> {
+        let mut changes = changes.into_iter().peekable();
+        if changes.peek().is_none() {
+            return Ok(Vec::new());
+        }
+        let (mut draft, mut replacements) = (Draft::new(self), Vec::new());
+        // By boundary number: the links that end there.
+        let mut link_counts = vec![0_u32; draft.positions_dm.len()];
+        (draft.blocks.iter().flat_map(list_boundaries))
+            .for_each(|it| link_counts[it as usize] += 1);
+        for change in changes {
+            let retired = || change.retired_blocks.iter().map(|block| block.index());
+            for number in retired().flat_map(|index| list_boundaries(&draft.blocks[index])) {
+                link_counts[number as usize] -= 1;
+            }
+            let block_count = draft.blocks.len();
+            replacements.extend(pair_groups(&list_groups(
+                change,
+                (block_count as u32, &draft.positions_dm),
+                |block| draft.blocks[block.index()].clone(),
+                |number| link_counts.get(number as usize) > Some(&0),
+            )));
+            draft.apply_change(change)?;
+            link_counts.resize(draft.positions_dm.len(), 0);
+            let written = retired().chain(block_count..draft.blocks.len());
+            for number in written.flat_map(|index| list_boundaries(&draft.blocks[index])) {
+                link_counts[number as usize] += 1;
+            }
+        }
+        Ok(replacements)
+    }
+
+    /// Returns a block that a valid `change` keeps, and on whose track it seems to add a line: one
+    /// that touches no other block, and has two positions of boundaries that stay.
+    pub fn find_duplicated_block(&self, change: &LayoutChange) -> Option<BlockId> {
         let groups = self.list_groups(change);
-        let replacements = groups.iter().filter_map(Group::to_replacement);
-        replacements
-            .chain(find_transferred_track(&groups))
-            .collect()
+        let mut lines = (groups.iter())
+            .filter(|it| it.retired.blocks.is_empty() && it.added.kept_boundaries.is_empty())
+            .peekable();
+        lines.peek()?;
+        let is_kept =
+            |block: &BlockId| !self.is_retired(*block) && !change.retired_blocks.contains(block);
+        let mut kept_blocks = HashMap::new();
+        for block in self.blocks().filter(is_kept) {
+            let numbers = self.block_links(block).flat_map(|(from, to)| [from, to]);
+            kept_blocks.extend(numbers.map(|it| (self.positions_dm[it as usize], block)));
+        }
+        // The line may replace track that was already drawn at the positions of other track.
+        for (position, _) in groups.iter().flat_map(|it| it.retired.boundaries.values()) {
+            kept_blocks.remove(position);
+        }
+        lines.find_map(|line| {
+            let positions = BTreeSet::from_iter(line.added.boundaries.values().map(|it| it.0));
+            positions
+                .iter()
+                .filter_map(|it| kept_blocks.get(it))
+                .nth(1)
+                .copied()
+        })
     }
 
     /// Like [`Self::list_replacements`], but only by shared boundaries and names. Stored batches of
@@ -165,61 +256,68 @@ impl Layout {
     }
 
     fn list_groups(&self, change: &LayoutChange) -> Vec<Group> {
-        let retired =
-            (change.retired_blocks.iter()).map(|&block| (block, self.define_block(block)));
-        let added = (self.block_count()..)
-            .map(BlockId)
-            .zip(change.added_blocks.iter().cloned());
-        let definitions: BTreeMap<BlockId, BlockDefinition> = retired.chain(added).collect();
-        let kept_boundaries = self.list_kept_boundaries(change, definitions.values());
-        let get_position = |number: usize| match number.checked_sub(self.positions_dm.len()) {
-            Some(index) => change.added_boundaries_dm[index],
-            None => self.positions_dm[number],
-        };
-        let list_numbers = |block: BlockId| list_boundaries(&definitions[&block]);
-        let create_side = |blocks: BTreeSet<BlockId>| {
-            let mut side = Side {
-                is_connected: list_components(&blocks, list_numbers).len() == 1,
-                ..Side::default()
-            };
-            for &block in &blocks {
-                side.length_m += u64::from(definitions[&block].length_m);
-                for number in BTreeSet::from_iter(list_numbers(block)) {
-                    let position = get_position(number as usize);
-                    side.boundaries.entry(number).or_insert((position, 0)).1 += 1;
-                    side.kept_boundaries.extend(kept_boundaries.get(&number));
-                }
-            }
-            Side { blocks, ..side }
-        };
-        let list_joints = |block: BlockId| {
-            let name = Joint::Name(&definitions[&block].name);
-            list_numbers(block).map(Joint::Boundary).chain([name])
-        };
-        let create_group = |mut blocks: BTreeSet<BlockId>| Group {
-            added: create_side(blocks.split_off(&BlockId(self.block_count()))),
-            retired: create_side(blocks),
-        };
-        let components = list_components(&definitions.keys().copied().collect(), list_joints);
-        components.into_iter().map(create_group).collect()
-    }
-
-    /// Returns the boundaries that `changed_blocks` share with blocks that `change` keeps.
-    fn list_kept_boundaries<'a>(
-        &self,
-        change: &LayoutChange,
-        changed_blocks: impl Iterator<Item = &'a BlockDefinition>,
-    ) -> BTreeSet<u32> {
-        let mut is_changed = vec![false; self.boundary_count() as usize];
-        for number in changed_blocks.flat_map(list_boundaries) {
-            if let Some(flag) = is_changed.get_mut(number as usize) {
-                *flag = true;
+        let mut is_kept = vec![false; self.boundary_count() as usize];
+        for block in (self.blocks()).filter(|block| !change.retired_blocks.contains(block)) {
+            for number in self.block_links(block).flat_map(|(from, to)| [from, to]) {
+                is_kept[number as usize] = true;
             }
         }
-        (self.blocks())
-            .filter(|block| !change.retired_blocks.contains(block))
-            .flat_map(|block| self.block_links(block).flat_map(|(from, to)| [from, to]))
-            .filter(|&number| is_changed[number as usize])
-            .collect()
+        list_groups(
+            change,
+            (self.block_count(), &self.positions_dm),
+            |block| self.define_block(block),
+            |number| is_kept.get(number as usize) == Some(&true),
+        )
     }
+}
+
+fn pair_groups(groups: &[Group]) -> Vec<Replacement> {
+    let replacements = groups.iter().filter_map(Group::to_replacement);
+    replacements.chain(find_transferred_track(groups)).collect()
+}
+
+/// The arguments describe the layout before `change`. `is_kept` tells whether a boundary number
+/// belongs to a block that stays.
+fn list_groups(
+    change: &LayoutChange,
+    (block_count, positions_dm): (u32, &[[i32; 2]]),
+    define_block: impl Fn(BlockId) -> BlockDefinition,
+    is_kept: impl Fn(u32) -> bool,
+) -> Vec<Group> {
+    let retired = (change.retired_blocks.iter()).map(|&block| (block, define_block(block)));
+    let added = (block_count..)
+        .map(BlockId)
+        .zip(change.added_blocks.iter().cloned());
+    let definitions: BTreeMap<BlockId, BlockDefinition> = retired.chain(added).collect();
+    let get_position = |number: usize| match number.checked_sub(positions_dm.len()) {
+        Some(index) => change.added_boundaries_dm[index],
+        None => positions_dm[number],
+    };
+    let list_numbers = |block: BlockId| list_boundaries(&definitions[&block]);
+    let create_side = |blocks: BTreeSet<BlockId>| {
+        let mut side = Side {
+            is_connected: list_components(&blocks, list_numbers).len() == 1,
+            ..Side::default()
+        };
+        for &block in &blocks {
+            side.length_m += u64::from(definitions[&block].length_m);
+            for number in BTreeSet::from_iter(list_numbers(block)) {
+                let position = get_position(number as usize);
+                side.boundaries.entry(number).or_insert((position, 0)).1 += 1;
+                side.kept_boundaries
+                    .extend(is_kept(number).then_some(number));
+            }
+        }
+        Side { blocks, ..side }
+    };
+    let list_joints = |block: BlockId| {
+        let name = Joint::Name(&definitions[&block].name);
+        list_numbers(block).map(Joint::Boundary).chain([name])
+    };
+    let create_group = |mut blocks: BTreeSet<BlockId>| Group {
+        added: create_side(blocks.split_off(&BlockId(block_count))),
+        retired: create_side(blocks),
+    };
+    let components = list_components(&definitions.keys().copied().collect(), list_joints);
+    components.into_iter().map(create_group).collect()
 }

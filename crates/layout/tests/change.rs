@@ -112,3 +112,21 @@ fn an_empty_change_keeps_the_digest_of_a_generated_layout() {
         layout.digest()
     );
 }
+
+#[test]
+fn moving_30_000_separate_line_ends_transfers_no_track() {
+    let create_lines = |end_m: f64| {
+        let mut builder = LayoutBuilder::default();
+        for index in 0..30_000 {
+            let y_m = f64::from(index);
+            let [first, second, third] =
+                [0.0, 100.0, end_m].map(|x_m| builder.add_boundary(Point { x_m, y_m }).unwrap());
+            (builder.add_block(&format!("A{index}"), 100, &[(first, second)])).unwrap();
+            (builder.add_block(&format!("B{index}"), 100, &[(second, third)])).unwrap();
+        }
+        builder.build().unwrap()
+    };
+    let before = create_lines(200.0);
+    let change = before.compute_change(&create_lines(201.0));
+    assert_eq!(before.list_replacements(&change).len(), 30_000);
+}

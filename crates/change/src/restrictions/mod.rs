@@ -7,7 +7,8 @@ mod tests;
 use crate::ChangeRefusal;
 use std::collections::BTreeSet;
 use vumara_authority::{
-    BlockId, MAX_RESTRICTION_BLOCK_COUNT, Restriction, RestrictionRecord, RulesVersion,
+    BlockId, MAX_RESTRICTION_BLOCK_COUNT, MAX_STORED_RESTRICTION_BLOCK_COUNT, Restriction,
+    RestrictionRecord, RulesVersion,
 };
 use vumara_layout::{Layout, LayoutChange, Replacement};
 
@@ -34,6 +35,14 @@ pub(crate) fn transform_restrictions(
     rules_version: RulesVersion,
 ) -> Result<(), ChangeRefusal> {
     let is_checked = rules_version != RulesVersion::V2;
+    let max_block_count = match is_checked {
+        true => MAX_STORED_RESTRICTION_BLOCK_COUNT,
+        false => MAX_RESTRICTION_BLOCK_COUNT,
+    };
+    // The copy would have neither the restrictions nor the holders of the track.
+    if is_checked && let Some(block) = layout.find_duplicated_block(change) {
+        return Err(ChangeRefusal::DuplicateTrack { block });
+    }
     let replacements = if is_checked {
         layout.list_replacements(change)
     } else {
@@ -58,7 +67,7 @@ pub(crate) fn transform_restrictions(
             return Err(ChangeRefusal::RemovedTrackRestricted { id: *id, block });
         }
         replace_blocks(blocks, &replacements);
-        if blocks.len() > MAX_RESTRICTION_BLOCK_COUNT {
+        if blocks.len() > max_block_count {
             return Err(ChangeRefusal::RestrictionTooLarge { id: *id });
         }
     }

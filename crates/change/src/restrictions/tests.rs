@@ -119,6 +119,58 @@ fn track_that_passes_between_two_line_ends_keeps_its_restrictions_and_no_other_t
     assert_eq!(network.list_stopped_names(), ["#retired-1", "D"]);
 }
 
+#[test]
+fn a_line_cannot_be_added_under_new_names_before_it_is_removed() {
+    let track = create_track(&[("A", 0..1), ("B", 1..2)]);
+    let add_line = |y_m| {
+        let mut builder = LayoutBuilder::default();
+        let mut add_boundary = |x_m, y_m| builder.add_boundary(Point { x_m, y_m }).unwrap();
+        let old = [0.0, 100.0, 200.0].map(|x_m| add_boundary(x_m, 0.0));
+        let new = [0.0, 200.0].map(|x_m| add_boundary(x_m, y_m));
+        builder.add_block("A", 100, &[(old[0], old[1])]).unwrap();
+        builder.add_block("B", 100, &[(old[1], old[2])]).unwrap();
+        builder.add_block("C", 200, &[(new[0], new[1])]).unwrap();
+        builder.build().unwrap()
+    };
+    let mut network = Network::new(&track, "B");
+    let refusal = ChangeRefusal::DuplicateTrack { block: BlockId(1) };
+    assert_eq!(network.change_layout(&add_line(0.0)), Err(refusal));
+    assert_eq!(network.change_layout(&add_line(4.0)), Ok(()));
+
+    let mut network = Network::new(&track, "B");
+    network.rules_version = RulesVersion::V2;
+    network.change_layout(&add_line(0.0)).unwrap();
+    network.change_track(&[("C", 0..2)]).unwrap();
+    assert_eq!(network.list_stopped_names(), ["#retired-1"]);
+}
+
+#[test]
+fn a_restriction_grows_to_its_stored_limit() {
+    let create_line = |split_count| {
+        let blocks = (0..MAX_RESTRICTION_BLOCK_COUNT as u32).flat_map(|index| {
+            let length = if index < split_count { 1 } else { 2 };
+            let starts = (2 * index..2 * index + 2).step_by(length as usize);
+            starts.map(move |start| (format!("B{start}"), start..start + length))
+        });
+        Track::from_iter(blocks)
+    };
+    let refusal = Err(ChangeRefusal::RestrictionTooLarge {
+        id: RestrictionId(1),
+    });
+    for (rules_version, split_count, expected) in [
+        (RulesVersion::V3, 896, Ok(())),
+        (RulesVersion::V3, 897, refusal),
+        (RulesVersion::V2, 1, refusal),
+    ] {
+        let mut network = Network::new(&create_line(0), "B0");
+        let blocks = network.layout.blocks().collect();
+        network.record.restriction = Restriction::StopBlocks { blocks };
+        network.rules_version = rules_version;
+        let target = create_layout(&create_line(split_count), 0.0);
+        assert_eq!(network.change_layout(&target), expected);
+    }
+}
+
 /// Keeps a random share of the blocks of `track`, and divides or omits the other sections at random.
 /// Names are reused for other sections.
 fn draw_track(track: &Track, random: &mut ChaCha8Rng) -> Track {
@@ -150,12 +202,20 @@ fn no_sequence_of_changes_takes_a_restriction_from_its_track() {
         let index = random.random_range(0..track.len());
         let (name, stopped) = track.clone().into_iter().nth(index).unwrap();
         let mut network = Network::new(&track, &name);
+        let (initial, mut changes, mut replacements) = (create_layout(&track, y_m), vec![], vec![]);
         for _ in 0..6 {
             let target = draw_track(&track, &mut random);
             let target_y_m = y_m + f64::from(random.random_bool(0.1));
-            if (network.change_layout(&create_layout(&target, target_y_m))).is_err() {
+            let target_layout = create_layout(&target, target_y_m);
+            let change = network.layout.compute_change(&target_layout);
+            let next_replacements = network.layout.list_replacements(&change);
+            if network.change_layout(&target_layout).is_err() {
                 continue;
             }
+            changes.push(change);
+            replacements.extend(next_replacements);
+            let restored = initial.list_successive_replacements(&changes).unwrap();
+            assert_eq!(restored, replacements, "seed={seed}");
             (track, y_m) = (target, target_y_m);
             let stopped_names = network.list_stopped_names();
             for (name, sections) in &track {

@@ -96,7 +96,9 @@ fn compare_fields<T: Serialize>(path: &str, old: &T, new: &T, lines: &mut Vec<St
 /// Adds the name of the block that `refusal` is about.
 pub fn describe_refusal(refusal: ChangeRefusal, layout: &Layout) -> String {
     match refusal {
-        ChangeRefusal::BlockNotClosed { block } | ChangeRefusal::BlockHeld { block, .. } => {
+        ChangeRefusal::BlockNotClosed { block }
+        | ChangeRefusal::DuplicateTrack { block }
+        | ChangeRefusal::BlockHeld { block, .. } => {
             format!(
                 "{refusal} (block={block} is {:?})",
                 layout.block_name(block)

@@ -1,12 +1,11 @@
 //! Brings a console's files up to the configuration that the replicas execute, published or not.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use vumara_change::{Link, PublishedChange};
 use vumara_config::{ClusterConfig, ClusterDirectory, ConfigError};
-use vumara_layout::{BlockId, Layout, LayoutChange};
+use vumara_layout::{Layout, LayoutChange, Replacement};
 use vumara_protocol::AnswerCertificate;
 
 use super::action::Action;
@@ -67,30 +66,28 @@ impl KnownConfiguration {
         self.layout.clone()
     }
 
-    /// Returns whether each change that retired one of `blocks`, or a successor, replaced all its
-    /// track. [`Self::update_layout`] must have downloaded the differences.
-    pub fn has_complete_successors(&self, blocks: Vec<BlockId>) -> Result<bool> {
-        let mut blocks = BTreeSet::from_iter(blocks);
+    /// Returns the replacements of all changes, oldest first.
+    pub fn list_replacements(&self) -> Result<Vec<Replacement>> {
+        let layout = self.config.initial().load_layout()?;
+        Ok(layout.list_successive_replacements(self.iter_differences())?)
+    }
+
+    /// Passes each layout that the cluster has had to `visit_layout`.
+    pub fn visit_layouts(&self, mut visit_layout: impl FnMut(&Layout)) -> Result<()> {
         let mut layout = self.config.initial().load_layout()?;
-        let differences = (self.config.published_changes().iter())
-            .filter_map(|change| change.layout.as_ref())
-            .chain(&self.unpublished_difference);
-        for difference in differences {
-            for replacement in layout.list_replacements(difference) {
-                let count = blocks.len();
-                if replacement.is_complete {
-                    blocks.retain(|block| replacement.retired_blocks.binary_search(block).is_err());
-                }
-                if blocks.len() < count {
-                    blocks.extend(replacement.added_blocks);
-                }
-            }
-            if (difference.retired_blocks.iter()).any(|block| blocks.contains(block)) {
-                return Ok(false);
-            }
+        visit_layout(&layout);
+        for difference in self.iter_differences() {
             layout = layout.apply_changes([difference])?.into();
+            visit_layout(&layout);
         }
-        Ok(true)
+        Ok(())
+    }
+
+    /// [`Self::update_layout`] must have downloaded them.
+    fn iter_differences(&self) -> impl Iterator<Item = &LayoutChange> {
+        (self.config.published_changes().iter())
+            .filter_map(|change| change.layout.as_ref())
+            .chain(&self.unpublished_difference)
     }
 
     /// Returns the longest `permission_lifetime_ms` that the cluster has had, since a train without

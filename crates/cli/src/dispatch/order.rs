@@ -8,6 +8,7 @@ use vumara_authority::{
     BlockId, Command, CommandRefusal, CommandReply, MAX_RESTRICTION_BLOCK_COUNT, Restriction,
     RestrictionId,
 };
+use vumara_layout::{list_removed_blocks, list_successors};
 use vumara_observer::audit::get_restricted_blocks;
 
 use super::configuration::KnownConfiguration;
@@ -94,17 +95,23 @@ impl Order {
             }
         }
         let layout = known.get_layout().expect("a stop loads the layout");
-        for (blocks, error) in selection.list_lost_matches(&first_layout, layout) {
-            if !known.has_complete_successors(blocks)? {
-                progress.selector_errors.push(error.to_string());
+        let lost_matches = selection.list_lost_matches(&first_layout, layout);
+        if !lost_matches.is_empty() {
+            let replacements = known.list_replacements()?;
+            for (blocks, error) in lost_matches {
+                if !list_removed_blocks(&blocks, &replacements, |it| layout.is_retired(it))
+                    .is_empty()
+                {
+                    progress.selector_errors.push(error.to_string());
+                }
             }
         }
         progress.is_area_unconfirmed = false;
         Ok(())
     }
 
-    /// Counts the stop whose identifier refused the last part as the order's, if it overlaps the area
-    /// and differs from the part only in added or retired blocks. Returns whether it did.
+    /// Counts the stop whose identifier refused the last part as the order's, if the changes have
+    /// made it of that part, as this or another layout of the cluster has it. Returns whether it did.
     fn adopt_earlier_stop(
         &self,
         session: &mut Session,
@@ -125,20 +132,26 @@ impl Order {
             return Ok(false);
         };
         let id = *id;
-        let sent_blocks = BTreeSet::from_iter(get_restricted_blocks(restriction).iter().copied());
+        let mut parts = BTreeSet::from([get_restricted_blocks(restriction).to_vec()]);
         progress.has_ambiguous_id = true;
-        let Some(Restriction::StopBlocks { blocks }) = read_restriction(session, id)? else {
+        let Some(Restriction::StopBlocks { mut blocks }) = read_restriction(session, id)? else {
             progress.has_ambiguous_id = false;
             return Ok(false);
         };
-        let stored_blocks = BTreeSet::from_iter(blocks);
         known.update_layout(&mut session.console)?;
         let initial_layout = known.get_config().initial().load_layout()?;
         let layout = known.get_layout().expect("a stop loads the layout");
-        let is_changed =
-            |block: &BlockId| block.0 >= initial_layout.block_count() || layout.is_retired(*block);
-        let is_adopted = (stored_blocks.symmetric_difference(&sent_blocks)).all(is_changed)
-            && (selection.list_matches(layout).iter()).any(|block| stored_blocks.contains(block));
+        let replacements = known.list_replacements()?;
+        known.visit_layouts(|layout| {
+            let area = selection.find_blocks(layout).unwrap_or_default();
+            let part = (area.chunks(MAX_RESTRICTION_BLOCK_COUNT)).nth(progress.ids.len());
+            parts.extend(part.map(<[_]>::to_vec));
+        })?;
+        let is_retired = |block| layout.is_retired(block);
+        blocks.retain(|&block| !is_retired(block));
+        let is_adopted = !blocks.is_empty()
+            && (parts.iter())
+                .any(|part| list_successors(part, &replacements, is_retired) == blocks);
         progress.has_ambiguous_id = !is_adopted && layout.digest() != initial_layout.digest();
         if is_adopted {
             progress.ids.push(id);
@@ -164,7 +177,7 @@ impl Order {
             let restriction = self.create_part(part);
             let id = self.send_part(session, &restriction, progress.ids.len())?;
             match session.get_last_reply() {
-                CommandReply::Imposed(_) => {}
+                CommandReply::Imposed(_) | CommandReply::PartlyImposed { .. } => {}
                 // The successors of retired blocks have made the part too large.
                 CommandReply::Refused(CommandRefusal::TooManyBlocks) if part.len() > 1 => {
                     session.exchanges.pop();
@@ -259,8 +272,7 @@ fn read_covered_blocks(session: &mut Session, ids: &[RestrictionId]) -> Result<B
             continue;
         };
         covered_blocks.extend(&blocks);
-        let is_imposition =
-            |it: &&mut Exchange| matches!(&it.reply, CommandReply::Imposed(it) if it.id == id);
+        let is_imposition = |it: &&mut Exchange| matches!(it.reply, CommandReply::Imposed(summary) | CommandReply::PartlyImposed { summary, .. } if summary.id == id);
         if let Some(exchange) = session.exchanges.iter_mut().find(is_imposition) {
             exchange.stored_blocks = Some(blocks);
         }

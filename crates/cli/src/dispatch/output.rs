@@ -180,7 +180,7 @@ impl Report<'_> {
                 "The device needs the next key generation, from `vumara keys issue --generation`."
                     .to_owned(),
             ],
-            CommandReply::Imposed(summary) => {
+            CommandReply::Imposed(summary) | CommandReply::PartlyImposed { summary, .. } => {
                 let mut lines = vec![format!(
                     "Imposed {}",
                     self.describe_summary(summary, track_state)
@@ -356,9 +356,9 @@ impl Report<'_> {
 /// Whether the text for `exchange` can state how long a train may go on.
 pub fn states_lifetime(exchange: &Exchange) -> bool {
     match &exchange.reply {
-        CommandReply::Imposed(summary) | CommandReply::Restriction { summary, .. } => {
-            summary.kind != RestrictionKind::Closure
-        }
+        CommandReply::Imposed(summary)
+        | CommandReply::PartlyImposed { summary, .. }
+        | CommandReply::Restriction { summary, .. } => summary.kind != RestrictionKind::Closure,
         reply => matches!(reply, CommandReply::Reasons { .. }),
     }
 }

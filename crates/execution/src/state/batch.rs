@@ -3,6 +3,7 @@
 
 use super::clock::Timestamps;
 use super::retired_track::RetiredTrack;
+use super::retired_track::report_removed_blocks;
 use super::session::{Session, is_state_change};
 use super::table::{DeviceTable, TableWriter};
 use super::{LastAnswers, StateMachine};
@@ -364,8 +365,9 @@ impl<'a> BatchRun<'a> {
         let Some(verdict) = self.admit_input(input_index, input) else {
             return Ok(());
         };
+        let mut removed_blocks = Vec::new();
         if self.has_version_3_rules() {
-            (self.retired_track)
+            removed_blocks = (self.retired_track)
                 .redirect_stop_order(&mut command, self.configurations.replacements());
         }
         if let Some(refusal) = self
@@ -382,6 +384,7 @@ impl<'a> BatchRun<'a> {
             .date_command(input.header.reference_height, can_show_clear);
         let mut reply = (self.authority).apply_command(dispatcher, timestamp_ms, &command);
         self.monitor.check_command(dispatcher, &command, &reply)?;
+        report_removed_blocks(&mut reply, removed_blocks);
         (self.timestamps).label_expiries(&mut reply, self.executed.batch.time_ms);
         self.encode_reply(&reply)?;
         self.record_answer(input, verdict);

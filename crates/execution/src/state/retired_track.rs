@@ -1,11 +1,10 @@
 //! What inputs that name a retired block do.
 
-use std::collections::BTreeSet;
 use vumara_authority::{
-    BlockId, Command, CommandRefusal, Device, Layout, MAX_RESTRICTION_BLOCK_COUNT, Request,
-    Restriction, RulesVersion, SegmentId,
+    BlockId, Command, CommandRefusal, CommandReply, Device, Layout, MAX_RESTRICTION_BLOCK_COUNT,
+    Request, Restriction, RulesVersion, SegmentId,
 };
-use vumara_layout::Replacement;
+use vumara_layout::{Replacement, list_removed_blocks, list_successors};
 
 /// No layout has this segment.
 const UNKNOWN_SEGMENT: SegmentId = SegmentId(u32::MAX);
@@ -52,31 +51,33 @@ impl RetiredTrack {
 
     /// Makes a valid stop order cover the live track that has replaced its retired blocks, so that
     /// it takes effect whatever layout its console has. It stays as it is if no live block remains.
-    pub(super) fn redirect_stop_order(&self, command: &mut Command, replacements: &[Replacement]) {
+    /// Returns the blocks whose track it may no longer cover.
+    pub(super) fn redirect_stop_order(
+        &self,
+        command: &mut Command,
+        replacements: &[Replacement],
+    ) -> Vec<BlockId> {
         let (Command::Impose { restriction, .. } | Command::ImposeWithReason { restriction, .. }) =
             command
         else {
-            return;
+            return Vec::new();
         };
         let Restriction::StopBlocks { blocks } = restriction else {
-            return;
+            return Vec::new();
         };
-        if !blocks.iter().any(|&block| self.is_retired(block))
+        let is_retired = |block| self.is_retired(block);
+        if !blocks.iter().copied().any(is_retired)
             || blocks.len() > MAX_RESTRICTION_BLOCK_COUNT
             || !blocks.is_sorted_by(|first, second| first < second)
         {
-            return;
+            return Vec::new();
         }
-        let mut covered = BTreeSet::from_iter(blocks.iter().copied());
-        for replacement in replacements {
-            if (replacement.retired_blocks.iter()).any(|block| covered.contains(block)) {
-                covered.extend(&replacement.added_blocks);
-            }
+        let removed_blocks = list_removed_blocks(blocks, replacements, is_retired);
+        let successors = list_successors(blocks, replacements, is_retired);
+        if !successors.is_empty() {
+            *blocks = successors;
         }
-        covered.retain(|&block| !self.is_retired(block));
-        if !covered.is_empty() {
-            *blocks = Vec::from_iter(covered);
-        }
+        removed_blocks
     }
 
     /// A console with an old layout must not believe that `command` applies to live track.
@@ -109,5 +110,17 @@ impl RetiredTrack {
         (blocks.iter().copied())
             .find(|&block| self.is_retired(block))
             .map(|block| CommandRefusal::UnknownBlock { block })
+    }
+}
+
+/// Tells the sender of an imposed stop order about its `removed_blocks`, if there are any.
+pub(super) fn report_removed_blocks(reply: &mut CommandReply, removed_blocks: Vec<BlockId>) {
+    if let CommandReply::Imposed(summary) = *reply
+        && !removed_blocks.is_empty()
+    {
+        *reply = CommandReply::PartlyImposed {
+            summary,
+            removed_blocks,
+        };
     }
 }

@@ -586,6 +586,12 @@ fn a_stop_order_covers_the_live_successors_of_its_retired_blocks() {
             assert_eq!(reply, refuse_block(1));
             continue;
         }
+        assert!(
+            matches!(&reply, CommandReply::PartlyImposed { removed_blocks, .. } if *removed_blocks == [BlockId(7)]),
+            "reply={reply:?}"
+        );
+        let reply = fixture.impose_restriction(2, stop_blocks(&[0, 1]));
+        assert!(matches!(reply, CommandReply::Imposed(_)), "reply={reply:?}");
         let reply = fixture.send_command(
             0,
             &Command::ShowRestriction {

@@ -37,7 +37,7 @@ impl CommandStep {
         commands.filter_map(move |(window, operation)| {
             let (header, subject) = (operation.input.header, operation.get_subject());
             let reply = (operation.response.as_ref()).map(|it| CommandReply::decode(&it.decision));
-            let (Ok(mut command), Ok(reply)) = (
+            let (Ok(mut command), Ok(mut reply)) = (
                 Command::decode(operation.input.payload()),
                 reply.transpose(),
             ) else {
@@ -50,6 +50,25 @@ impl CommandStep {
                 }
                 return None;
             };
+            let expected = list_removed_blocks(context, &command, window.from.height);
+            let reported = match reply {
+                Some(CommandReply::Imposed(_)) => Some(Vec::new()),
+                Some(CommandReply::PartlyImposed {
+                    summary,
+                    removed_blocks,
+                }) => {
+                    reply = Some(CommandReply::Imposed(summary));
+                    Some(removed_blocks)
+                }
+                _ => None,
+            };
+            if let Some(reported) = reported.filter(|blocks| *blocks != expected) {
+                context.report_violation(
+                    Promise::Rules,
+                    &subject,
+                    format!("expected removed_blocks={expected:?}, not {reported:?}"),
+                );
+            }
             redirect_stop_order(context, &mut command, window.from.height);
             if let Err(refusal) = validate_command(
                 context,
@@ -81,6 +100,33 @@ impl CommandStep {
             })
         })
     }
+}
+
+/// Lists the blocks of a stop order in the batch at `height` that lack complete successors.
+fn list_removed_blocks(context: &Context<'_>, command: &Command, height: u64) -> Vec<BlockId> {
+    let (Command::Impose { restriction, .. } | Command::ImposeWithReason { restriction, .. }) =
+        command
+    else {
+        return Vec::new();
+    };
+    let Restriction::StopBlocks { blocks } = restriction else {
+        return Vec::new();
+    };
+    let layout = context.header.get_configuration(height).1;
+    let is_retired = |block: &BlockId| layout.contains_block(*block) && layout.is_retired(*block);
+    let is_removed = |block: &BlockId| {
+        let earlier = (context.header.changes.iter()).filter(|change| change.link.height < height);
+        let mut track = vec![*block];
+        for replacement in earlier.flat_map(|change| &change.replacements) {
+            let is_replaced = |block: &BlockId| replacement.retired_blocks.contains(block);
+            if replacement.is_complete && track.iter().any(is_replaced) {
+                track.retain(|block| !is_replaced(block));
+                track.extend(&replacement.added_blocks);
+            }
+        }
+        track.iter().any(is_retired)
+    };
+    Vec::from_iter(blocks.iter().copied().filter(is_retired).filter(is_removed))
 }
 
 /// Gives a stop order in the batch at `height` the live successors of its retired blocks.

@@ -2,7 +2,7 @@
 //! never stored.
 
 use std::collections::{HashMap, HashSet};
-use std::io;
+use std::io::{self, SeekFrom};
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::available_parallelism;
@@ -89,6 +89,7 @@ pub(super) fn read_map(
         }
         _ => Ok(None),
     })?;
+    check_file_length(path)?;
     let node_ids: HashSet<i64> = (ways.iter())
         .flat_map(|(_, way)| way.node_ids.iter().copied())
         .collect();
@@ -174,6 +175,24 @@ fn collect_elements<T: Send + PartialEq>(
         return Err(LayoutError::new(kind, pair[0].0, reason).into());
     }
     Ok(elements)
+}
+
+/// The library takes an incomplete length prefix for the end of the file.
+fn check_file_length(path: &Path) -> Result<(), FormatError> {
+    let mut blobs = BlobReader::seekable_from_path(path).map_err(convert_error)?;
+    let mut expected_length = 0;
+    while let Some(header) = blobs.next_header_skip_blob() {
+        header.map_err(convert_error)?;
+        expected_length = blobs
+            .seek_raw(SeekFrom::Current(0))
+            .map_err(convert_error)?;
+    }
+    match path.metadata()?.len() {
+        length if length == expected_length => Ok(()),
+        length => Err(FormatError::Malformed(format!(
+            "the PBF file is truncated: it has length={length}, but its last blob ends at offset={expected_length}"
+        ))),
+    }
 }
 
 fn check_features(header: &HeaderBlock) -> Result<(), LayoutError> {

@@ -249,7 +249,7 @@ impl<'a> EventDecoder<'a> {
                         | Command::ImposeWithReason {
                             id, restriction, ..
                         },
-                        CommandReply::Imposed(_),
+                        CommandReply::Imposed(_) | CommandReply::PartlyImposed { .. },
                     ) => {
                         self.restrictions.insert(*id, restriction.clone());
                     }

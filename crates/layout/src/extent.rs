@@ -1,0 +1,49 @@
+//! Finds overlapping rectangles without comparing all pairs.
+
+use std::ops::RangeInclusive;
+
+/// The lowest and the highest position on each axis.
+pub(crate) type Extent = [RangeInclusive<i32>; 2];
+
+/// A bounding volume hierarchy of extents, each with its owner's index.
+pub(crate) enum ExtentTree {
+    Empty,
+    Leaf(usize, Extent),
+    Branch(Extent, Box<[Self; 2]>),
+}
+
+fn is_overlapping(first: &Extent, second: &Extent) -> bool {
+    (first.iter().zip(second)).all(|(a, b)| a.start() <= b.end() && b.start() <= a.end())
+}
+
+impl ExtentTree {
+    pub(crate) fn new(entries: &mut [(usize, Extent)]) -> Self {
+        match entries {
+            [] => return Self::Empty,
+            [(owner, extent)] => return Self::Leaf(*owner, extent.clone()),
+            _ => {}
+        }
+        let bounds = [0, 1].map(|axis| {
+            let ranges = entries.iter().map(|it| &it.1[axis]);
+            let min = (ranges.clone()).fold(i32::MAX, |min, it| min.min(*it.start()));
+            min..=ranges.fold(i32::MIN, |max, it| max.max(*it.end()))
+        });
+        let [width, height] = (bounds.each_ref()).map(|it| it.end().abs_diff(*it.start()));
+        let (axis, middle) = (usize::from(height > width), entries.len() / 2);
+        entries.select_nth_unstable_by_key(middle, |it| *it.1[axis].start());
+        let (first, second) = entries.split_at_mut(middle);
+        Self::Branch(bounds, Box::new([Self::new(first), Self::new(second)]))
+    }
+
+    /// Returns whether `extent` overlaps one that is not of `excluded_owner`.
+    pub(crate) fn has_overlap(&self, extent: &Extent, excluded_owner: usize) -> bool {
+        match self {
+            Self::Empty => false,
+            Self::Leaf(owner, other) => *owner != excluded_owner && is_overlapping(extent, other),
+            Self::Branch(bounds, children) => {
+                is_overlapping(extent, bounds)
+                    && (children.iter()).any(|child| child.has_overlap(extent, excluded_owner))
+            }
+        }
+    }
+}
