@@ -79,6 +79,10 @@ fn lower_limits(limits_kmh: &mut [u16; 64], word: u64, speed_kmh: u16) {
     iter_bits(word).for_each(|bit| limits_kmh[bit] = limits_kmh[bit].min(speed_kmh));
 }
 
+fn lower_closures(closures: &mut [Option<RestrictionId>; 64], word: u64, id: RestrictionId) {
+    iter_bits(word).for_each(|bit| closures[bit] = Some(closures[bit].map_or(id, |it| it.min(id))));
+}
+
 /// Splits `restriction` into its kind and its block list, if it has one.
 pub(crate) fn split_restriction(
     restriction: &Restriction,
@@ -105,6 +109,8 @@ pub(crate) struct Restrictions {
     by_word: BTreeMap<usize, Arc<WordsById>>,
     /// Per word, the lowest limit of each block. Meaningful where `Plane::Limited` is set.
     speed_limits_kmh: BTreeMap<usize, [u16; 64]>,
+    /// Per word with a closure, the lowest closure of each block.
+    lowest_closures: BTreeMap<usize, [Option<RestrictionId>; 64]>,
     stop_orders: BTreeSet<(Option<TrainId>, RestrictionId)>,
     owned_counts: BTreeMap<DispatcherId, u32>,
 }
@@ -132,7 +138,11 @@ impl Restrictions {
             self.get_writable_words(index)
                 .insert(record.id, (kind, word));
             let plane = match kind {
-                RestrictionKind::Closure => Plane::Closed,
+                RestrictionKind::Closure => {
+                    let closures = self.lowest_closures.entry(index).or_insert([None; 64]);
+                    lower_closures(closures, word, record.id);
+                    Plane::Closed
+                }
                 RestrictionKind::SpeedLimit { speed_kmh } => {
                     let limits_kmh = self.speed_limits_kmh.entry(index).or_insert([u16::MAX; 64]);
                     lower_limits(limits_kmh, word, speed_kmh);
@@ -217,9 +227,14 @@ impl Restrictions {
     fn rebuild_word(&mut self, index: usize, planes: &mut Planes) {
         let (mut closed, mut stopped, mut limited) = (0, 0, 0);
         let mut limits_kmh = [u16::MAX; 64];
-        for (_, kind, word) in self.iter_word(index) {
+        let mut closures = [None; 64];
+        for (id, kind, word) in self.iter_word(index) {
             match kind {
-                RestrictionKind::Closure => closed |= word,
+                RestrictionKind::Closure => {
+                    // The identifiers ascend, so only a newly closed block gets this one.
+                    lower_closures(&mut closures, word & !closed, id);
+                    closed |= word;
+                }
                 RestrictionKind::SpeedLimit { speed_kmh } => {
                     limited |= word;
                     lower_limits(&mut limits_kmh, word, speed_kmh);
@@ -230,6 +245,10 @@ impl Restrictions {
         match limited {
             0 => self.speed_limits_kmh.remove(&index),
             _ => self.speed_limits_kmh.insert(index, limits_kmh),
+        };
+        match closed {
+            0 => self.lowest_closures.remove(&index),
+            _ => self.lowest_closures.insert(index, closures),
         };
         planes.set_word(Plane::Closed, index, closed);
         planes.set_word(Plane::Stopped, index, stopped);
@@ -251,6 +270,11 @@ impl Restrictions {
         block: BlockId,
         exempt_id: Option<RestrictionId>,
     ) -> Option<RestrictionId> {
+        let (index, bit) = locate_block(block);
+        let lowest_id = self.lowest_closures.get(&index)?[bit]?;
+        if Some(lowest_id) != exempt_id {
+            return Some(lowest_id);
+        }
         (self.iter_covering(block)).find_map(|(id, kind)| {
             (kind == RestrictionKind::Closure && Some(id) != exempt_id).then_some(id)
         })

@@ -1,16 +1,14 @@
-//! A restore at the highest quota of restrictions.
+//! A restore and queries at the highest quota of restrictions.
 
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use vumara_authority::{
-    BlockId, Configuration, DispatcherId, Layout, Parameters, Restriction, RestrictionId,
+    BlockId, Command, Configuration, DispatcherId, Layout, Parameters, Restriction, RestrictionId,
     RestrictionRecord, Snapshot,
 };
 
-/// A linear restore makes 4 million insertions, and a quadratic one 137 billion reads.
-#[test]
-fn overlapping_restrictions_are_restored_in_linear_time() {
+fn create_overlapping_restrictions() -> (Configuration, Snapshot) {
     let restriction_count = 65_536;
     let configuration = Configuration {
         layout: Arc::new(Layout::straight_line(64 * 64)),
@@ -34,6 +32,28 @@ fn overlapping_restrictions_are_restored_in_linear_time() {
         restrictions: (0..restriction_count).map(create_record).collect(),
         ..Snapshot::genesis(&configuration)
     };
+    (configuration, snapshot)
+}
+
+/// Scanning the restrictions for each query would take 137 billion reads.
+#[test]
+fn a_block_is_shown_without_scanning_its_restrictions() {
+    let (configuration, snapshot) = create_overlapping_restrictions();
+    let (sender, receiver) = mpsc::channel();
+    std::thread::spawn(move || {
+        let mut authority = vumara_authority_bitsets::restore(&configuration, &snapshot);
+        for block in (0..512).flat_map(|_| configuration.layout.blocks()) {
+            authority.apply_command(DispatcherId(0), 0, &Command::ShowBlock { block });
+        }
+        sender.send(())
+    });
+    assert_eq!(receiver.recv_timeout(Duration::from_secs(120)), Ok(()));
+}
+
+/// A linear restore makes 4 million insertions, and a quadratic one 137 billion reads.
+#[test]
+fn overlapping_restrictions_are_restored_in_linear_time() {
+    let (configuration, snapshot) = create_overlapping_restrictions();
     let (sender, receiver) = mpsc::channel();
     std::thread::spawn(move || {
         let authority = vumara_authority_bitsets::restore(&configuration, &snapshot);

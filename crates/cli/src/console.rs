@@ -2,6 +2,9 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -9,8 +12,10 @@ use serde::Serialize;
 use vumara_authority::CommandReply;
 use vumara_client::{DispatcherClient, ServiceConfig};
 use vumara_config::{ClusterConfig, ClusterDirectory, read_device_keys};
-use vumara_protocol::{DeviceClass, DeviceKeys};
-use vumara_service::fetch_links;
+use vumara_protocol::{DeviceClass, DeviceId, DeviceKeys, ReplicaId};
+use vumara_service::fetch_links_from;
+
+const LINK_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 pub const EXIT_STATUS_HELP: &str = "\
 Exit status:
@@ -70,19 +75,34 @@ pub struct ConsoleArguments {
 }
 
 impl ConsoleArguments {
-    fn load_keys(&self, config: &ClusterConfig) -> Result<DeviceKeys> {
+    /// Returns the dispatcher's keys, and a configuration that has that dispatcher.
+    fn load_keys(&self, config: &ClusterConfig) -> Result<(DeviceKeys, ClusterConfig)> {
         let path = self.keys.clone().unwrap_or_else(|| {
             ClusterDirectory(config.path.with_file_name(""))
                 .get_dispatcher_key_file(self.dispatcher.unwrap_or(0))
         });
         let mut candidates = read_device_keys(&path, config.cluster_id)?;
-        candidates.retain(|keys| match config.roster.classify_device(keys.device) {
-            Some(DeviceClass::Dispatcher(index)) => self.dispatcher.is_none_or(|i| i == index),
-            _ => false,
-        });
-        let path = path.display();
+        let (path, mut config) = (path.display(), config.clone());
+        let is_selected =
+            |config: &ClusterConfig, device| match config.roster.classify_device(device) {
+                Some(DeviceClass::Dispatcher(index)) => self.dispatcher.is_none_or(|i| i == index),
+                _ => false,
+            };
+        let devices = Vec::from_iter(candidates.iter().map(|keys| keys.device));
+        // A change that the console's files lack may have added the dispatcher.
+        if !devices.iter().any(|&it| is_selected(&config, it)) && !has_devices(&config, &devices) {
+            let timeout_s = self.timeout_s;
+            config = wait_for_devices(&config, &devices, Duration::from_secs(timeout_s))
+                .with_context(|| {
+                    format!(
+                        "{path} is for a device outside the roster, and no replica sent a change that \
+                         adds it within timeout_s={timeout_s}, so no command was sent"
+                    )
+                })?;
+        }
+        candidates.retain(|keys| is_selected(&config, keys.device));
         match (candidates.len(), self.dispatcher) {
-            (1, _) => Ok(candidates.remove(0)),
+            (1, _) => Ok((candidates.remove(0), config)),
             (0, Some(index)) => bail!("{path} has no keys for --dispatcher {index}"),
             (0, None) => bail!("{path} has no keys for a dispatcher"),
             (count, _) => {
@@ -92,12 +112,7 @@ impl ConsoleArguments {
     }
 
     pub fn connect(&self, config: &ClusterConfig) -> Result<Console> {
-        let mut newest = config.clone();
-        let keys = match self.load_keys(config) {
-            // A change that the console's files lack may have added the dispatcher.
-            Err(_) if fetch_links(&mut newest) => self.load_keys(&newest)?,
-            keys => keys?,
-        };
+        let (keys, newest) = self.load_keys(config)?;
         let timeout = Duration::from_secs(self.timeout_s);
         let client = DispatcherClient::connect(&ServiceConfig::from(&newest), keys, timeout)
             .context("cannot open the dispatcher's session, so no command was sent")?;
@@ -107,6 +122,38 @@ impl ConsoleArguments {
             saved_number: config.number(),
         })
     }
+}
+
+fn has_devices(config: &ClusterConfig, devices: &[DeviceId]) -> bool {
+    (devices.iter()).all(|&device| config.roster.classify_device(device).is_some())
+}
+
+/// Asks all replicas at once for links, until one has extended `config` to all `devices`.
+fn wait_for_devices(
+    config: &ClusterConfig,
+    devices: &[DeviceId],
+    timeout: Duration,
+) -> Option<ClusterConfig> {
+    let (sender, receiver) = mpsc::channel();
+    let is_finished = Arc::new(AtomicBool::new(false));
+    for replica in ReplicaId::all() {
+        let (mut config, devices) = (config.clone(), devices.to_vec());
+        let (sender, is_finished) = (sender.clone(), is_finished.clone());
+        // It is not joined, so that a stalled replica delays no command.
+        thread::spawn(move || {
+            while !is_finished.load(Ordering::Relaxed) {
+                fetch_links_from(replica, &mut config);
+                if has_devices(&config, &devices) {
+                    _ = sender.send(config);
+                    return;
+                }
+                thread::sleep(LINK_RETRY_INTERVAL);
+            }
+        });
+    }
+    let config = receiver.recv_timeout(timeout).ok();
+    is_finished.store(true, Ordering::Relaxed);
+    config
 }
 
 pub struct Console {

@@ -282,21 +282,13 @@ fn a_command_without_a_certified_reply_has_an_unknown_result() {
 }
 
 #[test]
-fn invalid_arguments_are_refused_and_send_no_command() {
-    let cluster = start_cluster(5_000, 4);
+fn invalid_syntax_and_keys_are_refused_before_connecting() {
+    let cluster = LocalCluster::create();
     for (line, expected) in [
         ("stop", "required"),
-        ("stop B1 b2", r#""b2" is not the name of a block"#),
-        ("stop B1 --prefix X", r#"--prefix "X" matches no block"#),
         ("stop --prefix ''", "a value is required"),
-        (
-            "stop --rectangle -9,-9,-5,-5",
-            "--rectangle -9,-9,-5,-5 matches no block",
-        ),
         ("stop --rectangle 0,0,NaN,5", "expected 4 numbers"),
-        ("stop --prefix B --id 4294967295", "restriction_count=2"),
         ("limit-speed --speed-kmh 0 B1", "--speed-kmh"),
-        ("permit-on-sight 0 --prefix B", "block_count=5000"),
         (
             "list --keys devices/trains.keys",
             "no keys for a dispatcher",
@@ -305,6 +297,26 @@ fn invalid_arguments_are_refused_and_send_no_command() {
             "list --keys devices/dispatcher-0.keys --dispatcher 1",
             "no keys for --dispatcher 1",
         ),
+    ] {
+        let output = run_dispatch(&cluster, line);
+        assert_refused(&output, &[expected]);
+        let errors = String::from_utf8_lossy(&output.stderr);
+        assert!(!errors.contains("session"), "{line}: {errors}");
+    }
+}
+
+#[test]
+fn invalid_areas_are_refused_and_send_no_command() {
+    let cluster = start_cluster(5_000, 4);
+    for (line, expected) in [
+        ("stop B1 b2", r#""b2" is not the name of a block"#),
+        ("stop B1 --prefix X", r#"--prefix "X" matches no block"#),
+        (
+            "stop --rectangle -9,-9,-5,-5",
+            "--rectangle -9,-9,-5,-5 matches no block",
+        ),
+        ("stop --prefix B --id 4294967295", "restriction_count=2"),
+        ("permit-on-sight 0 --prefix B", "block_count=5000"),
     ] {
         assert_refused(&run_dispatch(&cluster, line), &[expected]);
     }
@@ -330,6 +342,25 @@ fn a_repeated_stop_completes_an_area_or_says_that_it_is_incomplete() {
     assert_output(&cluster, "close --prefix B --id 50", REFUSED, expected);
     let expected = r#""is_incomplete": true"#;
     assert_output(&cluster, "--json close --prefix B", REFUSED, expected);
+}
+
+#[test]
+fn each_part_of_a_closure_states_the_height_of_its_check() {
+    let cluster = start_cluster(4_100, 4);
+    let text = assert_output(&cluster, "close --prefix B", 0, "");
+    assert_eq!(
+        text.matches("has no valid report at height ").count(),
+        2,
+        "{text}"
+    );
+    let results = query_results(&cluster, "close --prefix B");
+    let heights = [
+        &results[1]["height"],
+        &results[0]["track_height"],
+        &results[1]["track_height"],
+    ]
+    .map(|height| height.as_u64().unwrap());
+    assert!(heights.is_sorted(), "heights={heights:?}");
 }
 
 #[test]

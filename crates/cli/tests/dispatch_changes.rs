@@ -11,6 +11,7 @@ use support::{LocalCluster, TIMEOUT, assert_refused, run_vumara};
 use vumara_authority::{Layout, Parameters};
 use vumara_client::DispatcherClient;
 use vumara_config::{ClusterDirectory, read_change_file, read_device_keys};
+use vumara_launcher::Signal;
 use vumara_layout::{LayoutBuilder, Point};
 use vumara_protocol::REPLICA_COUNT;
 
@@ -158,6 +159,32 @@ fn a_console_with_the_first_files_stops_known_blocks_first_and_then_follows_the_
 }
 
 #[test]
+fn an_added_dispatcher_waits_for_the_replicas_like_any_other() {
+    let mut cluster = start_with_unpublished_layout(" --add-dispatchers 1");
+    publish_change(&cluster);
+    expect_status(&cluster, "change sync", 0);
+    let index = cluster.config.roster.dispatcher_count;
+    let line = format!("keys issue --dispatcher {index} --output added.keys");
+    expect_status(&cluster, &line, 0);
+    fs::remove_file(get_changes_file(&cluster)).unwrap();
+    (0..REPLICA_COUNT).for_each(|index| _ = cluster.stop_replica(index, Signal::TERM));
+
+    let directory = cluster.directory.0.clone();
+    let stop_all = |timeout_s| {
+        let line =
+            format!("dispatch stop-all --keys added.keys --cluster=. --timeout-s={timeout_s}");
+        run_vumara(&directory, line.split(' '))
+    };
+    std::thread::scope(|scope| {
+        let console = scope.spawn(|| stop_all(120));
+        assert_refused(&stop_all(1), &["within timeout_s=1", "no command was sent"]);
+        cluster.start_replicas(0..REPLICA_COUNT);
+        let output = console.join().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    });
+}
+
+#[test]
 fn a_stop_goes_out_despite_a_damaged_file_of_changes() {
     let cluster = start_with_unpublished_layout("");
     publish_change(&cluster);
@@ -175,11 +202,11 @@ fn a_stop_goes_out_despite_a_damaged_file_of_changes() {
     let mut bytes = fs::read(&path).unwrap();
     let offset = bytes.windows(3).position(|it| it == b"B5a").unwrap();
     bytes[offset] = b'X';
-    fs::write(&path, bytes).unwrap();
-    let text = expect_status(&cluster, "dispatch stop B1", 5);
-    assert!(text.contains("INCOMPLETE"), "{text}");
-    fs::remove_file(&path).unwrap();
-    assert_eq!(list_stopped_blocks(&cluster, &list_lift_ids(&text)), ["B1"]);
+    for name in ["B1", "B5a"] {
+        fs::write(&path, &bytes).unwrap();
+        let text = expect_status(&cluster, &format!("dispatch stop {name}"), 0);
+        assert_eq!(list_stopped_blocks(&cluster, &list_lift_ids(&text)), [name]);
+    }
 }
 
 #[test]

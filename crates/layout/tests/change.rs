@@ -1,8 +1,8 @@
 //! Layout changes keep the meaning of identifiers.
 
 use vumara_layout::{
-    BlockId, GeneratorConfig, Layout, LayoutBuilder, Point, Replacement, Route, SegmentId,
-    generate_layout,
+    BlockDefinition, BlockId, GeneratorConfig, Layout, LayoutBuilder, LayoutChange, Point,
+    Replacement, Route, SegmentId, generate_layout,
 };
 
 /// A line of named blocks, each from the previous block's end to its own `end_m`.
@@ -129,4 +129,30 @@ fn moving_30_000_separate_line_ends_transfers_no_track() {
     let before = create_lines(200.0);
     let change = before.compute_change(&create_lines(201.0));
     assert_eq!(before.list_replacements(&change).len(), 30_000);
+}
+
+/// Building each layout would copy 2 billion blocks.
+#[test]
+fn a_long_history_is_listed_without_building_its_layouts() {
+    let layout = Layout::straight_line(60_000);
+    let replace_block = |block: BlockId| LayoutChange {
+        retired_blocks: [block].into(),
+        added_blocks: vec![BlockDefinition {
+            name: format!("added-{block}"),
+            length_m: layout.block_length_m(block),
+            links: layout.block_links(block).collect(),
+            labels: Default::default(),
+        }],
+        ..LayoutChange::default()
+    };
+    let changes = Vec::from_iter(layout.blocks().take(30_000).map(replace_block));
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || sender.send(layout.list_successive_replacements(&changes).unwrap()));
+    let replacements = receiver
+        .recv_timeout(std::time::Duration::from_secs(120))
+        .unwrap();
+    assert_eq!(
+        replacements.iter().filter(|it| it.is_complete).count(),
+        30_000
+    );
 }

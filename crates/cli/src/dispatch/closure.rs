@@ -1,23 +1,42 @@
 //! Checks whether closed track is empty. The rules know only holders, and a removed or
 //! unregistered train holds nothing.
 
-use vumara_authority::{BlockId, CommandReply, RestrictionKind};
+use vumara_authority::{BlockId, CommandReply, Layout, RestrictionKind};
 use vumara_change::{ClusterReply, TrackState};
 use vumara_client::Certified;
 
 use super::session::Exchange;
 use crate::console::Console;
 
-/// The result of [`check_closure`].
+/// The result of [`check_closures`] for one exchange.
 pub enum ClosureCheck {
     Checked(Box<Certified<TrackState>>),
     /// There was no reply, or the closure has been lifted or changed since the exchange.
     Unchecked,
 }
 
+/// Returns one entry per exchange. Without `layout`, nothing is checked.
+pub fn check_closures(
+    console: &mut Console,
+    exchanges: &[Exchange],
+    layout: Option<&Layout>,
+) -> Vec<Option<ClosureCheck>> {
+    let mut check_all = || {
+        let check = |it: &Exchange| check_closure(console, it, &it.list_blocks(layout?));
+        Vec::from_iter(exchanges.iter().map(check))
+    };
+    let checks = check_all();
+    // A check can wait seconds for a sensor's next report, which outdates the earlier checks.
+    let is_checked = |it: &&Option<_>| matches!(it, Some(ClosureCheck::Checked(_)));
+    match checks.iter().filter(is_checked).count() {
+        0 | 1 => checks,
+        _ => check_all(),
+    }
+}
+
 /// Asks for the state of the track if `exchange` imposed or showed a closure that no train holds.
 /// `printed_blocks` are the blocks that the output lists for it.
-pub fn check_closure(
+fn check_closure(
     console: &mut Console,
     exchange: &Exchange,
     printed_blocks: &[BlockId],

@@ -41,7 +41,11 @@ impl KnownConfiguration {
         let load_layout = || {
             config.load_known_layout().or_else(|error| {
                 tolerate_error(error)?;
-                config.initial().load_layout()
+                // Only the links are signed. `update_layout` downloads the differences again.
+                let chain = config.to_chain();
+                config = config.initial().clone();
+                config.follow_chain(&chain)?;
+                anyhow::Ok(config.initial().load_layout()?)
             })
         };
         Ok(Self {

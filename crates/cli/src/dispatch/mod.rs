@@ -62,12 +62,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         mut console,
         exchanges,
     } = session;
-    let closure_checks: Vec<_> = (exchanges.iter())
-        .map(|exchange| {
-            let layout = known.get_layout().filter(|_| failure.is_none())?;
-            closure::check_closure(&mut console, exchange, &exchange.list_blocks(layout))
-        })
-        .collect();
+    let layout = known.get_layout().filter(|_| failure.is_none());
+    let closure_checks = closure::check_closures(&mut console, &exchanges, layout);
     let prints_lifetime = !arguments.json && exchanges.iter().any(output::states_lifetime);
     let max_lifetime_ms = (prints_lifetime && failure.is_none())
         .then(|| known.fetch_max_lifetime_ms(&mut console))

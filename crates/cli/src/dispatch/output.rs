@@ -50,7 +50,10 @@ impl Report<'_> {
                         "block_names": block_names,
                     });
                     match closure_check {
-                        Some(ClosureCheck::Checked(track)) => result["track"] = json!(track.reply),
+                        Some(ClosureCheck::Checked(track)) => {
+                            result["track"] = json!(track.reply);
+                            result["track_height"] = json!(track.certificate.answer.height);
+                        }
                         Some(ClosureCheck::Unchecked) => {
                             result["track"] = json!({"state": "unchecked"})
                         }
@@ -73,9 +76,14 @@ impl Report<'_> {
             Some(ClosureCheck::Checked(track)) => Some(track),
             _ => None,
         });
+        let has_several_heights = tracks.clone().flatten().count() > 1;
         let mut lines: Vec<_> = (self.exchanges.iter().zip(tracks.clone()))
             .flat_map(|(exchange, track)| {
-                self.describe_exchange(exchange, track.map(|it| it.reply))
+                let mut lines = self.describe_exchange(exchange, track.map(|it| it.reply));
+                if let Some(track) = track.filter(|_| has_several_heights) {
+                    lines[0] += &format!(" at height {}", track.certificate.answer.height);
+                }
+                lines
             })
             .collect();
         match self.plan {

@@ -111,6 +111,8 @@ impl Coverage {
         cases
             .into_iter()
             .flatten()
+            // Only execution knows retired blocks, so no implementation gives this reply.
+            .filter(|(_, name)| name != "command reply: PartlyImposed")
             .map(|(key, name)| (name, self.counts.get(&key).copied().unwrap_or(0)))
             .collect()
     }
