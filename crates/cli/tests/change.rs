@@ -285,15 +285,7 @@ fn a_replica_moves_and_changes_its_implementation() {
     cluster.grant_path();
     let mut train = cluster.connect_train();
     let mut ports = PortReservations::default();
-    let is_free = |ports: &mut PortReservations, base: &std::net::SocketAddr| {
-        (1..4).all(|offset| ports.try_reserve((base.ip(), base.port().wrapping_add(offset)).into()))
-    };
-    let address = loop {
-        let base = ports.reserve_peer_address().unwrap();
-        if is_free(&mut ports, &base) {
-            break base.to_string();
-        }
-    };
+    let address = support::reserve_base_address(&mut ports).to_string();
     let [prepare] = list_commands("Moving a replica");
     let prepare = prepare.replace("10.5.0.1:7400", &address);
     assert_refused(

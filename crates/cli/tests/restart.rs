@@ -131,6 +131,24 @@ fn a_moved_replica_does_not_start_again_on_its_old_listen_address() {
 }
 
 #[test]
+fn a_backup_from_before_a_move_starts_at_the_new_address() {
+    let mut cluster = LocalCluster::start();
+    let old_address = cluster.config.replicas[6].addresses.peer;
+    let mut ports = PortReservations::default();
+    let address = support::reserve_base_address(&mut ports);
+    apply_change(&cluster, &format!("--replica=6 --address={address}"));
+    cluster.wait_for_exit(6);
+    // As on the new machine, the old address cannot be bound.
+    let _socket = std::net::UdpSocket::bind(old_address).unwrap();
+    fs::remove_dir_all(cluster.get_replica_path(6, "data")).unwrap();
+    cluster.config = ClusterConfig::load(&cluster.directory.0).unwrap();
+    for index in 0..6 {
+        cluster.wait_for_status(index, "it has the link", |it| it.configuration_number == 1);
+    }
+    cluster.start_replicas([6]);
+}
+
+#[test]
 fn reopening_a_changed_local_cluster_edits_no_cluster_file() {
     let mut cluster = LocalCluster::start();
     let mut ports = PortReservations::default();

@@ -7,7 +7,7 @@ mod last_move;
 mod pending_link;
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -22,6 +22,7 @@ use vumara_protocol::{PublicKey, REPLICA_COUNT, ReplicaId};
 use vumara_service::{Shutdown, fetch_links, fetch_links_from};
 
 use self::last_move::LastMove;
+pub(crate) use self::last_move::find_later_change;
 pub(crate) use self::pending_link::load_chain;
 use self::pending_link::{get_pending_link_file, write_pending_link};
 use crate::ReplicaConfig;
@@ -45,6 +46,11 @@ pub(crate) fn load_cluster(
     if let Err(error) = cluster.read_changes(&get_changes_file(config)) {
         tracing::warn!(%error, "continuing without the later stored links");
     }
+    // A backup from before a move names an address of the previous machine.
+    let address = cluster.get_replica(replica).addresses.peer;
+    if config.listen.peer.is_none() && UdpSocket::bind(address).is_err() {
+        fetch_links(&mut cluster);
+    }
     wait_for_key(config, &mut cluster, public_key, shutdown);
     ensure!(
         cluster.get_replica(replica).public_key == public_key
@@ -55,7 +61,7 @@ pub(crate) fn load_cluster(
         cluster.path.display(),
         cluster.number()
     );
-    LastMove::find(config, &cluster).map_or(Ok(()), |last_move| last_move.check_stored())?;
+    LastMove::find(config, &cluster, public_key).check_stored()?;
     Ok(cluster)
 }
 
@@ -116,7 +122,7 @@ pub(crate) struct ConfigurationThread {
     pending_number: u32,
     /// Set by execution before it fails, once a batch follows the last tick of `public_key`.
     pub is_key_retired: Arc<AtomicBool>,
-    last_move: Option<LastMove>,
+    last_move: LastMove,
     dial_addresses: BTreeMap<ReplicaId, SocketAddr>,
     schedule: Arc<KeySchedule>,
     link_updates: Sender<LinkUpdate>,
@@ -140,7 +146,7 @@ impl ConfigurationThread {
             pending_link_file: get_pending_link_file(config),
             pending_number: 0,
             is_key_retired: Arc::default(),
-            last_move: LastMove::find(config, cluster),
+            last_move: LastMove::find(config, cluster, public_key),
             dial_addresses: config.dial_addresses.clone(),
             schedule,
             link_updates,
@@ -149,7 +155,7 @@ impl ConfigurationThread {
     }
 
     pub fn run(mut self, shutdown: &Shutdown) -> Result<()> {
-        (self.last_move.as_ref()).map_or(Ok(()), LastMove::write_file)?;
+        self.last_move.write_file()?;
         if self.cluster.number() > 0 {
             self.cluster.write_changes(&self.changes_file)?;
         }

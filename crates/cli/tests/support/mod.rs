@@ -306,3 +306,14 @@ impl Drop for LocalCluster {
         }
     }
 }
+
+/// Reserves the 4 consecutive ports that `change prepare --address` gives a replica.
+pub fn reserve_base_address(ports: &mut PortReservations) -> std::net::SocketAddr {
+    loop {
+        let base = ports.reserve_peer_address().unwrap();
+        let get_address = |offset| (base.ip(), base.port().wrapping_add(offset)).into();
+        if (1..4).all(|offset| ports.try_reserve(get_address(offset))) {
+            return base;
+        }
+    }
+}

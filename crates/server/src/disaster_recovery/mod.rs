@@ -84,7 +84,8 @@ pub fn recover_cluster(
     output_directory: &Path,
 ) -> Result<RecoveryReport> {
     let read_survivor = |path: &PathBuf| Survivor::read(path, old_cluster);
-    let survivors: Vec<_> = (options.survivors.iter().map(read_survivor)).collect::<Result<_>>()?;
+    let mut survivors: Vec<_> =
+        (options.survivors.iter().map(read_survivor)).collect::<Result<_>>()?;
     let epoch = choose_epoch(old_cluster, options, &survivors)?;
     let initial = old_cluster.initial();
     let layout = initial.load_layout()?;
@@ -96,6 +97,7 @@ pub fn recover_cluster(
         audit_log::add_final_state(initial, tail, &mut trusted_snapshots)?;
     }
     (survivors.iter()).for_each(|survivor| survivor.add_links(&mut newest));
+    survivor::mark_stale_survivors(&mut survivors, &newest);
     // Only survivors that never pruned their logs need the old genesis.
     if let Ok(image) = old_cluster.load_genesis() {
         trusted_snapshots.insert(image.checkpoint.batch, image);

@@ -3,19 +3,21 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use vumara_change::PublishedChange;
+use vumara_change::{KeySchedule, PublishedChange};
 use vumara_config::{ClusterConfig, ClusterDirectory, read_published_changes};
 use vumara_consensus::LogRecord;
-use vumara_protocol::SnapshotImage;
+use vumara_protocol::{Claim, ReplicaId, SnapshotImage};
 use vumara_storage::Salvage;
 
 use crate::persistence::decode_snapshot;
+use crate::reconfiguration::find_later_change;
 
 pub(super) struct Survivor {
     pub path: PathBuf,
     /// The epoch that its metadata states for this cluster.
     pub epoch: Option<u32>,
-    /// Its replica's index, if its log is of the old epoch, is not empty and has lost no record.
+    /// Its replica's index, if its log is of the old epoch, is not empty and has lost no record, and
+    /// nothing shows that the replica has continued on another disk.
     pub intact_index: Option<u8>,
     pub records: Vec<LogRecord>,
     pub snapshots: Vec<SnapshotImage>,
@@ -69,6 +71,36 @@ impl Survivor {
         })
     }
 
+    /// Returns the evidence that this directory lacks votes of its replica, which ran on another one.
+    fn find_later_run(&self, survivors: &[Self], newest: &ClusterConfig) -> Option<String> {
+        let replica = ReplicaId::new(self.intact_index?.into())?;
+        if let Some(number) = find_later_change(&self.path, newest, replica) {
+            return Some(format!(
+                "configuration_number={number} has changed the key or address of replica={replica} since it last started there"
+            ));
+        }
+        let horizons = self.records.iter().filter_map(|record| match record {
+            LogRecord::Reservation(reservation) => Some(reservation.horizon_tick),
+            _ => None,
+        });
+        let horizon_tick = horizons.max()?;
+        let cluster = KeySchedule::new(newest.to_chain()).create_ordering_cluster(None);
+        let records = survivors.iter().flat_map(|survivor| &survivor.records);
+        let statements = records.flat_map(|record| match record {
+            LogRecord::Statements(statements) => &statements[..],
+            _ => &[],
+        });
+        let tick = statements
+            .filter(|it| {
+                it.signer == replica && it.tick > horizon_tick && it.claim != Claim::Abstain
+            })
+            .find(|it| it.is_valid(&cluster))?
+            .tick;
+        Some(format!(
+            "replica={replica} has signed tick={tick}, but its log there ends at horizon_tick={horizon_tick}"
+        ))
+    }
+
     /// Adds the links that verify, from its file of changes and its snapshots, to `newest`.
     pub fn add_links(&self, newest: &mut ClusterConfig) {
         let _ = (self.changes.iter()).try_for_each(|change| newest.add_change(change.clone()));
@@ -76,6 +108,20 @@ impl Survivor {
         let read_chain = |image| vumara_execution::read_snapshot_chain(image, &initial);
         for chain in self.snapshots.iter().filter_map(read_chain) {
             let _ = newest.follow_chain(&chain);
+        }
+    }
+}
+
+/// Stops counting each directory as intact that its replica has left behind.
+pub(super) fn mark_stale_survivors(survivors: &mut [Survivor], newest: &ClusterConfig) {
+    for index in 0..survivors.len() {
+        if let Some(evidence) = survivors[index].find_later_run(survivors, newest) {
+            let survivor = &mut survivors[index];
+            survivor.intact_index = None;
+            (survivor.errors).push(format!(
+                "{} is outdated: {evidence}",
+                survivor.path.display()
+            ));
         }
     }
 }

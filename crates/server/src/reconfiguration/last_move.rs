@@ -1,15 +1,19 @@
 //! Keeps a moved replica from starting again on its old machine, where two processes would then vote
-//! with one key. Without `listen.peer` it cannot bind the new address there.
+//! with one key. Without `listen.peer` it cannot bind the new address there. It also tells disaster
+//! recovery that the replica has left a data directory behind.
 
 use std::fs::{self, File};
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use vumara_config::{ClusterConfig, FormatVersion, Visibility, read_toml, write_toml};
+use vumara_protocol::{PublicKey, ReplicaId};
 
 use crate::ReplicaConfig;
+
+const FILE_NAME: &str = "last-move.toml";
 
 /// What the data directory records of the last start.
 #[derive(Serialize, Deserialize)]
@@ -18,7 +22,9 @@ struct LastMoveFile {
     format_version: FormatVersion,
     /// The last change that moved the replica, or 0.
     configuration_number: u32,
-    listen_address: SocketAddr,
+    /// Absent for a replica that listens on its published address.
+    listen_address: Option<SocketAddr>,
+    public_key: Option<PublicKey>,
 }
 
 pub(super) struct LastMove {
@@ -26,35 +32,69 @@ pub(super) struct LastMove {
     current: LastMoveFile,
 }
 
+/// Returns the number of the last change that gave `replica` other addresses, or 0.
+fn find_move_number(cluster: &ClusterConfig, replica: ReplicaId) -> u32 {
+    let (mut number, mut addresses) = (0, cluster.initial().get_replica(replica).addresses);
+    for link in cluster.to_chain().iter_links() {
+        let change = (link.amendment.replica.as_ref()).filter(|it| it.index == replica);
+        if let Some(next) = change
+            .and_then(|it| it.addresses)
+            .filter(|it| *it != addresses)
+        {
+            (number, addresses) = (link.amendment.number, next);
+        }
+    }
+    number
+}
+
+/// Returns the number of a change that has moved `replica` or replaced its key since it last started
+/// on `data_directory`. Either ends its process, and the next one may have used another disk.
+pub(crate) fn find_later_change(
+    data_directory: &Path,
+    cluster: &ClusterConfig,
+    replica: ReplicaId,
+) -> Option<u32> {
+    let stored =
+        read_toml::<LastMoveFile>(&data_directory.join(FILE_NAME), Visibility::Public).ok()?;
+    let move_number = find_move_number(cluster, replica);
+    if move_number > stored.configuration_number {
+        return Some(move_number);
+    }
+    let mut key = cluster.initial().get_replica(replica).public_key;
+    for link in cluster.to_chain().iter_links() {
+        if let Some((_, next)) = link.amendment.get_new_key().filter(|it| it.0 == replica)
+            && Some(std::mem::replace(&mut key, next)) == stored.public_key
+        {
+            return Some(link.amendment.number);
+        }
+    }
+    None
+}
+
 impl LastMove {
-    /// Returns `None` for a replica that listens on its published address.
-    pub fn find(config: &ReplicaConfig, cluster: &ClusterConfig) -> Option<Self> {
-        let chain = cluster.to_chain();
-        let mut amendments = chain.iter_links().map(|link| &link.amendment);
-        let last_move = amendments.rfind(|amendment| {
-            (amendment.replica.as_ref())
-                .is_some_and(|it| it.index == config.replica_index && it.addresses.is_some())
-        });
-        Some(Self {
-            path: config.data_directory.join("last-move.toml"),
+    pub fn find(config: &ReplicaConfig, cluster: &ClusterConfig, public_key: PublicKey) -> Self {
+        Self {
+            path: config.data_directory.join(FILE_NAME),
             current: LastMoveFile {
                 format_version: FormatVersion,
-                configuration_number: last_move.map_or(0, |amendment| amendment.number),
-                listen_address: config.listen.peer?,
+                configuration_number: find_move_number(cluster, config.replica_index),
+                listen_address: config.listen.peer,
+                public_key: Some(public_key),
             },
-        })
+        }
     }
 
     /// A missing or damaged file is a new disk.
     pub fn check_stored(&self) -> Result<()> {
         let stored = read_toml::<LastMoveFile>(&self.path, Visibility::Public);
-        let (number, address) = (
-            self.current.configuration_number,
-            self.current.listen_address,
-        );
+        let number = self.current.configuration_number;
+        let Some(address) = self.current.listen_address else {
+            return Ok(());
+        };
         ensure!(
-            !stored
-                .is_ok_and(|it| it.configuration_number < number && it.listen_address == address),
+            !stored.is_ok_and(
+                |it| it.configuration_number < number && it.listen_address == Some(address)
+            ),
             "configuration_number={number} has moved this replica since it last ran with \
              listen.peer={address}: only if this is its new machine, delete {}",
             self.path.display()

@@ -37,8 +37,12 @@ impl Fixture {
 
     /// Returns the cluster file with that change, which was applied and certified at `height`.
     pub(super) fn publish_change(&self, height: u64) -> ClusterConfig {
+        self.publish_amendment(self.create_amendment(), height)
+    }
+
+    pub(super) fn publish_amendment(&self, amendment: Amendment, height: u64) -> ClusterConfig {
         let link = Link {
-            amendment: self.create_amendment(),
+            amendment,
             epoch: 0,
             height,
             first_tick: 10 * height + KEY_ACTIVATION_TICKS + 1,

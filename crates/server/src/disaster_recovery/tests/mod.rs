@@ -2,6 +2,7 @@
 
 mod inheritance;
 mod losses;
+mod stale;
 
 use std::fs;
 use std::path::PathBuf;

@@ -1,0 +1,89 @@
+//! Data directories that their replicas have left behind.
+
+use vumara_change::ReplicaChange;
+use vumara_consensus::Reservation;
+use vumara_protocol::{Claim, TickStatement};
+
+use super::*;
+
+const HORIZON_TICK: u64 = 100;
+
+impl Fixture {
+    /// Writes the directories of replicas 0 to 2. The last one also has `extra_records`.
+    fn write_reserved_quorum(&self, extra_records: &[LogRecord]) -> [PathBuf; 3] {
+        let mut records = self.list_records(1..=4);
+        records.push(LogRecord::Reservation(Reservation {
+            horizon_tick: HORIZON_TICK,
+            ..Reservation::default()
+        }));
+        [0, 1, 2].map(|index| {
+            let replica = ReplicaId::new(index).unwrap();
+            let identity = get_storage_identity(&self.cluster.config, replica);
+            let records = [&records[..], if index == 2 { extra_records } else { &[] }].concat();
+            self.write_survivor_as(identity, &index.to_string(), &records, &[])
+        })
+    }
+}
+
+#[test]
+fn a_directory_is_not_intact_if_its_replica_signed_above_its_horizon() {
+    for (tick, is_forged, expected_count) in [
+        (HORIZON_TICK, false, 3),
+        (HORIZON_TICK + 1, true, 3),
+        (HORIZON_TICK + 1, false, 2),
+    ] {
+        let fixture = Fixture::create();
+        let signer = fixture.list_identities(1 + usize::from(is_forged)).last();
+        let statement = TickStatement {
+            signer: ReplicaId::FIRST,
+            ..TickStatement::sign(&signer.unwrap(), tick, Claim::Echo([None; 7]))
+        };
+        let survivors =
+            fixture.write_reserved_quorum(&[LogRecord::Statements(vec![statement.into()])]);
+        let report = fixture.recover_without_proven_loss(&survivors.each_ref());
+        assert_eq!(report.intact_count, expected_count, "tick={tick}");
+        assert_eq!(report.survivors[0].is_intact, expected_count == 3);
+    }
+}
+
+#[test]
+fn a_directory_is_not_intact_if_it_last_ran_with_a_replaced_key() {
+    for is_restarted in [false, true] {
+        let fixture = Fixture::create();
+        let survivors = fixture.write_reserved_quorum(&[]);
+        let changed = fixture.publish_change(4);
+        (changed.write_changes(&survivors[1].join("changes.bin"))).unwrap();
+        let started = [&fixture.cluster.config, &changed][usize::from(is_restarted)];
+        let key = serde_json::to_string(&started.replicas[0].public_key).unwrap();
+        let text = format!("format_version = 1\nconfiguration_number = 0\npublic_key = {key}\n");
+        fs::write(survivors[0].join("last-move.toml"), text).unwrap();
+        let report = fixture.recover_from(&survivors.each_ref(), true).unwrap();
+        assert_eq!(report.intact_count, 2 + usize::from(is_restarted));
+    }
+}
+
+#[test]
+fn a_directory_is_not_intact_if_its_replica_has_moved_since_its_last_start() {
+    for (port_offset, started_number, expected_count) in [(1, 0, 2), (1, 1, 3), (0, 0, 3)] {
+        let fixture = Fixture::create();
+        let survivors = fixture.write_reserved_quorum(&[]);
+        let mut addresses = fixture.cluster.config.replicas[0].addresses;
+        addresses.peer.set_port(addresses.peer.port() ^ port_offset);
+        let mut amendment = fixture.create_amendment();
+        amendment.replica = Some(ReplicaChange {
+            index: ReplicaId::FIRST,
+            public_key: None,
+            implementation: None,
+            addresses: Some(addresses),
+        });
+        let moved = fixture.publish_amendment(amendment, 4);
+        (moved.write_changes(&survivors[1].join("changes.bin"))).unwrap();
+        let text = format!("format_version = 1\nconfiguration_number = {started_number}\n");
+        fs::write(survivors[0].join("last-move.toml"), text).unwrap();
+        let report = fixture.recover_from(&survivors.each_ref(), true).unwrap();
+        assert_eq!(
+            report.intact_count, expected_count,
+            "port_offset={port_offset}"
+        );
+    }
+}
