@@ -7,6 +7,7 @@ use anyhow::{Result, bail};
 use vumara_config::ClusterConfig;
 use vumara_execution::Implementation;
 use vumara_observer::audit::AuditLog;
+use vumara_observer::log::Gap;
 use vumara_protocol::MATCH_QUORUM;
 use vumara_server::{AuditTail, RecoveryOptions, RecoveryReport, recover_cluster};
 
@@ -53,6 +54,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
             "The audit log ends at height {}.\n",
             tail.get_last_batch().height
         )?;
+        if let Some(gap) = Gap::find_between(tail.get_last_batch(), report.cluster.genesis.batch) {
+            eprintln!("warning: the new epoch has the effects of {gap}, which the audit log lacks");
+        }
     }
     Ok(write_report(output, &report)?)
 }

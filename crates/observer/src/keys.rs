@@ -25,6 +25,11 @@ const MAX_PUBLICATION_BATCHES: u64 = KEY_ACTIVATION_TICKS;
 pub(crate) struct ReplicaKeys {
     chain: Chain,
     cluster: Arc<Cluster>,
+    /// The links that the snapshots and batches so far have published. `chain` also has those of
+    /// the files, which may be from later batches.
+    logged_chain: Chain,
+    /// The keys after a link that a snapshot has applied, and that is not yet published.
+    pending_cluster: Option<Arc<Cluster>>,
 }
 
 impl ReplicaKeys {
@@ -32,6 +37,8 @@ impl ReplicaKeys {
         Self {
             chain: config.to_chain(),
             cluster: config.to_cluster(),
+            logged_chain: config.initial().to_chain(),
+            pending_cluster: None,
         }
     }
 
@@ -52,10 +59,23 @@ impl ReplicaKeys {
     /// Adds the published links of `image`, which need not be certified: each link is.
     pub fn follow_snapshot(&mut self, image: &SnapshotImage) {
         let chain = vumara_execution::read_snapshot_chain(image, self.chain.get_cluster(0));
-        while let Some(link) =
-            (chain.as_ref()).and_then(|chain| chain.get_signed_link(self.chain.number() + 1))
-            && self.add_link(link.clone())
-        {}
+        let Some(chain) = chain else { return };
+        for number in self.logged_chain.number() + 1..=chain.published_number() {
+            if let Some(link) = chain.get_signed_link(number) {
+                self.add_link(link.clone());
+            }
+        }
+        if chain.number() > self.chain.number() {
+            self.pending_cluster = Some(KeySchedule::create_audit_cluster(chain));
+        }
+    }
+
+    /// Iterates over the keys under which a new segment's checkpoint must verify: those that a
+    /// reader has before a pending link is published, and afterwards.
+    pub fn iter_checkpoint_clusters(&self) -> impl Iterator<Item = &Cluster> + Clone {
+        [Some(&*self.cluster), self.pending_cluster.as_deref()]
+            .into_iter()
+            .flatten()
     }
 
     /// Adds the links that `batches` publish, unless `max_invalid_count` invalid ones come first.
@@ -76,6 +96,14 @@ impl ReplicaKeys {
             // Execution reports a batch that cannot be decoded.
             _ = batch.inputs().visit_inputs(&mut visit);
         }
+    }
+
+    /// Takes the links of `later`, which has read further in the log. Returns whether one is new.
+    pub fn adopt_links(&mut self, later: Self) -> bool {
+        let is_ahead = later.chain.is_ahead_of(&self.chain);
+        (self.chain, self.cluster) = (later.chain, later.cluster);
+        self.pending_cluster.take_if(|_| is_ahead);
+        is_ahead
     }
 
     /// Like [`FinalRun::verify`], under the keys that result from the links in `run` itself.
@@ -114,11 +142,30 @@ impl ReplicaKeys {
         })
     }
 
+    /// Like [`Self::verify_stored`], for a finalization. While the log has not published the link in
+    /// force at `batch`, the previous keys count without a limit. They differ in one replica, so 4 of
+    /// the 5 signatures are still of current keys, and a correct replica signs only a final batch.
+    pub fn verify_stored_finalization<T>(
+        &self,
+        batch: BatchId,
+        verify: impl Fn(&Cluster) -> Result<T>,
+    ) -> Result<T> {
+        let number = self.chain.find_number_at_tick(batch.view);
+        self.verify_stored(batch, &verify).or_else(|error| {
+            match self.logged_chain.number() + 1 == number {
+                true => verify(self.chain.get_cluster(number - 1)).map_err(|_| error),
+                false => Err(error),
+            }
+        })
+    }
+
     /// Returns whether `link` is the valid next one.
     fn add_link(&mut self, link: SignedLink) -> bool {
+        _ = self.logged_chain.publish_link(link.clone());
         let is_next = self.chain.publish_link(link).is_ok();
         if is_next {
             self.cluster = KeySchedule::create_audit_cluster(self.chain.clone());
+            self.pending_cluster = None;
         }
         is_next
     }

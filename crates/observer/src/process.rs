@@ -55,7 +55,7 @@ pub fn run_observer(
             let is_stalled =
                 std::mem::replace(&mut last_end, status.log.end.clone()) == status.log.end;
             let changed = find_changes(&dashboard, is_stalled)?;
-            if changed != config {
+            if changed != config || dashboard.unpublished_layout.lock().is_some() {
                 tracing::info!(
                     configuration_number = changed.number(),
                     "the configuration has changed"

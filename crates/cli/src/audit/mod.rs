@@ -137,7 +137,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             json,
         } => {
             let (implementation, log) = (log.implementation.name(), open_log(&log)?);
-            let summary = log.replay(Interval::ALL, |_| Ok(()))?;
+            let summary = log.verify_batches()?;
             match json {
                 true => write_json(output, &summary)?,
                 false => write_summary(output, &summary, implementation)?,

@@ -47,6 +47,9 @@ pub fn write_summary(
     for gap in &summary.gaps {
         writeln!(output, "Gap: {gap}")?;
     }
+    if let Some(gap) = summary.missing_end {
+        writeln!(output, "Not recorded before the next epoch: {gap}")?;
+    }
     for range in &summary.disputed_labels {
         writeln!(output, "Disputed times: {range}")?;
     }

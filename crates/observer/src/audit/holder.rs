@@ -124,6 +124,9 @@ impl AuditLog {
                 "the log lacks the segments after height {}",
                 end.height
             );
+            if let Some(gap) = summary.missing_end {
+                bail!("{}, so ask for a height", super::describe_missing_end(gap));
+            }
         } else if Some(end.height) != height {
             match (summary.gaps.last()).filter(|gap| gap.first_height > end.height) {
                 Some(gap) => bail!("{position} is in a gap of the log: {gap}"),

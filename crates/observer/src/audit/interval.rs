@@ -56,7 +56,7 @@ impl Interval {
         self.from_ms > 0 || self.from_height > 0
     }
 
-    fn has_end(self) -> bool {
+    pub(super) fn has_end(self) -> bool {
         self.to_ms < u64::MAX || self.to_height < u64::MAX
     }
 }

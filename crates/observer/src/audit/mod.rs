@@ -55,6 +55,9 @@ pub struct ReplaySummary {
     pub matched_checkpoint_count: usize,
     /// The batches that the observer missed.
     pub gaps: Vec<Gap>,
+    /// The batches after the log's end that a recovery carried into the next epoch, as far as that
+    /// epoch's first segment shows.
+    pub missing_end: Option<Gap>,
     /// Whether the last segment had a successor that is not in the directory.
     pub lacks_newest_segment: bool,
     /// The batches whose labels cannot be trusted, in the whole epoch.
@@ -85,6 +88,8 @@ pub struct AuditLog {
     /// The batches before the first segment, if a segment of an earlier epoch shows that they were
     /// missed instead of deleted.
     initial_gap: Option<Gap>,
+    /// The batch at which the first segment of a later epoch starts.
+    next_epoch_start: Option<BatchId>,
 }
 
 impl AuditLog {
@@ -112,6 +117,15 @@ impl AuditLog {
         let segments: Vec<_> = (files.into_iter().map(read_checkpoint)).collect::<Result<_>>()?;
         let initial_gap = Gap::find_between(config.genesis.batch, segments[0].1.batch)
             .filter(|_| other_files.iter().any(|file| file.epoch < config.epoch));
+        let next_file = other_files.iter().find(|file| file.epoch > config.epoch);
+        let next_epoch_start = next_file.map(|file| match SegmentHeader::read(file) {
+            Ok((header, _)) => header.start_batch(),
+            // The damage of another epoch's segment is for that epoch's queries to report.
+            Err(_) => BatchId {
+                height: file.height,
+                ..BatchId::default()
+            },
+        });
         Ok(Self {
             path: path.to_owned(),
             labels: LabelRecord::load(&directory, config.epoch)?,
@@ -121,6 +135,7 @@ impl AuditLog {
             implementation,
             segments,
             initial_gap,
+            next_epoch_start,
             other_epoch_segment_count: other_files.len(),
         })
     }
@@ -163,6 +178,23 @@ impl AuditLog {
 
     /// Verifies and executes the log, from the last snapshot before `interval` to its end.
     pub fn replay(
+        &self,
+        interval: Interval,
+        visit: impl FnMut(Step<'_>) -> Result<()>,
+    ) -> Result<ReplaySummary> {
+        let mut summary = self.replay_recorded(interval, visit)?;
+        let missing_end = summary.missing_end.filter(|_| !interval.has_end());
+        (summary.omissions).extend(missing_end.map(describe_missing_end));
+        Ok(summary)
+    }
+
+    /// Verifies and executes the whole log. [`ReplaySummary::missing_end`] is no omission of that,
+    /// because the last batches before a halt have no proof of finality that an observer could record.
+    pub fn verify_batches(&self) -> Result<ReplaySummary> {
+        self.replay_recorded(Interval::ALL, |_| Ok(()))
+    }
+
+    fn replay_recorded(
         &self,
         interval: Interval,
         visit: impl FnMut(Step<'_>) -> Result<()>,
@@ -289,6 +321,8 @@ impl AuditLog {
             }
         };
         summary.last_batch = state.last_batch();
+        summary.missing_end = (self.next_epoch_start.filter(|_| !summary.has_later_batch))
+            .and_then(|start| Gap::find_between(summary.last_batch, start));
         Ok((summary, state))
     }
 
@@ -313,6 +347,10 @@ impl AuditLog {
             batch.height
         )
     }
+}
+
+fn describe_missing_end(gap: Gap) -> String {
+    format!("the log lacks {gap}, which precede the next epoch's first segment")
 }
 
 /// Checks that `reader`, which was read to its end, had every record that was synced.

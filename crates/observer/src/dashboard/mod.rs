@@ -47,9 +47,13 @@ pub struct Dashboard {
     pub summary: Mutex<Option<ClusterSummary>>,
     /// The published changes of the viewer's state, whenever it has a new one.
     pub executed_changes: Mutex<Vec<PublishedChange>>,
+    /// A later layout than the page's that an unpublished change has applied, and that change's number.
+    pub unpublished_layout: Mutex<Option<(u32, Arc<Layout>)>>,
     initial_configuration: Configuration,
     /// The layout that the page draws.
     layout: Arc<Layout>,
+    /// The configuration that `layout` is from.
+    layout_number: u32,
     /// Identifies the cluster, the epoch and the layout. The page combines only responses with equal tags.
     layout_tag: String,
     /// The last frame before the configuration changed. Waiting times continue from it.
@@ -69,14 +73,25 @@ impl Dashboard {
         options: &ObserverOptions,
         previous: Option<&Self>,
     ) -> Result<Self> {
-        let layout = config.load_known_layout()?;
+        let (cluster_id, epoch) = (config.cluster_id, config.epoch);
+        let previous =
+            previous.filter(|it| (it.config.cluster_id, it.config.epoch) == (cluster_id, epoch));
+        let changes = config.published_changes().iter();
+        let known_number = changes.take_while(|it| it.layout.is_some()).count() as u32;
+        let shown = previous.map(|it| {
+            (it.unpublished_layout.lock().clone())
+                .unwrap_or_else(|| (it.layout_number, it.layout.clone()))
+        });
+        let (layout_number, layout) = match shown.filter(|(number, _)| *number > known_number) {
+            Some(unpublished) => unpublished,
+            None => (known_number, config.load_known_layout()?),
+        };
         let names: Vec<_> = layout
             .blocks()
             .map(|block| {
                 (!layout.is_retired(block)).then(|| escape_invisible(layout.block_name(block)))
             })
             .collect();
-        let (cluster_id, epoch) = (config.cluster_id, config.epoch);
         let layout_tag = format!("{cluster_id}-{epoch}-{}", Digest(layout.digest()));
         // The page keeps its data while the threads restart, unless its layout is outdated.
         let frame = (previous.filter(|it| it.layout_tag == layout_tag))
@@ -84,9 +99,7 @@ impl Dashboard {
         Ok(Self {
             config: config.clone(),
             layout_tag,
-            inherited_frame: previous
-                .filter(|it| (it.config.cluster_id, it.config.epoch) == (cluster_id, epoch))
-                .and_then(|it| it.get_frame().or(it.inherited_frame.clone())),
+            inherited_frame: previous.and_then(|it| it.get_frame().or(it.inherited_frame.clone())),
             follower: Mutex::default(),
             summary: Mutex::default(),
             options: options.clone(),
@@ -96,7 +109,9 @@ impl Dashboard {
             block_names: serde_json::to_vec(&names)?.into(),
             stations: list_stations(&layout).to_string().into(),
             executed_changes: Mutex::default(),
-            initial_configuration: match config.number() {
+            unpublished_layout: Mutex::default(),
+            layout_number,
+            initial_configuration: match config.number().max(layout_number) {
                 0 => config.to_authority_configuration(layout.clone()),
                 _ => config.load_initial_configuration()?,
             },

@@ -79,9 +79,16 @@ fn execute_segment(dashboard: &Dashboard, file: &SegmentFile, shutdown: &Shutdow
         }
         let previous = dashboard.get_frame().or(dashboard.inherited_frame.clone());
         // A new segment starts a few seconds back, and the display must not. Another layout than
-        // the page's is either past, or restarts the observer's threads once it is published.
-        let configuration = state.configuration();
-        if configuration.layout.digest() != dashboard.layout.digest()
+        // the page's is either past, or restarts the observer's threads.
+        let (configuration, chain) = (state.configuration(), state.chain());
+        let has_other_layout = configuration.layout.digest() != dashboard.layout.digest();
+        if has_other_layout
+            && chain.number() > chain.published_number().max(dashboard.layout_number)
+        {
+            *dashboard.unpublished_layout.lock() =
+                Some((chain.number(), configuration.layout.clone()));
+        }
+        if has_other_layout
             || previous
                 .as_ref()
                 .is_some_and(|frame| frame.batch.height >= state.last_batch().height)

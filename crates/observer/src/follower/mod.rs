@@ -124,7 +124,9 @@ impl Follower {
             && let Some((start, image)) = self.snapshots.poll_snapshot(&mut self.sources, heights)
         {
             self.keys.follow_snapshot(&image);
-            if let Err(error) = start.verify(self.keys.cluster()) {
+            if let Err(error) =
+                (self.keys.iter_checkpoint_clusters()).try_for_each(|it| start.verify(it))
+            {
                 let error = format!("{error:#}");
                 tracing::warn!(error, "discarding a snapshot that a replaced key signed");
                 return Ok(None);
@@ -243,8 +245,11 @@ impl Follower {
             finalization,
         } = response
         else {
-            self.snapshots
-                .handle_response(self.keys.cluster(), replica, response)?;
+            self.snapshots.handle_response(
+                self.keys.iter_checkpoint_clusters(),
+                replica,
+                response,
+            )?;
             return Ok(None);
         };
         let (last_batch, now) = (self.log.last_batch(), Instant::now());

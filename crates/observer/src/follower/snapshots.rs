@@ -86,16 +86,18 @@ impl SnapshotFetcher {
         }
     }
 
-    /// Fails if no correct replica sends `response`.
-    pub fn handle_response(
+    /// Fails if no correct replica sends `response`. A vote must verify under all `clusters`.
+    pub fn handle_response<'a>(
         &mut self,
-        cluster: &Cluster,
+        clusters: impl Iterator<Item = &'a Cluster> + Clone,
         replica: ReplicaId,
         response: Response,
     ) -> Result<()> {
         let now = self.read_clock();
         if let Response::Checkpoints(votes) = response {
-            let is_valid = |vote: &CheckpointVote| vote.signer == replica && vote.is_valid(cluster);
+            let is_valid = |vote: &CheckpointVote| {
+                vote.signer == replica && clusters.clone().all(|it| vote.is_valid(it))
+            };
             ensure!(
                 votes.len() <= MAX_VOTE_COUNT && votes.iter().all(is_valid),
                 "the vote_count={} checkpoint votes are not all its own",
@@ -178,7 +180,9 @@ mod tests {
                     signer,
                     signature: Signature([0; 64]),
                 }]);
-                fetcher.handle_response(&cluster, signer, response).unwrap();
+                fetcher
+                    .handle_response([&cluster].into_iter(), signer, response)
+                    .unwrap();
             }
             assert_eq!(fetcher.find_certified(&(0..=0)).is_some(), expected);
         }

@@ -5,8 +5,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use vumara_config::ClusterConfig;
 use vumara_protocol::{BatchId, Certificate, Cluster, ClusterId, Digest, SnapshotImage};
 
-use super::SegmentFile;
 use super::record::RecordReader;
+use super::{SegmentFile, list_segments};
 use crate::evidence::{get_finalized_batch, verify_finalization};
 use crate::keys::ReplicaKeys;
 use crate::{CertifiedCheckpoint, FinalRun};
@@ -82,25 +82,45 @@ impl SegmentHeader {
         Ok(())
     }
 
-    fn verify_signatures(&self, file: &SegmentFile, keys: &ReplicaKeys) -> Result<()> {
+    fn verify_signatures(&self, keys: &ReplicaKeys) -> Result<()> {
         keys.verify_stored(self.start_batch(), |cluster| self.start.verify(cluster))?;
-        let Some(finalization) = &self.previous_end else {
-            return Ok(());
-        };
-        let (end, verify_end) = (get_finalized_batch(finalization)?, |cluster: &Cluster| {
-            verify_finalization(cluster, finalization)
-        });
-        if keys.verify_stored(end, verify_end).is_ok() {
-            return Ok(());
+        if let Some(finalization) = &self.previous_end {
+            let verify_end = |cluster: &Cluster| verify_finalization(cluster, finalization);
+            keys.verify_stored_finalization(get_finalized_batch(finalization)?, verify_end)?;
         }
-        // It can follow the snapshot, and need a link in the batches that this segment repeats.
-        let (mut keys, (_, mut records)) = (keys.clone(), Self::read(file)?);
-        records.read_record()?;
-        while let Ok(Some(payload)) = records.read_record() {
-            keys.follow_batches(&decode_record(&records, &payload)?.batches, usize::MAX);
-        }
-        keys.verify_stored(end, verify_end).map(drop)
+        Ok(())
     }
+}
+
+/// Runs `verify`, and if that fails, again with the links that `file` and the newest segment beside it
+/// publish. A new key can sign before its link is published, and each link proves itself.
+fn verify_with_later_links<T>(
+    keys: &mut ReplicaKeys,
+    file: &SegmentFile,
+    verify: impl Fn(&mut ReplicaKeys) -> Result<T>,
+) -> Result<T> {
+    verify(keys).or_else(|error| {
+        let mut later = keys.clone();
+        let mut follow_segment = |file: &SegmentFile| -> Result<()> {
+            let (header, mut records) = SegmentHeader::read(file)?;
+            let bytes = records.read_record()?.unwrap_or_default();
+            later.follow_snapshot(&SnapshotImage::new(header.start_batch(), bytes));
+            while let Some(payload) = records.read_record()? {
+                later.follow_batches(&decode_record(&records, &payload)?.batches, usize::MAX);
+            }
+            Ok(())
+        };
+        let files = list_segments(&file.path.with_file_name(".")).unwrap_or_default();
+        let newest = files
+            .iter()
+            .rfind(|it| it.epoch == file.epoch && it.height > file.height);
+        // Damage only hides links, and its own reader reports it.
+        ([file].into_iter().chain(newest)).for_each(|file| _ = follow_segment(file));
+        match keys.adopt_links(later) {
+            true => verify(keys),
+            false => Err(error),
+        }
+    })
 }
 
 /// Decodes a run that `records` returned, without verifying it.
@@ -148,7 +168,7 @@ impl SegmentReader {
         let image = read_snapshot().with_context(|| format!("{path}: invalid snapshot"))?;
         let mut keys = ReplicaKeys::new(config);
         keys.follow_snapshot(&image);
-        (header.verify_signatures(file, &keys))
+        verify_with_later_links(&mut keys, file, |keys| header.verify_signatures(keys))
             .with_context(|| format!("{path}: invalid header"))?;
         let reader = Self {
             file: file.clone(),
@@ -177,8 +197,10 @@ impl SegmentReader {
             };
             let run = decode_record(&self.records, &payload)?;
             let (parent, end) = (self.last_batch, get_finalized_batch(&run.finalization)?);
-            self.last_batch = (self.keys.verify_run(&run, parent)).or_else(|_| {
-                (self.keys).verify_stored(end, |cluster| run.verify(cluster, parent))
+            self.last_batch = verify_with_later_links(&mut self.keys, &self.file, |keys| {
+                (keys.verify_run(&run, parent)).or_else(|_| {
+                    keys.verify_stored_finalization(end, |cluster| run.verify(cluster, parent))
+                })
             })?;
             Ok(Some(run))
         };

@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 
-use vumara_authority::Encoding;
-use vumara_change::{Amendment, ClusterCommand, ClusterReply, Link, ReplicaChange};
+use vumara_authority::{Encoding, Layout};
+use vumara_change::{
+    Amendment, Change, ClusterCommand, ClusterReply, Link, ReplicaChange, SignedLink,
+};
+use vumara_observer::log::list_segments;
 use vumara_protocol::{
-    Answer, AnswerCertificate, AnswerProof, Identity, InputKind, KEY_ACTIVATION_TICKS, Outcome,
-    ReplicaId, SignatureDomain, SigningKey,
+    Answer, AnswerCertificate, AnswerProof, Identity, InputKind, InputRef, KEY_ACTIVATION_TICKS,
+    Outcome, ReplicaId, SignatureDomain, SigningKey,
 };
 
 use crate::chain::{
@@ -22,24 +25,36 @@ fn create_new_key() -> SigningKey {
     SigningKey::from_seed([99; 32])
 }
 
+fn get_tick(height: u64) -> u64 {
+    height * KEY_ACTIVATION_TICKS
+}
+
+fn create_amendment(chain: &Chain) -> Amendment {
+    let config = &chain.config;
+    Amendment {
+        cluster_id: config.cluster_id,
+        number: 1,
+        layout_digest: config.layout_digest,
+        device_counts: config.roster.counts(),
+        parameters: config.parameters,
+        replica: Some(ReplicaChange {
+            index: ReplicaId::FIRST,
+            public_key: Some(create_new_key().public_key()),
+            implementation: None,
+            addresses: None,
+        }),
+    }
+}
+
 /// Rebuilds `chain` up to `last_height`, so that height 10 publishes the link that replaces the key of replica 0.
 fn publish_key_replacement(chain: &mut Chain, last_height: u64) {
-    let get_tick = |height| height * KEY_ACTIVATION_TICKS;
-    let config = &chain.config;
+    publish_key_replacement_at(chain, LAST_OLD_HEIGHT, last_height);
+}
+
+/// Like [`publish_key_replacement`], but the link is published at `publication_height`.
+fn publish_key_replacement_at(chain: &mut Chain, publication_height: u64, last_height: u64) {
     let link = Link {
-        amendment: Amendment {
-            cluster_id: config.cluster_id,
-            number: 1,
-            layout_digest: config.layout_digest,
-            device_counts: config.roster.counts(),
-            parameters: config.parameters,
-            replica: Some(ReplicaChange {
-                index: ReplicaId::FIRST,
-                public_key: Some(create_new_key().public_key()),
-                implementation: None,
-                addresses: None,
-            }),
-        },
+        amendment: create_amendment(chain),
         epoch: 0,
         height: LAST_OLD_HEIGHT - 1,
         first_tick: get_tick(LAST_OLD_HEIGHT),
@@ -65,7 +80,7 @@ fn publish_key_replacement(chain: &mut Chain, last_height: u64) {
     chain.build_stamped_batches(stamps, |height| {
         let input = create_input(height, BLOCK_COUNT + 2, InputKind::Command, 0, &payload);
         let mut inputs = list_inputs(height);
-        inputs.extend((height == LAST_OLD_HEIGHT).then_some(input));
+        inputs.extend((height == publication_height).then_some(input));
         inputs
     });
 }
@@ -117,4 +132,122 @@ fn a_stored_signature_of_a_replaced_key_counts_only_while_the_link_can_be_unpubl
     assert_eq!(chain.verify_log().unwrap().batch_count, max_height);
     chain.append_batches(&mut writer, max_height + 1);
     assert_error(chain.verify_log(), "a signature does not verify");
+}
+
+#[test]
+fn a_stored_finalization_with_a_replaced_key_counts_until_a_late_publication() {
+    let publication_height = LAST_OLD_HEIGHT + KEY_ACTIVATION_TICKS + 10;
+    let mut chain = Chain::create();
+    publish_key_replacement_at(&mut chain, publication_height, publication_height + 1);
+    let mut writer = chain.write_log(&[(0, 20)]);
+    (writer.append_run(&chain.create_run(21..=publication_height - 1))).unwrap();
+    // The header repeats that finalization.
+    chain.start_segment(&mut writer, 8);
+    let old_signer = std::mem::replace(&mut chain.identities[0].signer, Arc::new(create_new_key()));
+    (writer.append_run(&chain.create_run(9..=publication_height))).unwrap();
+
+    // The observer stores the link, so a reader knows it from the first record on.
+    let publication = chain.batches[publication_height as usize - 1].clone();
+    _ = publication
+        .inputs()
+        .visit_inputs(&mut |input: InputRef<'_>| {
+            if let Ok(ClusterCommand::PublishLink { certificate }) =
+                ClusterCommand::decode(input.payload)
+            {
+                let link = SignedLink {
+                    epoch: 0,
+                    certificate,
+                };
+                chain.config.add_change(link.into()).unwrap();
+            }
+        });
+    assert_eq!(chain.config.number(), 1);
+    assert_eq!(chain.verify_log().unwrap().batch_count, publication_height);
+
+    chain.identities[0].signer = old_signer;
+    chain.append_batches(&mut writer, publication_height + 1);
+    assert_error(chain.verify_log(), "a signature does not verify");
+}
+
+/// Rebuilds `chain`, so that height 2 applies `change`, and no batch publishes its link.
+fn apply_unpublished_change(chain: &mut Chain, change: &Change) {
+    let proposal = ClusterCommand::split_change(change).remove(0).encode();
+    let dispatchers = [BLOCK_COUNT + 2, BLOCK_COUNT + 3];
+    let stamps = (1..=LAST_HEIGHT).map(|height| (get_tick(height), get_time_ms(height)));
+    chain.build_stamped_batches(stamps, |height| {
+        let kind = match height {
+            1 => InputKind::Open,
+            2 => InputKind::Command,
+            _ => return Vec::new(),
+        };
+        (dispatchers.map(|device| create_input(height, device, kind, 0, &proposal))).into()
+    });
+    let (image, cluster) = (&chain.images[&LAST_HEIGHT], chain.config.to_cluster());
+    let links = vumara_execution::read_snapshot_chain(image, &cluster).unwrap();
+    assert_eq!((links.number(), links.published_number()), (1, 0));
+}
+
+#[test]
+fn shows_the_layout_of_an_unpublished_change() {
+    let script = start_replicas([Correct; 7]);
+    let layout_digest = {
+        let chain = &mut script.write().chain;
+        let initial = chain.config.load_layout().unwrap();
+        let layout = initial.compute_change(&Layout::straight_line(BLOCK_COUNT + 1));
+        let changed = initial.apply_changes([&layout]).unwrap();
+        let mut amendment = create_amendment(chain);
+        (amendment.layout_digest.0, amendment.replica) = (changed.digest(), None);
+        amendment.device_counts[0] = changed.block_count();
+        let layout_digest = amendment.layout_digest;
+        apply_unpublished_change(chain, &Change { amendment, layout });
+        layout_digest
+    };
+    let observer = Observer::start(&script);
+    let state = observer.wait_for_height(LAST_HEIGHT);
+    assert_eq!(state["layout_digest"], layout_digest.to_string());
+    observer.stop();
+}
+
+#[test]
+fn starts_no_segment_with_the_old_key_of_an_unpublished_link() {
+    let script = start_replicas([Correct, Correct, Correct, Closes, Closes, Closes, Closes]);
+    {
+        let script = &mut *script.write();
+        let change = Change {
+            amendment: create_amendment(&script.chain),
+            layout: Default::default(),
+        };
+        apply_unpublished_change(&mut script.chain, &change);
+        script.retained_height = 11;
+    }
+    // Only the 3 signatures of replicas 0 to 2 could certify the snapshot at height 10.
+    let observer = Observer::start(&script);
+    observer.wait_for_state(|state| {
+        assert!(state["railway"]["height"].is_null(), "{state}");
+        state["replicas"][0]["invalid_response_count"].as_u64() > Some(0)
+    });
+    observer.stop();
+    assert_eq!(
+        list_segments(&script.read().chain.log_directory).unwrap(),
+        []
+    );
+}
+
+#[test]
+fn verifies_a_new_key_before_the_publication_of_its_link() {
+    // The second log has the publication only in its last segment.
+    for snapshot_heights in [&[][..], &[14, 18]] {
+        let mut chain = Chain::create();
+        publish_key_replacement_at(&mut chain, 26, LAST_HEIGHT);
+        let mut writer = chain.write_log(&[(0, LAST_OLD_HEIGHT)]);
+        chain.identities[0].signer = Arc::new(create_new_key());
+        for &height in snapshot_heights {
+            chain.append_batches(&mut writer, height);
+            chain.start_segment(&mut writer, height);
+        }
+        chain.append_batches(&mut writer, 24);
+        assert_error(chain.verify_log(), "a signature does not verify");
+        chain.append_batches(&mut writer, LAST_HEIGHT);
+        assert_eq!(chain.verify_log().unwrap().batch_count, LAST_HEIGHT);
+    }
 }

@@ -324,6 +324,33 @@ fn reports_a_gap_at_the_start_of_a_later_epoch() {
 }
 
 #[test]
+fn a_query_reports_the_batches_that_only_the_next_epoch_inherited() {
+    for last_height in [4, 10] {
+        let mut chain = Chain::create();
+        chain.write_log(&[(0, last_height)]);
+        chain.set_epoch(1);
+        chain.write_log(&[(10, 30)]);
+        chain.set_epoch(0);
+        let (log, is_complete) = (chain.open_log().unwrap(), last_height == 10);
+        let omissions = chain.verify_log().unwrap().omissions;
+        assert_eq!(omissions.is_empty(), is_complete, "{omissions:?}");
+        let block = vumara_authority::BlockId(2);
+        assert_eq!(log.find_holder(block, None).is_ok(), is_complete);
+        log.find_holder_at_height(block, 4).unwrap();
+        let interval = vumara_observer::audit::Interval {
+            to_height: 4,
+            ..vumara_observer::audit::Interval::ALL
+        };
+        assert!(
+            log.replay(interval, |_| Ok(()))
+                .unwrap()
+                .omissions
+                .is_empty()
+        );
+    }
+}
+
+#[test]
 fn verifies_up_to_a_zeroed_sector_only_if_that_was_not_synced() {
     for is_synced in [false, true] {
         let chain = Chain::create();
