@@ -11,3 +11,5 @@ cluster's directory, and the offline file stale. `layout import --output` also r
 `saving_through_a_symbolic_link_replaces_its_target` in `crates/layout/tests/files.rs`.
 
 **Cost.** A layout cannot be saved through a link whose target is missing.
+
+A link to a `changes.bin` that did not exist yet was still replaced, which a model found while writing the tests in `crates/cli/tests/changes_file.rs`. It is now written through too.

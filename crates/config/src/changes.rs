@@ -141,7 +141,10 @@ impl ClusterConfig {
     /// Creates or atomically replaces the file of changes at `path`, and syncs it.
     pub fn write_changes(&self, path: &Path) -> Result<(), ConfigError> {
         // A rename would replace a symbolic link, and leave its target stale.
-        let path = &fs::canonicalize(path).unwrap_or_else(|_| path.to_owned());
+        // `canonicalize` fails if that target does not exist yet.
+        let path = &fs::canonicalize(path)
+            .or_else(|_| fs::read_link(path).map(|target| path.with_file_name(target)))
+            .unwrap_or_else(|_| path.to_owned());
         let temporary_path = path.with_extension(format!("{}.new", process::id()));
         // A process with the same identifier may have crashed here.
         let _ = fs::remove_file(&temporary_path);
