@@ -237,6 +237,30 @@ fn a_log_of_version_2_keeps_that_version_until_its_segments_are_pruned() {
 }
 
 #[test]
+fn zeros_in_a_log_of_version_2_are_repaired_only_in_its_last_write() {
+    for kept_sectors in 0..7 {
+        let disk = create_version_2_disk(0);
+        for index in (0..3).filter(|index| kept_sectors & (1 << index) == 0) {
+            edit_file(&disk, "log-0-1", |bytes| {
+                bytes[(1 + index) * 512..][..512].fill(0)
+            });
+        }
+        let (mut log, records) = open_intact_log(&disk).unwrap();
+        assert_eq!(records.len(), 3, "kept_sectors={kept_sectors}");
+        log.append(9, b"shorter than the torn write");
+        log.sync().unwrap();
+        assert_eq!(open_intact_log(&disk).unwrap().1.len(), 4);
+    }
+    for index in 0..8 {
+        let disk = create_version_2_disk(0);
+        edit_file(&disk, "log-0-0", |bytes| {
+            bytes[index * 512..][..512].fill(0)
+        });
+        assert!(is_corrupt(&disk), "index={index}");
+    }
+}
+
+#[test]
 fn a_pruned_log_of_version_2_without_a_write_is_corrupt() {
     let disk = create_version_2_disk(3);
     edit_file(&disk, "log-0-1", |bytes| bytes.fill(0));

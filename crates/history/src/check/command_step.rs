@@ -5,6 +5,7 @@ use super::report::Subject;
 use super::sessions::{self, Chain};
 use super::{Context, Promise, texts};
 use crate::Micros;
+use std::collections::BTreeMap;
 use vumara_authority::{
     BlockId, Command, CommandRefusal, CommandReply, Device, DispatcherId, Encoding,
     MAX_NAME_BYTE_COUNT, MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH, MAX_REASON_BYTE_COUNT,
@@ -19,18 +20,44 @@ pub(super) struct CommandStep {
     pub subject: Subject,
     pub dispatcher: DispatcherId,
     pub reference_height: u64,
-    /// Whether its dispatcher later changes to new keys, which deletes its proposals.
-    pub has_later_keys: bool,
+    /// The lowest height at which its dispatcher may have changed to later keys, which deletes its proposals.
+    pub rotation_height: Option<u64>,
     pub earliest_sent_us: Micros,
     pub command: Command,
     pub reply: Option<CommandReply>,
+}
+
+/// Returns, for each generation that a later one follows in `chain`, the lowest height of that change.
+fn list_rotation_heights(chain: &Chain) -> BTreeMap<u16, u64> {
+    let mut heights = BTreeMap::new();
+    let mut answered_height = 0;
+    for [(window, operation), (next_window, next)] in chain.array_windows() {
+        if operation.response.is_some() {
+            answered_height = window.from.height;
+        }
+        let (generation, header) = (operation.input.header.generation, next.input.header);
+        if header.generation > generation {
+            // The chain lacks unanswered opens. None succeeded if an open still finds session 0.
+            let is_first = header.kind == InputKind::Open
+                && (header.generation, header.session) == (generation + 1, 0);
+            heights.insert(
+                generation,
+                if is_first {
+                    next_window.from.height
+                } else {
+                    answered_height
+                },
+            );
+        }
+    }
+    heights
 }
 
 impl CommandStep {
     /// Omits opens, commands about the cluster itself, and unanswered commands that cannot have had an effect.
     pub fn decode_chain(context: &Context<'_>, chain: Chain) -> impl Iterator<Item = Self> {
         let roster = context.header.roster;
-        let last_generation = (chain.iter().map(|(_, it)| it.input.header.generation)).max();
+        let rotation_heights = list_rotation_heights(&chain);
         let commands = chain.into_iter().filter(|(_, it)| {
             it.input.header.kind != InputKind::Open && !is_cluster_payload(it.input.payload())
         });
@@ -93,7 +120,7 @@ impl CommandStep {
                     _ => return None,
                 },
                 reference_height: header.reference_height,
-                has_later_keys: Some(header.generation) < last_generation,
+                rotation_height: rotation_heights.get(&header.generation).copied(),
                 earliest_sent_us: operation.earliest_sent_us,
                 command,
                 reply,

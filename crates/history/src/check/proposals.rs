@@ -84,7 +84,7 @@ impl<'a> ProposalTracker<'a> {
     /// Whether `proposal` is certainly live at `height`.
     fn is_certainly_live(&self, proposal: &CommandStep, height: u64) -> bool {
         self.is_certainly_recent(proposal, height)
-            && !proposal.has_later_keys
+            && proposal.rotation_height.is_none_or(|it| height < it)
             && !self.context.header.has_unrecorded_dispatcher()
             && (self.unanswered.iter()).all(|step| step.window.to < proposal.window.from)
     }

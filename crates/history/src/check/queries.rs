@@ -3,7 +3,7 @@
 use super::commands::CommandCheck;
 use super::directives::Status;
 use super::passage_candidates::PassageCandidates;
-use super::position::Window;
+use super::position::{Position, Window};
 use super::proposals::ProposalTracker;
 use super::{Promise, trains};
 use vumara_authority::{
@@ -121,6 +121,28 @@ impl CommandCheck<'_> {
             }
     }
 
+    /// A command removes a block from the permit only while the train does not hold it.
+    fn may_be_in_permit(&self, train: TrainId, block: BlockId) -> bool {
+        let (directives, holdings) = (&self.known_state.directives, &self.known_state.holdings);
+        let position = self.read_point.position;
+        if !holdings.may_hold(train, block, position) {
+            return directives.may_be_permitted(train, block, Window::at(position));
+        }
+        let last_removal = (directives
+            .permits
+            .iter_certain_from(train.0, Position::START))
+        .take_while(|write| write.window.to < position)
+        .filter(|write| write.window.from == write.window.to && !write.value.contains(&block))
+        .filter(|write| !holdings.may_hold(train, block, write.window.from))
+        .last();
+        match last_removal.filter(|_| !directives.has_unrecorded_dispatcher) {
+            Some(removal) => (directives.permits)
+                .iter_writes(train.0, Window::new(removal.window.to, position))
+                .any(|write| write.value.contains(&block)),
+            None => directives.may_have_been_permitted(train, block, position),
+        }
+    }
+
     pub fn check_train_record(
         &self,
         train: TrainId,
@@ -139,12 +161,7 @@ impl CommandCheck<'_> {
             && self
                 .find_certain_path(train)
                 .is_none_or(|path| path == record.path)
-            && (record.permit.iter()).all(|&it| {
-                match self.known_state.holdings.may_hold(train, it, position) {
-                    true => directives.may_have_been_permitted(train, it, position),
-                    false => directives.may_be_permitted(train, it, Window::at(position)),
-                }
-            });
+            && (record.permit.iter()).all(|&it| self.may_be_in_permit(train, it));
         if !is_possible {
             self.report_violation(
                 Promise::Durability,

@@ -98,6 +98,21 @@ fn is_retired_sensor(context: &Context<'_>, device: DeviceId, height: u64) -> bo
         && matches!(roster.classify_device(device), Some(DeviceClass::Sensor(block)) if layout.is_retired(BlockId(block)))
 }
 
+/// Returns the lowest height that was first seen after the deadline of `operation`, or `u64::MAX`.
+fn find_late_height(context: &Context<'_>, operation: &Operation) -> u64 {
+    let deadline_us = context.options.deadline_us.unwrap_or(u64::MAX);
+    let last_seen =
+        (context.batches).find_last_seen_before(operation.scheduled_us.saturating_add(deadline_us));
+    let (batches, seen_height) = (
+        &context.batches.batches,
+        last_seen.map(|it| it.reception.height),
+    );
+    let index = batches.partition_point(|it| Some(it.reception.height) <= seen_height);
+    batches
+        .get(index)
+        .map_or(u64::MAX, |it| it.reception.height)
+}
+
 fn find_earliest_height(context: &Context<'_>, operation: &Operation) -> u64 {
     let last_seen = context
         .batches
@@ -254,7 +269,7 @@ pub(super) fn check_device(
             && (rotations
                 .keys()
                 .any(|&generation| generation > header.generation.into())
-                || is_retired_sensor(context, header.device, u64::MAX)
+                || is_retired_sensor(context, header.device, find_late_height(context, operation))
                 || revocations.0.contains_key(&header.device)
                     && revocations
                         .get_generations(context, header.device, u64::MAX)

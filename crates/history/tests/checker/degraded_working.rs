@@ -2,10 +2,12 @@
 
 use crate::script::{CLEAR, DISPATCHER, EASTBOUND_TRAIN, OCCUPIED, Script, WESTBOUND_TRAIN};
 use crate::seeded_violations::assert_detected;
+use crate::service::Entry;
 use vumara_authority::{
     BlockId, Command, CommandReply, Restriction, RestrictionId, SensorState, TrainId, TrainReply,
 };
 use vumara_history::Promise;
+use vumara_protocol::{DeviceId, InputHeader};
 
 const TRAIN: TrainId = TrainId(0);
 
@@ -183,6 +185,45 @@ fn lost_reservation_is_detected_in_grants_and_queries() {
             script.execute_command(DISPATCHER, &command);
         });
     }
+}
+
+#[test]
+fn a_shown_permit_lacks_a_held_block_that_was_withdrawn_before_its_grant() {
+    assert_detected(Promise::Durability, "record contradicts", |script| {
+        let (train, blocks) = (TRAIN, vec![BlockId(1)]);
+        script.execute_report(1, SensorState::Disturbed as u8);
+        script.confirm_command(&Command::PermitOnSight { train, blocks });
+        script.execute_command(DISPATCHER, &Command::WithdrawOnSight { train });
+        script.execute_report(1, CLEAR);
+        script.execute_move(EASTBOUND_TRAIN, 2);
+        script.execute_command(DISPATCHER, &Command::ShowTrain { train });
+        script.alter_decision(|reply| {
+            let CommandReply::Train { record, .. } = reply else {
+                panic!("expected a train record");
+            };
+            assert_eq!(record.path.len(), 2);
+            record.permit = vec![BlockId(1)];
+        });
+    });
+}
+
+#[test]
+fn a_later_key_rotation_does_not_explain_a_lost_proposal() {
+    assert_detected(Promise::Durability, "is not listed", |script| {
+        let list = Command::ListProposals { first_index: 0 };
+        script.execute_and_forget_command(&build_passage(1, None, None));
+        script.execute_command(DISPATCHER + 1, &list);
+        let open = script.service.create_open(InputHeader {
+            device: DeviceId(DISPATCHER),
+            generation: 1,
+            ..InputHeader::default()
+        });
+        script.service.log_entry(Entry::Input(open.clone()));
+        script.execute_input(open);
+        if !script.is_faulty {
+            script.execute_command(DISPATCHER + 1, &list);
+        }
+    });
 }
 
 #[test]
