@@ -34,13 +34,14 @@ LAYOUT = {
     ],
 }
 LAYOUT["blocks"][4]["station"] = LAYOUT["blocks"][5]["station"] = "Köln Süd"
-# On a slow machine no train loses contact, and no report or proposal expires.
-PARAMETERS = """
-permission_lifetime_ms = 3600000
-removal_wait_ms = 7200000
-report_max_age_ms = 60000
-confirmation_window_ms = 3600000
-"""
+# On a slow machine no train loses contact.
+PARAMETERS = "permission_lifetime_ms = 3600000\nremoval_wait_ms = 7200000\n"
+# Nor does a report or a proposal expire.
+with_long_lifetimes = pytest.mark.parametrize(
+    "parameters",
+    [PARAMETERS + "report_max_age_ms = 60000\nconfirmation_window_ms = 3600000\n"],
+    ids=["long"],
+)
 RUNNING_PATH = [0, 2, 4, 6, 8, 10]
 CLOSURE_COLOR = [0x1F, 0x62, 0xD6]
 COUNT_PIXELS = """color => {
@@ -521,6 +522,7 @@ def test_works_by_keyboard_and_keeps_focus_and_rows_in_place(cluster, page):
     expect(rows).to_have_count(1)
 
 
+@with_long_lifetimes
 def test_keeps_a_row_s_elements_when_it_is_held_or_becomes_obsolete(cluster, page):
     with cluster.connect_client() as client:
         dispatcher = impose_restrictions(client, [commands.Closure((0,))])
@@ -567,6 +569,7 @@ def test_shows_a_train_s_authority_and_keeps_its_waiting_time(cluster, observer,
         assert fetch_since()["time_ms"] - expected_since["time_ms"] < 6000
 
 
+@with_long_lifetimes
 def test_shows_a_closure_as_in_force_only_if_its_track_is_clear(cluster, page):
     row = page.locator("#restrictions li")
     with cluster.connect_client() as client:
@@ -594,6 +597,7 @@ def test_shows_a_closure_as_in_force_only_if_its_track_is_clear(cluster, page):
     assert row.bounding_box()["height"] > initial_height
 
 
+@with_long_lifetimes
 def test_a_page_that_loads_during_a_layout_change_draws_the_new_layout(cluster, page):
     held_routes = []
     old_digest = fetch_api(page, "state").json()["layout_digest"]
@@ -607,6 +611,7 @@ def test_a_page_that_loads_during_a_layout_change_draws_the_new_layout(cluster, 
     expect(page.locator("#age")).to_contain_text("Live")
 
 
+@with_long_lifetimes
 def test_a_change_resets_no_connection_of_a_loading_page(cluster, page):
     old_digest = fetch_api(page, "state").json()["layout_digest"]
     url = urlsplit(page.url)
@@ -618,6 +623,7 @@ def test_a_change_resets_no_connection_of_a_loading_page(cluster, page):
         assert connection.makefile("rb").readline() == b"HTTP/1.1 200 OK\r\n"
 
 
+@with_long_lifetimes
 def test_changes_keep_waiting_times_and_hide_retired_blocks(cluster, page):
     def fetch_since():
         return fetch_api(page, "trains/0").json()["chain"][0]["since"]
@@ -640,6 +646,7 @@ def test_changes_keep_waiting_times_and_hide_retired_blocks(cluster, page):
     assert fetch_api(page, "blocks/7").status == 404
 
 
+@with_long_lifetimes
 def test_shows_how_far_a_train_may_go_and_where_it_may_be(cluster, page):
     selection = page.locator("#selection")
     search_for(page, "0")
@@ -679,6 +686,7 @@ def test_a_train_that_only_opens_sessions_has_no_contact(cluster, page):
         assert fetch_view()[field] == expected_view[field]
 
 
+@with_long_lifetimes
 def test_a_shared_address_shows_a_train_that_has_left_its_viewport(cluster, page):
     with cluster.connect_client() as client:
         create_deadlock(client)
@@ -687,6 +695,7 @@ def test_a_shared_address_shows_a_train_that_has_left_its_viewport(cluster, page
     page.wait_for_url(re.compile(r"#train=0&x=600\.0&y=-900\.0&scale=2\.0"))
 
 
+@with_long_lifetimes
 def test_a_stop_hides_no_wait_for_cycle(cluster, page):
     with cluster.connect_client() as client:
         trains = create_deadlock(client)
@@ -698,6 +707,7 @@ def test_a_stop_hides_no_wait_for_cycle(cluster, page):
     assert "Trains 1 → 2 → 1" in page.locator("#cycles").inner_text()
 
 
+@with_long_lifetimes
 def test_stays_live_while_the_mouse_button_is_held(cluster, page):
     page.locator("#alarms .link").first.hover()
     page.mouse.down()

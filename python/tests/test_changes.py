@@ -75,6 +75,14 @@ def test_a_client_follows_changes_and_rotates_its_keys(tmp_path):
             other.send_registration([12])
             added.wait_for_answers(other, timeout_s=TIMEOUT_S)
             assert other.reply.outcome == movement.Accepted(movement.PathEnd())
+        # They also start from the updated one.
+        with Client(config, added_keys) as added:
+            sensor = added.add_sensor(6)
+            sensor.report_state(1)
+            other = added.add_train(added_train, cluster.directory / "longer.bin")
+            other.send_move([12])
+            added.wait_for_answers(sensor, other, timeout_s=TIMEOUT_S)
+            assert other.reply.outcome == movement.Accepted(movement.PathEnd())
 
     changes = cluster.directory / "changes.bin"
     changes.write_bytes(changes.read_bytes().replace(bytes.fromhex(public_key), bytes(32)))
