@@ -48,7 +48,7 @@ CASES = [
     ),
     pytest.param("consecutive_pauses_misdate_grant", True, id="consecutive_pauses_misdate_grant"),
     mark_open_bug("reimport_retires_unchanged_blocks", "the projection's origin follows the data"),
-    mark_open_bug("full_restriction_blocks_split", "a restriction has at most 4,096 blocks"),
+    pytest.param("full_restriction_blocks_split", False, id="full_restriction_blocks_split"),
 ]
 
 
