@@ -27,6 +27,8 @@ class Holdings:
         self.report = report
         self.certain: dict[int, list[Holding]] = defaultdict(list)
         self.possible: dict[int, list[Holding]] = defaultdict(list)
+        # By block, the opens whose replies list it (rule 23), as positions and trains.
+        self.opens: dict[int, list[tuple[int, int]]] = defaultdict(list)
         self.claims: list[ObstacleClaim] = []
         self.passages = Passages(effects, report)
 
@@ -97,6 +99,8 @@ class Holdings:
 
     def check_holder(self, operation: Operation, block: int, holder: int) -> None:
         position = operation.earliest
+        if self.may_be_withheld(block, holder, position):
+            return
         if not any(
             train == holder and start < position < end
             for start, end, train in self.possible.get(block, ())
@@ -106,6 +110,16 @@ class Holdings:
         ):
             message = f"train={holder} did not hold block={block}"
             self.report.add_violation("justification", f"{operation.describe()}: {message}")
+
+    def may_be_withheld(self, block: int, holder: int, position: int) -> bool:
+        """Logical time is invisible, so only another train's hold shows that rule 23 has ended."""
+        other_starts = [it.start for it in self.certain.get(block, ()) if it.train != holder]
+        return any(
+            train == holder
+            and opened < position
+            and not any(opened < start < position for start in other_starts)
+            for opened, train in self.opens.get(block, ())
+        )
 
     def find_latest_release_height(self, block: int, position: int) -> int:
         """Returns an upper bound of the block's last release height, or 0 if it had no holder."""

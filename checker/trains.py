@@ -117,6 +117,9 @@ class TrainChecker:
 
         self.last_position = position = operation.earliest
         self.candidates = {path}
+        if operation.kind == Kind.OPEN:
+            for block in blocks:
+                self.holdings.opens[block].append((position, self.train))
         if self.removed_from < INFINITY:
             self.release_blocks(self.certain, set(), position)
             self.removed_from = INFINITY

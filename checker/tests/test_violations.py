@@ -179,6 +179,18 @@ def ignore_order_within_batch(history: HistoryBuilder, is_faulty: bool) -> None:
     history.answer_input(second, encode_reply(PATH_END), **batch)
 
 
+@expect_violation("justification")
+def withhold_block_without_new_session(history: HistoryBuilder, is_faulty: bool) -> None:
+    if not is_faulty:
+        history.open_session(
+            BLOCK_COUNT + 1, encode_reply(DESCRIBED, encode_held_block(2, OCCUPIED))
+        )
+    history.request_move(1, [], encode_reply(PATH_END))
+    history.report_state(2, CLEAR)
+    outcome = encode_obstruction(2, b"\x00" + encode_u32(1))
+    history.request_move(0, [0, 1, 2], encode_reply(outcome, REAR, encode_held_block(1, CLEAR)))
+
+
 @expect_violation("durability")
 def lose_grant(history: HistoryBuilder, is_faulty: bool) -> None:
     history.request_move(0, [0, 1], EXTENDED)

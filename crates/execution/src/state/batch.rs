@@ -1,17 +1,18 @@
 //! Executes one batch: session opens, reports, commands, requests, the clear reports that follow an
 //! unacknowledged occupation, and then the commands about the cluster itself.
 
-use super::clock::Timestamps;
+use super::clock::{MAX_LEAD_MS, Timestamps};
 use super::retired_track::RetiredTrack;
 use super::retired_track::report_removed_blocks;
 use super::session::{Session, is_state_change};
 use super::table::{DeviceTable, TableWriter};
+use super::takeover::WithheldBlocks;
 use super::{LastAnswers, StateMachine};
 use crate::ExecutionError;
 use std::sync::Arc;
 use vumara_authority::{
     Authority, BlockId, Command, CommandReply, Detection, Device, DispatcherId, Encoding, Report,
-    Request, RulesVersion, SafetyMonitor, SensorState, TrainId,
+    Request, RulesVersion, SafetyMonitor, SensorState, TrainId, TrainReply,
 };
 use vumara_change::{ClusterCommand, CommandContext, Configurations};
 use vumara_protocol::frame::{Acknowledgement, MAX_DECISION_BYTES};
@@ -85,6 +86,7 @@ struct BatchRun<'a> {
     monitor: &'a mut SafetyMonitor,
     configurations: &'a mut Configurations,
     retired_track: &'a RetiredTrack,
+    withheld_blocks: &'a mut WithheldBlocks,
     executed: &'a mut ExecutedBatch,
     /// Deferred to the end of the batch, because they can replace all of the above.
     cluster_commands: Vec<(u32, DispatcherId, ClusterCommand)>,
@@ -154,6 +156,7 @@ impl<'a> BatchRun<'a> {
             monitor: &mut state.monitor,
             configurations: &mut state.configurations,
             retired_track: &state.retired_track,
+            withheld_blocks: &mut state.withheld_blocks,
             executed,
             cluster_commands: Vec::new(),
             decision: Vec::new(),
@@ -220,10 +223,10 @@ impl<'a> BatchRun<'a> {
             self.monitor.prefetch_requests(&decoded);
             (chunk.iter()).for_each(|&(train, ..)| self.prefetch_decision(train));
             self.authority.prefetch_requests(&decoded);
-            for ((train, request), (index, input)) in
+            for ((train, mut request), (index, input)) in
                 decoded.drain(..).zip(decoded_inputs.drain(..))
             {
-                self.execute_request(index, input, train, &request)?;
+                self.execute_request(index, input, train, &mut request)?;
             }
         }
         self.authority.apply_reports(&later_reports);
@@ -333,6 +336,9 @@ impl<'a> BatchRun<'a> {
         if let (Outcome::SessionOpened, DeviceClass::Train(train)) = (verdict.outcome, class) {
             let mut reply = self.authority.describe_train(TrainId(train));
             self.monitor.check_description(TrainId(train), &reply)?;
+            if self.has_version_3_rules() {
+                self.withhold_blocks(TrainId(train), &reply);
+            }
             // An open has no reference height, so no report is provably fresh.
             for held in &mut reply.authority {
                 if held.detection == Detection::Clear && self.timestamps.clock.is_some() {
@@ -343,6 +349,15 @@ impl<'a> BatchRun<'a> {
         }
         self.record_answer(input, verdict);
         Ok(())
+    }
+
+    /// The train's earlier process may have missed a change that lowered the lifetime.
+    fn withhold_blocks(&mut self, train: TrainId, reply: &TrainReply) {
+        let lifetimes_ms =
+            (self.configurations.iter_parameters()).map(|it| it.permission_lifetime_ms);
+        let expiry_ms = self.timestamps.time_ms + lifetimes_ms.fold(0, u64::max) + MAX_LEAD_MS;
+        let layout = &self.configurations.current().layout;
+        (self.withheld_blocks).record_open(layout, train, reply, expiry_ms);
     }
 
     fn execute_command(
@@ -385,6 +400,14 @@ impl<'a> BatchRun<'a> {
         let mut reply = (self.authority).apply_command(dispatcher, timestamp_ms, &command);
         self.monitor.check_command(dispatcher, &command, &reply)?;
         report_removed_blocks(&mut reply, removed_blocks);
+        if let (&Command::CompleteRemoval { train }, CommandReply::Applied) = (&command, &reply) {
+            self.withheld_blocks.discard_train(train);
+        }
+        (self.withheld_blocks).amend_command_reply(
+            self.authority,
+            (dispatcher, &command),
+            &mut reply,
+        );
         (self.timestamps).label_expiries(&mut reply, self.executed.batch.time_ms);
         self.encode_reply(&reply)?;
         self.record_answer(input, verdict);
@@ -399,14 +422,20 @@ impl<'a> BatchRun<'a> {
         input_index: u32,
         input: &Input,
         train: TrainId,
-        request: &Request,
+        request: &mut Request,
     ) -> Result<(), ExecutionError> {
         let Some(verdict) = self.admit_input(input_index, input) else {
             return Ok(());
         };
         let timestamp_ms = self.timestamps.date_request(input.header.reference_height);
-        let reply = self.authority.apply_request(train, timestamp_ms, request);
+        let layout = &self.configurations.current().layout;
+        let conflict =
+            (self.withheld_blocks).restrict_request((layout, self.authority), train, request);
+        let mut reply = self.authority.apply_request(train, timestamp_ms, request);
         (self.monitor).check_request(train, timestamp_ms, request, &reply)?;
+        if let Some(conflict) = conflict {
+            conflict.amend_reply(layout, request, &mut reply);
+        }
         self.encode_reply(&reply)?;
         self.record_answer(input, verdict);
         Ok(())

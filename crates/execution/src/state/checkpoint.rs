@@ -3,6 +3,7 @@
 use super::clock::LogicalClock;
 use super::image::ImageWriter;
 use super::table::Capture;
+use super::takeover::WithheldBlocks;
 use super::{Failure, LastAnswers};
 use crate::error::catch_panic;
 use std::fmt;
@@ -15,6 +16,7 @@ use vumara_protocol::{BatchId, DeviceRoster, SnapshotImage};
 pub struct CheckpointJob {
     pub(super) batch: BatchId,
     pub(super) clock: Option<LogicalClock>,
+    pub(super) withheld_blocks: WithheldBlocks,
     pub(super) roster: DeviceRoster,
     pub(super) changes: ChangeLog,
     pub(super) sessions: Capture,
@@ -40,6 +42,7 @@ impl CheckpointJob {
             // The sessions come first, because execution logs its writes until they are read.
             let mut writer =
                 ImageWriter::new(&self.changes, self.roster, self.batch, self.clock.as_ref());
+            writer.write_withheld_blocks(&self.withheld_blocks);
             self.sessions.read_sessions(|session| {
                 let index =
                     (session.last_input.device.0).checked_sub(self.roster.initial_counts()[0]);

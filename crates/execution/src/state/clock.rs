@@ -11,7 +11,7 @@ use vumara_protocol::{AGED_HEIGHT_INTERVAL_MS, Batch};
 const STEP_MS: u64 = AGED_HEIGHT_INTERVAL_MS;
 /// The most by which logical time can outrun real time: a step that follows at once, and the
 /// batches since the last step.
-const MAX_LEAD_MS: u64 = 2 * STEP_MS;
+pub(super) const MAX_LEAD_MS: u64 = 2 * STEP_MS;
 /// The steps whose heights are kept. They span more than the greatest report age.
 const KEPT_STEP_COUNT: usize = 64;
 
@@ -77,8 +77,9 @@ impl LogicalClock {
         is_valid.then_some(()).ok_or_else(error)
     }
 
-    /// Steps if a correct replica saw the last step's batch one interval before `batch`.
-    pub(super) fn advance(&mut self, batch: &Batch) {
+    /// Steps if a correct replica saw the last step's batch one interval before `batch`, and then
+    /// returns the new time.
+    pub(super) fn advance(&mut self, batch: &Batch) -> Option<u64> {
         let last_step_height = self.step_heights[self.step_heights.len() - 1];
         if batch.aged_height() >= last_step_height.max(1) && batch.id().height > last_step_height {
             if self.step_heights.len() == KEPT_STEP_COUNT {
@@ -86,7 +87,9 @@ impl LogicalClock {
             }
             self.step_heights.push(batch.id().height);
             self.step_time_ms += STEP_MS;
+            return Some(self.step_time_ms);
         }
+        None
     }
 
     /// Returns the time of the last step at or below `height`, plus the batches since that step up

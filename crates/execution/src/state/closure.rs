@@ -36,6 +36,7 @@ impl StateMachine {
             else {
                 return Ok(ClusterReply::Refused(ChangeRefusal::UnknownClosure));
             };
+            let holder = holder.or(self.withheld_blocks.find_holder(block));
             states.push((block, holder.is_some(), detection));
         }
         let track = TrackState::evaluate(states);

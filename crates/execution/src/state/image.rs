@@ -5,6 +5,7 @@
 //! | Changes | Only if there is a change or a proposal: the byte 128, and the [`ChangeLog`] in Borsh |
 //! | Header | Borsh: the version, the roster, and the last batch's height and time |
 //! | Clock | Borsh: the [`LogicalClock`]. Version 1 has none. |
+//! | Withheld blocks | Only in version 3, and if there are any: the byte 128, and the [`WithheldBlocks`] in Borsh |
 //! | Devices | One entry per device, in identifier order |
 //! | Authority | The [`Snapshot`], up to the end |
 //!
@@ -20,11 +21,12 @@
 //! | answer | for trains and dispatchers only: the input digest, then the decision's length and bytes |
 //!
 //! A state keeps its version until it executes a batch of a later one, so that replaying stored
-//! batches reproduces their checkpoints. Version 3 differs from 2 only in selecting
+//! batches reproduces their checkpoints. Version 3 selects
 //! [`RulesVersion::V3`]. A genesis is of version 2, and its first batch converts it.
 
 use super::clock::{LogicalClock, convert_to_logical_time};
 use super::session::Session;
+use super::takeover::WithheldBlocks;
 use super::{LastAnswers, get_roster};
 use crate::ExecutionError;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -38,6 +40,8 @@ use vumara_protocol::{
 
 const FORMAT_VERSION: u8 = 3;
 const CHANGES_TAG: u8 = 128;
+/// No flag byte of a device has this value.
+const WITHHELD_BLOCKS_TAG: u8 = 128;
 const GENERATION_FLAG: u8 = 1 << 5;
 const OPEN_FLAG: u8 = 1 << 6;
 /// A little more than the size of a whole image, with one train per 15 sensors.
@@ -133,6 +137,13 @@ impl ImageWriter {
         }
     }
 
+    pub(super) fn write_withheld_blocks(&mut self, blocks: &WithheldBlocks) {
+        if !blocks.is_empty() {
+            borsh::to_writer(&mut self.bytes, &(WITHHELD_BLOCKS_TAG, blocks))
+                .expect("writing to a Vec cannot fail");
+        }
+    }
+
     #[inline]
     pub(super) fn write_device(&mut self, session: &Session, answer: Option<&Answer>) {
         let input = &session.last_input;
@@ -194,6 +205,7 @@ pub(super) struct DecodedImage {
     /// In logical time, unless `clock` is `None`.
     pub(super) configuration: Configuration,
     pub(super) clock: Option<LogicalClock>,
+    pub(super) withheld_blocks: WithheldBlocks,
     pub(super) last_answers: LastAnswers,
     pub(super) snapshot: Snapshot,
 }
@@ -258,6 +270,8 @@ pub(super) fn decode_image(
     mut store_session: impl FnMut(&Session),
 ) -> Result<DecodedImage, ExecutionError> {
     let mut reader = ImageReader::new(roster, bytes).map_err(ExecutionError::InvalidSnapshot)?;
+    let withheld_blocks =
+        (reader.read_withheld_blocks(configuration)).map_err(ExecutionError::InvalidSnapshot)?;
     let mut answers = LastAnswers::new();
     for device in (0..roster.device_count()).map(DeviceId) {
         let (session, answer) = (reader.read_device(device)).map_err(|error| {
@@ -286,6 +300,7 @@ pub(super) fn decode_image(
     Ok(DecodedImage {
         configuration,
         clock: reader.clock,
+        withheld_blocks,
         last_answers: answers,
         snapshot,
     })
@@ -325,6 +340,24 @@ impl<'a> ImageReader<'a> {
             clock,
             bytes,
         })
+    }
+
+    fn read_withheld_blocks(
+        &mut self,
+        configuration: &Configuration,
+    ) -> Result<WithheldBlocks, String> {
+        if self.header.version < 3 || self.bytes.first() != Some(&WITHHELD_BLOCKS_TAG) {
+            return Ok(WithheldBlocks::default());
+        }
+        let start = self.bytes;
+        let section = <(u8, WithheldBlocks)>::deserialize(&mut self.bytes)
+            .map_err(|error| format!("withheld blocks: {error}"))?;
+        let is_canonical = borsh::to_vec(&section).is_ok_and(|bytes| start.starts_with(&bytes));
+        if section.1.is_empty() || !is_canonical {
+            return Err("the withheld blocks are empty, unsorted or repeated".into());
+        }
+        section.1.validate(configuration)?;
+        Ok(section.1)
     }
 
     fn read_device(&mut self, device: DeviceId) -> Result<(Session, Option<Arc<Answer>>), String> {

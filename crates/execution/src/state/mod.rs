@@ -9,6 +9,7 @@ mod reconfiguration;
 mod retired_track;
 pub(crate) mod session;
 pub(crate) mod table;
+mod takeover;
 
 pub use batch::ExecutedBatch;
 pub use checkpoint::CheckpointJob;
@@ -22,6 +23,7 @@ use clock::{LogicalClock, convert_to_logical_time};
 use retired_track::RetiredTrack;
 use std::sync::{Arc, OnceLock};
 use table::DeviceTable;
+use takeover::WithheldBlocks;
 use vumara_authority::{Authority, Configuration, RulesVersion, SafetyMonitor, Snapshot};
 use vumara_change::Configurations;
 use vumara_consensus::message::{InputResult, ResultContents};
@@ -92,6 +94,7 @@ pub struct StateMachine {
     failure: Failure,
     configurations: Configurations,
     retired_track: RetiredTrack,
+    withheld_blocks: WithheldBlocks,
 }
 
 impl StateMachine {
@@ -133,6 +136,7 @@ impl StateMachine {
             layout_tags: configurations.list_layout_tags(),
             last_batch: image.checkpoint.batch,
             clock: state.clock,
+            withheld_blocks: state.withheld_blocks,
             table,
             last_answers: state.last_answers,
             authority: catch_panic(|| Ok(implementation.restore(&configuration, &snapshot)))?,
@@ -149,7 +153,11 @@ impl StateMachine {
     /// The first batch of version 3 selects its rules, for itself and all later batches.
     fn advance_clock(&mut self, batch: &Batch) -> Result<(), ExecutionError> {
         match (&mut self.clock, batch.is_version_1()) {
-            (Some(clock), false) => clock.advance(batch),
+            (Some(clock), false) => {
+                if let Some(step_time_ms) = clock.advance(batch) {
+                    self.withheld_blocks.discard_expired(step_time_ms);
+                }
+            }
             (None, false) => {
                 let snapshot = self.export_checked_snapshot()?;
                 self.configuration = convert_to_logical_time(&self.configuration, RulesVersion::V2);
@@ -232,6 +240,7 @@ impl StateMachine {
             monitor,
             batch: self.last_batch,
             clock: self.clock.clone(),
+            withheld_blocks: self.withheld_blocks.clone(),
             roster: self.roster,
             changes: self.configurations.log().clone(),
             sessions: self.table.begin_capture(),

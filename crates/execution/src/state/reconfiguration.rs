@@ -91,6 +91,12 @@ impl StateMachine {
         if name.is_some_and(|name| Implementation::find(name).is_err()) {
             return Ok(ClusterReply::Refused(ChangeRefusal::InvalidReplica));
         }
+        for &block in &transition.change().layout.retired_blocks {
+            if let Some(holder) = self.withheld_blocks.find_holder(block) {
+                let refusal = ChangeRefusal::BlockHeld { block, holder };
+                return Ok(ClusterReply::Refused(refusal));
+            }
+        }
         let snapshot = self.export_checked_snapshot()?;
         let rules_version = self.rules_version();
         let convert = |configuration: &_| convert_to_logical_time(configuration, rules_version);

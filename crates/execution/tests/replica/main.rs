@@ -11,5 +11,6 @@ mod relay;
 mod routing;
 mod sessions;
 mod snapshots;
+mod takeover;
 mod time;
 mod vectors;

@@ -21,18 +21,18 @@ use vumara_protocol::{
 };
 
 /// A populated replica: trains 0 and 1 hold blocks 0 and 4 of a line of 8.
-struct Fixture {
-    replica: Replica,
+pub struct Fixture {
+    pub replica: Replica,
     sequences: BTreeMap<u32, u32>,
 }
 
 impl Fixture {
-    fn start(implementation: Implementation) -> Self {
+    pub fn start(implementation: Implementation) -> Self {
         Self::start_with_rules(implementation, false)
     }
 
     /// Starts with the rules of version 2 if `is_version_2`.
-    fn start_with_rules(implementation: Implementation, is_version_2: bool) -> Self {
+    pub fn start_with_rules(implementation: Implementation, is_version_2: bool) -> Self {
         let mut replica = Replica::start_with(ROSTER, implementation);
         replica.creates_version_2 = is_version_2;
         Self {
@@ -45,13 +45,13 @@ impl Fixture {
         self.replica.executor.state().unwrap()
     }
 
-    fn take_sequence(&mut self, device: u32) -> u32 {
+    pub fn take_sequence(&mut self, device: u32) -> u32 {
         let sequence = self.sequences.entry(device).or_insert(1);
         *sequence += 1;
         *sequence
     }
 
-    fn execute_input<Reply: Encoding>(&mut self, input: Input) -> Reply {
+    pub fn execute_input<Reply: Encoding>(&mut self, input: Input) -> Reply {
         self.replica.execute_batch([input.clone()]);
         let answer = self
             .get_state()
@@ -61,13 +61,17 @@ impl Fixture {
         Reply::decode(&answer.decision).unwrap()
     }
 
-    fn send_command<Reply: Encoding>(&mut self, index: usize, command: &impl Encoding) -> Reply {
+    pub fn send_command<Reply: Encoding>(
+        &mut self,
+        index: usize,
+        command: &impl Encoding,
+    ) -> Reply {
         let (device, payload) = (DISPATCHERS[index], command.encode());
         let sequence = self.take_sequence(device);
         self.execute_input(create_input(device, sequence, InputKind::Command, &payload))
     }
 
-    fn request_blocks(&mut self, device: u32, blocks: &[u32]) -> TrainReply {
+    pub fn request_blocks(&mut self, device: u32, blocks: &[u32]) -> TrainReply {
         let sequence = self.take_sequence(device);
         self.execute_input(create_move(device, sequence, blocks))
     }
@@ -77,12 +81,16 @@ impl Fixture {
         self.send_command(0, &Command::Impose { id, restriction })
     }
 
-    fn close_block(&mut self, id: u32, block: u32) -> CommandReply {
+    pub fn close_block(&mut self, id: u32, block: u32) -> CommandReply {
         let blocks = vec![BlockId(block)];
         self.impose_restriction(id, Restriction::Closure { blocks })
     }
 
-    fn prepare_change(&self, layout: LayoutChange, edit: impl FnOnce(&mut Amendment)) -> Change {
+    pub fn prepare_change(
+        &self,
+        layout: LayoutChange,
+        edit: impl FnOnce(&mut Amendment),
+    ) -> Change {
         let (state, current) = (self.get_state(), self.get_state().configuration());
         let next = current.layout.apply_changes([&layout]).unwrap();
         let mut amendment = Amendment {
@@ -107,7 +115,7 @@ impl Fixture {
         replies.collect::<Vec<_>>().pop().unwrap()
     }
 
-    fn confirm_change(&mut self, change: &Change) -> ClusterReply {
+    pub fn confirm_change(&mut self, change: &Change) -> ClusterReply {
         self.propose_change(0, change);
         self.propose_change(1, change)
     }
@@ -130,7 +138,7 @@ impl Fixture {
         self.send_command(0, &ClusterCommand::PublishLink { certificate })
     }
 
-    fn apply_change(&mut self, change: &Change) {
+    pub fn apply_change(&mut self, change: &Change) {
         let reply = self.confirm_change(change);
         assert!(matches!(reply, ClusterReply::Current { .. }), "{reply:?}");
         let number = change.amendment.number;
@@ -141,7 +149,7 @@ impl Fixture {
     }
 
     /// Advances the logical time by a second per step.
-    fn execute_steps(&mut self, step_count: u32) {
+    pub fn execute_steps(&mut self, step_count: u32) {
         for _ in 0..step_count {
             let parent = self.replica.last_batch;
             let batch = Batch::with_aged_height(
@@ -184,7 +192,7 @@ impl Fixture {
 }
 
 /// Replaces `block` of the initial line by the blocks 8 and 9.
-fn split_block(block: u32) -> LayoutChange {
+pub fn split_block(block: u32) -> LayoutChange {
     let define_block = |(name, link): (&str, _)| BlockDefinition {
         name: name.into(),
         length_m: 250,

@@ -4,6 +4,7 @@ use super::directives::{Directives, Status};
 use super::intervals::{Interval, IntervalIndex};
 use super::position::{Position, Window};
 use super::sensors::Sensors;
+use super::takeovers::index_withheld_blocks;
 use super::trains::{PathTracker, Train, Transition};
 use super::{Context, Promise};
 use rayon::prelude::*;
@@ -14,6 +15,8 @@ pub(super) struct Holdings {
     /// From the answer that shows a block as held until the first input that may have released it.
     certain: IntervalIndex<TrainId>,
     transitions: IntervalIndex<Transition>,
+    withheld: IntervalIndex<TrainId>,
+    starts_at_genesis: bool,
     /// Per train: the position until which it may hold blocks that the history does not show.
     unknown_until: Vec<Position>,
     /// The maximum of `unknown_until`.
@@ -70,6 +73,8 @@ impl Holdings {
             }
         }
         let holdings = Self {
+            withheld: index_withheld_blocks(context, directives, trains, &certain),
+            starts_at_genesis: header.starts_at_genesis,
             certain,
             transitions,
             unknown_holders_until: unknown_until
@@ -139,6 +144,27 @@ impl Holdings {
                 .any(|it| it == train)
     }
 
+    /// Whether `block` may be withheld at `position` for `train`, or for any train if that is `None`.
+    /// An open that precedes the history counts until another train has held the block.
+    pub fn may_be_withheld(
+        &self,
+        train: Option<TrainId>,
+        block: BlockId,
+        position: Position,
+    ) -> bool {
+        let is_match = |holder: TrainId| train.is_none_or(|train| train == holder);
+        let mut windows = self
+            .withheld
+            .iter_overlapping(block.0, Window::at(position));
+        windows.any(|it| is_match(it.value))
+            || train.is_some_and(|it| (self.unknown_until.get(it.0 as usize)) > Some(&position))
+            || !self.starts_at_genesis
+                && (self
+                    .certain
+                    .iter_overlapping(block.0, Window::new(Position::START, position)))
+                .all(|it| is_match(it.value) || it.window.from >= position)
+    }
+
     /// Whether `block` is in the path of `train`, or `None` if that is uncertain.
     pub fn is_held_by(&self, train: TrainId, block: BlockId, position: Position) -> Option<bool> {
         let is_certain = (self.iter_certain_holders(block, position)).any(|it| it.value == train);
@@ -151,7 +177,8 @@ impl Holdings {
             return Some(true);
         }
         let is_free = position >= self.unknown_holders_until
-            && self.iter_possible_holders(block, position).next().is_none();
+            && self.iter_possible_holders(block, position).next().is_none()
+            && !self.may_be_withheld(None, block, position);
         is_free.then_some(false)
     }
 

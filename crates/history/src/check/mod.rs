@@ -25,6 +25,7 @@ mod replies;
 mod report;
 mod sensors;
 mod sessions;
+mod takeovers;
 mod texts;
 mod trains;
 

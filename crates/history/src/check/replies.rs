@@ -47,6 +47,7 @@ impl KnownState<'_> {
         } = read_point;
         let may_be_holder = |train: TrainId| {
             self.holdings.may_hold(train, block, *position)
+                || self.holdings.may_be_withheld(Some(train), block, *position)
                 || self.passages.is_unknown
                 || (self.passages.iter_handovers(block, *position)).any(|it| it.train == train)
         };
@@ -460,10 +461,24 @@ impl ReplyCheck<'_> {
         let (layout, path) = (&known_state.context.header.layout, paths::get_path(request));
         let obstacle_index =
             paths::find_obstacle_index(layout, request, reply.outcome).unwrap_or(0);
+        // A withheld block refuses a registration whatever the state of the blocks before it.
+        let checked_count = match reply.outcome {
+            Outcome::Refused(RequestRefusal::BlockHeld { block, holder })
+                if (known_state.holdings).may_be_withheld(
+                    Some(holder),
+                    block,
+                    read_point.position,
+                ) && (known_state.holdings).is_held_by(holder, block, read_point.position)
+                    != Some(true) =>
+            {
+                0
+            }
+            _ => obstacle_index,
+        };
         for (index, segment) in path
             .iter()
             .enumerate()
-            .take(obstacle_index)
+            .take(checked_count)
             .skip(retained_count)
         {
             let block = layout.segment_block(*segment);

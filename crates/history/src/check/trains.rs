@@ -21,6 +21,8 @@ const MAX_CANDIDATE_COUNT: usize = 1024;
 pub(super) struct TrainStep {
     pub window: Window,
     pub subject: Subject,
+    /// The key generation and the session after the step.
+    pub session: (u16, u32),
     /// `u64::MAX` for an open.
     pub reference_height: u64,
     pub earliest_sent_us: Micros,
@@ -61,6 +63,8 @@ impl Train {
                     .ok()
                     .filter(is_well_formed)
             });
+            let header = &operation.input.header;
+            let session = header.session.saturating_add(is_open.into());
             let is_decoded = is_open || request.is_some();
             if reply
                 .as_ref()
@@ -75,6 +79,7 @@ impl Train {
             is_decoded.then(|| TrainStep {
                 window,
                 subject,
+                session: (header.generation, session),
                 reference_height: if is_open {
                     u64::MAX
                 } else {

@@ -1,0 +1,131 @@
+//! Rule 23: what a train's new session releases while its earlier process may still move.
+
+use crate::driver::get_tables;
+use crate::inputs::*;
+use crate::reconfiguration::{Fixture, split_block};
+use vumara_authority::{
+    AuthorityEnd, BlockId, Command, CommandReply, Obstacle, Outcome, RequestRefusal, RestrictionId,
+    SensorState, TrainId, TrainReply,
+};
+use vumara_change::{ChangeRefusal, ClusterCommand, ClusterReply, TrackState};
+use vumara_protocol::Input;
+
+/// The default `permission_lifetime_ms`, and the 2 s by which logical time can outrun real time.
+const WITHHELD_STEP_COUNT: u32 = 22;
+const HOLDER: TrainId = TrainId(1);
+const GRANTED: Outcome = Outcome::Accepted(AuthorityEnd::PathEnd);
+const WITHHELD: Outcome = Outcome::Accepted(AuthorityEnd::Obstructed {
+    block: BlockId(4),
+    obstacle: Obstacle::Held { holder: HOLDER },
+});
+
+/// Dates `input` at the newest height, and executes it.
+fn execute_dated(fixture: &mut Fixture, input: &Input, session: u32) {
+    let sequence = fixture.take_sequence(input.header.device.0);
+    let height = fixture.replica.last_batch.height;
+    fixture.replica.execute_batch([edit_header(input, |header| {
+        (header.session, header.sequence, header.reference_height) = (session, sequence, height)
+    })]);
+}
+
+/// Train 1 stands on block 4. Its second process deregisters it.
+fn release_in_new_session(fixture: &mut Fixture) {
+    fixture.execute_input::<TrainReply>(create_open(TRAINS[1], 1, 2));
+    execute_dated(fixture, &create_move(TRAINS[1], 0, &[]), 2);
+}
+
+/// Train 0 asks for blocks 0 to 5, which are all reported clear after its reference height.
+fn request_clear_track(fixture: &mut Fixture) -> (Outcome, usize) {
+    let height = fixture.replica.last_batch.height;
+    for block in 1..=5 {
+        execute_dated(fixture, &create_report(block, 0, SensorState::Clear), 1);
+    }
+    let sequence = fixture.take_sequence(TRAINS[0]);
+    let request = create_move(TRAINS[0], sequence, &[0, 1, 2, 3, 4, 5]);
+    let reply: TrainReply =
+        fixture.execute_input(edit_header(&request, |it| it.reference_height = height));
+    (reply.outcome, reply.authority.len())
+}
+
+#[test]
+fn released_block_is_granted_only_after_the_earlier_permission_has_lapsed() {
+    let mut fixture = Fixture::start(get_tables());
+    release_in_new_session(&mut fixture);
+    assert_eq!(request_clear_track(&mut fixture), (WITHHELD, 4));
+    fixture.execute_steps(WITHHELD_STEP_COUNT);
+    let image = fixture.replica.take_snapshot();
+    fixture.replica.restore_image(image);
+    assert_eq!(request_clear_track(&mut fixture), (WITHHELD, 4));
+    fixture.execute_steps(1);
+    assert_eq!(request_clear_track(&mut fixture), (GRANTED, 6));
+}
+
+#[test]
+fn lowered_lifetime_does_not_shorten_the_wait() {
+    let mut fixture = Fixture::start(get_tables());
+    let change = fixture.prepare_change(Default::default(), |amendment| {
+        amendment.parameters.permission_lifetime_ms = 1_000;
+    });
+    fixture.apply_change(&change);
+    release_in_new_session(&mut fixture);
+    fixture.execute_steps(WITHHELD_STEP_COUNT);
+    assert_eq!(request_clear_track(&mut fixture), (WITHHELD, 4));
+}
+
+#[test]
+fn withheld_block_can_be_registered_only_by_its_own_train() {
+    let mut fixture = Fixture::start(get_tables());
+    release_in_new_session(&mut fixture);
+    let reply: TrainReply = fixture.execute_input(create_registration(TRAINS[2], 1, 4));
+    let (block, holder) = (BlockId(4), HOLDER);
+    let refusal = RequestRefusal::BlockHeld { block, holder };
+    assert_eq!(reply.outcome, Outcome::Refused(refusal));
+    assert_eq!(reply.authority, []);
+    let registration = edit_header(&create_registration(TRAINS[1], 9, 4), |it| it.session = 2);
+    let reply: TrainReply = fixture.execute_input(registration);
+    assert_eq!(reply.outcome, GRANTED);
+}
+
+#[test]
+fn withheld_block_has_a_holder_for_closures_queries_and_changes() {
+    let mut fixture = Fixture::start(get_tables());
+    release_in_new_session(&mut fixture);
+    let (block, holder, id) = (BlockId(4), HOLDER, RestrictionId(1));
+    let reply = fixture.close_block(id.0, block.0);
+    assert!(matches!(reply, CommandReply::Imposed(it) if !it.is_in_force));
+    let reply = fixture.send_command(0, &Command::ShowBlock { block });
+    assert!(matches!(
+        reply,
+        CommandReply::Block {
+            holder: Some(HOLDER),
+            ..
+        }
+    ));
+    let reply = fixture.send_command(0, &ClusterCommand::CheckClosure { id });
+    let held = TrackState::Held { block };
+    assert!(matches!(reply, ClusterReply::Closure { track, .. } if track == held));
+    let change = fixture.prepare_change(split_block(block.0), |_| {});
+    let refusal = ChangeRefusal::BlockHeld { block, holder };
+    assert_eq!(
+        fixture.confirm_change(&change),
+        ClusterReply::Refused(refusal)
+    );
+
+    fixture.execute_steps(WITHHELD_STEP_COUNT + 1);
+    let reply = fixture.send_command(0, &Command::ShowRestriction { id });
+    assert!(matches!(reply, CommandReply::Restriction { summary, .. } if summary.is_in_force));
+}
+
+#[test]
+fn release_without_a_new_session_frees_the_block_at_once() {
+    let mut fixture = Fixture::start(get_tables());
+    fixture.request_blocks(TRAINS[1], &[]);
+    assert_eq!(request_clear_track(&mut fixture), (GRANTED, 6));
+}
+
+#[test]
+fn batches_of_version_2_withhold_nothing() {
+    let mut fixture = Fixture::start_with_rules(get_tables(), true);
+    release_in_new_session(&mut fixture);
+    assert_eq!(request_clear_track(&mut fixture), (GRANTED, 6));
+}
