@@ -1,14 +1,17 @@
-# An earlier client took its session back by itself
+# Two processes of one train let two trains be permitted one block
 
 - **Found by:** A model tester.
-- **Symptom:** A train's open executed, and its answer was lost. A second client took over and was granted two blocks. After the outage the first one
-  opened a third session and released them, and another train was granted them while the second client still permitted them.
-- **Cause:** The resent open was no longer the last input, so it got `SessionMismatch`, after which both clients always opened again.
-- **Fix:** If the open named a certified number and the answer's is higher by 2 or more, the open stays unanswered. A guessed number proves nothing,
-  so a train first asks for the number with a probe. **Still open:** sensors, dispatchers and a Rust train whose first request opens its session guess
-  0, and can take back the first session of a key generation. Probing before every train's open was tried: the extra round trip made
-  `requests_keep_the_deadline_while_the_links_are_overloaded` miss its deadline. An open that is itself delayed until after the second client's is a
-  later connection, and fences that client as any other does.
-- **Test:** `python/tests/test_model.py`: "a fenced device took the session back", in both clients. The open part is an expected failure in
-  `python/tests/test_sessions.py`.
-- **Cost:** One more round trip for a train's first session with each key generation. Other starts had it already.
+- **Symptom:** A train's first process was cut off during its open. A second one was granted two blocks. After the outage the first opened a session and
+  released them, and another train was granted them while the second process still permitted them.
+- **Cause:** A delayed first open looks like a restart, to the replicas and to the process itself. And any open, also a plain restart, let its session
+  release blocks on which the fenced process could rely for up to `permission_lifetime_ms`.
+- **First attempt:** A client whose open named a certified number, and is answered with one that is higher by 2 or more, opens no other. That stays, but it
+  cannot recognise a delayed probe or guess.
+- **Fix:** It no longer matters which process wins. A fenced process relies only on blocks that the train held at the open, and only for one lifetime after
+  it. Rule 23 keeps those blocks from other trains for that time (`execution/src/state/takeover.rs`). It is in the replicas, so it covers released clients.
+  Making the winner wait instead would have missed the deadline at every restart.
+- **Test:** `crates/execution/tests/replica/takeover.rs`, and the case `earlier_client_still_retakes_session`.
+- **Cost:** After a train's restart or key rotation, the blocks that it held then reach other trains no earlier than about 23 s later. The replicated state
+  has one more section while a block is withheld. Both history checkers accept such a holder, without checking the duration.
+- **Not covered:** The control room and the audit queries read the snapshot, which shows a withheld block as released. So the page can show a closure as in
+  force up to 23 s before the console does.

@@ -24,3 +24,6 @@ every device then stops when the renewal is missed.
 **What helps.** Copying `changes.bin` to the devices after a theft is such a channel (docs/reconfiguration.md, The chain).
 
 **Test.** The case `replaced_keys_forge_answer_for_offline_device`, an expected failure.
+
+**Second review.** Another model checked the argument, and found no gap. The device's whole state is what it held before the thefts, and the thief holds
+every secret that the 3 replicas held then, so no message can separate the two runs. It needs the device to reach no correct replica: one Link frame ends the attack.

@@ -176,19 +176,20 @@ class SensorModel(DeviceModel):
         self.observed_state, self.state, self.stored_state = SensorState.CLEAR, None, None
         self.observed_ms, self.certified_heights = 0, [(0, 0)]
         self.is_occupied_unacknowledged = self.is_change_unacknowledged = False
-        self.is_observed_since_reopening = self.is_reopened_idle = False
+        self.is_reopened_idle = False
+        # Whether the observation is older than the device's first session with its keys.
+        self.precedes_generation = False
 
     def call_application(self):
         state = self.random.choice([*SensorState, SensorState.CLEAR, SensorState.OCCUPIED])
         self.is_change_unacknowledged |= state is not self.observed_state
         self.is_occupied_unacknowledged |= state is SensorState.OCCUPIED and state is not self.state
         self.state, self.observed_state, self.observed_ms = state, state, self.now_ms
-        self.is_observed_since_reopening, self.is_reopened_idle = True, False
+        self.precedes_generation = self.is_reopened_idle = False
         self.make_call("report_state", state)
 
     def handle_reopening(self):
         self.is_reopened_idle |= self.is_idle()
-        self.is_observed_since_reopening = False
         if self.generation != self.inputs[-1].generation and self.state is SensorState.CLEAR:
             self.state = SensorState.OCCUPIED if self.is_occupied_unacknowledged else None
 
@@ -207,6 +208,8 @@ class SensorModel(DeviceModel):
             limit_ms = self.observed_ms + OBSERVATION_LIFETIME_MS
             heights = [height for time_ms, height in self.certified_heights if time_ms <= limit_ms]
             assert sent.reference_height <= max(heights), "the Clear is dated too late"
+            if self.precedes_generation and self.now_ms > limit_ms:
+                assert sent.reference_height == 0, "the Clear may override another process"
 
     def take_session(self):
         super().take_session()
@@ -220,10 +223,13 @@ class SensorModel(DeviceModel):
         self.certified_heights.append((self.now_ms, height))
         if outcome is Outcome.EXECUTED:
             self.is_occupied_unacknowledged = self.is_change_unacknowledged = False
-        is_old_clear = self.state is SensorState.CLEAR and not self.is_observed_since_reopening
+        if outcome is Outcome.SESSION_OPENED:
+            self.precedes_generation |= (
+                self.own_session[0] != sent.generation or not self.own_session[1]
+            )
         if (
             self.is_takeover_known
-            and is_old_clear
+            and self.state is SensorState.CLEAR
             and sent is not self.probe
             and not self.is_fenced
         ):

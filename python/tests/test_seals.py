@@ -14,7 +14,8 @@ from vumara import Client
 from vumara.config import ReplacedKey, Replica
 from vumara.crypto import compute_hash
 from vumara.seals import SealVerifier
-from vumara.wire import HELLO, NONCE, FrameType, encode_frame, pop_frame
+from vumara.voter import MAX_VOTES_PER_REPLICA
+from vumara.wire import HELLO, NONCE, FrameType, Proof, encode_frame, pop_frame
 
 NEW_KEY = SigningKey(bytes([99]) * 32)
 VOTERS = (4, 5, 6)
@@ -167,3 +168,18 @@ def test_documented_frames(monkeypatch):
     seals.record_seal(get_body("open_seal"))
     frame = (FrameType.ACKNOWLEDGEMENT, get_body("open_acknowledged"))
     assert seals.admit_frame(*frame, 0, bytearray()) == [frame]
+
+
+def test_held_answers_to_one_input_cost_few_verifications(monkeypatch):
+    mock = MockCluster(is_sensor=False)
+    frames = [
+        mock.sockets[6].seal_frame(*sign_answer(6, mock.sent, height=height))
+        for height in range(1, 101)
+    ]
+    mock.clock.now_ms += 4_000
+    for frame in frames:
+        mock.sockets[6].deliver_bytes(frame)
+    verified = []
+    monkeypatch.setattr(Proof, "verify_contents", lambda *arguments: verified.append(arguments))
+    mock.sockets[6].send_frame(FrameType.PONG)
+    assert len(verified) == MAX_VOTES_PER_REPLICA

@@ -26,13 +26,29 @@ def test_refusal_of_an_earlier_open_is_forgotten(outcome):
     assert (dispatcher.is_revoked, dispatcher.has_layout_mismatch) == (False, False)
 
 
-@pytest.mark.xfail(strict=True, reason="a guess of session 0 may or may not have succeeded")
-def test_sensor_whose_first_session_was_fenced_opens_no_other():
+def test_late_clear_of_a_sensor_whose_first_session_was_fenced_counts_as_expired():
+    clock = ManualClock()
+    context = create_context(clock)
+    certify_input(Sensor(context, derive_keys(1)), height=5)
+    sensor = Sensor(context, derive_keys(0))
+    sensor.report_state(SensorState.CLEAR)
+    # Another process opens session 2 meanwhile. A third start gets the same answers.
+    clock.now_ms += 2_000
+    certify_input(sensor, outcome=SessionOutcome.SESSION_MISMATCH, session=2, height=6)
+    certify_input(sensor, session=3, height=7)
+    assert get_pending_input(sensor).reference_height == 0
+
+
+def test_clear_that_is_observed_while_reopening_is_abandoned_after_a_takeover():
     sensor = Sensor(create_context(ManualClock()), derive_keys(0))
-    # The open succeeded without an answer, and another process then opened session 2.
-    first_open = get_pending_input(sensor)
-    certify_input(sensor, outcome=SessionOutcome.SESSION_MISMATCH, session=first_open.session + 2)
-    assert get_pending_input(sensor) == first_open
+    certify_input(sensor)
+    sensor.reopen_session()
+    sensor.report_state(SensorState.CLEAR)
+    certify_input(sensor, outcome=SessionOutcome.SESSION_MISMATCH, session=2)
+    certify_input(sensor, session=3)
+    assert sensor.is_idle
+    sensor.report_state(SensorState.CLEAR)
+    assert get_pending_input(sensor).value == SensorState.CLEAR
 
 
 def test_repetition_does_not_supersede_a_report_whose_acknowledgement_is_on_its_way():

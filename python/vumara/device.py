@@ -174,6 +174,9 @@ class Device(ABC):
         """Act on a certified answer by which another process has had a session."""
         self._handle_session_end()
 
+    def _handle_first_session(self) -> None:  # noqa: B027 - only a sensor reacts
+        """Act on the first session of a key generation, whose number shows no takeover."""
+
     def _guess_session(self, session: int) -> None:
         """Choose the number for an open that no answer has named.
 
@@ -245,6 +248,8 @@ class Device(ABC):
         else:
             if answer.outcome == SessionOutcome.SESSION_OPENED:
                 self.is_open, self._is_taken_over = True, False
+                if not self._own_session or self._own_session[0] != self.keys.generation:
+                    self._handle_first_session()
                 self._own_session = (self.keys.generation, answer.session)
             self._handle_answer(answered, answer.decision)
             self._send_deferred()

@@ -8,16 +8,21 @@ within that time, however long the network has held their frames.
 import hmac
 import secrets
 import struct
+from collections import deque
+from itertools import chain
 
 from .config import Cluster, DeviceKeys
 from .crypto import compute_hash, compute_mac, verify_signature
 from .errors import EncodingError
+from .voter import MAX_VOTES_PER_REPLICA
 from .wire import NONCE, SEAL, FrameType, encode_frame
 
 VOTE_LIFETIME_MS = 3_000
 NONCE_INTERVAL_MS = 250
 """The nonce is renewed with the first input after this time."""
 MAX_HELD_SIZE = 1 << 20
+INPUT_NAME_SIZE = 36
+"""An Answer begins with the device and the input's digest."""
 
 
 class SealVerifier:
@@ -34,8 +39,9 @@ class SealVerifier:
         self._nonce_times_ms: dict[bytes, int] = {}
         self._next_nonce_ms: int | None = None
         self._next_seal: bytes | None = None
-        # Frames whose seals were valid but old. They count once a seal is recent.
-        self._held_frames: list[tuple[int, bytes]] = []
+        # Frames whose seals were valid but old. They count once a seal is recent. Only the newest
+        # are kept per input, which bounds the signatures that their release has verified.
+        self._held_frames: dict[bytes, deque[tuple[int, bytes]]] = {}
         self._held_size = 0
 
     def follow_cluster(self, cluster: Cluster) -> None:
@@ -44,7 +50,7 @@ class SealVerifier:
         self._cluster = cluster
         if old.public_key != new.public_key:
             self._needs_key_proof, self._next_nonce_ms = True, None
-            self._held_frames, self._held_size = [], 0
+            self._held_frames, self._held_size = {}, 0
 
     def poll_nonce(self, now_ms: int) -> bytes:
         """Return the frame with a new nonce if one is due, and otherwise no bytes."""
@@ -100,8 +106,8 @@ class SealVerifier:
         if chosen_ms is not None and now_ms < chosen_ms + VOTE_LIFETIME_MS:
             self.expiry_ms = max(self.expiry_ms or now_ms, chosen_ms + VOTE_LIFETIME_MS)
         if self.expiry_ms is not None and now_ms < self.expiry_ms:
-            frames = [*self._held_frames, (frame_type, body)]
-            self._held_frames, self._held_size = [], 0
+            frames = [*chain.from_iterable(self._held_frames.values()), (frame_type, body)]
+            self._held_frames, self._held_size = {}, 0
             return frames
         if frame_type == FrameType.PONG and not self._held_frames:
             return []
@@ -109,6 +115,9 @@ class SealVerifier:
         if (nonce_frame := self.poll_nonce(now_ms)) or not self._held_frames:
             output += nonce_frame + encode_frame(FrameType.PING)
         if self._held_size < MAX_HELD_SIZE:
-            self._held_frames.append((frame_type, body))
+            frames_of_input = self._held_frames.setdefault(
+                body[:INPUT_NAME_SIZE], deque(maxlen=MAX_VOTES_PER_REPLICA)
+            )
+            frames_of_input.append((frame_type, body))
             self._held_size += len(frame) + len(seal)
         return []

@@ -1,6 +1,6 @@
 """A trackside sensor: rules 1 and 2."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from enum import IntEnum
 
 from .config import DeviceKeys
@@ -59,8 +59,8 @@ class Sensor(Device):
     def reopen_session(self) -> None:
         """Open a new session, and send an unacknowledged report again.
 
-        If another process has had the session meanwhile, an unacknowledged `CLEAR` is abandoned,
-        since that process may have reported a later `OCCUPIED`.
+        If another process has had the session meanwhile, every `CLEAR` that is observed before the
+        new one is open is abandoned, since that process may have reported a later `OCCUPIED`.
         """
         is_unanswered = self._is_deferred or (self.is_open and self.pending is not None)
         super().reopen_session()
@@ -79,14 +79,19 @@ class Sensor(Device):
 
     def _handle_takeover(self) -> None:
         observation = self._observation
-        if observation and not self._is_observed_since_reopening:
-            if observation.state is SensorState.CLEAR and self._is_occupancy_unacknowledged:
-                observation = _Observation(SensorState.OCCUPIED, observation.observed_ms, 0)
-            elif observation.state is SensorState.CLEAR or not self._is_deferred:
-                observation = None
+        if observation and observation.state is SensorState.CLEAR:
+            occupation = _Observation(SensorState.OCCUPIED, observation.observed_ms, 0)
+            observation = occupation if self._is_occupancy_unacknowledged else None
+        elif not (self._is_deferred or self._is_observed_since_reopening):
+            observation = None
         self.acknowledged_state, self._reported, self._is_deferred = None, None, False
         self._observation = observation
         self._send_observation()
+
+    def _handle_first_session(self) -> None:
+        """Another process may have reported meanwhile, so a late `CLEAR` must count as expired."""
+        self._observation = self._observation and replace(self._observation, reference_height=0)
+        self._reported = self._reported and replace(self._reported, reference_height=0)
 
     def _is_due(self, observation: _Observation) -> bool:
         reported = self._reported

@@ -2,7 +2,7 @@
 //!
 //! They have no background thread: connections are served only during a call.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -419,6 +419,10 @@ pub struct SensorClient {
     schedule: ReportSchedule,
     /// The sensors with a change of state that has neither executed nor been abandoned.
     unacknowledged: BTreeMap<SensorHandle, DeviceId>,
+    /// The sensors whose newest change a wait has already failed for, with `LayoutMismatch`.
+    reported_mismatches: BTreeSet<SensorHandle>,
+    /// The cluster has accepted the layout, so a `LayoutMismatch` means that a block is retired.
+    is_layout_accepted: bool,
 }
 
 impl SensorClient {
@@ -440,6 +444,8 @@ impl SensorClient {
             handles,
             schedule: ReportSchedule::default(),
             unacknowledged: BTreeMap::new(),
+            reported_mismatches: BTreeSet::new(),
+            is_layout_accepted: false,
         })
     }
 
@@ -460,6 +466,7 @@ impl SensorClient {
             client.report_state(now, sensor, state);
             if is_changed {
                 self.unacknowledged.insert(sensor, device);
+                self.reported_mismatches.remove(&sensor);
             }
         }
         Ok(())
@@ -477,7 +484,8 @@ impl SensorClient {
 
     /// Waits until 3 replicas have acknowledged every change of state. If the cluster has refused
     /// a sensor's session, it fails once the other sensors' changes are acknowledged. It does
-    /// not wait for a `Clear` that [`Self::replace_keys`] abandoned.
+    /// not wait for a `Clear` that [`Self::replace_keys`] abandoned. A change of a retired block
+    /// fails only one wait.
     ///
     /// It repeats no state, since the application cannot observe anything meanwhile. After a wait
     /// of over `report_max_age_ms` / 8, [`Self::run_for`] repeats none for one interval either.
@@ -500,7 +508,18 @@ impl SensorClient {
             }
             refusal = refusal.or(self.run_once(deadline)?);
         }
+        if self.is_layout_accepted {
+            (self.unacknowledged).retain(|sensor, _| !self.reported_mismatches.contains(sensor));
+        }
         let result = self.check_unacknowledged_sessions().next();
+        if let Some(Err(ClientError::LayoutMismatch(_))) = result {
+            let is_mismatched = |&sensor: &SensorHandle| {
+                let device = DeviceHandle::Sensor(sensor);
+                self.driver.client.get_session_status(device) == SessionStatus::LayoutMismatch
+            };
+            let sensors = self.unacknowledged.keys().copied();
+            (self.reported_mismatches).extend(sensors.filter(is_mismatched));
+        }
         result.or(refusal.map(Err)).unwrap_or(Ok(()))
     }
 
@@ -548,6 +567,7 @@ impl SensorClient {
                 let device = DeviceHandle::Sensor(sensor);
                 let status = client.get_session_status(device);
                 refusal = refusal.or(check_session(acknowledgement.device, status).err());
+                self.is_layout_accepted |= status == SessionStatus::Open;
                 // An open session sends at once, so each change is acknowledged or abandoned.
                 if status == SessionStatus::Open && !client.has_outstanding_input(device) {
                     self.unacknowledged.remove(&sensor);

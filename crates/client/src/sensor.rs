@@ -21,7 +21,7 @@ struct Observation {
     /// `None` before the first call, and once the observation is abandoned.
     state: Option<SensorState>,
     observed_us: Micros,
-    /// The newest certified height at `observed_us`.
+    /// The newest certified height at `observed_us`, or 0.
     reference_height: u64,
     ticket: Ticket,
 }
@@ -51,8 +51,6 @@ pub(crate) struct Sensor {
     unacknowledged_occupied: Option<Ticket>,
     /// The newest observation that differs from the one before, until an acknowledgement covers it.
     unacknowledged_change: Option<Ticket>,
-    /// The newest observation when the keys were last replaced.
-    replaced_ticket: Ticket,
 }
 
 impl Sensor {
@@ -69,7 +67,6 @@ impl Sensor {
             is_repeat_due: false,
             unacknowledged_occupied: None,
             unacknowledged_change: None,
-            replaced_ticket: Ticket::default(),
             acknowledged: None,
         }
     }
@@ -109,18 +106,15 @@ impl Sensor {
         }
         self.is_deferred |=
             (self.session.outstanding.iter()).any(|entry| entry.ticket != Ticket::OPEN);
-        self.replaced_ticket = self.newest.ticket;
         self.session.replace_keys(now, keys, outbox);
     }
 
     /// Another process has replaced the stored report, possibly by an `Occupied` that is later than
-    /// a `Clear` from before the reopening.
+    /// a `Clear` from before the new session.
     #[cold]
     fn handle_takeover(&mut self) {
         self.acknowledged = None;
-        if self.newest.ticket == self.replaced_ticket {
-            self.abandon_clear();
-        }
+        self.abandon_clear();
     }
 
     fn abandon_clear(&mut self) {
@@ -312,6 +306,10 @@ impl Sensor {
         );
         if self.session.detect_takeover(outcome, session) {
             self.handle_takeover();
+        }
+        if outcome == Outcome::SessionOpened && !self.session.has_used_generation() {
+            // Another process may have reported meanwhile, so a late `Clear` must count as expired.
+            self.newest.reference_height = 0;
         }
         if input.kind == InputKind::Report && outcome == Outcome::Executed {
             let state = match input.value & REPORT_STATE_MASK {

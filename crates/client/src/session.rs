@@ -332,6 +332,12 @@ impl<T: Tally> Session<T> {
         self.is_taken_over
     }
 
+    /// Returns whether this client has had a session in the generation of its keys. Only then does
+    /// an open's number show every takeover.
+    pub(crate) fn has_used_generation(&self) -> bool {
+        (self.own_session).is_some_and(|own| own.0 == self.keys.generation)
+    }
+
     /// Discards the votes on the input at `index` if it is an open that a later process has fenced,
     /// and returns whether it did. Such an open may have succeeded first, and stays unanswered.
     ///

@@ -190,7 +190,6 @@ fn added_devices_start_from_the_original_cluster_file() {
 }
 
 #[test]
-#[should_panic(expected = "a retired sensor fails the wait for a live one")]
 fn gateway_with_a_retired_sensor_still_waits_for_its_other_sensors() {
     let fixture = Fixture::new(2_000, 8_000);
     let (live, retired) = (BlockId(0), BlockId(BLOCK_COUNT - 1));

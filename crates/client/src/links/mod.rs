@@ -86,6 +86,10 @@ pub(crate) struct Links {
     staged_groups: Vec<GroupId>,
     next_sweep_us: Micros,
     was_stalled: bool,
+    /// When the transport last delivered a pong or a timeout.
+    polled_us: Micros,
+    /// The sum of the gaps between those times that were longer than a poll would have left.
+    stalled_us: Micros,
     actions: VecDeque<Action>,
     /// For the groups that are added later. `None` is the default.
     pub(crate) answer_interval_ms: Option<u8>,
@@ -296,8 +300,19 @@ impl Links {
         }
     }
 
+    /// Returns the total stalled time. A busy client that polls is called at every sweep.
+    fn record_poll(&mut self, now: Micros) -> Micros {
+        let gap_us = now.saturating_sub(std::mem::replace(&mut self.polled_us, now));
+        if gap_us > OVERDUE_US {
+            self.stalled_us += gap_us;
+        }
+        self.stalled_us
+    }
+
     pub(crate) fn record_pong(&mut self, now: Micros, connection: ConnectionId) {
+        let stalled_us = self.record_poll(now);
         if let Some(stream) = self.find_stream(connection) {
+            stream.flow.set_stalled_time(stalled_us);
             stream.flow.record_pong(now);
         }
     }
@@ -410,6 +425,7 @@ impl Links {
     }
 
     pub(crate) fn handle_timeout(&mut self, now: Micros) {
+        self.record_poll(now);
         if now >= self.next_sweep_us {
             // After a stall of this thread, responses may be unread and pings unwritten. So one
             // sweep is skipped.
@@ -449,6 +465,7 @@ impl Links {
             return link.is_watched;
         };
         let connection = create_id(id, stream.attempt);
+        stream.flow.set_stalled_time(self.stalled_us);
         let mut needs_ping = stream.flow.poll_ping(now);
         match stream.liveness {
             _ if stream.challenge.is_none() => {

@@ -112,6 +112,10 @@ pub(super) struct FlowControl {
     /// When the oldest such ping without a pong was sent.
     ping_sent_us: Option<Micros>,
     next_ping_us: Micros,
+    /// The client's total time without a poll, now and at `ping_sent_us`. A pong may have been
+    /// unread meanwhile, so that time is no queueing delay.
+    stalled_us: Micros,
+    stalled_at_ping_us: Micros,
     /// The inputs since the last such ping.
     input_count: usize,
     /// The minimum since the path was last found to be longer.
@@ -129,9 +133,14 @@ impl FlowControl {
         self.answer_credit = self.answer_credit.saturating_add(ANSWERS_PER_INPUT);
     }
 
+    pub(super) fn set_stalled_time(&mut self, stalled_us: Micros) {
+        self.stalled_us = stalled_us;
+    }
+
     fn is_late(&self, waited_us: Micros) -> bool {
         // A lost packet in each direction adds a round trip each, and is no backlog.
-        waited_us > 3 * self.min_round_trip_us + OVERDUE_US
+        waited_us.saturating_sub(self.stalled_us - self.stalled_at_ping_us)
+            > 3 * self.min_round_trip_us + OVERDUE_US
     }
 
     /// Returns whether a ping must be written now.
@@ -144,7 +153,9 @@ impl FlowControl {
         if is_due {
             // A replica with a full output buffer drops pongs, so the ping is repeated eventually.
             (self.input_count, self.next_ping_us) = (0, now + CLOSE_TIMEOUT_US);
-            self.ping_sent_us.get_or_insert(now);
+            if self.ping_sent_us.is_none() {
+                (self.ping_sent_us, self.stalled_at_ping_us) = (Some(now), self.stalled_us);
+            }
         }
         is_due
     }
@@ -219,6 +230,18 @@ mod tests {
                 1.0,
                 "round_trip_us={round_trip_us}"
             );
+        }
+    }
+
+    #[test]
+    fn pong_that_waits_for_a_poll_is_no_backlog() {
+        let mut flow = FlowControl::default();
+        for cycle in 0..10 {
+            (0..MAX_GROUP_LENGTH).for_each(|_| flow.record_input());
+            assert!(flow.poll_ping(cycle * 900_000));
+            flow.set_stalled_time((cycle + 1) * 900_000);
+            flow.record_pong((cycle + 1) * 900_000);
+            assert!(!flow.is_backlogged, "cycle={cycle}");
         }
     }
 
