@@ -32,7 +32,7 @@ NETWORKS: dict[str, dict[str, Any]] = {
 }
 # Each kind that 2 replicas can have, with its variants.
 KINDS = {
-    "wrong_replies": ["invalid_signatures", "unshared_roots"],
+    "wrong_replies": ["invalid_signatures", "unshared_roots", "false_seals"],
     "equivocate": [],
     "late_proposal": ["maximum", "tolerated", "withheld"],
     "partial_proposal": [],

@@ -9,8 +9,9 @@ use std::sync::Arc;
 
 use vumara_authority::{Encoding, Request, RequestRefusal, TrainReply};
 use vumara_protocol::frame::{
-    Acknowledgement, ExecutedReport, PONG_FRAME, ReplicaFrame, write_acknowledgement_group_frame,
-    write_answer_frame, write_answer_group_frames, write_key_proof_frame,
+    Acknowledgement, ExecutedReport, PONG_FRAME, ReplicaFrame, Sealer,
+    write_acknowledgement_group_frame, write_answer_frame, write_answer_group_frames,
+    write_key_proof_frame,
 };
 use vumara_protocol::{
     Answer, AnswerTree, DeviceClass, DeviceId, Identity, Input, InputKind, MasterSecret, Outcome,
@@ -19,9 +20,13 @@ use vumara_protocol::{
 
 use crate::FaultSwitch;
 use crate::defect::grant_whole_path;
+use crate::false_seals::write_false_seals;
 
 /// A client that counted a signer twice would certify this many copies.
 const COPY_COUNT: usize = vumara_protocol::MATCH_QUORUM;
+
+/// The consecutive writes that have one kind of false seal.
+const WRITES_PER_SEAL_KIND: u64 = 64;
 
 /// What is wrong with the answer that replaces a true one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -33,6 +38,8 @@ pub enum ReplyFault {
     InvalidSignatures,
     /// Its contents are true, under a root of its own, so that it costs a signature check.
     UnsharedRoots,
+    /// Its contents are false, and its seal is missing, invalid, or names a false nonce or link.
+    FalseSeals,
 }
 
 impl ReplyFault {
@@ -41,6 +48,7 @@ impl ReplyFault {
         ("contents", Self::Contents),
         ("invalid_signatures", Self::InvalidSignatures),
         ("unshared_roots", Self::UnsharedRoots),
+        ("false_seals", Self::FalseSeals),
     ];
 }
 
@@ -51,6 +59,7 @@ pub struct WrongReplies {
     variant: ReplyFault,
     switch: Arc<FaultSwitch>,
     last_requests: HashMap<DeviceId, Input>,
+    sealed_write_count: u64,
 }
 
 /// Returns `reply` with the whole requested path granted, or else with a refusal.
@@ -78,6 +87,7 @@ impl WrongReplies {
             variant,
             switch,
             last_requests: HashMap::new(),
+            sealed_write_count: 0,
         }
     }
 
@@ -152,7 +162,7 @@ impl WrongReplies {
                     let (answer, proof) = frame.decode().expect("the replica encoded this frame");
                     let start = output.len();
                     match self.variant {
-                        ReplyFault::Contents => {
+                        ReplyFault::Contents | ReplyFault::FalseSeals => {
                             self.write_answer(&self.falsify_answer(answer), output)
                         }
                         ReplyFault::UnsharedRoots => self.write_answer(&answer, output),
@@ -166,6 +176,17 @@ impl WrongReplies {
                     self.repeat_frame(start, output);
                 }
             }
+        }
+    }
+
+    /// Replaces the true seals in `output[start..]`. `sealing` is the sealer and the configuration
+    /// number that made them.
+    pub fn rewrite_seals(&mut self, sealing: (Sealer, u32), output: &mut Vec<u8>, start: usize) {
+        if self.variant == ReplyFault::FalseSeals && self.switch.is_active() && start < output.len()
+        {
+            let kind_index = self.sealed_write_count / WRITES_PER_SEAL_KIND;
+            self.sealed_write_count += 1;
+            write_false_seals(kind_index, sealing, &output.split_off(start), output);
         }
     }
 
@@ -187,7 +208,7 @@ impl WrongReplies {
 
     /// Signs the group under a root of its own. With [`ReplyFault::Contents`] every answer is false.
     fn write_false_answers(&self, mut answers: Vec<Answer>, output: &mut Vec<u8>) {
-        if self.variant == ReplyFault::Contents {
+        if matches!(self.variant, ReplyFault::Contents | ReplyFault::FalseSeals) {
             answers = Vec::from_iter(
                 answers
                     .into_iter()

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use vumara_consensus::message::Message;
 use vumara_consensus::{Micros, Node};
 use vumara_execution::Implementation;
+use vumara_protocol::frame::Sealer;
 use vumara_protocol::{Batch, Challenge, Input, ReplicaId, ReplicaMask};
 use vumara_storage::FileSystem;
 
@@ -102,4 +103,7 @@ pub trait DeviceInterceptor: Send {
     fn intercept_frames(&mut self, context: &mut DeviceContext<'_>, frames: &[u8]) {
         context.output.extend_from_slice(frames);
     }
+
+    /// Sees `output[start..]` after either of the above, once `sealing` has renewed its seals.
+    fn intercept_seals(&mut self, sealing: (Sealer, u32), output: &mut Vec<u8>, start: usize) {}
 }

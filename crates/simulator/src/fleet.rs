@@ -188,12 +188,19 @@ impl Fleet {
     pub(crate) fn check_waits(&self, world: &mut World) {
         for (client_index, process) in self.clients.iter().enumerate() {
             for device in &process.devices {
-                if let Some((_, scheduled_at)) = device.waits.front()
-                    && !world.operator.is_retired(device.class)
-                {
+                if let Some((_, scheduled_at)) = device.waits.front() {
                     world.check_wait(client_index, *scheduled_at, device.class);
                 }
             }
+        }
+    }
+
+    /// Checks every wait, and then ends those of the sensors that a change has just retired.
+    pub(crate) fn end_retired_waits(&mut self, world: &mut World) {
+        self.check_waits(world);
+        let devices = (self.clients.iter_mut()).flat_map(|process| &mut process.devices);
+        for device in devices.filter(|device| world.operator.is_retired(device.class)) {
+            device.waits.clear();
         }
     }
 
@@ -286,9 +293,8 @@ impl Fleet {
         let device = &mut self.clients[client_index].devices[device_index];
         device.due_at = now + interval_us;
         device.issue_times.extend(ticket.map(|_| now));
-        device.waits.extend(ticket.map(|ticket| (ticket, now)));
-        if world.operator.is_retired(device.class) {
-            device.waits.clear();
+        if !world.operator.is_retired(device.class) {
+            device.waits.extend(ticket.map(|ticket| (ticket, now)));
         }
     }
 

@@ -186,6 +186,7 @@ impl Simulation {
         );
         self.world.now = time.max(world.now);
         self.world.report.extend_trace(time << 5 | index as u64);
+        let configuration_number = self.world.operator.chain.number();
         match index.checked_sub(self.hosts.len()) {
             None => {
                 if let Err(halt) = self.hosts[index].run_threads(&mut self.world) {
@@ -197,6 +198,9 @@ impl Simulation {
                 self.fleet.run_client(client_index, &mut self.world)
             }
             Some(_) => self.world.run_load(),
+        }
+        if self.world.operator.chain.number() != configuration_number {
+            self.fleet.end_retired_waits(&mut self.world);
         }
         true
     }

@@ -231,12 +231,17 @@ impl DeviceEndpoint {
     }
 
     /// Replaces the seals in `output[start..]`, which has frames that an interceptor has written for
-    /// the connection.
-    pub fn renew_seals(&self, id: ConnectionId, output: &mut Vec<u8>, start: usize) {
-        if let Some(connection) = self.connections.get(id) {
-            let frames = output.split_off(start);
-            (connection.seals).write_frames(self.link_frames.count_links(), &frames, output);
-        }
+    /// the connection. Returns the sealer and the configuration number, if the connection has seals.
+    pub fn renew_seals(
+        &self,
+        id: ConnectionId,
+        output: &mut Vec<u8>,
+        start: usize,
+    ) -> Option<(vumara_protocol::frame::Sealer, u32)> {
+        let sealer = self.connections.get(id)?.seals.get_sealer()?;
+        let link_count = self.link_frames.count_links();
+        sealer.write_frames(link_count, &output.split_off(start), output);
+        Some((sealer, link_count))
     }
 
     /// Removes the first `byte_count` unsent bytes.

@@ -12,6 +12,10 @@ pub(super) struct SealState {
 }
 
 impl SealState {
+    pub(super) fn get_sealer(&self) -> Option<Sealer> {
+        self.sealer
+    }
+
     pub(super) fn handle_nonce(
         &mut self,
         frame: &NonceFrame,

@@ -10,6 +10,7 @@ use vumara_adversary::{Defect, DefectiveAuthority, WrongReplies};
 use vumara_config::{ClusterConfig, ReplicaKeys};
 use vumara_consensus::Micros;
 use vumara_consensus::message::Message;
+use vumara_protocol::frame::Sealer;
 use vumara_protocol::{Identity, Input, MasterSecret, ReplicaId, ReplicaMask};
 use vumara_server::{
     DeviceContext, DeviceInterceptor, Hooks, PeerContext, PeerInterceptor, ReplicaConfig,
@@ -156,5 +157,10 @@ impl DeviceInterceptor for DeviceAdapter {
     fn intercept_frames(&mut self, context: &mut DeviceContext<'_>, frames: &[u8]) {
         self.select_behaviour()
             .rewrite_frames(frames, context.output);
+    }
+
+    fn intercept_seals(&mut self, sealing: (Sealer, u32), output: &mut Vec<u8>, start: usize) {
+        self.select_behaviour()
+            .rewrite_seals(sealing, output, start);
     }
 }

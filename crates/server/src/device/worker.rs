@@ -344,7 +344,9 @@ impl DeviceThread {
             };
             let inputs = self.received.inputs.iter().skip(first_input);
             interceptor.inspect_inputs(&mut context, &Vec::from_iter(inputs.map(Input::from)));
-            self.endpoint.renew_seals(id, context.output, start);
+            if let Some(sealing) = self.endpoint.renew_seals(id, context.output, start) {
+                interceptor.intercept_seals(sealing, context.output, start);
+            }
             self.write_output(id, now);
         }
         Ok(length)
@@ -371,7 +373,9 @@ impl DeviceThread {
                 },
                 frames,
             );
-            self.endpoint.renew_seals(id, output, start);
+            if let Some(sealing) = self.endpoint.renew_seals(id, output, start) {
+                interceptor.intercept_seals(sealing, output, start);
+            }
             if output.len() > MAX_INTERCEPTED_BYTES {
                 return Err(io::ErrorKind::OutOfMemory.into());
             }

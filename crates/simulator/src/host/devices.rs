@@ -56,7 +56,9 @@ impl DeviceThread {
                 .flat_map(|byzantine| &mut byzantine.wrong_replies)
             {
                 behaviour.rewrite_frames(&std::mem::take(&mut bytes), &mut bytes);
-                self.endpoint.renew_seals(id, &mut bytes, 0);
+                if let Some(sealing) = self.endpoint.renew_seals(id, &mut bytes, 0) {
+                    behaviour.rewrite_seals(sealing, &mut bytes, 0);
+                }
             }
             if !bytes.is_empty() {
                 world.send_to_client(host, self.sockets[&id], Segment::Bytes(bytes));
@@ -112,8 +114,14 @@ impl Process {
                         behaviour.answer_inputs(&received.inputs.to_vec(), &mut false_answers);
                     }
                     if !false_answers.is_empty() {
-                        if let Some(&id) = thread.connections.get(&socket) {
-                            thread.endpoint.renew_seals(id, &mut false_answers, 0);
+                        if let Some(&id) = thread.connections.get(&socket)
+                            && let Some(sealing) =
+                                thread.endpoint.renew_seals(id, &mut false_answers, 0)
+                            && let Some(byzantine) = &mut self.byzantine
+                        {
+                            for behaviour in &mut byzantine.wrong_replies {
+                                behaviour.rewrite_seals(sealing, &mut false_answers, 0);
+                            }
                         }
                         world.send_to_client(host, socket, Segment::Bytes(false_answers));
                     }

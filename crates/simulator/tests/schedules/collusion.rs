@@ -68,3 +68,19 @@ fn history_checker_reports_wrong_replies_of_three_replicas() {
     assert!(report.has_violation(Check::History), "{report:?}");
     assert_eq!(run_wrong_replies(&[X, Y]).violations, []);
 }
+
+/// The first client needs each of its 3 correct replicas.
+#[test]
+fn false_seals_of_two_replicas_neither_mislead_nor_delay_a_device() {
+    let mut cluster = Cluster::start(create_config());
+    (cluster.simulation).begin_fault(Fault::DeviceIsolation {
+        client_index: 0,
+        replicas: to_mask(&[D, E]),
+    });
+    (cluster.simulation).begin_fault(Fault::Byzantine {
+        replicas: to_mask(&[X, Y]),
+        behaviour: Behaviour::Replies(ReplyFault::FalseSeals),
+    });
+    cluster.run_for_ms(10_000);
+    cluster.finish_within(100);
+}
