@@ -118,11 +118,16 @@ fn a_replica_that_sends_no_sets_has_no_effect_by_equivocating() {
 
 #[test]
 fn late_proposals_are_tolerated() {
+    // A busy machine has fewer ticks, and accepts more of the late sets.
+    let until = "until.excluded_set_count = 30";
     let report = assert_tolerated(&[
-        ("late_proposal", "0", ""),
-        ("late_proposal", "1", "variant = 'maximum'"),
+        ("late_proposal", "0", until),
+        (
+            "late_proposal",
+            "1",
+            &format!("variant = 'maximum'; {until}"),
+        ),
     ]);
-    // The fault lasts about 150 ticks.
     for peer in &get_node_status(&report, 4)["peers"].as_array().unwrap()[..2] {
         assert!(peer["excluded_set_count"].as_u64().unwrap() >= 30, "{peer}");
     }
@@ -188,7 +193,7 @@ fn a_wiped_replica_recovers_among_liars_and_then_completes_the_quorum() {
 #[test]
 fn each_seeded_defect_raises_an_alarm_only_in_its_implementation() {
     for variant in ["double_grant", "wrong_refusal", "panic", "lost_reports"] {
-        let options = format!("variant = '{variant}'");
+        let options = format!("variant = '{variant}'; until.alarm_count = 1");
         let report = assert_tolerated(&[("implementation_bug", "0", &options)]);
         let replicas = report["replicas"].as_array().unwrap();
         for (index, replica) in replicas.iter().enumerate() {
@@ -207,7 +212,7 @@ fn the_monitor_vetoes_a_double_grant_in_all_implementations() {
     let fault = format_fault(
         "implementation_bug",
         "0, 1, 2, 3, 4, 5, 6",
-        "at_s = 0.5; variant = 'double_grant'",
+        "at_s = 0.5; variant = 'double_grant'; until.alarm_count = 1",
     );
     let report = run_without_drain(&fault);
     assert_eq!(report["violations"], serde_json::json!([]));
@@ -216,10 +221,24 @@ fn the_monitor_vetoes_a_double_grant_in_all_implementations() {
 
 #[test]
 fn the_checker_reports_three_colluding_replicas() {
-    for kind in ["wrong_replies", "false_input_sets"] {
-        let report = run_without_drain(&format_fault(kind, "0, 1, 2", "at_s = 0.5"));
+    // Each colluder falsifies one set per tick, and forges reports in only 48 of every 240 ticks.
+    for (kind, effect_count) in [("wrong_replies", 10_000), ("false_input_sets", 900)] {
+        let options = format!("at_s = 0.5; until.effect_count = {effect_count}");
+        let report = run_without_drain(&format_fault(kind, "0, 1, 2", &options));
         assert_ne!(report["check"]["violation_count"], 0, "kind={kind}");
     }
+}
+
+/// A set is sent every 16 ms at most, so 200 take over 3 s.
+#[test]
+fn a_fault_lasts_until_its_condition_is_met() {
+    let options = "duration_s = 0.1; variant = 'withheld'; until.excluded_set_count = 200";
+    let report = run_scenario(0.5, &[format_fault("late_proposal", "0", options)]);
+    let peer = &get_node_status(&report, 4)["peers"][0];
+    assert!(
+        peer["excluded_set_count"].as_u64().unwrap() >= 200,
+        "{peer}"
+    );
 }
 
 /// Runs a fault after which service does not resume.

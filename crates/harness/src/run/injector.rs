@@ -15,7 +15,7 @@ use super::cluster::TestCluster;
 use super::disk;
 use super::process::ReplicaProcess;
 use crate::proxy::LinkSet;
-use crate::scenario::{Fault, FaultKind, Occurrence, Scenario};
+use crate::scenario::{EndCondition, Fault, FaultKind, Occurrence, Scenario};
 
 const POWER_LOSS_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -66,6 +66,16 @@ impl<'a> Injector<'a> {
             .filter_map(|active| active.occurrence.end_s);
         let start = self.upcoming.front().map(|occurrence| occurrence.start_s);
         ends.chain(start).min_by(f64::total_cmp)
+    }
+
+    /// Iterates over the active faults with a condition that end by `event_s`.
+    pub fn iter_end_conditions(
+        &self,
+        event_s: f64,
+    ) -> impl Iterator<Item = (&Occurrence, EndCondition)> {
+        (self.active.iter())
+            .filter(move |active| active.occurrence.end_s.unwrap_or(f64::INFINITY) <= event_s)
+            .filter_map(|active| Some((&active.occurrence, active.fault.until?)))
     }
 
     /// Reaps the processes that have exited, and returns those that no fault explains. A process
@@ -120,7 +130,7 @@ impl<'a> Injector<'a> {
     }
 
     /// Returns the effects of all occurrences of a fault so far.
-    fn count_effects(&self, fault_index: usize, cluster: &TestCluster) -> u64 {
+    pub fn count_effects(&self, fault_index: usize, cluster: &TestCluster) -> u64 {
         let drop_counts = (self.active.iter())
             .filter(|active| active.occurrence.fault_index == fault_index)
             .map(|active| active.count_drops(cluster));

@@ -24,6 +24,8 @@ use crate::scenario::{FaultKind, Occurrence, Scenario, find_affected_replicas};
 
 const TICK_US: u64 = 20_000;
 const SAMPLE_INTERVAL_US: u64 = 1_000_000;
+/// The longest total time for which the schedule waits for the faults' `until`.
+const MAX_SCHEDULE_DELAY_US: u64 = 120_000_000;
 
 /// What the harness saw of the replicas.
 #[derive(Default)]
@@ -152,23 +154,26 @@ impl<'a> Measurement<'a> {
         start_us: u64,
     ) -> Result<ScheduleClock> {
         let mut clock = ScheduleClock::new(start_us);
-        let end_us = start_us + convert_to_us(self.scenario.duration_s);
-        let mut sample_us = start_us;
+        let (mut sample_us, mut delay_us) = (start_us, 0);
         loop {
             self.interrupt.check()?;
             let now_us = read_monotonic_us();
-            let event = self
-                .injector
-                .get_next_event_s()
-                .map(|event_s| (event_s, start_us + convert_to_us(event_s)));
-            let event = event.filter(|&(_, event_us)| event_us <= end_us);
-            if let Some((event_s, _)) = event.filter(|&(_, event_us)| event_us <= now_us) {
-                self.apply_event(event_s)?;
-                clock.record_event(event_s, read_monotonic_us());
-                continue;
-            }
-            if now_us >= end_us {
-                return Ok(clock);
+            let duration_s = self.scenario.duration_s;
+            let event_s =
+                (self.injector.get_next_event_s()).filter(|&event_s| event_s <= duration_s);
+            let scheduled_us = start_us + convert_to_us(event_s.unwrap_or(duration_s));
+            if now_us >= scheduled_us + delay_us {
+                if delay_us < MAX_SCHEDULE_DELAY_US
+                    && !self.may_end_faults(event_s.unwrap_or(f64::INFINITY))
+                {
+                    delay_us = now_us + TICK_US - scheduled_us;
+                } else if let Some(event_s) = event_s {
+                    self.apply_event(event_s)?;
+                    clock.record_event(event_s, read_monotonic_us());
+                    continue;
+                } else {
+                    return Ok(clock);
+                }
             }
             self.observe_replicas();
             self.install_keys()?;
@@ -176,13 +181,31 @@ impl<'a> Measurement<'a> {
                 self.take_sample(generator, now_us, start_us)?;
                 sample_us += SAMPLE_INTERVAL_US;
             }
-            let wake_us = event
-                .map_or(end_us, |(_, event_us)| event_us)
-                .min(now_us + TICK_US);
+            let wake_us = (scheduled_us + delay_us).min(now_us + TICK_US);
             thread::sleep(Duration::from_micros(
                 wake_us.saturating_sub(read_monotonic_us()),
             ));
         }
+    }
+
+    /// Returns whether every fault that ends by `event_s` has met its `until`.
+    fn may_end_faults(&self, event_s: f64) -> bool {
+        let get_node = |replica: ReplicaId| {
+            (self.observations.statuses[replica.index()].as_ref()).map(|status| &status.node)
+        };
+        (self.injector.iter_end_conditions(event_s)).all(|(occurrence, until)| {
+            let is_met = |replica: ReplicaId| {
+                let correct = self.cluster.byzantine.complement().iter();
+                let excluded_counts = (correct.filter_map(get_node))
+                    .map(|node| node.peers[replica.index()].excluded_set_count);
+                let alarm_count = get_node(replica).map_or(0, |node| node.execution_alarm_count);
+                excluded_counts.min().unwrap_or(0) >= until.excluded_set_count
+                    && alarm_count >= until.alarm_count
+            };
+            (self.injector).count_effects(occurrence.fault_index, self.cluster)
+                >= until.effect_count
+                && occurrence.replicas.iter().all(is_met)
+        })
     }
 
     fn apply_event(&mut self, event_s: f64) -> Result<()> {

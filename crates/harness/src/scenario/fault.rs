@@ -99,6 +99,18 @@ impl fmt::Display for FaultKind {
     }
 }
 
+/// What a fault must have caused before it ends, so that a slow machine does not weaken it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct EndCondition {
+    /// The effects of all of the fault's occurrences.
+    pub effect_count: u64,
+    /// The sets of each of its replicas that every correct replica has excluded.
+    pub excluded_set_count: u64,
+    /// The execution alarms of each of its replicas.
+    pub alarm_count: u64,
+}
+
 /// A fault as the scenario file states it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -110,6 +122,9 @@ pub struct Fault {
     pub at_s: f64,
     /// `None` lasts until the end.
     pub duration_s: Option<f64>,
+    /// The schedule waits for this before the fault or the measured interval ends.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub until: Option<EndCondition>,
 
     /// The number of occurrences, `period_s` apart.
     pub repeat_count: Option<u32>,

@@ -22,7 +22,7 @@ use vumara_railway::suggest_train_count;
 use vumara_server::DeviceSettings;
 
 pub use behaviour::Behaviour;
-pub use fault::{Fault, FaultKind};
+pub use fault::{EndCondition, Fault, FaultKind};
 pub use schedule::{Occurrence, expand_faults, find_affected_replicas, find_excess_byzantine};
 
 const MAX_DURATION_S: f64 = 86_400.0;

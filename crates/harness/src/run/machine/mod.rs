@@ -140,6 +140,10 @@ fn check_scenario(scenario: &Scenario) -> Result<()> {
             "faults[{index}] (kind={}) is not available on separate machines",
             fault.kind
         );
+        ensure!(
+            fault.until.is_none(),
+            "faults[{index}].until is not available on separate machines"
+        );
     }
     let network = &scenario.network;
     ensure!(
