@@ -5,7 +5,7 @@ use super::{History, PendingChange};
 use crate::message::{Message, Request};
 use crate::outbox::Outbox;
 use crate::peers::Peers;
-use crate::timing::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, compute_stall_timeout};
+use crate::timing::{HEARTBEAT_INTERVAL, SERVING_GRACE, SILENCE_TIMEOUT, compute_stall_timeout};
 use crate::{Action, LogRecord, Micros};
 use std::sync::Arc;
 use vumara_protocol::{Batch, Checkpoint, MATCH_QUORUM, ReplicaId};
@@ -76,15 +76,24 @@ impl History {
         }
     }
 
-    /// Keeps a transfer that makes progress, and otherwise moves to `target`.
+    /// Keeps a transfer that makes progress, and otherwise moves to `target`. A slow link or a rate
+    /// limit causes long pauses, so correct peers may pause for as long as all attempts have taken.
     fn choose_transfer(&mut self, now: Micros, target: Checkpoint, stall_timeout: Micros) {
         let keeps_current = self.transfer.as_ref().is_some_and(|transfer| {
-            transfer.checkpoint() == target
-                || (now < transfer.progressed_at() + stall_timeout && !transfer.is_unavailable())
+            let served_at = transfer.find_served_time();
+            let max_pause = self
+                .execution
+                .get_fetch_duration(served_at)
+                .min(SERVING_GRACE);
+            let stalled_at = (transfer.progressed_at() + stall_timeout).max(served_at + max_pause);
+            transfer.checkpoint() == target || (now < stalled_at && !transfer.is_unavailable())
         });
         if !keeps_current {
             let (height, byte_count) = (target.batch.height, target.byte_count);
             tracing::info!(height, byte_count, "fetching a snapshot");
+            if self.transfer.is_none() {
+                self.execution.record_fetch_start(now);
+            }
             self.transfer = Some(SnapshotTransfer::new(now, target));
             let committed = self.chain.get_committed();
             self.pending_changes
@@ -122,7 +131,12 @@ impl History {
             && (holder_count < MATCH_QUORUM
                 || certified.batch.time_ms.abs_diff(committed.time_ms)
                     > self.checkpoint_interval_ms);
-        let is_worthwhile = self.execution.is_restore_faster(&certified) || self.transfer.is_some();
+        // In the other two cases ordering waits for execution.
+        let may_fetch = !self.execution.is_transfer_paused(now)
+            || !self.pending_changes.is_empty()
+            || self.chain.get_byte_count() > self.limits.max_retained_bytes;
+        let is_worthwhile =
+            (may_fetch && self.execution.is_restore_faster(&certified)) || self.transfer.is_some();
         (is_far_behind || is_worthwhile || dispatched.height + 1 < retained_height)
             .then_some(certified)
     }

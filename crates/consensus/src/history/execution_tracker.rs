@@ -9,6 +9,9 @@ use vumara_protocol::{BatchId, Checkpoint};
 const OUTSTANDING_BATCH_COUNTS: (u64, u64) = (2, 64);
 /// An estimate of fetching and restoring a snapshot.
 const RESTORED_BYTES_PER_US: u64 = 10;
+/// A replica that could execute instead waits this multiple of a transfer's duration before the
+/// next one, and so fetches and restores for at most a fifth of the time.
+const TRANSFER_PAUSE_FACTOR: Micros = 4;
 const BATCH_DURATION_WEIGHT: Micros = 32;
 
 /// Why the executed state cannot be trusted.
@@ -32,6 +35,9 @@ pub(crate) struct ExecutionTracker {
     busy_since: Micros,
     /// A moving average of the time per batch.
     batch_duration: Micros,
+    /// When the replica last began to fetch a state, which may take several snapshots.
+    fetch_started_at: Option<Micros>,
+    transfer_paused_until: Micros,
 }
 
 impl ExecutionTracker {
@@ -60,12 +66,25 @@ impl ExecutionTracker {
         let duration = now.saturating_sub(self.busy_since).min(SILENCE_TIMEOUT);
         self.batch_duration =
             (self.batch_duration * (BATCH_DURATION_WEIGHT - 1) + duration) / BATCH_DURATION_WEIGHT;
-        self.record_restored(now, batch);
+        (self.executed, self.busy_since) = (batch, now);
+    }
+
+    pub(crate) fn record_fetch_start(&mut self, now: Micros) {
+        self.fetch_started_at = Some(now);
+    }
+
+    pub(crate) fn get_fetch_duration(&self, now: Micros) -> Micros {
+        (self.fetch_started_at).map_or(0, |time| now.saturating_sub(time))
     }
 
     pub(crate) fn record_restored(&mut self, now: Micros, batch: BatchId) {
-        self.executed = batch;
-        self.busy_since = now;
+        self.transfer_paused_until = now + TRANSFER_PAUSE_FACTOR * self.get_fetch_duration(now);
+        (self.executed, self.busy_since) = (batch, now);
+    }
+
+    /// A transfer leaves a backlog as long as itself, which must not cause the next one at once.
+    pub(crate) fn is_transfer_paused(&self, now: Micros) -> bool {
+        now < self.transfer_paused_until
     }
 
     /// Returns whether executing the batches through `checkpoint` would take longer than restoring it.

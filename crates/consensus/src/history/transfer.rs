@@ -2,6 +2,7 @@
 
 use crate::Micros;
 use crate::message::{Request, Response};
+use crate::peers::find_third_highest;
 use crate::timing::{FETCH_TIMEOUT, HEARTBEAT_INTERVAL, SILENCE_TIMEOUT};
 use vumara_protocol::{
     CHUNK_BYTES, Checkpoint, Digest, HashDomain, REPLICA_COUNT, ReplicaId, ReplicaMask,
@@ -33,6 +34,8 @@ struct Source {
     failure_count: u32,
     /// Its responses that came after their timeout.
     expired_count: u32,
+    /// The arrival of its last valid chunk.
+    delivered_at: Option<Micros>,
 }
 
 impl Source {
@@ -55,6 +58,7 @@ pub struct SnapshotTransfer {
     asked: ReplicaMask,
     /// The peers that answered that they lack the snapshot.
     lacking: ReplicaMask,
+    started_at: Micros,
     progressed_at: Micros,
 }
 
@@ -74,6 +78,7 @@ impl SnapshotTransfer {
             manifest_due_at: now,
             asked: ReplicaMask::default(),
             lacking: ReplicaMask::default(),
+            started_at: now,
             progressed_at: now,
         }
     }
@@ -86,6 +91,13 @@ impl SnapshotTransfer {
     /// The time of the start, or of the last verified response.
     pub fn progressed_at(&self) -> Micros {
         self.progressed_at
+    }
+
+    /// Returns the latest time since which 3 peers, and so a correct one, have each sent a valid
+    /// chunk, or else the time of the start.
+    pub(crate) fn find_served_time(&self) -> Micros {
+        find_third_highest(self.sources.iter().filter_map(|source| source.delivered_at))
+            .unwrap_or(self.started_at)
     }
 
     /// Returns whether no peer has sent the manifest, and most have said that they lack it.
@@ -198,20 +210,18 @@ impl SnapshotTransfer {
 
     fn handle_chunk(&mut self, now: Micros, peer: ReplicaId, index: u32, bytes: &[u8]) -> bool {
         let source = &mut self.sources[peer.index()];
-        let Some(position) = source
-            .outstanding
-            .iter()
-            .position(|(other, _)| *other == index)
-        else {
-            source.expired_count = source.expired_count.saturating_add(1);
-            return true;
-        };
-        let (_, requested_at) = source.outstanding.swap_remove(position);
+        let position = (source.outstanding.iter()).position(|(other, _)| *other == index);
+        let requested_at = position.map(|position| source.outstanding.swap_remove(position).1);
+        source.expired_count = (source.expired_count).saturating_add(requested_at.is_none().into());
+        // On a slow link every chunk arrives after its timeout, so those count too.
         let index = index as usize;
-        if matches!(self.chunks[index], ChunkState::Verified) {
+        if !matches!(self.chunks.get(index), Some(ChunkState::Needed(_)))
+            || (requested_at.is_none() && bytes.is_empty())
+        {
             return true;
         }
-        let is_prompt = !bytes.is_empty() && now < requested_at + HEDGE_DELAY;
+        let is_prompt =
+            !bytes.is_empty() && requested_at.is_some_and(|time| now < time + HEDGE_DELAY);
         source.failure_count = source.failure_count.saturating_add((!is_prompt).into());
         source.window = if is_prompt {
             (source.window + 1).clamp(MIN_WINDOW, MAX_WINDOW)
@@ -230,6 +240,7 @@ impl SnapshotTransfer {
         self.image.bytes[start..end].copy_from_slice(bytes);
         self.chunks[index] = ChunkState::Verified;
         self.needed_count -= 1;
+        source.delivered_at = Some(now);
         self.progressed_at = now;
         true
     }

@@ -131,7 +131,6 @@ fn run_slow_restores() -> (Cluster, FaultId) {
 }
 
 #[test]
-#[should_panic(expected = "too many transfers")]
 fn slow_replica_transfers_at_most_one_snapshot_a_second() {
     let transfer_count = run_slow_restores().0.get_status(C).transfer_count;
     assert!(
@@ -300,4 +299,21 @@ fn two_lagging_replicas_in_a_quorum_of_five_relay_results() {
     cluster.run_for_ms(6_000);
     (faults.into_iter()).for_each(|fault| cluster.simulation.end_fault(fault));
     cluster.finish_within(1_000);
+}
+
+/// C still applies every tick, but cannot be one of the only 5.
+#[test]
+fn status_shows_that_the_sets_of_a_replica_are_not_included() {
+    let mut cluster = Cluster::start(create_config());
+    let first_tick = cluster.find_future_tick();
+    cluster.set_filter(&[], |from, _, message| {
+        drop_if(from == C && matches!(message, Message::Set(_)))
+    });
+    cluster.run_for_ms(500);
+    let [included, excluded] = [A, C].map(|replica| cluster.get_status(replica));
+    assert_eq!(included.included_tick, included.tick);
+    assert!(excluded.included_tick < first_tick && excluded.tick > first_tick + 100);
+    cluster.clear_filter();
+    cluster.wait_until(|cluster| cluster.get_status(C).included_tick > excluded.tick);
+    cluster.finish();
 }

@@ -289,3 +289,49 @@ fn restarted_replicas_also_vote_for_their_stable_snapshot() {
     (faults.into_iter()).for_each(|fault| cluster.simulation.end_fault(fault));
     cluster.finish();
 }
+
+/// A state of 12 chunks, of which each peer serves 4 a second. A transfer spans several checkpoints.
+fn start_slow_transfer() -> Cluster {
+    let mut config = create_config_with_checkpoints(100);
+    config.spare_block_count = 390_000;
+    config.settings.serving_bytes_per_s = 1 << 18;
+    let mut cluster = Cluster::start(config);
+    cluster.simulation.damage_disk(A, Damage::Wipe);
+    cluster
+}
+
+/// Calls `step` every 100 ms until A votes, which must take under 10 s and few snapshots.
+#[track_caller]
+fn finish_slow_transfer(mut cluster: Cluster, mut step: impl FnMut(&mut Cluster)) {
+    let start = cluster.simulation.now();
+    while cluster.get_status(A).phase != Phase::Voting || cluster.get_status(A).is_transferring {
+        let transfer_count = cluster.get_status(A).transfer_count;
+        assert!(
+            cluster.simulation.now() < start + 10 * SECOND,
+            "the replica never catches up: transfer_count={transfer_count}"
+        );
+        step(&mut cluster);
+        cluster.run_for_ms(100);
+    }
+    cluster.run_for_ms(1_000);
+    let status = cluster.get_status(A);
+    assert!(status.transfer_count <= 2 && !status.is_transferring);
+    assert!(status.stable_height + 64 > cluster.get_status(B).stable_height);
+}
+
+/// All peers pause at the same times, for longer than a stalled transfer is otherwise kept.
+#[test]
+fn transfer_from_rate_limited_peers_completes() {
+    finish_slow_transfer(start_slow_transfer(), |_| {});
+}
+
+/// The chunks queue on the link of A for longer than any timeout of their requests.
+#[test]
+fn transfer_uses_chunks_that_arrive_after_their_timeout() {
+    let mut cluster = start_slow_transfer();
+    cluster.set_filter(&[A], |_, _, message| match message {
+        Message::Response(Response::Chunk { .. }) => Delivery::Delay(1_300 * MILLISECOND),
+        _ => Delivery::Deliver,
+    });
+    finish_slow_transfer(cluster, |_| {});
+}
