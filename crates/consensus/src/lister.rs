@@ -19,6 +19,8 @@ pub(crate) struct Lister {
     pub(crate) arrivals: InputList,
     listed_at: Micros,
     listed_tick: u64,
+    /// The last applied tick that counted this replica's set.
+    pub(crate) included_tick: u64,
     /// For how long every set has left inputs waiting. An outage, which has no sets, does not count.
     backlog_duration: Micros,
     /// When the backlog of an overload was last too old to meet the deadline. Dropping it lets waits
@@ -43,6 +45,7 @@ impl Lister {
             arrivals: InputList::default(),
             listed_at: 0,
             listed_tick: 0,
+            included_tick: 0,
             backlog_duration: 0,
             stale_at: None,
             shedding_end: 0,
@@ -161,6 +164,9 @@ impl Lister {
         match is_committed {
             true => (self.pool).end_turns(tick - grace_ticks, self.listed_tick.max(tick)),
             false => self.pool.cancel_turns(tick - grace_ticks),
+        }
+        if own_set.is_some_and(|set| applied.counted_owners.contains(set.owner)) {
+            self.included_tick = tick;
         }
         if let Some(set) = own_set.filter(|set| !applied.counted_owners.contains(set.owner)) {
             let inputs = set

@@ -46,6 +46,9 @@ pub struct NodeStatus {
     pub phase: Phase,
     /// The last applied tick.
     pub tick: u64,
+    /// The last applied tick that included this replica's set, or 0.
+    #[serde(default)]
+    pub included_tick: u64,
     /// Whether this replica and 4 peers have applied the last tick of its replaced key. The process
     /// must then yield to the new key, without which no later tick may have a quorum.
     #[serde(skip)]

@@ -21,7 +21,7 @@ use crate::inbox::Inbox;
 use crate::lifecycle::Shutdown;
 use crate::metrics::Metrics;
 use crate::persistence::save_snapshot;
-use crate::status::StatusBoard;
+use crate::status::{MonitoredThread, StatusBoard};
 use crate::timer::Clock;
 use mio::Waker;
 
@@ -78,6 +78,7 @@ impl ExecutionThread {
     ) -> Result<()> {
         let (mut arrivals, mut queue) = (Vec::new(), VecDeque::new());
         while !is_stopped() {
+            guard.status.record_iteration(MonitoredThread::Execution);
             let executor_deadline = guard.executor.next_deadline().unwrap_or(u64::MAX);
             let deadline =
                 (guard.clock).limit_deadline(Instant::now() + ARRIVAL_INTERVAL, executor_deadline);
@@ -203,9 +204,11 @@ impl SnapshotQueue {
         store: &SnapshotStore,
         events: &EventSender,
         metrics: &Metrics,
+        status: &StatusBoard,
         shutdown: &Shutdown,
     ) -> Result<()> {
         while !shutdown.is_requested() {
+            status.record_iteration(MonitoredThread::Snapshot);
             let SnapshotRound {
                 fetched_image,
                 checkpoint_job,

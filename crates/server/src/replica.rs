@@ -231,11 +231,13 @@ fn start_threads(
     let snapshots = Arc::new(SnapshotQueue::default());
     let (snapshot_queue, snapshot_events, snapshot_metrics) =
         (Arc::clone(&snapshots), events.clone(), Arc::clone(&metrics));
+    let snapshot_status = Arc::clone(&status);
     threads.spawn_thread("snapshot", move |shutdown| {
         snapshot_queue.run(
             &snapshot_store,
             &snapshot_events,
             &snapshot_metrics,
+            &snapshot_status,
             shutdown,
         )
     })?;

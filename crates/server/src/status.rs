@@ -5,7 +5,7 @@ mod backlog;
 mod tests;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -23,10 +23,19 @@ use crate::metrics::Metrics;
 const MAX_FINAL_AGE_MS: u64 = 1_000;
 /// A disk that takes longer has failed. Meanwhile the log's queue grows.
 const LOG_SYNC_TIMEOUT: Duration = Duration::from_secs(30);
+/// A batch, a restore or a snapshot that takes longer hangs. Meanwhile nothing is pruned.
+const ITERATION_TIMEOUT: Duration = Duration::from_secs(120);
 /// Half of the tolerance beyond which observers dispute batch times.
 const MAX_CLOCK_OFFSET_MS: u64 = 1_000;
 /// A link that is redialled or merely slow is silent for less.
 const PEER_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A thread that ordering does not wait for, and without which it can never prune.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum MonitoredThread {
+    Execution,
+    Snapshot,
+}
 
 /// Where the replica's threads publish their state for the service thread.
 pub(crate) struct StatusBoard {
@@ -38,6 +47,10 @@ pub(crate) struct StatusBoard {
     peers_live_at: Mutex<[Instant; REPLICA_COUNT]>,
     log_backlog: Mutex<Backlog>,
     execution_backlog: Mutex<Backlog>,
+    /// The ticks since the last one that included this replica's set.
+    inclusion_backlog: Mutex<Backlog>,
+    /// By [`MonitoredThread`], the iterations of its loop, and the one in progress.
+    iterations: [(AtomicU64, Mutex<Backlog>); 2],
     is_replying: AtomicBool,
     metrics: Arc<Metrics>,
 }
@@ -61,12 +74,36 @@ impl StatusBoard {
             peers_live_at: Mutex::new([started_at; REPLICA_COUNT]),
             log_backlog: Mutex::default(),
             execution_backlog: Mutex::default(),
+            inclusion_backlog: Mutex::default(),
+            iterations: Default::default(),
             is_replying: AtomicBool::new(false),
             metrics,
         }
     }
 
-    /// Fails if a sync of the `log` hangs.
+    pub fn record_iteration(&self, thread: MonitoredThread) {
+        (self.iterations[thread as usize].0).fetch_add(1, Ordering::Relaxed);
+    }
+
+    fn check_thread(&self, now: Instant, thread: MonitoredThread) -> Result<()> {
+        let (count, backlog) = &self.iterations[thread as usize];
+        let (completed, mut backlog) = (count.load(Ordering::Relaxed), backlog.lock());
+        let requested = completed + 1;
+        backlog.record_progress(
+            now,
+            Progress {
+                requested,
+                completed,
+            },
+        );
+        ensure!(
+            backlog.get_age() < ITERATION_TIMEOUT,
+            "thread={thread:?} has made no progress within {ITERATION_TIMEOUT:?}"
+        );
+        Ok(())
+    }
+
+    /// Fails if a sync of the `log` or a [`MonitoredThread`] hangs.
     pub fn publish_node_status(
         &self,
         now: Instant,
@@ -94,7 +131,14 @@ impl StatusBoard {
         self.execution_backlog
             .lock()
             .record_progress(now, execution);
+        let inclusion = Progress {
+            requested: status.tick,
+            completed: status.included_tick,
+        };
+        (self.inclusion_backlog.lock()).record_progress(now, inclusion);
         *self.node.lock() = (now, status);
+        self.check_thread(now, MonitoredThread::Execution)?;
+        self.check_thread(now, MonitoredThread::Snapshot)?;
         let mut log_backlog = self.log_backlog.lock();
         log_backlog.record_progress(now, log);
         ensure!(
@@ -131,9 +175,13 @@ impl StatusBoard {
         };
         let is_replying =
             self.is_replying.load(Ordering::Relaxed) && !is_raised(&Alarm::ExecutionFailed);
-        let [log_lag_ms, execution_lag_ms] = [&self.log_backlog, &self.execution_backlog]
-            .map(|backlog| backlog.lock().get_age().as_millis() as u64);
-        let is_current = log_lag_ms.max(execution_lag_ms) <= MAX_FINAL_AGE_MS
+        let [log_lag_ms, execution_lag_ms, inclusion_lag_ms] = [
+            &self.log_backlog,
+            &self.execution_backlog,
+            &self.inclusion_backlog,
+        ]
+        .map(|backlog| backlog.lock().get_age().as_millis() as u64);
+        let is_current = log_lag_ms.max(execution_lag_ms).max(inclusion_lag_ms) <= MAX_FINAL_AGE_MS
             && !node.is_transferring
             && !is_raised(&Alarm::NoQuorum);
         let cluster = self.cluster.lock();

@@ -75,7 +75,7 @@ pub struct ReplicaStatus {
     /// The time since it started.
     pub uptime_ms: u64,
     /// Whether it votes, answers devices, fetches no snapshot, saw a batch become final within 1 s,
-    /// and has neither lag above 1 s.
+    /// had a set included within 1 s, and has neither lag above 1 s.
     pub is_ready: bool,
     /// Whether it answers devices.
     pub is_replying: bool,

@@ -8,6 +8,8 @@ struct Fixture {
     board: StatusBoard,
     node: NodeStatus,
     log: Progress,
+    are_sets_included: bool,
+    running_threads: Vec<MonitoredThread>,
     now: Instant,
 }
 
@@ -34,6 +36,8 @@ impl Fixture {
             board,
             node,
             log: Progress::default(),
+            are_sets_included: true,
+            running_threads: vec![MonitoredThread::Execution, MonitoredThread::Snapshot],
             // No real time passes before this one, so the published status is never old.
             now: Instant::now() + Duration::from_secs(3_600),
         }
@@ -46,6 +50,11 @@ impl Fixture {
             self.now += Duration::from_millis(20);
             self.node.final_height += 1;
             self.log.requested += 1;
+            self.node.tick += 1;
+            if self.are_sets_included {
+                self.node.included_tick = self.node.tick;
+            }
+            (self.running_threads.iter()).for_each(|thread| self.board.record_iteration(*thread));
             if let Some(lag) = lags[0] {
                 self.node.executed_height = self.node.final_height.saturating_sub(lag);
             }
@@ -89,4 +98,29 @@ fn a_sync_that_hangs_fails_the_replica_and_a_pause_of_the_process_does_not() {
     fixture.run_for(28_000, [Some(0), None]).unwrap();
     let error = fixture.run_for(2_000, [Some(0), None]).unwrap_err();
     assert!(error.to_string().contains("has not synced"), "{error}");
+}
+
+#[test]
+fn a_replica_whose_sets_are_not_included_for_1_s_is_not_ready() {
+    let mut fixture = Fixture::start();
+    fixture.are_sets_included = false;
+    assert!(fixture.run_for(900, [Some(0); 2]).unwrap());
+    assert!(!fixture.run_for(200, [Some(0); 2]).unwrap());
+    fixture.are_sets_included = true;
+    assert!(fixture.run_for(20, [Some(0); 2]).unwrap());
+}
+
+#[test]
+fn a_snapshot_or_a_batch_that_hangs_fails_the_replica() {
+    for index in 0..2 {
+        let mut fixture = Fixture::start();
+        fixture.run_for(150_000, [Some(0); 2]).unwrap();
+        let thread = fixture.running_threads.remove(index);
+        fixture.run_for(119_000, [Some(0); 2]).unwrap();
+        let error = fixture.run_for(2_000, [Some(0); 2]).unwrap_err();
+        assert!(
+            error.to_string().contains(&format!("thread={thread:?}")),
+            "{error}"
+        );
+    }
 }
