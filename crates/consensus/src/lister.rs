@@ -175,6 +175,7 @@ impl Lister {
                 .expect("this replica packed them");
             (self.pool).requeue_inputs(inputs.iter().map(|input| input.header), false);
         }
+        (self.pool).requeue_inputs(applied.displaced_inputs.into_iter(), false);
         (self.pool).requeue_inputs(applied.unmatched_inputs.into_iter(), true);
     }
 }

@@ -36,3 +36,9 @@ fn equal_seeds_give_equal_traces() {
     }
     assert_ne!(run_seed(0).trace_hash, run_seed(1).trace_hash);
 }
+
+/// Two opens of one sensor matched in one tick, and one waited for the end of the period.
+#[test]
+fn seed_with_a_displaced_open_keeps_the_deadline() {
+    assert_eq!(run_seed(1_034_001_323).violations, []);
+}

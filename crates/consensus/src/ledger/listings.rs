@@ -6,7 +6,7 @@
 use std::hash::{BuildHasher, Hasher};
 use vumara_protocol::prefetch::{PREFETCH_DISTANCE, prefetch_item};
 use vumara_protocol::{
-    DeviceId, InputHeader, InputList, InputRef, MATCH_QUORUM, ReplicaId, ReplicaMask,
+    DeviceId, InputHeader, InputKind, InputList, InputRef, MATCH_QUORUM, ReplicaId, ReplicaMask,
 };
 
 const MIN_BUCKET_COUNT: usize = 1 << 10;
@@ -25,6 +25,23 @@ struct Listing {
     payload_offset: u32,
     payload_length: u16,
     owners: ReplicaMask,
+}
+
+impl Listing {
+    #[inline]
+    fn get_input<'a>(&self, payloads: &'a [u8]) -> InputRef<'a> {
+        InputRef {
+            header: self.header,
+            payload: &payloads[self.payload_offset as usize..][..self.payload_length.into()],
+        }
+    }
+}
+
+/// Returns whether an input that follows `newest` in its slot needs no answer. Opens have no order
+/// among themselves, and a higher session or key generation may be a wrong one.
+fn is_superseded(header: &InputHeader, newest: &InputHeader) -> bool {
+    header.kind != InputKind::Open
+        && (header.generation, header.session) == (newest.generation, newest.session)
 }
 
 /// An input's hash, and one more than the index of its listing. An empty bucket is zero.
@@ -68,16 +85,6 @@ impl Listings {
             .resize(bucket_count.max(MIN_BUCKET_COUNT), Bucket::default());
     }
 
-    #[inline]
-    fn get_input(&self, index: u32) -> InputRef<'_> {
-        let listing = &self.listings[index as usize];
-        InputRef {
-            header: listing.header,
-            payload: &self.payloads[listing.payload_offset as usize..]
-                [..listing.payload_length.into()],
-        }
-    }
-
     /// Returns the inputs that `owner` has listed without 2 others.
     pub(super) fn list_unmatched(&self, owner: ReplicaId) -> Vec<InputHeader> {
         let is_unmatched = |listing: &&Listing| {
@@ -88,8 +95,13 @@ impl Listings {
     }
 
     /// Counts this shard's part of `sets`, and returns the inputs that got their third listing: the
-    /// newest per slot, in slot order.
-    pub(super) fn add_sets(&mut self, sets: &[(ReplicaId, InputList)]) -> Vec<InputRef<'_>> {
+    /// newest per slot, in slot order. With `recounts_displaced`, the others of a slot that still
+    /// need an answer lose their listings, so that they can match again, and are returned too.
+    pub(super) fn add_sets(
+        &mut self,
+        sets: &[(ReplicaId, InputList)],
+        recounts_displaced: bool,
+    ) -> (Vec<InputRef<'_>>, Vec<InputHeader>) {
         let (mut inputs, mut matched_indexes) = (Vec::new(), Vec::new());
         for (owner, set) in sets {
             let is_in_shard = |input: &InputRef<'_>| {
@@ -99,12 +111,28 @@ impl Listings {
             inputs.extend(set.iter().filter(is_in_shard));
             self.add_inputs(*owner, &inputs, &mut matched_indexes);
         }
-        let mut matches: Vec<_> =
-            (matched_indexes.iter().map(|index| self.get_input(*index))).collect();
+        let get_match = |index: u32| {
+            (
+                self.listings[index as usize].get_input(&self.payloads),
+                index,
+            )
+        };
+        let mut matches: Vec<_> = matched_indexes.into_iter().map(get_match).collect();
         // There is one ascending run per set, which the stable sort merges in linear time.
-        matches.sort_by(InputRef::compare_for_voting);
-        matches.dedup_by_key(|input| input.header.slot());
-        matches
+        matches.sort_by(|first, second| first.0.compare_for_voting(&second.0));
+        let mut displaced = Vec::new();
+        matches.dedup_by(|(input, index), (newest, _)| {
+            let is_same_slot = input.header.slot() == newest.header.slot();
+            if is_same_slot && recounts_displaced && !is_superseded(&input.header, &newest.header) {
+                self.listings[*index as usize].owners = ReplicaMask::default();
+                displaced.push(input.header);
+            }
+            is_same_slot
+        });
+        (
+            matches.into_iter().map(|(input, _)| input).collect(),
+            displaced,
+        )
     }
 
     /// Counts `inputs` for `owner`, and appends the index of each that it is the third to list.
@@ -157,7 +185,8 @@ impl Listings {
         let listing = &self.listings[index as usize];
         listing.header == input.header
             && usize::from(listing.payload_length) == input.payload.len()
-            && (input.payload.is_empty() || self.get_input(index).payload == input.payload)
+            && (input.payload.is_empty()
+                || listing.get_input(&self.payloads).payload == input.payload)
     }
 
     #[inline]

@@ -37,6 +37,8 @@ pub(crate) struct AppliedTick {
     pub(crate) batch: Option<Arc<Batch>>,
     /// At the end of a period, the inputs that this replica listed without 2 others.
     pub(crate) unmatched_inputs: Vec<InputHeader>,
+    /// The inputs that need 3 new listings, because another one of their slot matched in this tick.
+    pub(crate) displaced_inputs: Vec<InputHeader>,
 }
 
 #[derive(Debug)]
@@ -114,10 +116,14 @@ impl Ledger {
                 set.inputs.unpack(MAX_SET_INPUTS).unwrap_or_default(),
             )
         });
-        let inputs = encode_matches(map_items(is_parallel, &mut self.shards, |shard| {
-            shard.add_sets(&unpacked_sets)
-        }));
+        let is_version_3 = is_version_3(sets);
+        let results = map_items(is_parallel, &mut self.shards, |shard| {
+            shard.add_sets(&unpacked_sets, is_version_3)
+        });
+        let (matches, displaced): (Vec<_>, Vec<_>) = results.into_iter().unzip();
+        let inputs = encode_matches(matches);
         let mut applied = AppliedTick {
+            displaced_inputs: displaced.concat(),
             counted_owners: sets.iter().map(|set| set.owner).collect(),
             sharing_owners: (sets.iter().filter(|set| set.takes_share))
                 .map(|set| set.owner)
@@ -152,13 +158,17 @@ impl Ledger {
             Vec::new(),
             inputs,
         );
-        // A program of version 2 rejects a set of version 3. So it can have decided only ticks
-        // without one, and a replica that applies those after its upgrade forms the same batches.
-        match sets.iter().any(|set| set.is_version_3) {
+        match is_version_3(sets) {
             true => batch,
             false => batch.into_version_2(),
         }
     }
+}
+
+/// A program of version 2 rejects a set of version 3. So it can have decided only ticks without
+/// one, and a replica that applies those after its upgrade forms the same batches.
+fn is_version_3(sets: &[&Arc<InputSet>]) -> bool {
+    sets.iter().any(|set| set.is_version_3)
 }
 
 /// Encodes `runs`, which ascend by slot and share no slot, as one ascending list.

@@ -189,3 +189,31 @@ fn batch_is_of_version_3_only_if_an_included_set_is() {
         assert_eq!(batch.is_version_3(), new_set_count > 0);
     }
 }
+
+/// A device has restarted, and the opens of both its processes match in one tick.
+#[test]
+fn displaced_open_matches_again_in_its_period_unless_the_tick_is_of_version_2() {
+    let opens = [1, 2].map(|nonce| {
+        let header = InputHeader {
+            reference_height: nonce,
+            ..create_input(1, InputKind::Open, 0, 0).header
+        };
+        [Input::new(header, &[])]
+    });
+    for is_version_3 in [true, false] {
+        let mut ledger = create_ledger(1);
+        let sets = (0..6).map(|owner| InputSet {
+            is_version_3,
+            ..create_set(owner, &opens[owner / 3])
+        });
+        let applied = apply_sets(&mut ledger, sets);
+        assert_eq!(applied.batch.unwrap().inputs().decode().unwrap(), opens[0]);
+        let expected = Vec::from_iter(is_version_3.then_some(opens[1][0].header));
+        assert_eq!(applied.displaced_inputs, expected);
+        assert_eq!(list_inputs(&mut ledger, &[3, 4], &opens[1]), None);
+        assert_eq!(
+            list_inputs(&mut ledger, &[5], &opens[1]),
+            is_version_3.then(|| opens[1].to_vec())
+        );
+    }
+}
