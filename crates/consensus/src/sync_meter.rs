@@ -1,6 +1,7 @@
 //! Measures the log's syncs, which the durable horizon must outlast.
 
 use crate::Micros;
+use crate::timing::MAX_TICK_INTERVAL;
 
 /// The longest sync is forgotten over about this many others.
 const SYNC_WEIGHT: u64 = 16;
@@ -11,7 +12,7 @@ pub(crate) struct SyncMeter {
     start: Option<(Micros, u64)>,
     /// The longest recent sync.
     pub(crate) duration: Micros,
-    /// The most ticks that were opened during a recent sync. None are during a stall.
+    /// The most ticks that were opened during a recent sync, or that its duration covers.
     pub(crate) opened_tick_count: u64,
 }
 
@@ -20,7 +21,10 @@ impl SyncMeter {
     pub(crate) fn record_wait(&mut self, now: Micros, open_tick: u64) {
         let (started_at, start_tick) = *self.start.get_or_insert((now, open_tick));
         self.duration = self.duration.max(now.saturating_sub(started_at));
-        self.opened_tick_count = self.opened_tick_count.max(open_tick - start_tick);
+        // If the ticks wait for this replica's votes, they open only once the sync has ended.
+        let due_count = now.saturating_sub(started_at) / MAX_TICK_INTERVAL;
+        self.opened_tick_count =
+            (self.opened_tick_count).max(due_count.max(open_tick - start_tick));
     }
 
     pub(crate) fn record_completion(&mut self) {

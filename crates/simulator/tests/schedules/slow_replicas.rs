@@ -207,7 +207,6 @@ fn slow_syncs_of_exactly_five_replicas_cost_4_syncs_from_their_onset() {
 }
 
 #[test]
-#[should_panic(expected = "a wait exceeds 4 syncs")]
 fn slow_syncs_of_one_among_exactly_five_replicas_cost_4_syncs_from_their_onset() {
     let waits = run_slow_syncs(&[E], 250).simulation.take_waits();
     let limit_us = (4 * 250 + 50) * MILLISECOND;
