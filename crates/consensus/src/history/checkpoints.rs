@@ -6,8 +6,8 @@ use crate::timing::SERVING_GRACE;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use vumara_protocol::{
-    AGREEMENT_QUORUM, Checkpoint, CheckpointVote, Digest, MATCH_QUORUM, REPLICA_COUNT, ReplicaMask,
-    SnapshotImage,
+    AGREEMENT_QUORUM, Checkpoint, CheckpointVote, Digest, MATCH_QUORUM, REPLICA_COUNT, ReplicaId,
+    ReplicaMask, SnapshotImage,
 };
 
 /// A replica resends the votes of all its images, which must not displace its 4 newest.
@@ -19,7 +19,6 @@ pub const MAX_IMAGE_COUNT: usize = 4;
 struct HeldImage {
     image: Arc<SnapshotImage>,
     vote: CheckpointVote,
-    retained_until: Micros,
 }
 
 #[derive(Debug)]
@@ -36,7 +35,8 @@ pub(crate) struct Checkpoints {
     /// highest would let a faulty process displace the votes of its repaired successor for ever.
     votes: [VecDeque<HeldVote>; REPLICA_COUNT],
     images: BTreeMap<u64, HeldImage>,
-    /// Lower images are held only while a peer fetches them.
+    /// By peer, the snapshot that it fetches, and when that is released. No other peer can displace it.
+    served_images: [Option<(Arc<SnapshotImage>, Micros)>; REPLICA_COUNT],
     stable_height: u64,
     /// The highest checkpoint for which 3 replicas voted, so that its state is right.
     pub(crate) certified: Option<Checkpoint>,
@@ -110,11 +110,7 @@ impl Checkpoints {
         is_verifiable: bool,
     ) {
         self.add_vote(&vote, is_verifiable);
-        let held = HeldImage {
-            image,
-            vote,
-            retained_until: 0,
-        };
+        let held = HeldImage { image, vote };
         self.images.insert(vote.checkpoint.batch.height, held);
         if self.images.len() > MAX_IMAGE_COUNT {
             // The stable snapshot may be the only one that 3 running replicas have in common.
@@ -146,7 +142,10 @@ impl Checkpoints {
 
     pub(crate) fn release_images(&mut self, now: Micros, stable_height: u64) {
         self.stable_height = stable_height;
-        (self.images).retain(|height, held| *height >= stable_height || now < held.retained_until);
+        self.images.retain(|height, _| *height >= stable_height);
+        for served in &mut self.served_images {
+            served.take_if(|(_, released_at)| *released_at <= now);
+        }
     }
 
     /// Omits images below the stable one. Such a vote can be so old that a peer would take the
@@ -161,15 +160,15 @@ impl Checkpoints {
         images.map(|(_, held)| compute_vote_id(&held.vote.checkpoint))
     }
 
-    pub(crate) fn find_image(&self, root: &Digest) -> Option<&SnapshotImage> {
-        (self.images.values().map(|held| &*held.image)).find(|image| image.checkpoint.root == *root)
+    pub(crate) fn find_image(&self, root: &Digest) -> Option<&Arc<SnapshotImage>> {
+        let served = self.served_images.iter().flatten().map(|(image, _)| image);
+        (self.images.values().map(|held| &held.image).chain(served))
+            .find(|image| image.checkpoint.root == *root)
     }
 
-    pub(crate) fn retain_served_image(&mut self, now: Micros, root: &Digest) {
-        for held in self.images.values_mut() {
-            if held.vote.checkpoint.root == *root {
-                held.retained_until = now + SERVING_GRACE;
-            }
+    pub(crate) fn retain_served_image(&mut self, now: Micros, peer: ReplicaId, root: &Digest) {
+        if let Some(image) = self.find_image(root).cloned() {
+            self.served_images[peer.index()] = Some((image, now + SERVING_GRACE));
         }
     }
 }
@@ -177,7 +176,7 @@ impl Checkpoints {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use vumara_protocol::{BatchId, ReplicaId, Signature};
+    use vumara_protocol::{BatchId, Signature};
 
     #[test]
     fn vote_of_an_image_that_is_held_only_for_serving_is_not_listed() {
@@ -195,7 +194,11 @@ mod tests {
                 signature: Signature([0; 64]),
             };
             checkpoints.add_image(image, vote, true);
-            checkpoints.retain_served_image(0, &checkpoint.root);
+            checkpoints.retain_served_image(
+                0,
+                ReplicaId::new(height as usize).unwrap(),
+                &checkpoint.root,
+            );
         }
         let [served, stable] = checkpoints.list_own_votes()[..] else {
             panic!("expected vote_count=2");

@@ -471,7 +471,9 @@ impl Node {
             let cost = REQUEST_COST_BYTES + borsh::object_length(&response).unwrap_or(0);
             (budgets.iter_mut()).for_each(|budget| budget.spend_tokens(now, cost as u64));
             if let Response::Manifest { root, .. } | Response::Chunk { root, .. } = &response {
-                self.history.checkpoints.retain_served_image(now, root);
+                self.history
+                    .checkpoints
+                    .retain_served_image(now, sender, root);
             }
             response
         } else if let Request::Chunk { root, index } = *request

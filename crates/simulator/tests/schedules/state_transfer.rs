@@ -335,3 +335,24 @@ fn transfer_uses_chunks_that_arrive_after_their_timeout() {
     });
     finish_slow_transfer(cluster, |_| {});
 }
+
+#[test]
+fn requests_for_other_snapshots_do_not_displace_the_one_that_a_replica_fetches() {
+    let mut cluster = start_slow_transfer();
+    cluster.set_filter(&[A], |_, _, message| match message {
+        Message::Response(Response::Chunk { .. }) => Delivery::Delay(400 * MILLISECOND),
+        _ => Delivery::Deliver,
+    });
+    finish_slow_transfer(cluster, |cluster| {
+        let checkpoints = cluster.log.select_all(|from, to, message| match message {
+            Message::Checkpoint(vote) if (from, to) == (B, X) => Some(vote.checkpoint),
+            _ => None,
+        });
+        for checkpoint in checkpoints.iter().rev().take(4) {
+            for recipient in [B, C, D, E, Y] {
+                let request = Message::Request(Request::Manifest(*checkpoint));
+                cluster.simulation.inject_message(X, recipient, request);
+            }
+        }
+    });
+}
