@@ -158,6 +158,13 @@ pub fn write_holder(output: &mut impl Write, report: &HolderReport) -> io::Resul
         "Block {:?} was {relation} {holder}{name} at {batch}.",
         report.block_name
     )?;
+    if let Some(train) = report.withheld_for {
+        writeln!(
+            output,
+            "  Withheld:     for an earlier session of train {}",
+            train.0
+        )?;
+    }
     let sensor = match report.sensor {
         BlockRecord::Silent => "silent",
         BlockRecord::Clear { .. } => "clear",

@@ -5,6 +5,7 @@
 //! and rests on a request that was sent before it. So the train remains the holder of those blocks,
 //! whatever its later sessions release, until every such permission has lapsed.
 
+use super::StateMachine;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 use vumara_authority::{
@@ -157,6 +158,13 @@ impl WithheldBlocks {
             }
             _ => {}
         }
+    }
+}
+
+impl StateMachine {
+    /// Returns each block that rule 23 withholds, with its train, which may still hold it.
+    pub fn iter_withheld_blocks(&self) -> impl Iterator<Item = (BlockId, TrainId)> {
+        (self.withheld_blocks.entries.iter()).map(|(&block, it)| (BlockId(block), TrainId(it.0)))
     }
 }
 

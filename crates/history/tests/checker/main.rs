@@ -6,4 +6,5 @@ mod random_histories;
 mod script;
 mod seeded_violations;
 mod service;
+mod takeovers;
 mod workload;

@@ -28,6 +28,8 @@ pub struct HolderReport {
     pub holder_name: Option<String>,
     /// Whether the block was handed over to `holder`, and not yet in its path.
     pub is_reserved: bool,
+    /// The train that had released the block, but whose earlier process could still rely on it.
+    pub withheld_for: Option<TrainId>,
     /// The passage of `holder` on the block.
     pub passage: Option<Passage>,
     /// The block's newest report.
@@ -155,6 +157,9 @@ impl AuditLog {
                 .and_then(|train| snapshot.find_name(train))
                 .map(str::to_owned),
             is_reserved: holding.is_some_and(|holding| holding.is_reserved),
+            withheld_for: (state.iter_withheld_blocks())
+                .find(|&(withheld, train)| withheld == block && Some(train) != holder)
+                .map(|(_, train)| train),
             passage: (snapshot.passages.iter().copied())
                 .find(|passage| (Some(passage.train), passage.block) == (holder, block)),
             sensor: snapshot.blocks[block.0 as usize],

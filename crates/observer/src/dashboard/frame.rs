@@ -98,7 +98,11 @@ impl Frame {
                 blocks.retain(|&block| !layout.is_retired(block));
             }
         }
-        let holders = snapshot.list_holders(&layout);
+        let mut holders = snapshot.list_holders(&layout);
+        for (block, train) in state.iter_withheld_blocks() {
+            let is_reserved = true;
+            holders[block.index()].get_or_insert(Holder { train, is_reserved });
+        }
         let mut frame = Self {
             batch: state.last_batch(),
             overview: Value::Null,
