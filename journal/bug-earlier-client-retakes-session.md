@@ -13,5 +13,5 @@
 - **Test:** `crates/execution/tests/replica/takeover.rs`, and the case `earlier_client_still_retakes_session`.
 - **Cost:** After a train's restart or key rotation, the blocks that it held then reach other trains no earlier than about 23 s later. The replicated state
   has one more section while a block is withheld. Both history checkers accept such a holder, without checking the duration.
-- **Not covered:** The control room and the audit queries read the snapshot, which shows a withheld block as released. So the page can show a closure as in
-  force up to 23 s before the console does.
+- **Follow-up:** A model's review found that the control room showed a closure over a withheld block as in force. The page now counts the block as reserved,
+  and `audit holder` names its train. The case checks both, and `crates/history/tests/checker/takeovers.rs` that the checker excuses no other holder.

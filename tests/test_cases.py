@@ -24,10 +24,8 @@ def mark_open_bug(name, reason, is_racy=False):
 
 CASES = [
     pytest.param("stale_backup_never_rejoins", False, id="stale_backup_never_rejoins"),
-    mark_open_bug(
-        "earlier_client_still_retakes_session",
-        "a delayed first open looks like a restart",
-        is_racy=True,
+    pytest.param(
+        "earlier_client_still_retakes_session", False, id="earlier_client_still_retakes_session"
     ),
     mark_open_bug(
         "replaced_keys_forge_answer_for_offline_device",
