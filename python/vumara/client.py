@@ -99,18 +99,17 @@ class Client:
     def poll(self, timeout_s: float = 0.0) -> None:
         """Send what is due and process what has arrived, blocking for at most `timeout_s`."""
         now_ms = self._clock()
-        for device in self._devices.values():
-            for sent in filter(None, (device.poll_transmission(), device.poll_probe())):
-                for connection in self._connections:
-                    connection.queue_input(sent, device.keys, now_ms)
-        for connection in self._connections:
-            connection.write_output(now_ms)
+        self._send_inputs(now_ms)
         keys = [key for key, _ in self._selector.select(min(timeout_s, MAX_POLL_TIMEOUT_S))]
+        has_read = bool(keys)
         # Answers that stay unread cause resends, whose answers would lengthen the backlog.
         while keys:
             keys = [key for key in keys if key.data.read_input(key.fileobj, self._clock())]
         for connection in self._connections:
             connection.check_timeout(now_ms)
+        if has_read:
+            # An answer can release the next input, which must not wait for the next control cycle.
+            self._send_inputs(self._clock())
 
     def wait_until(
         self, condition: Callable[[], bool], timeout_s: float = DEFAULT_TIMEOUT_S
@@ -169,6 +168,14 @@ class Client:
             retry_at = time.monotonic() + QUERY_RETRY_INTERVAL_S
             while time.monotonic() < retry_at:
                 self.poll(MAX_POLL_TIMEOUT_S)
+
+    def _send_inputs(self, now_ms: int) -> None:
+        for device in self._devices.values():
+            for sent in filter(None, (device.poll_transmission(), device.poll_probe())):
+                for connection in self._connections:
+                    connection.queue_input(sent, device.keys, now_ms)
+        for connection in self._connections:
+            connection.write_output(now_ms)
 
     def _wait_for_roster(self, class_index: int, index: int) -> None:
         """Follow the chain until it adds a device that has keys, and that the roster lacks.

@@ -34,6 +34,8 @@ class PendingInput:
     voter: Voter
     first_sent_ms: int
     next_send_ms: int
+    poll_delay_ms: int = 0
+    """How long after `first_sent_ms` a poll first transmitted the input."""
 
 
 @dataclass(frozen=True)
@@ -122,6 +124,8 @@ class Device(ABC):
         if pending is None or now_ms < pending.next_send_ms:
             return None
         is_first = pending.next_send_ms == pending.first_sent_ms
+        if is_first:
+            pending.poll_delay_ms = now_ms - pending.first_sent_ms
         pending.next_send_ms = now_ms + (FIRST_RESEND_DELAY_MS if is_first else RESEND_INTERVAL_MS)
         if pending.input.kind is InputKind.REPORT and not pending.input.value & CHANGED_FLAG:
             pending.next_send_ms = now_ms + UNCHANGED_RESEND_INTERVAL_MS

@@ -47,11 +47,6 @@ class CertifiedHeights:
             self._answered.append((first_sent_ms, height))
         self._discard_expired(now_ms)
 
-    def is_newest_stale(self, now_ms: int) -> bool:
-        """Return whether `newest_height` would date an observation at `now_ms` needlessly early."""
-        certified_ms = self.certified_ms
-        return certified_ms is None or now_ms > certified_ms + self.observation_lifetime_ms
-
     def find_oldest_height(self, now_ms: int) -> int:
         """Return the reference height of a request or query that is first sent at `now_ms`."""
         self._discard_expired(now_ms)

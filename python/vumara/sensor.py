@@ -41,7 +41,11 @@ class Sensor(Device):
         self._reported: _Observation | None = None
         self._is_occupancy_unacknowledged = False
         self._is_change_unacknowledged = False
-        self._is_repeat_due = False
+        self._interval_start_ms = 0
+        # The greatest age of the pending report's reference height when it was chosen. `None` if
+        # the report is not repeated: it is no Clear, or is the repetition.
+        self._height_age_ms: int | None = None
+        self._is_repeating = False
         self._is_observed_since_reopening = False
 
     def report_state(self, state: SensorState) -> None:
@@ -99,7 +103,7 @@ class Sensor(Device):
             return True
         # Only the newest report's votes count, so a repetition leaves them time to arrive.
         is_awaited = self.pending is not None and self._is_current(reported)
-        age_ms = observation.observed_ms - reported.observed_ms
+        age_ms = observation.observed_ms - self._interval_start_ms
         return age_ms >= self.cluster.report_interval_ms and not is_awaited
 
     def _is_current(self, observation: _Observation) -> bool:
@@ -116,14 +120,16 @@ class Sensor(Device):
             if not self._is_due(observation):
                 return
         self._is_occupancy_unacknowledged |= observation.state is SensorState.OCCUPIED
-        self._reported = observation
+        self._reported, self._interval_start_ms = observation, observation.observed_ms
+        self._is_repeating = False
         self._submit_input(b"")
 
     def _prepare_header(self, now_ms: int) -> tuple[int, int]:
         observation, heights = self._reported, self._heights
         assert observation is not None
         is_clear = observation.state is SensorState.CLEAR
-        self._is_repeat_due = is_clear and heights.is_newest_stale(now_ms)
+        may_repeat = is_clear and not self._is_repeating
+        self._height_age_ms = now_ms - (heights.newest_sent_ms or 0) if may_repeat else None
         if is_clear and self._is_occupancy_unacknowledged:
             value = CLEAR_AFTER_OCCUPIED | CHANGED_FLAG
         else:
@@ -137,5 +143,14 @@ class Sensor(Device):
         if answered.input.kind is InputKind.REPORT and self._reported is not None:
             self.acknowledged_state = self._reported.state
             self._is_occupancy_unacknowledged = self._is_change_unacknowledged = False
-            self._is_deferred = self._is_repeat_due and self._is_current(self._reported)
+            age_ms, newest = self._height_age_ms, self._observation
+            self._is_deferred = self._is_repeating = (
+                age_ms is not None
+                and age_ms + answered.poll_delay_ms > self._heights.observation_lifetime_ms
+                and newest is not None
+                and newest.state is SensorState.CLEAR
+                and self._is_current(newest)
+            )
+            if self._is_repeating:
+                self._reported = newest
             self._send_observation()

@@ -468,6 +468,8 @@ impl SensorClient {
                 self.unacknowledged.insert(sensor, device);
                 self.reported_mismatches.remove(&sensor);
             }
+        } else {
+            client.renew_observation(now, sensor);
         }
         Ok(())
     }

@@ -101,10 +101,11 @@ impl CertifiedHeights {
         self.newest_sent_us
     }
 
-    /// Returns whether the newest height would date an observation at `now` needlessly early.
+    /// Returns whether the newest height would date an observation at `now` needlessly early. Its
+    /// answer may have waited for a poll, so its age counts from its input.
     #[inline]
     pub(crate) fn is_newest_stale(&self, now: Micros) -> bool {
-        now > self.newest_certified_us + self.observation_lifetime_us
+        now > self.newest_sent_us + self.observation_lifetime_us
     }
 
     fn find_oldest(&self, now: Micros) -> Option<&(Micros, u64)> {

@@ -96,6 +96,11 @@ impl Sensor {
         ticket
     }
 
+    /// Records that the newest state still holds at `now`, and sends nothing.
+    pub(crate) fn renew_observation(&mut self, now: Micros) {
+        self.newest.observed_us = now;
+    }
+
     /// Opens a session with `keys`, in which an unacknowledged observation is sent again.
     ///
     /// Another generation's session numbers do not show a takeover in this one, so a change of
@@ -311,6 +316,7 @@ impl Sensor {
             // Another process may have reported meanwhile, so a late `Clear` must count as expired.
             self.newest.reference_height = 0;
         }
+        let mut is_repeating = false;
         if input.kind == InputKind::Report && outcome == Outcome::Executed {
             let state = match input.value & REPORT_STATE_MASK {
                 REPORT_CLEAR_AFTER_OCCUPIED => SensorState::Clear as u8,
@@ -320,9 +326,10 @@ impl Sensor {
             self.unacknowledged_occupied
                 .take_if(|occupied| *occupied <= ticket);
             (self.unacknowledged_change).take_if(|change| *change <= ticket);
-            self.is_deferred |= self.is_repeat_due
+            is_repeating = self.is_repeat_due
                 && ticket == self.newest.ticket
                 && self.is_observation_current(now, outbox);
+            self.is_deferred |= is_repeating;
         }
         outbox.heights.record_answer(now, first_sent_us, height);
         outbox
@@ -330,5 +337,6 @@ impl Sensor {
             .record_latency(now.saturating_sub(first_sent_us));
         self.session.apply_outcome(now, outcome, session, outbox);
         self.send_deferred(now, outbox);
+        self.is_repeat_due &= !is_repeating;
     }
 }

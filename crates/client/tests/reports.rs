@@ -243,3 +243,21 @@ fn repetitions_do_not_displace_a_report_whose_acknowledgement_is_on_its_way() {
     mock.client.report_state(mock.now, sensor, Clear);
     assert_eq!(mock.get_last_input().header.reference_height, 500);
 }
+
+#[test]
+fn height_that_waited_for_a_poll_is_as_old_as_its_input() {
+    let mut mock = MockCluster::new();
+    let sensor = mock.add_sensor(0);
+    mock.run_for(2_000 * MS);
+    // The application polls every 900 ms, so a report is due in every third cycle.
+    for height in [500, 600] {
+        mock.client.report_state(mock.now, sensor, Clear);
+        mock.now += 900 * MS;
+        acknowledge_at_height(&mut mock, height);
+        assert_eq!(mock.get_last_input().header.reference_height, height);
+        mock.now += 900 * MS;
+        acknowledge_at_height(&mut mock, height + 1);
+        assert!(!(mock.client).has_outstanding_input(DeviceHandle::Sensor(sensor)));
+        mock.now += 900 * MS;
+    }
+}

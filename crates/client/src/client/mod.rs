@@ -302,6 +302,11 @@ impl Client {
         self.sensors[sensor.0 as usize].report_state(now, state, &mut self.outbox)
     }
 
+    /// Records that the last reported state of `sensor` still holds at `now`.
+    pub(crate) fn renew_observation(&mut self, now: Micros, sensor: SensorHandle) {
+        self.sensors[sensor.0 as usize].renew_observation(now);
+    }
+
     /// Loads the state of `sensor` into the cache. Calling this for a few dozen sensors before they
     /// report overlaps their cache misses.
     #[inline]

@@ -1,0 +1,51 @@
+"""An application that polls its client once per control cycle."""
+
+import selectors
+
+import pytest
+from mock_replicas import CLUSTER, ManualClock, derive_keys, sign_answer
+
+from vumara import Client, SensorState
+
+
+class ImmediateReplica:
+    """Replaces a `Connection`. It executes what is written at once, with the time as the height."""
+
+    def __init__(self, replica, sensor):
+        self.replica, self.sensor = replica, sensor
+        self.output, self.answers, self.stored_height = [], [], 0
+
+    def queue_input(self, sent, *_):
+        self.output.append(sent)
+
+    def write_output(self, now_ms):
+        while self.output:
+            sent = self.output.pop(0)
+            self.answers.append((now_ms, sign_answer(self.replica, sent, height=now_ms)))
+            self.stored_height = sent.reference_height
+
+    def read_input(self, _, now_ms):
+        """An answer arrives too late for the poll that sent its input."""
+        while self.answers and self.answers[0][0] < now_ms:
+            self.sensor.handle_frame(self.replica, *self.answers.pop(0)[1])
+
+    def check_timeout(self, _):
+        pass
+
+
+@pytest.mark.parametrize("reports_first", [True, False])
+@pytest.mark.parametrize("cycle_ms", [100, 300, 500, 700, 900, 999])
+def test_clear_stays_fresh_for_a_client_that_has_warmed_up(cycle_ms, reports_first, monkeypatch):
+    clock = ManualClock()
+    with Client(CLUSTER, {0: derive_keys(0)}, clock) as client, monkeypatch.context() as patch:
+        sensor = client.add_sensor(0)
+        replicas = [ImmediateReplica(replica, sensor) for replica in range(3)]
+        events = [(selectors.SelectorKey(None, 0, 0, each), 0) for each in replicas]
+        patch.setattr(client, "_connections", replicas)
+        patch.setattr(client._selector, "select", lambda _: events)
+        calls = [lambda: sensor.report_state(SensorState.CLEAR), client.poll]
+        for clock.now_ms in range(5_000, 40_000, cycle_ms):
+            age_ms = clock.now_ms - replicas[0].stored_height
+            assert clock.now_ms < 15_000 or age_ms <= client._heights.warm_up_ms
+            for call in calls if reports_first else reversed(calls):
+                call()
