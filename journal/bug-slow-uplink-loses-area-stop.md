@@ -7,4 +7,4 @@
 - **Test:** `unmatched_input_is_listed_until_it_has_reached_the_most_distant_owner` in `consensus/src/pool/tests.rs`.
 - **Cost:** A command that reaches under 3 replicas takes up to 20 KB of their sets in each period of those 30 s.
 
-With this fix alone, the stop is imposed, but both clients still time out after 30 s. They resend all 16 KB to all 7 replicas, which keeps the uplink saturated.
+The clients had [a cause of their own](bug-slow-link-starves-long-frames.md).

@@ -9,13 +9,15 @@ import errno
 import os
 import selectors
 import socket
+import struct
 from collections.abc import Callable
 from dataclasses import dataclass
 
 from .config import Cluster, DeviceKeys
 from .errors import EncodingError
 from .seals import SealVerifier
-from .wire import FrameType, Input, encode_frame, parse_hello, pop_frame
+from .transfer import MAX_SHORT_SIZE, CommandTransfer
+from .wire import FrameType, Input, InputKind, encode_frame, parse_hello, pop_frame
 
 OVERDUE_MS = 150
 """After this time an unanswered input causes a ping, and an unanswered attempt another attempt."""
@@ -35,6 +37,7 @@ MAX_ANSWER_CREDIT = 4_096
 MIN_READ_COST = 8
 """A full read holds at least this many answers of a correct replica, so it spends as much."""
 MAX_OUTPUT_SIZE = 16 << 20
+ZERO_LINGER = struct.pack("HH" if os.name == "nt" else "ii", 1, 0)
 
 
 @dataclass
@@ -54,6 +57,32 @@ class _Stream:
     """The inputs that were sent, less the frames that were read."""
     seals: SealVerifier | None = None
     """Present from the first input on."""
+    unanswered_ping_count: int = 0
+    awaited_pong_count: int = 0
+    """The pongs up to the one that follows the newest long command."""
+
+    @property
+    def is_transferring(self) -> bool:
+        """Whether a long frame is crossing in either direction."""
+        length = int.from_bytes(self.input[:2], "little")
+        return self.awaited_pong_count > 0 or length > MAX_SHORT_SIZE
+
+    def write_ping(self) -> None:
+        """Append a Ping."""
+        self.output += encode_frame(FrameType.PING)
+        self.unanswered_ping_count += 1
+
+    def write_transfer_ping(self) -> None:
+        """Append the Ping whose Pong shows that the long command before it has arrived."""
+        # A replica drops pongs above its limits, so those of the previous copy count as lost.
+        self.unanswered_ping_count -= self.awaited_pong_count
+        self.write_ping()
+        self.awaited_pong_count = self.unanswered_ping_count
+
+    def count_pong(self) -> None:
+        """Record the response to the oldest Ping."""
+        self.unanswered_ping_count = max(self.unanswered_ping_count - 1, 0)
+        self.awaited_pong_count = max(self.awaited_pong_count - 1, 0)
 
 
 class Connection:
@@ -80,6 +109,7 @@ class Connection:
         self._connect_at_ms: int | None = None
         self._ping_at_ms = 0
         self._round_trip_ms = 0
+        self._transfer = CommandTransfer()
 
     @property
     def is_ready(self) -> bool:
@@ -94,9 +124,16 @@ class Connection:
             if stream.seals is None:
                 stream.seals = SealVerifier(self._cluster, self.replica, stream.challenge, keys)
             stream.output += stream.seals.poll_nonce(now_ms)
+            self._ping_at_ms = min(self._ping_at_ms, now_ms + OVERDUE_MS)
+            # Without a copy, the nonce and the next ping still keep the replica's vote valid.
+            if sent.kind is InputKind.COMMAND:
+                is_busy = stream.is_transferring or stream.seals.has_held_frames
+                if not self._transfer.admit_copy(sent.header, stream.challenge, is_busy, now_ms):
+                    return
             stream.output += sent.encode_frame(keys.keys[self.replica], stream.challenge)
             stream.answer_credit = min(stream.answer_credit + 1, MAX_ANSWER_CREDIT)
-            self._ping_at_ms = min(self._ping_at_ms, now_ms + OVERDUE_MS)
+            if len(sent.payload) > MAX_SHORT_SIZE:
+                stream.write_transfer_ping()
 
     def request_links(self, first_number: int) -> None:
         """Ask for the links from `first_number` on, once per socket and number."""
@@ -137,7 +174,7 @@ class Connection:
         if stream is None:
             return
         if stream.waiting_since_ms is None and now_ms >= self._ping_at_ms:
-            stream.output += encode_frame(FrameType.PING)
+            stream.write_ping()
             stream.waiting_since_ms = now_ms
         try:
             if stream.output:
@@ -159,6 +196,8 @@ class Connection:
             if not data:
                 raise ConnectionError("the replica closed the connection; check the device keys")
             stream, frame_count = self._keep_socket(source, now_ms), 0
+            if stream.is_transferring:
+                self._transfer.record_progress(now_ms)
             stream.input += data
             while stream is self._stream and (frame := pop_frame(stream.input)):
                 frame_count += frame[0] != FrameType.SEAL
@@ -179,6 +218,13 @@ class Connection:
         if stream is None or stream.waiting_since_ms is None:
             return
         if now_ms - stream.waiting_since_ms >= timeout_ms:
+            if stream.is_transferring and not stream.is_suspected:
+                if self._transfer.explains_silence(now_ms):
+                    return
+                self._transfer.was_interrupted = True
+                # Closing then resets it, so that its unsent bytes do not delay its replacement.
+                with contextlib.suppress(OSError):
+                    stream.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, ZERO_LINGER)
             stream.is_suspected = True
             self.last_error = f"no frame within timeout_ms={timeout_ms}"
 
@@ -243,6 +289,8 @@ class Connection:
         elif self._ping_at_ms <= now_ms + OVERDUE_MS:
             input_sent_ms = self._ping_at_ms - OVERDUE_MS
             self._round_trip_ms = min(self._round_trip_ms, now_ms - input_sent_ms)
+        if frame_type == FrameType.PONG:
+            stream.count_pong()
         for attempt in list(self._attempts.values()):
             self._discard_socket(attempt, None)
         was_suspected, stream.is_suspected = stream.is_suspected, False

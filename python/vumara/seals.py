@@ -44,6 +44,11 @@ class SealVerifier:
         self._held_frames: dict[bytes, deque[tuple[int, bytes]]] = {}
         self._held_size = 0
 
+    @property
+    def has_held_frames(self) -> bool:
+        """Whether frames wait for a recent seal."""
+        return bool(self._held_frames)
+
     def follow_cluster(self, cluster: Cluster) -> None:
         """Adopt the next configuration. A replaced key may come with another master secret."""
         old, new = (each.replicas[self._replica] for each in (self._cluster, cluster))

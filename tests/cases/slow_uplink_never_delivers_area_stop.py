@@ -1,9 +1,9 @@
-"""A console on a slow uplink can stop an area.
+"""A console on a slow link can stop an area, and show that stop.
 
 Trigger: the uplink to the device ports carries 256 kbit/s with a queue of 30 KB, so 7 copies of a
-stop of 4,096 blocks need 3.6 s. The case runs in its own network namespace, and needs `unshare` and
-`tc`.
-Expected: `vumara dispatch stop` and the Python client each succeed within 30 s. The control has 2
+stop of 4,096 blocks need 3.6 s. Then the downlink has that limit, while the stop is shown. The case
+runs in its own network namespace, and needs `unshare` and `tc`.
+Expected: `vumara dispatch` and the Python client each succeed within 30 s. The control has 2
 Mbit/s.
 """
 
@@ -21,32 +21,34 @@ import vumara
 from vumara import commands
 
 BLOCK_COUNT = 4096
+PORT_SELECTORS = {"uplink": "dport", "downlink": "sport"}
 
 
 def run_command(text: str) -> None:
     subprocess.run(text.split(), check=True)
 
 
-def limit_uplink(cluster: Cluster, rate_kbit_s: int) -> None:
+def limit_link(cluster: Cluster, direction: str, rate_kbit_s: int) -> None:
     run_command("tc qdisc add dev lo root handle 1: htb")
     run_command(
         f"tc class add dev lo parent 1: classid 1:1 htb rate {rate_kbit_s}kbit quantum 1500"
     )
     run_command("tc qdisc add dev lo parent 1:1 bfifo limit 30000")
     for replica in vumara.load_cluster(cluster.directory).replicas:
-        selector = f"match ip protocol 6 0xff match ip dport {replica.address[1]} 0xffff"
+        port = f"{PORT_SELECTORS[direction]} {replica.address[1]}"
+        selector = f"match ip protocol 6 0xff match ip {port} 0xffff"
         run_command(f"tc filter add dev lo parent 1: protocol ip u32 {selector} flowid 1:1")
 
 
-def stop_with_cli(cluster: Cluster) -> bool:
-    return (
-        cluster.run("dispatch", "stop", "--prefix=B", "--id=10", "--timeout-s=30").returncode == 0
-    )
+def execute_with_cli(cluster: Cluster, direction: str) -> bool:
+    options = {"uplink": ["stop", "--prefix=B", "--id=10"], "downlink": ["show-restriction", "10"]}
+    return cluster.run("dispatch", *options[direction], "--timeout-s=30").returncode == 0
 
 
-def stop_with_python(cluster: Cluster) -> bool:
+def execute_with_python(cluster: Cluster, direction: str) -> bool:
+    stop = commands.StopBlocks(tuple(range(BLOCK_COUNT)))
+    command = commands.Impose(20, stop) if direction == "uplink" else commands.ShowRestriction(20)
     with cluster.connect_client() as client:
-        command = commands.Impose(20, commands.StopBlocks(tuple(range(BLOCK_COUNT))))
         try:
             client.execute_command(client.add_dispatcher(1), command, timeout_s=30)
         except TimeoutError:
@@ -59,13 +61,15 @@ def check_area_stop(arguments):
     with Cluster(arguments, build_ring_layout(BLOCK_COUNT)) as cluster:
         cluster.start_replicas()
         is_answered = {}
-        for name, stop_area in {"CLI": stop_with_cli, "Python": stop_with_python}.items():
-            limit_uplink(cluster, 2000 if arguments.control else 256)
-            is_answered[name] = stop_area(cluster)
-            run_command("tc qdisc del dev lo root")
-        is_imposed = cluster.run("dispatch", "show-restriction", "10").returncode == 0
+        for direction in PORT_SELECTORS:
+            for name, execute in {"CLI": execute_with_cli, "Python": execute_with_python}.items():
+                limit_link(cluster, direction, 2000 if arguments.control else 256)
+                is_answered[name, direction] = execute(cluster, direction)
+                run_command("tc qdisc del dev lo root")
+        statuses = [cluster.run("dispatch", "show-restriction", it).returncode for it in (10, 20)]
         require(
-            all(is_answered.values()), f"after 30 s, {is_answered=}, and the CLI's {is_imposed=}"
+            all(is_answered.values()) and statuses == [0, 0],
+            f"after 30 s, {is_answered=}, and showing the stops gives {statuses=}",
         )
 
 

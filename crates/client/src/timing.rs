@@ -21,6 +21,9 @@ pub(crate) const PONG_TIMEOUT_PER_DEVICE_US: Micros = 15;
 pub(crate) const MAX_ROUND_TRIP_US: Micros = 1_000_000;
 /// A suspected connection or a connection attempt is closed after this time.
 pub(crate) const CLOSE_TIMEOUT_US: Micros = 3_000_000;
+/// The time in which a long command and its answer must cross a slow link. 7 copies of the longest
+/// frame take 17.5 s at 64 kbit/s.
+pub(crate) const TRANSFER_TIMEOUT_US: Micros = 20_000_000;
 
 /// A connection's votes count for this long after the client chose the newest nonce that the replica
 /// has sealed. It exceeds [`NONCE_INTERVAL_US`] plus twice [`MAX_ROUND_TRIP_US`].

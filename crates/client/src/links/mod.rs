@@ -7,6 +7,7 @@ mod dialer;
 mod seals;
 mod sending;
 mod stream;
+mod transfer;
 
 use std::collections::VecDeque;
 
@@ -16,6 +17,7 @@ use self::dialer::Dialer;
 use self::seals::NonceSource;
 use self::sending::{MIN_GATEWAY_DEVICE_COUNT, StagedInputs};
 use self::stream::{Liveness, Stream};
+use self::transfer::CommandTransfer;
 use crate::endpoint::SLOTS_PER_LINK;
 use crate::monitor::Monitor;
 use crate::timing::*;
@@ -54,6 +56,7 @@ struct Link {
     round_trip_us: Micros,
     /// The link is in `Links::watched`.
     is_watched: bool,
+    transfer: Option<Box<CommandTransfer>>,
 }
 
 #[derive(Default)]
@@ -224,6 +227,7 @@ impl Links {
             watch_link(&mut self.watched, &mut link.is_watched, id);
         }
         let stream = self.find_stream(connection)?;
+        let was_transferring = stream.is_transferring();
         let liveness = std::mem::replace(&mut stream.liveness, Liveness::Confirmed);
         let state = ReadState {
             partial_frame: std::mem::take(&mut stream.partial_frame),
@@ -231,6 +235,9 @@ impl Links {
             is_resumed: matches!(liveness, Liveness::Suspected { .. }),
         };
         let link = self.get_link(id);
+        if was_transferring && let Some(transfer) = &mut link.transfer {
+            transfer.record_progress(now);
+        }
         link.round_trip_us = match liveness {
             Liveness::Confirmed => link.round_trip_us,
             Liveness::Awaiting { since_us } => link.round_trip_us.min(now - since_us),
@@ -314,6 +321,7 @@ impl Links {
         if let Some(stream) = self.find_stream(connection) {
             stream.flow.set_stalled_time(stalled_us);
             stream.flow.record_pong(now);
+            stream.count_pong();
         }
     }
 
@@ -479,6 +487,12 @@ impl Links {
                 (stream.liveness, needs_ping) = (Liveness::Pinged { since_us: now }, true);
             }
             Liveness::Pinged { since_us } if now >= since_us + pong_timeout_us => {
+                if let Some(transfer) = &mut link.transfer {
+                    if transfer.explains_silence(now, stream) {
+                        return true;
+                    }
+                    transfer.was_interrupted |= stream.is_transferring();
+                }
                 stream.liveness = Liveness::Suspected { since_us };
                 self.schedule_attempt(id, Some(now));
                 (self.monitor).record_failure(id.1, true, ConnectionError::Timeout);

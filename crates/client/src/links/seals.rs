@@ -44,6 +44,10 @@ pub(super) struct NonceSource {
 }
 
 impl SealState {
+    pub(super) fn has_held_frames(&self) -> bool {
+        !self.held_frames.is_empty()
+    }
+
     /// Returns the frame with a new nonce, if one is due before an input of the device with `keys`.
     #[inline]
     pub(super) fn poll_nonce(

@@ -2,9 +2,10 @@
 
 use arrayvec::ArrayVec;
 use vumara_protocol::frame::{Grouping, InputGroup, compute_input_tags};
-use vumara_protocol::{DeviceKeys, Input, MacTag, REPLICA_COUNT, ReplicaMask};
+use vumara_protocol::{DeviceKeys, Input, InputKind, MacTag, REPLICA_COUNT, ReplicaMask};
 
 use super::stream::Liveness;
+use super::transfer::{CommandTransfer, MAX_SHORT_BYTES};
 use super::{Links, watch_link};
 use crate::{GroupId, Micros};
 
@@ -33,6 +34,8 @@ impl Links {
     ) {
         let group = &mut self.groups[group_id.0 as usize];
         let is_sheddable = input.header.is_unchanged_report();
+        let is_paced = input.header.kind == InputKind::Command
+            && group.device_count < MIN_GATEWAY_DEVICE_COUNT;
         let mut recipients = ReplicaMask::default();
         let mut secrets = ArrayVec::<_, REPLICA_COUNT>::new();
         for replica in replicas.iter() {
@@ -57,6 +60,11 @@ impl Links {
                     super::request_flush(&mut self.actions, stream, (group_id, replica));
                     nonce.write_frame(&mut stream.output);
                 }
+                // Without a copy, the nonce and the next ping still keep the replica's vote valid.
+                if is_paced && !CommandTransfer::admit_copy(&mut link.transfer, now, stream, input)
+                {
+                    continue;
+                }
                 recipients.insert(replica);
                 secrets.push((keys.keys[replica.index()], challenge));
             }
@@ -79,6 +87,13 @@ impl Links {
             self.write_staged_inputs(group_id);
         } else if was_empty {
             self.staged_groups.push(group_id);
+        }
+        if is_paced && input.payload().len() > MAX_SHORT_BYTES {
+            for replica in recipients.iter() {
+                if let Some(stream) = &mut self.get_link((group_id, replica)).stream {
+                    stream.write_transfer_ping();
+                }
+            }
         }
     }
 

@@ -4,6 +4,7 @@ use vumara_protocol::Challenge;
 use vumara_protocol::frame::{MAX_GROUP_LENGTH, PING_FRAME};
 
 use super::seals::SealState;
+use super::transfer::MAX_SHORT_BYTES;
 use crate::Micros;
 use crate::timing::{CLOSE_TIMEOUT_US, MAX_ROUND_TRIP_US, OVERDUE_US, SWEEP_INTERVAL_US};
 
@@ -44,6 +45,9 @@ pub(super) struct Stream {
     pub(super) has_overflowed: bool,
     /// The replica has been told that it may group answers.
     pub(super) is_grouping: bool,
+    unanswered_ping_count: u8,
+    /// The pongs up to the one that follows the newest long command.
+    awaited_pong_count: u8,
     pub(super) flow: FlowControl,
     pub(super) seals: SealState,
 }
@@ -62,6 +66,8 @@ impl Stream {
             partial_frame: Vec::new(),
             has_overflowed: false,
             is_grouping: false,
+            unanswered_ping_count: 0,
+            awaited_pong_count: 0,
             seals: SealState::default(),
             flow: FlowControl {
                 min_round_trip_us: now - started_us,
@@ -94,7 +100,27 @@ impl Stream {
     pub(super) fn write_ping(&mut self) {
         if !self.has_overflowed {
             self.output.extend_from_slice(&PING_FRAME);
+            self.unanswered_ping_count = self.unanswered_ping_count.saturating_add(1);
         }
+    }
+
+    /// Appends the ping whose pong shows that the long command before it has arrived.
+    pub(super) fn write_transfer_ping(&mut self) {
+        // A replica drops pongs above its limits, so those of the previous copy count as lost.
+        self.unanswered_ping_count -= self.awaited_pong_count;
+        self.write_ping();
+        self.awaited_pong_count = self.unanswered_ping_count;
+    }
+
+    pub(super) fn count_pong(&mut self) {
+        self.unanswered_ping_count = self.unanswered_ping_count.saturating_sub(1);
+        self.awaited_pong_count = self.awaited_pong_count.saturating_sub(1);
+    }
+
+    /// Returns whether a long frame is crossing in either direction.
+    pub(super) fn is_transferring(&self) -> bool {
+        let length = (self.partial_frame.first_chunk().copied()).map_or(0, u16::from_le_bytes);
+        self.awaited_pong_count > 0 || usize::from(length) > MAX_SHORT_BYTES
     }
 }
 

@@ -1,0 +1,74 @@
+//! Commands and answers that take seconds to cross a link.
+
+mod support;
+
+use support::*;
+use vumara_authority::{BlockId, Command, Restriction, RestrictionId};
+use vumara_client::{DeviceHandle, GroupId};
+use vumara_protocol::{Input, InputKind};
+
+/// Sends `command` to replicas that have `behaviour` from then on.
+fn start_command(command: &Command, behaviour: Behaviour) -> (MockCluster, Input) {
+    let mut mock = MockCluster::new();
+    let keys = derive_keys(ROSTER.device_count() - 1, 0);
+    let dispatcher = mock.client.add_dispatcher(GroupId(0), keys).unwrap();
+    (mock.client).open_session(mock.now, DeviceHandle::Dispatcher(dispatcher));
+    let open = mock.get_last_input();
+    mock.send_answer(&[0, 1, 2, 3, 4, 5, 6], &create_answer(&open, Vec::new()));
+    mock.behaviours.fill(behaviour);
+    (mock.client.send_command(mock.now, dispatcher, command)).unwrap();
+    let input = mock.get_last_input();
+    (mock, input)
+}
+
+fn create_area_stop() -> Command {
+    Command::Impose {
+        id: RestrictionId(1),
+        restriction: Restriction::StopBlocks {
+            blocks: (0..4_096).map(BlockId).collect(),
+        },
+    }
+}
+
+fn count_copies(mock: &MockCluster) -> usize {
+    let kinds = mock.inputs[6].iter().map(|input| input.header.kind);
+    kinds.filter(|&kind| kind == InputKind::Command).count()
+}
+
+#[test]
+fn long_command_replaces_its_connection_once_per_transfer_timeout() {
+    let (mut mock, _) = start_command(&create_area_stop(), Behaviour::Backlogged);
+    for (duration_ms, expected) in [(500, 2), (19_000, 2), (2_000, 3)] {
+        mock.run_for(duration_ms * MS);
+        assert_eq!(mock.connect_counts, [expected; 7]);
+        assert_eq!(count_copies(&mock), expected);
+    }
+}
+
+#[test]
+fn long_command_is_resent_as_usual_on_a_fast_link() {
+    let (mut mock, _) = start_command(&create_area_stop(), Behaviour::Responsive);
+    mock.run_for(900 * MS);
+    assert_eq!(count_copies(&mock), 4);
+}
+
+#[test]
+fn long_answer_that_outlasts_the_vote_lifetime_is_requested_once_and_certified() {
+    let query = Command::ShowRestriction {
+        id: RestrictionId(1),
+    };
+    let (mut mock, input) = start_command(&query, Behaviour::Responsive);
+    let answer = create_answer(&input, vec![0; 16_000]);
+    let frames = [4, 5, 6].map(|index| {
+        let frame = mock.encode_answer(index, &answer, &[]);
+        (index, mock.seal_for_replica(index, &frame))
+    });
+    for chunk_index in 0..frames[0].1.len().div_ceil(400) {
+        mock.run_for(100 * MS);
+        for (index, frame) in &frames {
+            mock.send_raw_bytes(*index, frame.chunks(400).nth(chunk_index).unwrap());
+        }
+    }
+    assert_eq!(count_copies(&mock), 1);
+    assert_eq!(mock.take_certificates().last().unwrap().answer, answer);
+}
