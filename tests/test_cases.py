@@ -39,10 +39,8 @@ CASES = [
     ),
     mark_open_bug("old_disk_votes_twice", "no peer exposes the old disk", is_racy=True),
     mark_open_bug("third_empty_disk_halts_cluster", "a rejoin needs 5 replicas that can vote"),
-    mark_open_bug(
-        "slow_uplink_never_delivers_area_stop",
-        "the clients replace a connection that is still sending",
-        is_racy=True,
+    pytest.param(
+        "slow_uplink_never_delivers_area_stop", True, id="slow_uplink_never_delivers_area_stop"
     ),
     pytest.param("consecutive_pauses_misdate_grant", True, id="consecutive_pauses_misdate_grant"),
     mark_open_bug("reimport_retires_unchanged_blocks", "the projection's origin follows the data"),
