@@ -203,6 +203,7 @@ impl<'a> BatchRun<'a> {
         }
         self.authority.apply_reports(&reports);
         self.monitor.apply_reports(&reports);
+        (self.withheld_blocks).discard_reported(&reports, self.timestamps.time_ms);
         for (dispatcher, input_index, input) in commands {
             self.execute_command(input_index, input, DispatcherId(dispatcher))?;
         }
@@ -356,6 +357,8 @@ impl<'a> BatchRun<'a> {
         let lifetimes_ms =
             (self.configurations.iter_parameters()).map(|it| it.permission_lifetime_ms);
         let expiry_ms = self.timestamps.time_ms + lifetimes_ms.fold(0, u64::max) + MAX_LEAD_MS;
+        let expiry_ms =
+            (self.timestamps.clock).map_or(expiry_ms, |it| it.round_up_to_step(expiry_ms));
         let layout = &self.configurations.current().layout;
         (self.withheld_blocks).record_open(layout, train, reply, expiry_ms);
     }
@@ -397,11 +400,18 @@ impl<'a> BatchRun<'a> {
         let timestamp_ms = self
             .timestamps
             .date_command(input.header.reference_height, can_show_clear);
+        let released = match command {
+            Command::CompleteRemoval { train } if train.0 < self.roster.train_count => {
+                self.authority.describe_train(train).authority
+            }
+            _ => Vec::new(),
+        };
         let mut reply = (self.authority).apply_command(dispatcher, timestamp_ms, &command);
         self.monitor.check_command(dispatcher, &command, &reply)?;
         report_removed_blocks(&mut reply, removed_blocks);
-        if let (&Command::CompleteRemoval { train }, CommandReply::Applied) = (&command, &reply) {
-            self.withheld_blocks.discard_train(train);
+        if reply == CommandReply::Applied {
+            let layout = &self.configurations.current().layout;
+            self.withheld_blocks.discard_removed(layout, &released);
         }
         (self.withheld_blocks).amend_command_reply(
             self.authority,

@@ -92,6 +92,11 @@ impl LogicalClock {
         None
     }
 
+    /// Returns the time of the first coming step at or after `time_ms`.
+    pub(super) fn round_up_to_step(&self, time_ms: u64) -> u64 {
+        self.step_time_ms + (time_ms.saturating_sub(self.step_time_ms)).next_multiple_of(STEP_MS)
+    }
+
     /// Returns the time of the last step at or below `height`, plus the batches since that step up
     /// to `max_offset_ms`. Returns `None` below the kept steps.
     #[inline]

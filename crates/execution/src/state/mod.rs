@@ -155,7 +155,8 @@ impl StateMachine {
         match (&mut self.clock, batch.is_version_1()) {
             (Some(clock), false) => {
                 if let Some(step_time_ms) = clock.advance(batch) {
-                    self.withheld_blocks.discard_expired(step_time_ms);
+                    let max_age_ms = self.configuration.parameters.report_max_age_ms;
+                    (self.withheld_blocks).discard_expired(step_time_ms, max_age_ms);
                 }
             }
             (None, false) => {

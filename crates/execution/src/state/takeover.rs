@@ -3,15 +3,17 @@
 //! A process learns late, or never, that another has opened a session, and no replica can tell which
 //! of the two runs the train. Its permission covers only blocks that the train holds at that open,
 //! and rests on a request that was sent before it. So the train remains the holder of those blocks,
-//! whatever its later sessions release, until every such permission has lapsed.
+//! whatever its later sessions release, until every such permission has lapsed. As after a release
+//! (rule 8), no `Clear` from before that time may then count.
 
 use super::StateMachine;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use vumara_authority::{
-    Authority, AuthorityEnd, BlockId, Command, CommandReply, Configuration, DispatcherId, Layout,
-    MAX_PATH_LENGTH, Obstacle, Outcome, Request, RequestRefusal, Restriction, RestrictionKind,
-    RestrictionSummary, SegmentId, TrainId, TrainReply,
+    Authority, AuthorityEnd, BlockId, Command, CommandReply, Configuration, DispatcherId,
+    HeldBlock, Layout, MAX_PATH_LENGTH, Obstacle, Outcome, Report, Request, RequestRefusal,
+    Restriction, RestrictionKind, RestrictionSummary, SegmentId, TrainId, TrainReply,
 };
 
 /// The first block of a request that is withheld for another train.
@@ -25,8 +27,11 @@ pub(super) struct Conflict {
 /// Part of the replicated state. The movement-authority implementations do not know sessions.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct WithheldBlocks {
-    /// By block: the train, and the logical time from which a step deletes the entry.
+    /// By block: the train, and the logical time of the step at which its permission has lapsed.
     entries: BTreeMap<u32, (u32, u64)>,
+    /// A lower bound on those times, which only saves look-ups.
+    #[borsh(skip)]
+    min_expiry_ms: u64,
 }
 
 fn is_valid_path(layout: &Layout, path: &[SegmentId]) -> bool {
@@ -65,19 +70,39 @@ impl WithheldBlocks {
         reply: &TrainReply,
         expiry_ms: u64,
     ) {
+        self.min_expiry_ms = self.min_expiry_ms.min(expiry_ms);
         for held in &reply.authority {
             let block = layout.segment_block(held.segment);
             self.entries.insert(block.0, (train.0, expiry_ms));
         }
     }
 
-    pub(super) fn discard_expired(&mut self, time_ms: u64) {
-        self.entries.retain(|_, entry| entry.1 > time_ms);
+    /// Frees each block for which one of `reports`, at `time_ms`, is dated after the lapse.
+    #[inline]
+    pub(super) fn discard_reported(&mut self, reports: &[Report], time_ms: u64) {
+        if self.is_empty() || time_ms <= self.min_expiry_ms {
+            return;
+        }
+        for report in reports.iter().filter(|it| it.timestamp_ms <= time_ms) {
+            if let Entry::Occupied(entry) = self.entries.entry(report.block.0)
+                && report.timestamp_ms > entry.get().1
+            {
+                entry.remove();
+            }
+        }
     }
 
-    /// A completed removal has outlasted every permission of `train`.
-    pub(super) fn discard_train(&mut self, train: TrainId) {
-        self.entries.retain(|_, entry| entry.0 != train.0);
+    /// Frees each block whose reports from before the lapse have expired at `time_ms`.
+    pub(super) fn discard_expired(&mut self, time_ms: u64, report_max_age_ms: u64) {
+        (self.entries).retain(|_, entry| time_ms.saturating_sub(entry.1) <= report_max_age_ms);
+        self.min_expiry_ms = (self.entries.values()).fold(u64::MAX, |min, entry| min.min(entry.1));
+    }
+
+    /// Frees the blocks that a completed removal has released. It has outlasted every permission.
+    pub(super) fn discard_removed(&mut self, layout: &Layout, released: &[HeldBlock]) {
+        for held in released {
+            self.entries.remove(&layout.segment_block(held.segment).0);
+        }
     }
 
     /// Returns the train for which `block` is withheld.

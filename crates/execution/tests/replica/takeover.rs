@@ -4,11 +4,11 @@ use crate::driver::get_tables;
 use crate::inputs::*;
 use crate::reconfiguration::{Fixture, split_block};
 use vumara_authority::{
-    AuthorityEnd, BlockId, Command, CommandReply, Obstacle, Outcome, RequestRefusal, RestrictionId,
-    SensorState, TrainId, TrainReply,
+    AuthorityEnd, BlockId, Command, CommandReply, Encoding, Obstacle, Outcome, RequestRefusal,
+    RestrictionId, SensorState, TrainId, TrainReply, TrainStatus,
 };
 use vumara_change::{ChangeRefusal, ClusterCommand, ClusterReply, TrackState};
-use vumara_protocol::Input;
+use vumara_protocol::{Input, InputKind};
 
 /// The default `permission_lifetime_ms`, and the 2 s by which logical time can outrun real time.
 const WITHHELD_STEP_COUNT: u32 = 22;
@@ -40,6 +40,10 @@ fn request_clear_track(fixture: &mut Fixture) -> (Outcome, usize) {
     for block in 1..=5 {
         execute_dated(fixture, &create_report(block, 0, SensorState::Clear), 1);
     }
+    request_track(fixture, height)
+}
+
+fn request_track(fixture: &mut Fixture, height: u64) -> (Outcome, usize) {
     let sequence = fixture.take_sequence(TRAINS[0]);
     let request = create_move(TRAINS[0], sequence, &[0, 1, 2, 3, 4, 5]);
     let reply: TrainReply =
@@ -112,6 +116,7 @@ fn withheld_block_has_a_holder_for_closures_queries_and_changes() {
     );
 
     fixture.execute_steps(WITHHELD_STEP_COUNT + 1);
+    execute_dated(&mut fixture, &create_report(4, 0, SensorState::Clear), 1);
     let reply = fixture.send_command(0, &Command::ShowRestriction { id });
     assert!(matches!(reply, CommandReply::Restriction { summary, .. } if summary.is_in_force));
 }
@@ -128,4 +133,64 @@ fn batches_of_version_2_withhold_nothing() {
     let mut fixture = Fixture::start_with_rules(get_tables(), true);
     release_in_new_session(&mut fixture);
     assert_eq!(request_clear_track(&mut fixture), (GRANTED, 6));
+}
+
+fn query_holder(fixture: &mut Fixture) -> Option<TrainId> {
+    match fixture.send_command(0, &Command::ShowBlock { block: BlockId(4) }) {
+        CommandReply::Block { holder, .. } => holder,
+        reply => panic!("reply={reply:?}"),
+    }
+}
+
+#[test]
+fn clear_from_before_the_lapse_does_not_free_the_block() {
+    let mut fixture = Fixture::start(get_tables());
+    release_in_new_session(&mut fixture);
+    fixture.execute_steps(WITHHELD_STEP_COUNT);
+    let height = fixture.replica.last_batch.height;
+    assert_eq!(request_clear_track(&mut fixture), (WITHHELD, 4));
+    fixture.execute_steps(1);
+    let delayed = create_report(4, fixture.take_sequence(4), SensorState::Clear);
+    (fixture.replica).execute_batch([edit_header(&delayed, |it| it.reference_height = height)]);
+    assert_eq!(request_track(&mut fixture, height), (WITHHELD, 4));
+    assert_eq!(request_clear_track(&mut fixture), (GRANTED, 6));
+}
+
+#[test]
+fn block_of_a_silent_sensor_is_withheld_until_its_last_clear_has_expired() {
+    let mut fixture = Fixture::start(get_tables());
+    release_in_new_session(&mut fixture);
+    fixture.execute_steps(WITHHELD_STEP_COUNT + 1 + 8);
+    assert_eq!(query_holder(&mut fixture), Some(HOLDER));
+    fixture.execute_steps(1);
+    assert_eq!(query_holder(&mut fixture), None);
+}
+
+#[test]
+fn completed_removal_frees_only_the_withheld_blocks_that_it_releases() {
+    let confirm_command = |fixture: &mut Fixture, command: Command| {
+        for dispatcher in &DISPATCHERS[..2] {
+            let input = create_input(*dispatcher, 0, InputKind::Command, &command.encode());
+            execute_dated(fixture, &input, 1);
+        }
+    };
+    for (is_released, expected) in [(true, Some(HOLDER)), (false, None)] {
+        let mut fixture = Fixture::start(get_tables());
+        let change = fixture.prepare_change(Default::default(), |amendment| {
+            amendment.parameters.removal_wait_ms = 21_000;
+        });
+        fixture.apply_change(&change);
+        match is_released {
+            true => release_in_new_session(&mut fixture),
+            false => _ = fixture.execute_input::<TrainReply>(create_open(TRAINS[1], 1, 2)),
+        }
+        confirm_command(&mut fixture, Command::BeginRemoval { train: HOLDER });
+        fixture.execute_steps(25);
+        confirm_command(&mut fixture, Command::CompleteRemoval { train: HOLDER });
+        let reply = fixture.send_command(0, &Command::ShowTrain { train: HOLDER });
+        assert!(
+            matches!(reply, CommandReply::Train { record, .. } if record.status == TrainStatus::Removed)
+        );
+        assert_eq!(query_holder(&mut fixture), expected);
+    }
 }

@@ -73,7 +73,7 @@ impl Holdings {
             }
         }
         let holdings = Self {
-            withheld: index_withheld_blocks(context, directives, trains, &certain),
+            withheld: index_withheld_blocks(context, trains, &certain),
             starts_at_genesis: header.starts_at_genesis,
             certain,
             transitions,

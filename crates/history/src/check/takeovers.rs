@@ -1,9 +1,8 @@
 //! Rule 23: the blocks that may be withheld for a train because it held them at an open.
 //!
 //! Logical time is invisible, so only a grant to another train shows that a block is no longer
-//! withheld. All blocks of that open and of earlier ones have then expired too.
+//! withheld.
 
-use super::directives::{Directives, Status};
 use super::intervals::{Interval, IntervalIndex};
 use super::position::{Position, Window};
 use super::trains::{Train, collect_path};
@@ -43,13 +42,10 @@ fn list_opens(context: &Context<'_>, train: &Train) -> Vec<Interval<TrainId>> {
 /// Returns the windows in which blocks may be withheld. `certain` has the certain holders.
 pub(super) fn index_withheld_blocks(
     context: &Context<'_>,
-    directives: &Directives<'_>,
     trains: &[Train],
     certain: &IntervalIndex<TrainId>,
 ) -> IntervalIndex<TrainId> {
     let mut opens: Vec<_> = (trains.iter().flat_map(|it| list_opens(context, it))).collect();
-    opens.sort_by_key(|open| std::cmp::Reverse(open.window.to));
-    let mut expired_at = Position::END;
     for open in &mut opens {
         let Window { from, to } = open.window;
         let grants = certain.iter_overlapping(open.key, Window::new(to, Position::END));
@@ -58,13 +54,7 @@ pub(super) fn index_withheld_blocks(
             .map(|it| it.window.from)
             .min()
             .unwrap_or(Position::END);
-        let mut statuses = (directives.statuses).iter_writes(open.value.0, Window::new(from, end));
-        let may_be_removed = directives.has_unrecorded_dispatcher
-            || statuses.any(|write| write.value == Status::Removed);
-        if from == to && !may_be_removed {
-            expired_at = expired_at.min(end);
-        }
-        open.window = Window::new(from, end.min(expired_at));
+        open.window = Window::new(from, end);
     }
     IntervalIndex::new(opens)
 }
