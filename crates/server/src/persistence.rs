@@ -89,7 +89,11 @@ pub(crate) fn replace_lost_log(
 
 pub(crate) fn save_snapshot(store: &SnapshotStore, image: &SnapshotImage) -> Result<()> {
     let batch = image.checkpoint.batch;
-    Ok(store.write_snapshot(batch.height, &[&image.bytes, &borsh::to_vec(&batch)?])?)
+    // A state starts with its version, which a replay of stored batches keeps. The file keeps it
+    // too, so that an upgrade that never had a quorum can be undone.
+    let version = image.bytes.first().copied().unwrap_or_default().into();
+    let parts = [&image.bytes[..], &borsh::to_vec(&batch)?];
+    Ok(store.write_versioned_snapshot(batch.height, version, &parts)?)
 }
 
 pub(crate) fn decode_snapshot(
@@ -107,4 +111,38 @@ pub(crate) fn choose_start_snapshot(
     cluster: &ClusterConfig,
 ) -> Result<Arc<SnapshotImage>> {
     Ok(Arc::new(stored.map_or_else(|| cluster.load_genesis(), Ok)?))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::path::Path;
+
+    use vumara_storage::OsFileSystem;
+
+    use super::*;
+
+    #[test]
+    fn a_snapshot_of_any_state_version_is_saved_as_that_release_saved_it() {
+        for version in 1..=vumara_storage::FORMAT_VERSION {
+            let fixture = Path::new(env!("CARGO_MANIFEST_DIR"))
+                .join(format!("../cli/tests/fixtures/format-{version}"));
+            let config = ClusterConfig::load(&fixture).unwrap();
+            let source = (fs::read_dir(fixture.join("data")).unwrap())
+                .map(Result::unwrap)
+                .find(|entry| entry.file_name().to_string_lossy().starts_with("snapshot-"))
+                .unwrap();
+            let copy = tempfile::tempdir().unwrap();
+            let path = copy.path().join(source.file_name());
+            fs::copy(source.path(), &path).unwrap();
+            let identity = get_storage_identity(&config, ReplicaId::FIRST);
+            let directory = DataDirectory::open(Arc::new(OsFileSystem), copy.path(), identity);
+            let store = directory.unwrap().get_snapshot_store();
+            let image = decode_snapshot(store.load_newest_snapshot().unwrap().unwrap()).unwrap();
+            fs::remove_file(&path).unwrap();
+            save_snapshot(&store, &image).unwrap();
+            let is_equal = fs::read(path).unwrap() == fs::read(source.path()).unwrap();
+            assert!(is_equal, "version={version}");
+        }
+    }
 }

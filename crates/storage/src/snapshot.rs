@@ -1,8 +1,8 @@
 use std::sync::Arc;
 
-use crate::StorageError;
 use crate::envelope::Volume;
 use crate::error::ReadError;
+use crate::{FORMAT_VERSION, StorageError};
 
 const NAME_PREFIX: &str = "snapshot-";
 
@@ -29,10 +29,20 @@ impl SnapshotStore {
     /// Atomically writes or replaces the snapshot at `height` with the concatenated `parts`. It is
     /// durable on return.
     pub fn write_snapshot(&self, height: u64, parts: &[&[u8]]) -> Result<(), StorageError> {
-        let name = format_name(height);
+        self.write_versioned_snapshot(height, FORMAT_VERSION, parts)
+    }
+
+    /// Like [`Self::write_snapshot`], for content that a program of format `version` can read.
+    pub fn write_versioned_snapshot(
+        &self,
+        height: u64,
+        version: u32,
+        parts: &[&[u8]],
+    ) -> Result<(), StorageError> {
+        let (name, version) = (format_name(height), version.clamp(1, FORMAT_VERSION));
         self.volume.pacer.begin_snapshot();
         self.volume
-            .write_envelope(&name, self.volume.derive_seed(&name), parts)
+            .write_versioned_envelope(&name, self.volume.derive_seed(&name), version, parts)
     }
 
     /// Returns the heights of all snapshot files, valid or not, in ascending order.

@@ -190,13 +190,13 @@ fn overwritten_sectors_are_corruption_even_at_the_end_of_the_log() {
 }
 
 /// Returns a written disk as format version 2 left it, with zeros in unwritten sectors.
-fn create_version_2_disk(pruned_tick: u64) -> MemoryFileSystem {
+fn create_zero_filled_disk(version: u32, pruned_tick: u64) -> MemoryFileSystem {
     let disk = create_written_disk();
     open_intact_log(&disk).unwrap().0.prune(pruned_tick);
     edit_file(&disk, "log-manifest", |bytes| {
         let seed = xxh3_64(&borsh::to_vec(&(IDENTITY, "log-manifest")).unwrap());
         bytes.truncate(bytes.len() - 20);
-        bytes.extend(2u32.to_le_bytes());
+        bytes.extend(version.to_le_bytes());
         bytes.extend(xxh3_128_with_seed(bytes, seed).to_le_bytes());
     });
     for inode in &mut disk.0.lock().inodes {
@@ -208,8 +208,12 @@ fn create_version_2_disk(pruned_tick: u64) -> MemoryFileSystem {
 }
 
 #[test]
-fn a_log_of_version_2_keeps_that_version_until_its_segments_are_pruned() {
-    let disk = create_version_2_disk(0);
+fn a_log_of_an_earlier_version_keeps_that_version_until_its_segments_are_pruned() {
+    (1..=2).for_each(assert_version_is_kept);
+}
+
+fn assert_version_is_kept(old_version: u8) {
+    let disk = create_zero_filled_disk(old_version.into(), 0);
     let read_version = || {
         let mut version = 0;
         edit_file(&disk, "log-manifest", |bytes| {
@@ -219,7 +223,7 @@ fn a_log_of_version_2_keeps_that_version_until_its_segments_are_pruned() {
     };
     for tick in 4..20 {
         let (mut log, records) = open_intact_log(&disk).unwrap();
-        assert_eq!((records.len() as u64, read_version()), (tick, 2));
+        assert_eq!((records.len() as u64, read_version()), (tick, old_version));
         log.append(tick, &[9; 1200]);
         log.sync().unwrap();
     }
@@ -239,7 +243,7 @@ fn a_log_of_version_2_keeps_that_version_until_its_segments_are_pruned() {
 #[test]
 fn zeros_in_a_log_of_version_2_are_repaired_only_in_its_last_write() {
     for kept_sectors in 0..7 {
-        let disk = create_version_2_disk(0);
+        let disk = create_zero_filled_disk(2, 0);
         for index in (0..3).filter(|index| kept_sectors & (1 << index) == 0) {
             edit_file(&disk, "log-0-1", |bytes| {
                 bytes[(1 + index) * 512..][..512].fill(0)
@@ -252,7 +256,7 @@ fn zeros_in_a_log_of_version_2_are_repaired_only_in_its_last_write() {
         assert_eq!(open_intact_log(&disk).unwrap().1.len(), 4);
     }
     for index in 0..8 {
-        let disk = create_version_2_disk(0);
+        let disk = create_zero_filled_disk(2, 0);
         edit_file(&disk, "log-0-0", |bytes| {
             bytes[index * 512..][..512].fill(0)
         });
@@ -262,7 +266,7 @@ fn zeros_in_a_log_of_version_2_are_repaired_only_in_its_last_write() {
 
 #[test]
 fn a_pruned_log_of_version_2_without_a_write_is_corrupt() {
-    let disk = create_version_2_disk(3);
+    let disk = create_zero_filled_disk(2, 3);
     edit_file(&disk, "log-0-1", |bytes| bytes.fill(0));
     assert!(is_corrupt(&disk));
 }

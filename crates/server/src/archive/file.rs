@@ -21,12 +21,16 @@ const MAX_JOINED_BYTES: u64 = 256 << 10;
 pub struct FileName {
     pub epoch: u32,
     pub first_height: u64,
+    /// Earlier releases stated none. After a rollback, such a file supersedes one of the same height.
+    pub lacks_cluster_id: bool,
 }
 
 impl FileName {
-    /// Earlier releases stated no `cluster_id`.
-    pub fn to_path(self, directory: &Path, cluster_id: Option<ClusterId>) -> PathBuf {
-        let suffix = cluster_id.map_or_else(String::new, |id| format!("-{id}"));
+    pub fn to_path(self, directory: &Path, cluster_id: ClusterId) -> PathBuf {
+        let suffix = match self.lacks_cluster_id {
+            true => String::new(),
+            false => format!("-{cluster_id}"),
+        };
         directory.join(format!(
             "{:010}-{:020}{suffix}.batches",
             self.epoch, self.first_height
@@ -39,6 +43,7 @@ impl FileName {
         Some(Self {
             epoch: fields.next()?.parse().ok()?,
             first_height: fields.next()?.parse().ok()?,
+            lacks_cluster_id: fields.next().is_none(),
         })
     }
 }

@@ -83,6 +83,7 @@ impl Archive {
         let name = FileName {
             epoch: self.cluster.epoch,
             first_height,
+            lacks_cluster_id: true,
         };
         let name = *self
             .files
@@ -126,21 +127,17 @@ impl Archive {
     }
 
     fn get_path(&self, name: FileName) -> PathBuf {
-        name.to_path(&self.directory, Some(self.cluster.id))
+        name.to_path(&self.directory, self.cluster.id)
     }
 
-    /// Returns whether the file at `path` is this cluster's. One of an earlier release is renamed,
-    /// unless this cluster did not sign it. Files of earlier epochs only await their deletion.
+    /// Returns whether the file at `path` is this cluster's. One of an earlier release is, if this
+    /// cluster signed it. Files of earlier epochs only await their deletion.
     fn adopt_file(&self, path: &Path, name: FileName) -> io::Result<bool> {
-        if path != name.to_path(&self.directory, None) {
-            return Ok(path == self.get_path(name));
-        }
-        let is_own = name.epoch < self.cluster.epoch
-            || file::find_finalization(path)?.is_some_and(|it| it.verify(&self.cluster).is_ok());
-        if is_own {
-            fs::rename(path, self.get_path(name))?;
-        }
-        Ok(is_own)
+        let is_signed = |proof: Certificate| proof.verify(&self.cluster).is_ok();
+        Ok(path == self.get_path(name)
+            && (!name.lacks_cluster_id
+                || name.epoch < self.cluster.epoch
+                || file::find_finalization(path)?.is_some_and(is_signed)))
     }
 
     fn count_bytes(&self) -> u64 {
@@ -279,6 +276,7 @@ impl<'a> ArchiveWriter<'a> {
                 let name = FileName {
                     epoch: archive.cluster.epoch,
                     first_height,
+                    lacks_cluster_id: false,
                 };
                 self.file
                     .insert((name, FileWriter::create(&archive.get_path(name))?))

@@ -83,6 +83,7 @@ fn resumes_after_an_interrupted_write() {
     let path = archive.get_path(FileName {
         epoch: 0,
         first_height: 1,
+        lacks_cluster_id: false,
     });
     let bytes = fs::read(&path).unwrap();
     fs::write(&path, &bytes[..bytes.len() - 1]).unwrap();
@@ -129,9 +130,9 @@ fn uses_only_files_of_its_own_cluster() {
         let name = FileName {
             epoch: 0,
             first_height: 1,
+            lacks_cluster_id: !has_cluster_id,
         };
-        let cluster_id = has_cluster_id.then_some(signers[0].cluster.id);
-        let path = name.to_path(directory.path(), cluster_id);
+        let path = name.to_path(directory.path(), signers[0].cluster.id);
         let proof = sign_finalization(&signers[..5], &batches);
         let record = file::encode_record(&batches, Some(&proof)).unwrap();
         fs::write(&path, &record).unwrap();
@@ -144,8 +145,9 @@ fn uses_only_files_of_its_own_cluster() {
             assert_eq!((writer.next_height, archive.read_batches(1)), (0, None));
             append_batches(&mut writer, &batches[..8]).unwrap();
             assert_eq!(read_all(&archive, 1), batches[..8]);
-            assert_eq!(fs::read(&path).unwrap(), record);
         }
+        // After a rollback, the earlier release finds its files only under their own names.
+        assert_eq!(fs::read(&path).unwrap(), record);
     }
 }
 
@@ -180,9 +182,10 @@ fn adopts_files_from_before_and_after_a_key_replacement() {
         let name = FileName {
             epoch: 0,
             first_height: run[0].id().height,
+            lacks_cluster_id: true,
         };
         let record = file::encode_record(run, Some(&sign_finalization(&signers[..5], run)));
-        fs::write(name.to_path(directory.path(), None), record.unwrap()).unwrap();
+        fs::write(name.to_path(directory.path(), cluster.id), record.unwrap()).unwrap();
     }
     let archive = Archive {
         min_available_bytes: 0,

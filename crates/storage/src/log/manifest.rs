@@ -30,6 +30,9 @@ pub(super) struct Manifest {
     /// The index after the last segment of format version 1 or 2, whose unwritten sectors hold zeros.
     #[borsh(skip)]
     pub zero_filled_end: u64,
+    /// The format version of the file that was read.
+    #[borsh(skip)]
+    pub stored_version: u32,
 }
 
 impl Manifest {
@@ -51,6 +54,7 @@ impl Manifest {
                 "{MANIFEST_NAME} is out of range: {manifest:?}"
             )));
         }
+        manifest.stored_version = version;
         if version <= ZERO_FILLED_VERSION {
             manifest.zero_filled_end = manifest.get_end_segment();
         }
@@ -58,7 +62,7 @@ impl Manifest {
     }
 
     /// Returns whether a segment of an older format version is not yet pruned. Until then the
-    /// manifest keeps such a version, so an upgrade that never ran can be undone.
+    /// manifest keeps its version, so an upgrade that never ran can be undone.
     pub fn is_zero_filled(&self) -> bool {
         self.get_first_segment() < self.zero_filled_end
     }
@@ -66,7 +70,7 @@ impl Manifest {
     pub fn write(&self, volume: &Volume) -> Result<(), StorageError> {
         let payload = borsh::to_vec(self).expect("encoding into a vector cannot fail");
         let version = match self.is_zero_filled() {
-            true => ZERO_FILLED_VERSION,
+            true => self.stored_version,
             false => FORMAT_VERSION,
         };
         let seed = volume.derive_seed(MANIFEST_NAME);

@@ -266,6 +266,7 @@ pub(crate) fn create_log(
         first_position: 0,
         file_ids: Vec::new(),
         zero_filled_end: 0,
+        stored_version: crate::FORMAT_VERSION,
     };
     let mut buffer = WriteBuffer::default();
     if let Some((tick, record)) = first_record {
