@@ -50,6 +50,12 @@ def main() -> int:
         action="store_true",
         help="accept unrecorded trains, and assume that they never register, as faulty_devices do",
     )
+    parser.add_argument(
+        "--operators",
+        action="store_true",
+        help="accept unrecorded dispatchers, and assume that they only make changes and closures, "
+        "as those of change_layout and replace_replica_key do",
+    )
     arguments = parser.parse_args()
     try:
         report = check_history(
@@ -58,6 +64,7 @@ def main() -> int:
             excluded_intervals=arguments.exclude,
             process_count=arguments.process_count,
             has_unregistered_trains=arguments.unregistered_trains,
+            has_operators=arguments.operators,
         )
     except (HistoryError, OSError) as error:
         print(f"error: {arguments.history}: {error}", file=sys.stderr)

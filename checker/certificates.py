@@ -46,13 +46,24 @@ def find_defect(header: Header, leaf: bytes, proofs: list[dict[str, Any]]) -> st
     signers = [proof["replica"] for proof in proofs]
     if len(set(signers)) != len(signers) or len(signers) < REQUIRED_SIGNER_COUNT:
         return f"signers={signers} must be at least {REQUIRED_SIGNER_COUNT} distinct replicas"
-    for signer, proof in zip(signers, proofs, strict=True):
-        if not 0 <= signer < len(header.public_keys):
+    # All signers must be of one configuration. Most share their keys, so the cache has the result.
+    for configuration in header.configurations:
+        if not (defect := find_invalid_proof(header, configuration.public_keys, leaf, proofs)):
+            break
+    return defect
+
+
+def find_invalid_proof(
+    header: Header, public_keys: list[bytes], leaf: bytes, proofs: list[dict[str, Any]]
+) -> str | None:
+    for proof in proofs:
+        signer = proof["replica"]
+        if not 0 <= signer < len(public_keys):
             return f"replica={signer} does not exist"
         node = leaf
         for sibling_hex in proof["path"]:
             node = hash_nodes(node, sibling_hex)
         message = header.signing_prefix + node
-        if not verify_hex_signature(header.public_keys[signer], message, proof["signature"]):
+        if not verify_hex_signature(public_keys[signer], message, proof["signature"]):
             return f"the signature of replica={signer} is invalid"
     return None

@@ -6,11 +6,12 @@ from pathlib import Path
 
 import numpy as np
 
+from .changes import check_device_lifetimes
 from .commands import CommandEffects
 from .deadline import check_deadline
 from .freshness import DetectionClaims, check_freshness
 from .holdings import Holdings
-from .model import Kind, Outcome, Report
+from .model import DeviceClass, Kind, Outcome, Report
 from .order import build_order
 from .reader import read_history
 from .trains import TrainChecker
@@ -24,16 +25,19 @@ def check_history(
     excluded_intervals: Iterable[tuple[int, int]] = (),
     process_count: int = 1,
     has_unregistered_trains: bool = False,
+    has_operators: bool = False,
 ) -> Report:
     """Raises HistoryError if the file is malformed or outside the checker's limits.
 
     With `has_unregistered_trains`, unrecorded trains are assumed never to hold a block, so an
-    answer that only such a train could explain is a violation.
+    answer that only such a train could explain is a violation. With `has_operators`, unrecorded
+    dispatchers are assumed only to make changes, and to impose and lift their own closures.
     """
     report = Report()
-    history = read_history(path, process_count, has_unregistered_trains, report)
+    history = read_history(path, process_count, has_unregistered_trains, has_operators, report)
     order = build_order(history, report)
     header, answers = history.header, history.answers
+    check_device_lifetimes(order, report)
 
     operations = list(order.iterate_operations())
     effects = CommandEffects(
@@ -53,10 +57,9 @@ def check_history(
 
     holdings, detections = Holdings(effects, report), DetectionClaims()
     for device, own_operations in groupby(operations, lambda operation: operation.device):
-        if device < header.first_dispatcher:
-            checker = TrainChecker(
-                device - header.sensor_count, effects, holdings, detections, report
-            )
+        device_class, index = header.classify_device(device)
+        if device_class == DeviceClass.TRAIN:
+            checker = TrainChecker(index, effects, holdings, detections, report)
             checker.check_operations(own_operations)
     holdings.check_exclusion()
     holdings.check_passages()
@@ -73,11 +76,13 @@ def check_history(
         "obstacle_claim_count": len(holdings.claims),
         "detection_claim_count": len(detections),
     }
+    # A report for a retired block gets no acknowledgement.
+    retired_sensors = {header.get_device(DeviceClass.SENSOR, it) for it in header.retired_heights}
     check_deadline(
         order,
         deadline_us or header.deadline_us or DEFAULT_DEADLINE_US,
         [*header.excluded_intervals, *excluded_intervals],
-        revoked_devices,
+        revoked_devices | retired_sensors,
         report,
     )
     return report

@@ -6,12 +6,14 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from .encoding import COMMAND, COMMAND_REPLY, DecodeError, Variant, decode_message
-from .model import INFINITY, Header, Operation, Report
+from .model import INFINITY, RANK_BITS, DeviceClass, Header, Operation, Report
 
 TWO_DISPATCHER_COMMANDS = {
     "PermitOnSight", "PermitPassage", "BeginRemoval", "CompleteRemoval", "ReinstateTrain",
     "RevokeKeys",
 }  # fmt: skip
+# Commands from this tag on make changes or only read. The header has the changes that they made.
+FIRST_CLUSTER_TAG = b"\x80"
 UNKNOWN_RESTRICTION = ("Refused", ("UnknownRestriction",))
 
 
@@ -59,9 +61,10 @@ def check_lowest_value(
     subject: str,
     operation: Operation,
     report: Report,
+    needs_no_origin: bool = False,
 ) -> None:
     """Checks an answer which says that `claimed` is the lowest value in force, or that none is."""
-    position, is_justified = operation.earliest, claimed is None
+    position, is_justified = operation.earliest, claimed is None or needs_no_origin
     for lifetime in lifetimes:
         if position not in lifetime.possible:
             continue
@@ -106,6 +109,8 @@ class CommandEffects:
     def decode_commands(self, operations: list[Operation]) -> Iterable[Command]:
         for operation in operations:
             decision = operation.decision
+            if operation.payload >= FIRST_CLUSTER_TAG:
+                continue
             try:
                 command = decode_message(COMMAND, operation.payload)
                 reply = None if decision is None else decode_message(COMMAND_REPLY, decision)
@@ -145,8 +150,17 @@ class CommandEffects:
                 "StopBlocks": self.stopped_blocks,
                 "SpeedLimit": self.speed_limits,
             }[kind]
-            for block in fields[0]:
+            blocks = set(fields[0])
+            for configuration in self.header.configurations:
+                for retired_blocks, added_blocks in configuration.replacements:
+                    if not blocks.isdisjoint(retired_blocks):
+                        blocks.update(added_blocks)
+            for block in blocks:
                 by_block[block].append(lifetime)
+
+    def is_unrecorded(self, identifier: int) -> bool:
+        """Returns whether `identifier` may be that of an unrecorded dispatcher's closure."""
+        return self.header.has_operators and not self.restrictions.get(identifier)
 
     def is_permit_possible(self, train: int, block: int, position: int) -> bool:
         """Returns whether `block`, which `train` does not hold, may be in its permit."""
@@ -160,10 +174,8 @@ class CommandEffects:
 
     def collect_revoked_devices(self) -> set[int]:
         """Returns the devices whose keys may have been revoked."""
-        header = self.header
-        bases = {"Sensor": 0, "Train": header.sensor_count, "Dispatcher": header.first_dispatcher}
         return {
-            bases[each.command[1][0]] + each.command[1][1]
+            self.header.get_device(DeviceClass[each.command[1][0].upper()], each.command[1][1])
             for each in self.commands
             if each.command[0] == "RevokeKeys" and each.may_have_effect
         }
@@ -173,6 +185,20 @@ class CommandEffects:
             if command.reply is not None:
                 self.check_confirmation(command)
                 self.check_existence(command, command.reply)
+                self.check_named_blocks(command)
+
+    def check_named_blocks(self, command: Command) -> None:
+        """Checks that only a stop order takes effect for a block that does not exist."""
+        name, _, *fields = command.command
+        if name == "Impose" and fields[0][0] in ("Closure", "SpeedLimit"):
+            blocks = fields[0][1]
+        else:
+            blocks = fields[0] if name in ("PermitOnSight", "PermitPassage") else ()
+        height = command.operation.earliest >> RANK_BITS
+        for block in blocks if command.may_have_effect else ():
+            if not self.header.has_block(block, height):
+                message = f"{name} took effect for block={block}, which does not exist"
+                self.report.add_violation("rules", f"{command.operation.describe()}: {message}")
 
     def check_confirmation(self, command: Command) -> None:
         """Checks that another dispatcher had sent an equal command, where two are needed."""
@@ -211,6 +237,8 @@ class CommandEffects:
         elif reply == ("Refused", ("IdentifierInUse",)) or name in ("Lift", "ShowRestriction"):
             claims[target] = True
         for identifier, exists in claims.items():
+            if self.is_unrecorded(identifier):
+                continue
             lifetimes = self.restrictions.get(identifier, [])
             claimed = identifier if exists else None
             check_lowest_value(lifetimes, claimed, "restriction", command.operation, self.report)

@@ -5,7 +5,17 @@ from array import array
 import numpy as np
 
 from .encoding import CLEAR, OCCUPIED, UNKNOWN
-from .model import INFINITY, MAX_HEIGHT, RANK_BITS, Integers, Kind, Mask, Operation, Report
+from .model import (
+    INFINITY,
+    MAX_HEIGHT,
+    RANK_BITS,
+    DeviceClass,
+    Integers,
+    Kind,
+    Mask,
+    Operation,
+    Report,
+)
 from .order import Order
 
 COLUMN_COUNT = 9
@@ -53,7 +63,9 @@ class SensorReports:
         is_possible = order.earliest_height <= order.latest_height
         rows = np.flatnonzero((inputs.kind == Kind.REPORT) & is_possible)
         # Sentinels at both ends belong to no block.
-        self.block = np.pad(inputs.device[rows], 1, constant_values=-1)
+        self.block = np.pad(
+            self.header.get_sensor_blocks(inputs.device[rows]), 1, constant_values=-1
+        )
         self.state = np.pad(inputs.value[rows] & 3, 1)
         self.reference_height = np.pad(inputs.reference_height[rows], 1)
         self.height = np.pad(order.earliest_height[rows], 1)
@@ -64,7 +76,8 @@ class SensorReports:
         self.acknowledged_rows = np.flatnonzero(self.is_acknowledged[:-1])
         keys = self.block * (MAX_HEIGHT + 1) + self.height
         self.acknowledged_keys = keys[self.acknowledged_rows]
-        self.first_rows = np.searchsorted(self.block[:-1], np.arange(self.header.sensor_count))
+        blocks = np.arange(self.header.final_counts[DeviceClass.SENSOR])
+        self.first_rows = np.searchsorted(self.block[:-1], blocks)
 
     def match_reports(self, rows: Integers, claims: Integers) -> Mask:
         """Returns whether each claim holds if the report in `rows` is the stored one."""

@@ -64,7 +64,7 @@ class Holdings:
                 message = f"it ignores that train={previous.train} holds block={block}"
                 self.report.add_violation("durability", f"{operation.describe()}: {message}")
                 continue
-            train = operation.device - self.effects.header.sensor_count
+            train = self.effects.header.get_index(operation.device)
             own = []
             for passage in self.passages.find_passages(block, position):
                 if passage.train == train:
@@ -74,7 +74,9 @@ class Holdings:
                     self.report.add_violation("exclusion", f"{operation.describe()}: {message}")
             closure = obstacle[1] if obstacle and name == "Closed" else None
             closures = apply_exemptions(self.effects.closures.get(block, []), own, position)
-            check_lowest_value(closures, closure, f"block={block} closure", operation, self.report)
+            is_unrecorded = closure is not None and self.effects.is_unrecorded(closure)
+            subject = f"block={block} closure"
+            check_lowest_value(closures, closure, subject, operation, self.report, is_unrecorded)
             if name in ("Occupied", "NotOccupied", "Unknown") and any(
                 position in passage.lifetime.certain for passage in own
             ):

@@ -1,5 +1,6 @@
 """The types that all checks share."""
 
+from bisect import bisect_left
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from enum import IntEnum
@@ -48,15 +49,32 @@ class Outcome(IntEnum):
     LAYOUT_MISMATCH = 4
 
 
+class DeviceClass(IntEnum):
+    SENSOR = 0
+    TRAIN = 1
+    DISPATCHER = 2
+
+
+class Configuration(NamedTuple):
+    """The initial configuration, or the result of a change."""
+
+    # It holds from the next height on.
+    applied_height: int
+    # By device class.
+    device_counts: list[int]
+    public_keys: list[bytes]
+    # Retired blocks, and the added blocks that take over their restrictions.
+    replacements: list[tuple[list[int], list[int]]]
+
+
 @dataclass
 class Header:
     """The `header` and `block` lines."""
 
     signing_prefix: bytes
-    public_keys: list[bytes]
-    sensor_count: int
-    train_count: int
-    dispatcher_count: int
+    configurations: list[Configuration]
+    # Whether unrecorded dispatchers may have imposed closures.
+    has_operators: bool
     report_max_age_ms: int
     report_interval_ms: int
     permission_lifetime_ms: int
@@ -65,19 +83,67 @@ class Header:
     stream_count: int
     segment_blocks: dict[int, int] = field(default_factory=dict)
     segment_boundaries: dict[int, tuple[int, int]] = field(default_factory=dict)
+    # By block, the last height at which it exists.
+    retired_heights: dict[int, int] = field(default_factory=dict)
 
-    @property
-    def first_dispatcher(self) -> int:
-        return self.sensor_count + self.train_count
+    def __post_init__(self) -> None:
+        self.initial_counts = self.configurations[0].device_counts
+        self.final_counts = self.configurations[-1].device_counts
+        self.initial_device_count = sum(self.initial_counts)
+        self.change_heights = [each.applied_height for each in self.configurations[1:]]
+
+    def get_configuration(self, height: int) -> Configuration:
+        """Returns the one under which the batch at `height` executes."""
+        return self.configurations[bisect_left(self.change_heights, height)]
+
+    def list_distinct_heights(self, earliest: int, latest: int) -> list[int]:
+        """Returns one height for each configuration that holds within the inclusive bounds."""
+        return [earliest, *(each + 1 for each in self.change_heights if earliest <= each < latest)]
+
+    def has_block(self, block: int, height: int) -> bool:
+        block_count = self.get_configuration(height).device_counts[DeviceClass.SENSOR]
+        return block < block_count and height <= self.retired_heights.get(block, height)
+
+    def has_segment(self, segment: int, height: int) -> bool:
+        block = self.segment_blocks.get(segment)
+        return block is not None and self.has_block(block, height)
+
+    def classify_device(self, device: int) -> tuple[int, int]:
+        """Returns its `DeviceClass`, and its block, train or dispatcher."""
+        for device_class, count in enumerate(self.initial_counts):
+            if device < count:
+                return device_class, device
+            device -= count
+        added_index, device_class = divmod(device, len(DeviceClass))
+        return device_class, self.initial_counts[device_class] + added_index
+
+    def is_sensor(self, device: int) -> bool:
+        return device < self.initial_counts[0] or self.classify_device(device)[0] == 0
+
+    def get_index(self, device: int) -> int:
+        return self.classify_device(device)[1]
+
+    def get_device(self, device_class: int, index: int) -> int:
+        added_index = index - self.initial_counts[device_class]
+        if added_index < 0:
+            return sum(self.initial_counts[:device_class]) + index
+        return self.initial_device_count + len(DeviceClass) * added_index + device_class
+
+    def get_sensor_blocks(self, devices: Integers) -> Integers:
+        added_indexes = (devices - self.initial_device_count) // len(DeviceClass)
+        return np.where(added_indexes < 0, devices, self.initial_counts[0] + added_indexes)
 
     def compute_rank(self, device: int, kind: int, height: int) -> int:
         """Returns the position in a batch of an input from a train or a dispatcher."""
         if kind == Kind.OPEN:
             return 0
         if kind == Kind.COMMAND:
-            return 1 + device - self.first_dispatcher
+            return 1 + self.get_index(device)
         offset = height * 2654435761 % 2**64
-        return 1 + self.dispatcher_count + (device - self.sensor_count - offset) % self.train_count
+        # A train that a later change adds cannot have executed anything at `height`.
+        train_count = self.get_configuration(height).device_counts[DeviceClass.TRAIN] or 1
+        first_rank = 1 + self.final_counts[DeviceClass.DISPATCHER]
+        return first_rank + (self.get_index(device) - offset) % train_count
 
 
 class Operation(NamedTuple):

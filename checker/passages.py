@@ -116,7 +116,7 @@ class Passages:
         """Checks `speed_limit_kmh` and `is_on_sight`."""
         _, detection, speed_limit_kmh, _, is_on_sight = held_block
         effects, position = self.effects, operation.earliest
-        train = operation.device - effects.header.sensor_count
+        train = effects.header.get_index(operation.device)
         own = [each.lifetime for each in self.find_passages(block, position) if each.train == train]
         permits = self.permits.get((train, block), [])
         limits = [*effects.speed_limits.get(block, ()), *own]

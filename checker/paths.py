@@ -7,11 +7,11 @@ MAX_PATH_LENGTH = 64
 Path = tuple[int, ...]
 
 
-def find_path_refusal(header: Header, path: Path) -> Variant | None:
+def find_path_refusal(header: Header, path: Path, height: int) -> Variant | None:
     """Applies checks 6 to 8 of every request."""
     boundaries = header.segment_boundaries
     for index, segment in enumerate(path):
-        if segment not in boundaries:
+        if not header.has_segment(segment, height):
             return ("UnknownSegment", index)
     for index in range(1, len(path)):
         if boundaries[path[index - 1]][1] != boundaries[path[index]][0]:
@@ -24,7 +24,7 @@ def find_path_refusal(header: Header, path: Path) -> Variant | None:
     return None
 
 
-def judge_request(header: Header, held: Path, request: Variant) -> Variant | int:
+def judge_request(header: Header, held: Path, request: Variant, height: int) -> Variant | int:
     """Returns the refusal for an active train, or else the number of segments that it retains."""
     is_register, path = request[0] == "Register", request[1]
     if len(path) > MAX_PATH_LENGTH:
@@ -33,7 +33,7 @@ def judge_request(header: Header, held: Path, request: Variant) -> Variant | int
         return ("AlreadyRegistered",) if held else ("NotRegistered",)
     if not path:
         return ("EmptyPath",) if is_register else 0
-    if refusal := find_path_refusal(header, path):
+    if refusal := find_path_refusal(header, path, height):
         return refusal
     if is_register:
         return 0

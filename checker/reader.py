@@ -13,12 +13,23 @@ import numpy as np
 import orjson
 
 from .certificates import find_defect, hash_answer, hash_input
-from .model import INFINITY, MAX_HEIGHT, Header, HistoryError, Integers, Kind, Outcome, Report
+from .model import (
+    INFINITY,
+    MAX_HEIGHT,
+    Configuration,
+    DeviceClass,
+    Header,
+    HistoryError,
+    Integers,
+    Kind,
+    Outcome,
+    Report,
+)
 
 CHUNK_BYTE_COUNT = 32 << 20
 KINDS = {kind.name.lower(): kind.value for kind in Kind}
 OUTCOMES = {outcome.name.lower(): outcome.value for outcome in Outcome}
-PARSE_ERRORS = (ValueError, KeyError, TypeError, OverflowError, struct.error)
+PARSE_ERRORS = (ValueError, LookupError, TypeError, OverflowError, struct.error)
 
 
 class Inputs(NamedTuple):
@@ -88,7 +99,7 @@ class Chunk:
         value, session, sequence = line["value"], line["session"], line["sequence"]
         reference_height = line["reference_height"]
         payload_number = 0
-        if device >= header.sensor_count:
+        if not header.is_sensor(device):
             payload = bytes.fromhex(line["payload"])
             fields = (device, generation, kind, value, session, sequence, reference_height)
             self.payloads.append(payload)
@@ -102,7 +113,7 @@ class Chunk:
         ))  # fmt: skip
 
     def add_acknowledgement(self, header: Header, line: dict[str, Any]) -> None:
-        if line["device"] >= header.sensor_count:
+        if not header.is_sensor(line["device"]):
             self.defects.append(f"device={line['device']} is no sensor, so it needs signatures")
             return
         self.answers.extend((
@@ -129,16 +140,39 @@ class Chunk:
         ))  # fmt: skip
 
 
-def read_header(file: BinaryIO, has_unregistered_trains: bool) -> Header:
+def read_configurations(line: dict[str, Any]) -> list[Configuration]:
+    changes = line.get("changes", [])
+    roster = line["initial_roster" if changes else "roster"]
+    counts = [roster[f"{each.name.lower()}_count"] for each in DeviceClass]
+    keys = [bytes.fromhex(key) for key in line["public_keys"]]
+    configurations = [Configuration(0, counts, keys, [])]
+    for change in changes:
+        amendment, keys = change["amendment"], keys.copy()
+        if amendment["parameters"] != line["parameters"]:
+            raise HistoryError(f"the change at height={change['height']} alters the parameters")
+        if (replica := amendment["replica"]) and replica["public_key"]:
+            keys[replica["index"]] = bytes.fromhex(replica["public_key"])
+        pairs = [(each["retired_blocks"], each["added_blocks"]) for each in change["replacements"]]
+        configurations.append(
+            Configuration(change["height"], amendment["device_counts"], keys, pairs)
+        )
+    return configurations
+
+
+def read_header(file: BinaryIO, has_unregistered_trains: bool, has_operators: bool) -> Header:
     """Reads the `header` and `block` lines, and leaves `file` at the first other line."""
     line = orjson.loads(file.readline())
-    if has_unregistered_trains:
-        first_train = line["roster"]["sensor_count"]
-        first_dispatcher = first_train + line["roster"]["train_count"]
+    configurations = read_configurations(line)
+    sensor_count, train_count, dispatcher_count = configurations[0].device_counts
+    first_dispatcher = sensor_count + train_count
+    for is_admitted, start, end in [
+        (has_unregistered_trains, sensor_count, first_dispatcher),
+        (has_operators, first_dispatcher, first_dispatcher + dispatcher_count),
+    ]:
         line["unrecorded_devices"] = [
             each
             for each in line["unrecorded_devices"]
-            if each["start"] < first_train or each["end"] > first_dispatcher
+            if not is_admitted or each["start"] < start or each["end"] > end
         ]
     for name, supported_value in [
         ("type", "header"),
@@ -154,10 +188,8 @@ def read_header(file: BinaryIO, has_unregistered_trains: bool) -> Header:
     cluster = bytes.fromhex(line["cluster_id"]) + struct.pack("<I", line["epoch"])
     header = Header(
         signing_prefix=b"\x09vumara-v1\x01" + cluster,
-        public_keys=[bytes.fromhex(key) for key in line["public_keys"]],
-        sensor_count=line["roster"]["sensor_count"],
-        train_count=line["roster"]["train_count"],
-        dispatcher_count=line["roster"]["dispatcher_count"],
+        configurations=configurations,
+        has_operators=has_operators,
         report_max_age_ms=line["parameters"]["report_max_age_ms"],
         report_interval_ms=line["parameters"]["report_interval_ms"],
         permission_lifetime_ms=line["parameters"]["permission_lifetime_ms"],
@@ -165,8 +197,10 @@ def read_header(file: BinaryIO, has_unregistered_trains: bool) -> Header:
         excluded_intervals=[(each["start"], each["end"]) for each in line["excluded_intervals"]],
         stream_count=line["stream_count"],
     )
-    for _ in range(header.sensor_count):
+    for _ in range(header.final_counts[DeviceClass.SENSOR]):
         block = orjson.loads(file.readline())
+        if "retired_height" in block:
+            header.retired_heights[block["id"]] = block["retired_height"]
         for segment in block["segments"]:
             header.segment_blocks[segment["id"]] = block["id"]
             header.segment_boundaries[segment["id"]] = (segment["entry"], segment["exit"])
@@ -232,11 +266,15 @@ def name_certified_inputs(whole: Chunk, inputs: Inputs, answers: Answers) -> Non
 
 
 def read_history(
-    path: Path, process_count: int, has_unregistered_trains: bool, report: Report
+    path: Path,
+    process_count: int,
+    has_unregistered_trains: bool,
+    has_operators: bool,
+    report: Report,
 ) -> History:
     with path.open("rb") as file:
         try:
-            header = read_header(file, has_unregistered_trains)
+            header = read_header(file, has_unregistered_trains, has_operators)
         except PARSE_ERRORS as error:
             raise HistoryError(f"the header or a block is malformed: {error!r}") from None
         byte_ranges = list(split_lines(file, path.stat().st_size))
@@ -266,13 +304,20 @@ def read_history(
     answers = Answers(*np.concatenate(answer_columns, axis=1))
     if len(inputs.device) == 0:
         raise HistoryError("it has no input")
+    last_device = max(
+        header.get_device(each, header.final_counts[each] - 1) for each in DeviceClass
+    )
     for name, column, limit in [
         ("height", answers.height, MAX_HEIGHT),
         ("batch_time_ms", answers.batch_time_ms, INFINITY),
-        ("device", inputs.device, header.first_dispatcher + header.dispatcher_count),
+        ("device", inputs.device, last_device + 1),
     ]:
         if (largest := int(column.view(np.uint64).max(initial=0))) >= limit:
             raise HistoryError(f"{name}={largest} must be below {limit}")
+    for device in np.unique(inputs.device[inputs.device >= header.initial_device_count]).tolist():
+        device_class, index = header.classify_device(device)
+        if index >= header.final_counts[device_class]:
+            raise HistoryError(f"no change adds device={device}")
     name_certified_inputs(whole, inputs, answers)
     uncertainty_us, end_us = np.array(whole.streams, np.int64).T
     return History(header, inputs, answers, whole.payloads, whole.decisions, uncertainty_us, end_us)

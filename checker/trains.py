@@ -1,12 +1,13 @@
 """Follows one train through its requests, and checks each reply against its earlier ones."""
 
 from collections.abc import Iterable
+from itertools import product
 
 from .commands import CommandEffects, check_lowest_value
 from .encoding import UNKNOWN, DecodeError, Variant, decode_request, decode_train_reply
 from .freshness import DetectionClaims
 from .holdings import Holdings, ObstacleClaim
-from .model import INFINITY, Holding, Kind, Operation, Promise, Report
+from .model import INFINITY, RANK_BITS, Holding, Kind, Operation, Promise, Report
 from .paths import Path, judge_request, list_results
 
 # The refusals of a registration that depend on a block's state, as obstacles.
@@ -86,8 +87,11 @@ class TrainChecker:
 
     def add_unanswered_request(self, operation: Operation, request: Variant) -> None:
         self.note_deregistration(operation, request)
-        for held in list(self.candidates):
-            retained_count = judge_request(self.header, held, request)
+        heights = self.header.list_distinct_heights(
+            operation.earliest >> RANK_BITS, operation.latest >> RANK_BITS
+        )
+        for held, height in product(list(self.candidates), heights):
+            retained_count = judge_request(self.header, held, request, height)
             if not isinstance(retained_count, int):
                 continue
             results = list_results(request, retained_count)
@@ -171,7 +175,9 @@ class TrainChecker:
         expected: Variant = ("Described",)
         if operation.kind == Kind.REQUEST:
             request = decode_request(operation.payload)
-            verdict = ("TrainRemoved",) if is_removed else judge_request(self.header, path, request)
+            verdict = judge_request(self.header, path, request, operation.earliest >> RANK_BITS)
+            if is_removed:
+                verdict = ("TrainRemoved",)
             expected = ("Accepted",) if isinstance(verdict, int) else ("Refused", verdict)
             if verdict == 0 and request[0] == "Register" and outcome[0] == "Refused":
                 name, *fields = outcome[1]
@@ -185,7 +191,8 @@ class TrainChecker:
     def check_acceptance(self, operation: Operation, outcome: Variant, path: Path) -> None:
         request = decode_request(operation.payload)
         self.note_deregistration(operation, request)
-        verdicts = [judge_request(self.header, held, request) for held in self.candidates]
+        height = operation.earliest >> RANK_BITS
+        verdicts = [judge_request(self.header, held, request, height) for held in self.candidates]
         retained_counts = [verdict for verdict in verdicts if isinstance(verdict, int)]
         if not retained_counts:
             self.add_violation("rules", operation, f"it must be refused with {verdicts[0]}")

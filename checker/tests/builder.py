@@ -20,6 +20,11 @@ BATCH_INTERVAL_US = 10_000
 
 PATH_END, UNMARKED, DESCRIBED = b"\x00\x00", b"\x00\x01", b"\x02"
 APPLIED, AWAITING_CONFIRMATION = b"\x02", b"\x01" + bytes(8)
+PARAMETERS = {
+    "report_max_age_ms": 8000,
+    "report_interval_ms": 2000,
+    "permission_lifetime_ms": 20_000,
+}
 Line = dict[str, Any]
 
 
@@ -57,6 +62,14 @@ def hash_labeled(label: str, message: bytes) -> bytes:
     return blake3(message, key=label.encode().ljust(32, b"\0")).digest()
 
 
+def describe_block(block: int, first_boundary: int, second_boundary: int) -> Line:
+    segments = [
+        {"id": 2 * block, "entry": 2 * first_boundary, "exit": 2 * second_boundary},
+        {"id": 2 * block + 1, "entry": 2 * second_boundary + 1, "exit": 2 * first_boundary + 1},
+    ]
+    return {"type": "block", "id": block, "segments": segments}
+
+
 class HistoryBuilder:
     """Sends one input at a time. Each is answered in a batch of its own, unless it is lost."""
 
@@ -68,6 +81,9 @@ class HistoryBuilder:
         self.sequences: dict[int, int] = {}
         self.clock_uncertainty_us = 0
         self.header_overrides: Line = {}
+        self.signing_keys = SIGNING_KEYS.copy()
+        self.sensors = set(range(BLOCK_COUNT))
+        self.blocks = [describe_block(block, block, block + 1) for block in range(BLOCK_COUNT)]
 
     def send_input(self, device: int, kind: str, value: int = 0, payload: bytes = b"") -> Line:
         self.sequences[device] = 0 if kind == "open" else self.sequences[device] + 1
@@ -94,7 +110,7 @@ class HistoryBuilder:
             "batch_time_ms": self.now_us // 1000, **overrides,
         }  # fmt: skip
         self.sessions[sent["device"]] = answer["session"]
-        if sent["device"] < BLOCK_COUNT:
+        if sent["device"] in self.sensors:
             line = {
                 "type": "acknowledgement", "generation": 0, "input_session": sent["session"],
                 "sequence": sent["sequence"], "nonce": sent["reference_height"] * is_open, **answer,
@@ -121,7 +137,7 @@ class HistoryBuilder:
             sibling = bytes([replica * 40] * 32)
             root = hash_labeled("vumara merkle node", b"".join(sorted([leaf, sibling])))
             message = b"\x09vumara-v1\x01" + CLUSTER_ID + encode_u32(0) + root
-            signature = SIGNING_KEYS[replica].sign(message).signature.hex()
+            signature = self.signing_keys[replica].sign(message).signature.hex()
             proofs.append({"replica": replica, "signature": signature, "path": [sibling.hex()]})
         answer |= {"input_digest": digest.hex(), "decision": decision.hex()}
         return {"type": "certificate", "answer": answer, "proofs": proofs}
@@ -167,30 +183,16 @@ class HistoryBuilder:
                 "sensor_count": BLOCK_COUNT, "train_count": TRAIN_COUNT,
                 "dispatcher_count": DISPATCHER_COUNT,
             },
-            "parameters": {
-                "report_max_age_ms": 8000, "report_interval_ms": 2000,
-                "permission_lifetime_ms": 20_000,
-            },
+            "parameters": PARAMETERS,
             "starts_at_genesis": True, "unrecorded_devices": [], "deadline_us": None,
             "excluded_intervals": [], "recovery_count": 0, "stream_count": 1,
             **self.header_overrides,
         }  # fmt: skip
-        blocks = [
-            {
-                "type": "block",
-                "id": block,
-                "segments": [
-                    {"id": 2 * block, "entry": 2 * block, "exit": 2 * block + 2},
-                    {"id": 2 * block + 1, "entry": 2 * block + 3, "exit": 2 * block + 1},
-                ],
-            }
-            for block in range(BLOCK_COUNT)
-        ]
         stream = {
             "type": "stream", "index": 0, "clock_uncertainty_us": self.clock_uncertainty_us,
             "end_us": self.now_us,
         }  # fmt: skip
-        lines = [header, *blocks, stream, *self.lines, {"type": "end"}]
+        lines = [header, *self.blocks, stream, *self.lines, {"type": "end"}]
         path.write_text("".join(json.dumps(line) + "\n" for line in lines))
         return path
 

@@ -10,17 +10,11 @@ from local_cluster import build_programs
 
 from checker import reader
 from checker.check import check_history
-from checker.model import HistoryError
 
 from .builder import (
     BLOCK_COUNT,
-    CLUSTER_ID,
-    DESCRIBED,
-    DISPATCHER_COUNT,
-    FIRST_DISPATCHER,
     TRAIN_COUNT,
     build_railway,
-    encode_reply,
 )
 
 ROOT_DIRECTORY = Path(__file__).parents[2]
@@ -35,6 +29,14 @@ kind = "power_loss"
 replicas = [0, 1, 2, 3, 4, 5, 6]
 at_s = 3
 duration_s = 3
+"""
+CHANGE_SCENARIO = """
+duration_s = 4
+[railway]
+train_count = 40
+[[faults]]
+kind = "change_layout"
+at_s = 1
 """
 
 
@@ -106,17 +108,19 @@ def test_only_unregistered_trains_may_be_unrecorded(tmp_path: Path) -> None:
         assert run_checker(path, "--unregistered-trains").returncode == expected_status
 
 
-@pytest.mark.xfail(strict=True, raises=HistoryError, reason="the checker does not follow changes")
-def test_history_with_an_added_train_is_judged(tmp_path: Path) -> None:
-    history = build_railway()
-    amendment = {
-        "cluster_id": CLUSTER_ID.hex(),
-        "number": 1,
-        "device_counts": [BLOCK_COUNT, TRAIN_COUNT + 1, DISPATCHER_COUNT],
-        "replica": None,
-    }
-    link = {"amendment": amendment, "epoch": 0, "height": history.height, "first_tick": 0}
-    history.header_overrides["changes"] = [link]
-    # After the initial devices, identifiers alternate between sensors, trains and dispatchers.
-    history.open_session(FIRST_DISPATCHER + DISPATCHER_COUNT + 1, encode_reply(DESCRIBED))
-    assert check_history(history.write_history(tmp_path / "history.jsonl")).violations == []
+def test_real_history_with_changes_passes_until_a_change_is_postponed(tmp_path: Path) -> None:
+    scenario, path = tmp_path / "scenario.toml", tmp_path / "history.jsonl"
+    scenario.write_text(CHANGE_SCENARIO)
+    command = [build_programs()["vumara-harness"], "run", str(scenario)]
+    subprocess.run([*command, "--history", str(path)], cwd=ROOT_DIRECTORY, check=False)
+    options = ["--deadline-ms", "3600000", "--operators"]
+    result = run_checker(path, *options)
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert run_checker(path, *options[:2]).returncode == 2
+
+    # As if the first change had been applied only with the split.
+    header, remainder = path.read_text().split("\n", 1)
+    line = json.loads(header)
+    line["changes"][0]["height"] = line["changes"][1]["height"]
+    path.write_text(f"{json.dumps(line)}\n{remainder}")
+    assert "rules" in json.loads(run_checker(path, *options).stdout)["violation_counts"]

@@ -1,9 +1,10 @@
 //! The JSON Lines form of a history, for checkers in other languages.
 
-use crate::{CheckOptions, Event, History, HistoryError};
+use crate::{CheckOptions, Event, History, HistoryError, RecordedChange};
 use rayon::prelude::*;
 use serde::Serialize;
 use serde_json::json;
+use std::collections::BTreeMap;
 use std::io::Write;
 use vumara_protocol::{Answer, AnswerProof, InputKind, Outcome};
 
@@ -101,8 +102,16 @@ fn append_line(text: &mut Vec<u8>, line: &impl Serialize) {
 
 /// The header line and one line per block.
 fn encode_header(history: &History, options: &CheckOptions) -> Vec<u8> {
-    let (header, layout) = (&history.header, &history.header.layout);
+    let header = &history.header;
     let mut text = Vec::new();
+    let describe_change = |change: &RecordedChange| {
+        let replacements = (change.replacements.iter()).map(
+            |it| json!({"retired_blocks": it.retired_blocks, "added_blocks": it.added_blocks}),
+        );
+        let mut description = json!(change.link);
+        description["replacements"] = replacements.collect();
+        description
+    };
     let header_line = json!({
         "type": "header",
         "version": EXPORT_VERSION,
@@ -110,7 +119,8 @@ fn encode_header(history: &History, options: &CheckOptions) -> Vec<u8> {
         "epoch": header.epoch,
         "public_keys": header.public_keys,
         "roster": header.roster,
-        "changes": Vec::from_iter(header.changes.iter().map(|change| &change.link)),
+        "changes": Vec::from_iter(header.changes.iter().map(describe_change)),
+        "initial_roster": header.get_configuration(0).0,
         "parameters": header.parameters,
         "starts_at_genesis": header.starts_at_genesis,
         "unrecorded_devices": header.unrecorded_devices,
@@ -120,16 +130,68 @@ fn encode_header(history: &History, options: &CheckOptions) -> Vec<u8> {
         "stream_count": history.streams.len(),
     });
     append_line(&mut text, &header_line);
-    for block in layout.blocks() {
-        let describe_segment = |segment| {
-            let (entry, exit) = (layout.segment_entry(segment), layout.segment_exit(segment));
-            json!({"id": segment, "entry": entry.index(), "exit": exit.index()})
-        };
-        let segments: Vec<_> = layout.block_segments(block).map(describe_segment).collect();
-        let line = json!({"type": "block", "id": block, "segments": segments});
-        append_line(&mut text, &line);
-    }
+    (describe_blocks(history).iter()).for_each(|line| append_line(&mut text, line));
     text
+}
+
+/// Returns the `block` lines. A change renumbers the boundaries, so those of a retired block get the
+/// numbers that the remaining blocks have for them, or else unused ones.
+fn describe_blocks(history: &History) -> Vec<serde_json::Value> {
+    let header = &history.header;
+    let mut lines = Vec::from_iter(
+        (header.layout.blocks())
+            .map(|id| json!({"type": "block", "id": id, "segments": [], "retired_height": 0})),
+    );
+    let (mut segment_boundaries, mut next_number) = (
+        BTreeMap::<_, [usize; 2]>::new(),
+        header.layout.boundary_count() as usize,
+    );
+    // A change holds the layout before it.
+    let earlier_layouts =
+        (header.changes.iter().rev()).map(|it| (&it.layout, Some(it.link.height)));
+    for (layout, last_height) in [(&header.layout, None)].into_iter().chain(earlier_layouts) {
+        let get_boundaries = |segment| {
+            [layout.segment_entry(segment), layout.segment_exit(segment)].map(|it| it.index())
+        };
+        let (remaining, undescribed): (Vec<_>, Vec<_>) = (layout.blocks())
+            .filter(|block| !layout.is_retired(*block))
+            .partition(|block| {
+                layout
+                    .block_segments(*block)
+                    .all(|it| segment_boundaries.contains_key(&it))
+            });
+        let mut numbers = BTreeMap::new();
+        for segment in remaining
+            .into_iter()
+            .flat_map(|it| layout.block_segments(it))
+        {
+            numbers.extend(
+                get_boundaries(segment)
+                    .into_iter()
+                    .zip(segment_boundaries[&segment]),
+            );
+        }
+        let mut assign_number = |index| match last_height {
+            None => index,
+            Some(_) => *numbers.entry(index).or_insert_with(|| {
+                next_number += 1;
+                next_number - 1
+            }),
+        };
+        for block in undescribed {
+            let segments = Vec::from_iter(layout.block_segments(block).map(|segment| {
+                let [entry, exit] = get_boundaries(segment).map(&mut assign_number);
+                segment_boundaries.insert(segment, [entry, exit]);
+                json!({"id": segment, "entry": entry, "exit": exit})
+            }));
+            let line = &mut lines[block.0 as usize];
+            *line = json!({"type": "block", "id": block, "segments": segments});
+            if let Some(height) = last_height {
+                line["retired_height"] = height.into();
+            }
+        }
+    }
+    lines
 }
 
 /// Writes `history`, with the deadline and the excluded intervals of `options`, as JSON Lines.
