@@ -1,10 +1,11 @@
-"""The client in an epoch that has lost a change."""
+"""The client in a recovered epoch."""
 
 import dataclasses
 import shutil
+import subprocess
 
 import pytest
-from local_cluster import TIMEOUT_S, LocalCluster
+from local_cluster import TIMEOUT_S, LocalCluster, build_programs
 from test_changes import apply_change, run_vumara
 from test_cluster import LAYOUT, PARAMETERS
 
@@ -36,6 +37,10 @@ def test_links_and_device_keys_of_a_lost_change_are_invalid(tmp_path):
         run_vumara(cluster, f"keys issue --train {added_train - 1} --output kept.keys")
         cluster.kill_replicas()
         stale_changes = (directory / "changes.bin").read_bytes()
+        offline_directory = directory / "offline"
+        offline_directory.mkdir()
+        for name in ("cluster.toml", "layout.bin", "provisioning.key"):
+            shutil.copy(directory / name, offline_directory)
         run_vumara(cluster, "recover --accept-data-loss --output epoch-1 old-0 old-1 old-2")
         install_epoch(cluster)
 
@@ -60,7 +65,12 @@ def test_links_and_device_keys_of_a_lost_change_are_invalid(tmp_path):
         cluster.start_replicas()
         assert run_vumara(cluster, "change sync") == "Configuration 2 is in force.\n"
         apply_change(cluster, "repeated", "--add-trains 1")
-        run_vumara(cluster, f"keys issue --train {added_train} --output repeated.keys")
+        # The offline machine issues no keys for the repeated change without the new cluster file.
+        command = [build_programs()["vumara"], "keys", "issue", f"--train={added_train}"]
+        command += ["--cluster=offline", "--output=repeated.keys"]
+        for name, expected_status in [("changes.bin", 1), ("cluster.toml", 0)]:
+            shutil.copy(directory / name, offline_directory)
+            assert subprocess.run(command, cwd=directory).returncode == expected_status
         config = load_cluster(directory)
         lost, kept, repeated = (
             load_device_keys(directory / f"{name}.keys", config)
@@ -72,3 +82,22 @@ def test_links_and_device_keys_of_a_lost_change_are_invalid(tmp_path):
         with Client(config, kept | repeated) as client:
             for index in (added_train - 1, added_train):
                 client.wait_for_answers(client.add_train(index), timeout_s=TIMEOUT_S)
+
+
+def test_stop_orders_raise_an_exhausted_quota(tmp_path):
+    parameters = f"{PARAMETERS}\nmax_restrictions_per_dispatcher = 1"
+    with LocalCluster(tmp_path, LAYOUT, parameters) as cluster:
+        for index in range(cluster.config.dispatcher_count):
+            run_vumara(cluster, f"dispatch --dispatcher {index} stop-train 0 --id {index + 1}")
+        cluster.kill_replicas()
+        survivors = " ".join(f"replica-{index}/data" for index in range(7))
+        output = run_vumara(cluster, f"recover --output epoch-1 {survivors}")
+        assert "max_restrictions_per_dispatcher to 2" in output
+        install_epoch(cluster)
+        cluster.start_replicas()
+        for owner, identifier in [(0, 4000000002), (1, 4000000003), (0, 1), (1, 2)]:
+            run_vumara(cluster, f"dispatch --dispatcher {owner} lift {identifier}")
+        config = load_cluster(cluster.directory)
+        keys = load_device_keys(cluster.directory / "devices/trains.keys", config)
+        with Client(config, keys) as client:
+            client.wait_for_answers(client.add_train(0), timeout_s=TIMEOUT_S)

@@ -127,6 +127,12 @@ fn write_report(output: &mut impl Write, report: &RecoveryReport) -> io::Result<
         "A permission of the old epoch lasts up to {} ms.",
         report.longest_lifetime_ms
     )?;
+    if let Some(quota) = report.raised_quota {
+        writeln!(
+            output,
+            "The stop orders have raised max_restrictions_per_dispatcher to {quota}."
+        )?;
+    }
     for record in &report.stop_orders {
         let (id, owner) = (record.id.0, record.owner.0);
         writeln!(

@@ -84,6 +84,17 @@ pub(super) fn create_genesis(
     Ok((genesis, stop_orders))
 }
 
+/// Returns `max_restrictions_per_dispatcher` plus 1, if the stop orders need that. A halted cluster
+/// can neither lift a restriction nor raise the quota itself.
+pub(super) fn choose_raised_quota(state: &StateMachine, epoch: u32) -> Result<Option<u32>> {
+    let configuration = state.configuration();
+    let count = choose_stop_orders(configuration, &state.export_snapshot()?, epoch).len();
+    let is_needed = count < STOP_ORDER_COUNT.min(configuration.dispatcher_count as usize);
+    let mut raised = configuration.parameters;
+    raised.max_restrictions_per_dispatcher += 1;
+    Ok((is_needed && raised.validate().is_ok()).then_some(raised.max_restrictions_per_dispatcher))
+}
+
 /// Withdraws every permit and passage as `WithdrawOnSight` does, and deletes every proposal. A lost
 /// batch may have used or withdrawn them.
 fn withdraw_permits(configuration: &Configuration, snapshot: &mut Snapshot) {

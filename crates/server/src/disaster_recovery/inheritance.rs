@@ -1,5 +1,6 @@
 //! Decides which changes the new epoch starts with. No I/O.
 
+use vumara_authority::Parameters;
 use vumara_change::{Amendment, Chain, ChangeLog, Link, ReplicaChange, SignedLink};
 use vumara_config::ClusterConfig;
 use vumara_execution::StateMachine;
@@ -16,12 +17,14 @@ pub(super) struct InheritedChanges {
 /// Returns the changes of `state` for the new `epoch`. `known` has the links of every input.
 ///
 /// A replica may already have the key or the address of a change that `state` lacks, and its old key
-/// may be stolen. So that part of a lost change is repeated, as a new link.
+/// may be stolen. So that part of a lost change is repeated, as a new link. One more link sets
+/// `raised_quota` as `max_restrictions_per_dispatcher`.
 pub(super) fn inherit_changes(
     old_cluster: &ClusterConfig,
     known: &Chain,
     state: &StateMachine,
     epoch: u32,
+    raised_quota: Option<u32>,
 ) -> InheritedChanges {
     let (mut log, chain) = (state.change_log().clone(), state.chain());
     let (height, mut completed) = (state.last_batch().height, Vec::new());
@@ -39,22 +42,28 @@ pub(super) fn inherit_changes(
     let configuration = state.configuration();
     let lost = known.iter_links().skip(common_count);
     let replicas = lost.filter_map(|link| link.amendment.replica.clone());
-    for (number, replica) in (chain.number() + 1..).zip(replicas) {
+    let raised = raised_quota.map(|max_restrictions_per_dispatcher| Parameters {
+        max_restrictions_per_dispatcher,
+        ..configuration.parameters
+    });
+    let changes = (replicas.map(|replica| (Some(replica), configuration.parameters)))
+        .chain(raised.map(|parameters| (None, parameters)));
+    for (number, (replica, parameters)) in (chain.number() + 1..).zip(changes) {
         let link = Link {
             amendment: Amendment {
                 cluster_id: old_cluster.cluster_id,
                 number,
                 layout_digest: vumara_protocol::Digest(configuration.layout.digest()),
                 device_counts: chain.current().roster.counts(),
-                parameters: configuration.parameters,
-                replica: Some(replica.clone()),
+                parameters,
+                replica: replica.clone(),
             },
             epoch: old_cluster.epoch,
             height,
             first_tick: state.last_batch().view,
         };
         log.append_inherited(link.clone(), create_unsigned(&link));
-        completed.push(replica);
+        completed.extend(replica);
     }
     let links = log.iter_published().map(|change| change.signed_link);
     let inheritance = Inheritance {

@@ -74,6 +74,8 @@ pub struct RecoveryReport {
     pub longest_lifetime_ms: u64,
     /// The restrictions that stop all trains until each of them is lifted.
     pub stop_orders: Vec<RestrictionRecord>,
+    /// The new `max_restrictions_per_dispatcher`, if the stop orders exceed the old one.
+    pub raised_quota: Option<u32>,
 }
 
 /// Writes the next epoch of `old_cluster` to `output_directory`, which must be missing or empty. It
@@ -139,12 +141,18 @@ pub fn recover_cluster(
         old_cluster.epoch
     );
     let is_complete = intact_count >= MATCH_QUORUM && has_batch && losses.is_empty();
-    let mut inherited = inheritance::inherit_changes(old_cluster, &inputs.links, &state, epoch);
+    let raised_quota = genesis::choose_raised_quota(&state, epoch)?;
+    let mut inherited =
+        inheritance::inherit_changes(old_cluster, &inputs.links, &state, epoch, raised_quota);
     if !is_complete {
         inherited.log.withdraw_proposals();
     }
     let image = replace_snapshot_changes(&image, &inherited.log)?;
-    let configurations = (&configuration, state.configuration());
+    let mut current = state.configuration().clone();
+    if let Some(quota) = raised_quota {
+        current.parameters.max_restrictions_per_dispatcher = quota;
+    }
+    let configurations = (&configuration, &current);
     let (genesis, stop_orders) =
         genesis::create_genesis(configurations, &image, epoch, is_complete)?;
     let new_cluster = ClusterConfig {
@@ -175,6 +183,7 @@ pub fn recover_cluster(
         completed_changes: inherited.completed,
         longest_lifetime_ms,
         stop_orders,
+        raised_quota,
     })
 }
 
