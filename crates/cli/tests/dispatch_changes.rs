@@ -119,6 +119,35 @@ fn a_stop_covers_every_live_block_while_a_change_is_unpublished() {
 }
 
 #[test]
+fn the_audit_log_lists_a_stop_of_a_retired_block_under_its_successors() {
+    let cluster = start_with_unpublished_layout("");
+    let _observer = cluster.start_observer();
+    expect_status(&cluster, "dispatch stop B5 --id 4242", 0);
+    publish_change(&cluster);
+    let text = expect_status(&cluster, "dispatch lift 4242", 0);
+    let (_, height) = text
+        .trim_end()
+        .trim_end_matches('.')
+        .rsplit_once(' ')
+        .unwrap();
+    cluster.wait_for_audit_height(height.parse().unwrap());
+    let list_commands = |options: &str| -> Vec<String> {
+        let text = expect_status(&cluster, &format!("audit export{options}"), 0);
+        (text.lines())
+            .map(|line| serde_json::from_str::<Value>(line).unwrap()["command"].to_string())
+            .filter(|command| command.contains(r#""id":4242"#))
+            .collect()
+    };
+    let expected = list_commands("");
+    assert!(
+        expected.len() >= 2 && expected[0].contains("[5]"),
+        "{expected:?}"
+    );
+    assert_eq!(list_commands(" --block B5a"), expected);
+    assert!(list_commands(" --block B4").is_empty());
+}
+
+#[test]
 fn queries_name_only_live_blocks_while_a_change_is_unpublished() {
     let cluster = start_with_unpublished_layout("");
     let text = expect_status(&cluster, "dispatch show-restriction 7", 0);

@@ -27,6 +27,11 @@ impl StateMachine {
         self.configurations.log()
     }
 
+    /// The blocks that have replaced retired ones, oldest change first.
+    pub fn replacements(&self) -> &[vumara_layout::Replacement] {
+        self.configurations.replacements()
+    }
+
     /// Leaves in `snapshot` only the releases within the lowest report age of any configuration. A
     /// change that raises the age gives every block an older release that no train has made.
     pub fn retain_recent_releases(&self, snapshot: &mut Snapshot) {

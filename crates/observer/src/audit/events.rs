@@ -10,6 +10,7 @@ use vumara_authority::{
     Outcome, Request, Restriction, RestrictionId, SensorState, TrainId, TrainReply,
 };
 use vumara_change::{ClusterCommand, ClusterReply, is_cluster_payload};
+use vumara_layout::{Replacement, list_successors};
 use vumara_protocol::{
     Answer, BatchId, DeviceClass, DeviceRoster, Digest, Input, InputKind, REPORT_STATE_MASK,
 };
@@ -99,6 +100,7 @@ pub struct EventFilter {
 pub(super) struct EventDecoder<'a> {
     log: &'a AuditLog,
     layout: Arc<Layout>,
+    replacements: Vec<Replacement>,
     /// The block that the caller has selected. `filter` has the one with its name in `layout`.
     selected_block: Option<BlockId>,
     roster: DeviceRoster,
@@ -112,6 +114,7 @@ impl<'a> EventDecoder<'a> {
         Self {
             log,
             layout: log.configuration.layout.clone(),
+            replacements: Vec::new(),
             selected_block: filter.block,
             roster: log.config.roster,
             filter,
@@ -127,6 +130,7 @@ impl<'a> EventDecoder<'a> {
             Step::Restored(state) => {
                 let snapshot = state.export_snapshot()?;
                 self.layout = state.configuration().layout.clone();
+                self.replacements = state.replacements().to_vec();
                 self.roster = state.chain().current().roster;
                 self.filter.block = (self.selected_block)
                     .map(|block| self.log.find_namesake(block, &self.layout).unwrap_or(block));
@@ -182,6 +186,20 @@ impl<'a> EventDecoder<'a> {
                 create_event(batch, detail)
             },
         )
+    }
+
+    /// Returns what an accepted `restriction` imposes: a stop order covers the successors of its
+    /// retired blocks.
+    fn redirect_stop_order(&self, restriction: &Restriction) -> Restriction {
+        let is_retired = |block| self.layout.is_retired(block);
+        match restriction {
+            Restriction::StopBlocks { blocks } if blocks.iter().copied().any(is_retired) => {
+                Restriction::StopBlocks {
+                    blocks: list_successors(blocks, &self.replacements, is_retired),
+                }
+            }
+            _ => restriction.clone(),
+        }
     }
 
     fn decode_answer(
@@ -251,7 +269,9 @@ impl<'a> EventDecoder<'a> {
                         },
                         CommandReply::Imposed(_) | CommandReply::PartlyImposed { .. },
                     ) => {
-                        self.restrictions.insert(*id, restriction.clone());
+                        let imposed = self.redirect_stop_order(restriction);
+                        subjects.add_restriction(&imposed);
+                        self.restrictions.insert(*id, imposed);
                     }
                     (Command::Lift { id }, CommandReply::Applied) => {
                         _ = self.restrictions.remove(id)
