@@ -256,6 +256,7 @@ fn start_threads(
         &schedule,
         config.archive.choose_max_bytes(&cluster.roster),
     ));
+    status.set_archive(Arc::clone(&archive));
     let followers = Arc::new(FollowerService {
         cluster: Arc::clone(&identity.cluster),
         master_secret: keys.master_secret,

@@ -4,8 +4,8 @@ mod backlog;
 #[cfg(test)]
 mod tests;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -17,6 +17,7 @@ use vumara_service::{Alarm, ReplicaStatus};
 
 use self::backlog::Backlog;
 pub(crate) use self::backlog::Progress;
+use crate::archive::Archive;
 use crate::metrics::Metrics;
 
 /// The deadline that the service promises to trains.
@@ -52,6 +53,7 @@ pub(crate) struct StatusBoard {
     /// By [`MonitoredThread`], the iterations of its loop, and the one in progress.
     iterations: [(AtomicU64, Mutex<Backlog>); 2],
     is_replying: AtomicBool,
+    archive: OnceLock<Arc<Archive>>,
     metrics: Arc<Metrics>,
 }
 
@@ -77,6 +79,7 @@ impl StatusBoard {
             inclusion_backlog: Mutex::default(),
             iterations: Default::default(),
             is_replying: AtomicBool::new(false),
+            archive: OnceLock::new(),
             metrics,
         }
     }
@@ -152,6 +155,10 @@ impl StatusBoard {
         *self.cluster.lock() = cluster;
     }
 
+    pub fn set_archive(&self, archive: Arc<Archive>) {
+        _ = self.archive.set(archive);
+    }
+
     pub fn set_replying(&self, is_replying: bool) {
         self.is_replying.store(is_replying, Ordering::Relaxed);
     }
@@ -169,7 +176,10 @@ impl StatusBoard {
             Alarm::HistoryLost => node.phase == Phase::HistoryLost,
             Alarm::ExecutionFailed => node.execution_alarm.is_some(),
             Alarm::PeerLinkDown => !disconnected_peers.is_empty(),
-            Alarm::ArchiveFailed => self.metrics.archive_failed.get() != 0,
+            Alarm::ArchiveFailed => {
+                self.metrics.archive_failed.get() != 0
+                    || (self.archive.get()).is_some_and(|it| it.is_hung_or_damaged(published_at))
+            }
             Alarm::ClockOffset => node.clock_offset_ms.unsigned_abs() > MAX_CLOCK_OFFSET_MS,
             Alarm::ConnectionLimit => device_connection_count >= self.max_connection_count as u64,
         };

@@ -27,6 +27,8 @@ use file::{FileName, FileWriter};
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Frequent, small syncs do not delay those of the write-ahead log.
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
+/// A copy of one response that takes longer hangs.
+const COPY_TIMEOUT: Duration = Duration::from_secs(30);
 /// A lookup scans one file's record headers.
 const MAX_FILE_BYTES: u64 = 8 << 20;
 /// Whole files are deleted, so each is a small part of the budget.
@@ -64,6 +66,10 @@ pub(crate) struct Archive {
     min_available_bytes: u64,
     /// The size of each file. The lock is never held during I/O.
     files: Mutex<BTreeMap<FileName, u64>>,
+    /// The newest file that could not be read.
+    damaged_file: Mutex<Option<FileName>>,
+    /// When the archive thread last began an iteration or a copy.
+    progressed_at: Mutex<Instant>,
 }
 
 impl Archive {
@@ -75,6 +81,25 @@ impl Archive {
             max_bytes,
             min_available_bytes: MIN_AVAILABLE_BYTES,
             files: Mutex::default(),
+            damaged_file: Mutex::default(),
+            progressed_at: Mutex::new(Instant::now()),
+        }
+    }
+
+    /// Returns whether the archive thread hangs, or a file that could not be read is still kept.
+    pub fn is_hung_or_damaged(&self, now: Instant) -> bool {
+        let damaged_file = *self.damaged_file.lock();
+        damaged_file.is_some_and(|name| self.files.lock().contains_key(&name))
+            || now > *self.progressed_at.lock() + COPY_TIMEOUT
+    }
+
+    fn record_read_error(&self, name: FileName, error: &io::Error) {
+        // The archive may be deleted at any time.
+        if error.kind() == io::ErrorKind::NotFound {
+            self.damaged_file.lock().take_if(|it| *it == name);
+        } else if *self.damaged_file.lock() < Some(name) {
+            *self.damaged_file.lock() = Some(name);
+            tracing::error!(%error, path = %self.get_path(name).display(), "cannot read the archive");
         }
     }
 
@@ -93,7 +118,7 @@ impl Archive {
             .filter(|(name, _)| name.epoch == self.cluster.epoch)?
             .0;
         let (batches, finalization) = (file::read_batches(&self.get_path(name), first_height))
-            .inspect_err(|error| tracing::debug!(%error, first_height, "cannot read the archive"))
+            .inspect_err(|error| self.record_read_error(name, error))
             .ok()??;
         Some(Response::FinalBatches {
             retained_height: first_height,
@@ -107,6 +132,7 @@ impl Archive {
         let mut writer = None;
         while !shutdown.is_requested() {
             thread::sleep(POLL_INTERVAL);
+            *self.progressed_at.lock() = Instant::now();
             let mut extend_archive = || {
                 let mut open = writer
                     .take()
@@ -218,6 +244,7 @@ impl<'a> ArchiveWriter<'a> {
 
     /// Copies one response, and returns whether the node may have more.
     fn copy_batches(&mut self, node: &NodeRequester) -> io::Result<bool> {
+        *self.archive.progressed_at.lock() = Instant::now();
         let request = Request::FinalBatches {
             first_height: self.next_height,
         };

@@ -198,3 +198,25 @@ fn adopts_files_from_before_and_after_a_key_replacement() {
     assert_eq!(ArchiveWriter::open(&archive).unwrap().next_height, 65);
     assert_eq!(read_all(&archive, 1), batches);
 }
+
+#[test]
+fn counts_as_damaged_until_an_unreadable_file_is_pruned() {
+    let (directory, batches) = (tempfile::tempdir().unwrap(), create_batches(6_400));
+    let archive = create_archive(directory.path(), 100_000);
+    let (mut writer, now) = (
+        ArchiveWriter::open(&archive).unwrap(),
+        *archive.progressed_at.lock(),
+    );
+    append_batches(&mut writer, &batches[..640]).unwrap();
+    assert_eq!(read_all(&archive, 1), batches[..640]);
+    assert!(!archive.is_hung_or_damaged(now));
+
+    let path = archive.get_path(*archive.files.lock().keys().next().unwrap());
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[16..].fill(0xff);
+    fs::write(&path, bytes).unwrap();
+    assert_eq!(archive.read_batches(1), None);
+    assert!(archive.is_hung_or_damaged(now));
+    append_batches(&mut writer, &batches[640..]).unwrap();
+    assert!(!archive.is_hung_or_damaged(now));
+}

@@ -124,3 +124,17 @@ fn a_snapshot_or_a_batch_that_hangs_fails_the_replica() {
         );
     }
 }
+
+#[test]
+fn an_archive_thread_without_progress_for_30_s_raises_an_alarm() {
+    let mut fixture = Fixture::start();
+    let schedule = vumara_change::KeySchedule::new(fixture.board.cluster.lock().to_chain());
+    let before = Instant::now();
+    (fixture.board).set_archive(Arc::new(Archive::new(Default::default(), &schedule, 0)));
+    for (start, age_s, expected) in [(before, 29, false), (Instant::now(), 30, true)] {
+        fixture.now = start + Duration::from_secs(age_s);
+        fixture.run_for(20, [Some(0); 2]).unwrap();
+        let alarms = fixture.board.get_status().alarms;
+        assert_eq!(alarms.contains(&Alarm::ArchiveFailed), expected);
+    }
+}
