@@ -19,6 +19,8 @@ pub const DEFAULT_ADDRESS: SocketAddr =
 const SECONDS_PER_DAY: u64 = 86_400;
 /// Several scrapes, so that the alert precedes the first early deletion.
 const MIN_ALARM_DURATION: Duration = Duration::from_secs(60);
+/// The size of a full segment.
+const MIN_AVAILABLE_BYTES: u64 = 128 << 20;
 
 /// The arguments that `observer` and `audit` share.
 #[derive(clap::Args)]
@@ -90,6 +92,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 .max_log_mib
                 .map_or(u64::MAX, |mib| u64::from(mib) << 20),
             min_alarm_duration: MIN_ALARM_DURATION,
+            min_available_bytes: MIN_AVAILABLE_BYTES,
             max_age: Duration::from_secs(u64::from(arguments.max_log_age_days) * SECONDS_PER_DAY),
         },
         implementation: arguments.log.implementation,

@@ -42,8 +42,15 @@ pub fn list_retired_blocks(config: &ClusterConfig) -> BTreeSet<u32> {
 
 /// Stores the changes of `config`, which the log's later signatures need.
 pub fn store_changes(config: &ClusterConfig, log_directory: &Path) -> Result<()> {
-    if config.number() > 0 {
-        config.write_changes(&get_changes_file(log_directory, config.epoch))?;
+    let path = get_changes_file(log_directory, config.epoch);
+    // A start on a full disk must not fail before the retention limits can free space.
+    let is_stored = vumara_config::read_published_changes(&path).is_ok_and(|stored| {
+        stored
+            .iter()
+            .eq(config.published_changes().iter().map(|it| &**it))
+    });
+    if config.number() > 0 && !is_stored {
+        config.write_changes(&path)?;
     }
     Ok(())
 }

@@ -97,6 +97,9 @@ impl Follower {
             };
             if self.log.position().fork.is_some() {
                 std::thread::sleep(POLL_INTERVAL);
+            } else if self.log.is_waiting_for_space() {
+                std::thread::sleep(POLL_INTERVAL);
+                self.log.run_maintenance()?;
             } else if let Some(evidence) = self.extend_log()? {
                 self.log.record_fork(&evidence)?;
             }

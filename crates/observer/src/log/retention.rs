@@ -21,6 +21,8 @@ pub struct Retention {
     pub max_age: Duration,
     /// How long the alarm must have been raised before `max_bytes` deletes anything.
     pub min_alarm_duration: Duration,
+    /// With less space on the disk, recording waits until `max_bytes` has deleted what it will.
+    pub min_available_bytes: u64,
 }
 
 impl Retention {
@@ -29,6 +31,7 @@ impl Retention {
         max_bytes: u64::MAX,
         max_age: Duration::MAX,
         min_alarm_duration: Duration::ZERO,
+        min_available_bytes: 0,
     };
 }
 
@@ -36,6 +39,8 @@ pub(super) struct Pruner {
     pub retention: Retention,
     /// Since when the space has been low.
     pub alarm_since: Option<Instant>,
+    /// Whether the disk is nearly full, and only the alarm's duration delays a deletion.
+    pub is_waiting_for_space: bool,
 }
 
 impl Pruner {
@@ -49,6 +54,7 @@ impl Pruner {
             max_bytes,
             max_age,
             min_alarm_duration,
+            min_available_bytes,
         } = self.retention;
         let mut files = Vec::new();
         for file in list_segments(directory)? {
@@ -56,8 +62,8 @@ impl Pruner {
             files.extend(fs::metadata(&file.path).map(|metadata| (file, metadata)));
         }
         let mut byte_count: u64 = files.iter().map(|(_, metadata)| metadata.len()).sum();
-        let capacity_bytes =
-            max_bytes.min(byte_count.saturating_add(read_available_bytes(directory)?));
+        let available_bytes = read_available_bytes(directory)?;
+        let capacity_bytes = max_bytes.min(byte_count.saturating_add(available_bytes));
         if byte_count <= capacity_bytes / 100 * ALARM_PERCENTAGE {
             self.alarm_since = None;
         } else if self.alarm_since.is_none() {
@@ -98,6 +104,8 @@ impl Pruner {
             byte_count -= metadata.len();
             retained = &retained[1..];
         }
+        self.is_waiting_for_space =
+            available_bytes < min_available_bytes && byte_count > max_bytes && retained.len() > 1;
         Ok((
             retained.iter().map(|(file, _)| file.clone()).collect(),
             byte_count,

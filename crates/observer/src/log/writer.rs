@@ -115,6 +115,7 @@ impl LogWriter {
             pruner: Pruner {
                 retention,
                 alarm_since: None,
+                is_waiting_for_space: false,
             },
             labels: LabelMonitor::new(LabelRecord::default(), Label::default()),
             segment: None,
@@ -146,6 +147,12 @@ impl LogWriter {
     /// The extent of the log.
     pub fn position(&self) -> &LogPosition {
         &self.position
+    }
+
+    /// Returns whether nothing should be appended until [`Self::run_maintenance`] has freed space. A
+    /// failed write would end the process, and each start begins the alarm's duration again.
+    pub fn is_waiting_for_space(&self) -> bool {
+        self.pruner.is_waiting_for_space
     }
 
     /// Returns the height of the newest segment's snapshot if that segment is full.

@@ -255,6 +255,29 @@ fn raises_an_alarm_before_the_size_limit_deletes_anything() {
 }
 
 #[test]
+fn waits_on_a_full_disk_only_until_the_size_limit_frees_space() {
+    let chain = Chain::create();
+    let byte_count = chain.write_log(&[(0, 12), (10, 30)]).position().byte_count;
+    for (max_bytes, min_available_bytes, alarm_duration_s, expected) in [
+        (1, 0, 3_600, (false, 2)),
+        (byte_count, u64::MAX, 3_600, (false, 2)),
+        (1, u64::MAX, 3_600, (true, 2)),
+        (1, u64::MAX, 0, (false, 1)),
+    ] {
+        let writer = chain.open_writer(Retention {
+            max_bytes,
+            min_available_bytes,
+            min_alarm_duration: Duration::from_secs(alarm_duration_s),
+            ..UNLIMITED
+        });
+        assert_eq!(
+            (writer.is_waiting_for_space(), list_paths(&chain).len()),
+            expected
+        );
+    }
+}
+
+#[test]
 fn a_log_of_format_version_1_verifies_and_is_resumed() {
     let fixture = PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/format-1");
     let config = vumara_config::ClusterConfig::load(&fixture).unwrap();
