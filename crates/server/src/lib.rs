@@ -23,6 +23,7 @@ mod init;
 mod log_writer;
 mod metrics;
 mod node_requester;
+mod observer_transfer;
 mod ordering;
 mod peer;
 mod persistence;

@@ -15,6 +15,7 @@ use crate::inbox::Inbox;
 use crate::lifecycle::Shutdown;
 use crate::log_writer::{LogCommand, LogQueue};
 use crate::node_requester::FollowerRequest;
+use crate::observer_transfer::ObserverTransfer;
 use crate::peer::{LinkEvent, PeerLinks};
 use crate::status::StatusBoard;
 use crate::timer::{Clock, PrecisePoll, WallClock};
@@ -55,6 +56,7 @@ impl OrderingThread {
         let mut link_events = Vec::new();
         let mut inputs = InputList::default();
         let mut violation_counts = [0; REPLICA_COUNT];
+        let mut observer_transfer = ObserverTransfer::default();
         let mut deadline = Instant::now();
         let mut next_status = deadline;
         while !shutdown.is_requested() {
@@ -96,8 +98,9 @@ impl OrderingThread {
             self.links.flush_links();
 
             for FollowerRequest { request, responder } in self.follower_requests.try_iter() {
+                let response = observer_transfer.serve_request(&mut self.node, node_time, &request);
                 // The follower may have disconnected.
-                let _ = responder.send(self.node.serve_request(&request));
+                let _ = responder.send(response);
             }
             if now >= next_status {
                 next_status = now + STATUS_INTERVAL;

@@ -1,8 +1,8 @@
-//! Describes a node's state for operators.
+//! Describes a node's state for operators and observers.
 
 use super::Node;
 use crate::{MILLISECOND, Micros, NodeStatus, PeerStatus};
-use vumara_protocol::{AGREEMENT_QUORUM, ReplicaId};
+use vumara_protocol::{AGREEMENT_QUORUM, Digest, ReplicaId};
 
 impl Node {
     fn is_key_expired(&self, now: Micros) -> bool {
@@ -10,6 +10,12 @@ impl Node {
         let peer_ticks = (self.peers.iter_heartbeats(now)).map(|(_, it)| it.applied_tick);
         self.ledger.get_applied_tick() >= last_tick
             && peer_ticks.filter(|&tick| tick >= last_tick).count() >= AGREEMENT_QUORUM - 1
+    }
+
+    /// Serves the snapshot with `root` for [`crate::timing::SERVING_GRACE`], even if it is superseded.
+    /// Observers share one such slot: that of this replica, which no peer uses.
+    pub fn retain_observer_snapshot(&mut self, now: Micros, root: &Digest) {
+        (self.history.checkpoints).retain_served_image(now, self.identity.replica, root);
     }
 
     /// Describes the ordering state at `now`.
