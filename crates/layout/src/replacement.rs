@@ -17,7 +17,7 @@ pub struct Replacement {
     pub retired_blocks: Vec<BlockId>,
     /// In ascending order.
     pub added_blocks: Vec<BlockId>,
-    /// Whether the added blocks are as long as the retired ones, and connect all their ends and
+    /// Whether the added blocks have the length of the retired ones, and connect all their ends and
     /// remaining neighbours. Otherwise track may be removed, and a later change may add it again.
     pub is_complete: bool,
 }
@@ -114,7 +114,8 @@ impl Group {
         (!retired.blocks.is_empty() && !added.blocks.is_empty()).then(|| Replacement {
             retired_blocks: retired.blocks.iter().copied().collect(),
             added_blocks: added.blocks.iter().copied().collect(),
-            is_complete: added.length_m + tolerance_m >= retired.length_m
+            // Longer track between the same ends can be a diversion.
+            is_complete: added.length_m.abs_diff(retired.length_m) <= tolerance_m
                 && added.reaches_ends_of(retired),
         })
     }

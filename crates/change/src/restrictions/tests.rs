@@ -104,6 +104,21 @@ fn no_block_is_added_while_removed_track_is_restricted() {
 }
 
 #[test]
+fn track_that_a_longer_diversion_replaces_stays_restricted() {
+    let blocks = [("A", 0..1), ("B", 1..2), ("C", 2..3)];
+    let mut network = Network::new(&create_track(&blocks), "B");
+    let renamed = create_track(&[("A", 0..1), ("D", 1..2), ("C", 2..3)]);
+    let mut change = (network.layout).compute_change(&create_layout(&renamed, 0.0));
+    change.added_blocks[0].length_m += 50;
+    let diverted = network.layout.apply_changes([&change]).unwrap();
+    network.change_layout(&diverted).unwrap();
+    assert_eq!(network.list_stopped_names(), ["#retired-1", "D"]);
+    let (id, block) = (RestrictionId(1), BlockId(1));
+    let refusal = ChangeRefusal::RemovedTrackRestricted { id, block };
+    assert_eq!(network.change_track(&blocks), Err(refusal));
+}
+
+#[test]
 fn a_replaced_block_leaves_the_restriction_and_does_not_restrict_its_neighbor() {
     let mut network = Network::new(&create_track(&[("A", 0..1), ("B", 1..3), ("C", 3..4)]), "B");
     (network.change_track(&[("A", 0..1), ("B1", 1..2), ("B2", 2..3), ("C", 3..4)])).unwrap();
