@@ -5,8 +5,10 @@ mod support;
 use std::process::Output;
 
 use serde_json::{Value, json};
-use support::{LocalCluster, assert_refused, run_vumara, wait_until};
-use vumara_authority::{Layout, Parameters};
+use support::{LocalCluster, TIMEOUT, assert_refused, run_vumara, wait_until};
+use vumara_authority::{BlockId, Layout, Parameters, SensorState};
+use vumara_client::SensorClient;
+use vumara_config::read_device_keys;
 use vumara_launcher::Signal;
 use vumara_protocol::{AnswerCertificate, REPLICA_COUNT};
 
@@ -361,6 +363,38 @@ fn each_part_of_a_closure_states_the_height_of_its_check() {
     ]
     .map(|height| height.as_u64().unwrap());
     assert!(heights.is_sorted(), "heights={heights:?}");
+}
+
+#[test]
+fn a_closure_s_parts_are_checked_again_and_those_certificates_are_saved() {
+    let cluster = start_cluster(4_100, 4);
+    let key_file = cluster.directory.get_sensor_key_file();
+    let mut keys = read_device_keys(&key_file, cluster.config.cluster_id).unwrap();
+    keys.truncate(1);
+    let mut sensors = SensorClient::new(&cluster.create_service_config(), keys).unwrap();
+    sensors
+        .set_state(BlockId(0), SensorState::Occupied)
+        .unwrap();
+    sensors.wait_until_acknowledged(TIMEOUT).unwrap();
+
+    // The first part's check returns at once, and the second waits for reports.
+    let results = query_results(&cluster, "close --prefix B --certificate saved.json");
+    let text = std::fs::read_to_string(cluster.directory.0.join("saved.json")).unwrap();
+    let parse_height = |line| {
+        serde_json::from_str::<AnswerCertificate>(line)
+            .unwrap()
+            .answer
+            .height
+    };
+    let heights = ["height", "track_height"]
+        .map(|field| [0, 1].map(|index| results[index][field].as_u64().unwrap()))
+        .concat();
+    assert_eq!(Vec::from_iter(text.lines().map(parse_height)), heights);
+    // Each check of the first round takes at least one height.
+    assert!(heights[2] > heights[1] + 2, "heights={heights:?}");
+    let arguments = ["audit", "verify-certificate", "saved.json", "--cluster=."];
+    let output = run_vumara(&cluster.directory.0, arguments);
+    assert!(output.status.success(), "{output:?}");
 }
 
 #[test]

@@ -4,6 +4,7 @@
 use vumara_authority::{BlockId, CommandReply, Layout, RestrictionKind};
 use vumara_change::{ClusterReply, TrackState};
 use vumara_client::Certified;
+use vumara_protocol::AnswerCertificate;
 
 use super::session::Exchange;
 use crate::console::Console;
@@ -13,6 +14,15 @@ pub enum ClosureCheck {
     Checked(Box<Certified<TrackState>>),
     /// There was no reply, or the closure has been lifted or changed since the exchange.
     Unchecked,
+}
+
+impl ClosureCheck {
+    pub fn get_certificate(&self) -> Option<&AnswerCertificate> {
+        match self {
+            Self::Checked(check) => Some(&check.certificate),
+            Self::Unchecked => None,
+        }
+    }
 }
 
 /// Returns one entry per exchange. Without `layout`, nothing is checked.

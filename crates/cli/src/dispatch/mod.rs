@@ -17,6 +17,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
+use vumara_protocol::AnswerCertificate;
 use vumara_storage::{FileSystem, OsFileSystem};
 
 use crate::arguments::ClusterArgument;
@@ -24,7 +25,7 @@ use crate::console::{Console, ConsoleArguments, EXIT_STATUS_HELP, Status};
 use action::{Action, Plan};
 use configuration::KnownConfiguration;
 use order::Progress;
-use session::{Exchange, Session};
+use session::Session;
 
 #[derive(clap::Args)]
 #[command(after_help = EXIT_STATUS_HELP)]
@@ -95,10 +96,15 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         );
     }
     if let Some((file, path)) = certificate_file.zip(arguments.certificate) {
-        write_certificates(file, &path, &exchanges)
+        let checks = closure_checks.iter().flatten();
+        let certificates = Vec::from_iter(
+            (exchanges.iter().map(|exchange| &exchange.certificate))
+                .chain(checks.filter_map(closure::ClosureCheck::get_certificate)),
+        );
+        write_certificates(file, &path, &certificates)
             .context("the commands were sent, but their certificates cannot be written")?;
-        if let Some(last) = exchanges.last() {
-            known.save_links(&mut console, &last.certificate);
+        if let Some(last) = certificates.last() {
+            known.save_links(&mut console, last);
         }
     }
     if let Err(error) = print_result
@@ -160,10 +166,14 @@ fn execute_plan(
     result
 }
 
-fn write_certificates(file: File, path: &Path, exchanges: &[Exchange]) -> io::Result<()> {
+fn write_certificates(
+    file: File,
+    path: &Path,
+    certificates: &[&AnswerCertificate],
+) -> io::Result<()> {
     let mut writer = BufWriter::new(file);
-    for exchange in exchanges {
-        serde_json::to_writer(&mut writer, &exchange.certificate)?;
+    for certificate in certificates {
+        serde_json::to_writer(&mut writer, certificate)?;
         writeln!(writer)?;
     }
     writer.into_inner()?.sync_all()?;
