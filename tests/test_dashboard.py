@@ -522,6 +522,19 @@ def test_works_by_keyboard_and_keeps_focus_and_rows_in_place(cluster, page):
     expect(rows).to_have_count(1)
 
 
+def test_banners_move_no_panel(cluster, page):
+    def measure_panels():
+        return [page.locator(name).bounding_box() for name in ("#selection", "#restrictions")]
+
+    expected_boxes = measure_panels()
+    with cluster.connect_client() as client:
+        impose_restrictions(client, [commands.StopAll()])
+    expect(page.locator("#stop-banner")).to_be_visible()
+    page.route("**/api/**", lambda route: route.abort())
+    expect(page.locator("#stale-banner")).to_be_visible()
+    assert measure_panels() == expected_boxes
+
+
 @with_long_lifetimes
 def test_keeps_a_row_s_elements_when_it_is_held_or_becomes_obsolete(cluster, page):
     with cluster.connect_client() as client:
