@@ -6,6 +6,7 @@
 
 **Fix.** A bounding volume hierarchy, in `layout/src/extent.rs`. The same call takes 0.42 s. Both figures are single runs of a test build on a busy machine.
 
-**Test.** `moving_30_000_separate_line_ends_transfers_no_track` in `crates/layout/tests/change.rs` checks the result at that size, but no time.
+**Test.** `moving_30_000_separate_line_ends_transfers_no_track` in `crates/layout/tests/change.rs` checks the result at that size.
+`separate_extents_are_not_compared` in `layout/src/extent.rs` times out if all pairs are compared.
 
 **Cost.** None.

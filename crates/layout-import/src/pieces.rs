@@ -7,6 +7,10 @@ use crate::network::{Coordinate, Cut, Network, Track, TrackEnd, accumulate_dista
 /// A track whose geometry is shorter than this fraction of its length is drawn as a line to the east.
 const MIN_GEOMETRY_SCALE: f64 = 0.01;
 
+/// How many lines, 1 m apart, such tracks are spread over: without a geometry, and beside its start.
+/// Both are prime, so names that differ in one digit get different lines.
+const SCHEMATIC_ROW_COUNTS: [u32; 2] = [9973, 101];
+
 /// `2 * piece_index` for the beginning of a piece, and one more for its end.
 pub(crate) type PieceEnd = usize;
 
@@ -105,8 +109,15 @@ impl PieceGraph {
             .dedup_by(|later, earlier| later.position_m == earlier.position_m);
         (track.station_points).sort_by(|left, right| left.position_m.total_cmp(&right.position_m));
         let distances_m = accumulate_distances_m(&track.geometry);
+        let schematic_start = locate_schematic_start(track, &distances_m, origin);
         let describe_end = |cut: Option<&Cut>, position_m: f64| EndDetails {
-            position: locate_position(track, &distances_m, position_m, origin),
+            position: match schematic_start {
+                Some(start) => Point {
+                    x_m: start.x_m + position_m,
+                    ..start
+                },
+                None => locate_position(track, &distances_m, position_m, origin),
+            },
             cut_name: cut.map(|cut| cut.name.clone()),
             ..EndDetails::default()
         };
@@ -168,6 +179,27 @@ fn select_usable_pieces(track: &Track, is_connected: [bool; 2]) -> std::ops::Ran
     start..end
 }
 
+/// Returns where `track` begins in the drawing, if it has no usable geometry.
+///
+/// A change recognizes a block by its positions, and names are numbered from the track's beginning.
+/// So positions are measured from a detector or buffer stop, whose name selects the line.
+fn locate_schematic_start(track: &Track, distances_m: &[f64], origin: Coordinate) -> Option<Point> {
+    if matches!(distances_m, [_, .., last_m] if *last_m >= MIN_GEOMETRY_SCALE * track.length_m) {
+        return None;
+    }
+    // A buffer stop moves when its track is extended.
+    let anchor = (track.cuts.iter()).min_by_key(|cut| (cut.is_buffer_stop, &cut.name));
+    let (name, position_m) = anchor.map_or((&track.name, 0.0), |cut| (&cut.name, cut.position_m));
+    let start = track.geometry.first().map(|it| it.project(origin));
+    let row_count = SCHEMATIC_ROW_COUNTS[usize::from(start.is_some())];
+    let row = (name.bytes()).fold(0, |row, byte| (row + u32::from(byte)) * 256 % row_count);
+    let start = start.unwrap_or_default();
+    Some(Point {
+        x_m: start.x_m - position_m,
+        y_m: start.y_m + f64::from(row + 1),
+    })
+}
+
 fn locate_position(
     track: &Track,
     distances_m: &[f64],
@@ -175,14 +207,6 @@ fn locate_position(
     origin: Coordinate,
 ) -> Point {
     let last_index = distances_m.len() - 1;
-    // A change recognizes a block by its positions, so they must differ along the track.
-    if last_index == 0 || distances_m[last_index] < MIN_GEOMETRY_SCALE * track.length_m {
-        let start = (track.geometry.first()).map_or(Point::default(), |it| it.project(origin));
-        return Point {
-            x_m: start.x_m + position_m,
-            ..start
-        };
-    }
     let target_m = distances_m[last_index] * position_m / track.length_m.max(f64::EPSILON);
     let index = distances_m
         .partition_point(|&distance_m| distance_m < target_m)

@@ -260,7 +260,7 @@ impl Draft {
         Ok(())
     }
 
-    fn build_layout(self) -> Result<Layout, LayoutError> {
+    pub(crate) fn build_layout(self) -> Result<Layout, LayoutError> {
         let mut builder = LayoutBuilder::with_capacity(self.blocks.len() as u64);
         for position_dm in self.positions_dm {
             let [x_m, y_m] = position_dm.map(|value_dm| f64::from(value_dm) / 10.0);

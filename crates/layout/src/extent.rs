@@ -47,3 +47,23 @@ impl ExtentTree {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Comparing all pairs would take 250 billion steps.
+    #[test]
+    fn separate_extents_are_not_compared() {
+        let (sender, receiver) = std::sync::mpsc::channel();
+        std::thread::spawn(move || {
+            let extents = (0..500_000).map(|it| [it / 700, it % 700].map(|it| 2 * it..=2 * it + 1));
+            let mut entries = Vec::from_iter(extents.chain([[1..=2, 0..=0]]).enumerate());
+            let tree = ExtentTree::new(&mut entries);
+            entries.retain(|(owner, extent)| tree.has_overlap(extent, *owner));
+            sender.send(entries.len())
+        });
+        let timeout = std::time::Duration::from_secs(120);
+        assert_eq!(receiver.recv_timeout(timeout), Ok(3));
+    }
+}

@@ -17,6 +17,7 @@
 //! # Ok::<(), vumara_layout::LayoutError>(())
 //! ```
 
+mod alignment;
 mod binary;
 mod builder;
 mod change;

@@ -71,7 +71,7 @@ pub fn run(config: &ClusterConfig, arguments: Arguments) -> Result<()> {
     if let Some(path) = &arguments.layout {
         let target = Layout::load(path)?;
         target.check_new_layout_rules()?;
-        change = config.prepare_change(&layout, &target)?;
+        change = config.prepare_change(&layout, &layout.align_import(&target)?)?;
     }
     let amendment = &mut change.amendment;
     let [_, train_count, dispatcher_count] = &mut amendment.device_counts;
