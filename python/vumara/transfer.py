@@ -21,6 +21,7 @@ class CommandTransfer:
     """Identifies the connection that got the newest copy."""
     sent_ms: int = 0
     next_copy_ms: int = 0
+    is_first_copy: bool = True
     was_interrupted: bool = False
     """A connection was suspected during a long frame.
 
@@ -33,7 +34,8 @@ class CommandTransfer:
         is_early = is_busy or now_ms < self.next_copy_ms
         if is_repetition and is_early and now_ms < self.sent_ms + TRANSFER_TIMEOUT_MS:
             return False
-        self.was_interrupted &= header == self.header
+        self.is_first_copy = header != self.header
+        self.was_interrupted &= not self.is_first_copy
         self.header, self.challenge = header, challenge
         self.sent_ms = self.next_copy_ms = now_ms
         return True
@@ -42,9 +44,11 @@ class CommandTransfer:
         """Record that a long frame was crossing until `now_ms`.
 
         The connection then pauses for twice the time that it took, which leaves the link to those
-        that have not finished.
+        that have not finished. A first copy proves no slow link, since the replica may have been
+        paused.
         """
-        self.next_copy_ms = now_ms + 2 * (now_ms - self.sent_ms)
+        if not self.is_first_copy:
+            self.next_copy_ms = now_ms + 2 * (now_ms - self.sent_ms)
 
     def explains_silence(self, now_ms: int) -> bool:
         """Return whether a long frame that is crossing explains the connection's silence."""

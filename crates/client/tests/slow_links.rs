@@ -5,6 +5,7 @@ mod support;
 use support::*;
 use vumara_authority::{BlockId, Command, Restriction, RestrictionId};
 use vumara_client::{DeviceHandle, GroupId};
+use vumara_protocol::frame::PONG_FRAME;
 use vumara_protocol::{Input, InputKind};
 
 /// Sends `command` to replicas that have `behaviour` from then on.
@@ -71,4 +72,17 @@ fn long_answer_that_outlasts_the_vote_lifetime_is_requested_once_and_certified()
     }
     assert_eq!(count_copies(&mock), 1);
     assert_eq!(mock.take_certificates().last().unwrap().answer, answer);
+}
+
+#[test]
+fn pause_of_a_replica_does_not_delay_the_next_copy() {
+    let (mut mock, _) = start_command(&create_area_stop(), Behaviour::Backlogged);
+    mock.run_for(200 * MS);
+    let connection = mock.connections[&(GroupId(0), 6)];
+    mock.now += 2_500 * MS;
+    mock.behaviours.fill(Behaviour::Responsive);
+    mock.send_bytes(6, &PONG_FRAME.repeat(2));
+    mock.run_for(600 * MS);
+    assert_eq!(mock.connections[&(GroupId(0), 6)], connection);
+    assert_eq!(count_copies(&mock), 4);
 }

@@ -19,6 +19,7 @@ pub(super) struct CommandTransfer {
     attempt: u32,
     sent_us: Micros,
     next_copy_us: Micros,
+    is_first_copy: bool,
     /// A connection was suspected during a long frame. If the replica responds afterwards, it is
     /// reachable, and the link is taken to be slow.
     pub(super) was_interrupted: bool,
@@ -46,6 +47,7 @@ impl CommandTransfer {
                 attempt: stream.attempt,
                 sent_us: now,
                 next_copy_us: now,
+                is_first_copy: previous.is_none(),
                 was_interrupted: previous.is_some_and(|it| it.was_interrupted),
             }));
         }
@@ -53,9 +55,12 @@ impl CommandTransfer {
     }
 
     /// Records that a long frame was crossing until `now`. The connection then pauses for twice
-    /// the time that it took, which leaves the link to those that have not finished.
+    /// the time that it took, which leaves the link to those that have not finished. A first copy
+    /// proves no slow link, since the replica may have been paused.
     pub(super) fn record_progress(&mut self, now: Micros) {
-        self.next_copy_us = now + 2 * now.saturating_sub(self.sent_us);
+        if !self.is_first_copy {
+            self.next_copy_us = now + 2 * now.saturating_sub(self.sent_us);
+        }
     }
 
     /// Returns whether a long frame explains the silence of `stream`.
