@@ -42,3 +42,11 @@ fn equal_seeds_give_equal_traces() {
 fn seed_with_a_displaced_open_keeps_the_deadline() {
     assert_eq!(run_seed(1_034_001_323).violations, []);
 }
+
+/// A restarted replica had logged the batch of the certificate that it needed, and asked only for later ones.
+#[test]
+fn seeds_whose_logged_batches_are_ahead_of_the_applied_tick_catch_up() {
+    for seed in [35_001_224, 35_002_151, 35_005_335, 1_035_005_298] {
+        assert_eq!(run_seed(seed).violations, [], "seed={seed}");
+    }
+}

@@ -28,10 +28,15 @@ impl History {
     }
 
     /// Asks for the proofs that name what this replica lacks. A peer sends each only once unasked.
-    pub(crate) fn request_proofs(&mut self, now: Micros, outbox: &mut Outbox) {
+    /// After a restart, the logged batches can be ahead of `applied_tick`, and a certificate for one
+    /// of them may be the only way past ticks that the peers have pruned.
+    pub(crate) fn request_proofs(&mut self, now: Micros, applied_tick: u64, outbox: &mut Outbox) {
         if outbox.is_due(now, self.proof_request_at) {
             self.proof_request_at = now + SILENCE_TIMEOUT / 2;
-            let min_height = self.chain.get_committed().height.saturating_sub(1);
+            let committed = self.chain.get_committed();
+            // A tick has at most one batch.
+            let unapplied_count = committed.view.saturating_sub(applied_tick);
+            let min_height = committed.height.saturating_sub(unapplied_count + 1);
             outbox.broadcast(Message::Request(Request::Certificates { min_height }));
             outbox.broadcast(Message::Request(Request::Checkpoints));
         }
@@ -72,7 +77,7 @@ impl History {
             || self.execution.alarm.is_some()
             || self.execution.dispatched.is_none()
         {
-            self.request_proofs(now, outbox);
+            self.request_proofs(now, applied_tick, outbox);
         }
     }
 

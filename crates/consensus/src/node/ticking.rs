@@ -307,7 +307,7 @@ impl Node {
         self.cursors.repaired_at = now;
         self.cursors.repair_count += 1;
         // The responses to the repair may use up the budget that both share.
-        self.history.request_proofs(now, &mut self.outbox);
+        (self.history).request_proofs(now, first_tick - 1, &mut self.outbox);
         self.outbox.broadcast(Message::Repair(requests));
         if let Some(vote) = self.finality.get_last_vote(self.identity.replica) {
             self.outbox.broadcast(Message::Finalize(vote));
