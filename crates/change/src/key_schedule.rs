@@ -128,6 +128,11 @@ impl Verifier for KeySchedule {
         replacements.nth(1).is_some()
     }
 
+    fn has_unpublished_key(&self) -> bool {
+        (self.chain.read().get_unpublished_link())
+            .is_some_and(|link| link.amendment.get_new_key().is_some())
+    }
+
     /// Only the last part of a proposal can confirm it, and a proposal of one part shows its contents.
     fn may_replace_key(&self, payload: &[u8]) -> bool {
         let Ok(ClusterCommand::ProposeChange {

@@ -356,7 +356,7 @@ pub enum Response {
         /// The finalization of the last of `batches`, unless the message limit comes before one.
         finalization: Option<Certificate>,
     },
-    /// The sender's votes.
+    /// The sender's votes. While a key is unpublished, also the others' for its stable checkpoint.
     Checkpoints(Vec<CheckpointVote>),
     /// The digests whose root is `root`.
     Manifest {

@@ -38,6 +38,10 @@ pub(crate) struct Checkpoints {
     /// By peer, the snapshot that it fetches, and when that is released. No other peer can displace it.
     served_images: [Option<(Arc<SnapshotImage>, Micros)>; REPLICA_COUNT],
     stable_height: u64,
+    /// The votes of 5 or more replicas for the stable checkpoint.
+    pub(crate) stable_votes: Vec<CheckpointVote>,
+    /// By peer, the last checkpoint for which it has shown the valid votes of 4 replicas.
+    proven_ids: [Option<VoteId>; REPLICA_COUNT],
     /// The highest checkpoint for which 3 replicas voted, so that its state is right.
     pub(crate) certified: Option<Checkpoint>,
     /// The highest checkpoint for which 5 replicas voted, so that 3 correct ones have synced it.
@@ -65,8 +69,14 @@ impl Checkpoints {
         }
     }
 
+    /// Records that `peer` has shown the valid votes of 4 replicas for `checkpoint`.
+    pub(crate) fn record_proof(&mut self, peer: ReplicaId, checkpoint: &Checkpoint) {
+        self.proven_ids[peer.index()] = Some(compute_vote_id(checkpoint));
+    }
+
     /// Raises `certified` and `replicated`. Unless this replica has the same snapshot, only the
-    /// votes among `live_votes` count.
+    /// votes among `live_votes` count. A voter's proof replaces the third vote, which may need a key
+    /// that only the snapshot names.
     pub(crate) fn count_votes(&mut self, now: Micros, live_votes: &LiveVotes<Vec<VoteId>>) {
         let is_above = |checkpoint: Checkpoint, highest: Option<Checkpoint>| {
             highest.is_none_or(|other| other.batch.height < checkpoint.batch.height)
@@ -82,8 +92,9 @@ impl Checkpoints {
             if own_image.is_none_or(|held| held.vote.checkpoint != checkpoint) {
                 signers = live_votes.find_signers(now, |ids| ids.contains(id));
             }
+            let is_proven = (signers.iter()).any(|peer| self.proven_ids[peer.index()] == Some(*id));
             for (highest, quorum) in [
-                (&mut self.certified, MATCH_QUORUM),
+                (&mut self.certified, MATCH_QUORUM - usize::from(is_proven)),
                 (&mut self.replicated, AGREEMENT_QUORUM),
             ] {
                 if signers.len() >= quorum && is_above(checkpoint, *highest) {

@@ -325,11 +325,8 @@ impl History {
             // One more interval of batches stays in memory, for peers and observers that lag a little.
             self.chain.prune_through(self.stable_height);
             self.stable_height = stable.batch.height;
-            let votes = self
-                .checkpoints
-                .iter_verifiable_votes(&stable)
-                .copied()
-                .collect();
+            let votes = Vec::from_iter(self.checkpoints.iter_verifiable_votes(&stable).copied());
+            self.checkpoints.stable_votes.clone_from(&votes);
             outbox.append_record(stable.batch.view, LogRecord::CheckpointVotes(votes));
             outbox.defer_until_persisted(Deferred::Prune(stable.batch));
         }

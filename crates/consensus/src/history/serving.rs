@@ -3,7 +3,7 @@
 use super::History;
 use crate::message::{Request, Response};
 use std::sync::Arc;
-use vumara_protocol::{Batch, BatchId, CHUNK_BYTES};
+use vumara_protocol::{Batch, BatchId, CHUNK_BYTES, CheckpointVote};
 
 /// A response ends with the batch that exceeds this.
 const RESPONSE_BYTES: usize = 256 << 10;
@@ -25,7 +25,7 @@ impl History {
                 Response::Ancestors(self.list_ancestors(batch, min_height))
             }
             Request::FinalBatches { first_height } => self.list_final_batches(first_height),
-            Request::Checkpoints => Response::Checkpoints(self.checkpoints.list_own_votes()),
+            Request::Checkpoints => Response::Checkpoints(self.list_checkpoint_votes()),
             Request::Manifest(checkpoint) => Response::Manifest {
                 root: checkpoint.root,
                 chunk_digests: (self.checkpoints.find_image(&checkpoint.root))
@@ -39,6 +39,17 @@ impl History {
                     .map_or_else(Vec::new, <[u8]>::to_vec),
             },
         }
+    }
+
+    /// A peer that lacks an unpublished key may reach only 2 holders of the stable checkpoint.
+    fn list_checkpoint_votes(&self) -> Vec<CheckpointVote> {
+        let mut votes = self.checkpoints.list_own_votes();
+        if self.identity.cluster.verifier.has_unpublished_key() {
+            let proof = &self.checkpoints.stable_votes;
+            votes.retain(|vote| !proof.contains(vote));
+            votes.splice(..0, proof.iter().copied());
+        }
+        votes
     }
 
     fn list_ancestors(&self, mut id: BatchId, min_height: u64) -> Vec<Arc<Batch>> {

@@ -30,7 +30,7 @@ use crate::tick_clock::TickClock;
 use crate::tick_table::TickTable;
 use crate::timing::{FIRST_TICK, WINDOW_TICKS};
 use crate::{Action, ExecutionEvent, Limits, LogRecord, Micros, Reservation, Settings, StartState};
-use vumara_protocol::{BatchId, Certificate, Identity, InputList, Statement};
+use vumara_protocol::{BatchId, Certificate, Identity, InputList, REPLICA_COUNT, Statement};
 
 /// How far the replica has come with each of its recurring tasks.
 #[derive(Debug, Default)]
@@ -51,6 +51,8 @@ struct Cursors {
     skipped_tick: u64,
     heartbeat_at: Micros,
     repaired_at: Micros,
+    /// By peer, when its next proof of a checkpoint may be verified.
+    checkpoint_proof_at: [Micros; REPLICA_COUNT],
     /// The highest hop bound that a timer of a tick may be based on.
     timer_hop_bound: Micros,
     repair_count: usize,
@@ -171,6 +173,8 @@ impl Node {
             self.ticks.restore_record(base.view, record);
             if let LogRecord::Version1Batch(batch) = record {
                 chain.add_candidate(batch.clone());
+            } else if let LogRecord::CheckpointVotes(votes) = record {
+                self.history.checkpoints.stable_votes.clone_from(votes);
             }
         }
         for record in records.into_iter().rev() {

@@ -397,6 +397,37 @@ impl Node {
         Ok(())
     }
 
+    /// Checks the stable checkpoint's votes among `votes`. One of its 5 may have an unknown key. Of
+    /// the 4 others, 2 may be faulty and 1 replaced, so one is correct.
+    fn handle_checkpoint_proof(
+        &mut self,
+        now: Micros,
+        sender: ReplicaId,
+        votes: &[CheckpointVote],
+    ) {
+        let Some(&CheckpointVote { checkpoint, .. }) = votes.iter().find(|it| it.signer != sender)
+        else {
+            return;
+        };
+        let is_new = (self.history.checkpoints.certified)
+            .is_none_or(|held| held.batch.height < checkpoint.batch.height)
+            && !(self.identity.cluster.verifier).is_tick_obsolete(checkpoint.batch.view);
+        // Certificates with the unknown key use up `signature_budget`, so proofs have their own limit.
+        let due_at = &mut self.cursors.checkpoint_proof_at[sender.index()];
+        if is_new && now >= *due_at {
+            *due_at = now + SILENCE_TIMEOUT;
+            let signers: ReplicaMask = (votes.iter())
+                .filter(|vote| {
+                    vote.checkpoint == checkpoint && vote.is_valid(&self.identity.cluster)
+                })
+                .map(|vote| vote.signer)
+                .collect();
+            if signers.len() >= AGREEMENT_QUORUM - 1 {
+                self.history.checkpoints.record_proof(sender, &checkpoint);
+            }
+        }
+    }
+
     fn handle_certificate(
         &mut self,
         now: Micros,
@@ -438,8 +469,11 @@ impl Node {
                     .try_for_each(|held| self.handle_certificate(now, sender, held))
             }
             Response::Checkpoints(votes) => {
-                require(votes.len() <= MAX_IMAGE_COUNT, "too many checkpoint votes")?;
-                (votes.iter()).try_for_each(|vote| self.handle_checkpoint_vote(now, sender, vote))
+                let max_count = MAX_IMAGE_COUNT + REPLICA_COUNT;
+                require(votes.len() <= max_count, "too many checkpoint votes")?;
+                self.handle_checkpoint_proof(now, sender, &votes);
+                (votes.iter().filter(|vote| vote.signer == sender))
+                    .try_for_each(|vote| self.handle_checkpoint_vote(now, sender, vote))
             }
             Response::Ancestors(batches) => {
                 self.history.add_ancestors(batches, &mut self.outbox);

@@ -2,7 +2,7 @@
 //! simultaneous votes counts, and the same votes of successive liars do not.
 
 use crate::live_votes::compute_vote_id;
-use crate::message::{Heartbeat, InputSet, Message, RelayMessage};
+use crate::message::{Heartbeat, InputSet, Message, RelayMessage, Response};
 use crate::test_support::{create_identities, create_set, poll_challenge, start_node};
 use crate::timing::{FIRST_TICK, HEARTBEAT_INTERVAL, MAX_LEAD_TICKS, PERIOD_TICKS, VOTE_LIFETIME};
 use crate::{Action, ExecutionEvent, Micros, Node, RelayCommand};
@@ -81,6 +81,31 @@ fn checkpoint_votes_of_successive_liars_certify_nothing() {
         });
         node.history.checkpoints.certified.is_some()
     });
+}
+
+#[test]
+fn proof_of_a_checkpoint_needs_4_valid_signers_and_2_simultaneous_votes() {
+    let checkpoint = Checkpoint {
+        batch: create_future_batch(),
+        byte_count: 1,
+        root: Digest::default(),
+    };
+    let is_certified = |timing, liar_count, valid_count: usize| {
+        let sign_vote = |signer| CheckpointVote::sign(signer, checkpoint);
+        let identities = create_identities();
+        let mut votes = Vec::from_iter(identities[1..=valid_count].iter().map(sign_vote));
+        let signer = identities[6].replica;
+        votes.extend([votes[2], CheckpointVote { signer, ..votes[0] }]);
+        let (node, _) = deliver_votes(timing, liar_count, |_, mut heartbeat| {
+            heartbeat.vote_ids.push(compute_vote_id(&checkpoint));
+            let proof = Message::Response(Response::Checkpoints(votes.clone()));
+            vec![proof, Message::Heartbeat(heartbeat)]
+        });
+        node.history.checkpoints.certified.is_some()
+    };
+    assert_only_simultaneous_votes_count(|timing| is_certified(timing, 2, 4));
+    assert!(!is_certified(Timing::Simultaneous, 2, 3));
+    assert!(!is_certified(Timing::Simultaneous, 1, 4));
 }
 
 #[test]

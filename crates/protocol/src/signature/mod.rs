@@ -99,6 +99,11 @@ pub trait Verifier: Send + Sync {
         false
     }
 
+    /// Returns whether a replica has a new key that can be learned only from the replicated state.
+    fn has_unpublished_key(&self) -> bool {
+        false
+    }
+
     /// Returns whether executing a command with `payload` may replace a key.
     fn may_replace_key(&self, _payload: &[u8]) -> bool {
         false

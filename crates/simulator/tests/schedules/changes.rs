@@ -301,3 +301,30 @@ fn a_replica_that_missed_an_unpublished_key_change_is_one_of_five() {
         cluster.finish();
     }
 }
+
+/// D and E need a checkpoint, and know the keys of only 2 of the 3 replicas that hold it.
+#[test]
+fn two_replicas_that_missed_an_unpublished_key_change_are_among_five() {
+    for (interval_ms, restarted) in [(1_000, &[][..]), (1_000, &[A, B, C]), (60_000, &[])] {
+        let mut cluster = Cluster::start(create_config_with_checkpoints(interval_ms));
+        let absence = cluster.stop_replicas(&[D, E]);
+        cluster.simulation.start_key_change(C);
+        cluster.run_for_ms(500);
+        let isolations = [0, 1, 2].map(|client_index| {
+            cluster.simulation.begin_fault(Fault::DeviceIsolation {
+                client_index,
+                replicas: to_mask(&ALL),
+            })
+        });
+        run_for_ticks(&mut cluster, 2 * KEY_ACTIVATION_TICKS);
+        cluster.stop_replicas(&[X, Y]);
+        if !restarted.is_empty() {
+            cluster.restart_replicas(restarted);
+        }
+        cluster.simulation.end_fault(absence);
+        (isolations.into_iter()).for_each(|id| cluster.simulation.end_fault(id));
+        cluster.wait_for_batches(20);
+        finish_change(&mut cluster.simulation);
+        cluster.finish();
+    }
+}
