@@ -26,3 +26,9 @@
   which presumes that the faults have ended. A replica that needs 50 ms for each batch of 2 ms cannot become current. Their successors end the fault first.
 - **The benchmark's start-up timeout** (`0db79e0`) still grows with the load. It limits a measurement's set-up and asserts no promise. Whether 30 s suffices
   at 40x was not measured again.
+
+## Two tests of the pool
+
+`owners_with_uneven_budgets_list_the_same_shared_reports_in_a_period` had been deleted. It is restored, and passes.
+`backlog_drains_requests_first_and_in_the_same_order_on_every_replica` no longer reverses the reports, and fails if it does: they now wait in order of arrival.
+`backlog_in_reverse_order_*` requires the same requests in the first set, and the same reports after the same 4 sets.

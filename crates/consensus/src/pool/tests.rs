@@ -203,6 +203,20 @@ fn backlog_drains_requests_first_and_in_the_same_order_on_every_replica() {
     );
 }
 
+/// Reports wait in order of arrival, and their listings count for a whole period.
+#[test]
+fn backlog_in_reverse_order_gives_the_same_requests_at_once_and_the_same_reports_in_all() {
+    let reports = (0..4_000).map(|device| create_report(device, 1));
+    let requests = (4_000..4_090).map(|device| create_input(device, InputKind::Request, 1, 1));
+    let inputs: Vec<_> = reports.chain(requests).collect();
+    let mut pool = create_pool(&Vec::from_iter(inputs.iter().rev().cloned()));
+    let mut listed = take_inputs(&mut pool, 0);
+    assert!(listed.ends_with(&inputs[4_000..]));
+    listed.extend((1..4).flat_map(|tick| take_inputs(&mut pool, tick)));
+    listed.sort_by_key(|input| input.header.slot());
+    assert_eq!(listed, inputs);
+}
+
 #[test]
 fn full_window_holds_back_reports_but_not_requests() {
     let request = create_input(4_000, InputKind::Request, 1, 1);
@@ -266,6 +280,28 @@ fn twofold_overload_serves_every_second_report_of_every_sensor() {
         );
         assert_eq!(pool.count_waiting(), 1_024);
     }
+}
+
+#[test]
+fn owners_with_uneven_budgets_list_the_same_shared_reports_in_a_period() {
+    let reports = Vec::from_iter((0..4_000).map(|device| create_report(device, 1)));
+    let listed_devices = [[100, 100, 100], [0, 250, 50]].map(|input_counts| {
+        let share = Share::new(get_replica(0));
+        let mut pool = Pool::new(ROSTER, Limits::new(&ROSTER), Some(share));
+        pool.add_inputs(&reports.clone().into(), 0);
+        let mut devices = std::collections::BTreeSet::new();
+        for (tick, input_count) in [65, 100, 128].into_iter().zip(input_counts) {
+            let budget = SetBudget {
+                input_count,
+                ..BUDGET
+            };
+            let listed = take_inputs_within(&mut pool, tick, budget);
+            devices.extend(listed.iter().map(|input| input.header.device));
+        }
+        devices
+    });
+    assert_eq!(listed_devices[0].len(), 300);
+    assert_eq!(listed_devices[0], listed_devices[1]);
 }
 
 #[test]
