@@ -31,6 +31,9 @@ use vumara_protocol::{
 
 /// A checkpoint also follows each multiple of this tick, in case the wall clocks stand still.
 const MAX_CHECKPOINT_TICKS: u64 = 1 << 15;
+/// After a command that may replace a key, a checkpoint follows the next multiple of this tick. A
+/// replica whose execution lags must learn the outcome in time, and can then fetch it.
+const KEY_CHECKPOINT_TICKS: u64 = KEY_ACTIVATION_TICKS / 4;
 
 /// Committed or skipped batches that are not yet executed, and may change a replica's key.
 #[derive(Debug)]
@@ -57,6 +60,8 @@ pub(crate) struct History {
     pub(crate) stable_height: u64,
     /// The last dispatched batch that ends a period, and the height of the last checkpoint.
     period_end: (Option<BatchId>, u64),
+    /// Whether a batch that was dispatched since the last checkpoint may replace a key.
+    has_key_command: bool,
     /// In the order of their ticks.
     pending_changes: VecDeque<PendingChange>,
     /// No tick up to this one has had a batch, and the epoch has none of version 1.
@@ -91,6 +96,7 @@ impl History {
             unsaved_height: None,
             stable_height: 0,
             period_end: (None, 0),
+            has_key_command: false,
             pending_changes: VecDeque::new(),
             empty_tick: FIRST_TICK,
             unsigned_images: Vec::new(),
@@ -265,14 +271,18 @@ impl History {
     /// Returns whether a checkpoint follows `batch`. All replicas decide alike, because a snapshot
     /// is always at the end of a period, or before the first one.
     fn record_period_end(&mut self, batch: BatchId) -> bool {
+        self.has_key_command |=
+            (self.pending_changes.iter()).any(|change| change.last_height == batch.height);
         if !is_period_end(batch.view) {
             return false;
         }
         let get_interval = |batch: BatchId| batch.time_ms / self.checkpoint_interval_ms;
         let is_checkpoint = self.period_end.0.replace(batch).map(get_interval)
             != Some(get_interval(batch))
-            || batch.view.is_multiple_of(MAX_CHECKPOINT_TICKS);
+            || batch.view.is_multiple_of(MAX_CHECKPOINT_TICKS)
+            || (self.has_key_command && batch.view.is_multiple_of(KEY_CHECKPOINT_TICKS));
         if is_checkpoint {
+            self.has_key_command = false;
             self.period_end.1 = batch.height;
         }
         is_checkpoint
@@ -281,6 +291,7 @@ impl History {
     fn restore_state(&mut self, image: Arc<SnapshotImage>, outbox: &mut Outbox) {
         let batch = image.checkpoint.batch;
         self.period_end = (Some(batch).filter(|batch| is_period_end(batch.view)), 0);
+        self.has_key_command = false;
         self.execution.dispatched = Some(batch);
         self.execution.restored_height = batch.height;
         self.execution.pending_restore_count += 1;

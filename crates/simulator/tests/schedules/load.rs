@@ -100,7 +100,6 @@ fn reports_keep_the_deadline_3_s_after_an_overload_of_the_links() {
 
 /// Until C has executed the proposal, it does not know the keys of ticks that are 2,048 later.
 #[test]
-#[should_panic(expected = "the deadline is missed")]
 fn national_load_keeps_the_deadline_when_a_key_is_proposed_to_a_slow_quorum_of_five() {
     let mut cluster = Cluster::start(Config {
         spare_block_count: 2 * NATIONAL_REPORTS_PER_S as u32,
