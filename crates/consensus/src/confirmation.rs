@@ -11,8 +11,8 @@
 //! - Otherwise 5 replicas have signed it. One of them is correct and among these 5, and has applied `t`
 //!   with the same sets.
 //!
-//! A replica signs `t + WINDOW_TICKS` only after it has applied `t`, so 5 correct replicas can always
-//! make one of the two statements.
+//! A replica signs `t + WINDOW_TICKS` only after it has applied `t`, or 5 replicas have synced it. So
+//! 5 correct replicas can always make one of the two statements, or let each other skip `t`.
 
 use crate::Micros;
 use crate::live_votes::{LiveVotes, VoteId};
@@ -72,9 +72,25 @@ pub(crate) struct Confirmations {
     pub(crate) unconfirmed_tick: u64,
     /// Until then, the heartbeats of this replica ask for decisions.
     awaited_until: Micros,
+    /// The last applied tick before the newest skipped ones, and the last of those.
+    skipped_ticks: (u64, u64),
 }
 
 impl Confirmations {
+    /// Records that the ticks after `applied_tick`, through `target_tick`, are skipped.
+    pub(crate) fn record_skip(&mut self, applied_tick: u64, base_tick: u64, target_tick: u64) {
+        self.skipped_ticks = (self.get_provable_tick(applied_tick, base_tick), target_tick);
+    }
+
+    /// Returns the tick through which a peer can get this replica's decisions, or skip to `base_tick`.
+    /// A checkpoint with only 3 votes is no help to it, because 2 of them may fall silent.
+    pub(crate) fn get_provable_tick(&self, applied_tick: u64, base_tick: u64) -> u64 {
+        match base_tick < self.skipped_ticks.1 {
+            true => base_tick.max(self.skipped_ticks.0),
+            false => applied_tick,
+        }
+    }
+
     pub(crate) fn record_report(
         &mut self,
         peer: ReplicaId,

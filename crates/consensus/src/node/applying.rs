@@ -141,6 +141,8 @@ impl Node {
                 tick = target.view,
                 "skipping to a proven batch"
             );
+            let base_tick = self.participation.get_base().view;
+            (self.confirmations).record_skip(applied_tick, base_tick, target.view);
             self.ledger.skip_to(target);
             self.history.chain.mark_final(target);
             self.lister.window.discard_through(target.view);

@@ -320,9 +320,13 @@ impl Node {
         // The first certificate may be for the period after `LAST_PREDECESSOR_TICK`.
         let base_tick = (self.participation.get_base().view).max(FIRST_TICK + WINDOW_TICKS);
         let lead_count = TICKS_IN_FLIGHT + 2 * self.syncs.duration / self.clock.interval;
+        let provable_tick = (self.confirmations).get_provable_tick(
+            self.ledger.get_applied_tick(),
+            self.participation.get_base().view,
+        );
         let limit = (self.clock.get_listing_tick() + lead_count)
             .min(self.participation.get_max_open_tick() + 2 * self.syncs.opened_tick_count)
-            .min(self.ledger.get_applied_tick() + WINDOW_TICKS)
+            .min(provable_tick + WINDOW_TICKS)
             .min(base_tick + MAX_UNCERTIFIED_TICKS)
             .min(self.history.get_max_tick());
         let has_pruned = self.history.advance_checkpoints(now, &mut self.outbox);

@@ -54,3 +54,27 @@ fn three_simultaneous_liars_break_the_checks() {
     forge_votes(&mut cluster, &[E, X, Y]);
     assert_ne!(cluster.simulation.finish().violations, []);
 }
+
+/// B and D vote on without the decision of one tick. Only D skips it, by the checkpoint of A, X and Y.
+#[test]
+fn five_replicas_confirm_a_tick_that_one_of_them_has_skipped() {
+    use vumara_consensus::message::{Message, Response};
+    let mut cluster = Cluster::start(create_config_with_checkpoints(1));
+    let partition = cluster.partition_replicas(&[C, E], vumara_simulator::Healing::Reconnect);
+    let tick = cluster.find_future_tick();
+    cluster.set_filter(&[B, D], move |_, to, message| {
+        drop_if(match message {
+            Message::Checkpoint(_) | Message::Response(Response::Checkpoints(_)) => to == B,
+            _ => [B, D].contains(&to) && has_vote(message) && get_tick(message) == Some(tick),
+        })
+    });
+    cluster.run_for_ms(2_000);
+    assert_eq!(cluster.get_status(B).tick, tick - 1);
+    assert!(cluster.get_status(D).tick > tick + 100);
+    cluster.stop_replicas(&[X, Y]);
+    cluster.run_for_ms(1_000);
+    cluster.clear_filter();
+    cluster.simulation.end_fault(partition);
+    cluster.wait_for_batches(20);
+    cluster.finish();
+}
