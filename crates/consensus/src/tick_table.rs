@@ -36,6 +36,11 @@ impl TickTable {
         (self.get_tick(number)).is_some_and(|tick| tick.list_included_sets().is_some())
     }
 
+    /// Iterates over the held ticks, highest first.
+    pub(crate) fn iter_descending(&self) -> impl Iterator<Item = &Tick> {
+        self.numbers.iter().rev().map(|number| &*self.ticks[number])
+    }
+
     /// Returns the tick for a change, creating it if needed, and schedules its next step at once.
     pub(crate) fn update_tick(&mut self, number: u64) -> &mut Tick {
         self.timers.insert(number, 0);

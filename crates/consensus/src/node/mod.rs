@@ -5,6 +5,8 @@ mod applying;
 mod confirmation_tests;
 #[cfg(test)]
 mod first_batch_tests;
+#[cfg(test)]
+mod old_disk_tests;
 mod receiving;
 mod reporting;
 #[cfg(test)]

@@ -298,9 +298,15 @@ impl Node {
         if let Some(nonce) = heartbeat.restart_nonce.filter(|_| heartbeat.awaits_answer)
             && (peer.repair_budget).try_spend_tokens(now, 2 * REQUEST_COST_BYTES as u64)
         {
+            let held_votes =
+                (self.ticks.iter_descending()).flat_map(|tick| tick.iter_votes(sender));
+            let statements = peer.recent_statements.create_answer(held_votes);
+            let byte_count = borsh::object_length(&statements).unwrap_or(0);
+            let extra_bytes = byte_count.saturating_sub(2 * REQUEST_COST_BYTES);
+            peer.repair_budget.spend_tokens(now, extra_bytes as u64);
             let answer = Message::StartAnswer {
                 nonce,
-                statements: peer.recent_statements.clone(),
+                statements,
                 aging_heights: self.height_ages.list_aging_heights(now),
             };
             self.outbox.send_message(ReplicaMask::of(sender), answer);

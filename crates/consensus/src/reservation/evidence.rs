@@ -3,6 +3,7 @@
 //! A correct replica logs each vote before it sends it, so an unlogged one is from a newer disk or
 //! from a liar. Only a conflict with the log tells them apart: no correct process signs one.
 
+use crate::message::MAX_STATEMENTS_PER_MESSAGE;
 use crate::timing::MAX_OPEN_TICKS;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::VecDeque;
@@ -20,12 +21,12 @@ const MAX_SAMPLE_COUNT: usize = (2 * MAX_OPEN_TICKS / SAMPLE_SPACING_TICKS) as u
 /// Unverified statements that one replica sent as its own.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RecentStatements {
-    /// The last new vote. A log that holds it also holds the earlier ones.
+    /// The last new vote. A log that holds it also holds the ones that were signed before it.
     pub last_vote: Option<Arc<TickStatement>>,
     /// The echo of the highest tick.
     pub last_echo: Option<Arc<TickStatement>>,
     /// Some earlier votes, in ascending order of ticks. A liar's last vote is often too
-    /// recent for its log to contradict it.
+    /// recent for its log to contradict it. An answer also has the held votes after them.
     pub sampled_votes: VecDeque<Arc<TickStatement>>,
 }
 
@@ -52,13 +53,23 @@ impl RecentStatements {
         }
     }
 
-    fn iter_last(&self) -> impl Iterator<Item = &TickStatement> + Clone {
-        (self.last_vote.iter().chain(&self.last_echo)).map(|statement| &**statement)
+    /// Returns these statements with the newest of `held_votes`, which descend by tick. Votes can
+    /// overtake each other or come through a third replica, so `last_vote` need not be the newest.
+    pub(crate) fn create_answer<'a>(
+        &self,
+        held_votes: impl Iterator<Item = &'a Arc<TickStatement>>,
+    ) -> Self {
+        let mut held_votes = held_votes.peekable();
+        let max_tick = held_votes.peek().map_or(0, |vote| vote.tick);
+        let recent = held_votes.take_while(|vote| vote.tick + 2 * MAX_OPEN_TICKS > max_tick);
+        let mut answer = self.clone();
+        (answer.sampled_votes).extend(recent.take(MAX_STATEMENTS_PER_MESSAGE).cloned());
+        answer
     }
 
     fn iter_all(&self) -> impl Iterator<Item = &TickStatement> {
-        let samples = self.sampled_votes.iter().take(MAX_SAMPLE_COUNT);
-        self.iter_last().chain(samples.map(|vote| &**vote))
+        let votes = (self.sampled_votes.iter()).take(MAX_SAMPLE_COUNT + MAX_STATEMENTS_PER_MESSAGE);
+        (self.last_vote.iter().chain(&self.last_echo).chain(votes)).map(|statement| &**statement)
     }
 
     /// Returns the highest tick in which a statement that `is_valid` conflicts with `logged`.
@@ -73,13 +84,13 @@ impl RecentStatements {
         self.iter_all().filter(is_lie).map(|lie| lie.tick).max()
     }
 
-    /// Returns what the statements that `is_valid` show, if the last vote or echo `is_unlogged`.
+    /// Returns what the statements that `is_valid` show, if one of them `is_unlogged`.
     pub(super) fn find_unlogged_ticks(
         &self,
         is_unlogged: impl Fn(&TickStatement) -> bool,
         is_valid: impl Fn(&TickStatement) -> bool,
     ) -> Option<UnloggedTicks> {
-        let unlogged = (self.iter_last()).filter(|shown| is_unlogged(shown) && is_valid(shown));
+        let unlogged = (self.iter_all()).filter(|shown| is_unlogged(shown) && is_valid(shown));
         let shown_tick = unlogged.map(|shown| shown.tick).min()?;
         let ticks = (self.iter_all())
             .filter(|shown| shown.tick > shown_tick && is_valid(shown))

@@ -221,6 +221,15 @@ impl Tick {
         authentic.any(|held| **held == *statement)
     }
 
+    /// Iterates over the votes of `signer` that are verified or came on its own link.
+    pub(crate) fn iter_votes(
+        &self,
+        signer: ReplicaId,
+    ) -> impl Iterator<Item = &Arc<TickStatement>> {
+        (self.statements.iter_authentic())
+            .filter(move |held| held.signer == signer && matches!(held.claim, Claim::Votes { .. }))
+    }
+
     pub(crate) fn discard_unverified(&mut self, senders: ReplicaMask) {
         self.statements.discard_unverified(senders);
     }
