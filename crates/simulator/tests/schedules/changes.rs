@@ -192,26 +192,26 @@ fn a_replica_that_is_needed_after_a_partition_fetches_the_missed_keys_at_once() 
     cluster.finish_recovery_within(600);
 }
 
-/// The only checkpoint is older than the keys of B and C.
+/// The only checkpoint is older than the key of C, and D and E need its vote.
 #[test]
 fn replicas_with_new_keys_certify_an_older_checkpoint() {
     let mut cluster = Cluster::start(Config {
         faulty: to_mask(&[]),
-        ..create_config_with_checkpoints(20_000)
+        ..create_config_with_checkpoints(60_000)
     });
-    let absence = cluster.stop_replicas(&[A]);
-    for _ in 0..2 {
-        let height = cluster.get_status(D).stable_height;
-        let is_stable = |it: &Simulation| it.get_status(D).unwrap().stable_height > height;
-        assert!(cluster.simulation.run_until(21 * SECOND, is_stable));
-    }
-    let stable_height = cluster.get_status(D).stable_height;
+    let absence = cluster.stop_replicas(&[D, E]);
     replace_key(&mut cluster, B);
-    replace_key(&mut cluster, C);
-    assert_eq!(cluster.get_status(D).stable_height, stable_height);
+    let pruned_height = cluster.get_status(A).stable_height;
+    cluster.simulation.start_key_change(C);
+    run_for_ticks(&mut cluster, KEY_ACTIVATION_TICKS / 2);
+    let stable_height = cluster.get_status(A).stable_height;
+    assert!(stable_height > pruned_height);
+    finish_change(&mut cluster.simulation);
+    cluster.wait_for_phase(C, Phase::Voting);
+    assert_eq!(cluster.get_status(A).stable_height, stable_height);
     cluster.stop_replicas(&[X, Y]);
     cluster.simulation.end_fault(absence);
-    cluster.wait_for_phase(A, Phase::Voting);
+    cluster.wait_for_phase(D, Phase::Voting);
     cluster.wait_for_batches(20);
     cluster.finish();
 }
