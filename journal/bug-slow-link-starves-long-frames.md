@@ -6,7 +6,7 @@
   were still sending, and no seal was ever recent.
 - **Fix:** A connection gets no second copy while a long frame crosses it, nor for twice that time afterwards. One that falls silent during a long frame is still
   replaced at once, since it may be partitioned. The replacement shows that the replica is reachable, and gets 20 s.
-- **Test:** `crates/client/tests/slow_links.rs`, and the case `slow_uplink_never_delivers_area_stop` for both clients and directions. The 4 calls took 3.3 to 7.5 s
-  at 256 kbit/s, and 9 to 22 s at 128 kbit/s.
+- **Test:** `crates/client/tests/slow_links.rs`, and the case `slow_uplink_never_delivers_area_stop` for both clients and directions. At 256 kbit/s a stop took
+  about 7 s, and showing it 2.8 to 17.3 s in 80 calls.
 - **Cost:** If a second partition interrupts the replacement, or a replica that was slow to read a long command then loses it, the next copy waits up to 20 s.
   A Rust dispatcher in a group of 8 or more devices is not paced.

@@ -3,8 +3,8 @@
 Trigger: the uplink to the device ports carries 256 kbit/s with a queue of 30 KB, so 7 copies of a
 stop of 4,096 blocks need 3.6 s. Then the downlink has that limit, while the stop is shown. The case
 runs in its own network namespace, and needs `unshare` and `tc`.
-Expected: `vumara dispatch` and the Python client each succeed within 30 s. The control has 2
-Mbit/s.
+Expected: `vumara dispatch` and the Python client each succeed within `TIMEOUTS_S`. The control has
+2 Mbit/s.
 """
 
 import os
@@ -22,6 +22,8 @@ from vumara import commands
 
 BLOCK_COUNT = 4096
 PORT_SELECTORS = {"uplink": "dport", "downlink": "sport"}
+# TCP's backoff after losses in the queue makes the downlink's time vary widely.
+TIMEOUTS_S = {"uplink": 30, "downlink": 90}
 
 
 def run_command(text: str) -> None:
@@ -42,7 +44,8 @@ def limit_link(cluster: Cluster, direction: str, rate_kbit_s: int) -> None:
 
 def execute_with_cli(cluster: Cluster, direction: str) -> bool:
     options = {"uplink": ["stop", "--prefix=B", "--id=10"], "downlink": ["show-restriction", "10"]}
-    return cluster.run("dispatch", *options[direction], "--timeout-s=30").returncode == 0
+    timeout = f"--timeout-s={TIMEOUTS_S[direction]}"
+    return cluster.run("dispatch", *options[direction], timeout).returncode == 0
 
 
 def execute_with_python(cluster: Cluster, direction: str) -> bool:
@@ -50,7 +53,9 @@ def execute_with_python(cluster: Cluster, direction: str) -> bool:
     command = commands.Impose(20, stop) if direction == "uplink" else commands.ShowRestriction(20)
     with cluster.connect_client() as client:
         try:
-            client.execute_command(client.add_dispatcher(1), command, timeout_s=30)
+            client.execute_command(
+                client.add_dispatcher(1), command, timeout_s=TIMEOUTS_S[direction]
+            )
         except TimeoutError:
             return False
     return True
@@ -69,7 +74,7 @@ def check_area_stop(arguments):
         statuses = [cluster.run("dispatch", "show-restriction", it).returncode for it in (10, 20)]
         require(
             all(is_answered.values()) and statuses == [0, 0],
-            f"after 30 s, {is_answered=}, and showing the stops gives {statuses=}",
+            f"within {TIMEOUTS_S=}, {is_answered=}, and showing the stops gives {statuses=}",
         )
 
 
