@@ -32,3 +32,13 @@
 `owners_with_uneven_budgets_list_the_same_shared_reports_in_a_period` had been deleted. It is restored, and passes.
 `backlog_drains_requests_first_and_in_the_same_order_on_every_replica` no longer reverses the reports, and fails if it does: they now wait in order of arrival.
 `backlog_in_reverse_order_*` requires the same requests in the first set, and the same reports after the same 4 sets.
+
+## A second model's check
+
+It compared the tests with the diffs of `e44df2d` and `f6ea3fd`.
+
+- **As strict as the originals:** the overload of 6 s, the limit of 3 transfers, and 4 syncs plus 50 ms from the onset. Drawn schedules for one machine have no margins.
+  The transfers and the one slow disk, which fail in the table, have since been fixed and pass.
+- **Weaker:** `requests_keep_the_deadline_while_the_links_are_overloaded` has another workload and 1 s more. The original limit is in the test beside it.
+- **Not in the table:** `e44df2d` also gave `transfer_leaves_a_snapshot_that_the_peers_lack` a tick of 750 µs, and replaced its count of exactly 1 transfer with a limit of 120 ms.
+- **Not checked:** the changes of `4c53e58`, and the two assertions that had become waits.
