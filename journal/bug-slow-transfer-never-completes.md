@@ -7,6 +7,6 @@
   2. A valid chunk that arrived after its request's timeout, at most 1.2 s, was discarded.
   3. Peers held 4 snapshots in all, so one faulty replica that asked for the newer ones displaced the one that a correct replica was fetching.
 - **Fix:** A transfer survives a pause as long as all attempts so far, up to 2 s, counted from its start or from when 3 peers last sent a chunk. Two
-  liars cannot renew that. Late chunks count. Each peer has its own slot for the snapshot that it fetches.
+  liars cannot renew that. Late chunks count, and a copy of a verified one shows that its sender still serves. Each peer has its own slot for the snapshot that it fetches.
 - **Tests:** The last three of `crates/simulator/tests/schedules/state_transfer.rs`.
 - **Cost:** A replica can hold up to 6 superseded snapshots, one per peer. A long transfer notices up to 2 s later that its snapshot is gone.

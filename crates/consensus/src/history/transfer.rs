@@ -215,9 +215,16 @@ impl SnapshotTransfer {
         source.expired_count = (source.expired_count).saturating_add(requested_at.is_none().into());
         // On a slow link every chunk arrives after its timeout, so those count too.
         let index = index as usize;
-        if !matches!(self.chunks.get(index), Some(ChunkState::Needed(_)))
-            || (requested_at.is_none() && bytes.is_empty())
-        {
+        if index >= self.chunks.len() || (requested_at.is_none() && bytes.is_empty()) {
+            return true;
+        }
+        let start = index * CHUNK_BYTES;
+        let end = self.image.bytes.len().min(start + CHUNK_BYTES);
+        if matches!(self.chunks[index], ChunkState::Verified) {
+            // Several peers are asked for a late chunk, and each one that sends it still serves.
+            if bytes == &self.image.bytes[start..end] {
+                source.delivered_at = Some(now);
+            }
             return true;
         }
         let is_prompt =
@@ -228,8 +235,6 @@ impl SnapshotTransfer {
         } else {
             source.window / 2
         };
-        let start = index * CHUNK_BYTES;
-        let end = self.image.bytes.len().min(start + CHUNK_BYTES);
         if bytes.len() != end - start
             || HashDomain::SNAPSHOT_CHUNK.hash_bytes(bytes) != self.image.chunk_digests[index]
         {
