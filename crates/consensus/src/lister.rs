@@ -23,6 +23,8 @@ pub(crate) struct Lister {
     pub(crate) included_tick: u64,
     /// For how long every set has left inputs waiting. An outage, which has no sets, does not count.
     backlog_duration: Micros,
+    /// For how long no set has left any.
+    drained_duration: Micros,
     /// When the backlog of an overload was last too old to meet the deadline. Dropping it lets waits
     /// fall as soon as the load does, where draining it would need spare capacity.
     stale_at: Option<Micros>,
@@ -47,6 +49,7 @@ impl Lister {
             listed_tick: 0,
             included_tick: 0,
             backlog_duration: 0,
+            drained_duration: 0,
             stale_at: None,
             shedding_end: 0,
             shed_count: 0,
@@ -133,10 +136,14 @@ impl Lister {
         let (inputs, weight) = self.pool.take_inputs(tick, budget);
 
         self.window.record_listed(now, tick, interval, weight);
-        self.backlog_duration = match self.pool.count_waiting() {
-            0 => 0,
-            _ => self.backlog_duration + interval,
+        (self.backlog_duration, self.drained_duration) = match self.pool.count_waiting() {
+            0 => (0, self.drained_duration + interval),
+            _ => (self.backlog_duration + interval, 0),
         };
+        // Near the capacity, the shed reports would renew the overload.
+        if self.drained_duration >= TARGET_LATENCY && self.window.is_load_low() {
+            self.pool.release_shed_reports();
+        }
         let shed_count = std::mem::take(&mut self.pool.shed_count);
         self.shed_count += if self.is_overloaded() { shed_count } else { 0 };
         inputs

@@ -96,9 +96,18 @@ impl ListingWindow {
         }
     }
 
+    /// Returns the weight that is completed per `TARGET_LATENCY`.
+    fn compute_completed_weight(&self) -> usize {
+        (self.mean_total_weight * TARGET_LATENCY / self.mean_latency.max(1)) as usize
+    }
+
     fn get_size(&self) -> usize {
-        let size = self.mean_total_weight * TARGET_LATENCY / self.mean_latency.max(1);
-        MIN_WINDOW.max(size as usize)
+        MIN_WINDOW.max(self.compute_completed_weight())
+    }
+
+    /// Returns whether the recent load leaves half of the smallest window unused.
+    pub(crate) fn is_load_low(&self) -> bool {
+        self.compute_completed_weight() <= MIN_WINDOW / 2
     }
 
     /// Returns the inputs per `tick_interval` that fill the window in `TARGET_LATENCY`.

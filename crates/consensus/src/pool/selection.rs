@@ -28,6 +28,11 @@ impl Pool {
         self.arrivals.record_time(now);
     }
 
+    /// Lets all shed reports arrive again with the next inputs.
+    pub(crate) fn release_shed_reports(&mut self) {
+        (self.shed_runs.iter_mut()).for_each(|(released_at, _)| *released_at = 0);
+    }
+
     /// Returns the arrival time before which at most `input_count` inputs await their turn, if more do.
     pub(crate) fn find_admission_end(&self, input_count: usize) -> Option<Micros> {
         self.arrivals.find_arrival_time(input_count)
