@@ -143,7 +143,8 @@ def page(browser, observer):
     page.goto(url)
     expect(page.locator("#age")).to_contain_text("Live")
     yield page
-    page.close()
+    # `page.close()` waits without a timeout for a page that a change may be reloading.
+    page.context.close()
     assert errors == []
     assert all(requested.startswith(url) for requested in urls)
     assert [text for text in messages if re.search("Security Policy|Trusted", text)] == []
