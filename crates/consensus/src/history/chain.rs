@@ -175,4 +175,50 @@ impl Chain {
         // The certificate at `height` may be the only proof that a lagging peer can get.
         self.certificates = self.certificates.split_off(&height);
     }
+
+    /// Like [`Self::prune_through`], but keeps the batches that only a certificate above `height`
+    /// proves. That one may be new, and the archive could not copy them without it.
+    pub(crate) fn prune_proven_batches(&mut self, height: u64) {
+        if let Some((&proven_height, _)) = self.certificates.range(..=height).next_back() {
+            self.prune_through(proven_height);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::history::History;
+    use crate::outbox::Outbox;
+    use crate::test_support::create_identities;
+    use crate::timing::FIRST_TICK;
+    use vumara_protocol::{CheckpointVote, SnapshotImage, Statement};
+
+    #[test]
+    fn batches_outlast_the_checkpoint_that_first_proves_them() {
+        let identities = create_identities();
+        let (identity, settings) = (identities[0].clone(), crate::Settings::default());
+        let outbox = &mut Outbox::new(identity.replica);
+        let mut history = History::new(identity, &settings, (vec![], None), outbox);
+        // A power loss has prevented the certificate of height 2.
+        for (height, expected) in [(1, 1), (2, 2), (3, 2), (4, 4)] {
+            let (parent, tick) = (history.chain.get_committed(), FIRST_TICK + height);
+            let batch = Batch::new(parent, tick, 0, Vec::new(), Default::default());
+            history.chain.add_batch(Arc::new(batch));
+            let id = history.chain.commit_next().unwrap().id();
+            let certificate = Certificate {
+                statement: Statement::Finalize(id),
+                signatures: Vec::new(),
+            };
+            if height != 2 {
+                history.chain.add_certificate(id, certificate);
+            }
+            let image = Arc::new(SnapshotImage::new(id, vec![height as u8]));
+            let sign_vote = |signer| CheckpointVote::sign(signer, image.checkpoint);
+            (identities.iter()).for_each(|it| history.checkpoints.add_vote(&sign_vote(it), true));
+            (history.checkpoints).add_image(image.clone(), sign_vote(&identities[0]), true);
+            assert!(history.advance_checkpoints(0, outbox));
+            assert_eq!(history.chain.get_retained_height(), expected);
+        }
+    }
 }

@@ -334,7 +334,7 @@ impl History {
             .filter(|stable| stable.batch.view >= FIRST_TICK);
         if let Some(stable) = stable {
             // One more interval of batches stays in memory, for peers and observers that lag a little.
-            self.chain.prune_through(self.stable_height);
+            self.chain.prune_proven_batches(self.stable_height);
             self.stable_height = stable.batch.height;
             let votes = Vec::from_iter(self.checkpoints.iter_verifiable_votes(&stable).copied());
             self.checkpoints.stable_votes.clone_from(&votes);
