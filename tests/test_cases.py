@@ -23,6 +23,7 @@ def mark_open_bug(name, reason, is_racy=False):
 
 
 CASES = [
+    pytest.param("console_hides_partly_imposed", False, id="console_hides_partly_imposed"),
     pytest.param("stale_backup_never_rejoins", False, id="stale_backup_never_rejoins"),
     pytest.param(
         "earlier_client_still_retakes_session", False, id="earlier_client_still_retakes_session"
@@ -43,7 +44,9 @@ CASES = [
         "slow_uplink_never_delivers_area_stop", True, id="slow_uplink_never_delivers_area_stop"
     ),
     pytest.param("consecutive_pauses_misdate_grant", True, id="consecutive_pauses_misdate_grant"),
-    mark_open_bug("reimport_retires_unchanged_blocks", "the projection's origin follows the data"),
+    pytest.param(
+        "reimport_retires_unchanged_blocks", False, id="reimport_retires_unchanged_blocks"
+    ),
     pytest.param("full_restriction_blocks_split", False, id="full_restriction_blocks_split"),
 ]
 

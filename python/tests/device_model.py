@@ -176,7 +176,7 @@ class SensorModel(DeviceModel):
         self.observed_state, self.state, self.stored_state = SensorState.CLEAR, None, None
         self.observed_ms, self.certified_heights = 0, [(0, 0)]
         self.is_occupied_unacknowledged = self.is_change_unacknowledged = False
-        self.is_reopened_idle = False
+        self.is_reopened_idle = self.is_observation_unsent = False
         # Whether the observation is older than the device's first session with its keys.
         self.precedes_generation = False
 
@@ -186,6 +186,7 @@ class SensorModel(DeviceModel):
         self.is_occupied_unacknowledged |= state is SensorState.OCCUPIED and state is not self.state
         self.state, self.observed_state, self.observed_ms = state, state, self.now_ms
         self.precedes_generation = self.is_reopened_idle = False
+        self.is_observation_unsent = True
         self.make_call("report_state", state)
 
     def handle_reopening(self):
@@ -198,7 +199,9 @@ class SensorModel(DeviceModel):
         if self.state is None and value == SensorState.OCCUPIED:
             # An unacknowledged repetition outlives the abandoned Clear.
             self.state = SensorState.OCCUPIED
-        assert not self.is_reopened_idle, "an acknowledged report was sent again"
+        is_new = self.is_observation_unsent and value == self.observed_state != SensorState.CLEAR
+        assert is_new or not self.is_reopened_idle, "an acknowledged report was sent again"
+        self.is_reopened_idle = self.is_observation_unsent = False
         if self.is_occupied_unacknowledged:
             assert value in (SensorState.OCCUPIED, CLEAR_AFTER_OCCUPIED), "an Occupied was lost"
         if self.is_change_unacknowledged:

@@ -13,6 +13,7 @@ from mock_replicas import (
 )
 
 from vumara import Dispatcher, Sensor, SensorState, commands
+from vumara.device import CHANGED_FLAG
 from vumara.wire import SessionOutcome
 
 
@@ -91,3 +92,23 @@ def test_delayed_answer_does_not_date_the_next_command():
     mismatch = SessionOutcome.SESSION_MISMATCH
     certify_input(dispatcher, sent=probe, outcome=mismatch, session=1, height=500)
     assert get_pending_input(dispatcher).reference_height == 500
+
+
+@pytest.mark.parametrize("generation", [0, 1])
+@pytest.mark.parametrize("is_observed_first", [False, True])
+def test_repeated_occupied_is_sent_after_a_takeover(generation, is_observed_first):
+    sensor = Sensor(create_context(ManualClock()), derive_keys(0))
+    certify_input(sensor)
+    sensor.report_state(SensorState.OCCUPIED)
+    certify_input(sensor)
+    # Another process opens session 2 and reports Clear.
+    if is_observed_first:
+        sensor.report_state(SensorState.OCCUPIED)
+    sensor.replace_keys(dataclasses.replace(sensor.keys, generation=generation))
+    if not is_observed_first:
+        sensor.report_state(SensorState.OCCUPIED)
+    if generation == 0:
+        certify_input(sensor, outcome=SessionOutcome.SESSION_MISMATCH, session=2)
+    certify_input(sensor, session=1 if generation else 3)
+    assert not sensor.is_idle
+    assert get_pending_input(sensor).value == SensorState.OCCUPIED | CHANGED_FLAG

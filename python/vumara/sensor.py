@@ -46,7 +46,7 @@ class Sensor(Device):
         # the report is not repeated: it is no Clear, or is the repetition.
         self._height_age_ms: int | None = None
         self._is_repeating = False
-        self._is_observed_since_reopening = False
+        self._is_observation_unsent = False
 
     def report_state(self, state: SensorState) -> None:
         """Record an observation. Call this on each change, and several times per report interval.
@@ -57,7 +57,7 @@ class Sensor(Device):
         observation = _Observation(SensorState(state), self._clock(), self._heights.newest_height)
         self._is_change_unacknowledged |= observation.state is not self._observed_state
         self._observed_state = observation.state
-        self._observation, self._is_observed_since_reopening = observation, True
+        self._observation, self._is_observation_unsent = observation, True
         self._send_observation()
 
     def reopen_session(self) -> None:
@@ -68,17 +68,17 @@ class Sensor(Device):
         """
         is_unanswered = self._is_deferred or (self.is_open and self.pending is not None)
         super().reopen_session()
-        self._is_deferred, self._is_observed_since_reopening = is_unanswered, False
+        self._is_deferred = is_unanswered
 
     def replace_keys(self, keys: DeviceKeys) -> None:
         """Open a session with `keys`, as `reopen_session` does.
 
-        Keys of another generation always abandon an unacknowledged `CLEAR`, since their session
-        numbers do not show a takeover in the current generation.
+        Keys of another generation always count as a takeover, since their session numbers do not
+        show one in the current generation.
         """
         is_other_generation = keys.generation != self.keys.generation
         super().replace_keys(keys)
-        if is_other_generation and self._is_deferred:
+        if is_other_generation:
             self._handle_takeover()
 
     def _handle_takeover(self) -> None:
@@ -86,7 +86,7 @@ class Sensor(Device):
         if observation and observation.state is SensorState.CLEAR:
             occupation = _Observation(SensorState.OCCUPIED, observation.observed_ms, 0)
             observation = occupation if self._is_occupancy_unacknowledged else None
-        elif not (self._is_deferred or self._is_observed_since_reopening):
+        elif not (self._is_deferred or self._is_observation_unsent):
             observation = None
         self.acknowledged_state, self._reported, self._is_deferred = None, None, False
         self._observation = observation
@@ -121,7 +121,7 @@ class Sensor(Device):
                 return
         self._is_occupancy_unacknowledged |= observation.state is SensorState.OCCUPIED
         self._reported, self._interval_start_ms = observation, observation.observed_ms
-        self._is_repeating = False
+        self._is_repeating = self._is_observation_unsent = False
         self._submit_input(b"")
 
     def _prepare_header(self, now_ms: int) -> tuple[int, int]:

@@ -419,6 +419,9 @@ pub struct SensorClient {
     schedule: ReportSchedule,
     /// The sensors with a change of state that has neither executed nor been abandoned.
     unacknowledged: BTreeMap<SensorHandle, DeviceId>,
+    /// The sensors whose next state counts as a change, since another process may have reported
+    /// before their new session.
+    reopened: BTreeSet<SensorHandle>,
     /// The sensors whose newest change a wait has already failed for, with `LayoutMismatch`.
     reported_mismatches: BTreeSet<SensorHandle>,
     /// The cluster has accepted the layout, so a `LayoutMismatch` means that a block is retired.
@@ -444,6 +447,7 @@ impl SensorClient {
             handles,
             schedule: ReportSchedule::default(),
             unacknowledged: BTreeMap::new(),
+            reopened: BTreeSet::new(),
             reported_mismatches: BTreeSet::new(),
             is_layout_accepted: false,
         })
@@ -461,8 +465,9 @@ impl SensorClient {
         let device = (client.get_cluster().roster).get_device_id(DeviceClass::Sensor(block.0));
         let (&device, &sensor) = (device.and_then(|device| self.handles.get_key_value(&device)))
             .ok_or(ClientError::UnknownBlock(block))?;
-        let is_changed = self.schedule.get_state(sensor) != Some(state);
-        if self.schedule.set_state(now, sensor, state, interval_us) {
+        let is_changed =
+            self.reopened.remove(&sensor) || self.schedule.get_state(sensor) != Some(state);
+        if self.schedule.set_state(now, sensor, state, interval_us) || is_changed {
             client.report_state(now, sensor, state);
             if is_changed {
                 self.unacknowledged.insert(sensor, device);
@@ -474,14 +479,21 @@ impl SensorClient {
         Ok(())
     }
 
-    /// Calls [`Client::replace_keys`] for the sensor that `keys` belong to.
+    /// Calls [`Client::replace_keys`] for the sensor that `keys` belong to. Its next state counts
+    /// as a change.
     pub fn replace_keys(&mut self, keys: DeviceKeys) -> Result<(), ClientError> {
-        let sensor = self
-            .handles
-            .get(&keys.device)
-            .ok_or(UsageError::WrongDevice(keys.device))?;
-        let device = DeviceHandle::Sensor(*sensor);
-        Ok((self.driver.client).replace_keys(read_monotonic_us(), device, keys)?)
+        let device = keys.device;
+        let &sensor = (self.handles.get(&device)).ok_or(UsageError::WrongDevice(device))?;
+        (self.driver.client).replace_keys(
+            read_monotonic_us(),
+            DeviceHandle::Sensor(sensor),
+            keys,
+        )?;
+        self.reopened.insert(sensor);
+        if (self.schedule.get_state(sensor)).is_some_and(|state| state != SensorState::Clear) {
+            self.unacknowledged.insert(sensor, device);
+        }
+        Ok(())
     }
 
     /// Waits until 3 replicas have acknowledged every change of state. If the cluster has refused

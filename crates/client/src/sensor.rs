@@ -45,6 +45,8 @@ pub(crate) struct Sensor {
     newest: Observation,
     /// Whether `newest` has not been sent in the current session.
     is_deferred: bool,
+    /// Whether `newest` was observed again without a report.
+    is_renewed: bool,
     /// Whether `newest` was sent with a stale height, which its acknowledgement can replace.
     is_repeat_due: bool,
     /// The newest `Occupied` observation, until an acknowledgement covers it.
@@ -64,6 +66,7 @@ impl Sensor {
                 ticket: Ticket::default(),
             },
             is_deferred: false,
+            is_renewed: false,
             is_repeat_due: false,
             unacknowledged_occupied: None,
             unacknowledged_change: None,
@@ -91,7 +94,7 @@ impl Sensor {
         if state == SensorState::Occupied {
             self.unacknowledged_occupied = Some(ticket);
         }
-        self.is_deferred = true;
+        (self.is_deferred, self.is_renewed) = (true, false);
         self.send_deferred(now, outbox);
         ticket
     }
@@ -99,6 +102,7 @@ impl Sensor {
     /// Records that the newest state still holds at `now`, and sends nothing.
     pub(crate) fn renew_observation(&mut self, now: Micros) {
         self.newest.observed_us = now;
+        self.is_renewed = true;
     }
 
     /// Opens a session with `keys`, in which an unacknowledged observation is sent again.
@@ -107,8 +111,11 @@ impl Sensor {
     /// generation abandons a `Clear`.
     pub(crate) fn replace_keys(&mut self, now: Micros, keys: DeviceKeys, outbox: &mut Outbox) {
         if keys.generation != self.session.keys.generation {
-            self.abandon_clear();
+            self.handle_takeover();
         }
+        // The report that made a renewal unnecessary may have been replaced by another process.
+        self.is_deferred |=
+            std::mem::take(&mut self.is_renewed) && self.newest.state != Some(SensorState::Clear);
         self.is_deferred |=
             (self.session.outstanding.iter()).any(|entry| entry.ticket != Ticket::OPEN);
         self.session.replace_keys(now, keys, outbox);
@@ -119,10 +126,6 @@ impl Sensor {
     #[cold]
     fn handle_takeover(&mut self) {
         self.acknowledged = None;
-        self.abandon_clear();
-    }
-
-    fn abandon_clear(&mut self) {
         (self.newest.state).take_if(|state| *state == SensorState::Clear);
     }
 

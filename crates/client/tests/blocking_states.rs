@@ -118,6 +118,32 @@ fn wait_ends_when_a_key_rotation_abandons_a_clear_from_before_a_takeover() {
 }
 
 #[test]
+fn repeated_occupied_executes_before_a_wait_succeeds_after_a_takeover() {
+    let fixture = Fixture::new(20_000, 60_000);
+    for index in 0..BLOCK_COUNT {
+        let (block, generation, is_set_first) = (BlockId(index), index as u16 % 2, index < 2);
+        let [mut sensors, mut successor] = [(); 2].map(|()| fixture.create_sensors(&[index]));
+        for (gateway, state) in [(&mut sensors, Occupied), (&mut successor, Clear)] {
+            gateway.set_state(block, state).unwrap();
+            gateway.wait_until_acknowledged(TIMEOUT).unwrap();
+        }
+        if is_set_first {
+            sensors.set_state(block, Occupied).unwrap();
+        }
+        (sensors.replace_keys(fixture.derive_keys(index, generation))).unwrap();
+        if !is_set_first {
+            sensors.set_state(block, Occupied).unwrap();
+        }
+        sensors.wait_until_acknowledged(TIMEOUT).unwrap();
+        assert_eq!(
+            fixture.read_detection(block),
+            Detection::Occupied,
+            "block={index}"
+        );
+    }
+}
+
+#[test]
 fn clear_expires_while_its_gateway_waits_for_another_sensor() {
     let fixture = Fixture::new(100, 800);
     let [mut sensors, mut successor] =

@@ -1,0 +1,49 @@
+"""A stop that names removed track says INCOMPLETE and exits with 3.
+
+Trigger: change 1 shortens B3 to its first half, and change 2 restores the second half as X3.
+A console with the original files runs `stop B3` and `stop --prefix B`.
+Expected: X3 is stopped, or the console fails. The control makes both edits in one change.
+"""
+
+import copy
+import shutil
+import subprocess
+
+from rules_support import apply_command, build_line_layout, query_block, split_block, submit_change
+from support import Cluster, require, run_case
+
+
+def check_stop(arguments):
+    layout = build_line_layout(4)
+    with Cluster(arguments, layout) as cluster:
+        original = arguments.directory / "original"
+        shutil.copytree(cluster.directory, original)
+        cluster.start_replicas()
+        restored = copy.deepcopy(split_block(layout, "B3"))
+        restored["blocks"][-2]["name"], restored["blocks"][-1]["name"] = "B3", "X3"
+        shortened = restored | {
+            "blocks": restored["blocks"][:-1],
+            "boundaries": [it for it in restored["boundaries"] if it["name"] != "Bn4"],
+        }
+        for each in [restored] if arguments.control else [shortened, restored]:
+            apply_command(cluster, "close", "B3", "--id=7")
+            result = submit_change(cluster, each)
+            assert result.returncode == 0, result
+            apply_command(cluster, "lift", "7")
+        failures = []
+        for index, options in enumerate([["B3"], ["--prefix=B"], ["B3", "--json"]]):
+            console = shutil.copytree(original, arguments.directory / f"console-{index}")
+            result = subprocess.run(
+                [arguments.binary, "dispatch", f"--cluster={console}", "stop", "--id=10", *options],
+                capture_output=True,
+                text=True,
+            )
+            is_stopped = query_block(cluster, "X3")["is_stopped"]
+            print(options, result.returncode, result.stdout, result.stderr)
+            if not is_stopped and result.returncode == 0:
+                failures.append(f"stop {options} exits with 0, and X3 is not stopped")
+            apply_command(cluster, "lift", "10")
+        require(not failures, "; ".join(failures))
+
+
+run_case(check_stop)
