@@ -32,3 +32,14 @@ Longer heartbeats redraw every simulated run on limited links, and some named sc
 | 22 | `requests_cannot_fill_a_slow_link` | 152 ms against 120 ms; no tick waited for a confirmation. Without this fix, at least 4 of 72 seeds exceed that limit too. |
 | 11 | `requests_keep_the_deadline_while_the_links_are_overloaded` | The new cluster's first answer missed the deadline; no tick waited for a confirmation. |
 | 11 | `replica_fetches_withheld_sets_as_fast_as_its_peers_accept_them` | 609 ms against 500 ms; only the cluster's first tick waited for a confirmation. |
+
+## Measured cost
+
+`scripts/benchmark.py` at 1x on a 32-core AMD EPYC. Each pair of builds alternated 3 times. `f5f4c90` has this fix and others.
+
+| Figure | `8392d80` | `ca81fa7` | `ca81fa7`, second pair | `f5f4c90` |
+|---|---|---|---|---|
+| Longest wait with 2 liars, one machine, ms | 42, 54, 145 | 53, 42, 52 | 55, 50, 64 | 51, 46, 47 |
+| The same on four sites, ms | 189, 116, 117 | 154, 120, 122 | 122, 121, 123 | 136, 126, 118 |
+| p50 without faults, ms | 3.7, 3.6, 3.7 | 3.6, 3.7, 3.7 | 3.7, 3.7, 3.6 | 3.8, 3.6, 3.6 |
+| Cores per replica | 1.36, 1.30, 1.34 | 1.29, 1.33, 1.35 | 1.40, 1.37, 1.33 | 1.40, 1.30, 1.34 |

@@ -127,6 +127,7 @@ class Sensor(Device):
     def _prepare_header(self, now_ms: int) -> tuple[int, int]:
         observation, heights = self._reported, self._heights
         assert observation is not None
+        self._is_observation_unsent &= observation.state is not self._observed_state
         is_clear = observation.state is SensorState.CLEAR
         may_repeat = is_clear and not self._is_repeating
         self._height_age_ms = now_ms - (heights.newest_sent_ms or 0) if may_repeat else None

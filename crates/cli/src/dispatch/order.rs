@@ -39,7 +39,7 @@ pub struct Progress {
     pub is_area_unconfirmed: bool,
     /// Whether an identifier has a stop that may be this order's, in another layout.
     pub has_ambiguous_id: bool,
-    /// The errors of the selectors whose track has no complete successors.
+    /// The errors of the selectors that match nothing now, and whose track has no complete successors.
     pub selector_errors: Vec<String>,
 }
 
@@ -105,19 +105,6 @@ impl Order {
                     progress.selector_errors.push(error.to_string());
                 }
             }
-        }
-        // A name can still match a part of its track. A rectangle matches all track that remains.
-        if progress.selector_errors.is_empty() && selection.has_names() {
-            let named_blocks = get_restricted_blocks(&self.restriction);
-            let removed_block = session.exchanges.iter().find_map(|it| match &it.reply {
-                CommandReply::PartlyImposed { removed_blocks, .. } => {
-                    removed_blocks.iter().find(|it| named_blocks.contains(it))
-                }
-                _ => None,
-            });
-            progress.selector_errors.extend(removed_block.map(|&block| {
-                format!("{:?} is removed or shorter", first_layout.block_name(block))
-            }));
         }
         progress.is_area_unconfirmed = false;
         Ok(())

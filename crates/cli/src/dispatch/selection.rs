@@ -46,10 +46,6 @@ impl Selection {
         .collect()
     }
 
-    pub fn has_names(&self) -> bool {
-        !self.names.is_empty() || !self.prefix.is_empty()
-    }
-
     fn match_selectors(&self, layout: &Layout) -> impl Iterator<Item = Result<Vec<BlockId>>> {
         let names = (self.names.iter()).map(|name| Ok(vec![find_block(layout, name)?]));
         let prefixes = self.prefix.iter().map(|prefix| {
