@@ -197,7 +197,7 @@ pub enum ChangeRefusal {
     )]
     RemovedTrackRestricted { id: RestrictionId, block: BlockId },
     #[error(
-        "a new line would lie on the track of block={}; remove the old blocks in the same change, or \
+        "new track would lie on the track of block={}; remove the old blocks in the same change, or \
          give separate track other positions",
         block.0
     )]

@@ -61,9 +61,13 @@ pub(crate) fn transform_snapshot(
             (record.permit).retain(|block| !change.layout.retired_blocks.contains(block));
         }
     }
+    let held_blocks = (snapshot.trains.iter().flat_map(|record| &record.path))
+        .map(|&segment| current.layout.segment_block(segment));
+    let handovers = snapshot.passages.iter().filter(|it| it.is_handover);
     transform_restrictions(
         &mut snapshot.restrictions,
         (&current.layout, &change.layout),
+        held_blocks.chain(handovers.map(|passage| passage.block)),
         current.rules_version,
     )?;
     convert_report_ages(&mut snapshot, &current.parameters, &next.parameters);

@@ -37,13 +37,23 @@ impl ExtentTree {
 
     /// Returns whether `extent` overlaps one that is not of `excluded_owner`.
     pub(crate) fn has_overlap(&self, extent: &Extent, excluded_owner: usize) -> bool {
+        (self.find_overlap(extent, &|owner| owner != excluded_owner)).is_some()
+    }
+
+    /// Returns the owner of an extent that overlaps `extent`, among those for which `is_match` holds.
+    pub(crate) fn find_overlap(
+        &self,
+        extent: &Extent,
+        is_match: &impl Fn(usize) -> bool,
+    ) -> Option<usize> {
         match self {
-            Self::Empty => false,
-            Self::Leaf(owner, other) => *owner != excluded_owner && is_overlapping(extent, other),
-            Self::Branch(bounds, children) => {
-                is_overlapping(extent, bounds)
-                    && (children.iter()).any(|child| child.has_overlap(extent, excluded_owner))
+            Self::Leaf(owner, other) if is_overlapping(extent, other) && is_match(*owner) => {
+                Some(*owner)
             }
+            Self::Branch(bounds, children) if is_overlapping(extent, bounds) => {
+                (children.iter()).find_map(|child| child.find_overlap(extent, is_match))
+            }
+            _ => None,
         }
     }
 }

@@ -21,6 +21,7 @@ mod alignment;
 mod binary;
 mod builder;
 mod change;
+mod drawing;
 mod error;
 mod extent;
 mod file;

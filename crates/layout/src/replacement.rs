@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::hash::Hash;
 
 use crate::change::Draft;
+use crate::drawing::{Drawing, Line};
 use crate::extent::{Extent, ExtentTree};
 use crate::{BlockDefinition, BlockId, Layout, LayoutChange, LayoutError};
 
@@ -17,8 +18,9 @@ pub struct Replacement {
     pub retired_blocks: Vec<BlockId>,
     /// In ascending order.
     pub added_blocks: Vec<BlockId>,
-    /// Whether the added blocks have the length of the retired ones, and connect all their ends and
-    /// remaining neighbours. Otherwise track may be removed, and a later change may add it again.
+    /// Whether the added blocks have the length and the lines of the retired ones, and connect all
+    /// their ends and remaining neighbours. Otherwise track may be removed, and a later change may
+    /// add it again.
     pub is_complete: bool,
 }
 
@@ -73,6 +75,7 @@ struct Side {
     kept_boundaries: BTreeSet<u32>,
     /// By boundary: its position, and how many of the blocks it belongs to.
     boundaries: BTreeMap<u32, ([i32; 2], u8)>,
+    lines: Vec<(BlockId, Line)>,
 }
 
 impl Side {
@@ -88,7 +91,7 @@ impl Side {
 
 /// Changed blocks that are connected through shared boundaries or names.
 #[derive(Default)]
-struct Group {
+pub(crate) struct Group {
     retired: Side,
     added: Side,
 }
@@ -107,16 +110,30 @@ impl Group {
         })
     }
 
-    fn to_replacement(&self) -> Option<Replacement> {
+    pub(crate) fn iter_retired(&self) -> impl Iterator<Item = BlockId> {
+        self.retired.blocks.iter().copied()
+    }
+
+    pub(crate) fn has_equal_ends_and_length(&self) -> bool {
         let Self { retired, added } = self;
         // Each length is rounded to a metre.
         let tolerance_m = (retired.blocks.len() + added.blocks.len()) as u64 / 2;
+        added.length_m.abs_diff(retired.length_m) <= tolerance_m && added.reaches_ends_of(retired)
+    }
+
+    fn has_equal_lines(&self) -> bool {
+        let [retired, added] =
+            [&self.retired, &self.added].map(|it| Drawing::new(it.lines.clone()));
+        retired.covers_drawing(&added) && added.covers_drawing(&retired)
+    }
+
+    fn to_replacement(&self) -> Option<Replacement> {
+        let Self { retired, added } = self;
         (!retired.blocks.is_empty() && !added.blocks.is_empty()).then(|| Replacement {
-            retired_blocks: retired.blocks.iter().copied().collect(),
+            retired_blocks: self.iter_retired().collect(),
             added_blocks: added.blocks.iter().copied().collect(),
-            // Longer track between the same ends can be a diversion.
-            is_complete: added.length_m.abs_diff(retired.length_m) <= tolerance_m
-                && added.reaches_ends_of(retired),
+            // Other lines or another length between the same ends can be a diversion.
+            is_complete: self.has_equal_ends_and_length() && self.has_equal_lines(),
         })
     }
 }
@@ -150,6 +167,23 @@ fn find_transferred_track(groups: &[Group]) -> Option<Replacement> {
 
 fn list_boundaries(block: &BlockDefinition) -> impl Iterator<Item = u32> {
     block.links.iter().flat_map(|&(from, to)| [from, to])
+}
+
+/// `positions_dm` are those before `change`.
+fn get_position(number: u32, positions_dm: &[[i32; 2]], change: &LayoutChange) -> [i32; 2] {
+    match (number as usize).checked_sub(positions_dm.len()) {
+        Some(index) => change.added_boundaries_dm[index],
+        None => positions_dm[number as usize],
+    }
+}
+
+fn iter_lines(
+    block: &BlockDefinition,
+    positions_dm: &[[i32; 2]],
+    change: &LayoutChange,
+) -> impl Iterator<Item = Line> {
+    (block.links.iter())
+        .map(|&(from, to)| [from, to].map(|it| get_position(it, positions_dm, change)))
 }
 
 /// Divides `blocks` into the parts that are connected through equal joints.
@@ -249,6 +283,25 @@ impl Layout {
         })
     }
 
+    /// Returns one of `blocks` that a valid `change` keeps, and on whose lines it adds a link that
+    /// replaces no retired one.
+    pub fn find_overlaid_block(
+        &self,
+        change: &LayoutChange,
+        blocks: impl IntoIterator<Item = BlockId>,
+    ) -> Option<BlockId> {
+        let retired = Drawing::from_blocks(self, change.retired_blocks.iter().copied());
+        let mut lines = (change.added_blocks.iter())
+            .flat_map(|block| iter_lines(block, &self.positions_dm, change))
+            .filter(|&line| line[0] != line[1] && retired.find_covering_block(line).is_none())
+            .peekable();
+        lines.peek()?;
+        let mut kept_blocks = BTreeSet::from_iter(blocks);
+        kept_blocks.retain(|block| !change.retired_blocks.contains(block));
+        let kept = Drawing::from_blocks(self, kept_blocks);
+        lines.find_map(|line| kept.find_covering_block(line))
+    }
+
     /// Like [`Self::list_replacements`], but only by shared boundaries and names. Stored batches of
     /// earlier rules replay with it.
     pub fn list_connected_replacements(&self, change: &LayoutChange) -> Vec<Replacement> {
@@ -256,7 +309,7 @@ impl Layout {
         groups.iter().filter_map(Group::to_replacement).collect()
     }
 
-    fn list_groups(&self, change: &LayoutChange) -> Vec<Group> {
+    pub(crate) fn list_groups(&self, change: &LayoutChange) -> Vec<Group> {
         let mut is_kept = vec![false; self.boundary_count() as usize];
         for block in (self.blocks()).filter(|block| !change.retired_blocks.contains(block)) {
             for number in self.block_links(block).flat_map(|(from, to)| [from, to]) {
@@ -272,7 +325,7 @@ impl Layout {
     }
 }
 
-fn pair_groups(groups: &[Group]) -> Vec<Replacement> {
+pub(crate) fn pair_groups(groups: &[Group]) -> Vec<Replacement> {
     let replacements = groups.iter().filter_map(Group::to_replacement);
     replacements.chain(find_transferred_track(groups)).collect()
 }
@@ -290,10 +343,6 @@ fn list_groups(
         .map(BlockId)
         .zip(change.added_blocks.iter().cloned());
     let definitions: BTreeMap<BlockId, BlockDefinition> = retired.chain(added).collect();
-    let get_position = |number: usize| match number.checked_sub(positions_dm.len()) {
-        Some(index) => change.added_boundaries_dm[index],
-        None => positions_dm[number],
-    };
     let list_numbers = |block: BlockId| list_boundaries(&definitions[&block]);
     let create_side = |blocks: BTreeSet<BlockId>| {
         let mut side = Side {
@@ -302,8 +351,10 @@ fn list_groups(
         };
         for &block in &blocks {
             side.length_m += u64::from(definitions[&block].length_m);
+            let lines = iter_lines(&definitions[&block], positions_dm, change);
+            side.lines.extend(lines.map(|line| (block, line)));
             for number in BTreeSet::from_iter(list_numbers(block)) {
-                let position = get_position(number as usize);
+                let position = get_position(number, positions_dm, change);
                 side.boundaries.entry(number).or_insert((position, 0)).1 += 1;
                 side.kept_boundaries
                     .extend(is_kept(number).then_some(number));

@@ -28,10 +28,20 @@ fn replace_blocks(blocks: &mut Vec<BlockId>, replacements: &[Replacement]) {
     blocks.extend(BTreeSet::from_iter(added_blocks));
 }
 
+fn get_blocks(record: &mut RestrictionRecord) -> Option<&mut Vec<BlockId>> {
+    match &mut record.restriction {
+        Restriction::Closure { blocks }
+        | Restriction::StopBlocks { blocks }
+        | Restriction::SpeedLimit { blocks, .. } => Some(blocks),
+        Restriction::StopTrain { .. } | Restriction::StopAll => None,
+    }
+}
+
 /// Adapts `records` to `change` of `layout`. After a refusal they must be discarded.
 pub(crate) fn transform_restrictions(
     records: &mut [RestrictionRecord],
     (layout, change): (&Layout, &LayoutChange),
+    held_blocks: impl IntoIterator<Item = BlockId>,
     rules_version: RulesVersion,
 ) -> Result<(), ChangeRefusal> {
     let is_checked = rules_version != RulesVersion::V2;
@@ -39,8 +49,15 @@ pub(crate) fn transform_restrictions(
         true => MAX_STORED_RESTRICTION_BLOCK_COUNT,
         false => MAX_RESTRICTION_BLOCK_COUNT,
     };
-    // The copy would have neither the restrictions nor the holders of the track.
-    if is_checked && let Some(block) = layout.find_duplicated_block(change) {
+    let protected_blocks = (records.iter_mut().filter_map(get_blocks))
+        .flat_map(|blocks| blocks.iter().copied())
+        .chain(held_blocks);
+    // The copy would have neither the restrictions nor the holders of the track. On restricted or
+    // held track, a line that joins others counts too: a layout cannot tell which one is the original.
+    if is_checked
+        && let Some(block) = (layout.find_duplicated_block(change))
+            .or_else(|| layout.find_overlaid_block(change, protected_blocks))
+    {
         return Err(ChangeRefusal::DuplicateTrack { block });
     }
     let replacements = if is_checked {
@@ -50,25 +67,20 @@ pub(crate) fn transform_restrictions(
         (replacements.iter_mut()).for_each(|replacement| replacement.is_complete = false);
         replacements
     };
-    for RestrictionRecord {
-        id, restriction, ..
-    } in records
-    {
-        let (Restriction::Closure { blocks }
-        | Restriction::StopBlocks { blocks }
-        | Restriction::SpeedLimit { blocks, .. }) = restriction
-        else {
+    for record in records {
+        let id = record.id;
+        let Some(blocks) = get_blocks(record) else {
             continue;
         };
         if is_checked
             && !change.added_blocks.is_empty()
             && let Some(&block) = blocks.iter().find(|&&block| layout.is_retired(block))
         {
-            return Err(ChangeRefusal::RemovedTrackRestricted { id: *id, block });
+            return Err(ChangeRefusal::RemovedTrackRestricted { id, block });
         }
         replace_blocks(blocks, &replacements);
         if blocks.len() > max_block_count {
-            return Err(ChangeRefusal::RestrictionTooLarge { id: *id });
+            return Err(ChangeRefusal::RestrictionTooLarge { id });
         }
     }
     Ok(())

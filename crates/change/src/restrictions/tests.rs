@@ -39,6 +39,7 @@ fn create_layout(track: &Track, y_m: f64) -> Layout {
 struct Network {
     layout: Layout,
     record: RestrictionRecord,
+    held_block: Option<BlockId>,
     rules_version: RulesVersion,
 }
 
@@ -53,6 +54,7 @@ impl Network {
                 owner: DispatcherId(0),
                 restriction: Restriction::StopBlocks { blocks },
             },
+            held_block: None,
             rules_version: RulesVersion::V3,
         }
     }
@@ -60,7 +62,12 @@ impl Network {
     fn change_layout(&mut self, target: &Layout) -> Result<(), ChangeRefusal> {
         let change = self.layout.compute_change(target);
         let mut records = [self.record.clone()];
-        transform_restrictions(&mut records, (&self.layout, &change), self.rules_version)?;
+        transform_restrictions(
+            &mut records,
+            (&self.layout, &change),
+            self.held_block,
+            self.rules_version,
+        )?;
         [self.record] = records;
         self.layout = self.layout.apply_changes([&change]).unwrap();
         Ok(())
@@ -116,6 +123,61 @@ fn track_that_a_longer_diversion_replaces_stays_restricted() {
     let (id, block) = (RestrictionId(1), BlockId(1));
     let refusal = ChangeRefusal::RemovedTrackRestricted { id, block };
     assert_eq!(network.change_track(&blocks), Err(refusal));
+}
+
+/// Each block has a name, a length in metres and the names of its boundaries.
+fn create_network(blocks: &[(&str, u32, &[[&str; 2]])]) -> Layout {
+    let (mut builder, mut numbers) = (LayoutBuilder::default(), BTreeMap::new());
+    for (name, length_m, links) in blocks {
+        // A name is `X,Y`, and a further field distinguishes boundaries at one position.
+        let mut get_number = |name: &str| {
+            let mut values = name.split(',').map(|it| it.parse().unwrap());
+            let [x_m, y_m] = [(); 2].map(|()| values.next().unwrap());
+            *(numbers.entry(name.to_owned()))
+                .or_insert_with(|| builder.add_boundary(Point { x_m, y_m }).unwrap())
+        };
+        let links = Vec::from_iter((links.iter()).map(|it| (get_number(it[0]), get_number(it[1]))));
+        builder.add_block(name, *length_m, &links).unwrap();
+    }
+    builder.build().unwrap()
+}
+
+#[test]
+fn track_that_a_diversion_of_equal_length_replaces_stays_restricted() {
+    let (id, block) = (RestrictionId(1), BlockId(1));
+    let removed = ChangeRefusal::RemovedTrackRestricted { id, block };
+    let duplicate = ChangeRefusal::DuplicateTrack { block: BlockId(3) };
+    let curved: &[(_, _, &[_])] = &[
+        ("D1", 50, &[["100,0", "150,20"]]),
+        ("D2", 50, &[["150,20", "200,0"]]),
+    ];
+    // As far as a layout tells, this only renames the block.
+    let straight: &[(_, _, &[_])] = &[("D", 100, &[["100,0", "200,0"]])];
+    for (diversion, expected) in [(curved, removed), (straight, duplicate)] {
+        let track = create_track(&[("A", 0..1), ("B", 1..2), ("C", 2..3)]);
+        let mut network = Network::new(&track, "B");
+        let plain: &[(_, _, &[_])] = &[
+            ("A", 100, &[["0,0", "100,0"]]),
+            ("C", 100, &[["200,0", "300,0"]]),
+        ];
+        let switches: &[(_, _, &[_])] = &[
+            ("A", 100, &[["0,0", "100,0"], ["0,0", "100,0,1"]]),
+            ("C", 100, &[["200,0", "300,0"], ["200,0,1", "300,0"]]),
+            ("X", 100, &[["100,0,1", "200,0,1"]]),
+        ];
+        let [diverted, restored] =
+            [plain, switches].map(|blocks| create_network(&[blocks, diversion].concat()));
+        network.change_layout(&diverted).unwrap();
+        assert_eq!(network.change_layout(&restored), Err(expected));
+        network.record.restriction = Restriction::StopAll;
+        if expected == duplicate {
+            network.held_block = network.layout.find_block("D");
+            assert_eq!(network.change_layout(&restored), Err(duplicate));
+            network.held_block = None;
+        }
+        // Track without a restriction and a holder may be drawn twice.
+        assert_eq!(network.change_layout(&restored), Ok(()));
+    }
 }
 
 #[test]

@@ -201,7 +201,7 @@ pub fn split_block(block: u32) -> LayoutChange {
     };
     LayoutChange {
         retired_blocks: [BlockId(block)].into(),
-        added_boundaries_dm: vec![[0, 10]],
+        added_boundaries_dm: vec![[10 * block as i32 + 5, 0]],
         added_blocks: [("a", (block, 9)), ("b", (9, block + 1))]
             .map(define_block)
             .into(),
