@@ -1,8 +1,8 @@
-"""A stop that names removed track says INCOMPLETE and exits with 3.
+"""A stop from older files covers track that one change removed and another restored.
 
 Trigger: change 1 shortens B3 to its first half, and change 2 restores the second half as X3.
 A console with the original files runs `stop B3` and `stop --prefix B`.
-Expected: X3 is stopped, or the console fails. The control makes both edits in one change.
+Expected: X3 is stopped, and the console exits with 0. The control makes both edits in one change.
 """
 
 import copy
@@ -40,9 +40,10 @@ def check_stop(arguments):
             )
             is_stopped = query_block(cluster, "X3")["is_stopped"]
             print(options, result.returncode, result.stdout, result.stderr)
-            if not is_stopped and result.returncode == 0:
-                failures.append(f"stop {options} exits with 0, and X3 is not stopped")
-            apply_command(cluster, "lift", "10")
+            if not is_stopped or result.returncode != 0:
+                failures.append(f"stop {options} exits with {result.returncode}, {is_stopped=}")
+            has_second_part = is_stopped and not arguments.control
+            apply_command(cluster, "lift", "10", *(["11"] if has_second_part else []))
         require(not failures, "; ".join(failures))
 
 

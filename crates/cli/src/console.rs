@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use serde::Serialize;
-use vumara_authority::CommandReply;
+use vumara_authority::{CommandReply, DispatcherId};
 use vumara_client::{DispatcherClient, ServiceConfig};
 use vumara_config::{ClusterConfig, ClusterDirectory, read_device_keys};
 use vumara_protocol::{DeviceClass, DeviceId, DeviceKeys, ReplicaId};
@@ -114,10 +114,15 @@ impl ConsoleArguments {
     pub fn connect(&self, config: &ClusterConfig) -> Result<Console> {
         let (keys, newest) = self.load_keys(config)?;
         let timeout = Duration::from_secs(self.timeout_s);
+        let Some(DeviceClass::Dispatcher(index)) = newest.roster.classify_device(keys.device)
+        else {
+            unreachable!("load_keys() selects a dispatcher");
+        };
         let client = DispatcherClient::connect(&ServiceConfig::from(&newest), keys, timeout)
             .context("cannot open the dispatcher's session, so no command was sent")?;
         Ok(Console {
             client,
+            dispatcher: DispatcherId(index),
             timeout,
             saved_number: config.number(),
         })
@@ -158,6 +163,7 @@ fn wait_for_devices(
 
 pub struct Console {
     pub client: DispatcherClient,
+    pub dispatcher: DispatcherId,
     pub timeout: Duration,
     /// The configuration that the files beside the cluster file have.
     saved_number: u32,

@@ -347,6 +347,29 @@ fn a_repeated_stop_completes_an_area_or_says_that_it_is_incomplete() {
 }
 
 #[test]
+fn an_order_does_not_count_another_dispatcher_s_restriction_as_its_own() {
+    let cluster = start_cluster(4_100, 4);
+    assert_output(&cluster, "stop --prefix B --id 50", 0, "lift 50 51");
+    assert_output(&cluster, "close B1 --id 60", 0, "lift 60");
+    for (order, id) in [("stop --prefix B", 50), ("close B1", 60)] {
+        let line = format!("--dispatcher 1 {order} --id {id}");
+        let expected = format!("INCOMPLETE: restriction {id} belongs to dispatcher 0");
+        let text = assert_output(&cluster, &line, REFUSED, &expected);
+        assert!(!text.contains("To lift"), "{text}");
+    }
+}
+
+#[test]
+fn a_held_closure_has_a_track_state() {
+    let cluster = start_cluster(8, 4);
+    cluster.grant_path();
+    for line in ["close B2 B3 --id 1", "show-restriction 1"] {
+        let track = &query_results(&cluster, line)[0]["track"];
+        assert_eq!(track, &json!({"state": "held", "block": 2}), "{line}");
+    }
+}
+
+#[test]
 fn each_part_of_a_closure_states_the_height_of_its_check() {
     let cluster = start_cluster(4_100, 4);
     let text = assert_output(&cluster, "close --prefix B", 0, "");

@@ -17,11 +17,15 @@ use vumara_protocol::REPLICA_COUNT;
 
 /// The test's line, with `B5` in two halves and the new block `B8` at its end.
 fn create_next_layout() -> Layout {
-    let names = ["B0", "B1", "B2", "B3", "B4", "B5a", "B5b", "B6", "B7", "B8"];
+    create_line(&["B0", "B1", "B2", "B3", "B4", "B5a", "B5b", "B6", "B7", "B8"])
+}
+
+/// A block has 250 m if its name contains a 5, and otherwise 500 m.
+fn create_line(names: &[&str]) -> Layout {
     let (mut builder, mut x_m) = (LayoutBuilder::default(), 0.0);
     builder.add_boundary(Point::default()).unwrap();
     for (number, name) in (0..).zip(names) {
-        let length_m = if name.starts_with("B5") { 250 } else { 500 };
+        let length_m = if name.contains('5') { 250 } else { 500 };
         x_m += f64::from(length_m);
         builder.add_boundary(Point { x_m, y_m: 0.0 }).unwrap();
         let links = [(number, number + 1)];
@@ -304,4 +308,31 @@ fn a_stop_that_names_removed_track_is_incomplete() {
     assert!(text.contains("INCOMPLETE: \"B7\" is not"), "{text}");
     assert_eq!(list_stopped_blocks(&cluster, &list_lift_ids(&text)), ["B0"]);
     expect_status(&cluster, "dispatch stop --prefix B", 0);
+}
+
+#[test]
+fn a_stop_covers_track_that_one_change_removed_and_another_restored() {
+    let cluster = LocalCluster::start();
+    let path = cluster.directory.0.join("network.json");
+    let names = ["B0", "B1", "B2", "B3", "B4", "B5", "X5", "X6", "B7"];
+    for block_count in [6, 9] {
+        create_line(&names[..block_count]).save(&path).unwrap();
+        let area = if block_count == 6 { "B5 B6 B7" } else { "B5" };
+        expect_status(&cluster, &format!("dispatch close {area} --id 7"), 0);
+        apply_change(&cluster, "--layout network.json");
+        publish_change(&cluster);
+        expect_status(&cluster, "dispatch lift 7", 0);
+        expect_status(&cluster, "change sync", 0);
+    }
+    for (selection, expected) in [
+        ("B5", "B5 X5 X6"),
+        ("B0 B6", "B0 B5 X5 X6"),
+        ("--prefix B", "B0 B1 B2 B3 B4 B5 B7 X5 X6"),
+        ("B4", "B4"),
+    ] {
+        _ = fs::remove_file(get_changes_file(&cluster));
+        let text = expect_status(&cluster, &format!("dispatch stop {selection}"), 0);
+        let names = list_stopped_blocks(&cluster, &list_lift_ids(&text));
+        assert_eq!(names.join(" "), expected, "{text}");
+    }
 }

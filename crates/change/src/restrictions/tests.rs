@@ -5,7 +5,7 @@ use rand::{RngExt, SeedableRng};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use vumara_authority::{DispatcherId, RestrictionId};
-use vumara_layout::{LayoutBuilder, Point};
+use vumara_layout::{LayoutBuilder, LayoutMapping, Point, list_removed_blocks, list_successors};
 
 /// The real track is a row of sections of this length. A layout has some of them.
 const SECTION_LENGTH_M: u32 = 100;
@@ -268,6 +268,41 @@ fn draw_track(track: &Track, random: &mut ChaCha8Rng) -> Track {
         start = end;
     }
     track
+}
+
+#[test]
+fn a_mapping_finds_all_track_of_a_block_after_any_sequence_of_changes() {
+    let mut checked_count = 0;
+    for seed in 0..3_000 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let first_track = draw_track(&Track::new(), &mut random);
+        let first_layout = create_layout(&first_track, 0.0);
+        let (mut track, mut layout, mut y_m) = (first_track.clone(), first_layout.clone(), 0.0);
+        let mut replacements = Vec::new();
+        for _ in 0..3 {
+            track = draw_track(&track, &mut random);
+            y_m += f64::from(random.random_bool(0.1));
+            let change = layout.compute_change(&create_layout(&track, y_m));
+            replacements.extend(layout.list_replacements(&change));
+            layout = layout.apply_changes([&change]).unwrap();
+        }
+        let mapping = LayoutMapping::new(&first_layout, &layout);
+        let is_retired = |block| layout.is_retired(block);
+        for (first_name, stopped) in &first_track {
+            let area = [first_layout.find_block(first_name).unwrap()];
+            let mut blocks = list_successors(&area, &replacements, is_retired);
+            let removed_blocks = list_removed_blocks(&area, &replacements, is_retired);
+            blocks.extend(mapping.list_successors(&removed_blocks));
+            for (name, sections) in &track {
+                if sections.start < stopped.end && stopped.start < sections.end {
+                    let block = layout.find_block(name).unwrap();
+                    assert!(blocks.contains(&block), "seed={seed} name={name}");
+                    checked_count += 1;
+                }
+            }
+        }
+    }
+    assert!(checked_count > 5_000, "checked_count={checked_count}");
 }
 
 #[test]

@@ -44,7 +44,7 @@ pub fn check_closures(
     }
 }
 
-/// Asks for the state of the track if `exchange` imposed or showed a closure that no train holds.
+/// Asks for the state of the track if `exchange` imposed or showed a closure.
 /// `printed_blocks` are the blocks that the output lists for it.
 fn check_closure(
     console: &mut Console,
@@ -56,7 +56,7 @@ fn check_closure(
     else {
         return None;
     };
-    if summary.kind != RestrictionKind::Closure || !summary.is_in_force {
+    if summary.kind != RestrictionKind::Closure {
         return None;
     }
     let answer = console.client.check_closure(summary.id, console.timeout);

@@ -5,10 +5,10 @@ use std::ops::Range;
 
 use anyhow::{Context, Result};
 use vumara_authority::{
-    BlockId, Command, CommandRefusal, CommandReply, MAX_RESTRICTION_BLOCK_COUNT, Restriction,
-    RestrictionId,
+    BlockId, Command, CommandRefusal, CommandReply, DispatcherId, MAX_RESTRICTION_BLOCK_COUNT,
+    Restriction, RestrictionId,
 };
-use vumara_layout::{list_removed_blocks, list_successors};
+use vumara_layout::{Layout, LayoutMapping, list_removed_blocks, list_successors};
 use vumara_observer::audit::get_restricted_blocks;
 
 use super::configuration::KnownConfiguration;
@@ -39,7 +39,9 @@ pub struct Progress {
     pub is_area_unconfirmed: bool,
     /// Whether an identifier has a stop that may be this order's, in another layout.
     pub has_ambiguous_id: bool,
-    /// The errors of the selectors that match nothing now, and whose track has no complete successors.
+    /// The identifier that refused a part, and its owner, if that is another dispatcher.
+    pub foreign_restriction: Option<(RestrictionId, DispatcherId)>,
+    /// The errors of the selectors that match nothing now, and whose track is not all in the layout.
     pub selector_errors: Vec<String>,
 }
 
@@ -47,6 +49,7 @@ impl Progress {
     /// An order of one restriction that fails needs no more than its refusal or error.
     pub fn is_incomplete(&self) -> bool {
         match self.ids.len() {
+            _ if self.foreign_restriction.is_some() => true,
             0 => self.missing_count > 1 || self.has_ambiguous_id,
             _ if !self.selector_errors.is_empty() => true,
             _ => self.missing_count > 0 || self.is_area_unconfirmed,
@@ -63,7 +66,7 @@ impl Order {
 
     /// Stops the blocks that the console knows before it asks for anything, so that no download
     /// delays them. The replicas substitute the successors of retired blocks. Then it stops the
-    /// blocks of `selection` that only a newer layout has.
+    /// blocks of `selection` that only a newer layout has, and track that has returned under any name.
     pub fn impose_stop(
         &self,
         session: &mut Session,
@@ -71,7 +74,8 @@ impl Order {
         known: &mut KnownConfiguration,
         selection: &Selection,
     ) -> Result<()> {
-        let mut blocks = get_restricted_blocks(&self.restriction).to_vec();
+        let area = get_restricted_blocks(&self.restriction);
+        let mut blocks = area.to_vec();
         progress.is_area_unconfirmed = true;
         let first_layout = known.clone_layout().expect("a stop loads the layout");
         while match self.impose_parts(session, progress, &blocks)? {
@@ -82,13 +86,17 @@ impl Order {
                 .get_layout()
                 .expect("update_layout() loads the layout");
             let covered_blocks = read_covered_blocks(session, &progress.ids)?;
-            // A name that has been retired needs no match if the replicas have stopped its successors.
-            if progress.missing_count > 0 && selection.find_blocks(layout).is_err() {
+            let mut live_area = follow_retired_blocks(area, &first_layout, known)?;
+            live_area.extend(selection.list_matches(layout));
+            blocks = live_area.difference(&covered_blocks).copied().collect();
+            // A name that has been retired needs no match if its track is stopped.
+            if blocks.is_empty()
+                && progress.missing_count > 0
+                && selection.find_blocks(layout).is_err()
+            {
                 return Ok(());
             }
             session.exchanges.retain(|it| !is_unknown_block(&it.reply));
-            blocks = selection.list_matches(layout);
-            blocks.retain(|block| !covered_blocks.contains(block));
             progress.missing_count = 0;
             if blocks.is_empty() {
                 break;
@@ -98,10 +106,11 @@ impl Order {
         let lost_matches = selection.list_lost_matches(&first_layout, layout);
         if !lost_matches.is_empty() {
             let replacements = known.list_replacements()?;
+            let mapping = LayoutMapping::new(&first_layout, layout);
             for (blocks, error) in lost_matches {
-                if !list_removed_blocks(&blocks, &replacements, |it| layout.is_retired(it))
-                    .is_empty()
-                {
+                let removed_blocks =
+                    list_removed_blocks(&blocks, &replacements, |it| layout.is_retired(it));
+                if removed_blocks.into_iter().any(|it| mapping.is_resized(it)) {
                     progress.selector_errors.push(error.to_string());
                 }
             }
@@ -127,14 +136,16 @@ impl Order {
                 },
             reply: CommandReply::Refused(CommandRefusal::IdentifierInUse),
             ..
-        }) = session.exchanges.last().filter(|_| self.first_id.is_some())
+        }) = (session.exchanges.last())
+            .filter(|_| self.first_id.is_some() && progress.foreign_restriction.is_none())
         else {
             return Ok(false);
         };
         let id = *id;
         let mut parts = BTreeSet::from([get_restricted_blocks(restriction).to_vec()]);
         progress.has_ambiguous_id = true;
-        let Some(Restriction::StopBlocks { mut blocks }) = read_restriction(session, id)? else {
+        let Some((_, Restriction::StopBlocks { mut blocks })) = read_restriction(session, id)?
+        else {
             progress.has_ambiguous_id = false;
             return Ok(false);
         };
@@ -190,8 +201,13 @@ impl Order {
                 reply if is_stop && is_unknown_block(reply) => continue,
                 // A repeated command continues where the reply to an earlier one was lost.
                 CommandReply::Refused(CommandRefusal::IdentifierInUse) => {
-                    if read_restriction(session, id)? != Some(restriction) {
-                        return Ok(false);
+                    match read_restriction(session, id)? {
+                        Some((owner, _)) if owner != session.console.dispatcher => {
+                            progress.foreign_restriction = Some((id, owner));
+                            return Ok(false);
+                        }
+                        Some((_, stored)) if stored == restriction => {}
+                        _ => return Ok(false),
                     }
                 }
                 _ => return Ok(false),
@@ -255,10 +271,39 @@ fn is_unknown_block(reply: &CommandReply) -> bool {
     )
 }
 
-fn read_restriction(session: &mut Session, id: RestrictionId) -> Result<Option<Restriction>> {
+/// Returns the live blocks that can be the track of the retired blocks of `area`, which is in
+/// `first_layout`: their successors, and track that one change removed and a later one restored.
+fn follow_retired_blocks(
+    area: &[BlockId],
+    first_layout: &Layout,
+    known: &KnownConfiguration,
+) -> Result<BTreeSet<BlockId>> {
+    let layout = known.get_layout().expect("a stop loads the layout");
+    let is_retired = |block| layout.is_retired(block);
+    let retired_blocks = Vec::from_iter(area.iter().copied().filter(|&it| is_retired(it)));
+    if retired_blocks.is_empty() {
+        return Ok(BTreeSet::new());
+    }
+    let replacements = known.list_replacements()?;
+    let removed_blocks = list_removed_blocks(area, &replacements, is_retired);
+    let mapping = LayoutMapping::new(first_layout, layout);
+    let mut blocks = BTreeSet::from_iter(mapping.list_successors(&removed_blocks));
+    blocks.extend(list_successors(&retired_blocks, &replacements, is_retired));
+    blocks.extend(mapping.list_overlying_blocks(&retired_blocks));
+    Ok(blocks)
+}
+
+/// Returns the owner too.
+fn read_restriction(
+    session: &mut Session,
+    id: RestrictionId,
+) -> Result<Option<(DispatcherId, Restriction)>> {
     Ok(
         match session.send_query(&Command::ShowRestriction { id })? {
-            CommandReply::Restriction { restriction, .. } => Some(restriction),
+            CommandReply::Restriction {
+                summary,
+                restriction,
+            } => Some((summary.owner, restriction)),
             _ => None,
         },
     )
@@ -268,7 +313,7 @@ fn read_restriction(session: &mut Session, id: RestrictionId) -> Result<Option<R
 fn read_covered_blocks(session: &mut Session, ids: &[RestrictionId]) -> Result<BTreeSet<BlockId>> {
     let mut covered_blocks = BTreeSet::new();
     for &id in ids {
-        let Some(Restriction::StopBlocks { blocks }) = read_restriction(session, id)? else {
+        let Some((_, Restriction::StopBlocks { blocks })) = read_restriction(session, id)? else {
             continue;
         };
         covered_blocks.extend(&blocks);

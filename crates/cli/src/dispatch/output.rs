@@ -123,6 +123,12 @@ impl Report<'_> {
         } = self.progress;
         let part_count = ids.len() + missing_count;
         let mut lines = Vec::new();
+        lines.extend(self.progress.foreign_restriction.map(|(id, owner)| {
+            format!(
+                "INCOMPLETE: restriction {} belongs to dispatcher {}, who can lift it alone. Choose another --id.",
+                id.0, owner.0
+            )
+        }));
         match (self.progress.is_incomplete(), missing_count) {
             (true, 0) if !self.progress.selector_errors.is_empty() => {
                 lines.extend(self.progress.selector_errors.iter().map(|error| {
@@ -297,7 +303,10 @@ impl Report<'_> {
             RestrictionKind::SpeedLimit { speed_kmh } => format!("{speed_kmh} km/h on {blocks}"),
         };
         let state = match (summary.kind, track_state) {
-            _ if !summary.is_in_force || matches!(track_state, Some(TrackState::Held { .. })) => {
+            _ if track_state.map_or(!summary.is_in_force, |it| {
+                matches!(it, TrackState::Held { .. })
+            }) =>
+            {
                 "NOT YET IN FORCE: a train still holds one of its blocks".to_owned()
             }
             (_, Some(TrackState::Clear)) => "in force".to_owned(),

@@ -1,0 +1,61 @@
+//! Finds the track of an earlier layout's blocks in a later layout, after any number of changes.
+
+use std::collections::BTreeSet;
+
+use crate::drawing::Drawing;
+use crate::replacement::pair_groups;
+use crate::{BlockId, Layout, LayoutChange, Replacement, list_successors};
+
+/// Compares two layouts of a cluster as if one change had led from the first to the second. So it
+/// also follows track that one change removed and another restored.
+pub struct LayoutMapping<'a> {
+    earlier: &'a Layout,
+    later: &'a Layout,
+    change: LayoutChange,
+    replacements: Vec<Replacement>,
+    /// The retired blocks whose group has other ends or another length afterwards.
+    resized_blocks: BTreeSet<BlockId>,
+}
+
+impl<'a> LayoutMapping<'a> {
+    /// The time is linear in the sizes of both layouts.
+    pub fn new(earlier: &'a Layout, later: &'a Layout) -> Self {
+        let change = earlier.compute_change(later);
+        let groups = earlier.list_groups(&change);
+        let resized_groups = groups.iter().filter(|it| !it.has_equal_ends_and_length());
+        Self {
+            earlier,
+            later,
+            replacements: pair_groups(&groups),
+            resized_blocks: BTreeSet::from_iter(resized_groups.flat_map(|it| it.iter_retired())),
+            change,
+        }
+    }
+
+    /// Returns the live blocks of the later layout that can be the track of the earlier `blocks`.
+    pub fn list_successors(&self, blocks: &[BlockId]) -> Vec<BlockId> {
+        let is_retired = |block| self.change.retired_blocks.contains(&block);
+        let get_name = |block: BlockId| match block.0.checked_sub(self.earlier.block_count()) {
+            Some(index) => &self.change.added_blocks[index as usize].name,
+            None => self.earlier.block_name(block),
+        };
+        let successors = list_successors(blocks, &self.replacements, is_retired).into_iter();
+        (successors.filter_map(|block| self.later.find_block(get_name(block)))).collect()
+    }
+
+    /// Returns the live blocks that only the later layout has, and draws on the earlier `blocks`.
+    pub fn list_overlying_blocks(&self, blocks: &[BlockId]) -> Vec<BlockId> {
+        let drawing = Drawing::from_blocks(self.earlier, blocks.iter().copied());
+        let is_overlying = |&block: &BlockId| {
+            (self.later.iter_lines(block))
+                .any(|line| line[0] != line[1] && drawing.find_covering_block(line).is_some())
+        };
+        let added_blocks = (self.later.blocks()).skip(self.earlier.block_count() as usize);
+        added_blocks.filter(is_overlying).collect()
+    }
+
+    /// Whether the successors of the earlier `block` end elsewhere, or differ in length.
+    pub fn is_resized(&self, block: BlockId) -> bool {
+        self.resized_blocks.contains(&block)
+    }
+}
