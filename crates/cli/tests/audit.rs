@@ -196,7 +196,16 @@ fn interrupt_observer(cluster: &LocalCluster) {
     cluster.wait_for_audit_height(1);
     drop(observer);
     let summary: Vec<Value> = collect_lines(cluster, &["verify", "--json", "--allow-gaps"]);
-    let mut height = summary[0]["last_batch"]["height"].as_u64().unwrap();
+    let height = wait_for_pruning(
+        cluster,
+        summary[0]["last_batch"]["height"].as_u64().unwrap(),
+    );
+    let _observer = cluster.start_observer();
+    cluster.wait_for_audit_height(height);
+}
+
+/// Waits until no replica needs the batch after `height` for its peers. Returns the final height.
+fn wait_for_pruning(cluster: &LocalCluster, mut height: u64) -> u64 {
     // Each replica retains the batches since its previous stable checkpoint.
     for _ in 0..3 {
         for index in 0..7 {
@@ -209,8 +218,7 @@ fn interrupt_observer(cluster: &LocalCluster) {
             .node
             .final_height;
     }
-    let _observer = cluster.start_observer();
-    cluster.wait_for_audit_height(height);
+    height
 }
 
 #[test]
@@ -222,6 +230,39 @@ fn fills_from_the_archives_what_was_pruned_while_the_observer_was_down() {
         summary[0]["batch_count"],
         summary[0]["last_batch"]["height"]
     );
+}
+
+#[test]
+fn a_slow_archive_loses_no_batch_to_pruning_or_to_a_restart() {
+    for is_restarted in [false, true] {
+        let mut cluster = LocalCluster::create();
+        // The archive thread blocks while it opens a FIFO.
+        let fifo_paths = Vec::from_iter((0..7).map(|index| {
+            let directory = cluster.get_replica_path(index, "data.archive");
+            fs::create_dir(&directory).unwrap();
+            directory.join("0000000000-00000000000000000001.batches")
+        }));
+        let status = std::process::Command::new("mkfifo")
+            .args(&fifo_paths)
+            .status();
+        assert!(status.unwrap().success());
+        cluster.start_replicas(0..7);
+        let height = wait_for_pruning(&cluster, 1);
+        if is_restarted {
+            (0..7).for_each(|index| _ = cluster.stop_replica(index, Signal::KILL));
+            (fifo_paths.iter()).for_each(|path| fs::remove_file(path).unwrap());
+            cluster.start_replicas(0..7);
+        } else {
+            (fifo_paths.iter()).for_each(|path| drop(fs::File::create(path).unwrap()));
+        }
+        let _observer = cluster.start_observer();
+        cluster.wait_for_audit_height(height);
+        let summary: Vec<Value> = collect_lines(&cluster, &["verify", "--json"]);
+        assert_eq!(
+            summary[0]["batch_count"], summary[0]["last_batch"]["height"],
+            "is_restarted={is_restarted}"
+        );
+    }
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The ordering thread: drives the `Node` with peer messages, inputs and execution's reports.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender};
 use std::time::{Duration, Instant};
@@ -7,8 +8,9 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use mio::Events;
 use vumara_consensus::{Action, ExecutionCommand, ExecutionEvent, Micros, Node, RelayCommand};
-use vumara_protocol::{InputList, REPLICA_COUNT};
+use vumara_protocol::{BatchId, InputList, REPLICA_COUNT};
 
+use crate::archive::Archive;
 use crate::execution::SnapshotQueue;
 use crate::hooks::{PeerContext, PeerInterceptor};
 use crate::inbox::Inbox;
@@ -43,6 +45,9 @@ pub(crate) struct OrderingThread {
     pub snapshots: Arc<SnapshotQueue>,
     pub follower_requests: Receiver<FollowerRequest>,
     pub status: Arc<StatusBoard>,
+    pub archive: Arc<Archive>,
+    /// The stable checkpoints up to which the log is pruned once the archive has synced their batches.
+    pub pending_prunes: VecDeque<BatchId>,
 }
 
 impl OrderingThread {
@@ -59,6 +64,7 @@ impl OrderingThread {
         let mut observer_transfer = ObserverTransfer::default();
         let mut deadline = Instant::now();
         let mut next_status = deadline;
+        self.release_archived_batches(deadline);
         while !shutdown.is_requested() {
             self.poll.wait_until(&mut socket_events, deadline)?;
             let now = Instant::now();
@@ -105,6 +111,7 @@ impl OrderingThread {
             if now >= next_status {
                 next_status = now + STATUS_INTERVAL;
                 (self.node).set_wall_clock(self.clock.read_micros(), self.wall_clock.read_ms());
+                self.release_archived_batches(now);
                 self.publish_status(node_time, &mut violation_counts)?;
             }
             deadline = self.clock.limit_deadline(
@@ -113,6 +120,17 @@ impl OrderingThread {
             );
         }
         Ok(())
+    }
+
+    /// Lets the node and its log drop the batches that the archive has. The node drops all stable ones
+    /// at its limit of retained bytes. The archive then skips them, which also bounds the log.
+    fn release_archived_batches(&mut self, now: Instant) {
+        let progress = self.archive.get_progress(now);
+        self.node.set_archived_height(progress.copied_height);
+        let is_synced = |batch: &mut BatchId| batch.height <= progress.synced_height;
+        while let Some(batch) = self.pending_prunes.pop_front_if(is_synced) {
+            self.log.push_command(LogCommand::Prune(batch.view));
+        }
     }
 
     fn create_context(&mut self, now: Micros) -> PeerContext<'_> {
@@ -147,7 +165,7 @@ impl OrderingThread {
                 .snapshots
                 .update_work(|work| work.fetched_image = Some(image)),
             Action::Prune(batch) => {
-                self.log.push_command(LogCommand::Prune(batch.view));
+                self.pending_prunes.push_back(batch);
                 self.snapshots
                     .update_work(|work| work.stable_height = Some(batch.height));
             }

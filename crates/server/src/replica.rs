@@ -267,9 +267,9 @@ fn start_threads(
         budget: ServingBudget::new(config.consensus.serving_bytes_per_s),
         metrics: Arc::clone(&metrics),
     });
-    let archive_metrics = Arc::clone(&metrics);
+    let (running_archive, archive_metrics) = (Arc::clone(&archive), Arc::clone(&metrics));
     threads.spawn_thread("archive", move |shutdown| {
-        archive.run(&node_requester, &archive_metrics, shutdown);
+        running_archive.run(&node_requester, &archive_metrics, shutdown);
         Ok(())
     })?;
     let service = ServiceThread {
@@ -323,6 +323,8 @@ fn start_threads(
         snapshots,
         follower_requests,
         status,
+        archive,
+        pending_prunes: Default::default(),
     };
     threads.spawn_thread("ordering", |shutdown| {
         ordering.run(hooks.peer_interceptor, shutdown)

@@ -58,6 +58,8 @@ pub(crate) struct History {
     /// The height of a transferred snapshot that is not yet synced.
     unsaved_height: Option<u64>,
     pub(crate) stable_height: u64,
+    /// See [`crate::Node::set_archived_height`].
+    pub(crate) archived_height: u64,
     /// The last dispatched batch that ends a period, and the height of the last checkpoint.
     period_end: (Option<BatchId>, u64),
     /// Whether a batch that was dispatched since the last checkpoint may replace a key.
@@ -95,6 +97,7 @@ impl History {
             transfer_count: 0,
             unsaved_height: None,
             stable_height: 0,
+            archived_height: u64::MAX,
             period_end: (None, 0),
             has_key_command: false,
             pending_changes: VecDeque::new(),
@@ -334,7 +337,8 @@ impl History {
             .filter(|stable| stable.batch.view >= FIRST_TICK);
         if let Some(stable) = stable {
             // One more interval of batches stays in memory, for peers and observers that lag a little.
-            self.chain.prune_proven_batches(self.stable_height);
+            self.chain
+                .prune_proven_batches(self.stable_height.min(self.archived_height));
             self.stable_height = stable.batch.height;
             let votes = Vec::from_iter(self.checkpoints.iter_verifiable_votes(&stable).copied());
             self.checkpoints.stable_votes.clone_from(&votes);

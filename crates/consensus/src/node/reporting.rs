@@ -18,6 +18,11 @@ impl Node {
         (self.history.checkpoints).retain_served_image(now, self.identity.replica, root);
     }
 
+    /// Keeps the batches above `height` for the archive, up to [`crate::Limits::max_retained_bytes`].
+    pub fn set_archived_height(&mut self, height: u64) {
+        self.history.archived_height = height;
+    }
+
     /// Describes the ordering state at `now`.
     pub fn get_status(&self, now: Micros) -> NodeStatus {
         let own = self.identity.replica;

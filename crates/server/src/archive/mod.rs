@@ -1,7 +1,8 @@
 //! Keeps recent final batches on disk, from which an observer fills a gap in its audit log.
 //!
-//! The archive follows the node like an observer, on its own thread. Nothing waits for it, and it
-//! may be deleted at any time. Observers verify what it serves, so its records have no checksums.
+//! The archive follows the node like an observer, on its own thread. Only pruning waits for it, and
+//! it may be deleted at any time. It serves no damaged record: an observer would take that for a lie,
+//! and could then never establish a gap.
 
 mod file;
 #[cfg(test)]
@@ -59,13 +60,36 @@ impl ArchiveSettings {
     }
 }
 
+/// The batches that the archive no longer needs from the node or its log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct ArchiveProgress {
+    pub copied_height: u64,
+    pub synced_height: u64,
+}
+
+impl ArchiveProgress {
+    /// Of an archive that is disabled, has failed or hangs.
+    const INACTIVE: Self = Self {
+        copied_height: u64::MAX,
+        synced_height: u64::MAX,
+    };
+}
+
+#[derive(Clone, Copy)]
+struct FileExtent {
+    byte_count: u64,
+    /// The last height that was appended, or 0 for a file of an earlier writer.
+    written_height: u64,
+}
+
 pub(crate) struct Archive {
     directory: PathBuf,
     cluster: Arc<Cluster>,
     max_bytes: u64,
     min_available_bytes: u64,
-    /// The size of each file. The lock is never held during I/O.
-    files: Mutex<BTreeMap<FileName, u64>>,
+    /// The lock is never held during I/O.
+    files: Mutex<BTreeMap<FileName, FileExtent>>,
+    progress: Mutex<ArchiveProgress>,
     /// The newest file that could not be read.
     damaged_file: Mutex<Option<FileName>>,
     /// When the archive thread last began an iteration or a copy.
@@ -81,6 +105,7 @@ impl Archive {
             max_bytes,
             min_available_bytes: MIN_AVAILABLE_BYTES,
             files: Mutex::default(),
+            progress: Mutex::default(),
             damaged_file: Mutex::default(),
             progressed_at: Mutex::new(Instant::now()),
         }
@@ -89,8 +114,18 @@ impl Archive {
     /// Returns whether the archive thread hangs, or a file that could not be read is still kept.
     pub fn is_hung_or_damaged(&self, now: Instant) -> bool {
         let damaged_file = *self.damaged_file.lock();
-        damaged_file.is_some_and(|name| self.files.lock().contains_key(&name))
-            || now > *self.progressed_at.lock() + COPY_TIMEOUT
+        damaged_file.is_some_and(|name| self.files.lock().contains_key(&name)) || self.is_hung(now)
+    }
+
+    fn is_hung(&self, now: Instant) -> bool {
+        now > *self.progressed_at.lock() + COPY_TIMEOUT
+    }
+
+    pub fn get_progress(&self, now: Instant) -> ArchiveProgress {
+        match self.max_bytes == 0 || self.is_hung(now) {
+            true => ArchiveProgress::INACTIVE,
+            false => *self.progress.lock(),
+        }
     }
 
     fn record_read_error(&self, name: FileName, error: &io::Error) {
@@ -105,26 +140,34 @@ impl Archive {
 
     /// Returns the final batches from `first_height` on, if the archive has that one.
     pub fn read_batches(&self, first_height: u64) -> Option<Response> {
-        let name = FileName {
-            epoch: self.cluster.epoch,
-            first_height,
-            lacks_cluster_id: true,
-        };
-        let name = *self
-            .files
-            .lock()
-            .range(..=name)
-            .next_back()
-            .filter(|(name, _)| name.epoch == self.cluster.epoch)?
-            .0;
-        let (batches, finalization) = (file::read_batches(&self.get_path(name), first_height))
-            .inspect_err(|error| self.record_read_error(name, error))
-            .ok()??;
+        let (batches, finalization) = [false, true].into_iter().find_map(|lacks_cluster_id| {
+            let (name, extent) = self.find_file(first_height, lacks_cluster_id)?;
+            let result = match file::read_batches(&self.get_path(name), first_height) {
+                Ok(None) if first_height <= extent.written_height => {
+                    Err(io::Error::other(format!("height={first_height} is lost")))
+                }
+                result => result,
+            };
+            (result.inspect_err(|error| self.record_read_error(name, error))).ok()?
+        })?;
         Some(Response::FinalBatches {
             retained_height: first_height,
             batches,
             finalization,
         })
+    }
+
+    /// Returns the only file with that form of name that can hold `height`.
+    fn find_file(&self, height: u64, lacks_cluster_id: bool) -> Option<(FileName, FileExtent)> {
+        let last_name = FileName {
+            epoch: self.cluster.epoch,
+            first_height: height,
+            lacks_cluster_id,
+        };
+        (self.files.lock().range(..=last_name))
+            .rfind(|(name, _)| name.lacks_cluster_id == lacks_cluster_id)
+            .filter(|(name, _)| name.epoch == self.cluster.epoch)
+            .map(|(name, extent)| (*name, *extent))
     }
 
     /// Runs the archive thread. A failure raises an alarm, and is retried.
@@ -147,6 +190,7 @@ impl Archive {
             }
             metrics.archive_bytes.set(self.count_bytes() as i64);
             if result.is_err() {
+                *self.progress.lock() = ArchiveProgress::INACTIVE;
                 thread::sleep(SYNC_INTERVAL);
             }
         }
@@ -167,7 +211,7 @@ impl Archive {
     }
 
     fn count_bytes(&self) -> u64 {
-        self.files.lock().values().sum()
+        self.files.lock().values().map(|it| it.byte_count).sum()
     }
 
     /// Deletes the oldest files, except `open_file`, until `byte_count` more bytes fit.
@@ -214,7 +258,11 @@ impl<'a> ArchiveWriter<'a> {
                 continue;
             };
             if archive.adopt_file(&entry.path(), name)? {
-                files.insert(name, fs::metadata(archive.get_path(name))?.len());
+                let extent = FileExtent {
+                    byte_count: fs::metadata(archive.get_path(name))?.len(),
+                    written_height: 0,
+                };
+                files.insert(name, extent);
             } else {
                 foreign_count += 1;
             }
@@ -228,18 +276,34 @@ impl<'a> ArchiveWriter<'a> {
             .rfind(|name| name.epoch == archive.cluster.epoch)
         {
             Some(name) => {
-                file::find_next_height(&archive.get_path(*name))?.unwrap_or(name.first_height)
+                let path = archive.get_path(*name);
+                // Its writer may have been killed before a sync.
+                fs::File::open(&path)?.sync_data()?;
+                file::find_next_height(&path)?.unwrap_or(name.first_height)
             }
             None => 0,
         };
         *archive.files.lock() = files;
         archive.reserve_bytes(0, None)?;
-        Ok(Self {
+        let mut writer = Self {
             archive,
             file: None,
             next_height,
             synced_at: Instant::now(),
-        })
+        };
+        writer.sync_file()?;
+        Ok(writer)
+    }
+
+    fn sync_file(&mut self) -> io::Result<()> {
+        self.synced_at = Instant::now();
+        self.file.iter().try_for_each(|(_, file)| file.sync())?;
+        let height = self.next_height.saturating_sub(1);
+        *self.archive.progress.lock() = ArchiveProgress {
+            copied_height: height,
+            synced_height: height,
+        };
+        Ok(())
     }
 
     /// Copies one response, and returns whether the node may have more.
@@ -271,7 +335,9 @@ impl<'a> ArchiveWriter<'a> {
                         "the archive lacks batches that this replica has skipped or pruned"
                     );
                 }
-                (self.next_height, self.file) = (retained_height, None);
+                self.next_height = retained_height;
+                self.sync_file()?;
+                self.file = None;
                 Ok(true)
             }
             _ => Ok(false),
@@ -310,11 +376,15 @@ impl<'a> ArchiveWriter<'a> {
             }
         };
         file.append_record(&record)?;
-        archive.files.lock().insert(*name, file.length());
         self.next_height = first_height + batches.len() as u64;
+        let extent = FileExtent {
+            byte_count: file.length(),
+            written_height: self.next_height - 1,
+        };
+        archive.files.lock().insert(*name, extent);
+        archive.progress.lock().copied_height = extent.written_height;
         if self.synced_at.elapsed() >= SYNC_INTERVAL {
-            self.synced_at = Instant::now();
-            file.sync()?;
+            self.sync_file()?;
         }
         Ok(())
     }

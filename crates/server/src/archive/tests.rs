@@ -6,6 +6,8 @@ use crate::test_support::create_identities;
 
 const RUN_LENGTH: usize = 32;
 
+type Damage = fn(&mut Vec<u8>);
+
 fn create_batches(count: u64) -> Vec<Arc<Batch>> {
     let mut parent = BatchId::default();
     let create_child = |view| {
@@ -219,4 +221,109 @@ fn counts_as_damaged_until_an_unreadable_file_is_pruned() {
     assert!(archive.is_hung_or_damaged(now));
     append_batches(&mut writer, &batches[640..]).unwrap();
     assert!(!archive.is_hung_or_damaged(now));
+}
+
+fn get_first_path(archive: &Archive) -> PathBuf {
+    archive.get_path(*archive.files.lock().keys().next().unwrap())
+}
+
+#[test]
+fn a_zeroed_or_truncated_file_counts_as_damaged_and_serves_only_intact_records() {
+    let batches = create_batches(96);
+    // The damage, the intact batches before it, and whether a later process can tell it from a torn end.
+    let cases: [(Damage, usize, bool); 5] = [
+        (|bytes| bytes[..512].fill(0), 0, true),
+        (|bytes| bytes[..8].fill(0), 0, true),
+        (|bytes| bytes.truncate(bytes.len() / 2), 32, false),
+        (|bytes| bytes.fill(0), 0, false),
+        // A truncation within a signature, which later writes turn into a hole, still decodes.
+        (
+            |bytes| {
+                let end = bytes.len() / 3 * 2;
+                bytes[end - 8..end].fill(0);
+            },
+            32,
+            true,
+        ),
+    ];
+    for (index, (damage_bytes, intact_count, is_evident)) in cases.into_iter().enumerate() {
+        let directory = tempfile::tempdir().unwrap();
+        let [archive, restarted] = [(); 2].map(|()| create_archive(directory.path(), 1 << 20));
+        append_batches(&mut ArchiveWriter::open(&archive).unwrap(), &batches).unwrap();
+        let mut bytes = fs::read(get_first_path(&archive)).unwrap();
+        damage_bytes(&mut bytes);
+        fs::write(get_first_path(&archive), bytes).unwrap();
+        ArchiveWriter::open(&restarted).unwrap();
+        for (archive, expected) in [(archive, true), (restarted, is_evident)] {
+            assert!(
+                read_all(&archive, 1) == batches[..intact_count],
+                "case={index}"
+            );
+            let now = *archive.progressed_at.lock();
+            assert_eq!(archive.is_hung_or_damaged(now), expected, "case={index}");
+        }
+    }
+}
+
+#[test]
+fn an_archive_from_an_old_backup_continues_after_a_gap_without_an_alarm() {
+    let (directory, batches) = (tempfile::tempdir().unwrap(), create_batches(192));
+    let archive = create_archive(directory.path(), 1 << 20);
+    append_batches(&mut ArchiveWriter::open(&archive).unwrap(), &batches[..64]).unwrap();
+    let bytes = fs::read(get_first_path(&archive)).unwrap();
+    fs::write(get_first_path(&archive), &bytes[..bytes.len() - 1]).unwrap();
+    append_batches(&mut ArchiveWriter::open(&archive).unwrap(), &batches[128..]).unwrap();
+    assert_eq!(read_all(&archive, 1), batches[..32]);
+    assert_eq!(read_all(&archive, 129), batches[128..]);
+    let now = *archive.progressed_at.lock();
+    assert!(!archive.is_hung_or_damaged(now));
+}
+
+#[test]
+fn a_short_file_hides_no_longer_one_that_was_written_after_a_rollback() {
+    let (directory, batches) = (tempfile::tempdir().unwrap(), create_batches(128));
+    let archive = create_archive(directory.path(), 1 << 20);
+    append_batches(&mut ArchiveWriter::open(&archive).unwrap(), &batches[8..16]).unwrap();
+    let signers = create_identities(0);
+    let name = FileName {
+        epoch: 0,
+        first_height: 1,
+        lacks_cluster_id: true,
+    };
+    let mut bytes = Vec::new();
+    for run in batches.chunks(RUN_LENGTH) {
+        let proof = sign_finalization(&signers[..5], run);
+        let mut record = file::encode_record(run, Some(&proof)).unwrap();
+        // That release wrote no checksum.
+        record[12..16].fill(0);
+        bytes.extend(record);
+    }
+    fs::write(archive.get_path(name), bytes).unwrap();
+    ArchiveWriter::open(&archive).unwrap();
+    assert_eq!(read_all(&archive, 17), batches[16..]);
+}
+
+#[test]
+fn pruning_waits_only_for_an_archive_that_works() {
+    let (directory, batches) = (tempfile::tempdir().unwrap(), create_batches(64));
+    let archive = create_archive(directory.path(), 1 << 20);
+    let now = *archive.progressed_at.lock();
+    let get_heights = || {
+        let progress = archive.get_progress(now);
+        (progress.copied_height, progress.synced_height)
+    };
+    assert_eq!(get_heights(), (0, 0));
+    let mut writer = ArchiveWriter::open(&archive).unwrap();
+    writer.synced_at = now + Duration::from_secs(3_600);
+    append_batches(&mut writer, &batches).unwrap();
+    assert_eq!(get_heights(), (64, 0));
+    ArchiveWriter::open(&archive).unwrap();
+    assert_eq!(get_heights(), (64, 64));
+    let disabled = create_archive(directory.path(), 0);
+    for progress in [
+        archive.get_progress(now + 2 * COPY_TIMEOUT),
+        disabled.get_progress(now),
+    ] {
+        assert_eq!(progress, ArchiveProgress::INACTIVE);
+    }
 }
