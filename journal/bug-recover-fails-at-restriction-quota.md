@@ -9,4 +9,4 @@ With room at only one dispatcher, that one could start all trains alone.
 
 **Test.** `test_stop_orders_raise_an_exhausted_quota`.
 
-**Cost.** The quota stays raised. One of 65,536, the maximum, cannot be.
+**Cost.** The quota stays raised. [A later fix](bug-recover-leaves-no-restriction-quota.md) raises it further, also above 65,536.

@@ -92,9 +92,11 @@ def test_stop_orders_raise_an_exhausted_quota(tmp_path):
         cluster.kill_replicas()
         survivors = " ".join(f"replica-{index}/data" for index in range(7))
         output = run_vumara(cluster, f"recover --output epoch-1 {survivors}")
-        assert "max_restrictions_per_dispatcher to 2" in output
+        assert "max_restrictions_per_dispatcher to 3" in output
         install_epoch(cluster)
         cluster.start_replicas()
+        for owner in (0, 1):
+            run_vumara(cluster, f"dispatch --dispatcher {owner} stop-train 0 --id {100 + owner}")
         for owner, identifier in [(0, 4000000002), (1, 4000000003), (0, 1), (1, 2)]:
             run_vumara(cluster, f"dispatch --dispatcher {owner} lift {identifier}")
         config = load_cluster(cluster.directory)

@@ -59,6 +59,19 @@ pub struct ParameterError {
 }
 
 impl Parameters {
+    /// The highest `max_restrictions_per_dispatcher` that an operator can set.
+    pub const MAX_RESTRICTION_QUOTA: u32 = 65_536;
+
+    /// Like [`Self::validate`], but also accepts a `max_restrictions_per_dispatcher` up to
+    /// `inherited_quota`. A recovery raises it beyond its range if its stop orders need that.
+    pub fn validate_inherited(mut self, inherited_quota: u32) -> Result<(), ParameterError> {
+        let quota = &mut self.max_restrictions_per_dispatcher;
+        if *quota <= inherited_quota {
+            *quota = Self::MAX_RESTRICTION_QUOTA.min(*quota);
+        }
+        self.validate()
+    }
+
     /// Checks each range. A report must outlast the report interval, and the removal wait must
     /// outlast a permission even if the first batch counts for a whole step.
     pub fn validate(&self) -> Result<(), ParameterError> {
@@ -107,7 +120,7 @@ impl Parameters {
             "max_restrictions_per_dispatcher",
             self.max_restrictions_per_dispatcher.into(),
             1,
-            65_536,
+            Self::MAX_RESTRICTION_QUOTA.into(),
         )?;
         check_range(
             "max_proposals_per_dispatcher",

@@ -70,7 +70,7 @@ impl ChangeLog {
                 amendment.layout_digest
             ));
         }
-        (amendment.parameters.validate()).map_err(|error| error.to_string())?;
+        (amendment.parameters.validate_inherited(u32::MAX)).map_err(|error| error.to_string())?;
         Ok(Configuration {
             layout: Arc::new(layout),
             parameters: amendment.parameters,

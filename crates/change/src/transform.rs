@@ -19,7 +19,7 @@ pub fn derive_configuration<'a>(
     let amendment = &change.amendment;
     let parameters = amendment.parameters;
     parameters
-        .validate()
+        .validate_inherited(current.parameters.max_restrictions_per_dispatcher)
         .or(Err(ChangeRefusal::InvalidParameters))?;
     let longest_lifetime_ms = (earlier_links
         .map(|it| it.amendment.parameters.permission_lifetime_ms))

@@ -1,17 +1,20 @@
 //! `vumara recover`
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use vumara_config::ClusterConfig;
 use vumara_execution::Implementation;
 use vumara_observer::audit::AuditLog;
 use vumara_observer::log::Gap;
-use vumara_protocol::MATCH_QUORUM;
+use vumara_protocol::{MATCH_QUORUM, ReplicaId};
 use vumara_server::{AuditTail, RecoveryOptions, RecoveryReport, recover_cluster};
 
-use crate::arguments::ClusterArgument;
+use crate::arguments::{ClusterArgument, parse_replica};
+use crate::init::{derive_addresses, resolve_address};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -29,12 +32,31 @@ pub struct Arguments {
     /// The new epoch, above every one that has run [default: the highest of any input plus 1]
     #[arg(long, value_name = "N")]
     epoch: Option<u32>,
+    /// A replica's address in the new epoch, as for `vumara change prepare`. May be repeated
+    #[arg(long, value_name = "INDEX=HOST:PORT", value_parser = parse_move)]
+    address: Vec<(ReplicaId, SocketAddr)>,
+    /// Serve HTTP on those addresses instead of on loopback
+    #[arg(long, requires = "address")]
+    expose_http: bool,
     /// Continue with fewer than 3 intact survivors, or although the inputs prove batches, changes or an epoch that they do not hold
     #[arg(long)]
     accept_data_loss: bool,
 }
 
+fn parse_move(text: &str) -> Result<(ReplicaId, SocketAddr)> {
+    let (index, address) = text.split_once('=').context("expected INDEX=HOST:PORT")?;
+    Ok((parse_replica(index)?, resolve_address(address)?))
+}
+
 pub fn run(arguments: Arguments) -> Result<()> {
+    let mut addresses = BTreeMap::new();
+    for (replica, base) in arguments.address {
+        let previous = addresses.insert(replica, derive_addresses(base, arguments.expose_http));
+        ensure!(
+            previous.is_none(),
+            "--address names replica={replica} twice"
+        );
+    }
     let config = arguments.cluster.load_config()?;
     let has_survivors = !arguments.survivors.is_empty();
     let options = RecoveryOptions {
@@ -44,6 +66,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         .transpose()?,
         survivors: arguments.survivors,
         epoch: arguments.epoch,
+        addresses,
         accepts_data_loss: arguments.accept_data_loss,
     };
     let report = recover_cluster(&config, &options, &arguments.output)?;
@@ -109,7 +132,8 @@ fn write_report(output: &mut impl Write, report: &RecoveryReport) -> io::Result<
         report.base_height,
         cluster.genesis.batch.height - report.base_height
     )?;
-    for change in &report.completed_changes {
+    let mut later_changes = report.completed_changes.iter();
+    while let Some(change) = later_changes.next() {
         let index = change.index;
         if let Some(key) = change.public_key {
             let key = hex::encode(key.0);
@@ -118,7 +142,9 @@ fn write_report(output: &mut impl Write, report: &RecoveryReport) -> io::Result<
                 "Replica {index} needs the key file of public_key={key}."
             )?;
         }
-        if let Some(addresses) = change.addresses {
+        let is_moved_again =
+            (later_changes.clone()).any(|it| it.index == index && it.addresses.is_some());
+        if let Some(addresses) = change.addresses.filter(|_| !is_moved_again) {
             writeln!(output, "Replica {index} must start at {}.", addresses.peer)?;
         }
     }

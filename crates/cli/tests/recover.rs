@@ -64,9 +64,17 @@ fn install_next_epoch_accepting(
     survivors: &[usize],
     accepts_data_loss: bool,
 ) -> Output {
+    let option = accepts_data_loss.then_some("--accept-data-loss");
+    install_next_epoch_with_options(cluster, survivors, option.as_slice())
+}
+
+fn install_next_epoch_with_options(
+    cluster: &mut LocalCluster,
+    survivors: &[usize],
+    options: &[&str],
+) -> Output {
     let name = format!("recovered-{}", cluster.config.epoch + 1);
-    let mut options = vec!["--output", &name];
-    options.extend(accepts_data_loss.then_some("--accept-data-loss"));
+    let options = [&["--output", &name], options].concat();
     let output = run_recover(cluster, survivors, &options);
     assert!(output.status.success(), "{output:?}");
     let root = &cluster.directory.0;
@@ -280,6 +288,40 @@ fn status_names_the_cause_of_a_halt_by_3_emptied_disks_and_recover_loses_nothing
     kill_replicas(&mut cluster);
     install_next_epoch(&mut cluster, &[3, 4, 5, 6]);
     cluster.start_replicas(0..7);
+    cluster.assert_path_is_held();
+}
+
+#[test]
+fn the_new_epoch_starts_on_other_machines_than_a_change_had_named() {
+    let mut cluster = LocalCluster::start();
+    cluster.grant_path();
+    let mut ports = vumara_launcher::PortReservations::default();
+    let lost_address = support::reserve_base_address(&mut ports);
+    for line in [
+        &format!("change prepare --replica=0 --address={lost_address} --output=move.change"),
+        "change confirm move.change --dispatcher=0",
+        "change confirm move.change --dispatcher=1",
+    ] {
+        let output = run_vumara(&cluster.directory.0, line.split(' ').chain(["--cluster=."]));
+        assert!(matches!(output.status.code(), Some(0 | 4)), "{output:?}");
+    }
+    cluster.wait_for_exit(0);
+    (1..7).for_each(|index| _ = cluster.stop_replica(index, Signal::KILL));
+    let taken_address = cluster.config.replicas[6].addresses.peer;
+    let options = ["--output=refused", &format!("--address=0={taken_address}")];
+    assert_refused(
+        &run_recover(&cluster, &[3, 4, 5, 6], &options),
+        &["repeats"],
+    );
+
+    let addresses = [(); 3].map(|()| support::reserve_base_address(&mut ports));
+    let options = [0, 1, 2].map(|index| format!("--address={index}={}", addresses[index]));
+    let options = options.each_ref().map(String::as_str);
+    install_next_epoch_with_options(&mut cluster, &[1, 2, 3, 4, 5, 6], &options);
+    for (entry, expected) in cluster.config.replicas.iter().zip(addresses) {
+        assert_eq!(entry.addresses.peer, expected);
+    }
+    cluster.start_replicas(0..5);
     cluster.assert_path_is_held();
 }
 

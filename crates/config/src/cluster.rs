@@ -151,7 +151,11 @@ impl ClusterConfig {
                 DeviceRoster::MAX_DEVICE_COUNT
             ));
         }
-        if let Err(error) = self.parameters.validate() {
+        let last_link = (self.history.as_ref()).and_then(|it| it.chain.iter_links().next_back());
+        let inherited_quota = last_link.map_or(0, |it| {
+            it.amendment.parameters.max_restrictions_per_dispatcher
+        });
+        if let Err(error) = self.parameters.validate_inherited(inherited_quota) {
             return refuse(format!("parameters.{error}"));
         }
         if self.rules_digest != self.compute_rules_digest() {

@@ -17,6 +17,10 @@ pub(crate) struct TestCluster {
 
 impl TestCluster {
     pub fn create() -> Self {
+        Self::create_with_options(|_| {})
+    }
+
+    pub fn create_with_options(edit_options: impl FnOnce(&mut InitOptions)) -> Self {
         let temporary = tempfile::tempdir().unwrap();
         let addresses = std::array::from_fn(|index| {
             let unused = ([127, 0, 0, 1], index as u16).into();
@@ -27,10 +31,11 @@ impl TestCluster {
                 http: unused,
             }
         });
-        let options = InitOptions {
+        let mut options = InitOptions {
             writes_device_keys: false,
             ..InitOptions::new(Arc::new(Layout::straight_line(8)), 2, addresses)
         };
+        edit_options(&mut options);
         let config = initialize_cluster(temporary.path(), &options).unwrap();
         Self {
             directory: ClusterDirectory(temporary.path().to_owned()),

@@ -16,6 +16,8 @@ use vumara_protocol::{Cluster, SnapshotImage};
 const FIRST_STOP_ORDER_ID: u32 = 4_000_000_000;
 /// An owner can lift its restriction alone, so lifting stop orders of 2 owners takes 2 dispatchers.
 const STOP_ORDER_COUNT: usize = 2;
+/// The quota that an owner needs: for its stop order, and for one that it imposes itself.
+const REQUIRED_QUOTA: u32 = 2;
 
 /// Executes `chain` on `base` with every implementation, and returns the state that a majority of
 /// them reach, so that a defect in one does not become the genesis.
@@ -77,22 +79,31 @@ pub(super) fn create_genesis(
         snapshot.restrictions.sort_by_key(|record| record.id);
     })?;
     ensure!(
-        !stop_orders.is_empty(),
-        "no dispatcher can own the stop order: each has max_restrictions_per_dispatcher={}",
+        stop_orders.len() == STOP_ORDER_COUNT.min(configuration.dispatcher_count.max(1) as usize),
+        "too few of dispatcher_count={} can own a stop order with max_restrictions_per_dispatcher={}",
+        configuration.dispatcher_count,
         configuration.parameters.max_restrictions_per_dispatcher
     );
     Ok((genesis, stop_orders))
 }
 
-/// Returns `max_restrictions_per_dispatcher` plus 1, if the stop orders need that. A halted cluster
+/// Returns a higher `max_restrictions_per_dispatcher`, if the stop orders need that. A halted cluster
 /// can neither lift a restriction nor raise the quota itself.
-pub(super) fn choose_raised_quota(state: &StateMachine, epoch: u32) -> Result<Option<u32>> {
-    let configuration = state.configuration();
-    let count = choose_stop_orders(configuration, &state.export_snapshot()?, epoch).len();
-    let is_needed = count < STOP_ORDER_COUNT.min(configuration.dispatcher_count as usize);
-    let mut raised = configuration.parameters;
-    raised.max_restrictions_per_dispatcher += 1;
-    Ok((is_needed && raised.validate().is_ok()).then_some(raised.max_restrictions_per_dispatcher))
+pub(super) fn choose_raised_quota(
+    configuration: &Configuration,
+    snapshot: &Snapshot,
+) -> Option<u32> {
+    let mut counts = count_owned_restrictions(configuration, snapshot);
+    counts.sort_unstable();
+    let quota = counts.iter().take(STOP_ORDER_COUNT).max()? + REQUIRED_QUOTA;
+    (quota > configuration.parameters.max_restrictions_per_dispatcher).then_some(quota)
+}
+
+/// The result is indexed by dispatcher.
+fn count_owned_restrictions(configuration: &Configuration, snapshot: &Snapshot) -> Vec<u32> {
+    let mut counts = vec![0; configuration.dispatcher_count as usize];
+    (snapshot.restrictions.iter()).for_each(|record| counts[record.owner.0 as usize] += 1);
+    counts
 }
 
 /// Withdraws every permit and passage as `WithdrawOnSight` does, and deletes every proposal. A lost
@@ -109,20 +120,18 @@ fn withdraw_permits(configuration: &Configuration, snapshot: &mut Snapshot) {
     snapshot.proposals.clear();
 }
 
-/// Assigns unused identifiers to the first dispatchers that are below their quota.
+/// Assigns unused identifiers to the first dispatchers that stay below their quota with them.
 fn choose_stop_orders(
     configuration: &Configuration,
     snapshot: &Snapshot,
     epoch: u32,
 ) -> Vec<RestrictionRecord> {
     let restrictions = &snapshot.restrictions;
-    let quota = configuration.parameters.max_restrictions_per_dispatcher as usize;
-    let owners = (0..configuration.dispatcher_count)
-        .map(DispatcherId)
-        .filter(|owner| {
-            let owned = restrictions.iter().filter(|record| record.owner == *owner);
-            owned.count() < quota
-        });
+    let quota = configuration.parameters.max_restrictions_per_dispatcher;
+    let owners = (0..)
+        .zip(count_owned_restrictions(configuration, snapshot))
+        .filter(|(_, count)| count + REQUIRED_QUOTA <= quota)
+        .map(|(index, _)| DispatcherId(index));
     let first_id = FIRST_STOP_ORDER_ID.wrapping_add(epoch.wrapping_mul(2));
     let ids = (0..=u32::MAX)
         .map(|offset| RestrictionId(first_id.wrapping_add(offset)))

@@ -1,10 +1,14 @@
 //! Decides which changes the new epoch starts with. No I/O.
 
+use std::collections::BTreeMap;
+
 use vumara_authority::Parameters;
-use vumara_change::{Amendment, Chain, ChangeLog, Link, ReplicaChange, SignedLink};
+use vumara_change::{
+    Amendment, Chain, ChangeLog, Link, ReplicaAddresses, ReplicaChange, SignedLink,
+};
 use vumara_config::ClusterConfig;
 use vumara_execution::StateMachine;
-use vumara_protocol::Inheritance;
+use vumara_protocol::{Inheritance, ReplicaId};
 
 pub(super) struct InheritedChanges {
     /// Every link is published.
@@ -17,14 +21,14 @@ pub(super) struct InheritedChanges {
 /// Returns the changes of `state` for the new `epoch`. `known` has the links of every input.
 ///
 /// A replica may already have the key or the address of a change that `state` lacks, and its old key
-/// may be stolen. So that part of a lost change is repeated, as a new link. One more link sets
-/// `raised_quota` as `max_restrictions_per_dispatcher`.
+/// may be stolen. So that part of a lost change is repeated, as a new link. Further links move
+/// replicas to `addresses`, and set `raised_quota` as `max_restrictions_per_dispatcher`.
 pub(super) fn inherit_changes(
     old_cluster: &ClusterConfig,
     known: &Chain,
     state: &StateMachine,
     epoch: u32,
-    raised_quota: Option<u32>,
+    (addresses, raised_quota): (&BTreeMap<ReplicaId, ReplicaAddresses>, Option<u32>),
 ) -> InheritedChanges {
     let (mut log, chain) = (state.change_log().clone(), state.chain());
     let (height, mut completed) = (state.last_batch().height, Vec::new());
@@ -41,7 +45,13 @@ pub(super) fn inherit_changes(
     }
     let configuration = state.configuration();
     let lost = known.iter_links().skip(common_count);
-    let replicas = lost.filter_map(|link| link.amendment.replica.clone());
+    let moves = addresses.iter().map(|(&index, &addresses)| ReplicaChange {
+        index,
+        public_key: None,
+        implementation: None,
+        addresses: Some(addresses),
+    });
+    let replicas = (lost.filter_map(|link| link.amendment.replica.clone())).chain(moves);
     let raised = raised_quota.map(|max_restrictions_per_dispatcher| Parameters {
         max_restrictions_per_dispatcher,
         ..configuration.parameters

@@ -13,9 +13,9 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use vumara_authority::RestrictionRecord;
-use vumara_change::{PublishedChange, ReplicaChange};
+use vumara_change::{PublishedChange, ReplicaAddresses, ReplicaChange};
 use vumara_config::{ClusterConfig, ClusterDirectory};
 use vumara_execution::replace_snapshot_changes;
 use vumara_protocol::{BatchId, MATCH_QUORUM, ReplicaId};
@@ -35,6 +35,8 @@ pub struct RecoveryOptions {
     pub audit_tail: Option<AuditTail>,
     /// Above every epoch that has ever run. By default one more than the highest of any input.
     pub epoch: Option<u32>,
+    /// The replicas that start the new epoch on other machines, with their addresses.
+    pub addresses: BTreeMap<ReplicaId, ReplicaAddresses>,
     /// Whether to continue in spite of a [`DataLoss`], of inputs from a later epoch, or of inputs
     /// that cannot rule out a loss. That may lose saved answers.
     pub accepts_data_loss: bool,
@@ -68,13 +70,13 @@ pub struct RecoveryReport {
     pub intact_count: usize,
     /// Empty without [`RecoveryOptions::accepts_data_loss`].
     pub losses: Vec<DataLoss>,
-    /// The changes of replicas that were unfinished or lost, and that the new epoch starts with.
+    /// The changes of replicas that were unfinished, lost or requested, and that the new epoch starts with.
     pub completed_changes: Vec<ReplicaChange>,
     /// The longest `permission_lifetime_ms` of any configuration that the inputs show.
     pub longest_lifetime_ms: u64,
     /// The restrictions that stop all trains until each of them is lifted.
     pub stop_orders: Vec<RestrictionRecord>,
-    /// The new `max_restrictions_per_dispatcher`, if the stop orders exceed the old one.
+    /// The new `max_restrictions_per_dispatcher`, if the stop orders need more than the old one.
     pub raised_quota: Option<u32>,
 }
 
@@ -141,9 +143,11 @@ pub fn recover_cluster(
         old_cluster.epoch
     );
     let is_complete = intact_count >= MATCH_QUORUM && has_batch && losses.is_empty();
-    let raised_quota = genesis::choose_raised_quota(&state, epoch)?;
+    let raised_quota =
+        genesis::choose_raised_quota(state.configuration(), &state.export_snapshot()?);
+    let additions = (&options.addresses, raised_quota);
     let mut inherited =
-        inheritance::inherit_changes(old_cluster, &inputs.links, &state, epoch, raised_quota);
+        inheritance::inherit_changes(old_cluster, &inputs.links, &state, epoch, additions);
     if !is_complete {
         inherited.log.withdraw_proposals();
     }
@@ -163,6 +167,9 @@ pub fn recover_cluster(
     };
     let mut changed = new_cluster.clone();
     (inherited.log.iter_published()).try_for_each(|change| changed.add_change(change))?;
+    if !options.addresses.is_empty() {
+        (changed.validate()).map_err(|error| anyhow!("in the new epoch, {}", error.message))?;
+    }
     let cluster = create_cluster_directory(output_directory, |staging| {
         write_epoch_files(staging, &new_cluster, &layout, &genesis)?;
         let replica_paths = ReplicaId::all().map(|replica| staging.get_replica_directory(replica));

@@ -6,7 +6,7 @@ use anyhow::Result;
 use vumara_change::{KeySchedule, PublishedChange};
 use vumara_config::{ClusterConfig, ClusterDirectory, read_published_changes};
 use vumara_consensus::LogRecord;
-use vumara_protocol::{Claim, ReplicaId, SnapshotImage};
+use vumara_protocol::{Claim, ReplicaId, SnapshotImage, TickStatement};
 use vumara_storage::Salvage;
 
 use crate::persistence::decode_snapshot;
@@ -71,12 +71,29 @@ impl Survivor {
         })
     }
 
+    /// Iterates over the unverified statements of `signer` in log order, without abstentions.
+    fn iter_statements(
+        &self,
+        signer: ReplicaId,
+    ) -> impl DoubleEndedIterator<Item = &TickStatement> {
+        let statements = self.records.iter().flat_map(|record| match record {
+            LogRecord::Statements(statements) => &statements[..],
+            _ => &[],
+        });
+        (statements.map(|it| &**it))
+            .filter(move |it| it.signer == signer && it.claim != Claim::Abstain)
+    }
+
     /// Returns the evidence that this directory lacks votes of its replica, which ran on another one.
     fn find_later_run(&self, survivors: &[Self], newest: &ClusterConfig) -> Option<String> {
         let replica = ReplicaId::new(self.intact_index?.into())?;
-        if let Some(number) = find_later_change(&self.path, newest, replica) {
+        let cluster = KeySchedule::new(newest.to_chain()).create_ordering_cluster(None);
+        let signed_tick = (self.iter_statements(replica).rev())
+            .find(|it| it.is_valid(&cluster))
+            .map_or(0, |it| it.tick);
+        if let Some(number) = find_later_change(&self.path, newest, replica, signed_tick) {
             return Some(format!(
-                "configuration_number={number} has changed the key or address of replica={replica} since it last started there"
+                "configuration_number={number} has changed the key or address of replica={replica} since its last known start there"
             ));
         }
         let horizons = self.records.iter().filter_map(|record| match record {
@@ -84,17 +101,8 @@ impl Survivor {
             _ => None,
         });
         let horizon_tick = horizons.max()?;
-        let cluster = KeySchedule::new(newest.to_chain()).create_ordering_cluster(None);
-        let records = survivors.iter().flat_map(|survivor| &survivor.records);
-        let statements = records.flat_map(|record| match record {
-            LogRecord::Statements(statements) => &statements[..],
-            _ => &[],
-        });
-        let tick = statements
-            .filter(|it| {
-                it.signer == replica && it.tick > horizon_tick && it.claim != Claim::Abstain
-            })
-            .find(|it| it.is_valid(&cluster))?
+        let tick = (survivors.iter().flat_map(|it| it.iter_statements(replica)))
+            .find(|it| it.tick > horizon_tick && it.is_valid(&cluster))?
             .tick;
         Some(format!(
             "replica={replica} has signed tick={tick}, but its log there ends at horizon_tick={horizon_tick}"

@@ -47,15 +47,37 @@ fn find_move_number(cluster: &ClusterConfig, replica: ReplicaId) -> u32 {
     number
 }
 
+/// Returns the oldest configuration that `replica` can have started with before it signed `tick`.
+fn infer_last_start(cluster: &ClusterConfig, replica: ReplicaId, tick: u64) -> LastMoveFile {
+    let mut inferred = LastMoveFile {
+        format_version: FormatVersion,
+        configuration_number: 0,
+        listen_address: None,
+        public_key: Some(cluster.initial().get_replica(replica).public_key),
+    };
+    for link in cluster.to_chain().iter_links() {
+        let key = link.amendment.get_new_key().filter(|it| it.0 == replica);
+        if link.epoch < cluster.epoch || (key.is_some() && link.first_tick <= tick) {
+            inferred.configuration_number = link.amendment.number;
+            inferred.public_key = key.map(|it| it.1).or(inferred.public_key);
+        }
+    }
+    inferred
+}
+
 /// Returns the number of a change that has moved `replica` or replaced its key since it last started
 /// on `data_directory`. Either ends its process, and the next one may have used another disk.
+///
+/// Earlier releases did not record their starts. Only `signed_tick`, the last one that the replica
+/// signed there, then shows that it has started since a change.
 pub(crate) fn find_later_change(
     data_directory: &Path,
     cluster: &ClusterConfig,
     replica: ReplicaId,
+    signed_tick: u64,
 ) -> Option<u32> {
-    let stored =
-        read_toml::<LastMoveFile>(&data_directory.join(FILE_NAME), Visibility::Public).ok()?;
+    let stored = read_toml::<LastMoveFile>(&data_directory.join(FILE_NAME), Visibility::Public)
+        .unwrap_or_else(|_| infer_last_start(cluster, replica, signed_tick));
     let move_number = find_move_number(cluster, replica);
     if move_number > stored.configuration_number {
         return Some(move_number);

@@ -9,8 +9,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use vumara_authority::{
-    Authority, BlockId, Command, Configuration, DispatcherId, Encoding, Passage, Restriction,
-    RestrictionId, RestrictionRecord, SegmentId, Snapshot, TrainId,
+    Authority, BlockId, Command, Configuration, DispatcherId, Encoding, Parameters, Passage,
+    Restriction, RestrictionId, RestrictionRecord, SegmentId, Snapshot, TrainId,
 };
 use vumara_config::ClusterConfig;
 use vumara_consensus::{BatchChain, LogRecord, MissingHistory};
@@ -38,7 +38,10 @@ struct Fixture {
 
 impl Fixture {
     fn create() -> Self {
-        let cluster = TestCluster::create();
+        Self::create_for_cluster(TestCluster::create())
+    }
+
+    fn create_for_cluster(cluster: TestCluster) -> Self {
         let layout = cluster.config.load_layout().unwrap();
         let mut fixture = Self {
             configuration: cluster.config.to_authority_configuration(layout),
@@ -188,9 +191,8 @@ impl Fixture {
     ) -> anyhow::Result<RecoveryReport> {
         let options = RecoveryOptions {
             survivors: survivors.iter().copied().cloned().collect(),
-            epoch: None,
-            audit_tail: None,
             accepts_data_loss,
+            ..RecoveryOptions::default()
         };
         let output_directory = self.cluster.directory.0.join("recovered");
         let _ = fs::remove_dir_all(&output_directory);
@@ -397,34 +399,80 @@ fn a_majority_of_the_implementations_decides_the_state() {
 }
 
 #[test]
-fn stop_orders_avoid_used_identifiers_and_dispatchers_at_their_quota() {
+fn stop_orders_avoid_used_identifiers_and_leave_their_2_owners_below_the_quota() {
     let mut fixture = Fixture::create();
-    let configuration = &mut fixture.configuration;
-    configuration.parameters.max_restrictions_per_dispatcher = 1;
+    (fixture.configuration.parameters).max_restrictions_per_dispatcher = 2;
     let base = fixture.cluster.config.load_genesis().unwrap();
-    let create_record = |index| RestrictionRecord {
+    let create_record = |(index, owner)| RestrictionRecord {
         id: RestrictionId(4_000_000_002 + index),
-        owner: DispatcherId(index),
+        owner: DispatcherId(owner),
         restriction: Restriction::StopAll,
     };
-    let recover_with = |used_count| {
+    // Dispatcher `index % 8` owns restriction `index`.
+    for (used_count, expected_quota, expected_owners) in [
+        (1, None, [1, 2]),
+        (7, Some(3), [0, 1]),
+        (14, Some(3), [6, 7]),
+        (15, Some(4), [0, 1]),
+        (16, Some(4), [0, 1]),
+    ] {
+        let (initial, mut quota) = (&fixture.configuration, None);
         let amend = |snapshot: &mut Snapshot| {
-            snapshot
-                .restrictions
-                .extend((0..used_count).map(create_record))
+            let records = (0..used_count).map(|index| create_record((index, index % 8)));
+            snapshot.restrictions.extend(records);
+            quota = genesis::choose_raised_quota(initial, snapshot);
         };
-        let image = create_epoch_genesis(configuration, &base, amend).unwrap();
-        genesis::create_genesis((configuration, configuration), &image, 1, true)
-            .map(|(_, stop_orders)| stop_orders)
+        let image = create_epoch_genesis(initial, &base, amend).unwrap();
+        assert_eq!(quota, expected_quota, "used_count={used_count}");
+        let mut raised = initial.clone();
+        raised.parameters.max_restrictions_per_dispatcher = quota.unwrap_or(2);
+        let (_, stop_orders) =
+            genesis::create_genesis((&raised, &raised), &image, 1, true).unwrap();
+        let expected = (used_count..).zip(expected_owners).map(create_record);
+        assert_eq!(stop_orders, Vec::from_iter(expected));
+    }
+}
+
+#[test]
+fn a_recovery_raises_the_highest_quota_and_later_changes_keep_it() {
+    let quota = Parameters::MAX_RESTRICTION_QUOTA;
+    let mut fixture = Fixture::create_for_cluster(TestCluster::create_with_options(|options| {
+        options.dispatcher_count = 2;
+        options.parameters.max_restrictions_per_dispatcher = quota;
+    }));
+    let empty = fixture.cluster.config.load_genesis().unwrap();
+    let amend = |snapshot: &mut Snapshot| {
+        let create_record = |index| RestrictionRecord {
+            id: RestrictionId(index),
+            owner: DispatcherId(index % 2),
+            restriction: Restriction::StopTrain { train: TrainId(0) },
+        };
+        snapshot.restrictions = (0..2 * quota).map(create_record).collect();
     };
-    assert_eq!(recover_with(1).unwrap(), [1, 2].map(create_record));
-    assert_eq!(recover_with(7).unwrap(), [create_record(7)]);
-    assert!(
-        recover_with(8)
-            .unwrap_err()
-            .to_string()
-            .contains("no dispatcher")
+    let image = create_epoch_genesis(&fixture.configuration, &empty, amend).unwrap();
+    fixture.cluster.config.genesis = image.checkpoint;
+    fs::write(
+        fixture.cluster.directory.0.join("genesis.snapshot"),
+        &image.bytes,
+    )
+    .unwrap();
+    let survivor = fixture.write_survivor("survivor", &fixture.list_records([1]), &[]);
+    let report = fixture.recover_without_proven_loss(&[&survivor]);
+    assert_eq!(
+        (report.raised_quota, report.stop_orders.len()),
+        (Some(quota + 2), 2)
     );
+
+    let new = ClusterConfig::load(&report.cluster.path).unwrap();
+    assert_eq!(
+        fixture.restore_genesis(&new).configuration().parameters,
+        new.parameters
+    );
+    let layout = new.load_layout().unwrap();
+    let mut change = new.prepare_change(&layout, &layout).unwrap();
+    assert!(new.check_change(&layout, &change).is_ok());
+    change.amendment.parameters.max_restrictions_per_dispatcher += 1;
+    assert!(new.check_change(&layout, &change).is_err());
 }
 
 #[test]

@@ -63,6 +63,43 @@ fn a_directory_is_not_intact_if_it_last_ran_with_a_replaced_key() {
 }
 
 #[test]
+fn a_directory_of_an_earlier_release_is_intact_only_if_it_shows_a_start_after_its_change() {
+    for (is_move, has_new_signature, expected) in [
+        (false, false, false),
+        (false, true, true),
+        (true, false, false),
+    ] {
+        let fixture = Fixture::create();
+        let mut amendment = fixture.create_amendment();
+        let change = amendment.replica.as_mut().unwrap();
+        change.index = ReplicaId::new(2).unwrap();
+        if is_move {
+            let mut addresses = fixture.cluster.config.replicas[2].addresses;
+            addresses.peer.set_port(7);
+            (change.public_key, change.addresses) = (None, Some(addresses));
+        }
+        let changed = fixture.publish_amendment(amendment, 4);
+        let tick = changed.to_chain().iter_links().next().unwrap().first_tick;
+        let mut signer = fixture.list_identities(3).last().unwrap();
+        if has_new_signature {
+            signer.signer = Arc::new(super::losses::create_new_key());
+        }
+        let statement = TickStatement::sign(&signer, tick, Claim::Echo([None; 7]));
+        let survivors = fixture.write_reserved_quorum(&[
+            LogRecord::Reservation(Reservation {
+                horizon_tick: tick,
+                ..Reservation::default()
+            }),
+            LogRecord::Statements(vec![statement.into()]),
+        ]);
+        (changed.write_changes(&survivors[2].join("changes.bin"))).unwrap();
+        let report = fixture.recover_from(&survivors.each_ref(), true).unwrap();
+        let actual = Vec::from_iter(report.survivors.iter().map(|it| it.is_intact));
+        assert_eq!(actual, [true, true, expected], "is_move={is_move}");
+    }
+}
+
+#[test]
 fn a_directory_is_not_intact_if_its_replica_has_moved_since_its_last_start() {
     for (port_offset, started_number, expected_count) in [(1, 0, 2), (1, 1, 3), (0, 0, 3)] {
         let fixture = Fixture::create();
