@@ -291,6 +291,33 @@ fn a_new_master_secret_is_written_through_a_symbolic_link() {
 }
 
 #[test]
+fn a_new_master_secret_can_be_abandoned() {
+    let parent = tempfile::tempdir().unwrap();
+    assert!(run_vumara(parent.path(), SMALL_INIT).status.success());
+    let directory = parent.path().join("vumara-data");
+    let run_keys = |line: &str| {
+        let output = run_vumara(&directory, format!("keys {line} --cluster .").split(' '));
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    };
+    let issue_keys = |name: &str| {
+        run_keys(&format!("issue --train 0 --output {name}"));
+        fs::read(directory.join(name)).unwrap()
+    };
+    let expected = issue_keys("before.keys");
+    let text = run_keys("renew-replica --replica 3 --new-master-secret --output new.key");
+    assert_ne!(issue_keys("renewed.keys"), expected);
+    let (backup, _) = text
+        .strip_prefix("Kept ")
+        .unwrap()
+        .split_once(": ")
+        .unwrap();
+    assert_eq!(read_mode(backup.as_ref()), 0o600);
+    fs::rename(backup, directory.join("provisioning.key")).unwrap();
+    assert_eq!(issue_keys("abandoned.keys"), expected);
+}
+
+#[test]
 fn export_layout_refuses_to_replace_the_clusters_layout() {
     let parent = tempfile::tempdir().unwrap();
     assert!(run_vumara(parent.path(), SMALL_INIT).status.success());
