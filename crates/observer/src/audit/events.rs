@@ -90,10 +90,17 @@ pub enum EventDetail {
 pub struct EventFilter {
     /// The train's own inputs, the requests that it obstructed, and the commands that address it.
     pub train: Option<TrainId>,
-    /// The block's reports, and the inputs that ask for, hold, release or restrict it.
+    /// The block's reports, and the inputs that ask for, hold, release or restrict it, or that give or
+    /// withdraw a permit or passage on it.
     pub block: Option<BlockId>,
     /// Whether to include the reports of all sensors if neither `train` nor `block` is present.
     pub has_all_reports: bool,
+}
+
+/// The blocks of one train's permit and passages.
+struct OnSightBlocks {
+    permit: Vec<BlockId>,
+    passages: Vec<BlockId>,
 }
 
 /// Follows a replay, to tell what each input changed.
@@ -106,6 +113,7 @@ pub(super) struct EventDecoder<'a> {
     roster: DeviceRoster,
     filter: EventFilter,
     held_blocks: Vec<Vec<BlockId>>,
+    on_sight_blocks: Vec<OnSightBlocks>,
     restrictions: BTreeMap<RestrictionId, Restriction>,
 }
 
@@ -119,6 +127,7 @@ impl<'a> EventDecoder<'a> {
             roster: log.config.roster,
             filter,
             held_blocks: Vec::new(),
+            on_sight_blocks: Vec::new(),
             restrictions: BTreeMap::new(),
         }
     }
@@ -143,6 +152,15 @@ impl<'a> EventDecoder<'a> {
                             .collect()
                     })
                     .collect();
+                self.on_sight_blocks = (snapshot.trains.iter())
+                    .map(|train| OnSightBlocks {
+                        permit: train.permit.clone(),
+                        passages: Vec::new(),
+                    })
+                    .collect();
+                for passage in &snapshot.passages {
+                    (self.on_sight_blocks[passage.train.0 as usize].passages).push(passage.block);
+                }
                 self.restrictions = (snapshot.restrictions.into_iter())
                     .map(|record| (record.id, record.restriction))
                     .collect();
@@ -200,6 +218,30 @@ impl<'a> EventDecoder<'a> {
             }
             _ => restriction.clone(),
         }
+    }
+
+    /// Follows rules 16, 17 and 20 for a `command` that took effect. Returns the blocks whose permit or
+    /// passage it withdrew.
+    fn withdraw_on_sight_blocks(&mut self, command: &Command) -> Vec<BlockId> {
+        let (train, new_permit, new_passages) = match command {
+            Command::PermitOnSight { train, blocks } => (train, Some(&blocks[..]), None),
+            Command::PermitPassage { train, blocks, .. } => (train, None, Some(&blocks[..])),
+            Command::WithdrawOnSight { train } | Command::BeginRemoval { train } => {
+                (train, Some(&[][..]), Some(&[][..]))
+            }
+            _ => return Vec::new(),
+        };
+        let held = &self.held_blocks[train.0 as usize];
+        let OnSightBlocks { permit, passages } = &mut self.on_sight_blocks[train.0 as usize];
+        let mut withdrawn = Vec::new();
+        for (blocks, new_blocks) in [(permit, new_permit), (passages, new_passages)] {
+            if let Some(new_blocks) = new_blocks {
+                withdrawn.extend_from_slice(blocks);
+                blocks.retain(|block| held.contains(block) && !new_blocks.contains(block));
+                blocks.extend_from_slice(new_blocks);
+            }
+        }
+        withdrawn
     }
 
     fn decode_answer(
@@ -261,6 +303,9 @@ impl<'a> EventDecoder<'a> {
                 let command = Command::decode(input.payload())?;
                 let reply = CommandReply::decode(&answer.decision)?;
                 subjects.add_command(&command, &self.restrictions);
+                if reply == CommandReply::Applied {
+                    (subjects.blocks).extend(self.withdraw_on_sight_blocks(&command));
+                }
                 match (&command, &reply) {
                     (
                         Command::Impose { id, restriction }
@@ -295,6 +340,15 @@ impl<'a> EventDecoder<'a> {
             let held_blocks = &mut self.held_blocks[train.0 as usize];
             before = std::mem::replace(held_blocks, blocks);
             after = held_blocks;
+            // A release ends the block's permit and passage, and a deregistration ends all of them.
+            let is_deregistered = after.is_empty() && !before.is_empty();
+            let is_ended = |block: &mut BlockId| {
+                is_deregistered || (before.contains(block) && !after.contains(block))
+            };
+            let OnSightBlocks { permit, passages } = &mut self.on_sight_blocks[train.0 as usize];
+            for blocks in [permit, passages] {
+                subjects.blocks.extend(blocks.extract_if(.., is_ended));
+            }
         }
         subjects.blocks.extend(before.iter().chain(after));
         let list_difference = |first: &[BlockId], second: &[BlockId]| {

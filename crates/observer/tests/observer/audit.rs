@@ -256,3 +256,60 @@ fn refuses_a_time_in_unix_seconds() {
     };
     assert_error(log.replay(interval, |_| Ok(())), "Unix seconds");
 }
+
+#[test]
+fn exports_the_commands_that_withdraw_a_permit_or_passage_on_a_block() {
+    let train = TrainId(0);
+    let create_permit = |block| Command::PermitOnSight {
+        train,
+        blocks: vec![BlockId(block)],
+    };
+    let create_passage = |block| Command::PermitPassage {
+        train,
+        blocks: vec![BlockId(block)],
+        speed_kmh: 20,
+        closure: None,
+        giver: None,
+    };
+    let mut chain = Chain::create();
+    chain.build_batches(get_time_ms, |height| {
+        let command = match height {
+            6 | 7 | 10 | 11 => Some(create_passage(2)),
+            8 | 9 | 17 | 18 => Some(Command::WithdrawOnSight { train }),
+            12 | 13 => Some(create_passage(3)),
+            22 | 23 => Some(create_permit(2)),
+            24 | 25 => Some(Command::BeginRemoval { train }),
+            _ => None,
+        };
+        let device = BLOCK_COUNT + 2 + height as u32 % 2;
+        let mut inputs = crate::chain::list_on_sight_inputs(height);
+        inputs.extend(
+            command.map(|it| create_input(height, device, InputKind::Command, 0, &it.encode())),
+        );
+        inputs.retain(|input| height != 20 || input.header.kind == InputKind::Report);
+        inputs
+    });
+    chain.write_log(&[(0, 7), (7, 16), (16, 30)]);
+    let log = chain.open_log().unwrap();
+    let expected = [6, 7, 8, 10, 11, 13, 15, 16, 17, 22, 23, 25];
+    // A replay from a later segment takes the permits and passages from its snapshot.
+    for from_height in [1, 8, 17] {
+        let filter = EventFilter {
+            block: Some(BlockId(2)),
+            ..EventFilter::default()
+        };
+        let interval = Interval {
+            from_height,
+            ..Interval::ALL
+        };
+        let mut heights = Vec::new();
+        let visit = |event: &Event| {
+            let is_command = matches!(event.detail, EventDetail::Command { .. });
+            heights.extend(is_command.then_some(event.height));
+            Ok(())
+        };
+        log.export_events(interval, filter, visit).unwrap();
+        let later = expected.into_iter().filter(|it| *it >= from_height);
+        assert_eq!(heights, Vec::from_iter(later), "from_height={from_height}");
+    }
+}
