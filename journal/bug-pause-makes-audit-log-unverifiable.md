@@ -8,4 +8,5 @@
   which shows that the `.labels` file is not missing or older. That admits the logs that are already affected. Queries by time refuse the
   times within such a step.
 - **Test:** `verifies_a_log_whose_dispute_begins_after_the_step_of_a_pause` covers a new log and one with the old `.labels` file.
+  `an_audit_log_that_a_pause_made_unverifiable_verifies_and_answers_queries` opens one that 8392d80 wrote and refused.
 - **Cost:** None.

@@ -60,6 +60,21 @@ fn every_implementation_replays_the_audit_log_to_the_certified_answers() {
 }
 
 #[test]
+fn the_audit_log_answers_queries() {
+    let directory = extract_fixture();
+    let text = collect_output(directory.path(), "audit holder --block H1-16");
+    for expected in [
+        "was held by train 1 at height 778",
+        "Before grant: height 389",
+        "Grant:        height 576",
+    ] {
+        assert!(text.contains(expected), "{text}");
+    }
+    let events = collect_output(directory.path(), "audit export");
+    assert_eq!(events.lines().count(), 37);
+}
+
+#[test]
 fn dev_resumes_with_every_grant_and_restriction_and_continues_the_audit_log() {
     let directory = extract_fixture();
     let path = directory.path();

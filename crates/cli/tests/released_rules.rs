@@ -62,6 +62,47 @@ fn every_implementation_replays_the_audit_log_to_the_certified_answers() {
     }
 }
 
+fn run_query(directory: &Path, line: &str) -> String {
+    let output = run_vumara(directory, format!("audit {line} --cluster=.").split(' '));
+    assert!(output.status.success(), "output={output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[test]
+fn the_audit_log_verifies_and_answers_queries() {
+    let directory = extract_fixture();
+    run_query(directory.path(), "verify");
+    let text = run_query(directory.path(), "holder --block=B2");
+    for expected in [
+        "was held by train 0 at height 115",
+        "dispatcher 0 permitted train 0 on sight",
+        "dispatcher 1 permitted train 0 on sight",
+        "Grant:        height 10 ",
+    ] {
+        assert!(text.contains(expected), "{text}");
+    }
+    assert_eq!(run_query(directory.path(), "export").lines().count(), 44);
+}
+
+/// That release wrote this log while 4 replicas were paused for 2.5 s, and then refused it: "the batch
+/// time steps back" at height 928. Restriction 7 was imposed at height 5, and lifted at height 1,131.
+#[test]
+fn an_audit_log_that_a_pause_made_unverifiable_verifies_and_answers_queries() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/released-pause");
+    let text = run_query(&directory, "verify");
+    assert!(text.contains("from genesis to height 1601"), "{text}");
+    for (height, expected) in [(1_130, true), (1_131, false)] {
+        let text = run_query(&directory, &format!("holder --block=B5 --height={height}"));
+        assert_eq!(
+            text.contains("7, a stop by dispatcher 0"),
+            expected,
+            "{text}"
+        );
+    }
+    let text = run_query(&directory, "export --block=B5");
+    assert!(text.contains(r#""command":{"lift":{"id":7}}"#), "{text}");
+}
+
 #[test]
 fn replicas_with_different_last_batches_agree_where_the_new_rules_begin() {
     let mut cluster = LocalCluster::open(extract_fixture());
