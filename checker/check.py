@@ -4,16 +4,16 @@ from collections.abc import Iterable
 from itertools import groupby
 from pathlib import Path
 
-import numpy as np
-
 from .changes import check_device_lifetimes
 from .commands import CommandEffects
 from .deadline import check_deadline
 from .freshness import DetectionClaims, check_freshness
+from .generations import check_generations, collect_rotations
 from .holdings import Holdings
-from .model import DeviceClass, Kind, Outcome, Report
+from .model import DeviceClass, Kind, Report
 from .order import build_order
 from .reader import read_history
+from .steps import StepBounds
 from .trains import TrainChecker
 
 DEFAULT_DEADLINE_US = 1_000_000
@@ -36,26 +36,20 @@ def check_history(
     report = Report()
     history = read_history(path, process_count, has_unregistered_trains, has_operators, report)
     order = build_order(history, report)
-    header, answers = history.header, history.answers
+    header = history.header
     check_device_lifetimes(order, report)
 
     operations = list(order.iterate_operations())
     effects = CommandEffects(
         header, [each for each in operations if each.kind == Kind.COMMAND], report
     )
-    effects.check_replies()
-    revoked_devices = effects.collect_revoked_devices()
-    is_revocable = np.isin(answers.device, list(revoked_devices)) | (answers.generation > 0)
-    report.add_violations(
-        "justification",
-        np.flatnonzero((answers.outcome == Outcome.KEYS_REVOKED) & ~is_revocable),
-        lambda row: (
-            f"device={answers.device[row]} height={answers.height[row]}: no command "
-            "revoked its keys"
-        ),
-    )
+    revocations, rotations = effects.collect_revocations(), collect_rotations(order)
+    effects.check_replies(rotations)
+    check_generations(order, revocations, rotations, report)
 
-    holdings, detections = Holdings(effects, report), DetectionClaims()
+    outages = [*header.excluded_intervals, *excluded_intervals]
+    steps = StepBounds(order, outages)
+    holdings, detections = Holdings(order, steps, effects, report), DetectionClaims()
     for device, own_operations in groupby(operations, lambda operation: operation.device):
         device_class, index = header.classify_device(device)
         if device_class == DeviceClass.TRAIN:
@@ -64,7 +58,7 @@ def check_history(
     holdings.check_exclusion()
     holdings.check_passages()
     holdings.check_obstacles(detections)
-    check_freshness(order, detections, report)
+    check_freshness(order, steps, detections, report)
 
     report.statistics = {
         "input_count": len(order.answer_row),
@@ -81,8 +75,9 @@ def check_history(
     check_deadline(
         order,
         deadline_us or header.deadline_us or DEFAULT_DEADLINE_US,
-        [*header.excluded_intervals, *excluded_intervals],
-        revoked_devices | retired_sensors,
+        outages,
+        revocations.keys() | retired_sensors,
+        rotations,
         report,
     )
     return report

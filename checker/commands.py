@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from .encoding import COMMAND, COMMAND_REPLY, DecodeError, Variant, decode_message
+from .generations import Rotation
 from .model import INFINITY, RANK_BITS, DeviceClass, Header, Operation, Report
 
 TWO_DISPATCHER_COMMANDS = {
@@ -172,18 +173,20 @@ class CommandEffects:
             for permit in self.find_effective_commands("PermitOnSight", train)
         )
 
-    def collect_revoked_devices(self) -> set[int]:
-        """Returns the devices whose keys may have been revoked."""
-        return {
-            self.header.get_device(DeviceClass[each.command[1][0].upper()], each.command[1][1])
-            for each in self.commands
-            if each.command[0] == "RevokeKeys" and each.may_have_effect
-        }
+    def collect_revocations(self) -> dict[int, list[Operation]]:
+        """Returns, by device, the commands that may have revoked its keys."""
+        revocations = defaultdict(list)
+        for each in self.commands:
+            if each.command[0] == "RevokeKeys" and each.may_have_effect:
+                class_name, index = each.command[1]
+                device = self.header.get_device(DeviceClass[class_name.upper()], index)
+                revocations[device].append(each.operation)
+        return dict(revocations)
 
-    def check_replies(self) -> None:
+    def check_replies(self, rotations: dict[int, list[Rotation]]) -> None:
         for command in self.commands:
             if command.reply is not None:
-                self.check_confirmation(command)
+                self.check_confirmation(command, rotations)
                 self.check_existence(command, command.reply)
                 self.check_named_blocks(command)
 
@@ -200,7 +203,7 @@ class CommandEffects:
                 message = f"{name} took effect for block={block}, which does not exist"
                 self.report.add_violation("rules", f"{command.operation.describe()}: {message}")
 
-    def check_confirmation(self, command: Command) -> None:
+    def check_confirmation(self, command: Command, rotations: dict[int, list[Rotation]]) -> None:
         """Checks that another dispatcher had sent an equal command, where two are needed."""
         operation, (name, target, *_) = command.operation, command.command
         is_foreign_lift = name == "Lift" and all(
@@ -209,11 +212,21 @@ class CommandEffects:
         )
         if not (command.may_have_effect and (is_foreign_lift or name in TWO_DISPATCHER_COMMANDS)):
             return
+
+        def is_withdrawn(proposal: Operation) -> bool:
+            return any(
+                each.is_certain
+                and each.generation > proposal.generation
+                and each.earliest_height <= operation.earliest >> RANK_BITS
+                for each in rotations.get(proposal.device, ())
+            )
+
         if not any(
             other.command == command.command
             and other.operation.device != operation.device
             and other.operation.earliest < operation.earliest
             and (other.reply is None or other.reply[0] == "AwaitingConfirmation")
+            and not is_withdrawn(other.operation)
             for other in self.targets[name, target]
         ):
             message = f"{name} took effect without a second dispatcher"

@@ -4,6 +4,7 @@ from collections.abc import Collection
 
 import numpy as np
 
+from .generations import Rotation
 from .model import INFINITY, Report
 from .order import Order, compute_suffix_minimum
 
@@ -13,6 +14,7 @@ def check_deadline(
     deadline_us: int,
     excluded_intervals: list[tuple[int, int]],
     revoked_devices: Collection[int],
+    rotations: dict[int, list[Rotation]],
     report: Report,
 ) -> None:
     """A wait ends with the answer to its input or a newer one, or else with its stream."""
@@ -22,7 +24,11 @@ def check_deadline(
         order.received_us, compute_suffix_minimum(inputs.device, effect_received_us)
     )
     is_unanswered = order.received_us == INFINITY
-    is_counted = ~(is_unanswered & np.isin(inputs.device, list(revoked_devices)))
+    may_be_revoked = np.isin(inputs.device, list(revoked_devices))
+    for device, own_rotations in rotations.items():
+        rows = slice(*np.searchsorted(inputs.device, [device, device + 1]))
+        may_be_revoked[rows] |= inputs.generation[rows] < max(own_rotations).generation
+    is_counted = ~(is_unanswered & may_be_revoked)
     end_us = np.where(end_us == INFINITY, order.history.end_us[inputs.stream], end_us)
     for start_us, stop_us in excluded_intervals:
         is_counted &= (end_us <= start_us) | (inputs.scheduled_us >= stop_us)

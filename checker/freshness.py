@@ -8,6 +8,7 @@ from .encoding import CLEAR, OCCUPIED, UNKNOWN
 from .model import (
     INFINITY,
     MAX_HEIGHT,
+    MAX_LOGICAL_LEAD_MS,
     RANK_BITS,
     DeviceClass,
     Integers,
@@ -17,11 +18,10 @@ from .model import (
     Report,
 )
 from .order import Order
+from .steps import StepBounds
 
 COLUMN_COUNT = 9
 CLEAR_AFTER_OCCUPIED = 3
-# The most by which the logical time of the rules can outrun real time.
-MAX_LOGICAL_LEAD_MS = 2000
 # Bounds the memory of the temporary columns.
 SLICE_ROW_COUNT = 1 << 20
 DETECTION_NAMES = ("Clear", "Occupied", "Unknown")
@@ -57,8 +57,9 @@ class DetectionClaims:
 class SensorReports:
     """Every report that was executed or may have been, by block and version."""
 
-    def __init__(self, order: Order) -> None:
+    def __init__(self, order: Order, steps: StepBounds) -> None:
         inputs = order.history.inputs
+        self.steps = steps
         self.header = order.history.header
         is_possible = order.earliest_height <= order.latest_height
         rows = np.flatnonzero((inputs.kind == Kind.REPORT) & is_possible)
@@ -79,10 +80,28 @@ class SensorReports:
         blocks = np.arange(self.header.final_counts[DeviceClass.SENSOR])
         self.first_rows = np.searchsorted(self.block[:-1], blocks)
 
+    def get_age_limits(
+        self, date_heights: Integers, heights: Integers
+    ) -> tuple[Integers, Integers]:
+        """Returns the greatest real age of a clear report at `heights`, and the least at which one
+        from `date_heights` may have expired. A device may have missed a lowered limit."""
+        max_ages_ms, expiries_ms = np.zeros_like(heights), np.full_like(heights, INFINITY // 1000)
+        last_heights = [*self.header.change_heights, INFINITY + 1]
+        for configuration, last_height in zip(
+            self.header.configurations, last_heights, strict=True
+        ):
+            parameters, has_begun = configuration.parameters, heights > configuration.applied_height
+            np.maximum(max_ages_ms, parameters.report_max_age_ms, out=max_ages_ms, where=has_begun)
+            applies = has_begun & (np.minimum(date_heights, heights) <= last_height)
+            expiry_ms = parameters.age_limit_ms - MAX_LOGICAL_LEAD_MS
+            np.minimum(expiries_ms, expiry_ms, out=expiries_ms, where=applies)
+        return max_ages_ms, expiries_ms
+
     def match_reports(self, rows: Integers, claims: Integers) -> Mask:
         """Returns whether each claim holds if the report in `rows` is the stored one."""
         _, block, phase, fresh_height, sent_us, decided_us, allowed, min_height, max_height = claims
-        header, state, reference_height = self.header, self.state[rows], self.reference_height[rows]
+        state, reference_height = self.state[rows], self.reference_height[rows]
+        max_age_ms, expiry_ms = self.get_age_limits(reference_height + 1, phase // 2 + phase % 2)
         exists, is_acknowledged = self.block[rows] == block, self.is_acknowledged[rows]
         is_later_phase = phase > 2 * self.height[rows]
         has_both_states = state == CLEAR_AFTER_OCCUPIED
@@ -96,13 +115,12 @@ class SensorReports:
             & (np.maximum(fresh_height, min_height) <= reference_height)
             & (reference_height <= np.minimum(latest_height - 1, max_height))
             # The promise in real time, which holds whatever the heights say.
-            & (sent_us - self.sent_by_us[rows] <= 1000 * header.report_max_age_ms)
-        )
-        expiry_ms = max(
-            header.report_max_age_ms - MAX_LOGICAL_LEAD_MS, 2 * header.report_interval_ms
+            & (sent_us - self.sent_by_us[rows] <= 1000 * max_age_ms)
         )
         may_have_expired = decided_us - self.dated_from_us[rows] > 1000 * expiry_ms
-        is_unproven = (reference_height < fresh_height) | (reference_height >= self.height[rows])
+        # A request whose height shares its logical time is judged from the next step on.
+        distinct_height = self.steps.find_last_simultaneous_heights(fresh_height)
+        is_unproven = (reference_height < distinct_height) | (reference_height >= self.height[rows])
         may_be_unknown = (
             ~exists | (state == UNKNOWN) | (says_clear & (is_unproven | may_have_expired))
         )
@@ -132,8 +150,10 @@ class SensorReports:
         return np.flatnonzero(~is_explained)
 
 
-def check_freshness(order: Order, detections: DetectionClaims, report: Report) -> None:
-    reports = SensorReports(order)
+def check_freshness(
+    order: Order, steps: StepBounds, detections: DetectionClaims, report: Report
+) -> None:
+    reports = SensorReports(order, steps)
     claims = np.frombuffer(detections.rows, np.int64).reshape(-1, COLUMN_COUNT)
 
     def describe_claim(row: int) -> str:

@@ -5,11 +5,16 @@ from collections import defaultdict
 from itertools import pairwise
 from typing import NamedTuple
 
+import numpy as np
+
 from .commands import CommandEffects, check_lowest_value
 from .encoding import CLEAR, OCCUPIED, UNKNOWN, Variant
 from .freshness import DetectionClaims
 from .model import INFINITY, RANK_BITS, Holding, Operation, Report
+from .order import Order
 from .passages import Passages, apply_exemptions
+from .steps import StepBounds
+from .takeovers import Withholding, bound_withholding
 
 
 class ObstacleClaim(NamedTuple):
@@ -22,15 +27,25 @@ class ObstacleClaim(NamedTuple):
 
 
 class Holdings:
-    def __init__(self, effects: CommandEffects, report: Report) -> None:
+    def __init__(
+        self, order: Order, steps: StepBounds, effects: CommandEffects, report: Report
+    ) -> None:
+        self.order = order
+        self.steps = steps
         self.effects = effects
         self.report = report
         self.certain: dict[int, list[Holding]] = defaultdict(list)
         self.possible: dict[int, list[Holding]] = defaultdict(list)
-        # By block, the opens whose replies list it (rule 23), as positions and trains.
-        self.opens: dict[int, list[tuple[int, int]]] = defaultdict(list)
+        # By block, one for each open whose reply lists it.
+        self.withholdings: dict[int, list[Withholding]] = defaultdict(list)
         self.claims: list[ObstacleClaim] = []
         self.passages = Passages(effects, report)
+
+    def add_open(self, opening: Operation, blocks: set[int], completions: list[Operation]) -> None:
+        if blocks:
+            withholding = bound_withholding(self.order, self.steps, opening, completions)
+            for block in blocks:
+                self.withholdings[block].append(withholding)
 
     def check_passages(self) -> None:
         """Follows the checks of all trains."""
@@ -65,6 +80,9 @@ class Holdings:
                 self.report.add_violation("durability", f"{operation.describe()}: {message}")
                 continue
             train = self.effects.header.get_index(operation.device)
+            if (withholder := self.find_withholder(block, position)) not in (None, train):
+                message = f"it ignores that block={block} is withheld for train={withholder}"
+                self.report.add_violation("exclusion", f"{operation.describe()}: {message}")
             own = []
             for passage in self.passages.find_passages(block, position):
                 if passage.train == train:
@@ -90,7 +108,8 @@ class Holdings:
                 detections.add_claim(operation, block, 1 << UNKNOWN)
             elif name == "AwaitingClear":
                 release_height = self.find_latest_release_height(block, position)
-                detections.add_dated_claim(operation, block, 1 << CLEAR, 0, release_height - 1)
+                last_height = self.steps.find_last_simultaneous_heights(np.array(release_height))
+                detections.add_dated_claim(operation, block, 1 << CLEAR, 0, int(last_height) - 1)
             elif name is None:
                 may_be_unknown = bool(own) or self.effects.is_permit_possible(
                     train, block, position
@@ -113,17 +132,24 @@ class Holdings:
             message = f"train={holder} did not hold block={block}"
             self.report.add_violation("justification", f"{operation.describe()}: {message}")
 
+    def find_withholder(self, block: int, position: int) -> int | None:
+        """Returns the train for which `block` is certainly withheld."""
+        withholdings = self.withholdings.get(block, ())
+        return next((each.train for each in withholdings if position in each.certain), None)
+
     def may_be_withheld(self, block: int, holder: int, position: int) -> bool:
-        """Logical time is invisible, so only another train's hold shows that rule 23 has ended."""
+        """Another train's hold shows that rule 23 has ended before its limit."""
         other_starts = [it.start for it in self.certain.get(block, ()) if it.train != holder]
         return any(
             train == holder
-            and opened < position
-            and not any(opened < start < position for start in other_starts)
-            for opened, train in self.opens.get(block, ())
+            and position in possible
+            and not any(possible.start <= start < position for start in other_starts)
+            for train, _, possible in self.withholdings.get(block, ())
         )
 
     def find_latest_release_height(self, block: int, position: int) -> int:
-        """Returns an upper bound of the block's last release height, or 0 if it had no holder."""
+        """Returns an upper bound of the block's last release height, or 0 if it has none."""
         ends = [end for start, end, _ in self.possible.get(block, ()) if start < position]
-        return min(max(ends), position) >> RANK_BITS if ends else 0
+        # A change that raises the age limit gives every block a release.
+        raise_height = self.effects.header.find_age_raise_height(position >> RANK_BITS)
+        return max(min(max(ends, default=0), position) >> RANK_BITS, raise_height)

@@ -4,6 +4,7 @@ from bisect import bisect_left
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from enum import IntEnum
+from itertools import pairwise
 from typing import Any, Literal, NamedTuple
 
 import numpy as np
@@ -28,6 +29,8 @@ MAX_HEIGHT = (1 << 34) - 1
 # Greater than every position and every real time. Untrusted reference heights saturate here.
 INFINITY = 1 << 62
 MAX_LISTED_VIOLATION_COUNT = 20
+# The most by which the logical time of the rules can outrun real time.
+MAX_LOGICAL_LEAD_MS = 2000
 
 
 class HistoryError(Exception):
@@ -55,6 +58,19 @@ class DeviceClass(IntEnum):
     DISPATCHER = 2
 
 
+class Parameters(NamedTuple):
+    """Those that the checks need."""
+
+    report_max_age_ms: int
+    report_interval_ms: int
+    permission_lifetime_ms: int
+
+    @property
+    def age_limit_ms(self) -> int:
+        """The limit `A`, in logical time."""
+        return max(self.report_max_age_ms, 2 * self.report_interval_ms + MAX_LOGICAL_LEAD_MS)
+
+
 class Configuration(NamedTuple):
     """The initial configuration, or the result of a change."""
 
@@ -63,6 +79,7 @@ class Configuration(NamedTuple):
     # By device class.
     device_counts: list[int]
     public_keys: list[bytes]
+    parameters: Parameters
     # Retired blocks, and the added blocks that take over their restrictions.
     replacements: list[tuple[list[int], list[int]]]
 
@@ -75,9 +92,6 @@ class Header:
     configurations: list[Configuration]
     # Whether unrecorded dispatchers may have imposed closures.
     has_operators: bool
-    report_max_age_ms: int
-    report_interval_ms: int
-    permission_lifetime_ms: int
     deadline_us: int | None
     excluded_intervals: list[tuple[int, int]]
     stream_count: int
@@ -95,6 +109,21 @@ class Header:
     def get_configuration(self, height: int) -> Configuration:
         """Returns the one under which the batch at `height` executes."""
         return self.configurations[bisect_left(self.change_heights, height)]
+
+    def get_longest_lifetime_ms(self, height: int) -> int:
+        """Returns the longest up to `height`, because a train may have missed a change."""
+        earlier = self.configurations[: bisect_left(self.change_heights, height) + 1]
+        return max(each.parameters.permission_lifetime_ms for each in earlier)
+
+    def find_age_raise_height(self, height: int) -> int:
+        """Returns the height of the last change below `height` that raised the age limit, or 0."""
+        raise_heights = [
+            later.applied_height
+            for earlier, later in pairwise(self.configurations)
+            if later.applied_height < height
+            and later.parameters.age_limit_ms > earlier.parameters.age_limit_ms
+        ]
+        return max(raise_heights, default=0)
 
     def list_distinct_heights(self, earliest: int, latest: int) -> list[int]:
         """Returns one height for each configuration that holds within the inclusive bounds."""
@@ -150,6 +179,7 @@ class Operation(NamedTuple):
     """An input of a train or a dispatcher that was executed, or may have been."""
 
     device: int
+    generation: int
     kind: int
     session: int
     sequence: int

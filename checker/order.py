@@ -51,8 +51,9 @@ class Order:
         rows = np.flatnonzero((inputs.payload_index >= 0) & is_possible)
         decision_indexes = np.append(history.answers.decision_index, -1)[self.answer_row[rows]]
         columns = [
-            inputs.device[rows], inputs.kind[rows], inputs.session[rows], inputs.sequence[rows],
-            inputs.reference_height[rows], inputs.payload_index[rows], decision_indexes,
+            inputs.device[rows], inputs.generation[rows], inputs.kind[rows], inputs.session[rows],
+            inputs.sequence[rows], inputs.reference_height[rows],
+            inputs.payload_index[rows], decision_indexes,
             self.earliest_height[rows], self.latest_height[rows],
             inputs.sent_us[rows] - history.clock_uncertainty_us[inputs.stream[rows]],
             np.append(self.decided_by_us, INFINITY)[
@@ -61,10 +62,11 @@ class Order:
         ]  # fmt: skip
         compute_rank = history.header.compute_rank
         for row in zip(*(column.tolist() for column in columns), strict=True):
-            device, kind, session, sequence, reference_height = row[:5]
-            payload_index, decision_index, earliest, latest, sent_from_us, decided_by_us = row[5:]
+            device, generation, kind, session, sequence, reference_height = row[:6]
+            payload_index, decision_index, earliest, latest, sent_from_us, decided_by_us = row[6:]
             yield Operation(
                 device,
+                generation,
                 kind,
                 session,
                 sequence,

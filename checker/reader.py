@@ -23,6 +23,7 @@ from .model import (
     Integers,
     Kind,
     Outcome,
+    Parameters,
     Report,
 )
 
@@ -140,21 +141,24 @@ class Chunk:
         ))  # fmt: skip
 
 
+def read_parameters(fields: dict[str, int]) -> Parameters:
+    return Parameters(*(int(fields[name]) for name in Parameters._fields))
+
+
 def read_configurations(line: dict[str, Any]) -> list[Configuration]:
     changes = line.get("changes", [])
     roster = line["initial_roster" if changes else "roster"]
     counts = [roster[f"{each.name.lower()}_count"] for each in DeviceClass]
     keys = [bytes.fromhex(key) for key in line["public_keys"]]
-    configurations = [Configuration(0, counts, keys, [])]
+    configurations = [Configuration(0, counts, keys, read_parameters(line["parameters"]), [])]
     for change in changes:
         amendment, keys = change["amendment"], keys.copy()
-        if amendment["parameters"] != line["parameters"]:
-            raise HistoryError(f"the change at height={change['height']} alters the parameters")
+        parameters = read_parameters(amendment["parameters"])
         if (replica := amendment["replica"]) and replica["public_key"]:
             keys[replica["index"]] = bytes.fromhex(replica["public_key"])
         pairs = [(each["retired_blocks"], each["added_blocks"]) for each in change["replacements"]]
         configurations.append(
-            Configuration(change["height"], amendment["device_counts"], keys, pairs)
+            Configuration(change["height"], amendment["device_counts"], keys, parameters, pairs)
         )
     return configurations
 
@@ -190,9 +194,6 @@ def read_header(file: BinaryIO, has_unregistered_trains: bool, has_operators: bo
         signing_prefix=b"\x09vumara-v1\x01" + cluster,
         configurations=configurations,
         has_operators=has_operators,
-        report_max_age_ms=line["parameters"]["report_max_age_ms"],
-        report_interval_ms=line["parameters"]["report_interval_ms"],
-        permission_lifetime_ms=line["parameters"]["permission_lifetime_ms"],
         deadline_us=line["deadline_us"],
         excluded_intervals=[(each["start"], each["end"]) for each in line["excluded_intervals"]],
         stream_count=line["stream_count"],

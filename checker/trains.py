@@ -122,8 +122,7 @@ class TrainChecker:
         self.last_position = position = operation.earliest
         self.candidates = {path}
         if operation.kind == Kind.OPEN:
-            for block in blocks:
-                self.holdings.opens[block].append((position, self.train))
+            self.holdings.add_open(operation, blocks, self.completions)
         if self.removed_from < INFINITY:
             self.release_blocks(self.certain, set(), position)
             self.removed_from = INFINITY
@@ -134,8 +133,9 @@ class TrainChecker:
 
     def check_permission_lapses(self, renewal: Operation) -> None:
         """Checks in real time that no removal completes while `renewal` lets the train move."""
-        lapses_us = renewal.sent_from_us + 1000 * self.header.permission_lifetime_ms
         for completion in self.completions:
+            lifetime_ms = self.header.get_longest_lifetime_ms(completion.earliest >> RANK_BITS)
+            lapses_us = renewal.sent_from_us + 1000 * lifetime_ms
             if (
                 completion.decision is not None
                 and completion.earliest > renewal.earliest

@@ -77,6 +77,7 @@ class HistoryBuilder:
         self.lines: list[Line] = []
         self.height = 0
         self.now_us = 1_000_000_000
+        self.generations: dict[int, int] = {}
         self.sessions: dict[int, int] = {}
         self.sequences: dict[int, int] = {}
         self.clock_uncertainty_us = 0
@@ -91,7 +92,8 @@ class HistoryBuilder:
         # Unless a test says otherwise, every report is fresh by its height.
         reference_height = {"open": self.now_us, "report": self.height}.get(kind, 1)
         line = {
-            "type": "input", "device": device, "generation": 0, "kind": kind, "value": value,
+            "type": "input", "device": device, "generation": self.generations.get(device, 0),
+            "kind": kind, "value": value,
             "session": self.sessions.get(device, 0), "sequence": self.sequences[device],
             "reference_height": reference_height, "payload": payload.hex(),
             "scheduled_us": self.now_us, "sent_us": self.now_us,
@@ -112,8 +114,9 @@ class HistoryBuilder:
         self.sessions[sent["device"]] = answer["session"]
         if sent["device"] in self.sensors:
             line = {
-                "type": "acknowledgement", "generation": 0, "input_session": sent["session"],
-                "sequence": sent["sequence"], "nonce": sent["reference_height"] * is_open, **answer,
+                "type": "acknowledgement", "generation": sent["generation"],
+                "input_session": sent["session"], "sequence": sent["sequence"],
+                "nonce": sent["reference_height"] * is_open, **answer,
             }  # fmt: skip
         else:
             line = self.sign_answer(sent, answer, decision)
@@ -123,8 +126,8 @@ class HistoryBuilder:
 
     def sign_answer(self, sent: Line, answer: Line, decision: bytes) -> Line:
         header = struct.pack(
-            "<IHBBIIQ", sent["device"], 0, KINDS.index(sent["kind"]), sent["value"],
-            sent["session"], sent["sequence"], sent["reference_height"],
+            "<IHBBIIQ", sent["device"], sent["generation"], KINDS.index(sent["kind"]),
+            sent["value"], sent["session"], sent["sequence"], sent["reference_height"],
         )  # fmt: skip
         digest = hash_labeled("vumara input", header + bytes.fromhex(sent["payload"]))
         contents = struct.pack(
@@ -144,6 +147,15 @@ class HistoryBuilder:
 
     def open_session(self, device: int, decision: bytes = b"", **overrides: Any) -> Line:
         return self.answer_input(self.send_input(device, "open"), decision, **overrides)
+
+    def switch_keys(self, device: int, generation: int) -> None:
+        self.generations[device], self.sessions[device] = generation, 0
+
+    def report_for(self, duration_s: int) -> None:
+        """Reports block 0 as occupied once a second."""
+        for _ in range(duration_s):
+            self.now_us += 1_000_000
+            self.report_state(0, OCCUPIED)
 
     def report_state(self, block: int, state: int, **overrides: Any) -> Line:
         return self.answer_input(self.send_input(block, "report", state), **overrides)

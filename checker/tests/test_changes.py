@@ -174,13 +174,6 @@ def test_history_with_an_added_train_is_judged(tmp_path: Path) -> None:
         check_history(history.write_history(tmp_path / "history.jsonl"))
 
 
-def test_change_of_the_parameters_is_not_judged(tmp_path: Path) -> None:
-    history = build_railway()
-    apply_change(history, parameters=PARAMETERS | {"report_max_age_ms": 9000})
-    with pytest.raises(HistoryError, match="alters the parameters"):
-        check_history(history.write_history(tmp_path / "history.jsonl"))
-
-
 def test_only_an_operator_explains_an_unrecorded_closure(tmp_path: Path) -> None:
     history = build_railway()
     closed = encode_reply(encode_obstruction(1, b"\x01" + encode_u32(7)), REAR)

@@ -2,13 +2,15 @@
 
 use crate::RecordedChange;
 use crate::{Header, HistoryError};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
+use vumara_authority::Parameters;
 use vumara_change::{Link, PublishedChange};
 use vumara_layout::{Layout, LayoutChange};
 use vumara_protocol::DeviceRoster;
 
 impl Header {
-    /// Adds the next change. The checker supports all but changes of the parameters.
+    /// Adds the next change.
     pub fn add_change(
         &mut self,
         link: Link,
@@ -18,9 +20,7 @@ impl Header {
         let refuse = |reason: &str| {
             HistoryError::from_reason(format!("change {}", amendment.number), reason)
         };
-        if amendment.parameters != self.parameters {
-            return Err(refuse("the checker needs constant parameters"));
-        }
+        (amendment.parameters.validate()).map_err(|error| refuse(&error.to_string()))?;
         let layout = (self.layout.apply_changes([difference]))
             .map_err(|error| refuse(&error.to_string()))?;
         let roster = (self.roster.grow_to(amendment.device_counts))
@@ -58,6 +58,29 @@ impl Header {
         let later = (self.changes.iter()).filter(move |change| change.link.height >= height);
         (later.map(|change| (&change.roster, &*change.layout)))
             .chain([(&self.roster, &*self.layout)])
+    }
+
+    /// The parameters with which the batch at `height` executes.
+    pub(crate) fn get_parameters(&self, height: u64) -> &Parameters {
+        let last = (self.changes.iter()).rfind(|change| change.link.height < height);
+        last.map_or(&self.parameters, |it| &it.link.amendment.parameters)
+    }
+
+    /// Iterates over the parameters with which the batches at `heights` execute.
+    pub(crate) fn iter_parameters(
+        &self,
+        heights: RangeInclusive<u64>,
+    ) -> impl Iterator<Item = &Parameters> {
+        let (first, last) = heights.into_inner();
+        let links = self.changes.iter().map(|change| &change.link);
+        let later = links.filter(move |link| (first..last).contains(&link.height));
+        std::iter::once(self.get_parameters(first)).chain(later.map(|it| &it.amendment.parameters))
+    }
+
+    /// The longest `permission_lifetime_ms` up to `height`. A train may have missed later changes.
+    pub(crate) fn get_longest_lifetime_ms(&self, height: u64) -> u64 {
+        (self.iter_parameters(0..=height))
+            .fold(0, |max_ms, it| it.permission_lifetime_ms.max(max_ms))
     }
 
     /// The roster and the layout with which the batch at `height` executes.

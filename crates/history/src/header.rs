@@ -29,7 +29,7 @@ pub struct Header {
     pub public_keys: [PublicKey; REPLICA_COUNT],
     /// The cluster's devices, after `changes`.
     pub roster: DeviceRoster,
-    /// The cluster's time limits and quotas.
+    /// The cluster's time limits and quotas, before `changes`.
     pub parameters: Parameters,
     /// The cluster's track, after `changes`.
     pub layout: Arc<Layout>,

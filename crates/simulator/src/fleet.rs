@@ -436,6 +436,7 @@ impl Fleet {
         world.check_real_times(&self.answers);
         let options = CheckOptions {
             deadline_us: None,
+            excluded_intervals: world.liveness.outages.clone(),
             verifier: Some(world.deployment.cluster.verifier.clone()),
             ..CheckOptions::default()
         };

@@ -43,6 +43,12 @@ fn seed_with_a_displaced_open_keeps_the_deadline() {
     assert_eq!(run_seed(1_034_001_323).violations, []);
 }
 
+/// Restarts delayed a step by 1,146 batches, so a release and a later report had one logical time.
+#[test]
+fn seed_whose_batches_share_a_logical_time_has_a_valid_history() {
+    assert_eq!(run_seed(1_036_000_676).violations, []);
+}
+
 /// A restarted replica had logged the batch of the certificate that it needed, and asked only for later ones.
 #[test]
 fn seeds_whose_logged_batches_are_ahead_of_the_applied_tick_catch_up() {

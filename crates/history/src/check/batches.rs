@@ -113,11 +113,15 @@ impl BatchTable {
         time_us.copied().unwrap_or(Micros::MAX)
     }
 
+    /// A real time before which the batch at `height` was not decided, or 0.
+    pub fn get_earliest_decision_us(&self, height: u64) -> Micros {
+        let known = &self.sent_times_us[..self.count_below(height.saturating_add(1))];
+        known.last().map_or(0, |time_us| time_us.load(Relaxed))
+    }
+
     /// An upper bound for the real time between the decisions of two batches.
     pub fn get_max_elapsed_ms(&self, from_height: u64, to_height: u64) -> u64 {
-        let known = &self.sent_times_us[..self.count_below(from_height.saturating_add(1))];
-        let from_us = known.last().map(|time_us| time_us.load(Relaxed));
-        from_us
+        Some(self.get_earliest_decision_us(from_height))
             .filter(|time_us| *time_us > 0)
             .map_or(u64::MAX, |from_us| {
                 self.get_latest_decision_us(to_height)

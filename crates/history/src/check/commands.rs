@@ -6,6 +6,7 @@ use super::holdings::Holdings;
 use super::passages::Passages;
 use super::proposals::ProposalTracker;
 use super::sensors::{Claim, ReadPoint, Sensors};
+use super::steps::StepBounds;
 use super::trains::Train;
 use super::{Context, MAX_LOGICAL_LEAD_MS, Promise, queries};
 use vumara_authority::{
@@ -16,6 +17,7 @@ use vumara_authority::{
 /// Everything that is known about the replicated state at each position.
 pub(super) struct KnownState<'a> {
     pub(super) context: &'a Context<'a>,
+    pub steps: &'a StepBounds,
     pub(super) sensors: Sensors<'a>,
     pub(super) directives: Directives<'a>,
     pub(super) holdings: Holdings,
@@ -51,8 +53,8 @@ impl<'a> CommandCheck<'a> {
             directives,
             ..
         } = self.known_state;
-        let (batches, parameters) = (&context.batches, &context.header.parameters);
-        let position = self.read_point.position;
+        let (batches, position) = (&context.batches, self.read_point.position);
+        let parameters = context.header.get_parameters(position.height);
         let candidates = directives.statuses.get_candidates(train.0, position);
         let removals = candidates
             .writes
@@ -73,7 +75,7 @@ impl<'a> CommandCheck<'a> {
     fn check_permission_has_lapsed(&self, train: TrainId) {
         let (context, position) = (self.known_state.context, self.read_point.position);
         let completed_us = context.batches.get_latest_decision_us(position.height);
-        let lifetime_us = context.header.parameters.permission_lifetime_ms * 1000;
+        let lifetime_us = context.header.get_longest_lifetime_ms(position.height) * 1000;
         let steps = &self.trains[train.0 as usize].steps;
         let renewal = (steps[..steps.partition_point(|it| it.window.from < position)].iter())
             .rfind(|step| {
@@ -107,7 +109,7 @@ impl<'a> CommandCheck<'a> {
                 (CommandRefusal::IdentifierInUse, negate(is_free(*id))),
                 (
                     CommandRefusal::TooManyRestrictions,
-                    tracker.is_quota_reached(self.step.dispatcher),
+                    tracker.is_quota_reached(self.step.dispatcher, position.height),
                 ),
             ],
             Command::Lift { id } | Command::ShowRestriction { id } => {

@@ -5,17 +5,24 @@ use super::report::*;
 use crate::{Header, Micros};
 use std::ops::Range;
 use std::sync::Arc;
+use vumara_authority::Parameters;
 use vumara_protocol::Verifier;
 
 /// The most by which the logical time of the rules can outrun real time.
 pub(super) const MAX_LOGICAL_LEAD_MS: u64 = 2_000;
+
+/// Returns the age limit `A` of reports, in logical time.
+pub(super) fn compute_age_limit_ms(parameters: &Parameters) -> u64 {
+    (parameters.report_max_age_ms).max(2 * parameters.report_interval_ms + MAX_LOGICAL_LEAD_MS)
+}
 
 /// What to demand of a history beyond safety.
 #[derive(Clone)]
 pub struct CheckOptions {
     /// The longest allowed wait: 1 s by default. `None` disables the check.
     pub deadline_us: Option<Micros>,
-    /// Outages with their recovery, and start-up. A wait that overlaps one has no deadline.
+    /// Outages with their recovery, and start-up. A wait that overlaps one has no deadline, and
+    /// logical time need not advance in one.
     pub excluded_intervals: Vec<Range<Micros>>,
     /// The limit for [`Statistics::batch_time_drift_ms`]. `None` by default, because batch time
     /// follows the replicas' wall clocks. Set it if they are correct.

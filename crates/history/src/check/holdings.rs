@@ -4,7 +4,8 @@ use super::directives::{Directives, Status};
 use super::intervals::{Interval, IntervalIndex};
 use super::position::{Position, Window};
 use super::sensors::Sensors;
-use super::takeovers::index_withheld_blocks;
+use super::steps::StepBounds;
+use super::takeovers::{find_latest_end, index_certainly_withheld, index_possibly_withheld};
 use super::trains::{PathTracker, Train, Transition};
 use super::{Context, Promise};
 use rayon::prelude::*;
@@ -15,8 +16,10 @@ pub(super) struct Holdings {
     /// From the answer that shows a block as held until the first input that may have released it.
     certain: IntervalIndex<TrainId>,
     transitions: IntervalIndex<Transition>,
-    withheld: IntervalIndex<TrainId>,
-    starts_at_genesis: bool,
+    certainly_withheld: IntervalIndex<TrainId>,
+    possibly_withheld: IntervalIndex<TrainId>,
+    /// The position until which an open that the history does not show may withhold blocks.
+    unknown_opens_until: Position,
     /// Per train: the position until which it may hold blocks that the history does not show.
     unknown_until: Vec<Position>,
     /// The maximum of `unknown_until`.
@@ -29,6 +32,7 @@ impl Holdings {
     /// `trains` has every train of the roster, in order.
     pub fn build(
         context: &Context<'_>,
+        steps: &StepBounds,
         sensors: &Sensors<'_>,
         directives: &Directives<'_>,
         trains: &mut [Train],
@@ -73,8 +77,16 @@ impl Holdings {
             }
         }
         let holdings = Self {
-            withheld: index_withheld_blocks(context, trains, &certain),
-            starts_at_genesis: header.starts_at_genesis,
+            certainly_withheld: index_certainly_withheld(context, directives, trains),
+            possibly_withheld: index_possibly_withheld(context, steps, trains, &certain),
+            unknown_opens_until: match header.starts_at_genesis {
+                true => Position::START,
+                false => {
+                    let first_answers = unknown_until.iter().filter(|it| **it < Position::END);
+                    let height = first_answers.max().map_or(first_height, |it| it.height);
+                    find_latest_end(context, steps, height)
+                }
+            },
             certain,
             transitions,
             unknown_holders_until: unknown_until
@@ -144,8 +156,14 @@ impl Holdings {
                 .any(|it| it == train)
     }
 
+    /// Returns the train for which `block` is certainly withheld at `position`.
+    pub fn find_certain_withholder(&self, block: BlockId, position: Position) -> Option<TrainId> {
+        let mut windows = (self.certainly_withheld).iter_overlapping(block.0, Window::at(position));
+        (windows.find(|it| it.window.from < position && position < it.window.to)).map(|it| it.value)
+    }
+
     /// Whether `block` may be withheld at `position` for `train`, or for any train if that is `None`.
-    /// An open that precedes the history counts until another train has held the block.
+    /// An open that precedes the history counts only until another train has held the block.
     pub fn may_be_withheld(
         &self,
         train: Option<TrainId>,
@@ -154,11 +172,11 @@ impl Holdings {
     ) -> bool {
         let is_match = |holder: TrainId| train.is_none_or(|train| train == holder);
         let mut windows = self
-            .withheld
+            .possibly_withheld
             .iter_overlapping(block.0, Window::at(position));
         windows.any(|it| is_match(it.value))
             || train.is_some_and(|it| (self.unknown_until.get(it.0 as usize)) > Some(&position))
-            || !self.starts_at_genesis
+            || position < self.unknown_opens_until
                 && (self
                     .certain
                     .iter_overlapping(block.0, Window::new(Position::START, position)))
@@ -171,9 +189,11 @@ impl Holdings {
         (is_certain || !self.may_hold(train, block, position)).then_some(is_certain)
     }
 
-    /// Whether any train holds `block`, or `None` if that is uncertain.
+    /// Whether any train holds `block` or has it withheld, or `None` if that is uncertain.
     pub fn is_held(&self, block: BlockId, position: Position) -> Option<bool> {
-        if self.iter_certain_holders(block, position).next().is_some() {
+        if self.iter_certain_holders(block, position).next().is_some()
+            || self.find_certain_withholder(block, position).is_some()
+        {
             return Some(true);
         }
         let is_free = position >= self.unknown_holders_until

@@ -25,6 +25,7 @@ mod replies;
 mod report;
 mod sensors;
 mod sessions;
+mod steps;
 mod takeovers;
 mod texts;
 mod trains;
@@ -44,6 +45,7 @@ use passages::Passages;
 use rayon::prelude::*;
 use sensors::{SensorShard, Sensors};
 use sessions::Revocations;
+use steps::StepBounds;
 use trains::Train;
 use vumara_protocol::DeviceClass;
 
@@ -80,13 +82,15 @@ pub fn check_history(
         build_timelines(context, &partition, &revocations, &mut statistics);
     drop(partition);
     context.batches.accumulate_sent_times();
-    let sensors = Sensors::new(context, sensor_shards);
+    let steps = &StepBounds::build(&context.batches, &options.excluded_intervals);
+    let sensors = Sensors::new(context, steps, sensor_shards);
     let extensions = directives::list_extensions(context, &commands);
     let directives = Directives::build(context, &commands, &extensions);
-    let holdings = Holdings::build(context, &sensors, &directives, &mut trains);
+    let holdings = Holdings::build(context, steps, &sensors, &directives, &mut trains);
     let passages = Passages::build(context, &directives, &holdings, &trains);
     let known_state = KnownState {
         context,
+        steps,
         sensors,
         directives,
         holdings,

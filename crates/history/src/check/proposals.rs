@@ -56,12 +56,9 @@ impl<'a> ProposalTracker<'a> {
     }
 
     /// Whether `dispatcher` owns as many restrictions as it may, or `None` if that is uncertain.
-    pub fn is_quota_reached(&self, dispatcher: DispatcherId) -> Option<bool> {
-        let quota = self
-            .context
-            .header
-            .parameters
-            .max_restrictions_per_dispatcher as usize;
+    pub fn is_quota_reached(&self, dispatcher: DispatcherId, height: u64) -> Option<bool> {
+        let parameters = self.context.header.get_parameters(height);
+        let quota = parameters.max_restrictions_per_dispatcher as usize;
         let count = self.owners.values().filter(|it| **it == dispatcher).count();
         let margin = self.unanswered.len();
         if count + margin < quota {
@@ -75,10 +72,14 @@ impl<'a> ProposalTracker<'a> {
     /// Whether the date of `step` is certainly within the confirmation window at `height`. Only time
     /// in which the cluster orders counts against it, so it may be for longer.
     fn is_certainly_recent(&self, step: &CommandStep, height: u64) -> bool {
-        let window_ms = self.context.header.parameters.confirmation_window_ms;
+        let window_ms = (self
+            .context
+            .header
+            .iter_parameters(step.window.from.height..=height))
+        .fold(60_000, |min_ms, it| it.confirmation_window_ms.min(min_ms));
         step.reference_height < step.window.from.height
             && (self.context.batches).get_max_elapsed_ms(step.reference_height + 1, height)
-                <= window_ms.min(60_000)
+                <= window_ms
     }
 
     /// Whether `proposal` is certainly live at `height`.
@@ -108,7 +109,8 @@ impl<'a> ProposalTracker<'a> {
         let must_confirm =
             certain().any(confirms) && self.is_certainly_recent(step, read_point.position.height);
         let is_own = |other: &&CommandStep| other.dispatcher == step.dispatcher;
-        let quota = header.parameters.max_proposals_per_dispatcher as usize;
+        let parameters = header.get_parameters(read_point.position.height);
+        let quota = parameters.max_proposals_per_dispatcher as usize;
         let has_unrecorded = !header.starts_at_genesis || header.has_unrecorded_dispatcher();
         let report = |promise, reason: &str| {
             context.report_violation(
@@ -130,8 +132,7 @@ impl<'a> ProposalTracker<'a> {
                         "another dispatcher's proposal is ignored",
                     );
                 } else if other_count >= quota
-                    || *expires_at_ms
-                        > label_ms.saturating_add(header.parameters.confirmation_window_ms)
+                    || *expires_at_ms > label_ms.saturating_add(parameters.confirmation_window_ms)
                 {
                     report(
                         Promise::Rules,

@@ -1,5 +1,6 @@
 //! Checks what each reply to a train says about the track and the dispatchers' orders.
 
+use super::context::compute_age_limit_ms;
 use super::directives::Effect;
 use super::passage_candidates::PassageCandidates;
 use super::position::{Position, Window};
@@ -72,6 +73,15 @@ impl KnownState<'_> {
             );
             self.context
                 .report_violation(Promise::Durability, subject, reason);
+        } else if let Some(train) = (self.holdings.find_certain_withholder(block, *position))
+            .filter(|&it| holder.is_none() && sender != Some(it))
+        {
+            let reason = format!(
+                "the answer ignores that block={} is withheld for train={}",
+                block.0, train.0
+            );
+            self.context
+                .report_violation(Promise::Exclusion, subject, reason);
         } else if let Some(holder) = holder.filter(|it| !may_be_holder(*it)) {
             let reason = format!("train={} does not hold block={}", holder.0, block.0);
             self.context
@@ -190,6 +200,19 @@ impl ReplyCheck<'_> {
             let reason = format!(
                 "it holds block={}, which is reserved for train={}",
                 block.0, handover.train.0
+            );
+            self.report_violation(Promise::Exclusion, reason);
+        }
+    }
+
+    /// Checks that `block`, which the train holds, is not withheld for another train.
+    fn check_withholding(&self, block: BlockId) {
+        let withholder =
+            (self.known_state.holdings).find_certain_withholder(block, self.read_point.position);
+        if let Some(other) = withholder.filter(|&it| it != self.train) {
+            let reason = format!(
+                "it holds block={}, which is withheld for train={}",
+                block.0, other.0
             );
             self.report_violation(Promise::Exclusion, reason);
         }
@@ -314,6 +337,7 @@ impl ReplyCheck<'_> {
                 held.is_stopped,
                 &passage,
             );
+            self.check_withholding(block);
             self.check_reservation(block, retained_count.is_some_and(|count| index >= count));
             let by_permit = match held.detection {
                 // The reply to an open shows a clear block as unknown, and not as on sight.
@@ -382,12 +406,20 @@ impl ReplyCheck<'_> {
     }
 
     fn check_awaiting_clear(&self, block: BlockId) {
-        let holdings = &self.known_state.holdings;
+        let (header, holdings) = (self.known_state.context.header, &self.known_state.holdings);
         let min_height = self.read_point.min_reference_height;
-        let release_height =
-            holdings.find_possible_release(block, min_height, self.read_point.position);
+        let position = self.read_point.position;
+        // A change that raises the age limit gives every block a release.
+        let raise_height =
+            (header.changes.iter().map(|change| change.link.height)).rfind(|&height| {
+                let get_limit_ms = |height| compute_age_limit_ms(header.get_parameters(height));
+                height < position.height && get_limit_ms(height) < get_limit_ms(height + 1)
+            });
+        let release_height = holdings.find_possible_release(block, min_height, position);
+        let last_height = (release_height.max(raise_height))
+            .map(|it| self.known_state.steps.find_last_simultaneous_height(it));
         let claim = Claim {
-            clear_heights: release_height.map(|it| 0..=it.saturating_sub(1)),
+            clear_heights: last_height.map(|it| 0..=it.saturating_sub(1)),
             ..Claim::from_detections(&[])
         };
         self.check_claim(

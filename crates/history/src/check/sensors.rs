@@ -1,8 +1,10 @@
 //! What each block's stored report may have been, and the check of what answers say about it.
 
+use super::context::compute_age_limit_ms;
 use super::position::{Position, Window};
 use super::report::Subject;
 use super::sessions::Chain;
+use super::steps::StepBounds;
 use super::{Context, MAX_LOGICAL_LEAD_MS, Promise};
 use crate::Micros;
 use rayon::prelude::*;
@@ -142,15 +144,17 @@ pub(super) struct Observation {
 
 pub(super) struct Sensors<'a> {
     context: &'a Context<'a>,
+    steps: &'a StepBounds,
     shards: Vec<SensorShard>,
     /// Observations that more than one report could explain. They constrain one another.
     deferred: Mutex<Vec<(ReadPoint, Observation)>>,
 }
 
 impl<'a> Sensors<'a> {
-    pub fn new(context: &'a Context<'a>, shards: Vec<SensorShard>) -> Self {
+    pub fn new(context: &'a Context<'a>, steps: &'a StepBounds, shards: Vec<SensorShard>) -> Self {
         Self {
             context,
+            steps,
             shards,
             deferred: Mutex::default(),
         }
@@ -188,7 +192,7 @@ impl<'a> Sensors<'a> {
 
     /// Whether `claim` holds at `read_point` if `record` is the stored report.
     fn can_explain(&self, record: &Record, read_point: &ReadPoint, claim: &Claim) -> bool {
-        let (parameters, height) = (&self.context.header.parameters, read_point.position.height);
+        let (header, height) = (self.context.header, read_point.position.height);
         let (min_height, max_height) = match record.state {
             State::Occupied => return claim.allows_occupied,
             State::Disturbed => return claim.allows_unknown,
@@ -197,23 +201,29 @@ impl<'a> Sensors<'a> {
             State::Clear => (record.reference_height, record.reference_height),
         };
         let may_have_expired = || {
-            let max_age_ms = (parameters
-                .report_max_age_ms
-                .saturating_sub(MAX_LOGICAL_LEAD_MS))
-            .max(2 * parameters.report_interval_ms);
             let date_height = min_height.saturating_add(1);
-            self.context.batches.get_max_elapsed_ms(date_height, height) > max_age_ms
+            let elapsed_ms = self.context.batches.get_max_elapsed_ms(date_height, height);
+            (header.iter_parameters(date_height.min(height)..=height))
+                .any(|it| elapsed_ms > compute_age_limit_ms(it) - MAX_LOGICAL_LEAD_MS)
+        };
+        // A request whose height shares its logical time is judged from the next step on.
+        let may_share_time = || {
+            let request_height = read_point.min_reference_height;
+            min_height < self.steps.find_last_simultaneous_height(request_height)
         };
         let may_be_unknown = || {
             min_height < read_point.min_reference_height
                 || record.base_distance > 0 && min_height >= record.index / 2
                 || may_have_expired()
+                || may_share_time()
         };
         // The promise in real time, which holds whatever the heights say.
         let min_age_us = read_point
             .earliest_sent_us
             .saturating_sub(record.latest_sent_us);
-        let may_be_fresh = min_age_us <= parameters.report_max_age_ms * 1000;
+        // A device may have missed a change that lowered the limit.
+        let may_be_fresh = (header.iter_parameters(0..=height))
+            .any(|it| min_age_us <= it.report_max_age_ms * 1000);
         claim.allows_unknown && may_be_unknown()
             || may_be_fresh
                 && claim.clear_heights.as_ref().is_some_and(|heights| {

@@ -1,12 +1,15 @@
-//! Rule 23: the blocks that may be withheld for a train because it held them at an open.
+//! Rule 23: the blocks that are withheld for a train because it held them at an open.
 //!
-//! Logical time is invisible, so only a grant to another train shows that a block is no longer
-//! withheld.
+//! A block is certainly withheld for one permission lifetime of real time. It may be until another
+//! train's grant, or until the steps that must have happened exceed the rule's limit.
 
+use super::context::compute_age_limit_ms;
+use super::directives::{Directives, Status};
 use super::intervals::{Interval, IntervalIndex};
 use super::position::{Position, Window};
+use super::steps::{STEP_MS, StepBounds};
 use super::trains::{Train, collect_path};
-use super::{Context, paths};
+use super::{Context, MAX_LOGICAL_LEAD_MS, paths};
 use vumara_authority::{SegmentId, TrainId};
 
 /// Returns each block that `train` may have held at an open, with the window of that open.
@@ -39,9 +42,56 @@ fn list_opens(context: &Context<'_>, train: &Train) -> Vec<Interval<TrainId>> {
     opens
 }
 
-/// Returns the windows in which blocks may be withheld. `certain` has the certain holders.
-pub(super) fn index_withheld_blocks(
+/// Returns the windows in which blocks are certainly withheld, without their ends.
+pub(super) fn index_certainly_withheld(
     context: &Context<'_>,
+    directives: &Directives<'_>,
+    trains: &[Train],
+) -> IntervalIndex<TrainId> {
+    let (header, batches) = (context.header, &context.batches);
+    let mut intervals = Vec::new();
+    for train in trains {
+        for step in train.steps.iter().filter(|it| it.request.is_none()) {
+            let from = step.window.from;
+            let lifetime_us = header.get_longest_lifetime_ms(from.height) * 1000;
+            let lapse_us = batches
+                .get_earliest_decision_us(from.height)
+                .saturating_add(lifetime_us);
+            let (Some(reply), Some(last)) = (&step.reply, batches.find_last_seen_before(lapse_us))
+            else {
+                continue;
+            };
+            let until = Position::after_batch(last.reception.height).max(from);
+            let removals = (directives
+                .statuses
+                .iter_writes(train.id.0, Window::new(from, until)))
+            .filter(|write| write.value == Status::Removed);
+            let to = removals.fold(until, |to, write| to.min(write.window.from.max(from)));
+            intervals.extend(reply.authority.iter().map(|held| Interval {
+                key: header.layout.segment_block(held.segment).0,
+                window: Window::new(from, to),
+                value: train.id,
+            }));
+        }
+    }
+    IntervalIndex::new(intervals)
+}
+
+/// Returns a position by which an open at or below `height` no longer withholds any block.
+pub(super) fn find_latest_end(context: &Context<'_>, steps: &StepBounds, height: u64) -> Position {
+    let header = context.header;
+    let lapse_ms = header.get_longest_lifetime_ms(height) + MAX_LOGICAL_LEAD_MS;
+    let age_limit_ms = (header.iter_parameters(0..=u64::MAX))
+        .fold(0, |max_ms, it| compute_age_limit_ms(it).max(max_ms));
+    // The open is less than one step after a step, and the end is the first step after `E + A`.
+    let step_count = (lapse_ms + STEP_MS - 1).div_ceil(STEP_MS) + age_limit_ms / STEP_MS + 1;
+    (steps.find_height_after(height, step_count)).map_or(Position::END, Position::before_batch)
+}
+
+/// Returns the windows in which blocks may be withheld. `certain` has the certain holders.
+pub(super) fn index_possibly_withheld(
+    context: &Context<'_>,
+    steps: &StepBounds,
     trains: &[Train],
     certain: &IntervalIndex<TrainId>,
 ) -> IntervalIndex<TrainId> {
@@ -52,8 +102,7 @@ pub(super) fn index_withheld_blocks(
         let grants = grants.filter(|it| it.value != open.value && it.window.from >= to);
         let end = grants
             .map(|it| it.window.from)
-            .min()
-            .unwrap_or(Position::END);
+            .fold(find_latest_end(context, steps, to.height), Position::min);
         open.window = Window::new(from, end);
     }
     IntervalIndex::new(opens)

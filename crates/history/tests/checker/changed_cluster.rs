@@ -1,8 +1,8 @@
 //! Seeded violations in histories with a configuration change.
 
-use crate::script::{CLEAR, EASTBOUND_TRAIN};
+use crate::script::{CLEAR, DISPATCHER, EASTBOUND_TRAIN};
 use crate::seeded_violations::assert_detected;
-use vumara_authority::BlockId;
+use vumara_authority::{BlockId, Command, Restriction, RestrictionId, TrainId};
 use vumara_change::{Amendment, Link};
 use vumara_history::Promise;
 use vumara_layout::LayoutChange;
@@ -35,5 +35,60 @@ fn a_retirement_after_the_deadline_does_not_excuse_an_unanswered_report() {
             first_tick: 0,
         };
         header.add_change(link, &difference).unwrap();
+    });
+}
+
+#[test]
+fn a_lowered_quota_applies() {
+    assert_detected(Promise::Rules, "TooManyRestrictions", |script| {
+        script.change_parameters(|it| it.max_restrictions_per_dispatcher = 1);
+        for id in [1, 2].map(RestrictionId) {
+            let restriction = Restriction::StopAll;
+            let input = script.send_command(DISPATCHER, Command::Impose { id, restriction });
+            script.execute_input(input);
+        }
+    });
+}
+
+#[test]
+fn a_raised_report_age_applies() {
+    assert_detected(
+        Promise::Freshness,
+        "block=1 is said to be unknown",
+        |script| {
+            script.change_parameters(|it| it.report_max_age_ms = 30_000);
+            let input = script.send_report(1, CLEAR);
+            script.execute_input(input);
+            script.report_for(15);
+            script.execute_move(EASTBOUND_TRAIN, 2);
+        },
+    );
+}
+
+#[test]
+fn a_lowered_confirmation_window_applies() {
+    assert_detected(Promise::Rules, "wrong expiry", |script| {
+        script.change_parameters(|it| it.confirmation_window_ms = 30_000);
+        let input = script.send_command(DISPATCHER, Command::BeginRemoval { train: TrainId(0) });
+        script.execute_input(input);
+    });
+}
+
+#[test]
+fn a_raised_removal_wait_applies() {
+    assert_detected(Promise::Rules, "RemovalTooEarly", |script| {
+        script.change_parameters(|it| it.removal_wait_ms = 200_000);
+        let train = TrainId(0);
+        for command in [
+            Command::BeginRemoval { train },
+            Command::CompleteRemoval { train },
+        ] {
+            for dispatcher in [DISPATCHER, DISPATCHER + 1] {
+                script.min_reference_height = script.service.find_height(0);
+                let input = script.send_command(dispatcher, command.clone());
+                script.execute_input(input);
+            }
+            script.report_for(130);
+        }
     });
 }

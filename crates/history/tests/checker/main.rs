@@ -2,6 +2,7 @@
 
 mod changed_cluster;
 mod degraded_working;
+mod logical_time;
 mod random_histories;
 mod script;
 mod seeded_violations;

@@ -70,6 +70,23 @@ fn correct_histories_with_lost_answers_and_superseded_inputs_pass() {
 }
 
 #[test]
+fn correct_histories_with_a_change_of_the_parameters_pass() {
+    let run_seed = |&seed: &u64| {
+        let mut workload = create_lossy_workload(seed);
+        workload.run_batches(BATCH_COUNT / 3);
+        let is_changed = workload.change_parameters();
+        workload.run_batches(BATCH_COUNT);
+        assert_no_violation(&workload.service, seed);
+        is_changed
+    };
+    let changed_count = iter_seeds().filter(run_seed).count();
+    assert!(
+        4 * changed_count > iter_seeds().count(),
+        "changed_count={changed_count}"
+    );
+}
+
+#[test]
 fn correct_histories_that_start_with_existing_state_pass() {
     iter_seeds().for_each(|seed| {
         let mut workload = create_lossy_workload(seed);

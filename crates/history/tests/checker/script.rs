@@ -114,6 +114,28 @@ impl Script {
         self.execute_input(input);
     }
 
+    /// Has block 0 reported once a second, for `duration_s`.
+    pub fn report_for(&mut self, duration_s: u32) {
+        for _ in 0..duration_s {
+            self.service.now_us += 1_000_000;
+            let input = self.send_report(0, OCCUPIED);
+            self.execute_input(input);
+        }
+    }
+
+    /// Changes the default parameters by `edit`. A faulty service keeps executing with the old ones.
+    pub fn change_parameters(&mut self, edit: impl FnOnce(&mut Parameters)) {
+        let (service, mut parameters) = (&mut self.service, Parameters::default());
+        edit(&mut parameters);
+        self.sequence += 1;
+        if self.is_faulty {
+            let link = service.create_link(parameters);
+            (service.header.add_change(link, &Default::default())).unwrap();
+        } else {
+            assert!(service.change_parameters(parameters, self.sequence));
+        }
+    }
+
     /// Answers `input`. A faulty service then continues as if the batch had been empty.
     pub fn execute_and_forget(&mut self, input: Input) {
         let old_machine = self.service.clone_machine();

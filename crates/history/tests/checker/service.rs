@@ -1,15 +1,17 @@
 //! One state machine that stands for a whole cluster, and the log of its clients.
 
 use std::sync::Arc;
-use vumara_authority::{Configuration, Layout, Parameters};
+use vumara_authority::{Configuration, Encoding, Layout, Parameters};
+use vumara_change::{Amendment, Change, ClusterCommand, Link};
 use vumara_execution::{Implementation, StateMachine, create_genesis};
 use vumara_history::{CheckOptions, CheckReport, Header, History, Recorder, check_history};
 use vumara_protocol::frame::Acknowledgement;
 use vumara_protocol::input_codec::EncodedInputs;
 use vumara_protocol::{
     AGED_HEIGHT_INTERVAL_MS, Answer, AnswerCertificate, AnswerProof, AnswerTree, Batch, ClusterId,
-    DeviceId, DeviceRoster, Digest, HashDomain, Input, InputHeader, ReplicaId, Signature,
-    SignatureDomain, SignedMessage, Signer, SigningKey, Verifier, get_layout_tag,
+    DeviceClass, DeviceId, DeviceRoster, Digest, HashDomain, Input, InputHeader, InputKind,
+    ReplicaId, Signature, SignatureDomain, SignedMessage, Signer, SigningKey, Verifier,
+    get_layout_tag,
 };
 
 const CLUSTER_ID: ClusterId = ClusterId([9; 16]);
@@ -198,6 +200,54 @@ impl Service {
             .map(|(input, acknowledgement)| Entry::Acknowledgement(input.header, acknowledgement))
             .chain(answers)
             .collect()
+    }
+
+    /// Returns the link of a first change to `parameters`, at the end of the last batch.
+    pub fn create_link(&self, parameters: Parameters) -> Link {
+        let amendment = Amendment {
+            cluster_id: CLUSTER_ID,
+            number: 1,
+            layout_digest: Digest(self.header.layout.digest()),
+            device_counts: self.header.roster.counts(),
+            parameters,
+            replica: None,
+        };
+        Link {
+            amendment,
+            epoch: self.header.epoch,
+            height: self.machine.last_batch().height,
+            first_tick: 0,
+        }
+    }
+
+    /// All dispatchers propose a first change to `parameters`, in inputs with `sequence` that are not
+    /// logged. Returns whether it was applied.
+    pub fn change_parameters(&mut self, parameters: Parameters, sequence: u32) -> bool {
+        let change = Change {
+            amendment: self.create_link(parameters).amendment,
+            layout: Default::default(),
+        };
+        let payload = ClusterCommand::split_change(&change)[0].encode();
+        let inputs = (0..self.header.roster.dispatcher_count).filter_map(|index| {
+            let device = (self.header.roster).get_device_id(DeviceClass::Dispatcher(index))?;
+            let (generation, session) = self.machine.get_session(device)?;
+            let header = InputHeader {
+                device,
+                generation,
+                kind: InputKind::Command,
+                value: 0,
+                session,
+                sequence,
+                reference_height: self.find_height(0),
+            };
+            Some(Input::new(header, &payload))
+        });
+        self.execute_batch(inputs.collect());
+        let Some(link) = self.machine.chain().iter_links().next().cloned() else {
+            return false;
+        };
+        self.header.add_change(link, &change.layout).unwrap();
+        true
     }
 
     /// Records the log into one stream per group of devices.

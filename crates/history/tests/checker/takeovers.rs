@@ -1,5 +1,6 @@
-//! Rule 23: only an open explains a holder that has released its block.
+//! Rule 23: an open withholds a released block for a bounded time, and nothing else does.
 
+use crate::logical_time::stop_logical_time;
 use crate::script::{CLEAR, DISPATCHER, EASTBOUND_TRAIN, Script, WESTBOUND_TRAIN};
 use crate::seeded_violations::assert_detected;
 use crate::service::Entry;
@@ -97,4 +98,103 @@ fn an_open_does_not_explain_the_holder_of_a_later_grant() {
         release_in_new_session(script, 4);
         assert_eq!(query_holder(script), None);
     });
+}
+
+#[test]
+fn grant_within_the_lifetime_of_the_earlier_permission_breaks_exclusion() {
+    assert_detected(
+        Promise::Exclusion,
+        "it holds block=4, which is withheld for train=0",
+        |script| {
+            release_in_new_session(script, 5);
+            script.report_for(19);
+            if script.is_faulty {
+                script.service.aging_interval_us = 0;
+            }
+            (0..5).for_each(|_| _ = script.execute_unrecorded(Vec::new()));
+            request_from_west(script);
+        },
+    );
+}
+
+#[test]
+fn a_raised_lifetime_withholds_for_longer() {
+    assert_detected(Promise::Exclusion, "withheld for train=0", |script| {
+        script.change_parameters(|it| it.permission_lifetime_ms = 40_000);
+        release_in_new_session(script, 5);
+        script.report_for(30);
+        request_from_west(script);
+    });
+}
+
+#[test]
+fn a_lowered_lifetime_does_not_shorten_the_withholding() {
+    let mut script = Script::new(false);
+    script.change_parameters(|it| it.permission_lifetime_ms = 1_000);
+    release_in_new_session(&mut script, 5);
+    script.report_for(20);
+    assert_eq!(query_holder(&mut script), Some(TrainId(0)));
+    assert_eq!(script.service.check_history().violations, []);
+}
+
+#[test]
+fn query_without_the_holder_of_a_withheld_block_breaks_exclusion() {
+    assert_detected(
+        Promise::Exclusion,
+        "ignores that block=4 is withheld",
+        |script| {
+            release_in_new_session(script, 5);
+            let input = script.send_command(DISPATCHER, Command::ShowBlock { block: BLOCK });
+            script.execute_input(input);
+            script.alter_decision(|reply| {
+                if let CommandReply::Block { holder, .. } = reply {
+                    *holder = None;
+                }
+            });
+        },
+    );
+}
+
+#[test]
+fn closure_over_a_withheld_block_is_not_in_force() {
+    assert_detected(Promise::Justification, "is_in_force: true", |script| {
+        release_in_new_session(script, 5);
+        let (id, blocks) = (RestrictionId(1), vec![BLOCK]);
+        let restriction = Restriction::Closure { blocks };
+        let input = script.send_command(DISPATCHER, Command::Impose { id, restriction });
+        script.execute_input(input);
+        script.alter_decision(|reply| {
+            if let CommandReply::Imposed(summary) = reply {
+                summary.is_in_force = true;
+            }
+        });
+    });
+}
+
+#[test]
+fn an_open_explains_a_holder_only_for_a_bounded_time() {
+    assert_detected(
+        Promise::Justification,
+        "train=0 does not hold block=4",
+        |script| {
+            release_in_new_session(script, 5);
+            script.report_for(100);
+            assert_eq!(query_holder(script), None);
+        },
+    );
+}
+
+#[test]
+fn an_outage_prolongs_the_withholding() {
+    assert_detected(
+        Promise::Justification,
+        "train=0 does not hold block=4",
+        |script| {
+            release_in_new_session(script, 5);
+            stop_logical_time(script);
+            script.report_for(100);
+            script.min_reference_height = script.service.find_height(0);
+            assert_eq!(query_holder(script), Some(TrainId(0)));
+        },
+    );
 }

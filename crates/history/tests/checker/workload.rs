@@ -78,6 +78,23 @@ impl Workload {
         self.pending_answers.clear();
     }
 
+    /// Tries to change the parameters to random ones. Returns whether the cluster applied them.
+    pub fn change_parameters(&mut self) -> bool {
+        let mut choose = |values: &[u64]| *values.choose(&mut self.random).unwrap();
+        let parameters = Parameters {
+            report_max_age_ms: choose(&[4_000, 9_000]),
+            report_interval_ms: choose(&[200, 3_000]),
+            permission_lifetime_ms: choose(&[100, 200, 900]),
+            removal_wait_ms: choose(&[1_000, 4_000]),
+            confirmation_window_ms: choose(&[50, 400, 5_000]),
+            max_restrictions_per_dispatcher: choose(&[1, 2, 3]) as u32,
+            max_proposals_per_dispatcher: choose(&[1, 2, 3]) as u32,
+            ..self.service.header.parameters
+        };
+        self.sequence += 1;
+        self.service.change_parameters(parameters, self.sequence)
+    }
+
     /// Returns a number below `count`, and rarely `count` itself.
     fn choose_id(&mut self, count: u32) -> u32 {
         match self.random.random_bool(0.02) {
