@@ -136,6 +136,14 @@ def test_client_that_lacks_a_link_of_the_replicas_counts_no_vote_and_requests_it
     assert mock.sockets[4].frames[FrameType.LINK_REQUEST] == struct.pack("<I", 1)
 
 
+def test_unanswered_link_request_is_repeated_after_a_second(mock):
+    for delay_ms, expected in [(0, True), (900, False), (100, True)]:
+        mock.clock.now_ms += delay_ms
+        mock.send_votes([4], number=1)
+        mock.sockets[4].seal_frame(FrameType.PONG)
+        assert bool(mock.sockets[4].frames.pop(FrameType.LINK_REQUEST, None)) == expected
+
+
 @pytest.mark.parametrize("is_followed_online", [False, True])
 @pytest.mark.parametrize(
     ("signer", "proven_device", "expected"),

@@ -219,7 +219,7 @@ class Client:
         """Adopt the next link, and ask for those that precede a later one."""
         next_number = self.cluster.configuration_number + 1
         if number > next_number:
-            sender.request_links(next_number)
+            sender.request_links(next_number, self._clock())
         elif number == next_number:
             self.cluster = follow_link(self.cluster, encoding)
             self._heights.set_parameters(self.cluster)

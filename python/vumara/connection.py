@@ -53,6 +53,8 @@ class _Stream:
     is_suspected: bool = False
     requested_number: int = 0
     """The first link of the last request for links."""
+    next_link_request_ms: int = 0
+    """When that request may be repeated."""
     answer_credit: int = 0
     """The inputs that were sent, less the frames that were read."""
     seals: SealVerifier | None = None
@@ -135,10 +137,16 @@ class Connection:
             if len(sent.payload) > MAX_SHORT_SIZE:
                 stream.write_transfer_ping()
 
-    def request_links(self, first_number: int) -> None:
-        """Ask for the links from `first_number` on, once per socket and number."""
-        if (stream := self._stream) and stream.requested_number != first_number:
+    def request_links(self, first_number: int, now_ms: int) -> None:
+        """Ask for the links from `first_number` on.
+
+        A replica drops requests above its limits, so one is repeated after the longest round trip.
+        """
+        if (stream := self._stream) and (
+            stream.requested_number != first_number or now_ms >= stream.next_link_request_ms
+        ):
             stream.requested_number = first_number
+            stream.next_link_request_ms = now_ms + MAX_ROUND_TRIP_MS
             stream.output += encode_frame(
                 FrameType.LINK_REQUEST, first_number.to_bytes(4, "little")
             )
@@ -315,4 +323,4 @@ class Connection:
             for admitted in seals.admit_frame(*frame, now_ms, stream.output):
                 self._handle_frame(self, *admitted)
             if seals.is_behind:
-                self.request_links(self._cluster.configuration_number + 1)
+                self.request_links(self._cluster.configuration_number + 1, now_ms)

@@ -141,6 +141,21 @@ fn an_answer_counts_only_once_the_client_has_the_links_that_its_replica_has() {
 }
 
 #[test]
+fn unanswered_link_request_is_repeated_after_a_second() {
+    let mut mock = MockCluster::new();
+    let train = mock.add_train(0);
+    mock.configuration_number = 1;
+    let answer = mock.request_path(train, &[0, 2]);
+    let counts = [0, 900, 100].map(|delay_ms| {
+        mock.run_for(delay_ms * MS);
+        mock.send_answer(&[4], &answer);
+        mock.run_for(0);
+        mock.link_request_counts[4]
+    });
+    assert_eq!(counts, [1, 1, 2]);
+}
+
+#[test]
 fn all_old_keys_together_certify_nothing_after_the_links() {
     let mut mock = MockCluster::new();
     let train = mock.add_train(0);

@@ -32,7 +32,9 @@ impl Client {
     ) -> Result<(), ConnectionError> {
         let next_number = self.cluster.configuration_number + 1;
         if frame.number > next_number {
-            self.outbox.links.request_links(connection, next_number);
+            self.outbox
+                .links
+                .request_links(now, connection, next_number);
         } else if frame.number == next_number {
             let signed_link =
                 SignedLink::decode(frame.encoding).or(Err(ConnectionError::UnexpectedFrame))?;

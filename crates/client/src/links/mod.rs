@@ -294,12 +294,20 @@ impl Links {
         }
     }
 
-    /// Asks for the links from `first_number` on, once per connection and number.
-    pub(crate) fn request_links(&mut self, connection: ConnectionId, first_number: u32) {
+    /// Asks for the links from `first_number` on. A replica drops requests above its limits, so one
+    /// is repeated, but only after the longest round trip.
+    pub(crate) fn request_links(
+        &mut self,
+        now: Micros,
+        connection: ConnectionId,
+        first_number: u32,
+    ) {
         let Some(stream) = self.find_stream(connection) else {
             return;
         };
-        if std::mem::replace(&mut stream.requested_number, first_number) != first_number {
+        if stream.requested_number != first_number || now >= stream.next_link_request_us {
+            stream.requested_number = first_number;
+            stream.next_link_request_us = now + MAX_ROUND_TRIP_US;
             let needs_flush = stream.output.is_empty();
             vumara_protocol::frame::write_link_request_frame(&mut stream.output, first_number);
             self.actions

@@ -113,7 +113,7 @@ impl Links {
             return None;
         }
         if seal.configuration_number > configuration_number {
-            self.request_links(connection, configuration_number + 1);
+            self.request_links(now, connection, configuration_number + 1);
             return None;
         }
         if self.nonce_source.rekeyed.contains(replica) && !state.is_key_proven {

@@ -40,6 +40,8 @@ pub(super) struct Stream {
     written_byte_count: usize,
     /// The first link of the last request for links.
     pub(super) requested_number: u32,
+    /// When that request may be repeated.
+    pub(super) next_link_request_us: Micros,
     pub(super) partial_frame: Vec<u8>,
     /// An input was dropped because `output` was full.
     pub(super) has_overflowed: bool,
@@ -63,6 +65,7 @@ impl Stream {
             output: Vec::new(),
             written_byte_count: 0,
             requested_number: 0,
+            next_link_request_us: 0,
             partial_frame: Vec::new(),
             has_overflowed: false,
             is_grouping: false,

@@ -72,6 +72,7 @@ pub struct MockCluster {
     pub inputs: [Vec<Input>; REPLICA_COUNT],
     pub connect_counts: [usize; REPLICA_COUNT],
     pub ping_counts: [usize; REPLICA_COUNT],
+    pub link_request_counts: [usize; REPLICA_COUNT],
     /// The established connections.
     pub connections: BTreeMap<(GroupId, usize), ConnectionId>,
     /// The first and the newest nonce frame of each connection.
@@ -210,6 +211,7 @@ impl MockCluster {
             inputs: Default::default(),
             connect_counts: [0; REPLICA_COUNT],
             ping_counts: [0; REPLICA_COUNT],
+            link_request_counts: [0; REPLICA_COUNT],
             connections: BTreeMap::new(),
             nonces: BTreeMap::new(),
             configuration_number: 0,
@@ -321,6 +323,7 @@ impl MockCluster {
                         self.client.handle_bytes(self.now, connection, &pong);
                     }
                 }
+                DeviceFrame::LinkRequest { .. } => self.link_request_counts[index] += 1,
                 DeviceFrame::Nonce(frame) => {
                     self.nonces.entry(connection).or_insert([frame; 2])[1] = frame;
                 }
