@@ -141,10 +141,12 @@ pub(super) struct FlowControl {
     /// When the oldest such ping without a pong was sent.
     ping_sent_us: Option<Micros>,
     next_ping_us: Micros,
-    /// The client's total time without a poll, now and at `ping_sent_us`. A pong may have been
-    /// unread meanwhile, so that time is no queueing delay.
+    /// The client's total time without a poll, now and at `ping_sent_us`.
     stalled_us: Micros,
     stalled_at_ping_us: Micros,
+    /// The last increase of `stalled_us`. A pong may have been unread for that time, which is no
+    /// queueing delay. The polls before it would have read the pong.
+    last_stall_us: Micros,
     /// The inputs since the last such ping.
     input_count: usize,
     /// The minimum since the path was last found to be longer.
@@ -163,13 +165,15 @@ impl FlowControl {
     }
 
     pub(super) fn set_stalled_time(&mut self, stalled_us: Micros) {
-        self.stalled_us = stalled_us;
+        if stalled_us > self.stalled_us {
+            self.last_stall_us = stalled_us - std::mem::replace(&mut self.stalled_us, stalled_us);
+        }
     }
 
     fn is_late(&self, waited_us: Micros) -> bool {
+        let unread_us = (self.stalled_us - self.stalled_at_ping_us).min(self.last_stall_us);
         // A lost packet in each direction adds a round trip each, and is no backlog.
-        waited_us.saturating_sub(self.stalled_us - self.stalled_at_ping_us)
-            > 3 * self.min_round_trip_us + OVERDUE_US
+        waited_us.saturating_sub(unread_us) > 3 * self.min_round_trip_us + OVERDUE_US
     }
 
     /// Returns whether a ping must be written now.
@@ -272,6 +276,18 @@ mod tests {
             flow.record_pong((cycle + 1) * 900_000);
             assert!(!flow.is_backlogged, "cycle={cycle}");
         }
+    }
+
+    #[test]
+    fn pong_that_is_missing_at_two_polls_is_a_backlog() {
+        let mut flow = FlowControl::default();
+        (0..MAX_GROUP_LENGTH).for_each(|_| flow.record_input());
+        let results = [0, 200_000, 400_000].map(|now| {
+            flow.set_stalled_time(now);
+            flow.poll_ping(now);
+            flow.is_backlogged
+        });
+        assert_eq!(results, [false, false, true]);
     }
 
     #[test]
