@@ -9,5 +9,4 @@
 - **Test:** `SensorModel` in `python/tests/device_model.py`, for both clients, and two tests in `python/tests/test_sessions.py`. One replaces the expected
   failure `test_sensor_whose_first_session_was_fenced_opens_no_other`, which no client can pass: a device's third start gets the same answers, and must open.
 - **Cost:** A gateway that takes its session back reports a clear block only with its next observation.
-- **Remains:** In a first session, a `Clear` that is at most 1 s old (by default) can still follow another process's `Occupied`. Abandoning it would make every
-  restarted gateway's first `Clear` fail.
+- **Later:** A younger `Clear` in a first session needed [another fix](bug-clear-precedes-first-session.md).

@@ -177,7 +177,8 @@ class SensorModel(DeviceModel):
         self.observed_ms, self.certified_heights = 0, [(0, 0)]
         self.is_occupied_unacknowledged = self.is_change_unacknowledged = False
         self.is_reopened_idle = self.is_observation_unsent = False
-        # Whether the observation is older than the device's first session with its keys.
+        # Whether the observation is older than the device's first session with its keys, and
+        # another session may have preceded that one.
         self.precedes_generation = False
 
     def call_application(self):
@@ -211,7 +212,7 @@ class SensorModel(DeviceModel):
             limit_ms = self.observed_ms + OBSERVATION_LIFETIME_MS
             heights = [height for time_ms, height in self.certified_heights if time_ms <= limit_ms]
             assert sent.reference_height <= max(heights), "the Clear is dated too late"
-            if self.precedes_generation and self.now_ms > limit_ms:
+            if self.precedes_generation:
                 assert sent.reference_height == 0, "the Clear may override another process"
 
     def take_session(self):
@@ -226,10 +227,9 @@ class SensorModel(DeviceModel):
         self.certified_heights.append((self.now_ms, height))
         if outcome is Outcome.EXECUTED:
             self.is_occupied_unacknowledged = self.is_change_unacknowledged = False
-        if outcome is Outcome.SESSION_OPENED:
-            self.precedes_generation |= (
-                self.own_session[0] != sent.generation or not self.own_session[1]
-            )
+        is_first = self.own_session[0] != sent.generation or not self.own_session[1]
+        if outcome is Outcome.SESSION_OPENED and is_first:
+            self.precedes_generation |= (sent.generation, sent.session) != (0, 0)
         if (
             self.is_takeover_known
             and self.state is SensorState.CLEAR

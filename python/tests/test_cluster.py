@@ -1,5 +1,6 @@
 """The client against 7 replica processes."""
 
+import dataclasses
 import json
 import re
 import subprocess
@@ -109,6 +110,32 @@ def test_documented_example(cluster):
     example = re.search("```python\n(.*?)```", document, re.DOTALL)[1]
     output = subprocess.check_output([sys.executable, "-c", example], cwd=cluster.directory.parent)
     assert output == b"[0, 2]\n"
+
+
+def test_restarted_sensor_is_clear_after_one_report(cluster, client, monkeypatch):
+    monkeypatch.setattr("vumara.client.SESSION_WAIT_BUDGET_S", TIMEOUT_S)
+    train = register_train(client)
+    with cluster.connect_client() as gateway:
+        sensor = gateway.add_sensor(1)
+        sensor.report_state(SensorState.CLEAR)
+        gateway.wait_for_answers(sensor, timeout_s=TIMEOUT_S)
+    assert request_path(client, train, [0, 2]) == [0, 2]
+
+
+def test_wait_for_a_repeated_occupied_succeeds_only_until_the_sensor_is_fenced(cluster):
+    def report_state(gateway, sensor, state, timeout_s=TIMEOUT_S):
+        sensor.report_state(state)
+        gateway.wait_for_answers(sensor, timeout_s=timeout_s)
+
+    with cluster.connect_client() as gateway, cluster.connect_client() as successor:
+        # No repetition is ever due.
+        gateway.cluster = dataclasses.replace(gateway.cluster, report_interval_ms=10**9)
+        sensor = gateway.add_sensor(1)
+        for _ in range(2):
+            report_state(gateway, sensor, SensorState.OCCUPIED)
+        report_state(successor, successor.add_sensor(1), SensorState.CLEAR)
+        with pytest.raises(TimeoutError):
+            report_state(gateway, sensor, SensorState.OCCUPIED, timeout_s=0.5)
 
 
 def test_every_command(client):

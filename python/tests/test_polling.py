@@ -38,6 +38,7 @@ class ImmediateReplica:
 def test_clear_stays_fresh_for_a_client_that_has_warmed_up(cycle_ms, reports_first, monkeypatch):
     clock = ManualClock()
     with Client(CLUSTER, {0: derive_keys(0)}, clock) as client, monkeypatch.context() as patch:
+        patch.setattr(client, "_session_wait_budget_s", 0)
         sensor = client.add_sensor(0)
         replicas = [ImmediateReplica(replica, sensor) for replica in range(3)]
         events = [(selectors.SelectorKey(None, 0, 0, each), 0) for each in replicas]

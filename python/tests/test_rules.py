@@ -96,7 +96,7 @@ def test_session_mismatch_causes_a_new_open(clock):
     clock.now_ms += 100
     certify_input(sensor)
     report = get_pending_input(sensor)
-    assert (report.session, report.sequence, report.reference_height) == (8, 1, 1)
+    assert (report.session, report.sequence, report.reference_height) == (8, 1, 0)
 
 
 def test_session_is_reopened_before_the_sequence_overflows(train, monkeypatch):

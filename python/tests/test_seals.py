@@ -71,6 +71,7 @@ class MockCluster:
         self.clock = ManualClock()
         self.client = Client(cluster, {0: derive_keys(0), 6: derive_keys(6)}, self.clock)
         self.client._selector.close()
+        self.client._session_wait_budget_s = 0
         self.device = self.client.add_sensor(0) if is_sensor else self.client.add_dispatcher(0)
         self.sent = self.device.pending.input
         self.sockets = [MockSocket(each, self.clock) for each in self.client._connections]

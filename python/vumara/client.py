@@ -1,5 +1,6 @@
 """Connects any number of devices to the 7 replicas, on the caller's thread."""
 
+import contextlib
 import os
 import selectors
 import sys
@@ -24,6 +25,8 @@ from .wire import FrameType
 MAX_POLL_TIMEOUT_S = 0.02
 DEFAULT_TIMEOUT_S = 10.0
 QUERY_RETRY_INTERVAL_S = 0.2
+SESSION_WAIT_BUDGET_S = 1.0
+"""The total time for which one client's calls of `add_sensor` wait for sessions."""
 # By `sys.platform`. On macOS, `time.monotonic` stops during sleep and `CLOCK_MONOTONIC` does not.
 SUSPENSION_CLOCK_NAMES = {"linux": "CLOCK_BOOTTIME", "darwin": "CLOCK_MONOTONIC"}
 
@@ -52,6 +55,7 @@ class Client:
         self._clock = clock
         self._heights = CertifiedHeights(cluster)
         self._devices: dict[int, Device] = {}
+        self._session_wait_budget_s = SESSION_WAIT_BUDGET_S
         self._selector = selectors.DefaultSelector()
         self._connections = [
             Connection(cluster, replica, self._selector, self._handle_frame, self._discard_votes)
@@ -71,9 +75,17 @@ class Client:
         self._selector.close()
 
     def add_sensor(self, block: int) -> Sensor:
-        """Start the sensor of `block`."""
+        """Start the sensor of `block`, and wait for its session within `SESSION_WAIT_BUDGET_S`.
+
+        A `CLEAR` that is reported before the session is open may count as expired.
+        """
         self._wait_for_roster(0, block)
-        return self._add_device(Sensor, self.cluster.get_sensor_device(block), block)
+        sensor = self._add_device(Sensor, self.cluster.get_sensor_device(block), block)
+        started_s = time.monotonic()
+        with contextlib.suppress(TimeoutError):
+            self.wait_until(lambda: not sensor.is_waiting, self._session_wait_budget_s)
+        self._session_wait_budget_s -= time.monotonic() - started_s
+        return sensor
 
     def add_train(self, train: int, layout: str | os.PathLike[str] | bytes | None = None) -> Train:
         """Start the train with the index `train`.
@@ -131,8 +143,18 @@ class Client:
             self.poll(remaining_s)
 
     def wait_for_answers(self, *devices: Device, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
-        """Poll until the newest input of each of `devices` has a certified answer."""
-        self.wait_until(lambda: not any(device.is_waiting for device in devices), timeout_s)
+        """Poll until the newest input of each of `devices` has a certified answer.
+
+        A sensor's newest observation is then acknowledged, unless it is an unchanged or abandoned
+        `CLEAR`.
+        """
+
+        def is_answered() -> bool:
+            for device in devices:
+                device.prepare_wait()
+            return not any(device.is_waiting for device in devices)
+
+        self.wait_until(is_answered, timeout_s)
         for device in devices:
             if device.is_revoked:
                 keys = device.keys

@@ -19,6 +19,8 @@ UNCHANGED_RESEND_INTERVAL_MS = 10_000
 PROBE_INTERVAL_MS = 5_000
 CHANGED_FLAG = 4
 PROBE_SESSION = 0xFFFF_FFFF
+EARLIEST_SESSION = (0, 1)
+"""The key generation and the number of the session that no other can precede."""
 MAX_SEQUENCE = 0xFFFF_FFFF
 MAX_PAYLOAD_SIZES = {InputKind.REPORT: 0, InputKind.REQUEST: 512, InputKind.COMMAND: 20_000}
 
@@ -112,6 +114,9 @@ class Device(ABC):
         self.reopen_session()
         self._is_deferred |= is_unanswered and self._INPUT_KIND is InputKind.REQUEST
 
+    def prepare_wait(self) -> None:  # noqa: B027 - only a sensor reacts
+        """Send an input that was held back, and that a wait for answers must include."""
+
     def follow_cluster(self, cluster: Cluster) -> None:
         """Adopt the next configuration."""
         self.cluster = cluster
@@ -179,7 +184,7 @@ class Device(ABC):
         self._handle_session_end()
 
     def _handle_first_session(self) -> None:  # noqa: B027 - only a sensor reacts
-        """Act on the first session of a key generation, whose number shows no takeover."""
+        """Act on the first session of a key generation, if another process may have had one."""
 
     def _guess_session(self, session: int) -> None:
         """Choose the number for an open that no answer has named.
@@ -251,10 +256,10 @@ class Device(ABC):
             self._handle_session_end()
         else:
             if answer.outcome == SessionOutcome.SESSION_OPENED:
-                self.is_open, self._is_taken_over = True, False
-                if not self._own_session or self._own_session[0] != self.keys.generation:
+                opened, own = (self.keys.generation, answer.session), self._own_session
+                if opened != EARLIEST_SESSION and (own is None or own[0] != opened[0]):
                     self._handle_first_session()
-                self._own_session = (self.keys.generation, answer.session)
+                self.is_open, self._is_taken_over, self._own_session = True, False, opened
             self._handle_answer(answered, answer.decision)
             self._send_deferred()
 

@@ -23,6 +23,8 @@ class _Observation:
     state: SensorState
     observed_ms: int
     reference_height: int
+    is_expired: bool = False
+    """Another process may have reported a later state, so no height may date this one."""
 
 
 class Sensor(Device):
@@ -52,7 +54,8 @@ class Sensor(Device):
         """Record an observation. Call this on each change, and several times per report interval.
 
         A change is sent at once, and an unchanged state once per `report_interval_ms`. The block
-        becomes unknown if the calls stop.
+        becomes unknown if the calls stop. A `CLEAR` from before the first session makes it unknown
+        until the next call, unless the sensor has never had a session.
         """
         observation = _Observation(SensorState(state), self._clock(), self._heights.newest_height)
         self._is_change_unacknowledged |= observation.state is not self._observed_state
@@ -81,6 +84,16 @@ class Sensor(Device):
         if is_other_generation:
             self._handle_takeover()
 
+    def prepare_wait(self) -> None:
+        """Send an unchanged state other than `CLEAR` that was observed since the last report.
+
+        Another process may have fenced this one unnoticed, and reported `CLEAR`.
+        """
+        is_unsent = self._is_observation_unsent and self._observed_state is not SensorState.CLEAR
+        if is_unsent and self.is_idle:
+            self._reported = None
+            self._send_observation()
+
     def _handle_takeover(self) -> None:
         observation = self._observation
         if observation and observation.state is SensorState.CLEAR:
@@ -93,13 +106,24 @@ class Sensor(Device):
         self._send_observation()
 
     def _handle_first_session(self) -> None:
-        """Another process may have reported meanwhile, so a late `CLEAR` must count as expired."""
-        self._observation = self._observation and replace(self._observation, reference_height=0)
-        self._reported = self._reported and replace(self._reported, reference_height=0)
+        """Another process may have reported meanwhile, so a `CLEAR` must count as expired.
+
+        After a key rotation an unchanged one is abandoned, which keeps the stored report.
+        """
+        if self._own_session and not self._is_change_unacknowledged:
+            self._handle_takeover()
+        self._observation, self._reported = (
+            replace(each, reference_height=0, is_expired=True)
+            if each and each.state is SensorState.CLEAR
+            else each
+            for each in (self._observation, self._reported)
+        )
 
     def _is_due(self, observation: _Observation) -> bool:
         reported = self._reported
         if reported is None or observation.state is not reported.state:
+            return True
+        if reported.is_expired and not observation.is_expired:
             return True
         # Only the newest report's votes count, so a repetition leaves them time to arrive.
         is_awaited = self.pending is not None and self._is_current(reported)
@@ -108,7 +132,8 @@ class Sensor(Device):
 
     def _is_current(self, observation: _Observation) -> bool:
         """Return whether a height that is known now may still date `observation`."""
-        return self._clock() < observation.observed_ms + self._heights.observation_lifetime_ms
+        end_ms = observation.observed_ms + self._heights.observation_lifetime_ms
+        return self._clock() < end_ms and not observation.is_expired
 
     def _send_observation(self) -> None:
         observation = self._observation
@@ -143,7 +168,8 @@ class Sensor(Device):
     def _handle_answer(self, answered: PendingInput, decision: bytes) -> None:
         if answered.input.kind is InputKind.REPORT and self._reported is not None:
             self.acknowledged_state = self._reported.state
-            self._is_occupancy_unacknowledged = self._is_change_unacknowledged = False
+            self._is_occupancy_unacknowledged = False
+            self._is_change_unacknowledged = self._reported.state is not self._observed_state
             age_ms, newest = self._height_age_ms, self._observation
             self._is_deferred = self._is_repeating = (
                 age_ms is not None

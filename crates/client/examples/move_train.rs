@@ -32,9 +32,12 @@ fn main() -> Result<(), Box<dyn Error>> {
     // A train relies only on reports that follow its first answer.
     let sensor_keys = read_device_keys(&directory.get_sensor_key_file(), cluster.cluster_id)?;
     let mut sensors = SensorClient::new(&service, sensor_keys)?;
-    sensors.set_state(layout.segment_block(path[0]), SensorState::Occupied)?;
-    sensors.set_state(layout.segment_block(path[1]), SensorState::Clear)?;
-    sensors.wait_until_acknowledged(TIMEOUT)?;
+    // The first states open the sessions, and a `Clear` from before its session may count as expired.
+    for _ in 0..2 {
+        sensors.set_state(layout.segment_block(path[0]), SensorState::Occupied)?;
+        sensors.set_state(layout.segment_block(path[1]), SensorState::Clear)?;
+        sensors.wait_until_acknowledged(TIMEOUT)?;
+    }
 
     for request in [
         Request::Register {

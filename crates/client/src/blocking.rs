@@ -299,12 +299,25 @@ impl TrainClient {
     }
 }
 
+fn is_unknown_block(reply: &CommandReply) -> bool {
+    matches!(
+        reply,
+        CommandReply::Block {
+            detection: Detection::Unknown,
+            ..
+        }
+    )
+}
+
 /// One dispatcher on its own connections.
 pub struct DispatcherClient {
     driver: Driver,
     dispatcher: DispatcherHandle,
     /// The command whose call timed out.
     unanswered_ticket: Option<Ticket>,
+    /// The newest command and the time of its first call, if it is a `ShowBlock` that was sent
+    /// before a working sensor had to report.
+    early_query: Option<(Command, Micros)>,
 }
 
 impl DispatcherClient {
@@ -322,6 +335,7 @@ impl DispatcherClient {
             driver,
             dispatcher,
             unanswered_ticket: None,
+            early_query: None,
         })
     }
 
@@ -335,20 +349,25 @@ impl DispatcherClient {
         command: &Command,
         timeout: Duration,
     ) -> Result<Certified<CommandReply>, ClientError> {
+        self.execute_command(command, read_monotonic_us(), timeout)
+    }
+
+    fn execute_command(
+        &mut self,
+        command: &Command,
+        called_us: Micros,
+        timeout: Duration,
+    ) -> Result<Certified<CommandReply>, ClientError> {
         let send = |console: &mut Self| {
-            let client = &mut console.driver.client;
-            let ticket = client.send_command(read_monotonic_us(), console.dispatcher, command)?;
+            let (now, client) = (read_monotonic_us(), &mut console.driver.client);
+            let ticket = client.send_command(now, console.dispatcher, command)?;
+            let is_early_query = matches!(command, Command::ShowBlock { .. })
+                && client.is_warming_up(now)
+                && now < called_us + client.get_heights().span_us;
+            console.early_query = is_early_query.then(|| (command.clone(), called_us));
             console.wait_for_reply(ticket, timeout)
         };
-        self.repeat_while_warming_up(timeout, send, |reply| {
-            matches!(
-                reply,
-                CommandReply::Block {
-                    detection: Detection::Unknown,
-                    ..
-                }
-            )
-        })
+        self.repeat_while_warming_up(timeout, send, is_unknown_block)
     }
 
     /// Repeats the query `send` while its reply `is_unknown` only because the client may be too new.
@@ -390,14 +409,23 @@ impl DispatcherClient {
         self.driver.client.get_cluster().configuration_number
     }
 
-    /// Continues to wait for the command that timed out. Returns `None` if there is none.
+    /// Continues to wait for the command that timed out. Returns `None` if there is none. A block
+    /// that is shown as `Unknown` is queried again, as by [`Self::send_command`].
     pub fn resume_command(
         &mut self,
         timeout: Duration,
     ) -> Result<Option<Certified<CommandReply>>, ClientError> {
-        self.unanswered_ticket
-            .map(|ticket| self.wait_for_reply(ticket, timeout))
-            .transpose()
+        let Some(ticket) = self.unanswered_ticket else {
+            return Ok(None);
+        };
+        let answer = self.wait_for_reply(ticket, timeout)?;
+        match self.early_query.take() {
+            Some((query, called_us)) if is_unknown_block(&answer.reply) => {
+                self.execute_command(&query, called_us, timeout)
+            }
+            _ => Ok(answer),
+        }
+        .map(Some)
     }
 
     fn wait_for_reply(
@@ -417,11 +445,15 @@ pub struct SensorClient {
     driver: Driver,
     handles: BTreeMap<DeviceId, SensorHandle>,
     schedule: ReportSchedule,
-    /// The sensors with a change of state that has neither executed nor been abandoned.
+    /// The sensors with a change of state, or any state other than `Clear`, that has neither
+    /// executed nor been abandoned since it was set.
     unacknowledged: BTreeMap<SensorHandle, DeviceId>,
     /// The sensors whose next state counts as a change, since another process may have reported
     /// before their new session.
     reopened: BTreeSet<SensorHandle>,
+    /// The sensors whose `Clear` was abandoned or expired when their session opened. The next call
+    /// of [`Self::run_for`] repeats it, since the application can observe before that call.
+    outdated_clears: BTreeSet<SensorHandle>,
     /// The sensors whose newest change a wait has already failed for, with `LayoutMismatch`.
     reported_mismatches: BTreeSet<SensorHandle>,
     /// The cluster has accepted the layout, so a `LayoutMismatch` means that a block is retired.
@@ -448,6 +480,7 @@ impl SensorClient {
             schedule: ReportSchedule::default(),
             unacknowledged: BTreeMap::new(),
             reopened: BTreeSet::new(),
+            outdated_clears: BTreeSet::new(),
             reported_mismatches: BTreeSet::new(),
             is_layout_accepted: false,
         })
@@ -459,22 +492,29 @@ impl SensorClient {
 
     /// Sets what the sensor of `block` detects now. The next blocking call transmits a change, or a
     /// repetition that is due. While the sensor's keys are revoked, the state waits for new ones.
+    ///
+    /// A `Clear` from before the first session makes the block `Unknown`, unless the sensor has never
+    /// had a session. After the wait for it, set it again or call [`Self::run_for`].
     pub fn set_state(&mut self, block: BlockId, state: SensorState) -> Result<(), ClientError> {
         let (now, interval_us) = (read_monotonic_us(), self.get_report_interval_us());
         let client = &mut self.driver.client;
         let device = (client.get_cluster().roster).get_device_id(DeviceClass::Sensor(block.0));
         let (&device, &sensor) = (device.and_then(|device| self.handles.get_key_value(&device)))
             .ok_or(ClientError::UnknownBlock(block))?;
-        let is_changed =
-            self.reopened.remove(&sensor) || self.schedule.get_state(sensor) != Some(state);
+        let is_changed = self.reopened.remove(&sensor)
+            || self.schedule.get_state(sensor) != Some(state)
+            || client.needs_observation(sensor);
         if self.schedule.set_state(now, sensor, state, interval_us) || is_changed {
             client.report_state(now, sensor, state);
-            if is_changed {
-                self.unacknowledged.insert(sensor, device);
-                self.reported_mismatches.remove(&sensor);
-            }
         } else {
             client.renew_observation(now, sensor);
+        }
+        // Another process may have fenced this one unnoticed, and reported `Clear`.
+        if is_changed || state != SensorState::Clear {
+            self.unacknowledged.insert(sensor, device);
+        }
+        if is_changed {
+            self.reported_mismatches.remove(&sensor);
         }
         Ok(())
     }
@@ -496,25 +536,27 @@ impl SensorClient {
         Ok(())
     }
 
-    /// Waits until 3 replicas have acknowledged every change of state. If the cluster has refused
-    /// a sensor's session, it fails once the other sensors' changes are acknowledged. It does
-    /// not wait for a `Clear` that [`Self::replace_keys`] abandoned. A change of a retired block
-    /// fails only one wait.
+    /// Waits until 3 replicas have acknowledged every change of state, and every `Occupied` or
+    /// `Disturbed` that was set again. If the cluster has refused a sensor's session, it fails once
+    /// the other sensors' states are acknowledged. It does not wait for a `Clear` that was abandoned
+    /// after [`Self::replace_keys`]. A change of a retired block fails only one wait.
     ///
-    /// It repeats no state, since the application cannot observe anything meanwhile. After a wait
-    /// of over `report_max_age_ms` / 8, [`Self::run_for`] repeats none for one interval either.
+    /// It repeats no state by itself, since the application cannot observe anything meanwhile. After
+    /// consecutive waits of over `report_max_age_ms` / 8 in all, [`Self::run_for`] repeats none for
+    /// one interval either.
     pub fn wait_until_acknowledged(&mut self, timeout: Duration) -> Result<(), ClientError> {
         let started_us = read_monotonic_us();
         let result = self.wait_for_changes(timeout);
-        let now = read_monotonic_us();
-        if now > started_us + self.driver.client.get_heights().observation_lifetime_us {
-            self.schedule.postpone_repetitions(now);
-        }
+        let limit_us = self.driver.client.get_heights().observation_lifetime_us;
+        (self.schedule).record_wait(started_us, read_monotonic_us(), limit_us);
         result
     }
 
     fn wait_for_changes(&mut self, timeout: Duration) -> Result<(), ClientError> {
         let deadline = compute_deadline(timeout);
+        for &sensor in self.unacknowledged.keys() {
+            (self.driver.client).send_renewal(read_monotonic_us(), sensor);
+        }
         let mut refusal = self.run_once(0)?;
         while (self.check_unacknowledged_sessions()).any(|result| result.is_ok()) {
             if read_monotonic_us() >= deadline {
@@ -548,9 +590,16 @@ impl SensorClient {
     }
 
     /// Sends and repeats reports for `duration`. Each repetition counts as a new observation, so
-    /// the call asserts that every state holds until it returns.
+    /// the call asserts that every state holds until it returns. It awaits no acknowledgement, so it
+    /// also succeeds during an outage and for a fenced sensor.
     pub fn run_for(&mut self, duration: Duration) -> Result<(), ClientError> {
         let deadline = compute_deadline(duration);
+        self.schedule.reset_waited_time();
+        while let Some(sensor) = self.outdated_clears.pop_first() {
+            if self.driver.client.needs_observation(sensor) {
+                self.schedule.set_report_time(sensor, 0);
+            }
+        }
         loop {
             let (now, interval_us) = (read_monotonic_us(), self.get_report_interval_us());
             while let Some((sensor, state)) = self.schedule.pop_repetition(now, interval_us) {
@@ -583,8 +632,22 @@ impl SensorClient {
                 refusal = refusal.or(check_session(acknowledgement.device, status).err());
                 self.is_layout_accepted |= status == SessionStatus::Open;
                 // An open session sends at once, so each change is acknowledged or abandoned.
-                if status == SessionStatus::Open && !client.has_outstanding_input(device) {
+                if status == SessionStatus::Open
+                    && !client.has_outstanding_input(device)
+                    && !client.has_unsent_renewal(sensor)
+                {
                     self.unacknowledged.remove(&sensor);
+                }
+                if acknowledgement.outcome == Outcome::SessionOpened {
+                    if client.needs_observation(sensor) {
+                        self.schedule.set_report_time(sensor, read_monotonic_us());
+                        self.outdated_clears.insert(sensor);
+                    } else if !client.has_outstanding_input(device)
+                        && self.schedule.get_state(sensor) != Some(SensorState::Clear)
+                    {
+                        // Another process may have replaced the acknowledged state by `Clear`.
+                        self.schedule.set_report_time(sensor, 0);
+                    }
                 }
             }
         }

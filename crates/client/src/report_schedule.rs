@@ -18,6 +18,8 @@ pub(crate) struct ReportSchedule {
     report_times: BTreeSet<(Micros, SensorHandle)>,
     /// The end of the last wait during which the states may have become outdated.
     postponed_us: Micros,
+    /// The duration of the waits since the application last set a state or asked for repetitions.
+    waited_us: Micros,
 }
 
 impl ReportSchedule {
@@ -34,6 +36,7 @@ impl ReportSchedule {
         interval_us: Micros,
     ) -> bool {
         let index = sensor.0 as usize;
+        self.reset_waited_time();
         self.states.resize(self.states.len().max(index + 1), None);
         if let Some((previous_state, reported_us)) = self.states[index] {
             if previous_state == state && now < reported_us + interval_us {
@@ -46,9 +49,25 @@ impl ReportSchedule {
         true
     }
 
-    /// Gives the application one interval to set the changes that it missed until `now`.
-    pub(crate) fn postpone_repetitions(&mut self, now: Micros) {
-        self.postponed_us = now;
+    /// Schedules the next repetition of `sensor` as if it had last reported at `time_us`.
+    pub(crate) fn set_report_time(&mut self, sensor: SensorHandle, time_us: Micros) {
+        if let Some(Some((_, reported_us))) = self.states.get_mut(sensor.0 as usize) {
+            (self.report_times).remove(&(std::mem::replace(reported_us, time_us), sensor));
+            self.report_times.insert((time_us, sensor));
+        }
+    }
+
+    /// Records a wait from `started_us` to `now`. Once consecutive waits exceed `limit_us`, gives
+    /// the application one interval to set the changes that it missed.
+    pub(crate) fn record_wait(&mut self, started_us: Micros, now: Micros, limit_us: Micros) {
+        self.waited_us += now - started_us;
+        if self.waited_us > limit_us {
+            self.postponed_us = now;
+        }
+    }
+
+    pub(crate) fn reset_waited_time(&mut self) {
+        self.waited_us = 0;
     }
 
     pub(crate) fn get_repetition_time(&self, interval_us: Micros) -> Option<Micros> {
@@ -93,11 +112,26 @@ mod tests {
         for sensor in [SENSOR, SensorHandle(0)] {
             schedule.set_state(0, sensor, Clear, 2_000);
         }
-        schedule.postpone_repetitions(12_000);
+        schedule.record_wait(0, 12_000, 1_000);
         assert!(schedule.set_state(12_020, SensorHandle(0), Clear, 2_000));
         assert_eq!(schedule.pop_repetition(13_999, 2_000), None);
         let repetitions = std::iter::from_fn(|| schedule.pop_repetition(14_000, 2_000));
         assert!(repetitions.eq([(SENSOR, Clear)]));
+    }
+
+    #[test]
+    fn short_waits_add_up_unless_a_state_is_set_between_them() {
+        for (is_set_between, expected_us) in [(false, 14_000), (true, 2_000)] {
+            let mut schedule = ReportSchedule::default();
+            schedule.set_state(0, SENSOR, Clear, 2_000);
+            for started_us in (0..12_000).step_by(500) {
+                if is_set_between {
+                    schedule.set_state(started_us, SensorHandle(0), Occupied, 2_000);
+                }
+                schedule.record_wait(started_us, started_us + 500, 1_000);
+            }
+            assert_eq!(schedule.get_repetition_time(2_000), Some(expected_us));
+        }
     }
 
     #[test]

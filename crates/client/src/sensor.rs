@@ -24,6 +24,8 @@ struct Observation {
     /// The newest certified height at `observed_us`, or 0.
     reference_height: u64,
     ticket: Ticket,
+    /// Another process may have reported a later state, so no height may date this one.
+    is_expired: bool,
 }
 
 /// An acknowledgement whose tag has not been checked.
@@ -64,6 +66,7 @@ impl Sensor {
                 observed_us: 0,
                 reference_height: 0,
                 ticket: Ticket::default(),
+                is_expired: false,
             },
             is_deferred: false,
             is_renewed: false,
@@ -90,6 +93,7 @@ impl Sensor {
             observed_us: now,
             reference_height: outbox.heights.get_newest_height(),
             ticket,
+            is_expired: false,
         };
         if state == SensorState::Occupied {
             self.unacknowledged_occupied = Some(ticket);
@@ -105,6 +109,23 @@ impl Sensor {
         self.is_renewed = true;
     }
 
+    /// The report that made a renewal unnecessary may have been replaced by another process. That
+    /// is unsafe unless the renewed state is `Clear`.
+    pub(crate) fn has_unsent_renewal(&self) -> bool {
+        self.is_renewed && (self.newest.state).is_some_and(|state| state != SensorState::Clear)
+    }
+
+    fn defer_renewal(&mut self) {
+        if self.has_unsent_renewal() {
+            (self.is_deferred, self.is_renewed) = (true, false);
+        }
+    }
+
+    pub(crate) fn send_renewal(&mut self, now: Micros, outbox: &mut Outbox) {
+        self.defer_renewal();
+        self.send_deferred(now, outbox);
+    }
+
     /// Opens a session with `keys`, in which an unacknowledged observation is sent again.
     ///
     /// Another generation's session numbers do not show a takeover in this one, so a change of
@@ -113,9 +134,7 @@ impl Sensor {
         if keys.generation != self.session.keys.generation {
             self.handle_takeover();
         }
-        // The report that made a renewal unnecessary may have been replaced by another process.
-        self.is_deferred |=
-            std::mem::take(&mut self.is_renewed) && self.newest.state != Some(SensorState::Clear);
+        self.defer_renewal();
         self.is_deferred |=
             (self.session.outstanding.iter()).any(|entry| entry.ticket != Ticket::OPEN);
         self.session.replace_keys(now, keys, outbox);
@@ -127,6 +146,24 @@ impl Sensor {
     fn handle_takeover(&mut self) {
         self.acknowledged = None;
         (self.newest.state).take_if(|state| *state == SensorState::Clear);
+    }
+
+    /// Another process may have reported before the first session of a key generation, so a `Clear`
+    /// must count as expired. After a key rotation an unchanged one is abandoned, which keeps the
+    /// stored report.
+    #[cold]
+    fn handle_first_session(&mut self) {
+        if self.session.has_had_session() && self.unacknowledged_change.is_none() {
+            self.handle_takeover();
+        }
+        if self.newest.state == Some(SensorState::Clear) {
+            (self.newest.reference_height, self.newest.is_expired) = (0, true);
+        }
+    }
+
+    /// Returns whether the newest observation was abandoned or counts as expired.
+    pub(crate) fn needs_observation(&self) -> bool {
+        self.newest.state.is_none() || self.newest.is_expired
     }
 
     /// Sends the newest observation. A `Clear` states an unacknowledged `Occupied` along with it,
@@ -183,6 +220,7 @@ impl Sensor {
     #[inline]
     fn is_observation_current(&self, now: Micros, outbox: &Outbox) -> bool {
         now <= self.newest.observed_us + outbox.heights.observation_lifetime_us
+            && !self.newest.is_expired
     }
 
     /// Prefetches the first cache line, which is all that a late acknowledgement reads.
@@ -315,9 +353,8 @@ impl Sensor {
         if self.session.detect_takeover(outcome, session) {
             self.handle_takeover();
         }
-        if outcome == Outcome::SessionOpened && !self.session.has_used_generation() {
-            // Another process may have reported meanwhile, so a late `Clear` must count as expired.
-            self.newest.reference_height = 0;
+        if outcome == Outcome::SessionOpened && self.session.may_hide_takeover(session) {
+            self.handle_first_session();
         }
         let mut is_repeating = false;
         if input.kind == InputKind::Report && outcome == Outcome::Executed {

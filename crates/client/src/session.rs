@@ -25,6 +25,8 @@ const PROBE_INTERVAL_US: Micros = 1_000_000;
 const PROBES_PER_LOST_SESSION: u32 = 8;
 /// An open with this session number never succeeds, and its answer states the current number.
 const PROBE_SESSION: u32 = u32::MAX;
+/// The key generation and the number of the session that no other can precede.
+const EARLIEST_SESSION: (u16, u32) = (0, 1);
 
 /// The state of a device's session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -332,10 +334,15 @@ impl<T: Tally> Session<T> {
         self.is_taken_over
     }
 
-    /// Returns whether this client has had a session in the generation of its keys. Only then does
-    /// an open's number show every takeover.
-    pub(crate) fn has_used_generation(&self) -> bool {
-        (self.own_session).is_some_and(|own| own.0 == self.keys.generation)
+    /// Returns whether `opened_number` is this client's first session in the generation of its keys,
+    /// and may follow one of another process. [`Self::detect_takeover`] cannot tell then.
+    pub(crate) fn may_hide_takeover(&self, opened_number: u32) -> bool {
+        (self.keys.generation, opened_number) != EARLIEST_SESSION
+            && (self.own_session).is_none_or(|own| own.0 != self.keys.generation)
+    }
+
+    pub(crate) fn has_had_session(&self) -> bool {
+        self.own_session.is_some()
     }
 
     /// Discards the votes on the input at `index` if it is an open that a later process has fenced,

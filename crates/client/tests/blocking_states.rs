@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 
 use replicas::LocalCluster;
 use vumara_authority::SensorState::{Clear, Disturbed, Occupied};
-use vumara_authority::{BlockId, Command, CommandReply, Detection, Device, Layout, Parameters};
+use vumara_authority::{
+    BlockId, Command, CommandReply, Detection, Device, Layout, Parameters, Request, SegmentId,
+};
 use vumara_client::{ClientError, DispatcherClient, SensorClient, ServiceConfig, TrainClient};
 use vumara_config::ProvisioningKeys;
 use vumara_protocol::{DeviceClass, DeviceId, DeviceKeys};
@@ -57,12 +59,19 @@ impl Fixture {
     }
 
     fn read_detection(&self, block: BlockId) -> Detection {
-        let answer =
-            (self.connect_dispatcher(0)).send_command(&Command::ShowBlock { block }, TIMEOUT);
-        match answer.unwrap().reply {
-            CommandReply::Block { detection, .. } => detection,
-            reply => panic!("reply={reply:?}"),
-        }
+        query_detection(&mut self.connect_dispatcher(0), block)
+    }
+}
+
+fn query_detection(dispatcher: &mut DispatcherClient, block: BlockId) -> Detection {
+    let answer = dispatcher.send_command(&Command::ShowBlock { block }, TIMEOUT);
+    get_detection(answer.unwrap().reply)
+}
+
+fn get_detection(reply: CommandReply) -> Detection {
+    match reply {
+        CommandReply::Block { detection, .. } => detection,
+        reply => panic!("reply={reply:?}"),
     }
 }
 
@@ -141,6 +150,143 @@ fn repeated_occupied_executes_before_a_wait_succeeds_after_a_takeover() {
             "block={index}"
         );
     }
+}
+
+#[test]
+fn clear_from_before_a_first_session_counts_only_once_it_is_observed_again() {
+    let fixture = Fixture::new(30_000, 60_000);
+    let (layout, keys) = (
+        Layout::straight_line(BLOCK_COUNT),
+        fixture.derive_keys(BLOCK_COUNT, 0),
+    );
+    let mut train = TrainClient::connect(&fixture.service, &layout, keys, TIMEOUT).unwrap();
+    let mut first_sensor = fixture.create_sensors(&[0]);
+    first_sensor.set_state(BlockId(0), Occupied).unwrap();
+    first_sensor.wait_until_acknowledged(TIMEOUT).unwrap();
+    let path = vec![SegmentId(0)];
+    train
+        .send_request(&Request::Register { path }, TIMEOUT)
+        .unwrap();
+    for (index, is_set_again) in [(1, true), (2, false)] {
+        let mut is_granted = || {
+            let path = (0..=index).map(|block| SegmentId(2 * block)).collect();
+            let request = Request::Move {
+                path,
+                marks: 1 << index,
+            };
+            let reply = train.send_request(&request, TIMEOUT).unwrap().reply;
+            reply.authority.len() > index as usize
+        };
+        let [mut sensors, mut rival] = [(); 2].map(|()| fixture.create_sensors(&[index]));
+        sensors.set_state(BlockId(index), Clear).unwrap();
+        rival.set_state(BlockId(index), Occupied).unwrap();
+        rival.wait_until_acknowledged(TIMEOUT).unwrap();
+        sensors.wait_until_acknowledged(TIMEOUT).unwrap();
+        assert!(!is_granted(), "block={index}");
+        if is_set_again {
+            sensors.set_state(BlockId(index), Clear).unwrap();
+            sensors.wait_until_acknowledged(TIMEOUT).unwrap();
+            assert!(is_granted());
+        } else {
+            let start = Instant::now();
+            while !is_granted() {
+                assert!(start.elapsed() < TIMEOUT);
+                sensors.run_for(Duration::from_millis(100)).unwrap();
+            }
+        }
+    }
+}
+
+#[test]
+fn abandoned_clear_executes_when_it_is_set_again() {
+    let fixture = Fixture::new(30_000, 60_000);
+    let mut dispatcher = fixture.connect_dispatcher(0);
+    let [mut sensors, mut successor] = [(); 2].map(|()| fixture.create_sensors(&[0]));
+    for gateway in [&mut sensors, &mut successor] {
+        gateway.set_state(BlockId(0), Occupied).unwrap();
+        gateway.wait_until_acknowledged(TIMEOUT).unwrap();
+    }
+    sensors.replace_keys(fixture.derive_keys(0, 0)).unwrap();
+    for expected in [Detection::Occupied, Detection::Clear] {
+        sensors.set_state(BlockId(0), Clear).unwrap();
+        sensors.wait_until_acknowledged(TIMEOUT).unwrap();
+        assert_eq!(query_detection(&mut dispatcher, BlockId(0)), expected);
+    }
+}
+
+#[test]
+fn wait_for_a_repeated_occupied_succeeds_only_until_the_sensor_is_fenced() {
+    let fixture = Fixture::new(30_000, 60_000);
+    let [mut sensors, mut successor] = [(); 2].map(|()| fixture.create_sensors(&[0]));
+    for _ in 0..2 {
+        sensors.set_state(BlockId(0), Occupied).unwrap();
+        sensors.wait_until_acknowledged(TIMEOUT).unwrap();
+    }
+    successor.set_state(BlockId(0), Clear).unwrap();
+    successor.wait_until_acknowledged(TIMEOUT).unwrap();
+    sensors.set_state(BlockId(0), Occupied).unwrap();
+    let result = sensors.wait_until_acknowledged(Duration::from_millis(500));
+    assert!(
+        matches!(result, Err(ClientError::Timeout { .. })),
+        "result={result:?}"
+    );
+}
+
+#[test]
+fn resumed_query_waits_for_a_working_sensor() {
+    let fixture = Fixture::new(30_000, 60_000);
+    let mut sensors = fixture.create_sensors(&[0]);
+    let mut dispatcher = fixture.connect_dispatcher(0);
+    let query = Command::ShowBlock { block: BlockId(0) };
+    // The first reply is `Unknown`, so the query is repeated until one of the calls times out.
+    let result = dispatcher.send_command(&query, Duration::ZERO);
+    assert!(
+        matches!(result, Err(ClientError::Timeout { .. })),
+        "result={result:?}"
+    );
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            thread::sleep(Duration::from_secs(1));
+            sensors.set_state(BlockId(0), Occupied).unwrap();
+            sensors.wait_until_acknowledged(TIMEOUT).unwrap();
+        });
+        let reply = dispatcher.resume_command(TIMEOUT).unwrap().unwrap().reply;
+        assert_eq!(get_detection(reply), Detection::Occupied);
+    });
+}
+
+#[test]
+fn resumed_query_of_a_silent_sensor_ends_although_each_call_times_out() {
+    let fixture = Fixture::new(100, 800);
+    let mut dispatcher = fixture.connect_dispatcher(0);
+    let (query, start) = (Command::ShowBlock { block: BlockId(0) }, Instant::now());
+    let mut result = dispatcher.send_command(&query, Duration::ZERO).map(Some);
+    while let Err(ClientError::Timeout { .. }) = result {
+        assert!(start.elapsed() < TIMEOUT);
+        thread::sleep(Duration::from_millis(1));
+        result = dispatcher.resume_command(Duration::ZERO);
+    }
+    let reply = result.unwrap().unwrap().reply;
+    assert_eq!(get_detection(reply), Detection::Unknown);
+}
+
+#[test]
+fn run_for_repeats_an_occupied_at_once_after_a_takeover() {
+    let fixture = Fixture::new(30_000, 60_000);
+    let mut dispatcher = fixture.connect_dispatcher(0);
+    let [mut sensors, mut successor] = [(); 2].map(|()| fixture.create_sensors(&[0]));
+    for (gateway, state) in [(&mut sensors, Occupied), (&mut successor, Clear)] {
+        gateway.set_state(BlockId(0), state).unwrap();
+        gateway.wait_until_acknowledged(TIMEOUT).unwrap();
+    }
+    // A slow wait postpones the repetition, and a query can overtake it.
+    let is_repeated = (0..10).any(|_| {
+        sensors.replace_keys(fixture.derive_keys(0, 0)).unwrap();
+        sensors.wait_until_acknowledged(TIMEOUT).unwrap();
+        sensors.run_for(Duration::from_millis(100)).unwrap();
+        query_detection(&mut dispatcher, BlockId(0)) == Detection::Occupied
+    });
+    assert!(is_repeated);
 }
 
 #[test]

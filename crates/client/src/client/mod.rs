@@ -292,6 +292,9 @@ impl Client {
 
     /// Reports what `sensor` detects at `now`. Call it on each change, and otherwise every
     /// `report_interval_ms`. No later report makes the cluster miss an `Occupied`.
+    ///
+    /// A `Clear` from before the client's first session makes the block `Unknown` until the next
+    /// call, unless the sensor has never had a session.
     #[inline]
     pub fn report_state(
         &mut self,
@@ -305,6 +308,21 @@ impl Client {
     /// Records that the last reported state of `sensor` still holds at `now`.
     pub(crate) fn renew_observation(&mut self, now: Micros, sensor: SensorHandle) {
         self.sensors[sensor.0 as usize].renew_observation(now);
+    }
+
+    /// Returns whether the last reported state of `sensor` was abandoned or counts as expired.
+    pub(crate) fn needs_observation(&self, sensor: SensorHandle) -> bool {
+        self.sensors[sensor.0 as usize].needs_observation()
+    }
+
+    /// Returns whether `sensor` has observed a state other than `Clear` again since it last sent it.
+    pub(crate) fn has_unsent_renewal(&self, sensor: SensorHandle) -> bool {
+        self.sensors[sensor.0 as usize].has_unsent_renewal()
+    }
+
+    /// Sends the observation of [`Self::has_unsent_renewal`], if there is one.
+    pub(crate) fn send_renewal(&mut self, now: Micros, sensor: SensorHandle) {
+        self.sensors[sensor.0 as usize].send_renewal(now, &mut self.outbox);
     }
 
     /// Loads the state of `sensor` into the cache. Calling this for a few dozen sensors before they
