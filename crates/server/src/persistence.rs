@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use vumara_config::ClusterConfig;
 use vumara_consensus::{LogRecord, MAX_IMAGE_COUNT};
+use vumara_execution::read_snapshot_version;
 use vumara_protocol::{BatchId, ReplicaId, SnapshotImage};
 use vumara_storage::{
     DataDirectory, Identity, LogLoss, LogOptions, LogState, SnapshotStore, StoredSnapshot,
@@ -89,9 +90,9 @@ pub(crate) fn replace_lost_log(
 
 pub(crate) fn save_snapshot(store: &SnapshotStore, image: &SnapshotImage) -> Result<()> {
     let batch = image.checkpoint.batch;
-    // A state starts with its version, which a replay of stored batches keeps. The file keeps it
-    // too, so that an upgrade that never had a quorum can be undone.
-    let version = image.bytes.first().copied().unwrap_or_default().into();
+    // A replay of stored batches keeps the state's version. The file keeps it too, so that an
+    // upgrade that never had a quorum can be undone.
+    let version = read_snapshot_version(image).map_or(vumara_storage::FORMAT_VERSION, u32::from);
     let parts = [&image.bytes[..], &borsh::to_vec(&batch)?];
     Ok(store.write_versioned_snapshot(batch.height, version, &parts)?)
 }
@@ -118,6 +119,7 @@ mod tests {
     use std::fs;
     use std::path::Path;
 
+    use vumara_change::{ChangeLog, Link, SignedLink};
     use vumara_storage::OsFileSystem;
 
     use super::*;
@@ -143,6 +145,33 @@ mod tests {
             save_snapshot(&store, &image).unwrap();
             let is_equal = fs::read(path).unwrap() == fs::read(source.path()).unwrap();
             assert!(is_equal, "version={version}");
+        }
+    }
+
+    #[test]
+    fn a_snapshot_with_a_change_keeps_the_version_of_its_state() {
+        let cluster = crate::test_cluster::TestCluster::create();
+        let layout = cluster.config.load_layout().unwrap();
+        let change = cluster.config.prepare_change(&layout, &layout).unwrap();
+        let link = Link {
+            amendment: change.amendment,
+            epoch: 0,
+            height: 0,
+            first_tick: 0,
+        };
+        let mut changes = ChangeLog::default();
+        changes.append_inherited(link.clone(), SignedLink::create_unsigned(link, 0, 0));
+        let genesis = cluster.config.load_genesis().unwrap();
+        let changed = vumara_execution::replace_snapshot_changes(&genesis, &changes).unwrap();
+        for image in [genesis, changed] {
+            let path = tempfile::tempdir().unwrap();
+            let identity = get_storage_identity(&cluster.config, ReplicaId::FIRST);
+            let directory = DataDirectory::open(Arc::new(OsFileSystem), path.path(), identity);
+            save_snapshot(&directory.unwrap().get_snapshot_store(), &image).unwrap();
+            let bytes = fs::read(path.path().join(format!("snapshot-{:020}", 0))).unwrap();
+            // A genesis is of version 2. The file's trailer starts with the magic and the version.
+            let trailer = &bytes[image.bytes.len() + BATCH_ID_BYTES..];
+            assert_eq!(trailer[..8], *b"VMRA\x02\0\0\0");
         }
     }
 }

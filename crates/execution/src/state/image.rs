@@ -240,6 +240,13 @@ pub fn replace_snapshot_changes(
     Ok(SnapshotImage::new(image.checkpoint.batch, bytes))
 }
 
+/// Returns the version of the state in `image`, or `None` if a restore will fail on it.
+pub fn read_snapshot_version(image: &SnapshotImage) -> Option<u8> {
+    let mut bytes = &image.bytes[..];
+    read_changes(&mut bytes).ok()?;
+    Some(Header::deserialize(&mut bytes).ok()?.version)
+}
+
 /// Returns the chain in `image` without restoring it, or `None` if the restore will fail on it.
 pub fn read_snapshot_chain(image: &SnapshotImage, initial: &Arc<Cluster>) -> Option<Chain> {
     let changes = read_changes(&mut &image.bytes[..]).ok()?;
