@@ -206,6 +206,28 @@ fn a_train_crosses_a_split_and_a_change_of_parameters() {
     let events = expect_status(&cluster, "vumara audit export --block B5", 0);
     assert!(events.contains(r#""closure":{"blocks":[5]}"#), "{events}");
     assert!(expect_status(&cluster, "vumara audit export", 0).contains("propose_change"));
+    assert_damaged_block_name_is_refused(&cluster);
+}
+
+/// Renames B5b to B5a in the unsigned part of an auditor's file of changes.
+fn assert_damaged_block_name_is_refused(cluster: &LocalCluster) {
+    let (root, auditor) = (&cluster.directory.0, tempfile::tempdir().unwrap());
+    for name in ["cluster.toml", "layout.bin"] {
+        fs::copy(root.join(name), auditor.path().join(name)).unwrap();
+    }
+    expect_status(cluster, "vumara change sync", 0);
+    let mut bytes = fs::read(root.join(ClusterDirectory::CHANGES_FILE)).unwrap();
+    let offset = bytes.windows(7).position(|it| it == b"\x03\0\0\0B5b");
+    bytes[offset.unwrap() + 6] = b'a';
+    fs::write(auditor.path().join(ClusterDirectory::CHANGES_FILE), bytes).unwrap();
+    let log = format!("--log={}", root.join("audit").display());
+    for line in ["verify", "export --block=B5a", "holder --block=B5a"] {
+        let arguments = ["audit"].into_iter().chain(line.split(' '));
+        assert_refused(
+            &run_vumara(auditor.path(), arguments.chain(["--cluster=.", &log])),
+            &["configuration_number=1", "is damaged"],
+        );
+    }
 }
 
 #[test]

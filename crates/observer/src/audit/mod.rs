@@ -170,10 +170,24 @@ impl AuditLog {
 
     /// Finds the block of `layout` that has the name with which `block` was added.
     fn find_namesake(&self, block: BlockId, layout: &Layout) -> Option<BlockId> {
-        match layout.contains_block(block) && !layout.is_retired(block) {
-            true => Some(block),
-            false => layout.find_block(self.iter_block_names().nth(block.index())?),
+        layout.find_block(self.iter_block_names().nth(block.index())?)
+    }
+
+    /// Fails if a file of changes has another layout difference than `state`. The file's are unsigned.
+    fn check_stored_layouts(&self, state: &StateMachine) -> Result<()> {
+        let pairs =
+            (self.config.published_changes().iter()).zip(state.change_log().iter_published());
+        for (number, (stored, logged)) in (1u32..).zip(pairs) {
+            // A file has no difference for a change that keeps the layout's digest.
+            let layout = (stored.layout.as_ref()).filter(|it| **it != Default::default());
+            ensure!(
+                layout.is_none() || layout == logged.layout.as_ref(),
+                "the stored layout of configuration_number={number} differs from the logged one: \
+                 changes.bin, or {}-changes.bin in the log's directory, is damaged",
+                self.config.epoch
+            );
         }
+        Ok(())
     }
 
     /// Verifies and executes the log, from the last snapshot before `interval` to its end.
@@ -320,6 +334,7 @@ impl AuditLog {
                 visit(Step::Restored(&state))?;
             }
         };
+        self.check_stored_layouts(&state)?;
         summary.last_batch = state.last_batch();
         summary.missing_end = (self.next_epoch_start.filter(|_| !summary.has_later_batch))
             .and_then(|start| Gap::find_between(summary.last_batch, start));
