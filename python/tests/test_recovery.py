@@ -71,6 +71,12 @@ def test_links_and_device_keys_of_a_lost_change_are_invalid(tmp_path):
         for name, expected_status in [("changes.bin", 1), ("cluster.toml", 0)]:
             shutil.copy(directory / name, offline_directory)
             assert subprocess.run(command, cwd=directory).returncode == expected_status
+        # The identifier in a file of the lost change may now be another device's.
+        for name, expected_status in [("lost", 1), ("kept", 0), ("repeated", 0)]:
+            command = [build_programs()["vumara"], "keys", "issue", f"--devices-of={name}.keys"]
+            command += ["--cluster=offline", "--next-generation", f"--output={name}-next.keys"]
+            assert subprocess.run(command, cwd=directory).returncode == expected_status
+            assert (directory / f"{name}-next.keys").exists() == (expected_status == 0)
         config = load_cluster(directory)
         lost, kept, repeated = (
             load_device_keys(directory / f"{name}.keys", config)

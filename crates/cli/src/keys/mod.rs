@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use vumara_config::{
     ClusterConfig, ClusterDirectory, ObserverKeys, ProvisioningKeys, Visibility, create_file,
     read_device_keys, write_device_keys, write_toml,
@@ -166,12 +166,27 @@ fn issue_keys(
         .into_iter()
         .map(|device| (device, generation))
         .collect();
-    if let Some(path) = &devices.devices_of {
-        let old_keys = read_device_keys(path, config.cluster_id)?.into_iter();
-        generations
-            .extend(old_keys.map(|keys| (keys.device, keys.generation.saturating_add(generation))));
-    }
     let issue_keys = provisioning.create_issuer(&config);
+    if let Some(path) = &devices.devices_of {
+        for old in read_device_keys(path, config.cluster_id)? {
+            let device = old.device;
+            // A recovery may have lost the change that added it, and freed its identifier for another.
+            if config.inheritance.is_some()
+                && config.initial().roster.classify_device(device).is_none()
+            {
+                // Some master secrets may have been replaced.
+                let current = issue_keys(device, old.generation);
+                ensure!(
+                    (old.keys.iter().zip(&current.keys)).any(|(old, current)| old == current),
+                    "{}: the keys of device={device} are invalid in epoch={}, where that identifier \
+                     may be another device's: name it with --sensor, --train or --dispatcher",
+                    path.display(),
+                    config.epoch
+                );
+            }
+            generations.insert(device, old.generation.saturating_add(generation));
+        }
+    }
     let keys = (generations.iter()).map(|(&device, &generation)| issue_keys(device, generation));
     let generation = generations.values().copied().max().unwrap_or(generation);
     create_file(&output, Visibility::Secret, |writer| {
