@@ -389,6 +389,20 @@ fn regular_pruning_recycles_a_constant_set_of_files() {
 }
 
 #[test]
+fn pruning_a_long_log_keeps_a_limited_number_of_spare_segments() {
+    let disk = create_disk();
+    let (mut log, _) = open_intact_log(&disk).unwrap();
+    while disk.0.lock().names.len() < 400 {
+        log.append(0, &[1; 700]);
+        log.sync().unwrap();
+    }
+    log.prune(1);
+    // Each spare is an open file, and a replica reserves 384 descriptors for all but devices.
+    let file_count = disk.0.lock().names.len();
+    assert!(file_count < 140, "file_count={file_count}");
+}
+
+#[test]
 fn an_interrupted_snapshot_write_leaves_the_previous_snapshot() {
     for seed in 0..100 {
         let disk = create_disk();

@@ -11,6 +11,8 @@ use crate::error::{IoContext, ReadError};
 
 /// The fewest segments that are kept ready beyond the one being written.
 const MINIMUM_SPARE_SEGMENTS: u64 = 2;
+/// The most pruned segments that are kept as further spares. Each holds a file descriptor.
+const MAXIMUM_RECYCLED_SEGMENTS: u64 = 128;
 
 /// The writer's state, from which the required files follow.
 #[derive(Clone, Copy, Debug)]
@@ -63,7 +65,8 @@ impl SegmentManager {
             .file_ids
             .drain(..pruned_count as usize)
             .collect();
-        let shortfall = (demand.end_segment + pruned_count + spare_count)
+        let recycled_count = pruned_count.min(MAXIMUM_RECYCLED_SEGMENTS);
+        let shortfall = (demand.end_segment + recycled_count + spare_count)
             .saturating_sub(self.manifest.get_end_segment());
         let deleted_ids = pruned_ids.split_off(shortfall.min(pruned_count) as usize);
         self.manifest.file_ids.extend(&pruned_ids);
