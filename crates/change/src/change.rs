@@ -60,4 +60,23 @@ impl Change {
     pub fn has_layout_change(&self) -> bool {
         self.layout != LayoutChange::default()
     }
+
+    /// Returns how long this change waits for its confirmation in a cluster with `parameters` and
+    /// `device_counts`. One that only raises the window has the new one, up to the default, so that a
+    /// window which is too short for the dispatchers can be corrected.
+    pub fn compute_window_ms(&self, parameters: &Parameters, device_counts: [u32; 3]) -> u64 {
+        let (amendment, window_ms) = (&self.amendment, parameters.confirmation_window_ms);
+        let other_parameters = Parameters {
+            confirmation_window_ms: window_ms,
+            ..amendment.parameters
+        };
+        if (&other_parameters, amendment.device_counts) != (parameters, device_counts)
+            || amendment.replica.is_some()
+            || self.has_layout_change()
+        {
+            return window_ms;
+        }
+        let default_ms = Parameters::default().confirmation_window_ms;
+        window_ms.max(amendment.parameters.confirmation_window_ms.min(default_ms))
+    }
 }

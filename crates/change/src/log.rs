@@ -256,6 +256,11 @@ impl Configurations {
         (byte_count, offset, part): (u32, u32, &[u8]),
     ) -> Result<Transition, Box<ClusterReply>> {
         let refuse = |refusal| Box::new(ClusterReply::Refused(refusal));
+        let is_whole = (offset, part.len()) == (0, byte_count as usize);
+        let window_ms = match is_whole && context.rules_version >= RulesVersion::V3 {
+            true => window_ms + self.compute_window_extension_ms(part),
+            false => window_ms,
+        };
         let proposal =
             (self.store_part(context, window_ms, byte_count, offset, part)).map_err(refuse)?;
         if proposal.bytes.len() < byte_count as usize {
@@ -278,6 +283,15 @@ impl Configurations {
         }
         self.log.proposals.retain(|_, other| other.bytes != bytes);
         (self.prepare_transition(context.batch, change, bytes)).map_err(refuse)
+    }
+
+    /// Returns how much longer than `confirmation_window_ms` the change in `bytes` waits.
+    fn compute_window_extension_ms(&self, bytes: &[u8]) -> u64 {
+        let (parameters, roster) = (&self.current.parameters, self.chain.current().roster);
+        Change::decode(bytes).map_or(0, |change| {
+            change.compute_window_ms(parameters, roster.counts())
+                - parameters.confirmation_window_ms
+        })
     }
 
     fn store_part(

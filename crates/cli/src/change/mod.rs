@@ -132,7 +132,8 @@ fn confirm_change(
     let number = change.amendment.number;
     let (status, text) = match console.client.propose_change(change, console.timeout) {
         Ok(false) => {
-            let window_s = config.parameters.confirmation_window_ms / 1000;
+            let window_s =
+                change.compute_window_ms(&config.parameters, config.roster.counts()) / 1000;
             let text =
                 format!("Not in effect until a second dispatcher confirms it within {window_s} s.");
             (Status::AwaitingConfirmation, text)

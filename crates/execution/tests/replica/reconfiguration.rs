@@ -178,12 +178,12 @@ impl Fixture {
         self.send_command::<CommandReply>(0, &Command::Lift { id });
     }
 
-    fn get_device(&self, class: DeviceClass) -> u32 {
+    pub fn get_device(&self, class: DeviceClass) -> u32 {
         let roster = self.get_state().chain().current().roster;
         roster.get_device_id(class).unwrap().0
     }
 
-    fn report_state(&mut self, block: u32, state: SensorState) {
+    pub fn report_state(&mut self, block: u32, state: SensorState) {
         let device = self.get_device(DeviceClass::Sensor(block));
         self.replica.execute_batch([create_open(device, 0, 1)]);
         let sequence = self.take_sequence(device);
@@ -628,6 +628,69 @@ fn a_delayed_change_confirms_no_newer_proposal() {
         }));
         let reply: ClusterReply = fixture.execute_input(delayed);
         assert_eq!(reply != ClusterReply::AwaitingConfirmation, is_version_2);
+    }
+}
+
+/// Sets a window of 1 ms. Both dispatchers then send the change that `edit` makes, `step_count`
+/// steps apart. Returns whether it was applied.
+fn confirm_after_shortest_window(
+    is_version_2: bool,
+    step_count: u32,
+    edit: impl FnOnce(&mut Amendment),
+) -> bool {
+    let mut fixture = Fixture::start_with_rules(get_tables(), is_version_2);
+    fixture.apply_change(
+        &fixture.prepare_change(LayoutChange::default(), |amendment| {
+            amendment.parameters.confirmation_window_ms = 1;
+        }),
+    );
+    let change = fixture.prepare_change(LayoutChange::default(), edit);
+    let payload = ClusterCommand::split_change(&change)[0].encode();
+    let [_, reply] = DISPATCHERS.map(|device| {
+        fixture.execute_steps(step_count);
+        let input = create_input(device, 100, InputKind::Command, &payload);
+        let height = fixture.replica.last_batch.height;
+        fixture.execute_input(edit_header(&input, |it| it.reference_height = height))
+    });
+    matches!(reply, ClusterReply::Current { .. })
+}
+
+#[test]
+fn a_change_that_only_raises_the_window_is_confirmed_within_the_new_one_up_to_the_default() {
+    for (is_version_2, window_ms, step_count, expected) in [
+        (false, 60_000, 60, true),
+        (false, 10_000, 10, true),
+        (false, 10_000, 13, false),
+        (false, 3_600_000, 63, false),
+        (true, 60_000, 60, false),
+    ] {
+        let is_applied = confirm_after_shortest_window(is_version_2, step_count, |amendment| {
+            amendment.parameters.confirmation_window_ms = window_ms;
+        });
+        assert_eq!(is_applied, expected, "{window_ms} ms, {step_count} steps");
+    }
+}
+
+#[test]
+fn a_raised_window_prolongs_no_proposal_that_changes_anything_else() {
+    let edits: [fn(&mut Amendment); 3] = [
+        |amendment| amendment.parameters.removal_wait_ms += 1,
+        |amendment| amendment.device_counts[1] += 1,
+        |amendment| {
+            amendment.replica = Some(ReplicaChange {
+                index: ReplicaId::FIRST,
+                public_key: None,
+                addresses: None,
+                implementation: Some("records".into()),
+            })
+        },
+    ];
+    for (edit, step_count) in edits.into_iter().flat_map(|it| [(it, 1), (it, 3)]) {
+        let is_applied = confirm_after_shortest_window(false, step_count, |amendment| {
+            amendment.parameters.confirmation_window_ms = 60_000;
+            edit(amendment);
+        });
+        assert_eq!(is_applied, step_count == 1);
     }
 }
 
