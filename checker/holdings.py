@@ -13,15 +13,16 @@ from .freshness import DetectionClaims
 from .model import INFINITY, RANK_BITS, Holding, Operation, Report
 from .order import Order
 from .passages import Passages, apply_exemptions
+from .paths import Path
 from .steps import StepBounds
 from .takeovers import Withholding, bound_withholding
 
 
 class ObstacleClaim(NamedTuple):
-    """An answer says that `obstacle` is the block's first, or that it has none (rules 4 and 7)."""
+    """An answer says that `obstacle` is the segment's first, or that it has none (rules 4, 7)."""
 
     operation: Operation
-    block: int
+    segment: int
     # Also "NotOccupied", for a refused registration, and "Registered", for an accepted one.
     obstacle: Variant | None
 
@@ -41,11 +42,11 @@ class Holdings:
         self.claims: list[ObstacleClaim] = []
         self.passages = Passages(effects, report)
 
-    def add_open(self, opening: Operation, blocks: set[int], completions: list[Operation]) -> None:
-        if blocks:
-            withholding = bound_withholding(self.order, self.steps, opening, completions)
-            for block in blocks:
-                self.withholdings[block].append(withholding)
+    def add_open(self, opening: Operation, path: Path, completions: list[Operation]) -> None:
+        if path:
+            withholding = bound_withholding(self.order, self.steps, opening, path, completions)
+            for segment in path:
+                self.withholdings[self.effects.header.segment_blocks[segment]].append(withholding)
 
     def check_passages(self) -> None:
         """Follows the checks of all trains."""
@@ -67,10 +68,12 @@ class Holdings:
 
     def check_obstacles(self, detections: DetectionClaims) -> None:
         """Follows the two checks above. Adds what each claim implies for the block's report."""
-        for operation, block, obstacle in self.claims:
+        for operation, segment, obstacle in self.claims:
             position, name = operation.earliest, obstacle and obstacle[0]
+            block = self.effects.header.segment_blocks[segment]
+            train = self.effects.header.get_index(operation.device)
             if obstacle and name == "Held":
-                self.check_holder(operation, block, obstacle[1])
+                self.check_holder(operation, segment, obstacle[1])
                 continue
             holdings = self.certain.get(block, [])
             index = bisect_left(holdings, (position,))
@@ -79,10 +82,11 @@ class Holdings:
                 message = f"it ignores that train={previous.train} holds block={block}"
                 self.report.add_violation("durability", f"{operation.describe()}: {message}")
                 continue
-            train = self.effects.header.get_index(operation.device)
-            if (withholder := self.find_withholder(block, position)) not in (None, train):
-                message = f"it ignores that block={block} is withheld for train={withholder}"
-                self.report.add_violation("exclusion", f"{operation.describe()}: {message}")
+            for each in self.withholdings.get(block, ()):
+                if position in each.certain and not each.admits_segment(train, segment):
+                    message = f"it ignores that block={block} is withheld for train={each.train}"
+                    self.report.add_violation("exclusion", f"{operation.describe()}: {message}")
+                    break
             own = []
             for passage in self.passages.find_passages(block, position):
                 if passage.train == train:
@@ -118,9 +122,9 @@ class Holdings:
                 min_height = previous.end >> RANK_BITS if previous else 0
                 detections.add_dated_claim(operation, block, allowed, min_height, INFINITY)
 
-    def check_holder(self, operation: Operation, block: int, holder: int) -> None:
-        position = operation.earliest
-        if self.may_be_withheld(block, holder, position):
+    def check_holder(self, operation: Operation, segment: int, holder: int) -> None:
+        position, block = operation.earliest, self.effects.header.segment_blocks[segment]
+        if self.may_be_withheld(operation, segment, holder):
             return
         if not any(
             train == holder and start < position < end
@@ -132,19 +136,17 @@ class Holdings:
             message = f"train={holder} did not hold block={block}"
             self.report.add_violation("justification", f"{operation.describe()}: {message}")
 
-    def find_withholder(self, block: int, position: int) -> int | None:
-        """Returns the train for which `block` is certainly withheld."""
-        withholdings = self.withholdings.get(block, ())
-        return next((each.train for each in withholdings if position in each.certain), None)
-
-    def may_be_withheld(self, block: int, holder: int, position: int) -> bool:
+    def may_be_withheld(self, operation: Operation, segment: int, holder: int) -> bool:
         """Another train's hold shows that rule 23 has ended before its limit."""
+        header, position = self.effects.header, operation.earliest
+        block, sender = header.segment_blocks[segment], header.get_index(operation.device)
         other_starts = [it.start for it in self.certain.get(block, ()) if it.train != holder]
         return any(
-            train == holder
-            and position in possible
-            and not any(possible.start <= start < position for start in other_starts)
-            for train, _, possible in self.withholdings.get(block, ())
+            each.train == holder
+            and position in each.possible
+            and not each.admits_segment(sender, segment)
+            and not any(each.possible.start <= start < position for start in other_starts)
+            for each in self.withholdings.get(block, ())
         )
 
     def find_latest_release_height(self, block: int, position: int) -> int:

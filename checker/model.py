@@ -64,6 +64,7 @@ class Parameters(NamedTuple):
     report_max_age_ms: int
     report_interval_ms: int
     permission_lifetime_ms: int
+    removal_wait_ms: int
 
     @property
     def age_limit_ms(self) -> int:
@@ -114,6 +115,11 @@ class Header:
         """Returns the longest up to `height`, because a train may have missed a change."""
         earlier = self.configurations[: bisect_left(self.change_heights, height) + 1]
         return max(each.parameters.permission_lifetime_ms for each in earlier)
+
+    def list_removal_waits_ms(self, height: int) -> list[int]:
+        """Returns those that apply at `height` or later."""
+        later = self.configurations[bisect_left(self.change_heights, height) :]
+        return [each.parameters.removal_wait_ms for each in later]
 
     def find_age_raise_height(self, height: int) -> int:
         """Returns the height of the last change below `height` that raised the age limit, or 0."""

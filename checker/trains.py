@@ -122,7 +122,7 @@ class TrainChecker:
         self.last_position = position = operation.earliest
         self.candidates = {path}
         if operation.kind == Kind.OPEN:
-            self.holdings.add_open(operation, blocks, self.completions)
+            self.holdings.add_open(operation, path, self.completions)
         if self.removed_from < INFINITY:
             self.release_blocks(self.certain, set(), position)
             self.removed_from = INFINITY
@@ -181,9 +181,10 @@ class TrainChecker:
             expected = ("Accepted",) if isinstance(verdict, int) else ("Refused", verdict)
             if verdict == 0 and request[0] == "Register" and outcome[0] == "Refused":
                 name, *fields = outcome[1]
-                if name in BLOCK_REFUSALS and fields[0] in self.collect_blocks(request[1]):
-                    obstacle = (BLOCK_REFUSALS[name], *fields[1:])
-                    self.holdings.claims.append(ObstacleClaim(operation, fields[0], obstacle))
+                segments = {self.header.segment_blocks[each]: each for each in request[1]}
+                if name in BLOCK_REFUSALS and fields[0] in segments:
+                    segment, obstacle = segments[fields[0]], (BLOCK_REFUSALS[name], *fields[1:])
+                    self.holdings.claims.append(ObstacleClaim(operation, segment, obstacle))
                     return
         if outcome != expected:
             self.add_violation("justification", operation, f"outcome={outcome}, not {expected}")
@@ -208,8 +209,8 @@ class TrainChecker:
         elif outcome != PATH_END:
             self.add_violation("rules", operation, f"a registration has outcome={outcome}")
         else:
-            for block in self.collect_blocks(path):
-                self.holdings.claims.append(ObstacleClaim(operation, block, ("Registered",)))
+            for segment in path:
+                self.holdings.claims.append(ObstacleClaim(operation, segment, ("Registered",)))
 
     def check_extension(
         self, operation: Operation, request: Variant, retained_count: int, end: Variant, length: int
@@ -220,12 +221,14 @@ class TrainChecker:
         free_count = len(blocks)
         if end[0] == "Obstructed" and end[1] in blocks[length:]:
             free_count = blocks.index(end[1])
-            self.holdings.claims.append(ObstacleClaim(operation, end[1], end[2]))
+            self.holdings.claims.append(
+                ObstacleClaim(operation, requested_path[free_count], end[2])
+            )
         elif end != (("PathEnd",) if length == len(blocks) else ("Unmarked",)):
             self.add_violation("justification", operation, f"end={end} at length={length}")
             return
         if (marks & ((1 << free_count) - 1)) >> length:
             message = f"length={length} ends before a mark that has no obstacle"
             self.add_violation("justification", operation, message)
-        for block in blocks[retained_count:free_count]:
-            self.holdings.claims.append(ObstacleClaim(operation, block, None))
+        for segment in requested_path[retained_count:free_count]:
+            self.holdings.claims.append(ObstacleClaim(operation, segment, None))

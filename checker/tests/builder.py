@@ -24,6 +24,7 @@ PARAMETERS = {
     "report_max_age_ms": 8000,
     "report_interval_ms": 2000,
     "permission_lifetime_ms": 20_000,
+    "removal_wait_ms": 120_000,
 }
 Line = dict[str, Any]
 

@@ -16,6 +16,7 @@ from .builder import (
     PATH_END,
     UNKNOWN,
     HistoryBuilder,
+    describe_block,
     encode_held_block,
     encode_reply,
     encode_u32,
@@ -32,6 +33,7 @@ from .test_violations import (
 )
 
 WITHHELD = encode_blocked_reply(b"\x00" + encode_u32(1))
+WITHHELD_FOR_SENDER = encode_blocked_reply(b"\x00" + encode_u32(0))
 AWAITING_CLEAR = encode_blocked_reply(b"\x04")
 
 
@@ -55,13 +57,13 @@ def request_cleared_block(history: HistoryBuilder, reply: bytes) -> None:
 
 
 def record_outage(history: HistoryBuilder) -> None:
-    interval = {"start": history.now_us, "end": history.now_us + 200_000_000}
+    interval = {"start": history.now_us, "end": history.now_us + 400_000_000}
     history.header_overrides["excluded_intervals"] = [interval]
 
 
 def grant_withheld_block(history: HistoryBuilder, is_faulty: bool) -> None:
     release_in_new_session(history)
-    history.report_for(19)
+    history.report_for(118)
     request_cleared_block(history, EXTENDED if is_faulty else WITHHELD)
     history.report_for(4)
     request_cleared_block(history, EXTENDED)
@@ -72,11 +74,31 @@ def shorten_withholding_by_lowered_lifetime(history: HistoryBuilder, is_faulty: 
     grant_withheld_block(history, is_faulty)
 
 
-def ignore_raised_lifetime(history: HistoryBuilder, is_faulty: bool) -> None:
-    apply_change(history, parameters=PARAMETERS | {"permission_lifetime_ms": 200_000})
+def ignore_raised_wait(history: HistoryBuilder, is_faulty: bool) -> None:
+    apply_change(history, parameters=PARAMETERS | {"removal_wait_ms": 400_000})
     release_in_new_session(history)
-    history.report_for(100)
+    history.report_for(300)
     request_cleared_block(history, EXTENDED if is_faulty else WITHHELD)
+
+
+def release_switch_in_new_session(history: HistoryBuilder) -> None:
+    """Train 0 holds segment 2 at an open, and releases it. Segment 16 is the other way."""
+    history.blocks[1]["segments"] += describe_block(8, 1, 50)["segments"]
+    history.request_move(0, [0, 1], EXTENDED)
+    history.open_session(BLOCK_COUNT, encode_reply(DESCRIBED, REAR, encode_held_block(1, UNKNOWN)))
+    history.request_move(0, [0], STANDING)
+    history.report_state(1, CLEAR)
+
+
+def move_withheld_switch(history: HistoryBuilder, is_faulty: bool) -> None:
+    release_switch_in_new_session(history)
+    moved = encode_reply(PATH_END, REAR, encode_held_block(8, CLEAR))
+    history.request_move(0, [0, 8], moved if is_faulty else WITHHELD_FOR_SENDER)
+
+
+def withhold_same_position(history: HistoryBuilder, is_faulty: bool) -> None:
+    release_switch_in_new_session(history)
+    history.request_move(0, [0, 1], WITHHELD_FOR_SENDER if is_faulty else EXTENDED)
 
 
 def grant_withheld_block_without_removal(history: HistoryBuilder, is_faulty: bool) -> None:
@@ -90,7 +112,7 @@ def grant_withheld_block_without_removal(history: HistoryBuilder, is_faulty: boo
 
 def withhold_without_limit(history: HistoryBuilder, is_faulty: bool) -> None:
     release_in_new_session(history)
-    history.report_for(100)
+    history.report_for(300)
     request_cleared_block(history, WITHHELD if is_faulty else EXTENDED)
 
 
@@ -206,7 +228,9 @@ def remove_train_within_raised_lifetime(history: HistoryBuilder, is_faulty: bool
     [
         ("exclusion", grant_withheld_block),
         ("exclusion", shorten_withholding_by_lowered_lifetime),
-        ("exclusion", ignore_raised_lifetime),
+        ("exclusion", ignore_raised_wait),
+        ("exclusion", move_withheld_switch),
+        ("justification", withhold_same_position),
         ("exclusion", grant_withheld_block_without_removal),
         ("justification", withhold_without_limit),
         ("justification", prolong_withholding_without_outage),

@@ -1,7 +1,7 @@
 //! Executes one batch: session opens, reports, commands, requests, the clear reports that follow an
 //! unacknowledged occupation, and then the commands about the cluster itself.
 
-use super::clock::{MAX_LEAD_MS, Timestamps};
+use super::clock::Timestamps;
 use super::retired_track::RetiredTrack;
 use super::retired_track::report_removed_blocks;
 use super::session::{Session, is_state_change};
@@ -12,7 +12,7 @@ use crate::ExecutionError;
 use std::sync::Arc;
 use vumara_authority::{
     Authority, BlockId, Command, CommandReply, Detection, Device, DispatcherId, Encoding, Report,
-    Request, RulesVersion, SafetyMonitor, SensorState, TrainId, TrainReply,
+    Request, RulesVersion, SafetyMonitor, SensorState, TrainId,
 };
 use vumara_change::{ClusterCommand, CommandContext, Configurations};
 use vumara_protocol::frame::{Acknowledgement, MAX_DECISION_BYTES};
@@ -203,7 +203,8 @@ impl<'a> BatchRun<'a> {
         }
         self.authority.apply_reports(&reports);
         self.monitor.apply_reports(&reports);
-        (self.withheld_blocks).discard_reported(&reports, self.timestamps.time_ms);
+        let parameters = &self.configurations.current().parameters;
+        (self.withheld_blocks).discard_reported(&reports, self.timestamps.time_ms, parameters);
         for (dispatcher, input_index, input) in commands {
             self.execute_command(input_index, input, DispatcherId(dispatcher))?;
         }
@@ -337,8 +338,13 @@ impl<'a> BatchRun<'a> {
         if let (Outcome::SessionOpened, DeviceClass::Train(train)) = (verdict.outcome, class) {
             let mut reply = self.authority.describe_train(TrainId(train));
             self.monitor.check_description(TrainId(train), &reply)?;
-            if self.has_version_3_rules() {
-                self.withhold_blocks(TrainId(train), &reply);
+            if let Some(clock) = self.timestamps.clock
+                && self.has_version_3_rules()
+            {
+                let layout = &self.configurations.current().layout;
+                let path = reply.authority.iter().map(|held| held.segment);
+                let start_ms = clock.round_up_to_step(self.timestamps.height);
+                (self.withheld_blocks).withhold_path(layout, TrainId(train), path, start_ms);
             }
             // An open has no reference height, so no report is provably fresh.
             for held in &mut reply.authority {
@@ -350,17 +356,6 @@ impl<'a> BatchRun<'a> {
         }
         self.record_answer(input, verdict);
         Ok(())
-    }
-
-    /// The train's earlier process may have missed a change that lowered the lifetime.
-    fn withhold_blocks(&mut self, train: TrainId, reply: &TrainReply) {
-        let lifetimes_ms =
-            (self.configurations.iter_parameters()).map(|it| it.permission_lifetime_ms);
-        let expiry_ms = self.timestamps.time_ms + lifetimes_ms.fold(0, u64::max) + MAX_LEAD_MS;
-        let expiry_ms =
-            (self.timestamps.clock).map_or(expiry_ms, |it| it.round_up_to_step(expiry_ms));
-        let layout = &self.configurations.current().layout;
-        (self.withheld_blocks).record_open(layout, train, reply, expiry_ms);
     }
 
     fn execute_command(

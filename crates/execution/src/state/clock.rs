@@ -11,13 +11,19 @@ use vumara_protocol::{AGED_HEIGHT_INTERVAL_MS, Batch};
 const STEP_MS: u64 = AGED_HEIGHT_INTERVAL_MS;
 /// The most by which logical time can outrun real time: a step that follows at once, and the
 /// batches since the last step.
-pub(super) const MAX_LEAD_MS: u64 = 2 * STEP_MS;
+const MAX_LEAD_MS: u64 = 2 * STEP_MS;
 /// The steps whose heights are kept. They span more than the greatest report age.
 const KEPT_STEP_COUNT: usize = 64;
 
 /// The limit in real time is enforced by heights. This one only expires silent sensors.
 pub(super) fn convert_report_age(real: &Parameters) -> u64 {
     (real.report_max_age_ms).max(2 * real.report_interval_ms + MAX_LEAD_MS)
+}
+
+/// Returns the whole steps for which rule 23 waits, in logical time.
+#[inline]
+pub(super) fn convert_withholding_wait(real: &Parameters) -> u64 {
+    (real.removal_wait_ms + MAX_LEAD_MS).next_multiple_of(STEP_MS)
 }
 
 /// Returns `configuration` as the rules of `rules_version` run with it: its durations are in logical
@@ -92,9 +98,10 @@ impl LogicalClock {
         None
     }
 
-    /// Returns the time of the first coming step at or after `time_ms`.
-    pub(super) fn round_up_to_step(&self, time_ms: u64) -> u64 {
-        self.step_time_ms + (time_ms.saturating_sub(self.step_time_ms)).next_multiple_of(STEP_MS)
+    /// Returns the time of the first step at or after `height`, which is the newest one.
+    pub(super) fn round_up_to_step(&self, height: u64) -> u64 {
+        let is_step = self.step_heights.last() == Some(&height);
+        self.step_time_ms + if is_step { 0 } else { STEP_MS }
     }
 
     /// Returns the time of the last step at or below `height`, plus the batches since that step up

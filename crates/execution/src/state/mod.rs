@@ -156,8 +156,8 @@ impl StateMachine {
         match (&mut self.clock, batch.is_version_1()) {
             (Some(clock), false) => {
                 if let Some(step_time_ms) = clock.advance(batch) {
-                    let max_age_ms = self.configuration.parameters.report_max_age_ms;
-                    (self.withheld_blocks).discard_expired(step_time_ms, max_age_ms);
+                    let parameters = &self.configurations.current().parameters;
+                    (self.withheld_blocks).discard_expired(step_time_ms, parameters);
                 }
             }
             (None, false) => {
@@ -175,9 +175,11 @@ impl StateMachine {
             && clock.rules_version < RulesVersion::V3
         {
             clock.rules_version = RulesVersion::V3;
+            let start_ms = clock.round_up_to_step(batch.id().height);
             self.configuration.rules_version = RulesVersion::V3;
             let snapshot = self.export_checked_snapshot()?;
             self.reconfigure_rules(&snapshot);
+            self.withhold_after_upgrade(&snapshot, start_ms);
         }
         Ok(())
     }

@@ -3,20 +3,24 @@
 //! A process learns late, or never, that another has opened a session, and no replica can tell which
 //! of the two runs the train. Its permission covers only blocks that the train holds at that open,
 //! and rests on a request that was sent before it. So the train remains the holder of those blocks,
-//! whatever its later sessions release, until every such permission has lapsed. As after a release
-//! (rule 8), no `Clear` from before that time may then count.
+//! whatever its later sessions release, until every such permission has lapsed and the train has
+//! braked: for as long as a removal waits. As after a release (rule 8), no `Clear` from before that
+//! time may then count.
 
 use super::StateMachine;
+use super::clock::{convert_report_age, convert_withholding_wait};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use vumara_authority::{
     Authority, AuthorityEnd, BlockId, Command, CommandReply, Configuration, DispatcherId,
-    HeldBlock, Layout, MAX_PATH_LENGTH, Obstacle, Outcome, Report, Request, RequestRefusal,
-    Restriction, RestrictionKind, RestrictionSummary, SegmentId, TrainId, TrainReply,
+    HeldBlock, Layout, MAX_PATH_LENGTH, Obstacle, Outcome, Parameters, Report, Request,
+    RequestRefusal, Restriction, RestrictionKind, RestrictionSummary, SegmentId, Snapshot, TrainId,
+    TrainReply,
 };
+use vumara_protocol::DeviceClass;
 
-/// The first block of a request that is withheld for another train.
+/// The first block of a request that is withheld for another train, or in another position.
 #[derive(Clone, Copy)]
 pub(super) struct Conflict {
     index: usize,
@@ -24,14 +28,32 @@ pub(super) struct Conflict {
     holder: TrainId,
 }
 
+/// Why one block is withheld.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+struct Withholding {
+    train: TrainId,
+    /// The way through the block on which the earlier process relies.
+    segment: SegmentId,
+    /// The logical time of the first step at or after the open. The end follows from the current
+    /// parameters, as that of a removal's wait does.
+    start_ms: u64,
+}
+
+impl Withholding {
+    /// Returns whether `train` may take `segment`, which is in the withheld block.
+    fn admits_segment(&self, layout: &Layout, train: TrainId, segment: SegmentId) -> bool {
+        train == self.train && [segment, layout.segment_reverse(segment)].contains(&self.segment)
+    }
+}
+
 /// Part of the replicated state. The movement-authority implementations do not know sessions.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct WithheldBlocks {
-    /// By block: the train, and the logical time of the step at which its permission has lapsed.
-    entries: BTreeMap<u32, (u32, u64)>,
-    /// A lower bound on those times, which only saves look-ups.
+    /// By block.
+    entries: BTreeMap<u32, Withholding>,
+    /// A lower bound on their start times, which only saves look-ups.
     #[borsh(skip)]
-    min_expiry_ms: u64,
+    min_start_ms: u64,
 }
 
 fn is_valid_path(layout: &Layout, path: &[SegmentId]) -> bool {
@@ -52,50 +74,65 @@ impl WithheldBlocks {
 
     /// Checks decoded entries against `configuration`.
     pub(super) fn validate(&self, configuration: &Configuration) -> Result<(), String> {
-        for (block, (train, _)) in &self.entries {
-            if *block >= configuration.layout.block_count() || *train >= configuration.train_count {
-                return Err(format!(
-                    "withheld block={block} or train={train} is unknown"
-                ));
+        let layout = &configuration.layout;
+        for (&block, entry) in &self.entries {
+            let is_valid = entry.train.0 < configuration.train_count
+                && layout.contains_segment(entry.segment)
+                && layout.segment_block(entry.segment).0 == block;
+            if !is_valid {
+                return Err(format!("withheld block={block} has an invalid {entry:?}"));
             }
         }
         Ok(())
     }
 
-    /// Withholds the blocks in `reply`, which answers an open of `train`, until `expiry_ms`.
-    pub(super) fn record_open(
+    /// Withholds the blocks of `path`, which `train` holds, from the step at `start_ms` on.
+    pub(super) fn withhold_path(
         &mut self,
         layout: &Layout,
         train: TrainId,
-        reply: &TrainReply,
-        expiry_ms: u64,
+        path: impl Iterator<Item = SegmentId>,
+        start_ms: u64,
     ) {
-        self.min_expiry_ms = self.min_expiry_ms.min(expiry_ms);
-        for held in &reply.authority {
-            let block = layout.segment_block(held.segment);
-            self.entries.insert(block.0, (train.0, expiry_ms));
+        self.min_start_ms = self.min_start_ms.min(start_ms);
+        for segment in path {
+            let entry = Withholding {
+                train,
+                segment,
+                start_ms,
+            };
+            self.entries.insert(layout.segment_block(segment).0, entry);
         }
     }
 
-    /// Frees each block for which one of `reports`, at `time_ms`, is dated after the lapse.
+    /// Frees each block for which one of `reports`, at `time_ms`, is dated after the wait.
+    /// `parameters` are in real time.
     #[inline]
-    pub(super) fn discard_reported(&mut self, reports: &[Report], time_ms: u64) {
-        if self.is_empty() || time_ms <= self.min_expiry_ms {
+    pub(super) fn discard_reported(
+        &mut self,
+        reports: &[Report],
+        time_ms: u64,
+        parameters: &Parameters,
+    ) {
+        let wait_ms = convert_withholding_wait(parameters);
+        if self.is_empty() || time_ms.saturating_sub(self.min_start_ms) <= wait_ms {
             return;
         }
         for report in reports.iter().filter(|it| it.timestamp_ms <= time_ms) {
             if let Entry::Occupied(entry) = self.entries.entry(report.block.0)
-                && report.timestamp_ms > entry.get().1
+                && report.timestamp_ms.saturating_sub(entry.get().start_ms) > wait_ms
             {
                 entry.remove();
             }
         }
     }
 
-    /// Frees each block whose reports from before the lapse have expired at `time_ms`.
-    pub(super) fn discard_expired(&mut self, time_ms: u64, report_max_age_ms: u64) {
-        (self.entries).retain(|_, entry| time_ms.saturating_sub(entry.1) <= report_max_age_ms);
-        self.min_expiry_ms = (self.entries.values()).fold(u64::MAX, |min, entry| min.min(entry.1));
+    /// Frees each block whose reports from within the wait have expired at `time_ms`. `parameters`
+    /// are in real time.
+    pub(super) fn discard_expired(&mut self, time_ms: u64, parameters: &Parameters) {
+        let limit_ms = convert_withholding_wait(parameters) + convert_report_age(parameters);
+        (self.entries).retain(|_, entry| time_ms.saturating_sub(entry.start_ms) <= limit_ms);
+        self.min_start_ms = (self.entries.values()).fold(u64::MAX, |min, it| min.min(it.start_ms));
     }
 
     /// Frees the blocks that a completed removal has released. It has outlasted every permission.
@@ -107,11 +144,11 @@ impl WithheldBlocks {
 
     /// Returns the train for which `block` is withheld.
     pub(super) fn find_holder(&self, block: BlockId) -> Option<TrainId> {
-        self.entries.get(&block.0).map(|entry| TrainId(entry.0))
+        self.entries.get(&block.0).map(|entry| entry.train)
     }
 
-    /// Changes `request` so that the rules grant `train` no block that another train has released
-    /// and that is withheld. Their reply must then go through [`Conflict::amend_reply`].
+    /// Changes `request` so that the rules grant `train` no released block that is withheld for
+    /// another train or in another position. Their reply must then go through [`Conflict::amend_reply`].
     #[inline]
     pub(super) fn restrict_request(
         &self,
@@ -130,11 +167,11 @@ impl WithheldBlocks {
         let segments = path.iter().take_while(|&&it| layout.contains_segment(it));
         let conflict = segments.enumerate().find_map(|(index, &segment)| {
             let block = layout.segment_block(segment);
-            let holder = self.find_holder(block).filter(|&holder| holder != train)?;
-            Some(Conflict {
+            let entry = self.entries.get(&block.0)?;
+            (!entry.admits_segment(layout, train, segment)).then_some(Conflict {
                 index,
                 block,
-                holder,
+                holder: entry.train,
             })
         })?;
         // In both cases the rules grant nothing from `conflict.index` on, and state the cause.
@@ -189,7 +226,19 @@ impl WithheldBlocks {
 impl StateMachine {
     /// Returns each block that rule 23 withholds, with its train, which may still hold it.
     pub fn iter_withheld_blocks(&self) -> impl Iterator<Item = (BlockId, TrainId)> {
-        (self.withheld_blocks.entries.iter()).map(|(&block, it)| (BlockId(block), TrainId(it.0)))
+        (self.withheld_blocks.entries.iter()).map(|(&block, it)| (BlockId(block), it.train))
+    }
+
+    /// Earlier rules recorded no open. So each train of `snapshot`, the current state, that has had
+    /// another session counts as having opened its present one just before the step at `start_ms`.
+    pub(super) fn withhold_after_upgrade(&mut self, snapshot: &Snapshot, start_ms: u64) {
+        for (index, record) in (0..).zip(&snapshot.trains) {
+            let device = self.roster.get_device_id(DeviceClass::Train(index));
+            if device.and_then(|it| self.get_session(it)) > Some((0, 1)) {
+                let (layout, path) = (&self.configuration.layout, record.path.iter().copied());
+                (self.withheld_blocks).withhold_path(layout, TrainId(index), path, start_ms);
+            }
+        }
     }
 }
 

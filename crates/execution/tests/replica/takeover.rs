@@ -4,14 +4,15 @@ use crate::driver::get_tables;
 use crate::inputs::*;
 use crate::reconfiguration::{Fixture, split_block};
 use vumara_authority::{
-    AuthorityEnd, BlockId, Command, CommandReply, Encoding, Obstacle, Outcome, RequestRefusal,
-    RestrictionId, SensorState, TrainId, TrainReply, TrainStatus,
+    AuthorityEnd, BlockId, Command, CommandReply, Encoding, Obstacle, Outcome, Request,
+    RequestRefusal, RestrictionId, SegmentId, SensorState, TrainId, TrainReply, TrainStatus,
 };
 use vumara_change::{ChangeRefusal, ClusterCommand, ClusterReply, TrackState};
-use vumara_protocol::{Input, InputKind};
+use vumara_layout::{BlockDefinition, LayoutChange};
+use vumara_protocol::{DeviceClass, Input, InputKind};
 
-/// The default `permission_lifetime_ms`, and the 2 s by which logical time can outrun real time.
-const WITHHELD_STEP_COUNT: u32 = 22;
+/// The default `removal_wait_ms`, and the 2 s by which logical time can outrun real time.
+const WITHHELD_STEP_COUNT: u32 = 122;
 const HOLDER: TrainId = TrainId(1);
 const GRANTED: Outcome = Outcome::Accepted(AuthorityEnd::PathEnd);
 const WITHHELD: Outcome = Outcome::Accepted(AuthorityEnd::Obstructed {
@@ -52,7 +53,7 @@ fn request_track(fixture: &mut Fixture, height: u64) -> (Outcome, usize) {
 }
 
 #[test]
-fn released_block_is_granted_only_after_the_earlier_permission_has_lapsed() {
+fn released_block_is_granted_only_after_the_earlier_process_has_had_time_to_brake() {
     let mut fixture = Fixture::start(get_tables());
     release_in_new_session(&mut fixture);
     assert_eq!(request_clear_track(&mut fixture), (WITHHELD, 4));
@@ -74,6 +75,101 @@ fn lowered_lifetime_does_not_shorten_the_wait() {
     release_in_new_session(&mut fixture);
     fixture.execute_steps(WITHHELD_STEP_COUNT);
     assert_eq!(request_clear_track(&mut fixture), (WITHHELD, 4));
+}
+
+#[test]
+fn wait_that_is_raised_after_the_open_applies_to_the_withheld_block() {
+    let mut fixture = Fixture::start(get_tables());
+    release_in_new_session(&mut fixture);
+    fixture.apply_change(&fixture.prepare_change(Default::default(), |amendment| {
+        amendment.parameters.permission_lifetime_ms = 200_000;
+        amendment.parameters.removal_wait_ms = 300_000;
+    }));
+    fixture.execute_steps(302);
+    assert_eq!(request_clear_track(&mut fixture), (WITHHELD, 4));
+    fixture.execute_steps(1);
+    assert_eq!(request_clear_track(&mut fixture), (GRANTED, 6));
+}
+
+#[test]
+fn withheld_switch_is_granted_to_its_own_train_only_in_the_same_position() {
+    let mut fixture = Fixture::start(get_tables());
+    // Segments 16 and 18 are the two ways from block 7 through block 8.
+    let switch = LayoutChange {
+        added_boundaries_dm: vec![[0, 10], [0, 20]],
+        added_blocks: vec![BlockDefinition {
+            name: "switch".into(),
+            length_m: 50,
+            links: vec![(8, 9), (8, 10)],
+            labels: Default::default(),
+        }],
+        ..LayoutChange::default()
+    };
+    fixture.apply_change(&fixture.prepare_change(switch, |_| {}));
+    fixture.report_state(8, SensorState::Clear);
+    assert_eq!(
+        fixture.request_blocks(TRAINS[1], &[4, 5, 6, 7, 8]).outcome,
+        GRANTED
+    );
+    fixture.execute_input::<TrainReply>(create_open(TRAINS[1], 1, 2));
+    let send_request = |fixture: &mut Fixture, segments: &[u32], is_registration| {
+        let path = segments.iter().copied().map(SegmentId).collect();
+        let request = match is_registration {
+            true => Request::Register { path },
+            false => Request::Move {
+                path,
+                marks: u64::MAX,
+            },
+        };
+        let sequence = fixture.take_sequence(TRAINS[1]);
+        let input = create_input(TRAINS[1], sequence, InputKind::Request, &request.encode());
+        let reply: TrainReply = fixture.execute_input(edit_header(&input, |it| it.session = 2));
+        (reply.outcome, reply.authority.len())
+    };
+    let report_switch = |fixture: &mut Fixture, state| {
+        let device = fixture.get_device(DeviceClass::Sensor(8));
+        execute_dated(fixture, &create_report(device, 0, state), 1);
+    };
+    let (block, holder) = (BlockId(8), HOLDER);
+    let obstacle = Obstacle::Held { holder };
+    let obstructed = Outcome::Accepted(AuthorityEnd::Obstructed { block, obstacle });
+    for (last_segment, expected) in [(18, (obstructed, 1)), (16, (GRANTED, 2))] {
+        send_request(&mut fixture, &[14], false);
+        report_switch(&mut fixture, SensorState::Clear);
+        let image = fixture.replica.take_snapshot();
+        fixture.replica.restore_image(image);
+        assert_eq!(
+            send_request(&mut fixture, &[14, last_segment], false),
+            expected
+        );
+    }
+    report_switch(&mut fixture, SensorState::Occupied);
+    let refused = Outcome::Refused(RequestRefusal::BlockHeld { block, holder });
+    for (segment, expected) in [(18, (refused, 0)), (19, (refused, 0)), (17, (GRANTED, 1))] {
+        send_request(&mut fixture, &[], false);
+        assert_eq!(send_request(&mut fixture, &[segment], true), expected);
+    }
+    send_request(&mut fixture, &[], false);
+    fixture.execute_steps(WITHHELD_STEP_COUNT + 1);
+    report_switch(&mut fixture, SensorState::Occupied);
+    assert_eq!(send_request(&mut fixture, &[18], true), (GRANTED, 1));
+}
+
+#[test]
+fn upgrade_withholds_the_blocks_of_a_train_that_has_had_another_session() {
+    for (session, expected) in [(1, (GRANTED, 6)), (2, (WITHHELD, 4))] {
+        let mut fixture = Fixture::start_with_rules(get_tables(), true);
+        if session == 2 {
+            fixture.execute_input::<TrainReply>(create_open(TRAINS[1], 1, 2));
+        }
+        let image = fixture.replica.take_snapshot();
+        fixture.replica.restore_image(image);
+        fixture.replica.creates_version_2 = false;
+        execute_dated(&mut fixture, &create_move(TRAINS[1], 0, &[]), session);
+        assert_eq!(request_clear_track(&mut fixture), expected);
+        fixture.execute_steps(WITHHELD_STEP_COUNT + 1);
+        assert_eq!(request_clear_track(&mut fixture), (GRANTED, 6));
+    }
 }
 
 #[test]

@@ -5,19 +5,21 @@ use super::intervals::{Interval, IntervalIndex};
 use super::position::{Position, Window};
 use super::sensors::Sensors;
 use super::steps::StepBounds;
-use super::takeovers::{find_latest_end, index_certainly_withheld, index_possibly_withheld};
+use super::takeovers::{
+    Withholder, find_latest_end, index_certainly_withheld, index_possibly_withheld,
+};
 use super::trains::{PathTracker, Train, Transition};
 use super::{Context, Promise};
 use rayon::prelude::*;
-use vumara_authority::{BlockId, TrainId};
+use vumara_authority::{BlockId, SegmentId, TrainId};
 use vumara_protocol::DeviceClass;
 
 pub(super) struct Holdings {
     /// From the answer that shows a block as held until the first input that may have released it.
     certain: IntervalIndex<TrainId>,
     transitions: IntervalIndex<Transition>,
-    certainly_withheld: IntervalIndex<TrainId>,
-    possibly_withheld: IntervalIndex<TrainId>,
+    certainly_withheld: IntervalIndex<Withholder>,
+    possibly_withheld: IntervalIndex<Withholder>,
     /// The position until which an open that the history does not show may withhold blocks.
     unknown_opens_until: Position,
     /// Per train: the position until which it may hold blocks that the history does not show.
@@ -157,7 +159,11 @@ impl Holdings {
     }
 
     /// Returns the train for which `block` is certainly withheld at `position`.
-    pub fn find_certain_withholder(&self, block: BlockId, position: Position) -> Option<TrainId> {
+    pub fn find_certain_withholder(
+        &self,
+        block: BlockId,
+        position: Position,
+    ) -> Option<Withholder> {
         let mut windows = (self.certainly_withheld).iter_overlapping(block.0, Window::at(position));
         (windows.find(|it| it.window.from < position && position < it.window.to)).map(|it| it.value)
     }
@@ -170,11 +176,22 @@ impl Holdings {
         block: BlockId,
         position: Position,
     ) -> bool {
+        self.may_be_withheld_for(train, |_| true, block, position)
+    }
+
+    /// Like [`Self::may_be_withheld`], for an open at which the train held a matching segment.
+    pub fn may_be_withheld_for(
+        &self,
+        train: Option<TrainId>,
+        is_matching_segment: impl Fn(SegmentId) -> bool,
+        block: BlockId,
+        position: Position,
+    ) -> bool {
         let is_match = |holder: TrainId| train.is_none_or(|train| train == holder);
         let mut windows = self
             .possibly_withheld
             .iter_overlapping(block.0, Window::at(position));
-        windows.any(|it| is_match(it.value))
+        windows.any(|it| is_match(it.value.0) && is_matching_segment(it.value.1))
             || train.is_some_and(|it| (self.unknown_until.get(it.0 as usize)) > Some(&position))
             || position < self.unknown_opens_until
                 && (self

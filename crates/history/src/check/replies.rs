@@ -10,7 +10,7 @@ use super::trains::Train;
 use super::{KnownState, Promise, Statistics, paths};
 use vumara_authority::{
     AuthorityEnd, BlockId, Detection, HeldBlock, MAX_PASSAGE_SPEED_KMH, Obstacle, Outcome, Request,
-    RequestRefusal, RestrictionId, TrainId, TrainReply,
+    RequestRefusal, RestrictionId, SegmentId, TrainId, TrainReply,
 };
 
 impl KnownState<'_> {
@@ -73,8 +73,8 @@ impl KnownState<'_> {
             );
             self.context
                 .report_violation(Promise::Durability, subject, reason);
-        } else if let Some(train) = (self.holdings.find_certain_withholder(block, *position))
-            .filter(|&it| holder.is_none() && sender != Some(it))
+        } else if let Some((train, _)) = (self.holdings.find_certain_withholder(block, *position))
+            .filter(|it| holder.is_none() && sender != Some(it.0))
         {
             let reason = format!(
                 "the answer ignores that block={} is withheld for train={}",
@@ -153,6 +153,11 @@ impl KnownState<'_> {
     }
 }
 
+/// Segments 2k and 2k + 1 are each other's reverse.
+fn is_same_link(first: SegmentId, second: SegmentId) -> bool {
+    first.0 / 2 == second.0 / 2
+}
+
 /// What a train's earlier steps say about the present one.
 struct Past {
     /// The end of the window of the last request that may have deregistered the train.
@@ -205,14 +210,17 @@ impl ReplyCheck<'_> {
         }
     }
 
-    /// Checks that `block`, which the train holds, is not withheld for another train.
-    fn check_withholding(&self, block: BlockId) {
+    /// Checks that `block`, in which the train holds `segment`, is not withheld for another train or
+    /// in another position.
+    fn check_withholding(&self, block: BlockId, segment: SegmentId) {
         let withholder =
             (self.known_state.holdings).find_certain_withholder(block, self.read_point.position);
-        if let Some(other) = withholder.filter(|&it| it != self.train) {
+        if let Some((train, withheld)) = withholder
+            && (train != self.train || !is_same_link(withheld, segment))
+        {
             let reason = format!(
-                "it holds block={}, which is withheld for train={}",
-                block.0, other.0
+                "it holds block={}, which is withheld for train={} on segment={}",
+                block.0, train.0, withheld.0
             );
             self.report_violation(Promise::Exclusion, reason);
         }
@@ -337,7 +345,7 @@ impl ReplyCheck<'_> {
                 held.is_stopped,
                 &passage,
             );
-            self.check_withholding(block);
+            self.check_withholding(block, held.segment);
             self.check_reservation(block, retained_count.is_some_and(|count| index >= count));
             let by_permit = match held.detection {
                 // The reply to an open shows a clear block as unknown, and not as on sight.
@@ -431,14 +439,28 @@ impl ReplyCheck<'_> {
     }
 
     /// Checks the named obstacle, and the absence of those that take precedence.
-    fn check_obstacle(&self, block: BlockId, obstacle: Option<Obstacle>) {
+    /// The request names `segment` in `block`.
+    fn check_obstacle(
+        &self,
+        block: BlockId,
+        segment: Option<SegmentId>,
+        obstacle: Option<Obstacle>,
+    ) {
         let Self {
             known_state,
             read_point,
             ..
         } = self;
         if let Some(Obstacle::Held { holder }) = obstacle {
-            if holder == self.train {
+            let is_other_position = |held| segment.is_some_and(|it| !is_same_link(it, held));
+            if holder == self.train
+                && !(known_state.holdings).may_be_withheld_for(
+                    Some(holder),
+                    is_other_position,
+                    block,
+                    read_point.position,
+                )
+            {
                 self.report_violation(
                     Promise::Justification,
                     format!("the train itself is said to obstruct block={}", block.0),
@@ -549,7 +571,7 @@ impl ReplyCheck<'_> {
             Outcome::Refused(RequestRefusal::BlockNotOccupied { block }) => (block, None),
             _ => return,
         };
-        self.check_obstacle(block, obstacle);
+        self.check_obstacle(block, path.get(obstacle_index).copied(), obstacle);
     }
 }
 

@@ -1,6 +1,6 @@
 //! Rule 23: the blocks that are withheld for a train because it held them at an open.
 //!
-//! A block is certainly withheld for one permission lifetime of real time. It may be until another
+//! A block is certainly withheld for one removal wait of real time. It may be until another
 //! train's grant, or until the steps that must have happened exceed the rule's limit.
 
 use super::context::compute_age_limit_ms;
@@ -12,8 +12,11 @@ use super::trains::{Train, collect_path};
 use super::{Context, MAX_LOGICAL_LEAD_MS, paths};
 use vumara_authority::{SegmentId, TrainId};
 
+/// The train for which a block is withheld, and the segment that it held at the open.
+pub(super) type Withholder = (TrainId, SegmentId);
+
 /// Returns each block that `train` may have held at an open, with the window of that open.
-fn list_opens(context: &Context<'_>, train: &Train) -> Vec<Interval<TrainId>> {
+fn list_opens(context: &Context<'_>, train: &Train) -> Vec<Interval<Withholder>> {
     let layout = &context.header.layout;
     let (mut opens, mut session, mut since) = (Vec::new(), None, Position::START);
     let mut segments: Vec<SegmentId> = Vec::new();
@@ -23,7 +26,7 @@ fn list_opens(context: &Context<'_>, train: &Train) -> Vec<Interval<TrainId>> {
             opens.extend(segments.map(|segment| Interval {
                 key: layout.segment_block(*segment).0,
                 window,
-                value: train.id,
+                value: (train.id, *segment),
             }));
         };
         // A request of a new session implies an open whose answer was lost.
@@ -47,17 +50,18 @@ pub(super) fn index_certainly_withheld(
     context: &Context<'_>,
     directives: &Directives<'_>,
     trains: &[Train],
-) -> IntervalIndex<TrainId> {
+) -> IntervalIndex<Withholder> {
     let (header, batches) = (context.header, &context.batches);
     let mut intervals = Vec::new();
     for train in trains {
         for step in train.steps.iter().filter(|it| it.request.is_none()) {
             let from = step.window.from;
-            let lifetime_us = header.get_longest_lifetime_ms(from.height) * 1000;
-            let lapse_us = batches
+            let wait_ms = (header.iter_parameters(from.height..=u64::MAX))
+                .fold(u64::MAX, |min_ms, it| it.removal_wait_ms.min(min_ms));
+            let end_us = batches
                 .get_earliest_decision_us(from.height)
-                .saturating_add(lifetime_us);
-            let (Some(reply), Some(last)) = (&step.reply, batches.find_last_seen_before(lapse_us))
+                .saturating_add(wait_ms * 1000);
+            let (Some(reply), Some(last)) = (&step.reply, batches.find_last_seen_before(end_us))
             else {
                 continue;
             };
@@ -70,7 +74,7 @@ pub(super) fn index_certainly_withheld(
             intervals.extend(reply.authority.iter().map(|held| Interval {
                 key: header.layout.segment_block(held.segment).0,
                 window: Window::new(from, to),
-                value: train.id,
+                value: (train.id, held.segment),
             }));
         }
     }
@@ -80,11 +84,13 @@ pub(super) fn index_certainly_withheld(
 /// Returns a position by which an open at or below `height` no longer withholds any block.
 pub(super) fn find_latest_end(context: &Context<'_>, steps: &StepBounds, height: u64) -> Position {
     let header = context.header;
-    let lapse_ms = header.get_longest_lifetime_ms(height) + MAX_LOGICAL_LEAD_MS;
+    let wait_ms = (header.iter_parameters(height..=u64::MAX))
+        .fold(0, |max_ms, it| it.removal_wait_ms.max(max_ms));
     let age_limit_ms = (header.iter_parameters(0..=u64::MAX))
         .fold(0, |max_ms, it| compute_age_limit_ms(it).max(max_ms));
     // The open is less than one step after a step, and the end is the first step after `E + A`.
-    let step_count = (lapse_ms + STEP_MS - 1).div_ceil(STEP_MS) + age_limit_ms / STEP_MS + 1;
+    let step_count =
+        1 + (wait_ms + MAX_LOGICAL_LEAD_MS).div_ceil(STEP_MS) + age_limit_ms / STEP_MS + 1;
     (steps.find_height_after(height, step_count)).map_or(Position::END, Position::before_batch)
 }
 
@@ -94,12 +100,12 @@ pub(super) fn index_possibly_withheld(
     steps: &StepBounds,
     trains: &[Train],
     certain: &IntervalIndex<TrainId>,
-) -> IntervalIndex<TrainId> {
+) -> IntervalIndex<Withholder> {
     let mut opens: Vec<_> = (trains.iter().flat_map(|it| list_opens(context, it))).collect();
     for open in &mut opens {
         let Window { from, to } = open.window;
         let grants = certain.iter_overlapping(open.key, Window::new(to, Position::END));
-        let grants = grants.filter(|it| it.value != open.value && it.window.from >= to);
+        let grants = grants.filter(|it| it.value != open.value.0 && it.window.from >= to);
         let end = grants
             .map(|it| it.window.from)
             .fold(find_latest_end(context, steps, to.height), Position::min);

@@ -22,7 +22,11 @@ pub struct Script {
 
 impl Script {
     pub fn new(is_faulty: bool) -> Self {
-        let layout = Layout::straight_line(BLOCK_COUNT);
+        Self::with_layout(is_faulty, Layout::straight_line(BLOCK_COUNT))
+    }
+
+    /// `layout` has the blocks and segments of the straight line, and may have further segments.
+    pub fn with_layout(is_faulty: bool, layout: Layout) -> Self {
         let mut service = Service::new(layout, Parameters::default(), 2, 0);
         service.uses_ed25519 = true;
         let mut script = Self {

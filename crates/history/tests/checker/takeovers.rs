@@ -5,8 +5,8 @@ use crate::script::{CLEAR, DISPATCHER, EASTBOUND_TRAIN, Script, WESTBOUND_TRAIN}
 use crate::seeded_violations::assert_detected;
 use crate::service::Entry;
 use vumara_authority::{
-    BlockId, Command, CommandReply, Encoding, Request, Restriction, RestrictionId, SegmentId,
-    TrainId,
+    AuthorityEnd, BlockId, Command, CommandReply, Detection, Encoding, HeldBlock, Layout, Outcome,
+    Request, RequestRefusal, Restriction, RestrictionId, SegmentId, TrainId, TrainReply,
 };
 use vumara_history::Promise;
 use vumara_protocol::{DeviceId, Input, InputHeader, InputKind};
@@ -82,7 +82,7 @@ fn an_open_explains_a_holder_only_until_another_train_has_held_the_block() {
         };
         let input = script.send_command(DISPATCHER, closure);
         script.execute_input(input);
-        for _ in 0..25 {
+        for _ in 0..125 {
             script.service.now_us += 1_000_000;
             script.service.execute_batch(Vec::new());
         }
@@ -101,28 +101,94 @@ fn an_open_does_not_explain_the_holder_of_a_later_grant() {
 }
 
 #[test]
-fn grant_within_the_lifetime_of_the_earlier_permission_breaks_exclusion() {
+fn grant_within_the_removal_wait_after_an_open_breaks_exclusion() {
     assert_detected(
         Promise::Exclusion,
         "it holds block=4, which is withheld for train=0",
         |script| {
             release_in_new_session(script, 5);
-            script.report_for(19);
+            script.report_for(118);
             if script.is_faulty {
                 script.service.aging_interval_us = 0;
             }
-            (0..5).for_each(|_| _ = script.execute_unrecorded(Vec::new()));
+            (0..6).for_each(|_| _ = script.execute_unrecorded(Vec::new()));
             request_from_west(script);
         },
     );
 }
 
+/// The westbound train stands on segment 15 of a switch at an open. It then deregisters, and
+/// registers on `segment`.
+fn register_on_withheld_switch(is_faulty: bool, segment: SegmentId) -> Script {
+    let mut links = Vec::from_iter((0..8).map(|block| vec![(block, block + 1)]));
+    links[7].push((7, 9));
+    let layout = Layout::from_links(&Vec::from_iter(links.iter().map(Vec::as_slice))).unwrap();
+    let mut script = Script::with_layout(is_faulty, layout);
+    let header = InputHeader {
+        device: DeviceId(WESTBOUND_TRAIN),
+        session: 1,
+        reference_height: 1,
+        ..InputHeader::default()
+    };
+    let open = script.service.create_open(header);
+    execute_logged(&mut script, open);
+    let requests = [
+        Request::Move {
+            path: Vec::new(),
+            marks: 0,
+        },
+        Request::Register {
+            path: vec![segment],
+        },
+    ];
+    for (sequence, request) in (1..).zip(requests) {
+        let header = InputHeader {
+            kind: InputKind::Request,
+            session: 2,
+            sequence,
+            ..header
+        };
+        execute_logged(&mut script, Input::new(header, &request.encode()));
+    }
+    script
+}
+
 #[test]
-fn a_raised_lifetime_withholds_for_longer() {
+fn withheld_switch_in_its_other_position_breaks_exclusion() {
+    assert_detected(Promise::Exclusion, "train=1 on segment=15", |script| {
+        let segment = SegmentId(17);
+        *script = register_on_withheld_switch(script.is_faulty, segment);
+        script.alter_decision(|reply: &mut TrainReply| {
+            reply.outcome = Outcome::Accepted(AuthorityEnd::PathEnd);
+            reply.authority.push(HeldBlock {
+                segment,
+                detection: Detection::Occupied,
+                speed_limit_kmh: None,
+                is_stopped: false,
+                is_on_sight: false,
+            });
+        });
+    });
+}
+
+#[test]
+fn an_open_does_not_keep_a_train_from_its_own_position_of_a_switch() {
+    assert_detected(Promise::Justification, "the train itself", |script| {
+        *script = register_on_withheld_switch(script.is_faulty, SegmentId(14));
+        script.alter_decision(|reply: &mut TrainReply| {
+            let (block, holder) = (BlockId(7), TrainId(1));
+            reply.outcome = Outcome::Refused(RequestRefusal::BlockHeld { block, holder });
+            reply.authority.clear();
+        });
+    });
+}
+
+#[test]
+fn a_raised_wait_withholds_for_longer() {
     assert_detected(Promise::Exclusion, "withheld for train=0", |script| {
-        script.change_parameters(|it| it.permission_lifetime_ms = 40_000);
+        script.change_parameters(|it| it.removal_wait_ms = 140_000);
         release_in_new_session(script, 5);
-        script.report_for(30);
+        script.report_for(130);
         request_from_west(script);
     });
 }
@@ -132,7 +198,7 @@ fn a_lowered_lifetime_does_not_shorten_the_withholding() {
     let mut script = Script::new(false);
     script.change_parameters(|it| it.permission_lifetime_ms = 1_000);
     release_in_new_session(&mut script, 5);
-    script.report_for(20);
+    script.report_for(120);
     assert_eq!(query_holder(&mut script), Some(TrainId(0)));
     assert_eq!(script.service.check_history().violations, []);
 }
@@ -178,7 +244,7 @@ fn an_open_explains_a_holder_only_for_a_bounded_time() {
         "train=0 does not hold block=4",
         |script| {
             release_in_new_session(script, 5);
-            script.report_for(100);
+            script.report_for(300);
             assert_eq!(query_holder(script), None);
         },
     );
@@ -192,7 +258,7 @@ fn an_outage_prolongs_the_withholding() {
         |script| {
             release_in_new_session(script, 5);
             stop_logical_time(script);
-            script.report_for(100);
+            script.report_for(300);
             script.min_reference_height = script.service.find_height(0);
             assert_eq!(query_holder(script), Some(TrainId(0)));
         },

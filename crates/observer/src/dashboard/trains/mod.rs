@@ -247,7 +247,8 @@ fn find_limit(
     (Some(reason), front_index + 1 >= reply.authority.len())
 }
 
-/// Returns every cycle of the graph in which train `index` waits for `awaited[index]`.
+/// Returns every cycle of the graph in which train `index` waits for `awaited[index]`. A train
+/// that waits for a switch which is withheld for itself is none.
 pub fn find_cycles(awaited: &[Option<TrainId>]) -> Vec<Vec<TrainId>> {
     let mut is_visited = vec![false; awaited.len()];
     let (mut cycles, mut chain) = (Vec::new(), Vec::new());
@@ -259,7 +260,9 @@ pub fn find_cycles(awaited: &[Option<TrainId>]) -> Vec<Vec<TrainId>> {
             chain.push(train);
             next = awaited[train.0 as usize];
         }
-        if let Some(start_index) = chain.iter().position(|&train| Some(train) == next) {
+        if let Some(start_index) = chain.iter().position(|&train| Some(train) == next)
+            && start_index + 1 < chain.len()
+        {
             cycles.push(chain[start_index..].to_vec());
         }
     }
