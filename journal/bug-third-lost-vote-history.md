@@ -16,3 +16,6 @@ resumes in the first, and then grants the same blocks again while the first trai
 
 With at most 2 replicas faulty or emptied at a time, the other 5 decide the ticks of a rejoin as soon as they run. An emptied replica must count until it
 has rejoined, also while crashes delay that: the argument above does not depend on why it has not.
+
+Another model checked this argument, and found no gap. Waiting for all 7 does not help, because all 7 answer in both runs. Resuming under a stop of all trains
+would prevent the collision, but would silently lose the certified grants and restrictions of the hidden tick, which only an operator may accept.

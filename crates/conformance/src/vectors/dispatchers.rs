@@ -114,6 +114,7 @@ pub fn permit_is_good_for_one_passage(subject: Subject) {
     fixture.expect_move(0, &[5, 3], 1, obstruct(1, Obstacle::Unknown));
     fixture.expect_proposal(0, &permit_on_sight(0, [7]));
     fixture.expect_applied(2, &Command::WithdrawOnSight { train: TrainId(0) });
+    assert!(fixture.expect_grant(0, &[5]).authority[0].is_on_sight);
     assert_eq!(get_permit(&fixture), [2]);
     fixture.expect_applied(1, &permit_on_sight(0, [7]));
     fixture.expect_grant(0, &[]);

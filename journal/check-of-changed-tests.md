@@ -1,0 +1,46 @@
+# A check of the tests that changed since 8392d80
+
+A model that wrote none of these changes read every removed line of the tests, scenarios, oracles, fuzz targets and conformance vectors, and compared the
+lists of test names. [An earlier check](bug-loosened-fault-tests.md) covers the changes before that commit. Edits that only follow a renamed function or a
+new format version are left out.
+
+## Weaker, and now restored
+
+| Test | What was lost |
+|---|---|
+| `permit_is_good_for_one_passage` | After a withdrawal it checked the permit, but no longer the train's next reply. It checks both. |
+
+## Changed, and as strict
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `invalid_arguments_are_refused_before_connecting` (`d9f7892`) | 5 cases need the current layout, and so a session. | `invalid_areas_are_refused_and_send_no_command` has all 5, and checks that nothing took effect. |
+| `a_stop_goes_out_despite_a_damaged_file_of_changes` (`d9f7892`) | It expects a complete stop instead of `INCOMPLETE`. | It demands more. |
+| Conformance coverage (`d9f7892`) | `PartlyImposed` is not required. | No implementation gives it. Execution's tests assert it. |
+| `earlier_client_still_retakes_session` (`3f1420a`) | A lifetime of 600 s | A permission that lapsed would hide a shared block, so the longer one shows more. |
+| `full_restriction_blocks_split` (`881f320`) | No longer an expected failure | The script is unchanged. |
+| The oracle's end of a disk's damage (`4c53e58`) | It ends when the log's base reaches the floor. | That is no later than before, so a seed may damage the next disk as early. The 16 ms tick and the deadline of a restarted replica are restored. |
+| `a_wiped_replica_crosses_changes_*`, `two_disks_that_are_lost_within_a_window_*` | Waits became assertions again. | They demand more. |
+| `a_zeroed_sector_before_the_last_write_is_corruption` | Unwritten sectors have another fill byte. | `overwritten_sectors_*` zeroes each of those sectors, and more. |
+| `late_proposals_are_tolerated` and 3 more in `harness/tests/byzantine.rs` | A fault lasts until it has had its effect. | It is never shorter, and the assertions are the same. |
+| `saved_grants_and_closures_survive_4_lost_disks_*` | It accepts data loss, since one of its 3 survivors is damaged. | It also asserts the refusal, that no loss is reported, and the same grants. |
+| `encoding_is_stable` | It fixes the bytes of version 2. | It derives those of version 3 from them. |
+| `overload_serves_every_sensor_within_4_reports`, `shared_reports_*`, `resent_input_*` | They follow the pool's new rules. | 2 reports instead of 4; exact counts for each turn; both sides of the new boundary. |
+| The signing oracle and the restart model | A rejoin takes `MAX_OPEN_TICKS` (32) instead of 128 ticks. | The checks for a second signature do not use that constant, and the model has one more fault and defect. |
+| `long_waits_do_not_lengthen_an_exclusion` | 6,940 ms instead of 6,000 | Unanswered inputs now count. |
+
+## Weaker, and not restored
+
+- `every_implementation_replays_the_answers_that_the_train_received` queries by height if a query by time is refused. It does so only if the log proves a stall or a
+  disputed time, for which that refusal is now the documented answer.
+- `backlog_drains_requests_first_*` and `requests_keep_the_deadline_while_the_links_are_overloaded`, as [recorded](bug-loosened-fault-tests.md).
+- A critical `VumaraReplicaEquivocated` needs 3 replicas in `deploy/alerts_test.yml`, because the alert has changed. The test covers the warning for fewer.
+
+## Testers' scripts that no longer reach their trigger
+
+| Script | Why | The project's test |
+|---|---|---|
+| Successive liars, old frames on new connections, a replaced master secret | They pass only because their forged frames have no seals. With seals they still pass, and fail against a client whose checks of seals are disabled. | `seals.rs`, `chain.rs`, `test_seals.py` |
+| Three replaced keys | The same, but with seals it fails. | The expected failure in `tests/cases` has seals. |
+| A command that executes twice after `replace_keys` | The command now waits for a probe, whose answer the script holds. With a fresh height it passes. | `DispatcherModel` |
+| A revoked permission that `replace_keys` restores | Rule 23 keeps the second train from the block. Without that train it passes, and fails at 8392d80. | `TrainModel` |
