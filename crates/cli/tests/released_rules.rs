@@ -104,6 +104,18 @@ fn an_audit_log_that_a_pause_made_unverifiable_verifies_and_answers_queries() {
 }
 
 #[test]
+fn an_export_from_0_is_incomplete_without_the_first_segment() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/released-pause");
+    let log = "--log=audit/0000000000-00000000000000000001.audit";
+    run_query(&directory, &format!("export {log}"));
+    for start in ["--from-height=0", "--from=0"] {
+        run_query(&directory, &format!("export {start}"));
+        let output = run_vumara(&directory, ["audit", "export", "--cluster=.", log, start]);
+        support::assert_refused(&output, &["the log starts after height 1"]);
+    }
+}
+
+#[test]
 fn replicas_with_different_last_batches_agree_where_the_new_rules_begin() {
     let mut cluster = LocalCluster::open(extract_fixture());
     cluster.start_replicas(0..REPLICA_COUNT);

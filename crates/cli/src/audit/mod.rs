@@ -103,10 +103,15 @@ pub struct IntervalArguments {
 
 impl IntervalArguments {
     fn to_interval(&self) -> Interval {
+        // In an `Interval`, a start of 0 means wherever the log starts. No batch has that height or time.
+        let convert_start = |start: Option<u64>, end| match start {
+            Some(0) if end != Some(0) => 1,
+            _ => start.unwrap_or(0),
+        };
         Interval {
-            from_ms: self.from.unwrap_or(Interval::ALL.from_ms),
+            from_ms: convert_start(self.from, self.to),
             to_ms: self.to.unwrap_or(Interval::ALL.to_ms),
-            from_height: self.from_height.unwrap_or(Interval::ALL.from_height),
+            from_height: convert_start(self.from_height, self.to_height),
             to_height: self.to_height.unwrap_or(Interval::ALL.to_height),
         }
     }
