@@ -63,6 +63,8 @@ groups:
         expr: >-
           count by (cluster) (count by (cluster, instance) (vumara_overloaded{job="vumara"} == 1
           or increase(vumara_shed_inputs_total{job="vumara"}[1m]) > 0
+          or increase(vumara_device_shed_reports_total{job="vumara"}[1m]) > 0
+          or vumara_device_shed_reports_total{job="vumara"} > 0 and on (cluster, instance) vumara_uptime_seconds{job="vumara"} < 60
           or vumara_shed_inputs_total{job="vumara"} > 0 and on (cluster, instance) vumara_uptime_seconds{job="vumara"} < 60))
         labels: {severity: warning}
         annotations:

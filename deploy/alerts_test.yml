@@ -199,6 +199,7 @@ tests:
     input_series:
       - {series: 'vumara_overloaded{job="vumara", cluster="a", instance="r0"}', values: 1x40}
       - {series: 'vumara_shed_inputs_total{job="vumara", cluster="b", instance="r0"}', values: 0+100x40}
+      - {series: 'vumara_device_shed_reports_total{job="vumara", cluster="c", instance="r0"}', values: 0+100x40}
       - {series: 'vumara_log_sync_seconds_bucket{job="vumara", cluster="a", instance="r0", le="0.02"}', values: 0+98x40}
       - {series: 'vumara_log_sync_seconds_count{job="vumara", cluster="a", instance="r0"}', values: 0+100x40}
     promql_expr_test:
@@ -207,6 +208,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="VumaraOverloaded", cluster="a"}', value: 1}
           - {labels: '{alertname="VumaraOverloaded", cluster="b"}', value: 1}
+          - {labels: '{alertname="VumaraOverloaded", cluster="c"}', value: 1}
           - {labels: '{alertname="VumaraSlowDisk", cluster="a", instance="r0"}', value: 1}
   - name: the faults that an observer finds
     interval: 15s
