@@ -13,6 +13,8 @@ a majority of their boundaries, and is rejected if one of them has stayed. Track
 | A fixed projection, or an origin in whole degrees | Every existing cluster would have all blocks retired by its next import. |
 | A layout that records its origin | It needs a new layout version, and existing layouts still need the fit. |
 
+The fit proved ambiguous, so [new layouts record their origin](bug-reimport-keeps-moved-blocks.md).
+
 **Tests.** `crates/layout-import/tests/reimport.rs` and `tests/cases/reimport_retires_unchanged_blocks.py`.
 
 **Cost.** An imported boundary that moves by at most 0.4 m on each axis counts as unmoved. So does a network that moves as a whole.

@@ -20,6 +20,9 @@ pub(crate) fn derive_layout(
     let ignored_detectors = remove_inner_detectors(&mut graph, &piece_blocks);
 
     let mut builder = LayoutBuilder::default();
+    if let Some(origin) = graph.origin {
+        builder.set_origin(origin)?;
+    }
     let mut boundary_names = Vec::new();
     let mut unprotected_ends = Vec::new();
     let mut boundary_numbers = vec![0; graph.ends.len()];
@@ -34,9 +37,12 @@ pub(crate) fn derive_layout(
             continue;
         }
         boundary_numbers[end] = builder.add_boundary(details.position)?;
+        let track = &network.tracks[graph.pieces[end / 2].track_index];
+        if track.geometry.is_empty() {
+            builder.mark_schematic(boundary_numbers[end]);
+        }
         boundary_names.push(details.cut_name.clone().unwrap_or_else(|| {
-            let track_name = &network.tracks[graph.pieces[end / 2].track_index].name;
-            let name = format!("{} of {track_name}", ["beginning", "end"][end % 2]);
+            let name = format!("{} of {}", ["beginning", "end"][end % 2], track.name);
             unprotected_ends.push(name.clone());
             name
         }));

@@ -1,54 +1,9 @@
 //! The format-independent description of a source network.
 
-use vumara_layout::{LayoutError, Point};
+pub(crate) use vumara_layout::Coordinate;
 
 /// The most tracks that meet in one switch. A large turntable has about 50.
 pub(crate) const MAX_PORTS_PER_SWITCH: usize = 64;
-const METRES_PER_DEGREE: f64 = 111_195.0;
-
-/// A WGS 84 position in degrees.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub(crate) struct Coordinate {
-    pub longitude: f64,
-    pub latitude: f64,
-}
-
-impl Coordinate {
-    /// Refuses a position that is not on the globe. `create_field` names it in the error.
-    pub fn new(
-        longitude: f64,
-        latitude: f64,
-        create_field: impl FnOnce() -> String,
-    ) -> Result<Self, LayoutError> {
-        if longitude.abs() <= 180.0 && latitude.abs() <= 90.0 {
-            return Ok(Self {
-                longitude,
-                latitude,
-            });
-        }
-        let reason = "must be a longitude from -180 to 180 and a latitude from -90 to 90";
-        Err(LayoutError::new(
-            create_field(),
-            [longitude, latitude],
-            reason,
-        ))
-    }
-
-    pub fn compute_distance_m(self, other: Self) -> f64 {
-        let offset = other.project(self);
-        offset.x_m.hypot(offset.y_m)
-    }
-
-    /// Projects onto a plane that is true to scale at the latitude of `origin`.
-    pub fn project(self, origin: Self) -> Point {
-        let longitude_offset =
-            (self.longitude - origin.longitude + 180.0).rem_euclid(360.0) - 180.0;
-        Point {
-            x_m: longitude_offset * METRES_PER_DEGREE * origin.latitude.to_radians().cos(),
-            y_m: (self.latitude - origin.latitude) * METRES_PER_DEGREE,
-        }
-    }
-}
 
 /// The distance along `geometry` of each of its points.
 pub(crate) fn accumulate_distances_m(geometry: &[Coordinate]) -> Vec<f64> {

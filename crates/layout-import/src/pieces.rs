@@ -39,6 +39,8 @@ pub(crate) struct PieceGraph {
     pub ends: Vec<EndDetails>,
     /// Per switch.
     pub switch_ports: Vec<Vec<PieceEnd>>,
+    /// The coordinate of position (0, 0), if any track has a geometry.
+    pub origin: Option<Coordinate>,
 }
 
 impl PieceGraph {
@@ -53,9 +55,11 @@ impl PieceGraph {
             .filter_map(|track| track.geometry.first().copied())
             .collect();
         starts.sort_by(|left, right| left.latitude.total_cmp(&right.latitude));
-        let origin = starts.get(starts.len() / 2).copied().unwrap_or_default();
-
-        let mut graph = Self::default();
+        let mut graph = Self {
+            origin: starts.get(starts.len() / 2).copied(),
+            ..Self::default()
+        };
+        let origin = graph.origin.unwrap_or_default();
         let mut outer_ends = Vec::with_capacity(is_connected.len());
         for (index, track) in network.tracks.iter_mut().enumerate() {
             let first_end = graph.ends.len();
@@ -182,7 +186,8 @@ fn select_usable_pieces(track: &Track, is_connected: [bool; 2]) -> std::ops::Ran
 /// Returns where `track` begins in the drawing, if it has no usable geometry.
 ///
 /// A change recognizes a block by its positions, and names are numbered from the track's beginning.
-/// So positions are measured from a detector or buffer stop, whose name selects the line.
+/// The x values show that a detector has moved. The line depends on the name and the position of one
+/// detector or buffer stop, and so shows that the beginning has moved.
 fn locate_schematic_start(track: &Track, distances_m: &[f64], origin: Coordinate) -> Option<Point> {
     if matches!(distances_m, [_, .., last_m] if *last_m >= MIN_GEOMETRY_SCALE * track.length_m) {
         return None;
@@ -195,8 +200,8 @@ fn locate_schematic_start(track: &Track, distances_m: &[f64], origin: Coordinate
     let row = (name.bytes()).fold(0, |row, byte| (row + u32::from(byte)) * 256 % row_count);
     let start = start.unwrap_or_default();
     Some(Point {
-        x_m: start.x_m - position_m,
-        y_m: start.y_m + f64::from(row + 1),
+        y_m: start.y_m + f64::from(row + 1) + position_m.round(),
+        ..start
     })
 }
 

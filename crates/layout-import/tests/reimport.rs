@@ -77,7 +77,11 @@ fn list_blocks(source: &Source) -> BTreeSet<(String, String)> {
 /// Applies the import of each source after the first as a change.
 #[track_caller]
 fn assert_only_changed_blocks_retire(sources: &[Source], context: &str) {
-    let mut layout = import_source(&sources[0]);
+    assert_changes_are_exact(import_source(&sources[0]), sources, context);
+}
+
+#[track_caller]
+fn assert_changes_are_exact(mut layout: Layout, sources: &[Source], context: &str) {
     for (step, pair) in sources.windows(2).enumerate() {
         let change = layout.compute_change(&layout.align_import(&import_source(&pair[1])).unwrap());
         let [before, after] = [&pair[0], &pair[1]].map(list_blocks);
@@ -127,54 +131,128 @@ fn a_majority_of_moved_tracks_is_not_taken_for_another_origin() {
     assert_only_changed_blocks_retire(&[create_row(9), edited], "moved tracks");
 }
 
-/// Changes the sections of a straight track `T`, which has detector `Di` at the start of section `i`.
-/// Returns how many blocks stay, and checks that none stays if the names have shifted.
-fn count_kept_blocks(
-    sections: [Range<i32>; 2],
-    has_geometry: bool,
-    has_other_track: bool,
-) -> usize {
-    let [layout, target] = sections.clone().map(|Range { start, end }| {
-        let coordinates = [start, end].map(|it| [2.0, 48.0 + f64::from(it) * 0.001]);
-        let geometry = has_geometry.then(|| json!({"coordinates": coordinates}));
-        let track = json!({"id": "T", "length": 100 * (end - start), "geo": geometry});
-        let other =
-            json!({"id": "U", "length": 900, "geo": {"coordinates": [[2, 47], [2.01, 47]]}});
-        let tracks = [track].into_iter().chain(has_other_track.then_some(other));
-        let detectors = (start + 1..end).map(
-            |it| json!({"id": format!("D{it}"), "track": "T", "position": 100 * (it - start)}),
-        );
-        import_tracks(tracks.collect(), detectors.collect())
-    });
-    let change = layout.compute_change(&layout.align_import(&target).unwrap());
-    let kept_count = layout.blocks().len() - change.retired_blocks.len();
-    assert!(
-        sections[0].start == sections[1].start || kept_count <= usize::from(has_other_track),
-        "a kept block is other track: sections={sections:?}, has_geometry={has_geometry}"
-    );
-    kept_count
+/// A straight track to the east, with detector `Di` at the start of section `i`.
+#[derive(Clone)]
+struct Line {
+    sections: Range<i32>,
+    /// The sections without a detector.
+    omitted_detectors: Vec<i32>,
+    /// Without it the track has no geometry.
+    y_m: Option<f64>,
+}
+
+fn create_line(sections: Range<i32>, y_m: Option<f64>) -> Line {
+    Line {
+        sections,
+        omitted_detectors: Vec::new(),
+        y_m,
+    }
+}
+
+/// The tracks are named `T0`, `T1`, and so on.
+fn import_lines(lines: &[Line]) -> Layout {
+    let (mut tracks, mut detectors) = (Vec::new(), Vec::new());
+    for (number, line) in lines.iter().enumerate() {
+        let (id, Range { start, end }) = (format!("T{number}"), line.sections.clone());
+        let geometry = line.y_m.map(|y_m| {
+            let get_position = |index| [f64::from(100 * index), y_m].map(|it| it / 111_195.0);
+            json!({"coordinates": [get_position(start), get_position(end)]})
+        });
+        tracks.push(json!({"id": id, "length": 100 * (end - start), "geo": geometry}));
+        let indexes = (start + 1..end).filter(|it| !line.omitted_detectors.contains(it));
+        detectors.extend(indexes.map(
+            |it| json!({"id": format!("{id}D{it}"), "track": id, "position": 100 * (it - start)}),
+        ));
+    }
+    import_tracks(tracks.into(), detectors.into())
+}
+
+fn list_kept_names(layout: &Layout, target: &Layout) -> Vec<String> {
+    let change = layout.compute_change(&layout.align_import(target).unwrap());
+    let kept_blocks = layout
+        .blocks()
+        .filter(|it| !change.retired_blocks.contains(it));
+    Vec::from_iter(kept_blocks.map(|block| layout.block_name(block).to_owned()))
 }
 
 #[test]
 fn a_track_that_begins_elsewhere_keeps_no_block() {
-    for (has_geometry, has_other_track) in
-        [(false, false), (false, true), (true, false), (true, true)]
-    {
-        for sections in [-1..6, 1..6] {
-            let kept_count = count_kept_blocks([0..6, sections], has_geometry, has_other_track);
-            assert_eq!(kept_count, usize::from(has_other_track));
+    for y_m in [None, Some(0.0)] {
+        for other_count in 0..3 {
+            // They lie on both sides, so that `T0` gives the origin.
+            let others = [-900.0, 900.0].map(|y_m| create_line(0..1, Some(y_m)));
+            let import = |sections| {
+                import_lines(&[&[create_line(sections, y_m)], &others[..other_count]].concat())
+            };
+            let layout = import(0..6);
+            for sections in [-1..6, 1..6, 1..7, -1..5, 7..13] {
+                let context =
+                    format!("y_m={y_m:?} other_count={other_count} sections={sections:?}");
+                let target = import(sections);
+                let names = list_kept_names(&layout, &target);
+                assert_eq!(names, ["T1/1", "T2/1"][..other_count], "{context}");
+                let names = list_kept_names(&layout.clone().without_origin(), &target);
+                assert!(!names.iter().any(|it| it.starts_with("T0")), "{context}");
+            }
+            assert_eq!(
+                list_kept_names(&layout, &import(0..7)).len(),
+                6 + other_count
+            );
         }
     }
-    assert_eq!(count_kept_blocks([0..6, 1..7], false, false), 0);
-    assert_eq!(count_kept_blocks([0..6, 0..7], false, false), 6);
-    assert_eq!(count_kept_blocks([0..6, 0..7], true, true), 7);
 }
 
-/// Both sources give the same layout file.
+/// Moves both ends of parallel tracks by one block.
+fn assert_moved_tracks_retire(convert_layout: fn(Layout) -> Layout) {
+    let import = |sections: Range<i32>| {
+        import_lines(&[-4.0, 0.0, 4.0].map(|y_m| create_line(sections.clone(), Some(y_m))))
+    };
+    let names = list_kept_names(&convert_layout(import(0..6)), &import(1..7));
+    assert!(names.is_empty(), "a kept block is other track: {names:?}");
+}
+
+#[test]
+fn parallel_tracks_keep_no_block_if_their_ends_move_by_one_block() {
+    assert_moved_tracks_retire(|layout| layout);
+}
+
+/// The earlier layouts of both sources are equal.
 #[test]
 #[should_panic(expected = "a kept block is other track")]
-fn the_origin_s_track_keeps_no_block_if_both_its_ends_move_by_one_block() {
-    count_kept_blocks([0..6, 1..7], true, false);
+fn parallel_tracks_without_an_origin_keep_no_block_if_their_ends_move_by_one_block() {
+    assert_moved_tracks_retire(Layout::without_origin);
+}
+
+#[test]
+fn a_track_keeps_no_block_if_all_its_detectors_move_by_one_block() {
+    for y_m in [None, Some(0.0)] {
+        let [layout, target] = [8, 1].map(|index| {
+            let mut line = create_line(0..9, y_m);
+            line.omitted_detectors.push(index);
+            import_lines(&[line])
+        });
+        assert_eq!(list_kept_names(&layout, &target), [""; 0]);
+        assert_eq!(list_kept_names(&layout.without_origin(), &target), [""; 0]);
+    }
+    // The detectors keep their names.
+    let [layout, target] = [100, 200].map(|first_m| {
+        let detectors = (0..5).map(
+            |it| json!({"id": format!("D{it}"), "track": "T", "position": first_m + 100 * it}),
+        );
+        import_tracks(json!([{"id": "T", "length": 900}]), detectors.collect())
+    });
+    assert_eq!(list_kept_names(&layout, &target), [""; 0]);
+}
+
+#[test]
+fn one_track_does_not_determine_the_origin_of_a_layout_without_one() {
+    for (track_count, expected) in [(1, false), (2, true)] {
+        let layout = import_source(&create_row(track_count)).without_origin();
+        let target = import_source(&create_row(track_count + 2));
+        assert_eq!(layout.can_align_import(&target), expected);
+        let expected_count = usize::from(expected) * layout.blocks().len();
+        assert_eq!(list_kept_names(&layout, &target).len(), expected_count);
+    }
 }
 
 /// Returns the number and the start of the median track.
@@ -189,7 +267,7 @@ fn find_origin(source: &Source) -> (u32, [f64; 2]) {
 
 #[test]
 fn random_edits_retire_exactly_the_changed_blocks() {
-    for seed in 0..100 {
+    for (seed, has_origin) in (0..100).flat_map(|seed| [(seed, false), (seed, true)]) {
         let mut random = StdRng::seed_from_u64(seed);
         let latitude = random.random_range(-60.0..60.0);
         let extent_degrees = [0.01, 0.3, 10.0][seed as usize % 3];
@@ -206,12 +284,22 @@ fn random_edits_retire_exactly_the_changed_blocks() {
                 (_, 1) => _ = source.remove(&number),
                 (Some(track), _) => _ = track.detectors_m.insert(50 * random.random_range(1..20)),
             }
-            // The expected failure above covers a moved track that remains the origin.
+            // Without a recorded origin, a moved track that remains the origin is ambiguous.
             let [before, after] = [sources.last().unwrap(), &source].map(find_origin);
-            if random.random_bool(0.7) && (before.0 != after.0 || before == after) {
+            if random.random_bool(0.7) && (has_origin || before.0 != after.0 || before == after) {
                 sources.push(source.clone());
             }
         }
-        assert_only_changed_blocks_retire(&sources, &format!("seed={seed}"));
+        let layout = import_source(&sources[0]);
+        let layout = if has_origin {
+            layout
+        } else {
+            layout.without_origin()
+        };
+        assert_changes_are_exact(
+            layout,
+            &sources,
+            &format!("seed={seed} has_origin={has_origin}"),
+        );
     }
 }

@@ -1,20 +1,22 @@
 //! Converts a new import of a source to the map projection of an earlier one.
 //!
-//! The importer takes its origin from the data, and a layout does not record it. Another origin
-//! shifts both axes and scales the x axis. The conversion is fitted to the tracks that both layouts
-//! divide alike. Other tracks may be renumbered, which also looks like a shift.
+//! The importer takes its origin from the data. Another origin shifts both axes and scales the x
+//! axis, so the two recorded origins determine the conversion. Layouts before version 3 record none.
+//! Their conversion is fitted to the blocks that look unchanged. A track whose detectors move alike
+//! also looks like a shift, so the fit needs several tracks, and no boundary may contradict it.
 
 use std::collections::{BTreeSet, HashMap};
 
 use crate::change::Draft;
+use crate::drawing::TOLERANCE_DM;
+use crate::origin::Origin;
 use crate::{BlockId, Layout, LayoutError};
 
-/// Covers the rounding of both layouts and the error of the fit. No block is shorter than 10 dm.
-const TOLERANCE_DM: i32 = 4;
-
-/// One boundary of a block whose name and number of links are equal in both layouts.
+/// One projected boundary of a block whose name and number of links are equal in both layouts.
 #[derive(Clone, Copy)]
-struct BoundaryPair {
+struct BoundaryPair<'a> {
+    /// The name of the block's track, or of the block if that has no running number.
+    source_name: &'a str,
     target_number: u32,
     target_dm: [i32; 2],
     current_dm: [i32; 2],
@@ -26,12 +28,10 @@ struct BoundaryPair {
 enum Evidence {
     /// It has the same length in both layouts, and its track has not been renumbered.
     Reference,
-    /// Its track has as many blocks as before.
-    EqualBlockCount,
+    /// It has another length, or several blocks of its track have.
+    Resized,
     /// Its track has gained or lost blocks.
     Renumbered,
-    /// The name has no running number.
-    Unnumbered,
 }
 
 /// Maps a position of the target to one of the current layout.
@@ -46,6 +46,15 @@ impl Transform {
         x_scale: 1.0,
         offset_dm: [0.0; 2],
     };
+
+    fn from_origins(current: Origin, target: Origin) -> Self {
+        let [current, target] = [current, target].map(Origin::to_coordinate);
+        let offset = target.project(current);
+        Self {
+            x_scale: current.latitude.to_radians().cos() / target.latitude.to_radians().cos(),
+            offset_dm: [offset.x_m, offset.y_m].map(|it| 10.0 * it),
+        }
+    }
 
     /// Returns the least-squares fit to `pairs`, which must not be empty.
     fn fit_pairs(pairs: &[BoundaryPair]) -> Self {
@@ -100,7 +109,7 @@ struct TrackComparison {
     equal_count: u32,
 }
 
-fn list_boundary_pairs(current: &Layout, target: &Layout) -> Vec<BoundaryPair> {
+fn list_boundary_pairs<'a>(current: &Layout, target: &'a Layout) -> Vec<BoundaryPair<'a>> {
     let block_pairs = Vec::from_iter(target.blocks().filter_map(|block| {
         let own = current.find_block(target.block_name(block))?;
         let has_equal_links = current.block_links(own).len() == target.block_links(block).len();
@@ -122,9 +131,12 @@ fn list_boundary_pairs(current: &Layout, target: &Layout) -> Vec<BoundaryPair> {
 
     let mut pairs = Vec::new();
     for block_pair @ &(own, block) in &block_pairs {
-        let track = get_track_name(target.block_name(block)).map(|name| &tracks[name]);
+        let track_name = get_track_name(target.block_name(block));
+        let track = track_name.map(|name| &tracks[name]);
         let evidence = match track.map(|it| (it.block_counts, it.equal_count)) {
-            None => Evidence::Unnumbered,
+            None if current.block_length_m(own) == target.block_length_m(block) => {
+                Evidence::Reference
+            }
             Some(([before, after], _)) if before != after => Evidence::Renumbered,
             // A track that is attached to this one lengthens one block, and renumbers none.
             Some(([count, _], equal_count))
@@ -132,11 +144,12 @@ fn list_boundary_pairs(current: &Layout, target: &Layout) -> Vec<BoundaryPair> {
             {
                 Evidence::Reference
             }
-            Some(_) => Evidence::EqualBlockCount,
+            _ => Evidence::Resized,
         };
         for (own_link, link) in current.block_links(own).zip(target.block_links(block)) {
             for (number, target_number) in [(own_link.0, link.0), (own_link.1, link.1)] {
                 pairs.push(BoundaryPair {
+                    source_name: track_name.unwrap_or(target.block_name(block)),
                     target_number,
                     target_dm: target.positions_dm[target_number as usize],
                     current_dm: current.positions_dm[number as usize],
@@ -145,17 +158,27 @@ fn list_boundary_pairs(current: &Layout, target: &Layout) -> Vec<BoundaryPair> {
             }
         }
     }
+    pairs.retain(|pair| !target.schematic_boundaries.contains(&pair.target_number));
     pairs
 }
 
-/// Returns a transform that matches more than half of the references among `pairs`.
-fn find_transform(pairs: &[BoundaryPair]) -> Option<Transform> {
+/// Returns whether `matches` are more than half of `reference_count`, and of at least 2 sources.
+fn is_majority(matches: &[BoundaryPair], reference_count: usize) -> bool {
+    2 * matches.len() > reference_count
+        && (matches.iter()).any(|pair| pair.source_name != matches[0].source_name)
+}
+
+/// Returns a transform that matches a majority of the references among `pairs`.
+fn fit_transform(pairs: &[BoundaryPair]) -> Option<Transform> {
     let mut references = pairs.to_vec();
     references.retain(|pair| pair.evidence == Evidence::Reference);
     let is_unmoved = |pair: &BoundaryPair| pair.target_dm == pair.current_dm;
     references.sort_by_key(|pair| pair.target_dm);
     let count = references.len();
-    if 2 * references.iter().filter(|pair| is_unmoved(pair)).count() > count {
+    if is_majority(
+        &Vec::from_iter(references.iter().copied().filter(is_unmoved)),
+        count,
+    ) {
         return Some(Transform::IDENTITY);
     }
     let iter_matches =
@@ -171,28 +194,15 @@ fn find_transform(pairs: &[BoundaryPair]) -> Option<Transform> {
         .map(|indexes| Transform::fit_pairs(&indexes.map(|index| references[index])))
         .max_by_key(|&transform| iter_matches(transform).count())?;
     let matches = Vec::from_iter(iter_matches(estimate).copied());
-    let transform = (2 * matches.len() > count).then(|| Transform::fit_pairs(&matches))?;
-    // If a boundary other than the origin stays, the others have moved on the ground.
+    let transform = is_majority(&matches, count).then(|| Transform::fit_pairs(&matches))?;
+    // If a boundary other than the origin stays, either it or the others have moved on the ground.
     let is_contradicted = pairs.iter().any(|pair| {
-        matches!(
-            pair.evidence,
-            Evidence::Reference | Evidence::EqualBlockCount
-        ) && is_unmoved(pair)
+        pair.evidence != Evidence::Renumbered
+            && is_unmoved(pair)
             && pair.target_dm != [0, 0]
             && !transform.matches_pair(pair)
     });
     (!is_contradicted).then_some(transform)
-}
-
-/// Returns the y values of the tracks without geometry. Whatever the origin, the importer draws each
-/// to the east in its real length, at a positive, whole number of metres.
-fn list_schematic_rows_dm(layout: &Layout) -> BTreeSet<i32> {
-    BTreeSet::from_iter(layout.blocks().filter_map(|block| {
-        let (from, to) = layout.block_links(block).next()?;
-        let [[x_dm, y_dm], end_dm] = [from, to].map(|it| layout.positions_dm[it as usize]);
-        let error_dm = (end_dm[0].abs_diff(x_dm)).abs_diff(10 * layout.block_length_m(block));
-        (y_dm == end_dm[1] && y_dm > 0 && y_dm % 10 == 0 && error_dm < 10).then_some(y_dm)
-    }))
 }
 
 fn find_near_position(positions: &BTreeSet<[i32; 2]>, [x_dm, y_dm]: [i32; 2]) -> Option<[i32; 2]> {
@@ -205,21 +215,29 @@ fn find_near_position(positions: &BTreeSet<[i32; 2]>, [x_dm, y_dm]: [i32; 2]) ->
 }
 
 impl Layout {
+    /// Returns whether [`Self::align_import`] can tell which boundaries of `target` have moved.
+    pub fn can_align_import(&self, target: &Self) -> bool {
+        self.origin.is_some() || target.origin.is_none() || {
+            let pairs = list_boundary_pairs(self, target);
+            pairs.is_empty() || fit_transform(&pairs).is_some()
+        }
+    }
+
     /// Returns `target` in this layout's projection, so that boundaries which have not moved have
-    /// equal positions. Without the importer's numbered names, `target` stays as it is.
+    /// equal positions. Without an origin, `target` stays as it is.
     pub fn align_import(&self, target: &Self) -> Result<Self, LayoutError> {
-        let schematic_rows_dm = list_schematic_rows_dm(target);
-        let is_projected = |position_dm: &[i32; 2]| !schematic_rows_dm.contains(&position_dm[1]);
-        let mut pairs = list_boundary_pairs(self, target);
-        pairs.retain(|pair| is_projected(&pair.target_dm));
+        let Some(target_origin) = target.origin else {
+            return Ok(target.clone());
+        };
+        let pairs = list_boundary_pairs(self, target);
         let mut draft = Draft::new(target);
-        let Some(transform) = find_transform(&pairs) else {
-            // The origin may have moved with the beginning of a renumbered track. Its equal
-            // positions then prove nothing, so they are made to differ by 1 dm.
-            for pair in &pairs {
-                if pair.evidence == Evidence::Renumbered && pair.target_dm == pair.current_dm {
-                    draft.positions_dm[pair.target_number as usize][1] = pair.current_dm[1] - 1;
-                }
+        draft.origin = self.origin;
+        let transform = (self.origin).map(|origin| Transform::from_origins(origin, target_origin));
+        let Some(transform) = transform.or_else(|| fit_transform(&pairs)) else {
+            // The origin may have moved with a track. Equal positions then prove nothing, so they
+            // are made to differ by 1 dm.
+            for pair in pairs.iter().filter(|it| it.target_dm == it.current_dm) {
+                draft.positions_dm[pair.target_number as usize][1] = pair.current_dm[1] - 1;
             }
             return draft.build_layout();
         };
@@ -227,7 +245,9 @@ impl Layout {
             .flat_map(|block| self.block_links(block));
         let numbers = links.flat_map(|(from, to)| [from, to]);
         let positions = BTreeSet::from_iter(numbers.map(|it| self.positions_dm[it as usize]));
-        for position_dm in draft.positions_dm.iter_mut().filter(|it| is_projected(it)) {
+        let boundaries = (0..).zip(&mut draft.positions_dm);
+        for (_, position_dm) in boundaries.filter(|it| !target.schematic_boundaries.contains(&it.0))
+        {
             let converted_dm = transform.convert_position(*position_dm);
             *position_dm = find_near_position(&positions, converted_dm).unwrap_or(converted_dm);
         }

@@ -5,6 +5,7 @@ use std::io::{self, BufWriter, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::format::{BUFFER_BYTES, MAX_VERSION};
+use crate::origin::Origin;
 use crate::{BlockId, FormatError, Layout, LayoutBuilder, LayoutError, Point, Route};
 
 /// The first bytes of the binary form.
@@ -87,6 +88,9 @@ impl Layout {
         if self.format_version() >= 2 {
             self.station_names.serialize(&mut writer)?;
         }
+        if let Some(origin) = self.origin {
+            (origin, &self.schematic_boundaries).serialize(&mut writer)?;
+        }
         writer.flush()
     }
 }
@@ -135,6 +139,17 @@ pub(crate) fn decode_binary(bytes: &[u8]) -> Result<Layout, FormatError> {
             builder.set_station(block, &name)?;
         }
     }
+    if version >= 3 {
+        builder.set_origin(read_value::<Origin>(reader)?.to_coordinate())?;
+        let boundary_count = builder.layout.boundary_count();
+        for number in read_value::<Vec<u32>>(reader)? {
+            if number >= boundary_count {
+                let reason = format!("must be less than boundary_count={boundary_count}");
+                return Err(LayoutError::new("schematic_boundaries", number, reason).into());
+            }
+            builder.mark_schematic(number);
+        }
+    }
     if !reader.is_empty() {
         return Err(LayoutError::new("trailing_byte_count", reader.len(), "must be 0").into());
     }
@@ -142,7 +157,7 @@ pub(crate) fn decode_binary(bytes: &[u8]) -> Result<Layout, FormatError> {
     if version == 1 {
         layout.digest = (*digest).into();
     } else if layout.digest() != *digest {
-        let reason = "needs a station, and stations in Unicode NFC and in ascending block order";
+        let reason = "needs stations in Unicode NFC, ascending lists, and in version 2 a station";
         return Err(LayoutError::new("version", version, reason).into());
     }
     Ok(layout)

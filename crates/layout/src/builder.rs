@@ -3,8 +3,9 @@
 use crate::error::check_visible;
 use crate::model::NO_BLOCK;
 use crate::names::{NameIndex, NameList};
+use crate::origin::Origin;
 use crate::text::{MAX_NAME_BYTES, normalize_name};
-use crate::{BlockId, Layout, LayoutError, Point, Route, SegmentId};
+use crate::{BlockId, Coordinate, Layout, LayoutError, Point, Route, SegmentId};
 
 pub(crate) const MAX_BLOCK_COUNT: u32 = 20_000_000;
 /// The most links in one block of a new layout.
@@ -117,6 +118,17 @@ impl LayoutBuilder {
         Ok(())
     }
 
+    /// Records that the positions are [projected](Coordinate::project) around `origin`.
+    pub fn set_origin(&mut self, origin: Coordinate) -> Result<(), LayoutError> {
+        self.layout.origin = Some(Origin::new(origin)?);
+        Ok(())
+    }
+
+    /// Records that the position of boundary `number`, which was added before, is not projected.
+    pub fn mark_schematic(&mut self, number: u32) {
+        self.layout.schematic_boundaries.insert(number);
+    }
+
     /// Adds a route over segments that were added before.
     pub fn add_route(&mut self, route: Route) -> Result<(), LayoutError> {
         let layout = &mut self.layout;
@@ -202,7 +214,10 @@ impl LayoutBuilder {
 
     /// Omits [`Layout::check_new_layout_rules`], so that an existing cluster's layout opens.
     pub(crate) fn build_stored(self) -> Result<Layout, LayoutError> {
-        let layout = self.layout;
+        let mut layout = self.layout;
+        if layout.origin.is_none() {
+            layout.schematic_boundaries.clear();
+        }
         if layout.block_count() == 0 {
             return Err(LayoutError::new("blocks.length", 0, "must be at least 1"));
         }

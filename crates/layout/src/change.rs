@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::origin::Origin;
 use crate::{BlockId, Layout, LayoutBuilder, LayoutError, Point, Route, SegmentId};
 
 /// With the block's identifier, the name of a retired block.
@@ -57,6 +58,8 @@ pub(crate) struct Draft {
     pub(crate) positions_dm: Vec<[i32; 2]>,
     pub(crate) blocks: Vec<BlockDefinition>,
     routes: Vec<Route>,
+    pub(crate) origin: Option<Origin>,
+    schematic_boundaries: BTreeSet<u32>,
 }
 
 impl Layout {
@@ -205,6 +208,8 @@ impl Draft {
             positions_dm: layout.positions_dm.clone(),
             blocks: Vec::from_iter(layout.blocks().map(|block| layout.define_block(block))),
             routes: layout.routes.clone(),
+            origin: layout.origin,
+            schematic_boundaries: layout.schematic_boundaries.clone(),
         }
     }
 
@@ -279,6 +284,8 @@ impl Draft {
         for route in self.routes {
             builder.add_route(route)?;
         }
+        builder.layout.origin = self.origin;
+        builder.layout.schematic_boundaries = self.schematic_boundaries;
         builder.build_stored()
     }
 }

@@ -1,10 +1,11 @@
 //! The immutable layout, in flat arrays.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 
 use crate::names::NameList;
 use crate::normalize_name;
+use crate::origin::Origin;
 use crate::{BlockId, BoundaryId, SegmentId};
 
 /// Marks a directed boundary that leads out of the layout.
@@ -60,6 +61,10 @@ pub struct Layout {
     /// Per boundary: x and y in decimetres.
     pub(crate) positions_dm: Vec<[i32; 2]>,
     pub(crate) routes: Vec<Route>,
+    /// Only an import with a geometry has one.
+    pub(crate) origin: Option<Origin>,
+    /// The numbers of the boundaries whose positions do not depend on `origin`. Empty without one.
+    pub(crate) schematic_boundaries: BTreeSet<u32>,
     pub(crate) digest: OnceLock<[u8; 32]>,
     pub(crate) blocks_by_name: OnceLock<Vec<BlockId>>,
 }
@@ -191,10 +196,24 @@ impl Layout {
         }
     }
 
+    /// The same layout without its origin, as earlier versions imported it.
+    pub fn without_origin(self) -> Self {
+        Self {
+            origin: None,
+            schematic_boundaries: BTreeSet::new(),
+            digest: OnceLock::new(),
+            ..self
+        }
+    }
+
     /// The lowest file version that can hold this layout. Files are written in it, so a layout
     /// keeps its digest when a later version is added.
     pub(crate) fn format_version(&self) -> u32 {
-        if self.station_names.is_empty() { 1 } else { 2 }
+        match self.origin {
+            Some(_) => 3,
+            None if self.station_names.is_empty() => 1,
+            None => 2,
+        }
     }
 
     /// The declared routes for simulated trains, possibly none.

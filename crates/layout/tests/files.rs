@@ -87,7 +87,7 @@ fn errors_name_the_file_field_and_value() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("network.json");
     for (original, replacement, expected) in [
-        (r#""version": 1"#, r#""version": 3, "new": 0"#, "version=3:"),
+        (r#""version": 1"#, r#""version": 4, "new": 0"#, "version=4:"),
         ("vumara-layout", "other", r#"format="other":"#),
         (
             r#""length_m": 60"#,
@@ -234,6 +234,8 @@ fn encode_binary(version: u32, names: &[&str], suffix: impl borsh::BorshSerializ
 #[test]
 fn binary_form_from_another_program_is_validated() {
     let encode_stations = |stations: &[(u32, &str)]| encode_binary(2, &["A", "B"], stations);
+    let encode_origin =
+        |origin: [i32; 2], numbers: &[u32]| encode_binary(3, &["A", "B"], (0u32, origin, numbers));
     for (bytes, expected) in [
         (encode_binary(1, &[], ()), "blocks.length=0:"),
         (encode_binary(1, &["A", "A"], ()), r#"blocks[1].name="A":"#),
@@ -245,6 +247,9 @@ fn binary_form_from_another_program_is_validated() {
         (encode_stations(&[(0, "S\u{202e}")]), "U+202E"),
         (encode_stations(&[(1, "S"), (0, "S")]), "version=2:"),
         (encode_stations(&[]), "version=2:"),
+        (encode_origin([0, 900_000_001], &[]), "origin=["),
+        (encode_origin([0, 0], &[3]), "schematic_boundaries=3:"),
+        (encode_origin([0, 0], &[1, 0]), "version=3:"),
     ] {
         let message = Layout::from_bytes(&bytes).unwrap_err().to_string();
         assert!(message.contains(expected), "{message}");
@@ -257,6 +262,27 @@ fn version_1_keeps_its_digest() {
         parse_sample().summarize().digest,
         "a9a92652fba2160f078868c387b9828c5a4bc2cbde0c94f69ab6f68e33e0c617"
     );
+}
+
+#[test]
+fn both_forms_and_changes_preserve_the_origin() {
+    let origin = r#""origin": {"longitude": -179.9999999, "latitude": 50.9429}, "version""#;
+    let projected = SAMPLE.replacen(r#""version""#, origin, 1);
+    let schematic = projected.replacen(r#""x_m""#, r#""schematic": true, "x_m""#, 1);
+    let directory = tempfile::tempdir().unwrap();
+    let digests = [projected, schematic].map(|text| {
+        let layout = Layout::from_bytes(text.as_bytes()).unwrap();
+        for name in ["layout.json", "layout.bin"] {
+            let path = directory.path().join(name);
+            layout.save(&path).unwrap();
+            let loaded = Layout::load(&path).unwrap().apply_changes([]).unwrap();
+            assert_eq!(loaded.digest(), layout.digest());
+            assert_eq!(loaded.without_origin().digest(), parse_sample().digest());
+        }
+        layout.digest()
+    });
+    assert_ne!(digests[0], parse_sample().digest());
+    assert_ne!(digests[0], digests[1]);
 }
 
 #[test]

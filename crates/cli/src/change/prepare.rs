@@ -71,6 +71,12 @@ pub fn run(config: &ClusterConfig, arguments: Arguments) -> Result<()> {
     if let Some(path) = &arguments.layout {
         let target = Layout::load(path)?;
         target.check_new_layout_rules()?;
+        if !layout.can_align_import(&target) {
+            eprintln!(
+                "warning: the cluster's layout records no origin, and too few tracks agree on one, so \
+                 the change retires every block that has a geometry"
+            );
+        }
         change = config.prepare_change(&layout, &layout.align_import(&target)?)?;
     }
     let amendment = &mut change.amendment;

@@ -173,9 +173,12 @@ fn reopen_cluster(
     let path = directory.0.display();
     ensure!(
         layout.is_none_or(|layout| {
-            // A cluster may have been created from an import without station names.
-            Digest(layout.digest()) == config.layout_digest
-                || Digest(layout.without_stations().digest()) == config.layout_digest
+            let is_match = |layout: &Layout| Digest(layout.digest()) == config.layout_digest;
+            // A cluster may have been created from an import without an origin or station names.
+            is_match(&layout) || {
+                let layout = layout.without_origin();
+                is_match(&layout) || is_match(&layout.without_stations())
+            }
         }),
         "--layout differs from the layout of the cluster in {path}: choose another --data-dir"
     );

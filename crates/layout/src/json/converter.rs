@@ -2,7 +2,7 @@
 
 use super::{BlockRecord, BoundaryRecord, RouteRecord};
 use crate::names::{NameIndex, NameList};
-use crate::{BoundaryId, Layout, LayoutBuilder, LayoutError, Point, Route, SegmentId};
+use crate::{BoundaryId, Coordinate, Layout, LayoutBuilder, LayoutError, Point, Route, SegmentId};
 
 /// Call the methods in the order of their declaration.
 pub(super) struct Converter {
@@ -22,9 +22,22 @@ impl Converter {
         }
     }
 
+    /// May be called at any time.
+    pub fn set_origin(&mut self, origin: Option<Coordinate>) -> Result<(), LayoutError> {
+        origin.map_or(Ok(()), |origin| self.builder.set_origin(origin))
+    }
+
     pub fn add_boundary(&mut self, record: BoundaryRecord) -> Result<(), LayoutError> {
-        let BoundaryRecord { name, x_m, y_m } = record;
-        self.builder.add_boundary(Point { x_m, y_m })?;
+        let BoundaryRecord {
+            name,
+            x_m,
+            y_m,
+            schematic,
+        } = record;
+        let number = self.builder.add_boundary(Point { x_m, y_m })?;
+        if schematic {
+            self.builder.mark_schematic(number);
+        }
         self.builder.boundary_names.push(&name);
         Ok(())
     }

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::format::MAX_VERSION;
-use crate::{FormatError, Layout, LayoutError};
+use crate::{Coordinate, FormatError, Layout, LayoutError};
 pub(crate) use stream::stream_json;
 pub(crate) use writer::write_json;
 
@@ -36,6 +36,7 @@ struct Header {
 struct Document {
     format: String,
     version: f64,
+    origin: Option<Coordinate>,
     boundaries: Vec<Discarded<BoundaryRecord>>,
     blocks: Vec<Discarded<BlockRecord>>,
     #[serde(default)]
@@ -57,6 +58,8 @@ struct BoundaryRecord {
     name: String,
     x_m: f64,
     y_m: f64,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    schematic: bool,
 }
 
 #[derive(Deserialize, Serialize)]

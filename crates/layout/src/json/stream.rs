@@ -23,6 +23,7 @@ const TYPICAL_BYTES_PER_BLOCK: u64 = 128;
 enum Field {
     Format,
     Version,
+    Origin,
     Boundaries,
     Blocks,
     Routes,
@@ -86,6 +87,10 @@ impl DocumentReader {
             Field::Version if is_supported_version(map.next_value()?) => {}
             Field::Format | Field::Version => {
                 return Err(A::Error::custom("unsupported format or version"));
+            }
+            Field::Origin => {
+                let result = self.converter.set_origin(map.next_value()?);
+                self.store_error(result)?;
             }
             _ if self.next_list != Some(field) => {
                 map.next_value::<IgnoredAny>()?;

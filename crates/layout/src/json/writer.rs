@@ -15,12 +15,17 @@ pub(crate) fn write_json(layout: &Layout, mut writer: impl Write) -> io::Result<
         "{{\n  \"format\": \"{FORMAT_NAME}\",\n  \"version\": {}",
         layout.format_version()
     )?;
+    if let Some(origin) = layout.origin {
+        write!(writer, ",\n  \"origin\": ")?;
+        serde_json::to_writer(&mut writer, &origin.to_coordinate())?;
+    }
     let boundaries = (0..layout.boundary_count()).map(|number| {
         let Point { x_m, y_m } = layout.boundary_position(BoundaryId(2 * number));
         BoundaryRecord {
             name: format_name(number),
             x_m,
             y_m,
+            schematic: layout.schematic_boundaries.contains(&number),
         }
     });
     write_array(&mut writer, "boundaries", boundaries)?;
