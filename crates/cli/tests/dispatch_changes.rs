@@ -336,3 +336,16 @@ fn a_stop_covers_track_that_one_change_removed_and_another_restored() {
         assert_eq!(names.join(" "), expected, "{text}");
     }
 }
+
+/// The links are what verifies a certificate after a key replacement.
+#[test]
+fn a_certificate_of_a_command_without_a_layout_saves_the_links_of_layout_changes() {
+    let cluster = start_with_unpublished_layout("");
+    publish_change(&cluster);
+    let path = get_changes_file(&cluster);
+    expect_status(&cluster, "change sync", 0);
+    let expected = fs::read(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+    expect_status(&cluster, "dispatch stop-train 0 --certificate stop.json", 0);
+    assert_eq!(fs::read(&path).ok(), Some(expected));
+}

@@ -111,22 +111,31 @@ impl KnownConfiguration {
 
     /// Saves the links that `certificate` needs, so that it verifies offline on this machine.
     pub fn save_links(&mut self, console: &mut Console, certificate: &AnswerCertificate) {
-        if (self.config.to_chain().verify_certificate(certificate)).is_err()
-            && let Err(error) = self.update_links(console)
-        {
+        let mut update_changes = || {
+            if (self.config.to_chain().verify_certificate(certificate)).is_err() {
+                self.update_links(console)?;
+            }
+            if !self.has_all_differences() {
+                self.update_layout(console)?;
+            }
+            anyhow::Ok(())
+        };
+        if let Err(error) = update_changes() {
             eprintln!("warning: run `vumara change sync` to verify the certificates: {error:#}");
         }
         self.save_changes();
     }
 
-    /// Downloads what the layout lacks. Returns whether the layout has changed.
+    /// Downloads what the layout lacks. Returns whether the layout may have changed.
     pub fn update_layout(&mut self, console: &mut Console) -> Result<bool> {
         self.update_links(console)?;
         let expected_digest = (self.unpublished_link.as_ref())
             .map_or(self.config.layout_digest, |link| {
                 link.amendment.layout_digest
             });
-        if self.get_layout().map(Layout::digest) == Some(expected_digest.0) {
+        if self.get_layout().map(Layout::digest) == Some(expected_digest.0)
+            && self.has_all_differences()
+        {
             self.save_changes();
             return Ok(false);
         }
@@ -174,10 +183,14 @@ impl KnownConfiguration {
         Ok(())
     }
 
+    fn has_all_differences(&self) -> bool {
+        (self.config.published_changes().iter()).all(|change| change.layout.is_some())
+    }
+
     /// Spares the next invocation the download. Other tools need every layout's difference in the file.
     fn save_changes(&mut self) {
         let changes = self.config.published_changes();
-        if changes == self.saved_changes || changes.iter().any(|change| change.layout.is_none()) {
+        if changes == self.saved_changes || !self.has_all_differences() {
             return;
         }
         self.saved_changes = changes.to_vec();
