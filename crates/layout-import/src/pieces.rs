@@ -186,8 +186,8 @@ fn select_usable_pieces(track: &Track, is_connected: [bool; 2]) -> std::ops::Ran
 /// Returns where `track` begins in the drawing, if it has no usable geometry.
 ///
 /// A change recognizes a block by its positions, and names are numbered from the track's beginning.
-/// The x values show that a detector has moved. The line depends on the name and the position of one
-/// detector or buffer stop, and so shows that the beginning has moved.
+/// The x values show that a detector has moved. The line depends on the track's length, and on the
+/// name and position of one detector or buffer stop, and so shows that the beginning may have moved.
 fn locate_schematic_start(track: &Track, distances_m: &[f64], origin: Coordinate) -> Option<Point> {
     if matches!(distances_m, [_, .., last_m] if *last_m >= MIN_GEOMETRY_SCALE * track.length_m) {
         return None;
@@ -197,7 +197,8 @@ fn locate_schematic_start(track: &Track, distances_m: &[f64], origin: Coordinate
     let (name, position_m) = anchor.map_or((&track.name, 0.0), |cut| (&cut.name, cut.position_m));
     let start = track.geometry.first().map(|it| it.project(origin));
     let row_count = SCHEMATIC_ROW_COUNTS[usize::from(start.is_some())];
-    let row = (name.bytes()).fold(0, |row, byte| (row + u32::from(byte)) * 256 % row_count);
+    let key = format!("{name} {:.0}", track.length_m);
+    let row = (key.bytes()).fold(0, |row, byte| (row + u32::from(byte)) * 256 % row_count);
     let start = start.unwrap_or_default();
     Some(Point {
         y_m: start.y_m + f64::from(row + 1) + position_m.round(),

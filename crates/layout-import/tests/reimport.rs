@@ -194,9 +194,10 @@ fn a_track_that_begins_elsewhere_keeps_no_block() {
                 let names = list_kept_names(&layout.clone().without_origin(), &target);
                 assert!(!names.iter().any(|it| it.starts_with("T0")), "{context}");
             }
+            // Without a geometry, this source also results from -1..6 and renumbered detectors.
             assert_eq!(
                 list_kept_names(&layout, &import(0..7)).len(),
-                6 + other_count
+                other_count + y_m.map_or(0, |_| 6)
             );
         }
     }
