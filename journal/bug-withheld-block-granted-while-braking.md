@@ -11,6 +11,8 @@
 - **Test:** `released_block_is_granted_only_after_the_earlier_process_has_had_time_to_brake` and `wait_that_is_raised_after_the_open_applies_to_the_withheld_block` in
   `crates/execution/tests/replica/takeover.rs`. Both failed before. The checkers' tests now reject a grant after 118 s instead of 19 s.
 - **Cost:** After a train's restart or key rotation, the blocks that it held reach other trains after about 125 s instead of 25 s.
+- **Follow-up:** The withholding now outlasts the 60 s after which the control room lists a wait-for cycle. A wait for a released, withheld block no longer counts for one.
+  `a_wait_for_a_withheld_block_is_no_cycle` failed before.
 
 ## A lifetime that was once long
 

@@ -4,6 +4,7 @@ use anyhow::Result;
 use hyper::body::Bytes;
 use serde::Serialize;
 use serde_json::{Value, json};
+use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use vumara_authority::{
@@ -99,9 +100,12 @@ impl Frame {
             }
         }
         let mut holders = snapshot.list_holders(&layout);
-        for (block, train) in state.iter_withheld_blocks() {
+        let released_blocks: BTreeMap<_, _> = (state.iter_withheld_blocks())
+            .filter(|(block, _)| holders[block.index()].is_none())
+            .collect();
+        for (block, &train) in &released_blocks {
             let is_reserved = true;
-            holders[block.index()].get_or_insert(Holder { train, is_reserved });
+            holders[block.index()] = Some(Holder { train, is_reserved });
         }
         let mut frame = Self {
             batch: state.last_batch(),
@@ -116,10 +120,11 @@ impl Frame {
         frame.trains = (0..configuration.train_count)
             .map(|index| frame.build_train(configuration, state, TrainId(index), previous))
             .collect::<Result<_>>()?;
-        let awaited = frame
-            .trains
-            .iter()
-            .map(|view| frame.find_blocking_train(view));
+        // A released block's withholding ends by itself, so a wait for it is in no cycle.
+        let awaited = frame.trains.iter().map(|view| {
+            let (block, _) = view.condition.awaited_block?;
+            (frame.find_blocking_train(view)).filter(|_| !released_blocks.contains_key(&block))
+        });
         frame.cycles = find_cycles(&Vec::from_iter(awaited));
         let alarms = frame.list_alarms();
         frame.map = frame.encode_map(&alarms).into();

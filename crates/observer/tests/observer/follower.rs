@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use serde_json::json;
 
-use vumara_protocol::InputKind;
+use vumara_authority::{Encoding, Request, SegmentId, SensorState};
+use vumara_protocol::{Input, InputKind};
 
 use crate::chain::{BLOCK_COUNT, LAST_HEIGHT, create_input, get_time_ms, list_inputs};
 use crate::mock::Behaviour::*;
@@ -276,5 +277,65 @@ fn compares_the_labels_of_large_runs_with_its_clock() {
         (observer.send_request("GET /metrics", "localhost")).contains("labels_disputed 1\n")
     });
     assert!(is_disputed);
+    observer.stop();
+}
+
+/// Train 0 stands on block 0, and its second session releases blocks 1 and 2. Train 1 stands on
+/// block 3. Each then asks for the other's block.
+fn list_takeover_inputs(height: u64) -> Vec<Input> {
+    if height == 1 {
+        return list_inputs(1);
+    }
+    let mut inputs = Vec::from_iter((0..BLOCK_COUNT).map(|block| {
+        let state = [SensorState::Clear, SensorState::Occupied][usize::from(block % 3 == 0)];
+        create_input(height, block, InputKind::Report, state as u8, &[])
+    }));
+    for (train, segments) in [(0, &[0, 2, 4, 6][..]), (1, &[7, 5, 3, 1])] {
+        let create_path = |length| segments[..length].iter().copied().map(SegmentId).collect();
+        let create_move = |length, marks| Request::Move {
+            path: create_path(length),
+            marks,
+        };
+        let request = match (height, train) {
+            (3, _) => Request::Register {
+                path: create_path(1),
+            },
+            (5, 0) => create_move(3, 0b100),
+            (7, 0) => create_move(1, 0),
+            (8.., _) => create_move(4, 0b1000),
+            (6, 0) => {
+                let mut open = create_input(height, BLOCK_COUNT, InputKind::Open, 0, &[]);
+                open.header.session = 1;
+                inputs.push(open);
+                continue;
+            }
+            _ => continue,
+        };
+        let (device, payload) = (BLOCK_COUNT + train, request.encode());
+        let mut input = create_input(height, device, InputKind::Request, 0, &payload);
+        input.header.session += u32::from(train == 0 && height > 6);
+        inputs.push(input);
+    }
+    inputs
+}
+
+#[test]
+fn a_wait_for_a_withheld_block_is_no_cycle() {
+    let script = start_replicas([Correct; 7]);
+    let get_slow_time_ms = |height| get_time_ms(10 * height);
+    (script.write().chain).build_batches(get_slow_time_ms, list_takeover_inputs);
+    script.write().final_height = 10;
+    let observer = Observer::start(&script);
+    observer.wait_for_height(10);
+    script.write().final_height = LAST_HEIGHT;
+    let state = observer.wait_for_height(LAST_HEIGHT);
+    for (train, block) in [(0, 3), (1, 2)] {
+        let reason = &observer.fetch_json(&format!("/api/trains/{train}"))["chain"][0]["reason"];
+        assert_eq!(
+            reason,
+            &json!({ "kind": "held", "block": block, "holder": 1 - train })
+        );
+    }
+    assert_eq!(state["railway"]["cycles"], json!([]));
     observer.stop();
 }

@@ -247,8 +247,7 @@ fn find_limit(
     (Some(reason), front_index + 1 >= reply.authority.len())
 }
 
-/// Returns every cycle of the graph in which train `index` waits for `awaited[index]`. A train
-/// that waits for a switch which is withheld for itself is none.
+/// Returns every cycle of the graph in which train `index` waits for `awaited[index]`.
 pub fn find_cycles(awaited: &[Option<TrainId>]) -> Vec<Vec<TrainId>> {
     let mut is_visited = vec![false; awaited.len()];
     let (mut cycles, mut chain) = (Vec::new(), Vec::new());
@@ -260,9 +259,7 @@ pub fn find_cycles(awaited: &[Option<TrainId>]) -> Vec<Vec<TrainId>> {
             chain.push(train);
             next = awaited[train.0 as usize];
         }
-        if let Some(start_index) = chain.iter().position(|&train| Some(train) == next)
-            && start_index + 1 < chain.len()
-        {
+        if let Some(start_index) = chain.iter().position(|&train| Some(train) == next) {
             cycles.push(chain[start_index..].to_vec());
         }
     }

@@ -110,7 +110,6 @@ fn finds_each_cycle_once_without_the_trains_that_lead_to_it() {
         Some(5),
         Some(8),
         Some(7),
-        Some(9),
     ];
     let expected =
         [vec![1, 2, 3], vec![7, 8]].map(|cycle| Vec::from_iter(cycle.into_iter().map(TrainId)));
