@@ -11,6 +11,8 @@ from vumara import Client, SensorState
 class ImmediateReplica:
     """Replaces a `Connection`. It executes what is written at once, with the time as the height."""
 
+    is_ready, seal_lag_ms = True, 0
+
     def __init__(self, replica, sensor):
         self.replica, self.sensor = replica, sensor
         self.output, self.answers, self.stored_height = [], [], 0

@@ -192,12 +192,25 @@ class Client:
                 self.poll(MAX_POLL_TIMEOUT_S)
 
     def _send_inputs(self, now_ms: int) -> None:
+        # On a congested link the last copy or its answer still queues. A copy adds 7 answers.
+        delay_ms, is_resend_delayed = 2 * self._compute_seal_lag_ms(), False
         for device in self._devices.values():
-            for sent in filter(None, (device.poll_transmission(), device.poll_probe())):
+            inputs = (device.poll_transmission(delay_ms), device.poll_probe(delay_ms))
+            for sent in filter(None, inputs):
                 for connection in self._connections:
                     connection.queue_input(sent, device.keys, now_ms)
+            is_resend_delayed |= (
+                device.pending is not None and device.pending.next_send_ms <= now_ms
+            )
         for connection in self._connections:
+            if is_resend_delayed:
+                connection.request_seal(now_ms)
             connection.write_output(now_ms)
+
+    def _compute_seal_lag_ms(self) -> int:
+        """Return the ready connections' third shortest lag, which a correct replica's bounds."""
+        lags_ms = sorted(each.seal_lag_ms for each in self._connections if each.is_ready)
+        return lags_ms[QUORUM_SIZE - 1] if len(lags_ms) >= QUORUM_SIZE else 0
 
     def _wait_for_roster(self, class_index: int, index: int) -> None:
         """Follow the chain until it adds a device that has keys, and that the roster lacks.

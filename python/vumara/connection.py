@@ -119,14 +119,25 @@ class Connection:
         stream = self._stream
         return stream is not None and stream.challenge is not None and not stream.is_suspected
 
+    @property
+    def seal_lag_ms(self) -> int:
+        """A lower bound on the round trip. Unlike a ping, it measures a connection that is busy."""
+        return self._stream.seals.lag_ms if self._stream and self._stream.seals else 0
+
+    def request_seal(self, now_ms: int) -> None:
+        """Renew the nonce if that is due, and ping unless a frame arrives soon."""
+        stream = self._stream
+        if stream and stream.seals and self.is_ready and len(stream.output) < MAX_OUTPUT_SIZE:
+            stream.output += stream.seals.poll_nonce(now_ms)
+            self._ping_at_ms = min(self._ping_at_ms, now_ms + OVERDUE_MS)
+
     def queue_input(self, sent: Input, keys: DeviceKeys, now_ms: int) -> None:
         """Queue `sent`, or drop it if the connection is down or full. Devices resend."""
         stream = self._stream
         if stream and stream.challenge and self.is_ready and len(stream.output) < MAX_OUTPUT_SIZE:
             if stream.seals is None:
                 stream.seals = SealVerifier(self._cluster, self.replica, stream.challenge, keys)
-            stream.output += stream.seals.poll_nonce(now_ms)
-            self._ping_at_ms = min(self._ping_at_ms, now_ms + OVERDUE_MS)
+            self.request_seal(now_ms)
             # Without a copy, the nonce and the next ping still keep the replica's vote valid.
             if sent.kind is InputKind.COMMAND:
                 is_busy = stream.is_transferring or stream.seals.has_held_frames

@@ -38,6 +38,7 @@ class PendingInput:
     next_send_ms: int
     poll_delay_ms: int = 0
     """How long after `first_sent_ms` a poll first transmitted the input."""
+    last_sent_ms: int | None = None
 
 
 @dataclass(frozen=True)
@@ -123,12 +124,17 @@ class Device(ABC):
         for sent in filter(None, (self.pending, self._probe)):
             sent.voter.follow_cluster(cluster)
 
-    def poll_transmission(self) -> Input | None:
-        """Return the input that is due to be sent to all replicas, if any."""
+    def poll_transmission(self, min_interval_ms: int = 0) -> Input | None:
+        """Return the input that is due to be sent to all replicas, if any.
+
+        It is not resent within `min_interval_ms` of its last transmission.
+        """
         now_ms, pending = self._clock(), self.pending
         if pending is None or now_ms < pending.next_send_ms:
             return None
-        is_first = pending.next_send_ms == pending.first_sent_ms
+        if pending.last_sent_ms is not None and now_ms < pending.last_sent_ms + min_interval_ms:
+            return None
+        is_first, pending.last_sent_ms = pending.last_sent_ms is None, now_ms
         if is_first:
             pending.poll_delay_ms = now_ms - pending.first_sent_ms
         pending.next_send_ms = now_ms + (FIRST_RESEND_DELAY_MS if is_first else RESEND_INTERVAL_MS)
@@ -136,8 +142,8 @@ class Device(ABC):
             pending.next_send_ms = now_ms + UNCHANGED_RESEND_INTERVAL_MS
         return pending.input
 
-    def poll_probe(self) -> Input | None:
-        """Return a probe to send to all replicas, if one is due.
+    def poll_probe(self, delay_ms: int = 0) -> Input | None:
+        """Return a probe to send to all replicas, if one is due. `delay_ms` extends the interval.
 
         Replicas ignore the inputs of a lost session, which looks like an outage. An open would
         reveal the loss too, but two processes of one device would then fence each other forever.
@@ -149,7 +155,7 @@ class Device(ABC):
         if self.pending is None:
             if is_sensor or not self._heights.claim_refresh(now_ms):
                 return None
-        elif now_ms < self._probe_at_ms:
+        elif now_ms < self._probe_at_ms + delay_ms:
             return None
         self._probe_at_ms = now_ms + PROBE_INTERVAL_MS
         self._probe = self._create_open(PROBE_SESSION)

@@ -56,15 +56,15 @@ class Dispatcher(Device):
         super().reopen_session()
         self._pending_command = None
 
-    def poll_transmission(self) -> Input | None:
+    def poll_transmission(self, min_interval_ms: int = 0) -> Input | None:
         """Return the input that is due to be sent to all replicas, if any."""
         self._send_deferred()
-        return super().poll_transmission()
+        return super().poll_transmission(min_interval_ms)
 
-    def poll_probe(self) -> Input | None:
+    def poll_probe(self, delay_ms: int = 0) -> Input | None:
         """Return a probe to send to all replicas, also for a command that awaits a height."""
         if self._called_ms is None or not (self.is_open and self._is_deferred):
-            return super().poll_probe()
+            return super().poll_probe(delay_ms)
         now_ms = self._clock()
         if now_ms < self._height_probe_at_ms:
             return None

@@ -3,6 +3,8 @@
 They count while the process that cast them is known to be running: for `VOTE_LIFETIME_MS` after the
 client chose a nonce that the process has sealed. So the replicas of a certificate have all run
 within that time, however long the network has held their frames.
+
+A seal also measures the queues of both directions: its frame precedes the next nonce's arrival.
 """
 
 import hmac
@@ -33,6 +35,9 @@ class SealVerifier:
         """When the connection's votes stop counting. `None` if it has none that count."""
         self.is_behind = False
         """The last valid seal stated a link that the client lacks."""
+        self.lag_ms = 0
+        """How long the nonce after the last valid seal's had been on its way when that arrived."""
+        self._received_ms: int | None = None
         self._cluster, self._replica, self._keys = cluster, replica, keys
         self._prefix = bytes([FrameType.SEAL]) + challenge
         self._needs_key_proof = any(each.replica == replica for each in cluster.replaced_keys)
@@ -104,6 +109,7 @@ class SealVerifier:
         expected_tag = compute_mac(self._keys.keys[self._replica], self._prefix + seal[:12] + frame)
         if not hmac.compare_digest(tag, expected_tag):
             return []
+        self._measure_lag(nonce, now_ms)
         self.is_behind = number > self._cluster.configuration_number
         if self.is_behind or self._needs_key_proof:
             return []
@@ -126,3 +132,11 @@ class SealVerifier:
             frames_of_input.append((frame_type, body))
             self._held_size += len(frame) + len(seal)
         return []
+
+    def _measure_lag(self, nonce: bytes, now_ms: int) -> None:
+        times_ms, chosen_ms = self._nonce_times_ms.values(), self._nonce_times_ms.get(nonce)
+        next_ms = next((each for each in times_ms if chosen_ms is None or each > chosen_ms), now_ms)
+        if chosen_ms is None and self._received_ms is not None:
+            # The queues are longer than the nonces are kept, so they count as growing.
+            next_ms = min(next_ms, self._received_ms - self.lag_ms)
+        self.lag_ms, self._received_ms = now_ms - next_ms, now_ms

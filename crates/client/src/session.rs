@@ -281,7 +281,12 @@ impl<T: Tally> Session<T> {
         self.unanswered_check_count = self.unanswered_check_count.saturating_add(1);
         let timeout_us =
             (outbox.resends.get_timeout()).max(2 * outbox.links.get_round_trip(self.group));
-        let is_due = now >= self.last_sent_us + timeout_us;
+        let mut is_due = now >= self.last_sent_us + timeout_us;
+        // On a congested link the last copy or its answer still queues, and each copy adds 7 answers.
+        if is_due && now < self.last_sent_us + 2 * outbox.links.get_seal_lag(self.group) {
+            outbox.links.request_seals(now, self.group);
+            is_due = false;
+        }
         if is_due {
             (self.is_resent, self.last_sent_us) = (true, now);
             if outbox.resends.admit_resend(now, priority) {

@@ -2,6 +2,8 @@
 
 mod support;
 
+use std::collections::VecDeque;
+
 use support::*;
 use vumara_authority::{BlockId, Command, Restriction, RestrictionId};
 use vumara_client::{DeviceHandle, GroupId};
@@ -85,4 +87,25 @@ fn pause_of_a_replica_does_not_delay_the_next_copy() {
     mock.run_for(600 * MS);
     assert_eq!(mock.connections[&(GroupId(0), 6)], connection);
     assert_eq!(count_copies(&mock), 4);
+}
+
+#[test]
+fn input_is_not_resent_while_the_queues_grow_and_is_resent_once_they_have_drained() {
+    let query = Command::ShowRestriction {
+        id: RestrictionId(1),
+    };
+    let (mut mock, _) = start_command(&query, Behaviour::Backlogged);
+    let mut queue = VecDeque::new();
+    for step in 0..400 {
+        mock.run_for(50 * MS);
+        queue.extend((0..7).map(|index| (index, mock.seal_for_replica(index, &PONG_FRAME))));
+        for (index, bytes) in queue.drain(..7 * (step % 2)) {
+            mock.send_raw_bytes(index, &bytes);
+        }
+    }
+    let copy_count = count_copies(&mock);
+    assert!(copy_count <= 4, "copy_count={copy_count}");
+    mock.behaviours.fill(Behaviour::Responsive);
+    mock.run_for(500 * MS);
+    assert!(count_copies(&mock) > copy_count);
 }

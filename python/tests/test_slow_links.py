@@ -1,0 +1,43 @@
+"""Resends on a link whose queues are long, and after pauses that look the same."""
+
+import selectors
+from collections import deque
+
+import pytest
+from test_seals import MockCluster, MockSocket
+
+from vumara.wire import FrameType, pop_frame
+
+
+@pytest.fixture(autouse=True)
+def ignore_unregistration(monkeypatch):
+    monkeypatch.setattr(selectors.DefaultSelector, "unregister", lambda *_: None)
+    monkeypatch.setattr(MockSocket, "send", lambda *_: 0, raising=False)
+
+
+def read_frame_types(mock):
+    """Let the client send, and return the types of the frames that replica 6 then reads."""
+    mock.client._send_inputs(mock.clock())
+    output = bytearray(mock.sockets[6].connection._stream.output)
+    for each in mock.sockets:
+        each.seal_frame(FrameType.PONG)
+    return [frame[0] for frame in iter(lambda: pop_frame(output), None)]
+
+
+def test_input_is_not_resent_while_the_queues_grow_and_is_resent_once_they_have_drained():
+    mock, queue, frame_types = MockCluster(is_sensor=False), deque(), []
+    read_frame_types(mock)
+    for step in range(400):
+        mock.clock.now_ms += 50
+        frame_types += read_frame_types(mock)
+        queue.extend((each, each.seal_frame(FrameType.PONG)) for each in mock.sockets)
+        for _ in range(7 * (step % 2)):
+            socket, data = queue.popleft()
+            socket.deliver_bytes(data)
+    assert frame_types.count(FrameType.INPUT) <= 3
+    read_frame_types(mock)
+    mock.clock.now_ms += 150
+    assert FrameType.PING in read_frame_types(mock)
+    for each in mock.sockets:
+        each.send_frame(FrameType.PONG)
+    assert FrameType.INPUT in read_frame_types(mock)
