@@ -5,4 +5,5 @@
 - **Cause:** Both clients took the pause for the command's transfer time, and sent no copy for twice as long.
 - **Fix:** Only the time of a repeated copy, which follows a response of the replica, delays the next one. The stop then executed within 0.74 s in 5 of 5 runs.
 - **Test:** `pause_of_a_replica_does_not_delay_the_next_copy` in `crates/client/tests/slow_links.rs`.
-- **Cost:** A slow link may carry one more copy per replica. A pause that begins during a repeated copy still delays the next one.
+- **Cost:** A slow link may carry one more copy per replica.
+- **Later:** A pause during a repeated copy needed [another fix](bug-overlapping-pauses-delay-stop.md), which replaced this one.

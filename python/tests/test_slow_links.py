@@ -6,6 +6,7 @@ from collections import deque
 import pytest
 from test_seals import MockCluster, MockSocket
 
+from vumara import commands
 from vumara.wire import FrameType, pop_frame
 
 
@@ -41,3 +42,25 @@ def test_input_is_not_resent_while_the_queues_grow_and_is_resent_once_they_have_
     for each in mock.sockets:
         each.send_frame(FrameType.PONG)
     assert FrameType.INPUT in read_frame_types(mock)
+
+
+@pytest.mark.parametrize(("spread_ms", "expected"), [(0, True), (2_500, False)])
+def test_only_a_slow_copy_delays_the_next_one_and_a_pause_does_not(spread_ms, expected):
+    def send_pongs(frame_types):
+        for _ in range(frame_types.count(FrameType.PING)):
+            mock.sockets[6].send_frame(FrameType.PONG)
+
+    mock = MockCluster(is_sensor=False)
+    read_frame_types(mock)
+    mock.send_votes([4, 5, 6])
+    mock.device.send_command(commands.Impose(1, commands.StopBlocks(tuple(range(300)))))
+    send_pongs(read_frame_types(mock))
+    mock.clock.now_ms += 250
+    frame_types = read_frame_types(mock)
+    copy_index = frame_types.index(FrameType.INPUT)
+    mock.clock.now_ms += 2_500 - spread_ms
+    send_pongs(frame_types[:copy_index])
+    mock.clock.now_ms += spread_ms
+    send_pongs(frame_types[copy_index:])
+    mock.clock.now_ms += 500
+    assert (FrameType.INPUT in read_frame_types(mock)) == expected

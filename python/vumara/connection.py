@@ -143,9 +143,12 @@ class Connection:
                 is_busy = stream.is_transferring or stream.seals.has_held_frames
                 if not self._transfer.admit_copy(sent.header, stream.challenge, is_busy, now_ms):
                     return
+            is_long = len(sent.payload) > MAX_SHORT_SIZE
+            if is_long:
+                stream.write_ping()
             stream.output += sent.encode_frame(keys.keys[self.replica], stream.challenge)
             stream.answer_credit = min(stream.answer_credit + 1, MAX_ANSWER_CREDIT)
-            if len(sent.payload) > MAX_SHORT_SIZE:
+            if is_long:
                 stream.write_transfer_ping()
 
     def request_links(self, first_number: int, now_ms: int) -> None:
@@ -215,8 +218,7 @@ class Connection:
             if not data:
                 raise ConnectionError("the replica closed the connection; check the device keys")
             stream, frame_count = self._keep_socket(source, now_ms), 0
-            if stream.is_transferring:
-                self._transfer.record_progress(now_ms)
+            self._transfer.record_response(now_ms, stream.is_transferring)
             stream.input += data
             while stream is self._stream and (frame := pop_frame(stream.input)):
                 frame_count += frame[0] != FrameType.SEAL

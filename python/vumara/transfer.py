@@ -6,6 +6,8 @@ replacements would add bytes faster than such a link carries them. This module p
 
 from dataclasses import dataclass
 
+from .config import REPLICA_COUNT
+
 MAX_SHORT_SIZE = 1_024
 """A payload or frame with more bytes than this is long."""
 TRANSFER_TIMEOUT_MS = 20_000
@@ -21,7 +23,8 @@ class CommandTransfer:
     """Identifies the connection that got the newest copy."""
     sent_ms: int = 0
     next_copy_ms: int = 0
-    is_first_copy: bool = True
+    responded_ms: int | None = None
+    """When the first bytes arrived after the newest copy. A long copy follows a Ping."""
     was_interrupted: bool = False
     """A connection was suspected during a long frame.
 
@@ -34,21 +37,24 @@ class CommandTransfer:
         is_early = is_busy or now_ms < self.next_copy_ms
         if is_repetition and is_early and now_ms < self.sent_ms + TRANSFER_TIMEOUT_MS:
             return False
-        self.is_first_copy = header != self.header
-        self.was_interrupted &= not self.is_first_copy
-        self.header, self.challenge = header, challenge
+        self.was_interrupted &= header == self.header
+        self.header, self.challenge, self.responded_ms = header, challenge, None
         self.sent_ms = self.next_copy_ms = now_ms
         return True
 
-    def record_progress(self, now_ms: int) -> None:
-        """Record that a long frame was crossing until `now_ms`.
+    def record_response(self, now_ms: int, was_crossing: bool) -> None:
+        """Record that bytes arrived at `now_ms`.
 
-        The connection then pauses for twice the time that it took, which leaves the link to those
-        that have not finished. A first copy proves no slow link, since the replica may have been
-        paused.
+        If a long frame `was_crossing`, the connection then pauses for twice the time that it took,
+        which leaves the link to those that have not finished. The time before the first response
+        counts only as far as the other connections' frames explain it, since the replica may have
+        been paused.
         """
-        if not self.is_first_copy:
-            self.next_copy_ms = now_ms + 2 * (now_ms - self.sent_ms)
+        if self.responded_ms is None:
+            self.responded_ms = now_ms
+        if was_crossing:
+            own_ms = now_ms - self.responded_ms
+            self.next_copy_ms = now_ms + 2 * min(now_ms - self.sent_ms, REPLICA_COUNT * own_ms)
 
     def explains_silence(self, now_ms: int) -> bool:
         """Return whether a long frame that is crossing explains the connection's silence."""

@@ -83,10 +83,40 @@ fn pause_of_a_replica_does_not_delay_the_next_copy() {
     let connection = mock.connections[&(GroupId(0), 6)];
     mock.now += 2_500 * MS;
     mock.behaviours.fill(Behaviour::Responsive);
-    mock.send_bytes(6, &PONG_FRAME.repeat(2));
+    mock.send_bytes(6, &PONG_FRAME.repeat(mock.ping_counts[6]));
     mock.run_for(600 * MS);
     assert_eq!(mock.connections[&(GroupId(0), 6)], connection);
     assert_eq!(count_copies(&mock), 4);
+}
+
+#[test]
+fn pause_during_a_repeated_copy_does_not_delay_the_next_one() {
+    let (mut mock, _) = start_command(&create_area_stop(), Behaviour::Responsive);
+    mock.run_for(200 * MS);
+    mock.behaviours.fill(Behaviour::Backlogged);
+    let ping_count = mock.ping_counts[6];
+    mock.run_for(100 * MS);
+    assert_eq!(count_copies(&mock), 2);
+    mock.now += 2_500 * MS;
+    mock.behaviours.fill(Behaviour::Responsive);
+    mock.send_bytes(6, &PONG_FRAME.repeat(mock.ping_counts[6] - ping_count));
+    mock.run_for(600 * MS);
+    assert_eq!(count_copies(&mock), 5);
+}
+
+#[test]
+fn slow_copy_delays_the_next_one_by_twice_its_time() {
+    let (mut mock, _) = start_command(&create_area_stop(), Behaviour::Backlogged);
+    // The pongs before and after the copy.
+    for delay_ms in [100, 40] {
+        mock.run_for(delay_ms * MS);
+        mock.send_bytes(6, &PONG_FRAME);
+    }
+    mock.behaviours.fill(Behaviour::Responsive);
+    for (duration_ms, expected) in [(270, 1), (250, 2)] {
+        mock.run_for(duration_ms * MS);
+        assert_eq!(count_copies(&mock), expected);
+    }
 }
 
 #[test]

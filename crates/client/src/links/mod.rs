@@ -235,8 +235,8 @@ impl Links {
             is_resumed: matches!(liveness, Liveness::Suspected { .. }),
         };
         let link = self.get_link(id);
-        if was_transferring && let Some(transfer) = &mut link.transfer {
-            transfer.record_progress(now);
+        if let Some(transfer) = &mut link.transfer {
+            transfer.record_response(now, was_transferring);
         }
         link.round_trip_us = match liveness {
             Liveness::Confirmed => link.round_trip_us,

@@ -36,6 +36,7 @@ impl Links {
         let is_sheddable = input.header.is_unchanged_report();
         let is_paced = input.header.kind == InputKind::Command
             && group.device_count < MIN_GATEWAY_DEVICE_COUNT;
+        let is_long = is_paced && input.payload().len() > MAX_SHORT_BYTES;
         let mut recipients = ReplicaMask::default();
         let mut secrets = ArrayVec::<_, REPLICA_COUNT>::new();
         for replica in replicas.iter() {
@@ -65,6 +66,10 @@ impl Links {
                 {
                     continue;
                 }
+                if is_long {
+                    super::request_flush(&mut self.actions, stream, (group_id, replica));
+                    stream.write_ping();
+                }
                 recipients.insert(replica);
                 secrets.push((keys.keys[replica.index()], challenge));
             }
@@ -88,7 +93,7 @@ impl Links {
         } else if was_empty {
             self.staged_groups.push(group_id);
         }
-        if is_paced && input.payload().len() > MAX_SHORT_BYTES {
+        if is_long {
             for replica in recipients.iter() {
                 if let Some(stream) = &mut self.get_link((group_id, replica)).stream {
                     stream.write_transfer_ping();

@@ -3,7 +3,7 @@
 //! Each copy causes another answer, and a ping queues behind both. So the usual resends and
 //! replacements would add bytes faster than such a link carries them.
 
-use vumara_protocol::{Input, InputHeader};
+use vumara_protocol::{Input, InputHeader, REPLICA_COUNT};
 
 use super::stream::Stream;
 use crate::Micros;
@@ -19,7 +19,8 @@ pub(super) struct CommandTransfer {
     attempt: u32,
     sent_us: Micros,
     next_copy_us: Micros,
-    is_first_copy: bool,
+    /// When the first bytes arrived after the newest copy. A long copy follows a ping.
+    responded_us: Option<Micros>,
     /// A connection was suspected during a long frame. If the replica responds afterwards, it is
     /// reachable, and the link is taken to be slow.
     pub(super) was_interrupted: bool,
@@ -47,19 +48,23 @@ impl CommandTransfer {
                 attempt: stream.attempt,
                 sent_us: now,
                 next_copy_us: now,
-                is_first_copy: previous.is_none(),
+                responded_us: None,
                 was_interrupted: previous.is_some_and(|it| it.was_interrupted),
             }));
         }
         !is_early
     }
 
-    /// Records that a long frame was crossing until `now`. The connection then pauses for twice
-    /// the time that it took, which leaves the link to those that have not finished. A first copy
-    /// proves no slow link, since the replica may have been paused.
-    pub(super) fn record_progress(&mut self, now: Micros) {
-        if !self.is_first_copy {
-            self.next_copy_us = now + 2 * now.saturating_sub(self.sent_us);
+    /// Records that bytes arrived at `now`. If a long frame `was_crossing`, the connection then pauses
+    /// for twice the time that it took, which leaves the link to those that have not finished.
+    ///
+    /// The time before the first response counts only as far as the other connections' frames explain
+    /// it, since the replica may have been paused.
+    pub(super) fn record_response(&mut self, now: Micros, was_crossing: bool) {
+        let own_us = now.saturating_sub(*self.responded_us.get_or_insert(now));
+        if was_crossing {
+            let elapsed_us = now.saturating_sub(self.sent_us);
+            self.next_copy_us = now + 2 * elapsed_us.min(REPLICA_COUNT as Micros * own_us);
         }
     }
 
