@@ -118,6 +118,10 @@ class DeviceProxies:
         for key in list(self._selector.get_map().values()):
             key.fileobj.close()
 
+    @property
+    def has_connections(self) -> bool:
+        return bool(self._streams)
+
     def hold_traffic(self, replicas=range(REPLICA_COUNT)) -> None:
         self.held_inputs, self.held_answers = set(replicas), set(replicas)
 

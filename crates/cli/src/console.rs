@@ -112,14 +112,16 @@ impl ConsoleArguments {
     }
 
     pub fn connect(&self, config: &ClusterConfig) -> Result<Console> {
+        let started_us = vumara_client::read_monotonic_us();
         let (keys, newest) = self.load_keys(config)?;
         let timeout = Duration::from_secs(self.timeout_s);
         let Some(DeviceClass::Dispatcher(index)) = newest.roster.classify_device(keys.device)
         else {
             unreachable!("load_keys() selects a dispatcher");
         };
-        let client = DispatcherClient::connect(&ServiceConfig::from(&newest), keys, timeout)
+        let mut client = DispatcherClient::connect(&ServiceConfig::from(&newest), keys, timeout)
             .context("cannot open the dispatcher's session, so no command was sent")?;
+        client.backdate_commands(Some(started_us));
         Ok(Console {
             client,
             dispatcher: DispatcherId(index),

@@ -19,16 +19,30 @@ const FIRST_PROBE_INTERVAL_US: Micros = 250_000;
 #[derive(Clone, Copy)]
 pub(crate) struct CommandDate {
     called_us: Micros,
-    /// The newest height at `called_us`.
+    /// The newest height at `called_us`, or one that was known within [`MAX_WAIT_US`] of it.
     known_height: u64,
     /// When a command that has no height yet needs the next probe, or ends its wait.
     pub(crate) next_check_us: Micros,
 }
 
 impl CommandDate {
-    /// Returns `None` if the command in `payload` never needs a second dispatcher.
-    pub(crate) fn start(now: Micros, payload: &[u8], heights: &CertifiedHeights) -> Option<Self> {
-        let may_need_confirmation = match Command::decode(payload) {
+    /// Returns the date of a command that counts as called at `called_us`, which is at most `now`.
+    pub(crate) fn new(now: Micros, called_us: Micros, heights: &CertifiedHeights) -> Self {
+        let is_overdue = now >= called_us.saturating_add(MAX_WAIT_US);
+        Self {
+            called_us: called_us.min(now),
+            known_height: if is_overdue {
+                0
+            } else {
+                heights.get_newest_height()
+            },
+            next_check_us: now,
+        }
+    }
+
+    /// Returns whether the command in `payload` may need a second dispatcher.
+    pub(crate) fn is_needed(payload: &[u8]) -> bool {
+        match Command::decode(payload) {
             Ok(command) => matches!(
                 command,
                 Command::Lift { .. }
@@ -43,12 +57,7 @@ impl CommandDate {
                 ClusterCommand::decode(payload),
                 Ok(ClusterCommand::ProposeChange { .. })
             ),
-        };
-        may_need_confirmation.then(|| Self {
-            called_us: now,
-            known_height: heights.get_newest_height(),
-            next_check_us: now,
-        })
+        }
     }
 
     /// Returns the reference height for a transmission at `now`, or `None` to wait for a probe.

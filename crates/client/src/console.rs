@@ -9,7 +9,7 @@ use vumara_change::{
 };
 use vumara_protocol::DeviceId;
 
-use crate::{Certified, ClientError, DispatcherClient};
+use crate::{Certified, ClientError, DispatcherClient, read_monotonic_us};
 
 /// The time between two queries while a new key's tick is ahead.
 const ACTIVATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -42,12 +42,23 @@ impl From<ClusterReply> for ConsoleError {
 /// `timeout` limits the wait for each reply.
 impl DispatcherClient {
     /// Proposes `change`. Returns whether that confirmed another dispatcher's proposal: the change
-    /// is then applied, and [`Self::publish_change`] must follow.
+    /// is then applied, and [`Self::publish_change`] must follow. The time that its parts take counts
+    /// against the confirmation window.
     pub fn propose_change(
         &mut self,
         change: &Change,
         timeout: Duration,
     ) -> Result<bool, ConsoleError> {
+        if self.is_backdated {
+            return self.send_change(change, timeout);
+        }
+        self.backdate_commands(Some(read_monotonic_us()));
+        let result = self.send_change(change, timeout);
+        self.backdate_commands(None);
+        result
+    }
+
+    fn send_change(&mut self, change: &Change, timeout: Duration) -> Result<bool, ConsoleError> {
         let mut reply = ClusterReply::PartStored;
         for command in ClusterCommand::split_change(change) {
             if reply == ClusterReply::PartStored {

@@ -33,6 +33,8 @@ pub(crate) struct SignedDevice {
     deferred_payload: Option<Vec<u8>>,
     /// Present if `last_ticket` is a command that may need a second dispatcher.
     command_date: Option<CommandDate>,
+    /// The date of every later command, instead of that of its call.
+    pub(crate) fixed_date: Option<CommandDate>,
     certified: CertifiedAnswer,
 }
 
@@ -44,6 +46,7 @@ impl SignedDevice {
             last_ticket: Ticket::default(),
             deferred_payload: None,
             command_date: None,
+            fixed_date: None,
             certified: CertifiedAnswer::default(),
         }
     }
@@ -88,7 +91,8 @@ impl SignedDevice {
         outbox: &mut Outbox,
     ) -> Ticket {
         if !self.is_train() {
-            self.command_date = CommandDate::start(now, &payload, &outbox.heights);
+            let date = (self.fixed_date).unwrap_or(CommandDate::new(now, now, &outbox.heights));
+            self.command_date = CommandDate::is_needed(&payload).then_some(date);
         }
         self.deferred_payload = Some(payload);
         self.last_ticket.advance();

@@ -88,3 +88,26 @@ fn delayed_answer_does_not_date_the_next_command() {
     mock.send_answer(&[0, 1, 2], &answer);
     assert_eq!(mock.get_last_input().header.reference_height, 500);
 }
+
+#[test]
+fn backdated_command_takes_no_height_that_arrived_over_7_s_after_its_decision() {
+    for (session_wait_ms, later_wait_ms, expected) in
+        [(6_900, 0, 10), (0, 8_000, 10), (7_000, 0, 0)]
+    {
+        let mut mock = MockCluster::new();
+        let (keys, decided_us) = (derive_keys(ROSTER.device_count() - 1, 0), mock.now);
+        let dispatcher = mock.client.add_dispatcher(GroupId(0), keys).unwrap();
+        mock.now += session_wait_ms * MS;
+        (mock.client).open_session(mock.now, DeviceHandle::Dispatcher(dispatcher));
+        let open = mock.get_last_input();
+        mock.send_answer(&[0, 1, 2], &create_answer(&open, Vec::new()));
+        (mock.client).backdate_commands(mock.now, dispatcher, Some(decided_us));
+        mock.now += later_wait_ms * MS;
+        (mock.client.send_command(mock.now, dispatcher, &REMOVAL)).unwrap();
+        let header = mock.get_last_input().header;
+        assert_eq!(
+            (header.kind, header.reference_height),
+            (InputKind::Command, expected)
+        );
+    }
+}

@@ -16,6 +16,7 @@ use vumara_protocol::{
     get_layout_tag,
 };
 
+use crate::command_date::CommandDate;
 use crate::device_table::DeviceTable;
 use crate::heights::CertifiedHeights;
 use crate::links::Links;
@@ -364,6 +365,18 @@ impl Client {
         command: &ClusterCommand,
     ) -> Result<Ticket, UsageError> {
         self.send_dispatcher_input(now, dispatcher, command)
+    }
+
+    /// Lets all later commands of `dispatcher` count as called at `decided_us`, so that the time since
+    /// then counts against their confirmation window. `None` ends that.
+    pub fn backdate_commands(
+        &mut self,
+        now: Micros,
+        dispatcher: DispatcherHandle,
+        decided_us: Option<Micros>,
+    ) {
+        self.dispatchers[dispatcher.0 as usize].fixed_date =
+            decided_us.map(|decided_us| CommandDate::new(now, decided_us, &self.outbox.heights));
     }
 
     fn send_dispatcher_input(
