@@ -145,6 +145,28 @@ def test_unanswered_link_request_is_repeated_after_a_second(mock):
         assert bool(mock.sockets[4].frames.pop(FrameType.LINK_REQUEST, None)) == expected
 
 
+@pytest.mark.parametrize(
+    ("announced_number", "last_number", "expected"),
+    [(0, 1, [False, False]), (3, 2, [True, False]), (3, 3, [False, False])],
+)
+def test_moved_replica_keeps_its_connection_only_while_it_serves_later_links(
+    mock, announced_number, last_number, expected
+):
+    connection = mock.sockets[0].connection
+    mock.sockets[0].deliver_bytes(encode_frame(FrameType.LINK, struct.pack("<I", announced_number)))
+    moved = dataclasses.replace(CLUSTER.replicas[0], address=("127.0.0.1", 1))
+    for number in range(1, last_number + 1):
+        connection.check_timeout(2_000 * number)
+        assert connection.is_ready
+        cluster = dataclasses.replace(
+            CLUSTER, replicas=(moved, *CLUSTER.replicas[1:]), configuration_number=number
+        )
+        connection.follow_cluster(cluster, 2_000 * number)
+    for delay_ms, is_ready in zip([2_999, 3_000], expected, strict=True):
+        connection.check_timeout(2_000 * last_number + delay_ms)
+        assert connection.is_ready == is_ready
+
+
 @pytest.mark.parametrize("is_followed_online", [False, True])
 @pytest.mark.parametrize(
     ("signer", "proven_device", "expected"),
@@ -155,7 +177,7 @@ def test_rekeyed_replica_acknowledges_only_after_it_has_signed_for_the_sensors_k
 ):
     cluster = replace_key(CLUSTER, 4)
     mock = MockCluster(True, CLUSTER if is_followed_online else cluster)
-    mock.sockets[4].connection.follow_cluster(cluster)
+    mock.sockets[4].connection.follow_cluster(cluster, mock.clock())
     vote = mock.seal_vote(4)
     if signer:
         digest = compute_hash(b"vumara device key", derive_keys(proven_device).keys[4])

@@ -261,7 +261,7 @@ class Client:
             for device in self._devices.values():
                 device.follow_cluster(self.cluster)
             for connection in self._connections:
-                connection.follow_cluster(self.cluster)
+                connection.follow_cluster(self.cluster, self._clock())
 
     def _handle_frame(self, connection: Connection, frame_type: int, body: bytes) -> None:
         if frame_type == FrameType.HELLO:

@@ -25,6 +25,8 @@ IDLE_PING_DELAY_MS = 20_000
 PONG_TIMEOUT_MS = 200
 """A connection is suspected if its pong takes this much longer than its last round trip."""
 MAX_ROUND_TRIP_MS = 1_000
+LINK_TIMEOUT_MS = 3_000
+"""How long a connection to a replica's former address may take for each link that it announced."""
 MAX_ATTEMPT_RANK = 5
 """Attempt `n` replaces the last one with as many trailing zero bits in its number, up to this.
 
@@ -55,6 +57,10 @@ class _Stream:
     """The first link of the last request for links."""
     next_link_request_ms: int = 0
     """When that request may be repeated."""
+    announced_number: int = 0
+    """The highest number of a Link frame."""
+    closes_at_ms: int | None = None
+    """Present if the replica has moved: when the connection ends, unless the chain advances."""
     answer_credit: int = 0
     """The inputs that were sent, less the frames that were read."""
     seals: SealVerifier | None = None
@@ -165,16 +171,24 @@ class Connection:
                 FrameType.LINK_REQUEST, first_number.to_bytes(4, "little")
             )
 
-    def follow_cluster(self, cluster: Cluster) -> None:
-        """Use the addresses of `cluster`, and reconnect if the replica has moved."""
+    def follow_cluster(self, cluster: Cluster, now_ms: int) -> None:
+        """Use the addresses of `cluster`, and reconnect if the replica has moved.
+
+        A later link may move it back, so a connection that has announced one stays for as long as
+        the chain advances.
+        """
         old, new = (each.replicas[self.replica] for each in (self._cluster, cluster))
         self._cluster = cluster
         if self._stream and self._stream.seals:
             self._stream.seals.follow_cluster(cluster)
         if old.public_key != new.public_key:
             self._handle_loss(self.replica)
-        if old.address != new.address:
-            self.close()
+        stream = self._stream
+        if old.address != new.address or (stream and stream.closes_at_ms is not None):
+            if stream and stream.announced_number > cluster.configuration_number:
+                stream.closes_at_ms = now_ms + LINK_TIMEOUT_MS
+            else:
+                self.close()
 
     def expire_votes(self, now_ms: int) -> bool:
         """Discard the replica's votes unless a seal is recent, and return whether they count."""
@@ -236,6 +250,9 @@ class Connection:
     def check_timeout(self, now_ms: int) -> None:
         """Suspect a connection whose Hello or Pong is overdue. Call this after reading."""
         stream, timeout_ms = self._stream, PONG_TIMEOUT_MS + self._round_trip_ms
+        if stream and stream.closes_at_ms is not None and now_ms >= stream.closes_at_ms:
+            self.close()
+            return
         if stream is None or stream.waiting_since_ms is None:
             return
         if now_ms - stream.waiting_since_ms >= timeout_ms:
@@ -320,6 +337,9 @@ class Connection:
         self._ping_at_ms = now_ms + IDLE_PING_DELAY_MS
         if was_suspected and frame_type != FrameType.HELLO:
             self._handle_frame(self, FrameType.HELLO, b"")
+        if frame_type == FrameType.LINK:
+            number = int.from_bytes(body[:4], "little")
+            stream.announced_number = max(stream.announced_number, number)
         if frame_type in (FrameType.HELLO, FrameType.LINK):
             self._handle_frame(self, frame_type, body)
         elif stream.seals:

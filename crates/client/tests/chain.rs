@@ -156,6 +156,33 @@ fn unanswered_link_request_is_repeated_after_a_second() {
 }
 
 #[test]
+fn moved_replica_keeps_its_connection_only_while_it_serves_later_links() {
+    for (is_announced, is_served, expected) in [
+        (false, false, [2, 2]),
+        (true, false, [1, 2]),
+        (true, true, [2, 2]),
+    ] {
+        let mut mock = MockCluster::new();
+        mock.add_train(0);
+        let links = [1, 2].map(|number| encode_link(&mock, number, &[4, 5, 6], number - 1));
+        if is_announced {
+            mock.send_raw_bytes(0, &links[1]);
+        }
+        mock.send_raw_bytes(0, &links[0]);
+        if is_served {
+            mock.run_for(2_000 * MS);
+            assert_eq!(mock.connect_counts[0], 1);
+            mock.send_raw_bytes(0, &links[1]);
+        }
+        let counts = [100, 3_000].map(|delay_ms| {
+            mock.run_for(delay_ms * MS);
+            mock.connect_counts[0]
+        });
+        assert_eq!(counts, expected);
+    }
+}
+
+#[test]
 fn all_old_keys_together_certify_nothing_after_the_links() {
     let mut mock = MockCluster::new();
     let train = mock.add_train(0);

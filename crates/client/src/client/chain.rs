@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use vumara_authority::Encoding;
 use vumara_change::{Link, SignedLink};
+use vumara_protocol::Cluster;
 use vumara_protocol::frame::LinkFrame;
-use vumara_protocol::{Cluster, ReplicaId};
 
 use super::Client;
 use crate::voter::SignatureChecker;
-use crate::{ConnectionError, ConnectionId, Event, GroupId, Micros};
+use crate::{ConnectionError, ConnectionId, Event, Micros};
 
 impl Client {
     /// Returns the keys and roster of the newest configuration that the client has verified.
@@ -32,9 +32,9 @@ impl Client {
     ) -> Result<(), ConnectionError> {
         let next_number = self.cluster.configuration_number + 1;
         if frame.number > next_number {
-            self.outbox
-                .links
-                .request_links(now, connection, next_number);
+            let links = &mut self.outbox.links;
+            links.record_announcement(connection, frame.number);
+            links.request_links(now, connection, next_number);
         } else if frame.number == next_number {
             let signed_link =
                 SignedLink::decode(frame.encoding).or(Err(ConnectionError::UnexpectedFrame))?;
@@ -47,25 +47,17 @@ impl Client {
                 self.outbox.links.require_key_proof(replica);
                 self.discard_votes_of_lost_connections();
             }
+            let mut moved = None;
             if let Some(replica) = &link.amendment.replica
                 && let Some(addresses) = replica.addresses
             {
                 self.moved_addresses[replica.index.index()] = Some(addresses.device);
-                self.reconnect_replica(now, replica.index);
+                moved = Some(replica.index);
             }
+            (self.outbox.links).close_moved_connections(now, next_number, moved);
             self.link = Some(link);
             (self.outbox.events).push_back(Event::Reconfigured(signed_link.into()));
         }
         Ok(())
-    }
-
-    /// Whatever still answers at the old address is no longer this replica.
-    fn reconnect_replica(&mut self, now: Micros, replica: ReplicaId) {
-        let links = &mut self.outbox.links;
-        for group in (0..self.group_members.len() as u32).map(GroupId) {
-            if let Some(connection) = links.get_connection(group, replica) {
-                links.replace_connection(now, connection, ConnectionError::Moved);
-            }
-        }
     }
 }

@@ -315,6 +315,41 @@ impl Links {
         }
     }
 
+    /// Records that the replica of `connection` has the links up to `number`.
+    pub(crate) fn record_announcement(&mut self, connection: ConnectionId, number: u32) {
+        if let Some(stream) = self.find_stream(connection) {
+            stream.announced_number = stream.announced_number.max(number);
+        }
+    }
+
+    /// Ends the connections to former addresses after link `number`, which may move a replica.
+    /// Whatever still answers there is no longer that replica. But a later link may move it back, so
+    /// a connection that has announced one stays for as long as the chain advances.
+    pub(crate) fn close_moved_connections(
+        &mut self,
+        now: Micros,
+        number: u32,
+        moved: Option<ReplicaId>,
+    ) {
+        for group in (0..self.groups.len() as u32).map(GroupId) {
+            for replica in ReplicaId::all() {
+                let link = &mut self.groups[group.0 as usize].links[replica.index()];
+                let Some(stream) = (link.stream.as_mut())
+                    .filter(|stream| moved == Some(replica) || stream.closes_at_us.is_some())
+                else {
+                    continue;
+                };
+                if stream.announced_number > number {
+                    stream.closes_at_us = Some(now + CLOSE_TIMEOUT_US);
+                    watch_link(&mut self.watched, &mut link.is_watched, (group, replica));
+                } else {
+                    let connection = create_id((group, replica), stream.attempt);
+                    self.replace_connection(now, connection, ConnectionError::Moved);
+                }
+            }
+        }
+    }
+
     /// Returns the total stalled time. A busy client that polls is called at every sweep.
     fn record_poll(&mut self, now: Micros) -> Micros {
         let gap_us = now.saturating_sub(std::mem::replace(&mut self.polled_us, now));
@@ -481,6 +516,10 @@ impl Links {
             return link.is_watched;
         };
         let connection = create_id(id, stream.attempt);
+        if stream.closes_at_us.is_some_and(|end_us| now >= end_us) {
+            self.replace_connection(now, connection, ConnectionError::Moved);
+            return true;
+        }
         stream.flow.set_stalled_time(self.stalled_us);
         let mut needs_ping = stream.flow.poll_ping(now);
         match stream.liveness {
@@ -490,7 +529,7 @@ impl Links {
                 }
                 return true;
             }
-            Liveness::Confirmed => link.is_watched = false,
+            Liveness::Confirmed => link.is_watched = stream.closes_at_us.is_some(),
             Liveness::Awaiting { since_us } if now >= since_us + OVERDUE_US => {
                 (stream.liveness, needs_ping) = (Liveness::Pinged { since_us: now }, true);
             }

@@ -42,6 +42,10 @@ pub(super) struct Stream {
     pub(super) requested_number: u32,
     /// When that request may be repeated.
     pub(super) next_link_request_us: Micros,
+    /// The highest number of a link that has arrived here too early.
+    pub(super) announced_number: u32,
+    /// Present if the replica has moved: when the connection ends, unless the chain advances.
+    pub(super) closes_at_us: Option<Micros>,
     pub(super) partial_frame: Vec<u8>,
     /// An input was dropped because `output` was full.
     pub(super) has_overflowed: bool,
@@ -66,6 +70,8 @@ impl Stream {
             written_byte_count: 0,
             requested_number: 0,
             next_link_request_us: 0,
+            announced_number: 0,
+            closes_at_us: None,
             partial_frame: Vec::new(),
             has_overflowed: false,
             is_grouping: false,
