@@ -172,14 +172,18 @@ pub struct Console {
 }
 
 impl Console {
-    /// Adds the changes that the replicas have announced to `config`. Returns whether there were any.
-    pub fn follow_changes(&mut self, config: &mut ClusterConfig) -> Result<bool> {
-        let known_number = config.number();
-        if self.client.get_configuration_number() > known_number {
+    /// Gives `config` the current devices and layout. It publishes a pending change that alters them.
+    pub fn follow_changes(&mut self, config: &mut ClusterConfig) -> Result<()> {
+        let (published_number, unpublished_link) = self.client.show_configuration(self.timeout)?;
+        self.fetch_changes(config, published_number)?;
+        if unpublished_link.is_some_and(|link| {
+            link.amendment.device_counts != config.roster.counts()
+                || link.amendment.layout_digest != config.layout_digest
+        }) {
             let number = self.client.publish_change(self.timeout)?;
             self.fetch_changes(config, number)?;
         }
-        Ok(config.number() > known_number)
+        Ok(())
     }
 
     /// Adds the changes up to `last_number` to `config`.

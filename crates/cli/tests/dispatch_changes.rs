@@ -123,6 +123,18 @@ fn a_stop_covers_every_live_block_while_a_change_is_unpublished() {
 }
 
 #[test]
+fn keys_list_has_the_devices_of_an_unpublished_change() {
+    let cluster = start_with_unpublished_layout("");
+    let line = "keys list --class=sensor --json --timeout-s=60";
+    let mut names: Vec<_> = (expect_status(&cluster, line, 0).lines())
+        .map(|line| serde_json::from_str::<Value>(line).unwrap())
+        .map(|record| record["name"].as_str().unwrap().to_owned())
+        .collect();
+    names.sort();
+    assert_eq!(names.join(" "), "B0 B1 B2 B3 B4 B5a B5b B6 B7 B8");
+}
+
+#[test]
 fn the_audit_log_lists_a_stop_of_a_retired_block_under_its_successors() {
     let cluster = start_with_unpublished_layout("");
     let _observer = cluster.start_observer();
