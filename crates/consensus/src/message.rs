@@ -7,6 +7,7 @@ use crate::reservation::RecentStatements;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::io;
 use std::sync::Arc;
+use vumara_protocol::frame::Acknowledgement;
 use vumara_protocol::{
     Answer, Ballot, Batch, BatchId, Certificate, Checkpoint, CheckpointVote, Digest,
     EquivocationProof, HashDomain, InputHeader, Outcome, PackedInputs, Priority, ReplicaId,
@@ -295,6 +296,17 @@ pub enum ResultContents {
     },
     /// To a train or a dispatcher.
     Answer(Arc<Answer>),
+}
+
+impl From<&Acknowledgement> for ResultContents {
+    fn from(acknowledgement: &Acknowledgement) -> Self {
+        Self::Acknowledgement {
+            outcome: acknowledgement.outcome,
+            session: acknowledgement.session,
+            height: acknowledgement.height,
+            batch_time_ms: acknowledgement.batch_time_ms,
+        }
+    }
 }
 
 impl InputResult {

@@ -68,6 +68,7 @@ impl Executor {
             batch: executed.batch,
             result: root_prefix.map(u64::from_le_bytes),
         });
+        self.failed_opens.record_batch(&executed);
         if self.is_reply_enabled {
             self.responder.record_batch(&executed);
             let outboxes = &mut self.output.outboxes;

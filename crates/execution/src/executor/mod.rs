@@ -1,6 +1,7 @@
 //! The execution thread's logic: commands from ordering in, events and answers out.
 
 mod batch_job;
+mod failed_opens;
 mod reconfiguration;
 mod relay;
 mod replies;
@@ -15,6 +16,7 @@ pub use routes::MAX_ROUTES_PER_DEVICE;
 use crate::state::get_roster;
 use crate::state::table::DeviceTable;
 use crate::{Arrival, CheckpointJob, Implementation, Outbox, StateMachine};
+use failed_opens::FailedOpens;
 use relay::{Requester, Responder};
 use replies::Replies;
 use routes::Routes;
@@ -73,6 +75,7 @@ pub struct Executor {
     unchecked_devices: BTreeSet<DeviceId>,
     is_reply_enabled: bool,
     routes: Routes,
+    failed_opens: FailedOpens,
     replies: Replies,
     requester: Requester,
     responder: Responder,
@@ -101,6 +104,7 @@ impl Executor {
             configuration,
             implementation,
             routes: Routes::new(table.clone()),
+            failed_opens: FailedOpens::default(),
             table,
             state: None,
             is_executing: false,
@@ -125,6 +129,14 @@ impl Executor {
         arrivals.retain(|arrival| arrival.header.device.0 < self.table.device_count());
         let state = self.state.as_ref().filter(|_| self.is_reply_enabled);
         for arrival in (self.table).iter_prefetched(arrivals.iter(), |item| item.header.device) {
+            // A connection that already had the route has got the answer, or gets it with the others.
+            if let Some(result) = self.failed_opens.find_result(&arrival.header)
+                && self.is_replying()
+                && !self.routes.add_route(arrival)
+            {
+                (self.replies).send_result(result, arrival.connection, &mut self.output.outboxes);
+                continue;
+            }
             let Some(state) = state else {
                 let is_resent = self.routes.add_route(arrival);
                 if self.is_executing && self.is_reply_enabled {
@@ -204,6 +216,7 @@ impl Executor {
     fn restore_state(&mut self, image: &SnapshotImage) {
         self.state = None;
         self.replies.discard_resends();
+        self.failed_opens = FailedOpens::default();
         let (table, batch) = (self.table.clone(), image.checkpoint.batch);
         let cluster = &self.replies.identity.cluster;
         match StateMachine::restore_into(
@@ -225,6 +238,13 @@ impl Executor {
 
     /// Answers the inputs that arrived and were executed while this replica was not replying.
     fn answer_waiting_routes(&mut self) {
+        if self.is_replying() {
+            for result in self.failed_opens.iter_results() {
+                self.routes.resolve_routes(&result.input, false, |route| {
+                    (self.replies).send_result(result, route.connection, &mut self.output.outboxes);
+                });
+            }
+        }
         self.answer_routes_of((0..self.table.device_count()).map(DeviceId));
     }
 

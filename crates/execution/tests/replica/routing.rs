@@ -121,6 +121,34 @@ fn failed_open_is_answered_at_every_execution() {
     }
 }
 
+/// Ordering matches the open only once per period, so no further execution would answer it.
+#[test]
+fn failed_open_is_answered_again_on_a_new_connection() {
+    for device in [1, TRAINS[0]] {
+        let mut replica = Replica::start().populate();
+        let (link, open) = (replica.connect(), create_open(device, 0, 5));
+        let original = replica.exchange_input(link, &open).unwrap();
+        assert_eq!(original.outcome, Outcome::SessionMismatch);
+        let new_link = replica.connect();
+        replica.send_input(new_link, &open);
+        assert_eq!(replica.read_replies(new_link), [original]);
+        replica.send_input(new_link, &create_open(device, 0, 6));
+        assert_eq!(replica.read_replies(new_link), []);
+    }
+}
+
+#[test]
+fn failed_open_is_answered_once_replies_are_enabled() {
+    for device in [1, TRAINS[0]] {
+        let mut replica = Replica::start().populate();
+        let (link, open) = (replica.connect(), create_open(device, 0, 5));
+        replica.set_replying(false);
+        assert_eq!(replica.exchange_input(link, &open), None);
+        replica.set_replying(true);
+        assert_eq!(read_heights(&mut replica, link), [4]);
+    }
+}
+
 #[test]
 fn input_is_answered_although_a_newer_one_has_arrived() {
     let mut replica = Replica::start().populate();

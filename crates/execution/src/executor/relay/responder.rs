@@ -71,12 +71,7 @@ impl Responder {
             });
         }
         for (input, acknowledgement) in executed.iter_acknowledgements() {
-            self.publish_result(input.header, || ResultContents::Acknowledgement {
-                outcome: acknowledgement.outcome,
-                session: acknowledgement.session,
-                height: acknowledgement.height,
-                batch_time_ms: acknowledgement.batch_time_ms,
-            });
+            self.publish_result(input.header, || (&acknowledgement).into());
         }
     }
 
