@@ -23,8 +23,6 @@ pub(crate) struct Lister {
     pub(crate) included_tick: u64,
     /// For how long every set has left inputs waiting. An outage, which has no sets, does not count.
     backlog_duration: Micros,
-    /// For how long no set has left any.
-    drained_duration: Micros,
     /// When the backlog of an overload was last too old to meet the deadline. Dropping it lets waits
     /// fall as soon as the load does, where draining it would need spare capacity.
     stale_at: Option<Micros>,
@@ -49,7 +47,6 @@ impl Lister {
             listed_tick: 0,
             included_tick: 0,
             backlog_duration: 0,
-            drained_duration: 0,
             stale_at: None,
             shedding_end: 0,
             shed_count: 0,
@@ -116,9 +113,14 @@ impl Lister {
     ) -> PackedInputs {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.listed_at, now));
         self.listed_tick = tick;
-        self.pool.record_arrival_time(now);
         self.pool.set_tick_interval(interval);
         let interval = elapsed.clamp(interval, 2 * MAX_TICK_INTERVAL);
+        // Shed reports only fill the room that the others leave, so they cannot renew the overload.
+        if self.backlog_duration == 0 {
+            let mean_count = self.window.compute_mean_count(interval);
+            (self.pool).release_shed_reports(mean_count.saturating_sub(self.pool.count_waiting()));
+        }
+        self.pool.record_arrival_time(now);
         let burst_count = self.window.compute_burst_count(interval);
         self.advance_shedding(now, peers);
         let budget = SetBudget {
@@ -136,13 +138,10 @@ impl Lister {
         let (inputs, weight) = self.pool.take_inputs(tick, budget);
 
         self.window.record_listed(now, tick, interval, weight);
-        (self.backlog_duration, self.drained_duration) = match self.pool.count_waiting() {
-            0 => (0, self.drained_duration + interval),
-            _ => (self.backlog_duration + interval, 0),
-        };
-        // Near the capacity, the shed reports would renew the overload.
-        if self.drained_duration >= TARGET_LATENCY && self.window.is_load_low() {
-            self.pool.release_shed_reports();
+        if self.pool.count_waiting() == 0 {
+            self.backlog_duration = 0;
+        } else {
+            self.backlog_duration += interval;
         }
         let shed_count = std::mem::take(&mut self.pool.shed_count);
         self.shed_count += if self.is_overloaded() { shed_count } else { 0 };

@@ -105,11 +105,6 @@ impl ListingWindow {
         MIN_WINDOW.max(self.compute_completed_weight())
     }
 
-    /// Returns whether the recent load leaves half of the smallest window unused.
-    pub(crate) fn is_load_low(&self) -> bool {
-        self.compute_completed_weight() <= MIN_WINDOW / 2
-    }
-
     /// Returns the inputs per `tick_interval` that fill the window in `TARGET_LATENCY`.
     pub(crate) fn compute_mean_count(&self, tick_interval: Micros) -> usize {
         self.get_size() * tick_interval as usize / TARGET_LATENCY as usize

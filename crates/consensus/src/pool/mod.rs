@@ -141,7 +141,7 @@ pub(crate) struct Pool {
     /// The slots that have lost an input since their last final one.
     shed: SlotSet,
     /// The slots whose inputs were shed, by when they arrive again.
-    shed_runs: VecDeque<(Micros, Vec<u32>)>,
+    shed_runs: VecDeque<(Micros, VecDeque<u32>)>,
     /// `None` if this replica lists everything at once.
     pub(crate) share: Option<Share>,
     /// With a share, the slots that were admitted and have had no final input since.

@@ -18,19 +18,33 @@ impl Pool {
     /// newer report has superseded in time.
     pub(crate) fn record_arrival_time(&mut self, now: Micros) {
         while let Some((_, slots)) = self.shed_runs.pop_front_if(|run| run.0 <= now) {
-            for slot in slots.into_iter().map(|slot| slot as usize) {
-                if self.get_entry(slot).state == State::Shed {
-                    self.get_entry(slot).state = State::Waiting;
-                    self.queue_arrival(slot);
-                }
+            for slot in slots {
+                self.release_slot(slot as usize);
             }
         }
         self.arrivals.record_time(now);
     }
 
-    /// Lets all shed reports arrive again with the next inputs.
-    pub(crate) fn release_shed_reports(&mut self) {
-        (self.shed_runs.iter_mut()).for_each(|(released_at, _)| *released_at = 0);
+    /// Lets the `report_count` oldest shed reports arrive again.
+    pub(crate) fn release_shed_reports(&mut self, mut report_count: usize) {
+        while report_count > 0
+            && let Some((_, slots)) = self.shed_runs.front_mut()
+        {
+            match slots.pop_front() {
+                Some(slot) => report_count -= usize::from(self.release_slot(slot as usize)),
+                None => drop(self.shed_runs.pop_front()),
+            }
+        }
+    }
+
+    /// Queues the input of `slot` if it is still shed, and returns whether it was.
+    fn release_slot(&mut self, slot: usize) -> bool {
+        let is_shed = self.get_entry(slot).state == State::Shed;
+        if is_shed {
+            self.get_entry(slot).state = State::Waiting;
+            self.queue_arrival(slot);
+        }
+        is_shed
     }
 
     /// Returns the arrival time before which at most `input_count` inputs await their turn, if more do.
@@ -104,7 +118,7 @@ impl Pool {
         }
         if !shed_slots.is_empty() {
             self.shed_runs
-                .push_back((budget.shedding_end + SHED_DURATION, shed_slots));
+                .push_back((budget.shedding_end + SHED_DURATION, shed_slots.into()));
         }
         if self.share.is_some() {
             (slots.iter()).for_each(|slot| _ = self.unserved.insert(*slot as usize));

@@ -87,7 +87,6 @@ fn requests_keep_the_deadline_while_the_links_are_overloaded() {
 
 /// The later load is just under that of a national railway.
 #[test]
-#[should_panic(expected = "reports are late after the overload")]
 fn reports_keep_the_deadline_3_s_after_an_overload_of_the_links() {
     let mut config = create_national_config(100_000);
     config.topology.bytes_per_s = Some(1_500_000);
@@ -117,4 +116,25 @@ fn national_load_keeps_the_deadline_when_a_key_is_proposed_to_a_slow_quorum_of_f
         waits.get_longest() <= SECOND,
         "the deadline is missed: {waits:?}"
     );
+}
+
+/// Every disk allows 50 operations a second, and after the first crash all that remain are needed.
+#[test]
+fn national_load_on_limited_disks_keeps_the_deadline_across_restarts() {
+    let reports_per_s = NATIONAL_REPORTS_PER_S;
+    let mut cluster = Cluster::start(create_national_config(reports_per_s));
+    let (replicas, operations_per_s) = (to_mask(&ALL), 50);
+    cluster.simulation.begin_fault(Fault::LimitedDisk {
+        replicas,
+        operations_per_s,
+    });
+    (cluster.simulation).begin_fault(Fault::Load { reports_per_s });
+    for pair in [[X, Y], [A, B]] {
+        cluster.run_for_ms(1_000);
+        let crash = cluster.stop_replicas(&pair);
+        cluster.run_for_ms(3_000);
+        cluster.simulation.end_fault(crash);
+    }
+    cluster.run_for_ms(2_000);
+    cluster.finish_within(1_000);
 }
