@@ -6,17 +6,22 @@
 - **Fix:** Ticks without a batch change no key, so the known ticks advance with them. After 2,048 such ticks the first batch extends the genesis, whatever its
   sets. A replica that holds batches of version 1 signs none of those ticks. No release decided one, so stored ticks replay as before.
 - **Test:** `faulty_fifth_voter_does_not_halt_a_new_cluster_for_good` in `schedules/attacks.rs`, and `consensus/src/node/first_batch_tests.rs`.
-- **Cost:** Such a first batch has the time of the genesis. The halt remains for the first start after an upgrade from data of version 1, where ignoring
-  the predecessor would lose grants. `vumara recover` ends it.
-  `faulty_fifth_voter_does_not_halt_the_first_start_on_data_of_version_1` shows it, as an expected failure.
+- **Cost:** Such a first batch has the time of the genesis.
 
-## Options for data of version 1
+## Data of version 1
 
-None was built, and a fix is not shown to be impossible.
+There, ignoring the predecessor would lose grants, so the first batch must come within the 2,048 ticks.
 
-| Option | Obstacle |
+- **Fix:** Such a replica signs them in attempts of 32. Each set of voters has its own exponential backoff, so a year with a faulty fifth voter leaves
+  attempts for 5 correct ones. The last 8 attempts need all 7 voters.
+- **Test:** `faulty_fifth_voter_does_not_halt_the_first_start_on_data_of_version_1`, which was an expected failure. Its faulty replicas now lack the record of version 1,
+  or they would limit their own ticks.
+- **Cost:** If the same voters fail for a long time, their next attempt can be 3 times that long away. A restart makes it at once.
+- **Open:** A restart also spends more attempts. After about 14 starts with the faulty fifth voter, 5 correct replicas wait for the other 2.
+  `faulty_fifth_voter_does_not_halt_the_15th_start_on_data_of_version_1` shows that as an expected failure, and checks that all 7 then answer.
+
+| Other option | Obstacle |
 |---|---|
 | Add up the owners of several ticks | The faulty replica excludes all 4 correct sets in every tick. |
 | Sign beyond 2,048 ticks | Without a batch there is no certificate, so ticks are never pruned. |
-| Pause until other voters connect | Each restart spends more of the 2,048 ticks, so it only postpones the halt. |
 | Certify periods that have no batch | It would work, and needs a new certificate in logs, observers and `recover`. |

@@ -7,6 +7,7 @@ pub mod agreement;
 mod clocks;
 mod confirmation;
 mod finality;
+mod first_batch_budget;
 mod history;
 mod interface;
 mod ledger;

@@ -103,9 +103,12 @@ impl Simulation {
         self.hosts.iter_mut().for_each(Host::copy_disk);
     }
 
-    /// Appends `record` to every log, as an earlier release did. A process reads it when it starts.
+    /// Appends `record` to the log of every correct replica, as if an earlier version had written it.
     pub fn append_to_logs(&mut self, record: &vumara_consensus::LogRecord) {
-        (self.hosts.iter_mut()).for_each(|host| host.append_to_log(record.clone()));
+        let faulty = self.world.config.faulty;
+        (self.hosts.iter_mut())
+            .filter(|host| !faulty.contains(host.id.replica))
+            .for_each(|host| host.append_to_log(record.clone()));
     }
 
     /// The replicas that are faulty, had a defect, have not recovered from damage, or wait for a

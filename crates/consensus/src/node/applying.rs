@@ -106,9 +106,7 @@ impl Node {
             self.history.add_batch(batch, &mut self.outbox);
             self.commit_batches();
         }
-        let has_earlier_batches = self.predecessor.is_some()
-            || self.history.chain.get_highest() != self.identity.cluster.genesis.batch;
-        if !has_earlier_batches {
+        if !self.has_earlier_batches() {
             self.history.empty_tick = number;
         }
         let committed_height = self.history.chain.get_committed().height;
@@ -118,6 +116,12 @@ impl Node {
             self.participation.record_nonce_tick(number);
         }
         true
+    }
+
+    /// Returns whether this replica knows of any batch after the genesis.
+    pub(super) fn has_earlier_batches(&self) -> bool {
+        self.predecessor.is_some()
+            || self.history.chain.get_highest() != self.identity.cluster.genesis.batch
     }
 
     /// Continues after the end of a later period, if the ticks before it are gone or overdue.

@@ -18,6 +18,7 @@ mod vote_lifetime_tests;
 use crate::clocks::{HeightAges, WallClock};
 use crate::confirmation::Confirmations;
 use crate::finality::FinalityVotes;
+use crate::first_batch_budget::FirstBatchBudget;
 use crate::history::History;
 use crate::ledger::Ledger;
 use crate::lister::Lister;
@@ -91,6 +92,7 @@ pub struct Node {
     relay: RelayBudgets,
     /// See [`crate::message::InputSet::predecessor`].
     predecessor: Option<Certificate>,
+    first_batch_budget: FirstBatchBudget,
     cursors: Cursors,
 }
 
@@ -155,6 +157,7 @@ impl Node {
             ),
             relay: RelayBudgets::new(),
             predecessor: None,
+            first_batch_budget: FirstBatchBudget::new(reservation.horizon_tick),
             cursors: Cursors {
                 created_at: now,
                 applied_at: now,
@@ -274,6 +277,11 @@ impl Node {
     /// The latest time for the next call of [`Node::poll`]. It may be in the past.
     pub fn next_deadline(&self) -> Micros {
         self.outbox.get_deadline()
+    }
+
+    /// Returns whether this replica may not vote in the next tick, because its disk was lost or old.
+    pub fn lacks_vote_history(&self) -> bool {
+        (self.participation).lacks_vote_history(self.ledger.get_applied_tick())
     }
 
     /// Answers `request`, without any rate limit. A driver uses it for observers, which store

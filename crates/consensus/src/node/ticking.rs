@@ -79,6 +79,21 @@ impl Node {
         let decided_tick = (self.ledger.get_applied_tick()).max(self.get_peers_applied_tick(now));
         self.participation.record_decided_tick(decided_tick);
         (self.ticks).wake_ticks(first_tick..=self.participation.get_max_tick());
+        if self.ledger.get_tip().is_none() {
+            let voting_peers = match self.participation.is_admitted() {
+                true => self.peers.find_voters(now),
+                false => ReplicaMask::default(),
+            };
+            (self.first_batch_budget).advance_attempts(now, decided_tick, voting_peers);
+        }
+    }
+
+    /// Returns the limit of [`crate::first_batch_budget`], while that applies.
+    fn get_max_budgeted_tick(&self) -> u64 {
+        match self.ledger.get_tip().is_none() && self.has_earlier_batches() {
+            true => self.first_batch_budget.get_max_tick(),
+            false => u64::MAX,
+        }
     }
 
     /// While a needed replica abstains, too few sets can be notarized, so those ticks pass at once.
@@ -107,7 +122,8 @@ impl Node {
 
     pub(super) fn advance_clock(&mut self, now: Micros, live: &[ReplicaId]) {
         let applied_tick = self.ledger.get_applied_tick();
-        let max_open_tick = self.participation.get_max_open_tick();
+        let max_open_tick =
+            (self.participation.get_max_open_tick()).min(self.get_max_budgeted_tick());
         let last_tick = max_open_tick.clamp(applied_tick, applied_tick + WINDOW_TICKS);
         self.skip_abstained_ticks(now, last_tick);
         // A started tick has its set, so turning the clock back would leave new inputs unlisted.
@@ -328,6 +344,7 @@ impl Node {
             .min(self.participation.get_max_open_tick() + 2 * self.syncs.opened_tick_count)
             .min(provable_tick + WINDOW_TICKS)
             .min(base_tick + MAX_UNCERTIFIED_TICKS)
+            .min(self.get_max_budgeted_tick())
             .min(self.history.get_max_tick());
         let has_pruned = self.history.advance_checkpoints(now, &mut self.outbox);
         if let Some(checkpoint) = self.history.checkpoints.replicated {

@@ -159,6 +159,11 @@ impl Participation {
         self.is_resumed || self.rejoin_tick.is_some()
     }
 
+    /// Returns whether a lost disk may hold votes of this replica in the ticks after `applied_tick`.
+    pub(crate) fn lacks_vote_history(&self, applied_tick: u64) -> bool {
+        self.record.is_history_lost || applied_tick < self.record.floor_tick
+    }
+
     pub(crate) fn get_nonce(&self) -> Option<u64> {
         self.startup.as_ref().map(|startup| startup.nonce)
     }
@@ -249,9 +254,10 @@ impl Participation {
             tracing::error!("the log lacks a vote of this replica, so the disk is old");
         }
         self.has_unlogged_change |= self.record != previous;
+        let has_answer_quorum = startup.has_answer_quorum();
         // Below its floor it cannot vote, and so must not tell its peers and operators that it does.
-        let can_vote = !self.record.is_history_lost && applied_tick >= self.record.floor_tick;
-        self.is_resumed = is_needed && can_vote && startup.has_answer_quorum();
+        let can_vote = !self.lacks_vote_history(applied_tick);
+        self.is_resumed = is_needed && can_vote && has_answer_quorum;
         if self.is_resumed || applied_tick >= self.get_reserved_tick() {
             tracing::info!(applied_tick, is_resumed = self.is_resumed, "voting");
             self.startup = None;

@@ -8,11 +8,11 @@ use vumara_adversary::peer::{
 };
 use vumara_consensus::LogRecord;
 use vumara_consensus::message::{Heartbeat, Message};
-use vumara_consensus::timing::{FIRST_TICK, LAST_PREDECESSOR_TICK, MAX_OPEN_TICKS};
+use vumara_consensus::timing::{FIRST_TICK, LAST_PREDECESSOR_TICK, MAX_OPEN_TICKS, WINDOW_TICKS};
 use vumara_protocol::{Certificate, Claim, ReplicaId, Statement, TickStatement};
 use vumara_simulator::{
-    Attack, Behaviour, CLIENT_COUNT, Config, Delivery, Fault, Healing, LinkSet, MILLISECOND,
-    Profile, SECOND, Simulation, Topology, climb_strategies,
+    Attack, Behaviour, CLIENT_COUNT, Config, Delivery, Fault, FaultId, Healing, LinkSet,
+    MILLISECOND, Profile, SECOND, Simulation, Topology, climb_strategies,
 };
 
 const WITHHELD: PeerFault = PeerFault::LateProposal(Some(Lateness::Withheld));
@@ -283,7 +283,8 @@ fn create_new_cluster() -> Cluster {
     }
 }
 
-/// Every log holds a notarization of version 1, which names no later batch than the genesis.
+/// Every correct log holds a notarization of version 1, which names no later batch than the genesis.
+/// The faulty replicas lack it, so they sign any number of ticks.
 fn create_upgraded_cluster() -> Cluster {
     let mut cluster = create_new_cluster();
     let record = LogRecord::Certificate(Certificate {
@@ -303,38 +304,73 @@ fn is_serving(simulation: &Simulation) -> bool {
 #[test]
 fn faulty_fifth_voter_does_not_halt_a_new_cluster_for_good() {
     let mut cluster = create_new_cluster();
-    exclude_first_sets(&mut cluster);
+    let [absence, _] = exclude_first_sets(&mut cluster);
+    cluster.wait_until(|cluster| cluster.get_status(A).tick >= LAST_PREDECESSOR_TICK);
+    assert_eq!(cluster.simulation.get_final_batch().height, 0);
+    cluster.stop_replicas(&[X]);
+    cluster.simulation.end_fault(absence);
     cluster.wait_until(|cluster| is_serving(&cluster.simulation));
 }
 
 #[test]
-#[should_panic(expected = "5 correct replicas answer nothing")]
 fn faulty_fifth_voter_does_not_halt_the_first_start_on_data_of_version_1() {
     assert!((create_upgraded_cluster().simulation).run_until(5 * SECOND, is_serving));
+    for (stopped, restart_count) in [(&[X][..], 0), (&[], 0), (&[X], 2)] {
+        let mut cluster = create_upgraded_cluster();
+        let [absence, _] = exclude_first_sets(&mut cluster);
+        for _ in 0..restart_count {
+            cluster.restart_replicas(&[A, B, C, D]);
+            withhold_echoes(&mut cluster);
+        }
+        assert!(cluster.get_status(A).tick > FIRST_TICK + WINDOW_TICKS);
+        assert_eq!(cluster.simulation.get_final_batch().height, 0);
+        cluster.stop_replicas(stopped);
+        cluster.simulation.end_fault(absence);
+        let has_resumed = cluster.simulation.run_until(2 * SECOND, is_serving);
+        assert!(has_resumed, "5 correct replicas answer nothing");
+    }
+}
+
+/// Each new process makes new attempts. Together they leave only the ticks that need all 7 voters.
+#[test]
+#[should_panic(expected = "5 correct replicas answer nothing")]
+fn faulty_fifth_voter_does_not_halt_the_15th_start_on_data_of_version_1() {
     let mut cluster = create_upgraded_cluster();
-    exclude_first_sets(&mut cluster);
-    let has_resumed = cluster.simulation.run_until(10 * SECOND, is_serving);
+    let [absence, last_absence] = exclude_first_sets(&mut cluster);
+    for _ in 0..14 {
+        cluster.restart_replicas(&[A, B, C, D]);
+        withhold_echoes(&mut cluster);
+    }
+    cluster.simulation.end_fault(absence);
+    let has_resumed = cluster.simulation.run_until(2 * SECOND, is_serving);
+    cluster.simulation.end_fault(last_absence);
+    cluster.wait_until(|cluster| is_serving(&cluster.simulation));
     assert!(has_resumed, "5 correct replicas answer nothing");
 }
 
-/// X completes the first quorum, and keeps every set of A to D out of the ticks. Then E replaces it.
-fn exclude_first_sets(cluster: &mut Cluster) {
-    cluster.stop_replicas(&[Y]);
-    let absence = cluster.stop_replicas(&[E]);
-    let identity = cluster.simulation.get_faulty_identity(X);
+/// X completes the first quorum, and keeps every set of A to D out of the ticks. Returns the stops
+/// of E and Y.
+fn exclude_first_sets(cluster: &mut Cluster) -> [FaultId; 2] {
+    let absences = [E, Y].map(|replica| cluster.stop_replicas(&[replica]));
     cluster
         .simulation
         .set_filter(to_mask(&[]), |from, to, message| {
             drop_if(to == X && matches!(message, Message::Set(set) if set.owner == from))
         });
     cluster.run_for_ms(100);
-    // Their abstentions make X echo the sets as absent.
+    withhold_echoes(cluster);
+    absences
+}
+
+/// Makes X echo the sets of A to D as absent, through `LAST_PREDECESSOR_TICK` or until no tick
+/// is decided for 5 s.
+fn withhold_echoes(cluster: &mut Cluster) {
+    let identity = cluster.simulation.get_faulty_identity(X);
     for tick in FIRST_TICK..=LAST_PREDECESSOR_TICK {
         let is_near = |it: &Simulation| it.get_status(X).unwrap().tick + MAX_OPEN_TICKS >= tick;
-        assert!(
-            cluster.simulation.run_until(5 * SECOND, is_near),
-            "tick={tick}"
-        );
+        if !cluster.simulation.run_until(5 * SECOND, is_near) {
+            return;
+        }
         for owner in [A, B, C, D] {
             let mut abstention = TickStatement::sign(&identity, tick, Claim::Abstain);
             abstention.signer = owner;
@@ -342,10 +378,28 @@ fn exclude_first_sets(cluster: &mut Cluster) {
             cluster.simulation.inject_message(owner, X, message);
         }
     }
-    cluster.wait_until(|cluster| cluster.get_status(A).tick >= LAST_PREDECESSOR_TICK);
-    assert_eq!(cluster.simulation.get_final_batch().height, 0);
-    cluster.stop_replicas(&[X]);
-    cluster.simulation.end_fault(absence);
+}
+
+/// The harness's `late_proposals_are_tolerated` has these faults and settings, without a time limit.
+#[test]
+fn late_proposals_are_excluded_30_times_within_2500_ms() {
+    let mut config = create_config();
+    config.settings.min_tick_interval_us = 16_000;
+    let mut cluster = Cluster::start(config);
+    let count_exclusions = |cluster: &Cluster| {
+        [X, Y].map(|owner| cluster.get_status(E).peers[owner.index()].excluded_set_count)
+    };
+    let initial_counts = count_exclusions(&cluster);
+    cluster.begin_attack(&[X], PeerFault::LateProposal(None));
+    cluster.begin_attack(&[Y], PeerFault::LateProposal(Some(Lateness::Maximum)));
+    cluster.run_for_ms(2_500);
+    for (count, initial_count) in count_exclusions(&cluster).into_iter().zip(initial_counts) {
+        assert!(
+            count >= initial_count + 30,
+            "count={count} initial_count={initial_count}"
+        );
+    }
+    cluster.finish_within(1_000);
 }
 
 /// The sets of X and Y are as large as correct replicas accept, and are included. A has to fetch them
