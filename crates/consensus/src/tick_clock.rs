@@ -22,6 +22,8 @@ const INTERVAL_WEIGHT: Micros = 4;
 const EXTENSION_WEIGHT: Micros = 256;
 /// An extension adds this fraction of the bound, so 3 latencies reach its limit.
 const EXTENSION_DIVISOR: Micros = 4;
+/// The extension that doubles the bound.
+const FULL_EXTENSION: u64 = 1 << 16;
 
 /// A greater distance of the farthest peer takes this many heartbeats to count in full.
 const DISTANCE_STEP_COUNT: Micros = 32;
@@ -42,12 +44,15 @@ pub(crate) struct TickClock {
     latency: Micros,
     /// The hop bound that this replica's own links call for.
     own_hop_bound: Micros,
-    /// The part of `own_hop_bound` that is there because this replica's sets were excluded.
-    extension: Micros,
+    /// How far exclusions of this replica's sets raise `own_hop_bound`. It is relative to the bound
+    /// for a quorum, because faulty peers can raise that during a partition.
+    extension: u64,
     /// How much longer the round trip to the farthest peer is than that to a quorum.
     excess_round_trip: Micros,
     /// The last tick whose set was sent before `extension` last rose.
     extended_tick: u64,
+    /// The committed batches that wait for execution.
+    pub(crate) queued_batch_count: u64,
     pub(crate) interval: Micros,
     /// The current tick lasts `interval` times 2 to this power.
     doubling_count: u64,
@@ -72,6 +77,7 @@ impl TickClock {
             extension: 0,
             excess_round_trip: 0,
             extended_tick: 0,
+            queued_batch_count: 0,
             interval: settings.min_tick_interval_us,
             hop_bound: settings.min_hop_bound_us,
             doubling_count: 0,
@@ -131,7 +137,7 @@ impl TickClock {
     pub(crate) fn record_exclusion(&mut self, tick: u64) {
         if tick > self.extended_tick {
             self.extended_tick = self.get_listing_tick();
-            self.extension += self.own_hop_bound / EXTENSION_DIVISOR;
+            self.extension += (FULL_EXTENSION + self.extension) / EXTENSION_DIVISOR;
         }
     }
 
@@ -140,7 +146,9 @@ impl TickClock {
     fn compute_own_interval(&self) -> Micros {
         // A distant peer learns of a decision late, and must send its next sets early.
         let distant_interval = self.excess_round_trip / (MAX_OPEN_TICKS - TICKS_IN_FLIGHT);
-        let target = self.limit_interval(distant_interval.max(self.latency / TICKS_IN_FLIGHT));
+        // Each tick can add a batch, so execution is also given at most `TICKS_IN_FLIGHT` at once.
+        let latency = self.latency.max(self.queued_batch_count * self.interval);
+        let target = self.limit_interval(distant_interval.max(latency / TICKS_IN_FLIGHT));
         (self.interval * (INTERVAL_WEIGHT - 1) + target) / INTERVAL_WEIGHT
     }
 
@@ -179,12 +187,12 @@ impl TickClock {
         let [quorum_bound, farthest_bound] = [quorum_round_trip, longest_round_trip]
             .map(|round_trip| compute_hop_bound(self.settings.min_hop_bound_us, round_trip));
         // A faulty peer can claim any distance, so the extension at most doubles the bound.
-        let max_extension = farthest_bound
-            .saturating_sub(quorum_bound)
-            .min(quorum_bound);
+        let excess_bound = farthest_bound.saturating_sub(quorum_bound);
+        let max_extension =
+            (FULL_EXTENSION * excess_bound / quorum_bound.max(1)).min(FULL_EXTENSION);
         self.extension =
             (self.extension - self.extension.div_ceil(EXTENSION_WEIGHT)).min(max_extension);
-        self.own_hop_bound = quorum_bound + self.extension;
+        self.own_hop_bound = quorum_bound + quorum_bound * self.extension / FULL_EXTENSION;
         let bounds = list_sorted(self.own_hop_bound, &|_, heartbeat| {
             heartbeat.hop_bound_us.into()
         });
@@ -214,6 +222,33 @@ impl TickClock {
 mod tests {
     use super::*;
     use crate::test_support::{create_identities, get_replica};
+
+    /// One peer is as far away as it can claim to be. During the partition every quorum includes it.
+    #[test]
+    fn exclusion_during_a_partition_extends_the_later_bound_by_a_quarter() {
+        let (settings, now) = (Settings::default(), 2 * MAX_HOP_BOUND);
+        let roster = create_identities()[0].cluster.roster;
+        let mut peers = Peers::new(get_replica(0), &settings, &roster);
+        let heartbeat = Heartbeat {
+            returned_at: 1,
+            ..Heartbeat::default()
+        };
+        for time in (1..=now).step_by(100 * MILLISECOND as usize) {
+            peers[get_replica(1)].record_heartbeat(time, heartbeat.clone());
+        }
+        let mut clock = TickClock::new(settings, now);
+        clock.synchronize(now, &peers, now);
+        assert_eq!(clock.hop_bound, MAX_HOP_BOUND);
+        clock.record_exclusion(1);
+        let round_trip = 40 * MILLISECOND;
+        clock.synchronize(now, &peers, round_trip);
+        let quorum_bound = compute_hop_bound(settings.min_hop_bound_us, round_trip);
+        assert!(
+            (quorum_bound * 6 / 5..=quorum_bound * 5 / 4).contains(&clock.hop_bound),
+            "hop_bound={} quorum_bound={quorum_bound}",
+            clock.hop_bound
+        );
+    }
 
     #[test]
     fn replica_with_a_higher_minimum_adopts_the_common_interval() {

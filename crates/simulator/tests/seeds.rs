@@ -56,3 +56,21 @@ fn seeds_whose_logged_batches_are_ahead_of_the_applied_tick_catch_up() {
         assert_eq!(run_seed(seed).violations, [], "seed={seed}");
     }
 }
+
+/// A sensor missed the answer to its failed open, which is ordered only once per period.
+#[test]
+fn seed_with_a_lost_answer_to_a_failed_open_keeps_the_deadline() {
+    assert_eq!(run_seed(36_006_255).violations, []);
+}
+
+/// Slow execution on all replicas left a batch for each tick of 4 s.
+#[test]
+fn seed_with_a_backlog_of_small_batches_keeps_the_deadline() {
+    assert_eq!(run_seed(36_008_159).violations, []);
+}
+
+/// Liars raised the hop bound during a partition, and one exclusion kept it doubled afterwards.
+#[test]
+fn seed_with_an_exclusion_under_a_raised_hop_bound_keeps_the_deadline() {
+    assert_eq!(run_seed(36_002_922).violations, []);
+}

@@ -69,6 +69,14 @@ impl ExecutionTracker {
         (self.executed, self.busy_since) = (batch, now);
     }
 
+    /// Returns how many batches through `height` are not yet executed, or 0 without a state.
+    pub(crate) fn count_queued_batches(&self, height: u64) -> u64 {
+        match self.is_running() {
+            true => height.saturating_sub(self.executed.height),
+            false => 0,
+        }
+    }
+
     pub(crate) fn record_fetch_start(&mut self, now: Micros) {
         self.fetch_started_at = Some(now);
     }

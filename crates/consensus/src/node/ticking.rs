@@ -131,6 +131,11 @@ impl Node {
         let ticks = first_tick.clamp(applied_tick, last_tick)..=last_tick;
         self.clock.advance(now, ticks.clone());
         if self.outbox.is_due(now, self.cursors.heartbeat_at) {
+            let committed_height = self.history.chain.get_committed().height;
+            self.clock.queued_batch_count = self
+                .history
+                .execution
+                .count_queued_batches(committed_height);
             (self.clock).synchronize(now, &self.peers, self.peers.compute_quorum_round_trip(live));
             self.clock.advance(now, ticks);
             self.send_heartbeats(now);

@@ -44,6 +44,17 @@ fn replica_that_cannot_keep_up_answers_with_the_results_of_its_peers() {
     }
 }
 
+/// A batch takes 10 of the shortest ticks, so no backlog would drain at that interval.
+#[test]
+fn ticks_slow_down_while_all_replicas_execute_slowly() {
+    let mut cluster = Cluster::start_loaded(create_config_with_checkpoints(8_000));
+    for replica in ALL {
+        cluster.slow_down_execution(replica, 20);
+    }
+    cluster.run_for_ms(6_000);
+    cluster.finish_within(1_000);
+}
+
 #[test]
 fn relayed_answers_do_not_wait_for_the_running_batch() {
     for delay_ms in [800, 3_000] {
