@@ -16,4 +16,6 @@
 - **Attempt:** Resuming on any 4 answers, the last column. It still misses, since a new process also needs up to 250 ms to catch up in a
   stalled cluster. It also lets a replica with an old disk vote again while the peers that hold its last votes are merely slow. That
   trades safety for the deadline, so it was not kept.
+- **Why it stays open:** A new process cannot tell an intact disk from an old one whose later votes only the silent pair holds. For any wait that protects
+  against the second case, a pair can stop just before it ends, and no 5 replicas ever vote together.
 - **Test:** `pairs_that_stop_30_ms_after_the_last_pair_starts_keep_the_deadline` in `schedules/restarts.rs` is expected to fail.

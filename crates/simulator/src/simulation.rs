@@ -224,23 +224,25 @@ impl Simulation {
         tracing::debug!(time_us = self.world.now, "{}", self.describe_replicas());
     }
 
-    /// Lists each replica's applied tick, executed height, tick interval and hop bound.
+    /// Lists each replica's applied tick, executed height, tick interval, hop bound and split ticks.
     fn describe_replicas(&self) -> String {
-        let describe_status = |status: NodeStatus| {
+        let describe_status = |replica: ReplicaId, status: NodeStatus| {
             let prefix = match status.phase {
                 Phase::Voting => "",
+                Phase::Starting if self.hosts[replica.index()].lacks_vote_history() => "rejoining:",
                 Phase::Starting => "starting:",
                 Phase::HistoryLost => "lost:",
             };
             let (tick, height) = (status.tick + 1 - FIRST_TICK, status.executed_height);
             let [interval_ms, hop_bound_ms] =
                 [status.tick_interval_us, status.hop_bound_us].map(|us| us / MILLISECOND);
-            format!("{prefix}t{tick} e{height} i{interval_ms} d{hop_bound_ms}")
+            let split_count = status.split_tick_count;
+            format!("{prefix}t{tick} e{height} i{interval_ms} d{hop_bound_ms} s{split_count}")
         };
         let descriptions: Vec<_> = ReplicaId::all()
             .map(|replica| {
                 self.get_status(replica)
-                    .map_or("stopped".into(), describe_status)
+                    .map_or("stopped".into(), |status| describe_status(replica, status))
             })
             .collect();
         descriptions.join(" | ")

@@ -105,6 +105,10 @@ impl Host {
         Some(process.ordering.node.get_status(process.read_clock(world)))
     }
 
+    pub(crate) fn lacks_vote_history(&self) -> bool {
+        (self.process.as_ref()).is_some_and(|process| process.ordering.node.lacks_vote_history())
+    }
+
     /// The executed height, if the replica answers devices.
     pub(crate) fn get_replying_height(&self) -> Option<u64> {
         self.process.as_ref()?.execution.get_replying_height()

@@ -7,6 +7,7 @@ use crate::{Effect, Micros, NEVER};
 use rand::RngExt;
 use std::rc::Rc;
 use vumara_adversary::peer::Transmission;
+use vumara_consensus::timing::SILENCE_TIMEOUT;
 use vumara_consensus::{Action, ExecutionEvent, Node};
 use vumara_protocol::{InputList, ReplicaMask};
 
@@ -165,6 +166,9 @@ impl Process {
         } else {
             world.scale_cost(cost_ns)
         };
+        if cost_us >= SILENCE_TIMEOUT {
+            tracing::debug!(cost_us, "long poll");
+        }
         (thread.woken_at, thread.polled_at) = (NEVER, world.now + cost_us);
     }
 

@@ -5,6 +5,7 @@ mod attacks;
 mod changes;
 mod collusion;
 mod load;
+mod missed_deadlines;
 mod recovery;
 mod restarts;
 mod slow_replicas;

@@ -169,3 +169,21 @@ fn needed_replica_resumes_without_timing_the_stall_itself() {
     assert!(duration_us < 350 * MILLISECOND, "duration_us={duration_us}");
     cluster.finish();
 }
+
+/// The horizon follows the duration of the syncs, and a successor abstains up to it.
+#[test]
+fn crash_right_after_a_disk_stall_does_not_halt_the_quorum() {
+    for stalled in [&[E][..], &CORRECT] {
+        for delay_ms in [0, 5] {
+            let mut cluster = Cluster::start_loaded(create_site_config(20, &[X, Y]));
+            cluster.silence_faulty_replicas();
+            let stall = cluster.slow_down_disks(stalled, 3_000);
+            cluster.run_for_ms(3_000);
+            cluster.simulation.end_fault(stall);
+            cluster.run_for_ms(delay_ms);
+            cluster.restart_replicas(&[E]);
+            cluster.run_for_ms(2_000);
+            cluster.finish_recovery_within(1_000);
+        }
+    }
+}

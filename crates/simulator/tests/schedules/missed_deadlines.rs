@@ -1,0 +1,103 @@
+//! One schedule for each open cause of a missed deadline. `docs/simulation.md` lists the causes.
+
+use crate::support::*;
+use vumara_adversary::peer::{
+    Delivery, HeartbeatLies, OtherSets, PeerFault, SetContents, Strategy, VoteMove,
+};
+use vumara_consensus::Phase;
+use vumara_simulator::{Check, Config, Damage, Fault, Healing, Topology};
+
+/// Any violation other than a missed deadline fails with another message.
+#[track_caller]
+fn assert_deadline_is_kept(clusters: impl IntoIterator<Item = Cluster>) {
+    for cluster in clusters {
+        let violations = cluster.simulation.finish().violations;
+        for violation in &violations {
+            assert_eq!(violation.check, Check::Deadline, "{violation}");
+        }
+        assert_eq!(violations, [], "the deadline is missed");
+    }
+}
+
+/// C answers again, but may not vote in the 32 ticks that its lost disk may have signed.
+#[test]
+#[should_panic(expected = "the deadline is missed")]
+fn two_crashes_during_the_rejoin_of_an_emptied_replica_keep_the_deadline() {
+    let mut config = Config::default();
+    config.settings.min_tick_interval_us = 16_000;
+    let mut cluster = Cluster::start_loaded(config);
+    cluster.simulation.damage_disk(C, Damage::Wipe);
+    cluster.wait_for_phase(C, Phase::HistoryLost);
+    cluster.wait_for_phase(C, Phase::Starting);
+    cluster.run_for_ms(100);
+    let crash = cluster.stop_replicas(&[X, Y]);
+    cluster.run_for_ms(2_000);
+    cluster.simulation.end_fault(crash);
+    assert_deadline_is_kept([cluster]);
+}
+
+/// The simulated links deliver all that was sent during the pause, and C reads it in one poll.
+#[test]
+#[should_panic(expected = "the deadline is missed")]
+fn replica_that_reads_the_backlog_of_a_long_pause_keeps_the_deadline() {
+    let mut cluster = Cluster::start(Config {
+        processor_percent: 100,
+        ..Config::default()
+    });
+    cluster.isolate_client();
+    let replicas = to_mask(&[C]);
+    let pause = cluster.simulation.begin_fault(Fault::Pause { replicas });
+    cluster.run_for_ms(8_000);
+    cluster.simulation.end_fault(pause);
+    assert_deadline_is_kept([cluster]);
+}
+
+/// The open ticks need further ballots, and then a new client needs 3 orderings: a probe, an open
+/// and its input. The liars make each take 300 ms.
+#[test]
+#[should_panic(expected = "the deadline is missed")]
+fn new_sessions_after_a_partition_keep_the_deadline_beside_2_liars_on_a_national_network() {
+    let strategy = Strategy {
+        period_ticks: 16,
+        contents: SetContents::True,
+        set: Delivery::new(1, 4, 0),
+        other_sets: OtherSets::Abstention,
+        echo: Delivery::new(0, 1, 577),
+        denies_correct_sets: true,
+        swaps_echoes: true,
+        absent_echo: Delivery::NEVER,
+        vote_move: VoteMove::SelfServing,
+        votes: Delivery::NEVER,
+        heartbeats: HeartbeatLies {
+            clock_offset_ticks: 4,
+            round_trip_percent: 1_000,
+            tick_interval_us: Some(0),
+            hop_bound_us: Some(0),
+        },
+    };
+    assert_deadline_is_kept((0..40).map(|seed| {
+        let mut cluster = Cluster::start(Config {
+            seed,
+            topology: Topology::NATIONAL,
+            ..create_site_config(0, &[A, E])
+        });
+        cluster.begin_attack(&[A, E], PeerFault::PartialProposal);
+        cluster.begin_attack(&[A, E], PeerFault::Adaptive(strategy));
+        cluster
+            .simulation
+            .begin_fault(Fault::Mutation { percent: 10 });
+        let (client_index, replicas) = (0, to_mask(&[A, C, D, E]));
+        cluster.simulation.begin_fault(Fault::DeviceIsolation {
+            client_index,
+            replicas,
+        });
+        cluster.run_for_ms(1_500);
+        let partition = cluster.partition_replicas(&[B, D], Healing::Retransmit);
+        cluster.run_for_ms(1_000);
+        (0..3).for_each(|index| cluster.simulation.restart_client(index));
+        cluster.run_for_ms(1_000);
+        cluster.simulation.end_fault(partition);
+        cluster.run_for_ms(1_500);
+        cluster
+    }));
+}
