@@ -183,7 +183,7 @@ fn a_wiped_replica_recovers_among_liars_and_then_completes_the_quorum() {
         &[
             format_fault("wipe_disk", "3", "at_s = 1; duration_s = 1"),
             format_fault("lying_state_transfer", "4, 5", ""),
-            format_fault("crash", "4, 5", "at_s = 8"),
+            format_fault("crash", "4, 5", "at_s = 8; after_voting = [3]"),
         ],
     );
     assert_service(&report);

@@ -23,13 +23,13 @@ fn assert_no_outage(report: &Value) {
 
 /// Damages the disks of replicas 0 and 1, and then stops 2 others, so that the last inputs can be
 /// answered only if both have recovered. Replicas without a vote history rejoin only while 5 others
-/// run, so they get several seconds for that.
+/// run, so the crash waits for that.
 fn assert_disk_recovery(kind: &str) {
     let report = run_scenario(
         9.0,
         &[
             format_fault(kind, "0, 1", "at_s = 2; duration_s = 0.2"),
-            format_fault("crash", "2, 3", "at_s = 8"),
+            format_fault("crash", "2, 3", "at_s = 8; after_voting = [0, 1]"),
         ],
     );
     assert_service(&report);
@@ -151,6 +151,18 @@ fn rolled_back_replicas_recover() {
 #[test]
 fn corrupted_replicas_recover() {
     assert_disk_recovery("corrupt_disk");
+}
+
+/// Without the wait, the crash would leave 3 replicas that can vote, and none could rejoin.
+#[test]
+fn a_fault_waits_until_its_required_replicas_vote() {
+    assert_service(&run_scenario(
+        2.0,
+        &[
+            format_fault("wipe_disk", "0, 1", "at_s = 1; duration_s = 0.1"),
+            format_fault("crash", "2, 3", "at_s = 1.11; after_voting = [0, 1]"),
+        ],
+    ));
 }
 
 #[test]

@@ -17,7 +17,7 @@ fn repaired_flooders_complete_every_quorum() {
                 "at_s = 0.5; duration_s = 2.5; variant = 'far_future'",
             ),
             format_fault("crash", "1, 4", "at_s = 3; duration_s = 0.1"),
-            format_fault("crash", "2, 5", "at_s = 5"),
+            format_fault("crash", "2, 5", "at_s = 5; after_voting = [1, 4]"),
         ],
     );
     assert_service(&report);

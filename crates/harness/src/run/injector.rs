@@ -78,6 +78,14 @@ impl<'a> Injector<'a> {
             .filter_map(|active| Some((&active.occurrence, active.fault.until?)))
     }
 
+    /// Iterates over the replicas that must vote before the faults that start by `event_s`.
+    pub fn iter_required_voters(&self, event_s: f64) -> impl Iterator<Item = ReplicaId> {
+        (self.upcoming.iter())
+            .take_while(move |occurrence| occurrence.start_s <= event_s)
+            .flat_map(|occurrence| &self.scenario.faults[occurrence.fault_index].after_voting)
+            .copied()
+    }
+
     /// Reaps the processes that have exited, and returns those that no fault explains. A process
     /// of `replacing` stops by itself when its key is replaced.
     pub fn collect_exits(

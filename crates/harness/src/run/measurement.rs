@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use vumara_client::read_monotonic_us;
+use vumara_consensus::Phase;
 use vumara_launcher::Interrupt;
 use vumara_load::{LoadGenerator, LoadResult, convert_to_us};
 use vumara_protocol::{MATCH_QUORUM, REPLICA_COUNT, ReplicaId};
@@ -24,7 +25,7 @@ use crate::scenario::{FaultKind, Occurrence, Scenario, find_affected_replicas};
 
 const TICK_US: u64 = 20_000;
 const SAMPLE_INTERVAL_US: u64 = 1_000_000;
-/// The longest total time for which the schedule waits for the faults' `until`.
+/// The longest total time for which the schedule waits for the faults' `until` and `after_voting`.
 const MAX_SCHEDULE_DELAY_US: u64 = 120_000_000;
 
 /// What the harness saw of the replicas.
@@ -164,7 +165,8 @@ impl<'a> Measurement<'a> {
             let scheduled_us = start_us + convert_to_us(event_s.unwrap_or(duration_s));
             if now_us >= scheduled_us + delay_us {
                 if delay_us < MAX_SCHEDULE_DELAY_US
-                    && !self.may_end_faults(event_s.unwrap_or(f64::INFINITY))
+                    && !(self.may_end_faults(event_s.unwrap_or(f64::INFINITY))
+                        && event_s.is_none_or(|event_s| self.may_start_faults(event_s)))
                 {
                     delay_us = now_us + TICK_US - scheduled_us;
                 } else if let Some(event_s) = event_s {
@@ -186,6 +188,15 @@ impl<'a> Measurement<'a> {
                 wake_us.saturating_sub(read_monotonic_us()),
             ));
         }
+    }
+
+    /// Returns whether every fault that starts by `event_s` has met its `after_voting`.
+    fn may_start_faults(&self, event_s: f64) -> bool {
+        self.injector.iter_required_voters(event_s).all(|replica| {
+            let process = &self.cluster.processes[replica.index()];
+            let status = self.poller.get_status(replica, process.resume_us);
+            process.is_running() && status.is_some_and(|it| it.node.phase == Phase::Voting)
+        })
     }
 
     /// Returns whether every fault that ends by `event_s` has met its `until`.

@@ -125,6 +125,9 @@ pub struct Fault {
     /// The schedule waits for this before the fault or the measured interval ends.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub until: Option<EndCondition>,
+    /// The schedule waits until these replicas vote before the fault starts.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub after_voting: Vec<ReplicaId>,
 
     /// The number of occurrences, `period_s` apart.
     pub repeat_count: Option<u32>,

@@ -141,8 +141,8 @@ fn check_scenario(scenario: &Scenario) -> Result<()> {
             fault.kind
         );
         ensure!(
-            fault.until.is_none(),
-            "faults[{index}].until is not available on separate machines"
+            fault.until.is_none() && fault.after_voting.is_empty(),
+            "faults[{index}].until or after_voting is not available on separate machines"
         );
     }
     let network = &scenario.network;
