@@ -10,6 +10,10 @@ use vumara_protocol::{ClusterId, Digest, HashDomain, PublicKey, ReplicaId};
 /// The largest encoded [`Change`]: about 80,000 new blocks.
 pub const MAX_CHANGE_BYTES: usize = 4 << 20;
 
+/// The most trains, and the most dispatchers, that one change adds. A train takes about 700 bytes on
+/// every replica, and none can be deleted, so one wrong number must not exhaust their memory.
+pub const MAX_ADDED_DEVICE_COUNT: u32 = 1 << 16;
+
 const CHANGE_DOMAIN: HashDomain = HashDomain::new("vumara change");
 
 /// The part of a change that every device needs. All fields but `replica` are absolute.
@@ -30,6 +34,12 @@ pub struct Amendment {
 }
 
 impl Amendment {
+    /// Returns whether it adds over [`MAX_ADDED_DEVICE_COUNT`] trains or dispatchers to `device_counts`.
+    pub fn adds_too_many_devices(&self, device_counts: [u32; 3]) -> bool {
+        (self.device_counts[1..].iter().zip(&device_counts[1..]))
+            .any(|(next, current)| next.saturating_sub(*current) > MAX_ADDED_DEVICE_COUNT)
+    }
+
     /// Returns the replica whose key is replaced, and its new key.
     pub fn get_new_key(&self) -> Option<(ReplicaId, PublicKey)> {
         let replica = self.replica.as_ref()?;

@@ -17,7 +17,7 @@ mod restrictions;
 mod transform;
 
 pub use chain::{Chain, ChainError, PublishedChange};
-pub use change::{Amendment, Change, MAX_CHANGE_BYTES};
+pub use change::{Amendment, Change, MAX_ADDED_DEVICE_COUNT, MAX_CHANGE_BYTES};
 pub use closure::TrackState;
 pub use command::{
     CHANGE_PART_BYTES, ChangeRefusal, ClusterCommand, ClusterReply, DEVICE_PAGE_LENGTH,

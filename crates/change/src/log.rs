@@ -267,10 +267,12 @@ impl Configurations {
             return Err(ClusterReply::PartStored.into());
         }
         let bytes = proposal.bytes.clone();
-        let change = self.decode_change(&bytes).map_err(|refusal| {
-            self.withdraw_proposal(context.dispatcher);
-            refuse(refusal)
-        })?;
+        let change = self
+            .decode_change(&bytes, context.rules_version)
+            .map_err(|refusal| {
+                self.withdraw_proposal(context.dispatcher);
+                refuse(refusal)
+            })?;
         let is_confirmation = self.log.proposals.iter().any(|(&dispatcher, other)| {
             dispatcher != context.dispatcher
                 && other.expires_at_ms >= context.timestamp_ms.max(context.time_ms)
@@ -330,7 +332,11 @@ impl Configurations {
         }))
     }
 
-    fn decode_change(&self, bytes: &[u8]) -> Result<Change, ChangeRefusal> {
+    fn decode_change(
+        &self,
+        bytes: &[u8],
+        rules_version: RulesVersion,
+    ) -> Result<Change, ChangeRefusal> {
         let change = Change::decode(bytes).or(Err(ChangeRefusal::Malformed))?;
         let (amendment, cluster, number) =
             (&change.amendment, self.chain.current(), self.chain.number());
@@ -340,7 +346,10 @@ impl Configurations {
             Err(ChangeRefusal::Outdated { number })
         } else if self.chain.published_number() != number {
             Err(ChangeRefusal::Unpublished { number })
-        } else if cluster.roster.grow_to(amendment.device_counts).is_none() {
+        } else if cluster.roster.grow_to(amendment.device_counts).is_none()
+            || (rules_version >= RulesVersion::V3
+                && amendment.adds_too_many_devices(cluster.roster.counts()))
+        {
             Err(ChangeRefusal::InvalidRoster)
         } else {
             Ok(change)

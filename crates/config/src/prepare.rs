@@ -6,7 +6,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use vumara_authority::Encoding;
-use vumara_change::{Amendment, Change, ChangeRefusal, MAX_CHANGE_BYTES, derive_configuration};
+use vumara_change::{
+    Amendment, Change, ChangeRefusal, MAX_ADDED_DEVICE_COUNT, MAX_CHANGE_BYTES,
+    derive_configuration,
+};
 use vumara_layout::Layout;
 use vumara_protocol::Digest;
 
@@ -80,6 +83,12 @@ impl ClusterConfig {
                 vumara_protocol::DeviceRoster::MAX_DEVICE_COUNT
             )
         })?;
+        if amendment.adds_too_many_devices(current_counts) {
+            return Err(format!(
+                "the counts of sensors, trains and dispatchers cannot go from {current_counts:?} to \
+                 {counts:?}: one change adds at most {MAX_ADDED_DEVICE_COUNT} trains and as many dispatchers"
+            ));
+        }
         let mut next = self.clone();
         next.apply_amendment(amendment, roster);
         (next.validate().and_then(|()| next.check_diversity())).map_err(|error| error.message)?;

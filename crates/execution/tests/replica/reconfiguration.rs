@@ -695,6 +695,27 @@ fn a_raised_window_prolongs_no_proposal_that_changes_anything_else() {
 }
 
 #[test]
+fn one_change_adds_at_most_65536_trains_and_65536_dispatchers() {
+    for class_index in [1, 2] {
+        for (is_version_2, added_count, is_refused) in [
+            (false, 65_536, false),
+            (false, 65_537, true),
+            (true, 65_537, false),
+        ] {
+            let mut fixture = Fixture::start_with_rules(get_tables(), is_version_2);
+            let change = fixture.prepare_change(LayoutChange::default(), |amendment| {
+                amendment.device_counts[class_index] += added_count;
+            });
+            match fixture.confirm_change(&change) {
+                ClusterReply::Refused(ChangeRefusal::InvalidRoster) if is_refused => {}
+                ClusterReply::Current { .. } if !is_refused => {}
+                reply => panic!("added_count={added_count} reply={reply:?}"),
+            }
+        }
+    }
+}
+
+#[test]
 fn rotating_a_dispatchers_keys_deletes_its_proposals() {
     for implementation in Implementation::list_all() {
         for (is_version_2, generation) in [(true, 1), (false, 0), (false, 1)] {
