@@ -176,7 +176,8 @@ pub enum ChangeRefusal {
     #[error("block={} would be retired, but train={} holds it", block.0, holder.0)]
     BlockHeld { block: BlockId, holder: TrainId },
     #[error(
-        "restriction={} would cover more than {} blocks; lift it, after imposing it again in parts",
+        "restriction={} would cover more than {} blocks; lift it, after imposing it again in parts, \
+         or divide the change if it adds that many connected blocks",
         id.0,
         vumara_authority::MAX_STORED_RESTRICTION_BLOCK_COUNT
     )]

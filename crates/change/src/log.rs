@@ -396,12 +396,9 @@ impl Configurations {
         convert: impl Fn(&Configuration) -> Configuration,
     ) -> Result<Snapshot, ChangeRefusal> {
         let configurations = (&convert(&self.current), &convert(&transition.configuration));
-        let snapshot = transform_snapshot(snapshot, &transition.change, configurations)?;
-        (self.replacements).extend(
-            self.current
-                .layout
-                .list_replacements(&transition.change.layout),
-        );
+        let (snapshot, replacements) =
+            transform_snapshot(snapshot, &transition.change, configurations)?;
+        self.replacements.extend(replacements);
         (self.chain, self.current) = (transition.chain, transition.configuration);
         let link = self.chain.iter_links().next_back().cloned();
         self.log.changes.extend(link.map(|link| AppliedChange {

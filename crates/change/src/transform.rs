@@ -7,6 +7,7 @@ use vumara_authority::{
     BlockId, BlockRecord, Configuration, Parameters, Passage, Release, Restriction, RulesVersion,
     Snapshot, TrainId,
 };
+use vumara_layout::Replacement;
 
 /// Returns the configuration that `change` makes of `current`. `earlier_links` and
 /// `initial_parameters` are what devices with an old cluster file may still use.
@@ -49,11 +50,12 @@ pub fn derive_configuration<'a>(
 }
 
 /// Converts `snapshot` from the configuration `current` to `next`, which `change` derives from it.
+/// Returns the replacements of `change` too.
 pub(crate) fn transform_snapshot(
     mut snapshot: Snapshot,
     change: &Change,
     (current, next): (&Configuration, &Configuration),
-) -> Result<Snapshot, ChangeRefusal> {
+) -> Result<(Snapshot, Vec<Replacement>), ChangeRefusal> {
     check_retired_blocks(&snapshot, change, current)?;
     (snapshot.passages).retain(|passage| !change.layout.retired_blocks.contains(&passage.block));
     if current.rules_version >= RulesVersion::V3 {
@@ -64,7 +66,7 @@ pub(crate) fn transform_snapshot(
     let held_blocks = (snapshot.trains.iter().flat_map(|record| &record.path))
         .map(|&segment| current.layout.segment_block(segment));
     let handovers = snapshot.passages.iter().filter(|it| it.is_handover);
-    transform_restrictions(
+    let replacements = transform_restrictions(
         &mut snapshot.restrictions,
         (&current.layout, &change.layout),
         held_blocks.chain(handovers.map(|passage| passage.block)),
@@ -81,7 +83,7 @@ pub(crate) fn transform_snapshot(
     snapshot
         .validate(next)
         .or(Err(ChangeRefusal::QuotaExceeded))?;
-    Ok(snapshot)
+    Ok((snapshot, replacements))
 }
 
 fn check_retired_blocks(

@@ -1,6 +1,6 @@
 //! Compares track by the straight lines between its boundaries, which is all that a layout records.
 
-use crate::extent::ExtentTree;
+use crate::extent::{Extent, ExtentTree};
 use crate::{BlockId, Layout};
 
 /// Covers the rounding of two layouts and the conversion between them. No block is shorter than 10 dm.
@@ -25,12 +25,7 @@ fn is_collinear([start, end]: Line, point: [i32; 2]) -> bool {
 
 impl Drawing {
     pub(crate) fn new(lines: Vec<(BlockId, Line)>) -> Self {
-        let extents = lines.iter().map(|(_, [start, end])| {
-            [0, 1].map(|axis| {
-                let [min, max] = [i32::min, i32::max].map(|select| select(start[axis], end[axis]));
-                min.saturating_sub(TOLERANCE_DM)..=max.saturating_add(TOLERANCE_DM)
-            })
-        });
+        let extents = lines.iter().map(|it| compute_extent(it.1, TOLERANCE_DM));
         let tree = ExtentTree::new(&mut Vec::from_iter(extents.enumerate()));
         Self { lines, tree }
     }
@@ -45,8 +40,8 @@ impl Drawing {
     /// Returns a block at the middle of `line`, if that and both its ends are on this drawing.
     pub(crate) fn find_covering_block(&self, [start, end]: Line) -> Option<BlockId> {
         let find_block = |point: [i32; 2]| {
-            let is_match = |index: usize| is_collinear(self.lines[index].1, point);
-            let index = (self.tree).find_overlap(&point.map(|it| it..=it), &is_match)?;
+            let mut is_match = |index: usize| is_collinear(self.lines[index].1, point);
+            let index = (self.tree).find_overlap(&point.map(|it| it..=it), &mut is_match)?;
             Some(self.lines[index].0)
         };
         find_block(start)?;
@@ -54,10 +49,35 @@ impl Drawing {
         find_block([0, 1].map(|axis| start[axis].midpoint(end[axis])))
     }
 
-    /// Returns whether every line of `other` is on this drawing.
-    pub(crate) fn covers_drawing(&self, other: &Self) -> bool {
-        (other.lines.iter()).all(|&(_, line)| self.find_covering_block(line).is_some())
+    /// Returns the indexes of the lines whose bounding boxes are near that of `line`.
+    pub(crate) fn list_near_lines(&self, line: Line) -> Vec<usize> {
+        let mut indexes = Vec::new();
+        self.tree
+            .find_overlap(&compute_extent(line, 0), &mut |index| {
+                indexes.push(index);
+                false
+            });
+        indexes
     }
+}
+
+fn compute_extent([start, end]: Line, margin_dm: i32) -> Extent {
+    [0, 1].map(|axis| {
+        let [min, max] = [i32::min, i32::max].map(|select| select(start[axis], end[axis]));
+        min.saturating_sub(margin_dm)..=max.saturating_add(margin_dm)
+    })
+}
+
+/// Returns those of `lines` that do not lie on `others`.
+pub(crate) fn subtract_lines(
+    lines: &[(BlockId, Line)],
+    others: &[(BlockId, Line)],
+) -> Vec<(BlockId, Line)> {
+    if lines.is_empty() || (lines.iter().map(|it| it.1)).eq(others.iter().map(|it| it.1)) {
+        return Vec::new();
+    }
+    let drawing = Drawing::new(others.to_vec());
+    Vec::from_iter((lines.iter().copied()).filter(|it| drawing.find_covering_block(it.1).is_none()))
 }
 
 impl Layout {

@@ -37,14 +37,14 @@ impl ExtentTree {
 
     /// Returns whether `extent` overlaps one that is not of `excluded_owner`.
     pub(crate) fn has_overlap(&self, extent: &Extent, excluded_owner: usize) -> bool {
-        (self.find_overlap(extent, &|owner| owner != excluded_owner)).is_some()
+        (self.find_overlap(extent, &mut |owner| owner != excluded_owner)).is_some()
     }
 
     /// Returns the owner of an extent that overlaps `extent`, among those for which `is_match` holds.
     pub(crate) fn find_overlap(
         &self,
         extent: &Extent,
-        is_match: &impl Fn(usize) -> bool,
+        is_match: &mut impl FnMut(usize) -> bool,
     ) -> Option<usize> {
         match self {
             Self::Leaf(owner, other) if is_overlapping(extent, other) && is_match(*owner) => {

@@ -47,6 +47,6 @@ pub use json::parse_json;
 pub use mapping::LayoutMapping;
 pub use model::{Layout, Point, Route};
 pub use origin::Coordinate;
-pub use replacement::{Replacement, list_removed_blocks, list_successors};
+pub use replacement::{ChangeGroups, Replacement, list_removed_blocks, list_successors};
 pub use summary::LayoutSummary;
 pub use text::{escape_invisible, is_invisible, normalize_name, sanitize_name};

@@ -1,15 +1,19 @@
 //! Which added blocks can be the track of which retired ones.
 //!
 //! Shared boundaries and names connect them in groups. Track can also pass from a group that ends
-//! earlier than before to one that ends later, as when a whole line is renamed.
+//! earlier than before to one that ends later, as when a whole line is renamed, and from a group that
+//! takes another course to one that takes its old course.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::hash::Hash;
 
 use crate::change::Draft;
-use crate::drawing::{Drawing, Line};
+use crate::drawing::{Drawing, Line, subtract_lines};
 use crate::extent::{Extent, ExtentTree};
 use crate::{BlockDefinition, BlockId, Layout, LayoutChange, LayoutError};
+
+/// Beyond this many near pairs of a lost and a gained line, all lost lines are paired with all gained ones.
+const MAX_LINE_COMPARISON_COUNT: usize = 1 << 20;
 
 /// Retired blocks, and the added blocks that take over their restrictions.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -75,7 +79,8 @@ struct Side {
     kept_boundaries: BTreeSet<u32>,
     /// By boundary: its position, and how many of the blocks it belongs to.
     boundaries: BTreeMap<u32, ([i32; 2], u8)>,
-    lines: Vec<(BlockId, Line)>,
+    /// Their lines that the other side of the group does not have.
+    unmatched_lines: Vec<(BlockId, Line)>,
 }
 
 impl Side {
@@ -122,9 +127,7 @@ impl Group {
     }
 
     fn has_equal_lines(&self) -> bool {
-        let [retired, added] =
-            [&self.retired, &self.added].map(|it| Drawing::new(it.lines.clone()));
-        retired.covers_drawing(&added) && added.covers_drawing(&retired)
+        self.retired.unmatched_lines.is_empty() && self.added.unmatched_lines.is_empty()
     }
 
     fn to_replacement(&self) -> Option<Replacement> {
@@ -163,6 +166,49 @@ fn find_transferred_track(groups: &[Group]) -> Option<Replacement> {
         added_blocks,
         is_complete: false,
     })
+}
+
+/// Pairs each block whose line its group loses with the blocks of other groups that gain a line
+/// there. It omits the pairs of `transfer`.
+fn list_rerouted_track(groups: &[Group], transfer: Option<&Replacement>) -> Vec<Replacement> {
+    let list_lines = |get_side: fn(&Group) -> &Side| {
+        Vec::from_iter(groups.iter().enumerate().flat_map(|(index, group)| {
+            (get_side(group).unmatched_lines.iter()).map(move |&line| (index, line))
+        }))
+    };
+    let losses = list_lines(|group| &group.retired);
+    if losses.is_empty() {
+        return Vec::new();
+    }
+    let gains = list_lines(|group| &group.added);
+    let drawing = Drawing::new(Vec::from_iter(gains.iter().map(|it| it.1)));
+    let create_replacement = |retired_blocks, added_blocks: BTreeSet<BlockId>| Replacement {
+        retired_blocks,
+        added_blocks: Vec::from_iter(added_blocks),
+        is_complete: false,
+    };
+    let (mut pairs, mut comparison_count) = (BTreeMap::<_, BTreeSet<_>>::new(), 0);
+    for &(loss_index, (retired, line)) in &losses {
+        for index in drawing.list_near_lines(line) {
+            let (gain_index, (added, _)) = gains[index];
+            let is_transferred = transfer.is_some_and(|it| {
+                it.retired_blocks.binary_search(&retired).is_ok()
+                    && it.added_blocks.binary_search(&added).is_ok()
+            });
+            if gain_index != loss_index && !is_transferred {
+                pairs.entry(retired).or_default().insert(added);
+            }
+            comparison_count += 1;
+        }
+        if comparison_count > MAX_LINE_COMPARISON_COUNT {
+            let [retired, added] =
+                [&losses, &gains].map(|lines| BTreeSet::from_iter(lines.iter().map(|it| it.1.0)));
+            return vec![create_replacement(Vec::from_iter(retired), added)];
+        }
+    }
+    Vec::from_iter(
+        (pairs.into_iter()).map(|(retired, added)| create_replacement(vec![retired], added)),
+    )
 }
 
 fn list_boundaries(block: &BlockDefinition) -> impl Iterator<Item = u32> {
@@ -210,9 +256,30 @@ fn list_components<J: Eq + Hash, I: Iterator<Item = J>>(
     components
 }
 
+/// The groups of one valid change, which take most of the time that its checks need.
+pub struct ChangeGroups(Vec<Group>);
+
+impl ChangeGroups {
+    /// `change` must be valid for `layout`.
+    pub fn new(layout: &Layout, change: &LayoutChange) -> Self {
+        Self(layout.list_groups(change))
+    }
+
+    /// See [`Layout::list_replacements`].
+    pub fn list_replacements(&self) -> Vec<Replacement> {
+        pair_groups(&self.0)
+    }
+
+    /// Like [`Self::list_replacements`], but only by shared boundaries and names. Stored batches of
+    /// earlier rules replay with it.
+    pub fn list_connected_replacements(&self) -> Vec<Replacement> {
+        self.0.iter().filter_map(Group::to_replacement).collect()
+    }
+}
+
 impl Layout {
     /// Lists which added blocks of a valid `change` can be the track of which retired ones. A block
-    /// can be in two entries.
+    /// can be in several entries.
     pub fn list_replacements(&self, change: &LayoutChange) -> Vec<Replacement> {
         pair_groups(&self.list_groups(change))
     }
@@ -256,8 +323,11 @@ impl Layout {
 
     /// Returns a block that a valid `change` keeps, and on whose track it seems to add a line: one
     /// that touches no other block, and has two positions of boundaries that stay.
-    pub fn find_duplicated_block(&self, change: &LayoutChange) -> Option<BlockId> {
-        let groups = self.list_groups(change);
+    pub fn find_duplicated_block(
+        &self,
+        change: &LayoutChange,
+        ChangeGroups(groups): &ChangeGroups,
+    ) -> Option<BlockId> {
         let mut lines = (groups.iter())
             .filter(|it| it.retired.blocks.is_empty() && it.added.kept_boundaries.is_empty())
             .peekable();
@@ -296,17 +366,11 @@ impl Layout {
             .filter(|&line| line[0] != line[1] && retired.find_covering_block(line).is_none())
             .peekable();
         lines.peek()?;
-        let mut kept_blocks = BTreeSet::from_iter(blocks);
-        kept_blocks.retain(|block| !change.retired_blocks.contains(block));
-        let kept = Drawing::from_blocks(self, kept_blocks);
+        let mut is_kept = vec![false; self.block_count() as usize];
+        (blocks.into_iter()).for_each(|block| is_kept[block.index()] = true);
+        (change.retired_blocks.iter()).for_each(|block| is_kept[block.index()] = false);
+        let kept = Drawing::from_blocks(self, self.blocks().filter(|it| is_kept[it.index()]));
         lines.find_map(|line| kept.find_covering_block(line))
-    }
-
-    /// Like [`Self::list_replacements`], but only by shared boundaries and names. Stored batches of
-    /// earlier rules replay with it.
-    pub fn list_connected_replacements(&self, change: &LayoutChange) -> Vec<Replacement> {
-        let groups = self.list_groups(change);
-        groups.iter().filter_map(Group::to_replacement).collect()
     }
 
     pub(crate) fn list_groups(&self, change: &LayoutChange) -> Vec<Group> {
@@ -327,7 +391,9 @@ impl Layout {
 
 pub(crate) fn pair_groups(groups: &[Group]) -> Vec<Replacement> {
     let replacements = groups.iter().filter_map(Group::to_replacement);
-    replacements.chain(find_transferred_track(groups)).collect()
+    let transfer = find_transferred_track(groups);
+    let rerouted = list_rerouted_track(groups, transfer.as_ref());
+    replacements.chain(transfer).chain(rerouted).collect()
 }
 
 /// The arguments describe the layout before `change`. `is_kept` tells whether a boundary number
@@ -344,15 +410,19 @@ fn list_groups(
         .zip(change.added_blocks.iter().cloned());
     let definitions: BTreeMap<BlockId, BlockDefinition> = retired.chain(added).collect();
     let list_numbers = |block: BlockId| list_boundaries(&definitions[&block]);
-    let create_side = |blocks: BTreeSet<BlockId>| {
+    let list_lines = |blocks: &BTreeSet<BlockId>| {
+        Vec::from_iter(blocks.iter().flat_map(|&block| {
+            iter_lines(&definitions[&block], positions_dm, change).map(move |line| (block, line))
+        }))
+    };
+    let create_side = |blocks: BTreeSet<BlockId>, unmatched_lines| {
         let mut side = Side {
-            is_connected: list_components(&blocks, list_numbers).len() == 1,
+            is_connected: blocks.len() == 1 || list_components(&blocks, list_numbers).len() == 1,
+            unmatched_lines,
             ..Side::default()
         };
         for &block in &blocks {
             side.length_m += u64::from(definitions[&block].length_m);
-            let lines = iter_lines(&definitions[&block], positions_dm, change);
-            side.lines.extend(lines.map(|line| (block, line)));
             for number in BTreeSet::from_iter(list_numbers(block)) {
                 let position = get_position(number, positions_dm, change);
                 side.boundaries.entry(number).or_insert((position, 0)).1 += 1;
@@ -366,9 +436,13 @@ fn list_groups(
         let name = Joint::Name(&definitions[&block].name);
         list_numbers(block).map(Joint::Boundary).chain([name])
     };
-    let create_group = |mut blocks: BTreeSet<BlockId>| Group {
-        added: create_side(blocks.split_off(&BlockId(block_count))),
-        retired: create_side(blocks),
+    let create_group = |mut retired: BTreeSet<BlockId>| {
+        let added = retired.split_off(&BlockId(block_count));
+        let [retired_lines, added_lines] = [&retired, &added].map(list_lines);
+        Group {
+            retired: create_side(retired, subtract_lines(&retired_lines, &added_lines)),
+            added: create_side(added, subtract_lines(&added_lines, &retired_lines)),
+        }
     };
     let components = list_components(&definitions.keys().copied().collect(), list_joints);
     components.into_iter().map(create_group).collect()

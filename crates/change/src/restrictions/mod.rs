@@ -10,16 +10,46 @@ use vumara_authority::{
     BlockId, MAX_RESTRICTION_BLOCK_COUNT, MAX_STORED_RESTRICTION_BLOCK_COUNT, Restriction,
     RestrictionRecord, RulesVersion,
 };
-use vumara_layout::{Layout, LayoutChange, Replacement};
+use vumara_layout::{ChangeGroups, Layout, LayoutChange, Replacement};
+
+/// The replacements of one change, by retired block.
+struct ReplacementIndex<'a> {
+    replacements: &'a [Replacement],
+    /// Ascending pairs of a retired block and an index into `replacements`.
+    entries: Vec<(BlockId, usize)>,
+}
+
+impl<'a> ReplacementIndex<'a> {
+    fn new(replacements: &'a [Replacement]) -> Self {
+        let mut entries = Vec::from_iter((replacements.iter().enumerate()).flat_map(
+            |(index, replacement)| {
+                replacement
+                    .retired_blocks
+                    .iter()
+                    .map(move |&it| (it, index))
+            },
+        ));
+        entries.sort_unstable();
+        Self {
+            replacements,
+            entries,
+        }
+    }
+
+    /// Returns the replacements that retire any of `blocks`.
+    fn list_matches(&self, blocks: &[BlockId]) -> Vec<&'a Replacement> {
+        let indexes = BTreeSet::from_iter(blocks.iter().flat_map(|&block| {
+            let entries = &self.entries[self.entries.partition_point(|it| it.0 < block)..];
+            (entries.iter().take_while(move |it| it.0 == block)).map(|it| it.1)
+        }));
+        Vec::from_iter(indexes.into_iter().map(|index| &self.replacements[index]))
+    }
+}
 
 /// Turns `blocks`, the ascending blocks of a restriction, into those that it has after a change.
 /// A retired block remains only if some of its track may have been removed.
-fn replace_blocks(blocks: &mut Vec<BlockId>, replacements: &[Replacement]) {
-    let is_covered = |block: &BlockId| blocks.binary_search(block).is_ok();
-    let covered = Vec::from_iter(
-        (replacements.iter())
-            .filter(|replacement| replacement.retired_blocks.iter().any(is_covered)),
-    );
+fn replace_blocks(blocks: &mut Vec<BlockId>, index: &ReplacementIndex<'_>) {
+    let covered = index.list_matches(blocks);
     let replaced_blocks: BTreeSet<_> = (covered.iter().filter(|it| it.is_complete))
         .flat_map(|replacement| &replacement.retired_blocks)
         .collect();
@@ -38,35 +68,38 @@ fn get_blocks(record: &mut RestrictionRecord) -> Option<&mut Vec<BlockId>> {
 }
 
 /// Adapts `records` to `change` of `layout`. After a refusal they must be discarded.
+/// Returns the result of [`Layout::list_replacements`].
 pub(crate) fn transform_restrictions(
     records: &mut [RestrictionRecord],
     (layout, change): (&Layout, &LayoutChange),
     held_blocks: impl IntoIterator<Item = BlockId>,
     rules_version: RulesVersion,
-) -> Result<(), ChangeRefusal> {
+) -> Result<Vec<Replacement>, ChangeRefusal> {
     let is_checked = rules_version != RulesVersion::V2;
     let max_block_count = match is_checked {
         true => MAX_STORED_RESTRICTION_BLOCK_COUNT,
         false => MAX_RESTRICTION_BLOCK_COUNT,
     };
+    let groups = ChangeGroups::new(layout, change);
     let protected_blocks = (records.iter_mut().filter_map(get_blocks))
         .flat_map(|blocks| blocks.iter().copied())
         .chain(held_blocks);
     // The copy would have neither the restrictions nor the holders of the track. On restricted or
     // held track, a line that joins others counts too: a layout cannot tell which one is the original.
     if is_checked
-        && let Some(block) = (layout.find_duplicated_block(change))
+        && let Some(block) = (layout.find_duplicated_block(change, &groups))
             .or_else(|| layout.find_overlaid_block(change, protected_blocks))
     {
         return Err(ChangeRefusal::DuplicateTrack { block });
     }
     let replacements = if is_checked {
-        layout.list_replacements(change)
+        groups.list_replacements()
     } else {
-        let mut replacements = layout.list_connected_replacements(change);
+        let mut replacements = groups.list_connected_replacements();
         (replacements.iter_mut()).for_each(|replacement| replacement.is_complete = false);
         replacements
     };
+    let index = ReplacementIndex::new(&replacements);
     for record in records {
         let id = record.id;
         let Some(blocks) = get_blocks(record) else {
@@ -78,10 +111,14 @@ pub(crate) fn transform_restrictions(
         {
             return Err(ChangeRefusal::RemovedTrackRestricted { id, block });
         }
-        replace_blocks(blocks, &replacements);
+        replace_blocks(blocks, &index);
         if blocks.len() > max_block_count {
             return Err(ChangeRefusal::RestrictionTooLarge { id });
         }
     }
-    Ok(())
+    Ok(if is_checked {
+        replacements
+    } else {
+        groups.list_replacements()
+    })
 }

@@ -5,7 +5,9 @@ use rand::{RngExt, SeedableRng};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use vumara_authority::{DispatcherId, RestrictionId};
-use vumara_layout::{LayoutBuilder, LayoutMapping, Point, list_removed_blocks, list_successors};
+use vumara_layout::{
+    BlockDefinition, LayoutBuilder, LayoutMapping, Point, list_removed_blocks, list_successors,
+};
 
 /// The real track is a row of sections of this length. A layout has some of them.
 const SECTION_LENGTH_M: u32 = 100;
@@ -45,7 +47,10 @@ struct Network {
 
 impl Network {
     fn new(track: &Track, stopped_name: &str) -> Self {
-        let layout = create_layout(track, 0.0);
+        Self::from_layout(create_layout(track, 0.0), stopped_name)
+    }
+
+    fn from_layout(layout: Layout, stopped_name: &str) -> Self {
         let blocks = vec![layout.find_block(stopped_name).unwrap()];
         Self {
             layout,
@@ -178,6 +183,78 @@ fn track_that_a_diversion_of_equal_length_replaces_stays_restricted() {
         // Track without a restriction and a holder may be drawn twice.
         assert_eq!(network.change_layout(&restored), Ok(()));
     }
+}
+
+#[test]
+fn track_that_passes_between_a_rerouted_line_and_a_branch_keeps_its_restrictions() {
+    let kept: &[(_, _, &[_])] = &[
+        ("A", 400, &[["-400,0", "0,0"]]),
+        ("C", 400, &[["400,0", "800,0"]]),
+        ("S", 400, &[["-800,400", "-400,400"]]),
+    ];
+    let detour: &[(_, _, &[_])] = &[
+        ("P1", 400, &[["0,0", "0,400"]]),
+        ("P2", 400, &[["0,400", "400,400"]]),
+        ("P3", 400, &[["400,400", "400,0"]]),
+    ];
+    let branch: &[(_, _, &[_])] = &[
+        ("N", 400, &[["0,0", "400,0"]]),
+        ("L", 400, &[["-400,400", "0,400,1"]]),
+        ("X", 400, &[["0,400,1", "400,400,1"]]),
+    ];
+    for (before, after, names) in [(detour, branch, ["P2", "X"]), (branch, detour, ["X", "P2"])] {
+        let [before, after] =
+            [before, after].map(|blocks| create_network(&[kept, blocks].concat()));
+        let mut network = Network::from_layout(before, names[0]);
+        network.change_layout(&after).unwrap();
+        let stopped_names = network.list_stopped_names();
+        assert!(stopped_names.contains(&names[1]), "{stopped_names:?}");
+    }
+}
+
+/// Comparing each restriction with each replacement would take 18 billion steps.
+#[test]
+fn a_restriction_is_compared_only_with_its_own_replacements() {
+    let layout = Layout::straight_line(60_000);
+    let mut change = LayoutChange::default();
+    for block in layout.blocks().step_by(2) {
+        change.retired_blocks.insert(block);
+        change.added_blocks.push(BlockDefinition {
+            name: format!("added-{block}"),
+            length_m: layout.block_length_m(block),
+            links: layout.block_links(block).collect(),
+            labels: Default::default(),
+        });
+    }
+    let mut records = Vec::from_iter((0..600_000).map(|index| RestrictionRecord {
+        id: RestrictionId(index),
+        owner: DispatcherId(0),
+        restriction: Restriction::StopBlocks {
+            blocks: vec![BlockId(index % 60_000)],
+        },
+    }));
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        transform_restrictions(&mut records, (&layout, &change), None, RulesVersion::V3).unwrap();
+        sender.send(records.swap_remove(2).restriction)
+    });
+    let blocks = vec![BlockId(60_001)];
+    let timeout = std::time::Duration::from_secs(30);
+    assert_eq!(
+        receiver.recv_timeout(timeout),
+        Ok(Restriction::StopBlocks { blocks })
+    );
+}
+
+/// A restriction passes to all connected new blocks, and the change needs closures.
+#[test]
+#[should_panic(expected = "RestrictionTooLarge")]
+fn a_change_can_replace_5_000_connected_blocks() {
+    let create_line = |prefix: &str| {
+        Track::from_iter((0..5_000).map(|index| (format!("{prefix}{index}"), index..index + 1)))
+    };
+    let mut network = Network::new(&create_line("A"), "A0");
+    (network.change_layout(&create_layout(&create_line("B"), 0.0))).unwrap();
 }
 
 #[test]
