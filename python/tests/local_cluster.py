@@ -32,17 +32,20 @@ def build_targets(*options: str) -> dict[str, str]:
     }
 
 
-def find_free_ports(port_count: int) -> range:
-    """The ports are below the ephemeral range, so no outgoing connection can take one."""
+def reserve_ports(port_count: int) -> tuple[range, socket.socket]:
+    """Return free ports, and a listener that keeps other test processes from choosing them.
+
+    The ports are below the ephemeral range, so no outgoing connection can take one.
+    """
     while True:
-        first_port = random.SystemRandom().randrange(2_000, 9_000)
-        ports = range(first_port, first_port + port_count)
+        lock_port = random.SystemRandom().randrange(2_000, 9_000, port_count + 1)
+        ports = range(lock_port + 1, lock_port + 1 + port_count)
         try:
             for port in ports:
                 socket.create_server(("127.0.0.1", port)).close()
+            return ports, socket.create_server(("127.0.0.1", lock_port))
         except OSError:
             continue
-        return ports
 
 
 class LocalCluster:
@@ -54,8 +57,8 @@ class LocalCluster:
         self.processes: list[subprocess.Popen] = []
         (directory / "layout.json").write_text(json.dumps(layout))
         (directory / "parameters.toml").write_text(f"# Overrides\n{parameters}")
-        ports = find_free_ports(7 * PORTS_PER_REPLICA)[::PORTS_PER_REPLICA]
-        addresses = ",".join(f"127.0.0.1:{port}" for port in ports)
+        ports, self._port_lock = reserve_ports(7 * PORTS_PER_REPLICA)
+        addresses = ",".join(f"127.0.0.1:{port}" for port in ports[::PORTS_PER_REPLICA])
         command = [build_programs()["vumara"], "init", "--output=cluster", "--layout=layout.json"]
         command += ["--parameters=parameters.toml", "--train-count=2", f"--addresses={addresses}"]
         subprocess.run(command, cwd=directory, check=True, stdout=subprocess.DEVNULL)
@@ -76,6 +79,7 @@ class LocalCluster:
 
     def __exit__(self, *_) -> None:
         self.kill_replicas()
+        self._port_lock.close()
 
     def start_replicas(self) -> None:
         for index in range(7):
