@@ -4,7 +4,7 @@ mod budget;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use borsh::BorshDeserialize;
@@ -135,6 +135,11 @@ impl FollowerService {
         ) = (request, &response)
             && first_height < *retained_height
         {
+            // `response` says that the batches are pruned, on which an observer records a gap.
+            anyhow::ensure!(
+                !self.archive.is_opening(Instant::now()),
+                "the archive may have first_height={first_height}, but is not listed yet"
+            );
             let archive = Arc::clone(&self.archive);
             let archived = tokio::task::spawn_blocking(move || archive.read_batches(first_height));
             return Ok(archived.await?.unwrap_or(response));
@@ -162,20 +167,20 @@ mod tests {
     use crate::node_requester::FollowerRequest;
     use crate::test_support::create_identities;
 
-    #[test]
-    fn connections_of_one_observer_do_not_delay_another() {
+    /// The node answers every request with `response`, and the archive is never opened.
+    fn create_service(response: Response) -> Arc<FollowerService> {
         let cluster = create_identities(0).remove(0).cluster;
         let schedule = vumara_change::KeySchedule::new(vumara_change::Chain::new(cluster.clone()));
         let (requests, receiver) = std::sync::mpsc::channel::<FollowerRequest>();
         std::thread::spawn(move || {
             for request in receiver {
-                _ = request.responder.send(Response::Checkpoints(Vec::new()));
+                _ = request.responder.send(response.clone());
             }
         });
         let poll = mio::Poll::new().unwrap();
         let ordering_waker = Arc::new(mio::Waker::new(poll.registry(), mio::Token(0)).unwrap());
-        let service = Arc::new(FollowerService {
-            cluster: cluster.clone(),
+        Arc::new(FollowerService {
+            cluster,
             master_secret: MasterSecret(vumara_protocol::MacKey([1; 16])),
             revoked_observers: BTreeSet::new(),
             node: NodeRequester {
@@ -187,7 +192,29 @@ mod tests {
             budget: ServingBudget::new(1),
             followers: Mutex::default(),
             metrics: Arc::default(),
+        })
+    }
+
+    #[test]
+    fn no_batch_counts_as_pruned_before_the_archive_is_listed() {
+        let service = create_service(Response::FinalBatches {
+            retained_height: 9,
+            batches: Vec::new(),
+            finalization: None,
         });
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .build()
+            .unwrap();
+        for (first_height, expected) in [(8, false), (9, true)] {
+            let response = service.fetch_response(Request::FinalBatches { first_height });
+            assert_eq!(runtime.block_on(response).is_ok(), expected);
+        }
+    }
+
+    #[test]
+    fn connections_of_one_observer_do_not_delay_another() {
+        let service = create_service(Response::Checkpoints(Vec::new()));
+        let cluster = service.cluster.clone();
         let keys = [0, 1].map(|observer| derive_observer_key(&service.master_secret, observer));
         let mut builder = tokio::runtime::Builder::new_current_thread();
         builder.enable_all().build().unwrap().block_on(async {

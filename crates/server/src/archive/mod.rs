@@ -11,6 +11,7 @@ mod tests;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
@@ -89,6 +90,8 @@ pub(crate) struct Archive {
     min_available_bytes: u64,
     /// The lock is never held during I/O.
     files: Mutex<BTreeMap<FileName, FileExtent>>,
+    /// Whether the first attempt to list `files` has ended.
+    is_listed: AtomicBool,
     progress: Mutex<ArchiveProgress>,
     /// The newest file that could not be read.
     damaged_file: Mutex<Option<FileName>>,
@@ -105,6 +108,7 @@ impl Archive {
             max_bytes,
             min_available_bytes: MIN_AVAILABLE_BYTES,
             files: Mutex::default(),
+            is_listed: AtomicBool::new(false),
             progress: Mutex::default(),
             damaged_file: Mutex::default(),
             progressed_at: Mutex::new(Instant::now()),
@@ -115,6 +119,11 @@ impl Archive {
     pub fn is_hung_or_damaged(&self, now: Instant) -> bool {
         let damaged_file = *self.damaged_file.lock();
         damaged_file.is_some_and(|name| self.files.lock().contains_key(&name)) || self.is_hung(now)
+    }
+
+    /// Returns whether the archive may hold batches that [`Self::read_batches`] cannot find yet.
+    pub fn is_opening(&self, now: Instant) -> bool {
+        !self.is_listed.load(Ordering::Acquire) && !self.is_hung(now)
     }
 
     fn is_hung(&self, now: Instant) -> bool {
@@ -190,6 +199,7 @@ impl Archive {
             }
             metrics.archive_bytes.set(self.count_bytes() as i64);
             if result.is_err() {
+                self.is_listed.store(true, Ordering::Release);
                 *self.progress.lock() = ArchiveProgress::INACTIVE;
                 thread::sleep(SYNC_INTERVAL);
             }
@@ -271,19 +281,19 @@ impl<'a> ArchiveWriter<'a> {
             let directory = archive.directory.display();
             tracing::warn!(foreign_count, %directory, "ignoring archive files of another cluster");
         }
-        let next_height = match files
-            .keys()
-            .rfind(|name| name.epoch == archive.cluster.epoch)
-        {
+        let last_name = (files.keys().copied()).rfind(|name| name.epoch == archive.cluster.epoch);
+        // The files are served during the sync, which may be slow or fail.
+        *archive.files.lock() = files;
+        archive.is_listed.store(true, Ordering::Release);
+        let next_height = match last_name {
             Some(name) => {
-                let path = archive.get_path(*name);
+                let path = archive.get_path(name);
                 // Its writer may have been killed before a sync.
                 fs::File::open(&path)?.sync_data()?;
                 file::find_next_height(&path)?.unwrap_or(name.first_height)
             }
             None => 0,
         };
-        *archive.files.lock() = files;
         archive.reserve_bytes(0, None)?;
         let mut writer = Self {
             archive,

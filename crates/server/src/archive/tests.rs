@@ -327,3 +327,22 @@ fn pruning_waits_only_for_an_archive_that_works() {
         assert_eq!(progress, ArchiveProgress::INACTIVE);
     }
 }
+
+#[test]
+fn serves_its_files_although_the_sync_at_its_start_fails() {
+    let (directory, batches) = (tempfile::tempdir().unwrap(), create_batches(64));
+    let [archive, restarted] = [(); 2].map(|()| create_archive(directory.path(), 1 << 20));
+    append_batches(&mut ArchiveWriter::open(&archive).unwrap(), &batches).unwrap();
+    let newest_path = archive.get_path(FileName {
+        epoch: 0,
+        first_height: 100,
+        lacks_cluster_id: false,
+    });
+    // A sync of this device fails.
+    std::os::unix::fs::symlink("/dev/null", newest_path).unwrap();
+    let now = *restarted.progressed_at.lock();
+    assert!(restarted.is_opening(now) && !restarted.is_opening(now + 2 * COPY_TIMEOUT));
+    assert!(ArchiveWriter::open(&restarted).is_err());
+    assert!(!restarted.is_opening(now));
+    assert_eq!(read_all(&restarted, 1), batches);
+}
