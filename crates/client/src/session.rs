@@ -63,8 +63,12 @@ pub(crate) struct ProbeBudget {
 }
 
 impl ProbeBudget {
-    fn try_spend(&mut self, now: Micros) -> bool {
-        let is_allowed = now >= self.next_probe_us || self.extra_count > 0;
+    /// A fenced device stays unanswered, so it gets only a probe that no other has used for an interval.
+    fn try_spend(&mut self, now: Micros, is_fenced: bool) -> bool {
+        let is_allowed = match is_fenced {
+            true => now >= self.next_probe_us + PROBE_INTERVAL_US,
+            false => now >= self.next_probe_us || self.extra_count > 0,
+        };
         if is_allowed {
             self.next_probe_us = now + PROBE_INTERVAL_US;
             self.extra_count = self.extra_count.saturating_sub(1);
@@ -296,7 +300,7 @@ impl<T: Tally> Session<T> {
         // Inputs that supersede each other are never due.
         if self.unanswered_check_count >= PROBE_CHECK_COUNT
             && self.status == SessionStatus::Open
-            && outbox.probe_budget.try_spend(now)
+            && outbox.probe_budget.try_spend(now, self.is_taken_over)
         {
             self.send_probe(now, outbox);
         }

@@ -179,3 +179,21 @@ fn a_train_whose_requests_supersede_each_other_before_any_resend_probes() {
     }
     assert_eq!(list_probes(&mock).len(), 1);
 }
+
+#[test]
+fn fenced_sensors_leave_a_probe_for_each_other_sensor() {
+    let mut mock = MockCluster::new();
+    for sensor in Vec::from_iter((0..8).map(|block| mock.add_sensor(block))) {
+        (mock.client).report_state(mock.now, sensor, SensorState::Occupied);
+    }
+    let mut probed_devices = std::collections::BTreeSet::new();
+    for _ in 0..200 {
+        mock.run_for(100 * MS);
+        for probe in list_probes(&mock) {
+            probed_devices.insert(probe.header.device);
+            answer_probe(&mut mock, &probe, &[0, 1, 2], (Outcome::SessionMismatch, 2));
+        }
+        mock.inputs[6].clear();
+    }
+    assert_eq!(probed_devices.len(), 8);
+}
