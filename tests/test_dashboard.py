@@ -611,6 +611,34 @@ def test_shows_a_closure_as_in_force_only_if_its_track_is_clear(cluster, page):
     assert row.bounding_box()["height"] > initial_height
 
 
+@pytest.mark.parametrize(
+    "parameters", ["report_interval_ms = 500\nreport_max_age_ms = 3000"], ids=["short"]
+)
+def test_a_clear_from_before_an_outage_puts_no_closure_in_force(cluster, page):
+    def fetch_railway():
+        return fetch_api(page, "state").json()["railway"]
+
+    def list_states(railway):
+        return [restriction["track"]["state"] for restriction in railway["restrictions"]]
+
+    def is_in_force():
+        report_states(client, sensors, {0: SensorState.CLEAR})
+        return list_states(fetch_railway()) == ["clear"]
+
+    with cluster.connect_client() as client:
+        sensors = [client.add_sensor(0)]
+        impose_restrictions(client, [commands.Closure((0,))])
+        wait_until(is_in_force)
+    for process in cluster.processes:
+        process.send_signal(signal.SIGSTOP)
+    time.sleep(8)
+    resumed_at_ms = time.time() * 1000
+    for process in cluster.processes:
+        process.send_signal(signal.SIGCONT)
+    wait_until(lambda: fetch_railway()["time_ms"] >= resumed_at_ms)
+    assert list_states(fetch_railway()) == ["unknown"]
+
+
 @with_long_lifetimes
 def test_a_page_that_loads_during_a_layout_change_draws_the_new_layout(cluster, page):
     held_routes = []

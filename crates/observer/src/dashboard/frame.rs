@@ -15,6 +15,7 @@ use vumara_change::TrackState;
 use vumara_execution::StateMachine;
 use vumara_protocol::{BatchId, DeviceClass};
 
+use super::clock::ClockSamples;
 use super::trains::{
     Reason, Since, TrainCondition, TrainState, find_cycles, find_front, list_speed_limits,
 };
@@ -73,6 +74,8 @@ pub struct Frame {
     pub map: Bytes,
     layout: Arc<Layout>,
     snapshot: Snapshot,
+    clock_samples: ClockSamples,
+    report_max_age_ms: u64,
     holders: Vec<Option<Holder>>,
     trains: Vec<TrainView>,
     cycles: Vec<Vec<TrainId>>,
@@ -107,12 +110,18 @@ impl Frame {
             let is_reserved = true;
             holders[block.index()] = Some(Holder { train, is_reserved });
         }
+        let mut clock_samples = previous
+            .map(|it| it.clock_samples.clone())
+            .unwrap_or_default();
+        clock_samples.add_sample(snapshot.batch_time_ms, state.last_batch().time_ms);
         let mut frame = Self {
             batch: state.last_batch(),
             overview: Value::Null,
             map: Bytes::new(),
             layout,
             snapshot,
+            clock_samples,
+            report_max_age_ms: configuration.parameters.report_max_age_ms,
             holders,
             trains: Vec::new(),
             cycles: Vec::new(),
@@ -199,6 +208,18 @@ impl Frame {
             BlockRecord::Clear { .. } => Detection::Clear,
             BlockRecord::Occupied => Detection::Occupied,
             BlockRecord::Silent | BlockRecord::Disturbed => Detection::Unknown,
+        }
+    }
+
+    /// Like [`Self::get_detection`], but an outage counts towards the age of a `Clear`.
+    fn get_fresh_detection(&self, block: BlockId) -> Detection {
+        match self.snapshot.blocks[block.index()] {
+            BlockRecord::Clear { age_ms }
+                if (self.clock_samples).is_expired(age_ms.into(), self.report_max_age_ms) =>
+            {
+                Detection::Unknown
+            }
+            _ => self.get_detection(block),
         }
     }
 
@@ -332,7 +353,7 @@ impl Frame {
             Restriction::Closure { .. } => {
                 let track = TrackState::evaluate(blocks.iter().map(|&block| {
                     let has_holder = self.holders[block.index()].is_some();
-                    (block, has_holder, self.get_detection(block))
+                    (block, has_holder, self.get_fresh_detection(block))
                 }));
                 json!({ "kind": "closure", "track": track })
             }

@@ -1,5 +1,6 @@
 //! The read-only dashboard. The page itself is in `assets/`.
 
+mod clock;
 mod frame;
 mod http;
 mod trains;
