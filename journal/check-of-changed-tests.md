@@ -1,7 +1,7 @@
 # A check of the tests that changed since 8392d80
 
 A model that wrote none of these changes read every removed line of the tests, scenarios, oracles, fuzz targets and conformance vectors, and compared the
-lists of test names. [An earlier check](bug-loosened-fault-tests.md) covers the changes before that commit. Edits that only follow a renamed function or a
+lists of test names. It left out its own changes, to rule 23, the history checkers and [the harness's crashes](bug-harness-crash-races-rejoin.md). [An earlier check](bug-loosened-fault-tests.md) covers the changes before that commit. Edits that only follow a renamed function or a
 new format version are left out.
 
 ## Weaker, and now restored
@@ -27,6 +27,11 @@ new format version are left out.
 | `encoding_is_stable` | It fixes the bytes of version 2. | It derives those of version 3 from them. |
 | `overload_serves_every_sensor_within_4_reports`, `shared_reports_*`, `resent_input_*` | They follow the pool's new rules. | 2 reports instead of 4; exact counts for each turn; both sides of the new boundary. |
 | The signing oracle and the restart model | A rejoin takes `MAX_OPEN_TICKS` (32) instead of 128 ticks. | The checks for a second signature do not use that constant, and the model has one more fault and defect. |
+| The tests of a recovery at the quota | They asserted a single stop order and a refusal. | They require 2 stop orders in 5 states, and room for another. |
+| `a_track_that_begins_elsewhere_keeps_no_block` | An extended track without a geometry keeps no block. | Its source is ambiguous, so that is the safe result. The other cases stay, and more are added. |
+| `faulty_fifth_voter_does_not_halt_the_first_start_*` | No longer an expected failure | It allows 2 s instead of 10 s. |
+| `console_hides_partly_imposed`, `test_session_mismatch_causes_a_new_open`, `SensorModel` | They expect the corrected results. | Each accepts fewer outcomes. |
+| `pause_of_a_replica_does_not_delay_the_next_copy`, the fixture `split_block` | A mock answers every ping, and a boundary lies on its block. | No assertion changed. |
 | `long_waits_do_not_lengthen_an_exclusion` | 6,940 ms instead of 6,000 | Unanswered inputs now count. |
 
 ## Weaker, and not restored

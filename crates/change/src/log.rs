@@ -8,7 +8,9 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use vumara_authority::{Configuration, DispatcherId, Encoding, Parameters, RulesVersion, Snapshot};
+use vumara_authority::{
+    BlockId, Configuration, DispatcherId, Encoding, Parameters, RulesVersion, Snapshot,
+};
 use vumara_layout::{Layout, Replacement};
 use vumara_protocol::{
     AnswerCertificate, BatchId, Cluster, KEY_ACTIVATION_TICKS, LayoutTag, get_layout_tag,
@@ -388,16 +390,21 @@ impl Configurations {
     }
 
     /// Applies `transition` if `snapshot`, the current state, allows it. Returns the new state.
-    /// `convert` gives the configuration that the rules run with.
+    /// `withheld_blocks` count as held. `convert` gives the configuration that the rules run with.
     pub fn apply_transition(
         &mut self,
         transition: Transition,
         snapshot: Snapshot,
+        withheld_blocks: &[BlockId],
         convert: impl Fn(&Configuration) -> Configuration,
     ) -> Result<Snapshot, ChangeRefusal> {
         let configurations = (&convert(&self.current), &convert(&transition.configuration));
-        let (snapshot, replacements) =
-            transform_snapshot(snapshot, &transition.change, configurations)?;
+        let (snapshot, replacements) = transform_snapshot(
+            snapshot,
+            withheld_blocks,
+            &transition.change,
+            configurations,
+        )?;
         self.replacements.extend(replacements);
         (self.chain, self.current) = (transition.chain, transition.configuration);
         let link = self.chain.iter_links().next_back().cloned();

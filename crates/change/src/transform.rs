@@ -53,6 +53,7 @@ pub fn derive_configuration<'a>(
 /// Returns the replacements of `change` too.
 pub(crate) fn transform_snapshot(
     mut snapshot: Snapshot,
+    withheld_blocks: &[BlockId],
     change: &Change,
     (current, next): (&Configuration, &Configuration),
 ) -> Result<(Snapshot, Vec<Replacement>), ChangeRefusal> {
@@ -64,7 +65,8 @@ pub(crate) fn transform_snapshot(
         }
     }
     let held_blocks = (snapshot.trains.iter().flat_map(|record| &record.path))
-        .map(|&segment| current.layout.segment_block(segment));
+        .map(|&segment| current.layout.segment_block(segment))
+        .chain(withheld_blocks.iter().copied());
     let handovers = snapshot.passages.iter().filter(|it| it.is_handover);
     let replacements = transform_restrictions(
         &mut snapshot.restrictions,

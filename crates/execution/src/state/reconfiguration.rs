@@ -103,12 +103,15 @@ impl StateMachine {
             }
         }
         let snapshot = self.export_checked_snapshot()?;
+        let withheld_blocks = Vec::from_iter(self.iter_withheld_blocks().map(|it| it.0));
         let rules_version = self.rules_version();
         let convert = |configuration: &_| convert_to_logical_time(configuration, rules_version);
-        let snapshot = match self
-            .configurations
-            .apply_transition(transition, snapshot, convert)
-        {
+        let snapshot = match self.configurations.apply_transition(
+            transition,
+            snapshot,
+            &withheld_blocks,
+            convert,
+        ) {
             Ok(snapshot) => snapshot,
             Err(refusal) => return Ok(ClusterReply::Refused(refusal)),
         };
