@@ -12,3 +12,4 @@
   `python/tests/test_slow_links.py`. On 7 replica processes, with `tc` and with a proxy, the gateway started within 20 s, and the trains' waits were
   under 0.5 s from 8 s after the outage on.
 - **Cost:** After a pause or partition, one resend can wait for a Pong. Python now resends less often on a path of over 250 ms.
+- **Remains:** [Connection attempts](bug-reconnects-keep-link-congested.md) can do the same.

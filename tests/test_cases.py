@@ -39,6 +39,7 @@ CASES = [
         False,
         id="recovered_sensor_ends_on_sight_inside_block",
     ),
+    mark_open_bug("reconnects_keep_link_congested", "attempts have no backoff", is_racy=True),
     mark_open_bug("old_disk_votes_twice", "no peer exposes the old disk", is_racy=True),
     mark_open_bug("third_empty_disk_halts_cluster", "a rejoin needs 5 replicas that can vote"),
     pytest.param(
