@@ -59,7 +59,7 @@ def check_recovery(arguments):
             return train.is_idle
 
         limit_link(cluster)
-        assert send_request() and send_request()
+        assert all(send_request() for _ in range(2))
         if not arguments.control:
             set_queue_size(1)
             send_request(3)
