@@ -101,3 +101,24 @@ fn new_sessions_after_a_partition_keep_the_deadline_beside_2_liars_on_a_national
         cluster
     }));
 }
+
+/// Each of those 3 orderings takes about 450 ms, since its syncs wait for the disks' next refills.
+#[test]
+#[should_panic(expected = "the deadline is missed")]
+fn new_sessions_keep_the_deadline_on_limited_disks() {
+    let mut cluster = Cluster::start_loaded(Config {
+        topology: Topology::NATIONAL,
+        ..create_site_config(0, &[X, Y])
+    });
+    cluster.simulation.begin_fault(Fault::LimitedDisk {
+        replicas: to_mask(&ALL),
+        operations_per_s: 50,
+    });
+    cluster.begin_attack(&[X, Y], PeerFault::PartialProposal);
+    for _ in 0..4 {
+        cluster.run_for_ms(2_000);
+        cluster.simulation.restart_client(0);
+    }
+    cluster.run_for_ms(2_000);
+    assert_deadline_is_kept([cluster]);
+}
