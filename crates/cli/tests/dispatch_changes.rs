@@ -361,3 +361,25 @@ fn a_certificate_of_a_command_without_a_layout_saves_the_links_of_layout_changes
     expect_status(&cluster, "dispatch stop-train 0 --certificate stop.json", 0);
     assert_eq!(fs::read(&path).ok(), Some(expected));
 }
+
+#[test]
+fn a_stop_that_names_diverted_track_is_incomplete() {
+    let cluster = LocalCluster::start();
+    let path = cluster.directory.0.join("network.json");
+    let names = ["B0", "B1", "B2", "B3", "B4", "X5a", "X5b", "B6", "B7"];
+    create_line(&names).save(&path).unwrap();
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(
+        &path,
+        text.replace(r#"2750.0,"y_m":0.0"#, r#"2750.0,"y_m":90.0"#),
+    )
+    .unwrap();
+    expect_status(&cluster, "dispatch close B5 --id 7", 0);
+    apply_change(&cluster, "--layout network.json");
+    let text = expect_status(&cluster, "dispatch stop B5", 3);
+    assert!(text.contains("INCOMPLETE: \"B5\" is not"), "{text}");
+    assert_eq!(
+        list_stopped_blocks(&cluster, &list_lift_ids(&text)),
+        ["X5a", "X5b"]
+    );
+}

@@ -11,6 +11,9 @@ const MIN_GEOMETRY_SCALE: f64 = 0.01;
 /// Both are prime, so names that differ in one digit get different lines.
 const SCHEMATIC_ROW_COUNTS: [u32; 2] = [9973, 101];
 
+/// Keeps the scale finite at a pole.
+const MIN_COSINE: f64 = 0.01;
+
 /// `2 * piece_index` for the beginning of a piece, and one more for its end.
 pub(crate) type PieceEnd = usize;
 
@@ -114,10 +117,15 @@ impl PieceGraph {
         (track.station_points).sort_by(|left, right| left.position_m.total_cmp(&right.position_m));
         let distances_m = accumulate_distances_m(&track.geometry);
         let schematic_start = locate_schematic_start(track, &distances_m, origin);
+        // A line beside a geometry is projected like one, so that it converts to another origin.
+        let x_scale = track.geometry.first().map_or(1.0, |start| {
+            let [origin, start] = [origin, *start].map(|it| it.latitude.to_radians().cos());
+            origin.max(MIN_COSINE) / start.max(MIN_COSINE)
+        });
         let describe_end = |cut: Option<&Cut>, position_m: f64| EndDetails {
             position: match schematic_start {
                 Some(start) => Point {
-                    x_m: start.x_m + position_m,
+                    x_m: start.x_m + position_m * x_scale,
                     ..start
                 },
                 None => locate_position(track, &distances_m, position_m, origin),

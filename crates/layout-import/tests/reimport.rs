@@ -256,6 +256,32 @@ fn one_track_does_not_determine_the_origin_of_a_layout_without_one() {
     }
 }
 
+fn import_points(names: &[String], get_latitude: impl Fn(usize) -> f64) -> Layout {
+    let tracks = (names.iter().enumerate()).map(|(index, name)| {
+        json!({"id": name, "length": 2000, "geo": {"coordinates": [[2, get_latitude(index)]]}})
+    });
+    import_tracks(tracks.collect(), json!([]))
+}
+
+#[test]
+fn a_track_whose_geometry_is_a_point_stays_if_the_origin_moves() {
+    let names = ["A", "B", "C", "D"].map(String::from);
+    let [layout, target] =
+        [1, 4].map(|count| import_points(&names[..count], |it| 48.0 + it as f64));
+    assert_eq!(list_kept_names(&layout, &target), ["A/1"]);
+}
+
+/// Such tracks are drawn on 101 lines.
+#[test]
+#[should_panic(expected = "separate track counts as a duplicate")]
+fn a_new_track_without_a_usable_geometry_overlays_no_other() {
+    let names = Vec::from_iter((0..200).map(|index| format!("T{index}")));
+    let [layout, target] = [100, 200].map(|count| import_points(&names[..count], |_| 0.0));
+    let change = layout.compute_change(&layout.align_import(&target).unwrap());
+    let block = layout.find_overlaid_block(&change, layout.blocks());
+    assert_eq!(block, None, "separate track counts as a duplicate");
+}
+
 /// Returns the number and the start of the median track.
 fn find_origin(source: &Source) -> (u32, [f64; 2]) {
     let starts = source

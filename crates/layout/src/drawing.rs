@@ -15,12 +15,41 @@ pub(crate) struct Drawing {
     tree: ExtentTree,
 }
 
+/// Two distances from the start of a line, in decimetres.
+type Interval = [i128; 2];
+
+fn compute_vector([start, end]: Line) -> [i128; 2] {
+    [0, 1].map(|axis| i128::from(end[axis]) - i128::from(start[axis]))
+}
+
+fn measure_length_dm(line: Line) -> i128 {
+    let [x_dm, y_dm] = compute_vector(line);
+    (x_dm.pow(2) + y_dm.pow(2)).isqrt()
+}
+
 /// Returns whether `point` is within [`TOLERANCE_DM`] of the unbounded extension of `line`.
-fn is_collinear([start, end]: Line, point: [i32; 2]) -> bool {
-    let [[line_x, line_y], [point_x, point_y]] =
-        [end, point].map(|it| [0, 1].map(|axis| i128::from(it[axis]) - i128::from(start[axis])));
-    let length_dm = (line_x.pow(2) + line_y.pow(2)).isqrt();
-    (line_x * point_y - line_y * point_x).abs() <= i128::from(TOLERANCE_DM) * length_dm
+fn is_collinear(line: Line, point: [i32; 2]) -> bool {
+    let [[line_x, line_y], [point_x, point_y]] = [line, [line[0], point]].map(compute_vector);
+    let max_area = i128::from(TOLERANCE_DM) * measure_length_dm(line);
+    (line_x * point_y - line_y * point_x).abs() <= max_area
+}
+
+/// Returns the part of `line` beside `other`, if both its ends are within [`TOLERANCE_DM`] of `other`.
+fn find_shared_interval(line: Line, other: Line) -> Option<Interval> {
+    let ([line_x, line_y], length_dm) = (compute_vector(line), measure_length_dm(line));
+    let mut ends = other.map(|point| {
+        let [point_x, point_y] = compute_vector([line[0], point]);
+        (
+            (line_x * point_x + line_y * point_y) / length_dm.max(1),
+            point,
+        )
+    });
+    ends.sort_unstable();
+    let is_near = |index: usize| match ends[index] {
+        (1.., point) if ends[index].0 < length_dm => is_collinear(line, point),
+        (distance_dm, _) => is_collinear(other, line[usize::from(distance_dm > 0)]),
+    };
+    (is_near(0) && is_near(1)).then(|| ends.map(|it| it.0.clamp(0, length_dm)))
 }
 
 impl Drawing {
@@ -37,16 +66,47 @@ impl Drawing {
         Self::new(lines.collect())
     }
 
-    /// Returns a block at the middle of `line`, if that and both its ends are on this drawing.
-    pub(crate) fn find_covering_block(&self, [start, end]: Line) -> Option<BlockId> {
-        let find_block = |point: [i32; 2]| {
-            let mut is_match = |index: usize| is_collinear(self.lines[index].1, point);
-            let index = (self.tree).find_overlap(&point.map(|it| it..=it), &mut is_match)?;
-            Some(self.lines[index].0)
-        };
-        find_block(start)?;
-        find_block(end)?;
-        find_block([0, 1].map(|axis| start[axis].midpoint(end[axis])))
+    /// Returns the parts of `line` that run along this drawing, with their blocks, in ascending order.
+    fn list_shared_intervals(&self, line: Line) -> Vec<(Interval, BlockId)> {
+        let near_lines = self
+            .list_near_lines(line)
+            .into_iter()
+            .map(|it| self.lines[it]);
+        let mut intervals = Vec::from_iter(
+            near_lines
+                .filter_map(|(block, other)| Some((find_shared_interval(line, other)?, block))),
+        );
+        intervals.sort_unstable();
+        intervals
+    }
+
+    /// Returns a block along which a part of `line` runs. Touching or crossing does not count.
+    pub(crate) fn find_overlapping_block(&self, line: Line) -> Option<BlockId> {
+        let mut intervals = self.list_shared_intervals(line).into_iter();
+        let (_, block) = intervals.find(|([start, end], _)| end - start > TOLERANCE_DM.into())?;
+        Some(block)
+    }
+
+    /// Returns whether all of `line` runs along this drawing.
+    pub(crate) fn covers_line(&self, line: Line) -> bool {
+        // A layout without coordinates has all its lines at one point, so the first match must do.
+        if line[0] == line[1] {
+            let mut is_match = |index: usize| is_collinear(self.lines[index].1, line[0]);
+            return (self
+                .tree
+                .find_overlap(&compute_extent(line, 0), &mut is_match))
+            .is_some();
+        }
+        let (intervals, tolerance_dm) =
+            (self.list_shared_intervals(line), i128::from(TOLERANCE_DM));
+        let covered_dm = intervals.iter().fold(0, |covered_dm, &([start, end], _)| {
+            if start <= covered_dm + tolerance_dm {
+                end.max(covered_dm)
+            } else {
+                covered_dm
+            }
+        });
+        !intervals.is_empty() && covered_dm + tolerance_dm >= measure_length_dm(line)
     }
 
     /// Returns the indexes of the lines whose bounding boxes are near that of `line`.
@@ -77,7 +137,7 @@ pub(crate) fn subtract_lines(
         return Vec::new();
     }
     let drawing = Drawing::new(others.to_vec());
-    Vec::from_iter((lines.iter().copied()).filter(|it| drawing.find_covering_block(it.1).is_none()))
+    Vec::from_iter((lines.iter().copied()).filter(|it| !drawing.covers_line(it.1)))
 }
 
 impl Layout {

@@ -13,8 +13,8 @@ pub struct LayoutMapping<'a> {
     later: &'a Layout,
     change: LayoutChange,
     replacements: Vec<Replacement>,
-    /// The retired blocks whose group has other ends or another length afterwards.
-    resized_blocks: BTreeSet<BlockId>,
+    /// The retired blocks whose group may have lost track.
+    removed_blocks: BTreeSet<BlockId>,
 }
 
 impl<'a> LayoutMapping<'a> {
@@ -22,12 +22,12 @@ impl<'a> LayoutMapping<'a> {
     pub fn new(earlier: &'a Layout, later: &'a Layout) -> Self {
         let change = earlier.compute_change(later);
         let groups = earlier.list_groups(&change);
-        let resized_groups = groups.iter().filter(|it| !it.has_equal_ends_and_length());
+        let incomplete_groups = groups.iter().filter(|it| !it.is_complete());
         Self {
             earlier,
             later,
             replacements: pair_groups(&groups),
-            resized_blocks: BTreeSet::from_iter(resized_groups.flat_map(|it| it.iter_retired())),
+            removed_blocks: BTreeSet::from_iter(incomplete_groups.flat_map(|it| it.iter_retired())),
             change,
         }
     }
@@ -48,14 +48,14 @@ impl<'a> LayoutMapping<'a> {
         let drawing = Drawing::from_blocks(self.earlier, blocks.iter().copied());
         let is_overlying = |&block: &BlockId| {
             (self.later.iter_lines(block))
-                .any(|line| line[0] != line[1] && drawing.find_covering_block(line).is_some())
+                .any(|line| line[0] != line[1] && drawing.find_overlapping_block(line).is_some())
         };
         let added_blocks = (self.later.blocks()).skip(self.earlier.block_count() as usize);
         added_blocks.filter(is_overlying).collect()
     }
 
-    /// Whether the successors of the earlier `block` end elsewhere, or differ in length.
-    pub fn is_resized(&self, block: BlockId) -> bool {
-        self.resized_blocks.contains(&block)
+    /// Whether the successors of the earlier `block` differ from it in ends, length or course.
+    pub fn is_removed(&self, block: BlockId) -> bool {
+        self.removed_blocks.contains(&block)
     }
 }

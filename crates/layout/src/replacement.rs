@@ -119,7 +119,7 @@ impl Group {
         self.retired.blocks.iter().copied()
     }
 
-    pub(crate) fn has_equal_ends_and_length(&self) -> bool {
+    fn has_equal_ends_and_length(&self) -> bool {
         let Self { retired, added } = self;
         // Each length is rounded to a metre.
         let tolerance_m = (retired.blocks.len() + added.blocks.len()) as u64 / 2;
@@ -130,13 +130,17 @@ impl Group {
         self.retired.unmatched_lines.is_empty() && self.added.unmatched_lines.is_empty()
     }
 
+    /// Other lines or another length between the same ends can be a diversion.
+    pub(crate) fn is_complete(&self) -> bool {
+        self.has_equal_ends_and_length() && self.has_equal_lines()
+    }
+
     fn to_replacement(&self) -> Option<Replacement> {
         let Self { retired, added } = self;
         (!retired.blocks.is_empty() && !added.blocks.is_empty()).then(|| Replacement {
             retired_blocks: self.iter_retired().collect(),
             added_blocks: added.blocks.iter().copied().collect(),
-            // Other lines or another length between the same ends can be a diversion.
-            is_complete: self.has_equal_ends_and_length() && self.has_equal_lines(),
+            is_complete: self.is_complete(),
         })
     }
 }
@@ -363,14 +367,14 @@ impl Layout {
         let retired = Drawing::from_blocks(self, change.retired_blocks.iter().copied());
         let mut lines = (change.added_blocks.iter())
             .flat_map(|block| iter_lines(block, &self.positions_dm, change))
-            .filter(|&line| line[0] != line[1] && retired.find_covering_block(line).is_none())
+            .filter(|&line| line[0] != line[1] && !retired.covers_line(line))
             .peekable();
         lines.peek()?;
         let mut is_kept = vec![false; self.block_count() as usize];
         (blocks.into_iter()).for_each(|block| is_kept[block.index()] = true);
         (change.retired_blocks.iter()).for_each(|block| is_kept[block.index()] = false);
         let kept = Drawing::from_blocks(self, self.blocks().filter(|it| is_kept[it.index()]));
-        lines.find_map(|line| kept.find_covering_block(line))
+        lines.find_map(|line| kept.find_overlapping_block(line))
     }
 
     pub(crate) fn list_groups(&self, change: &LayoutChange) -> Vec<Group> {

@@ -212,6 +212,53 @@ fn track_that_passes_between_a_rerouted_line_and_a_branch_keeps_its_restrictions
     }
 }
 
+#[test]
+fn a_part_of_a_block_that_passes_to_or_from_a_branch_keeps_its_restrictions() {
+    let kept: &[(_, _, &[_])] = &[
+        ("A", 400, &[["-400,0", "0,0"]]),
+        ("C", 400, &[["2000,0", "2400,0"]]),
+        ("S", 400, &[["-600,-100", "-200,-100"]]),
+    ];
+    let straight: &[(_, _, &[_])] = &[("P", 2000, &[["0,0", "2000,0"]])];
+    let diverted: &[(_, _, &[_])] = &[
+        ("P1", 100, &[["0,0", "100,0"]]),
+        ("D1", 360, &[["100,0", "400,200"]]),
+        ("D2", 360, &[["400,200", "700,0"]]),
+        ("P2", 1300, &[["700,0", "2000,0"]]),
+        ("Q", 412, &[["-200,-100", "200,0"]]),
+        ("X", 400, &[["200,0", "600,0"]]),
+    ];
+    for (before, after, names) in [
+        (straight, diverted, ["P", "X"]),
+        (diverted, straight, ["X", "P"]),
+    ] {
+        let [before, after] =
+            [before, after].map(|blocks| create_network(&[kept, blocks].concat()));
+        let mut network = Network::from_layout(before, names[0]);
+        network.change_layout(&after).unwrap();
+        let stopped_names = network.list_stopped_names();
+        assert!(stopped_names.contains(&names[1]), "{stopped_names:?}");
+    }
+}
+
+#[test]
+fn a_new_link_shares_no_part_of_a_restricted_block() {
+    let duplicate = Err(ChangeRefusal::DuplicateTrack { block: BlockId(0) });
+    for (link, expected) in [
+        (["0,0,1", "410,410"], duplicate),
+        (["-900,-900", "900,900"], duplicate),
+        (["900,900", "390,390"], duplicate),
+        (["400,400", "900,900"], Ok(())),
+        (["0,400", "400,0"], Ok(())),
+        (["0,0,1", "400,404"], Ok(())),
+    ] {
+        let block: (_, _, &[_]) = ("B", 566, &[["0,0", "400,400"]]);
+        let mut network = Network::from_layout(create_network(&[block]), "B");
+        let target = create_network(&[block, ("X", 500, &[link])]);
+        assert_eq!(network.change_layout(&target), expected, "{link:?}");
+    }
+}
+
 /// Comparing each restriction with each replacement would take 18 billion steps.
 #[test]
 fn a_restriction_is_compared_only_with_its_own_replacements() {

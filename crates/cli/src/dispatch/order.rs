@@ -110,7 +110,7 @@ impl Order {
             for (blocks, error) in lost_matches {
                 let removed_blocks =
                     list_removed_blocks(&blocks, &replacements, |it| layout.is_retired(it));
-                if removed_blocks.into_iter().any(|it| mapping.is_resized(it)) {
+                if removed_blocks.into_iter().any(|it| mapping.is_removed(it)) {
                     progress.selector_errors.push(error.to_string());
                 }
             }
