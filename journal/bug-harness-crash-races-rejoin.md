@@ -7,5 +7,5 @@
 - **Fix:** `after_voting` holds the schedule until the named replicas vote, for up to 120 s. The three disk tests, `repaired_flooders_complete_every_quorum` and
   `a_wiped_replica_recovers_among_liars_and_then_completes_the_quorum` use it. Their times and assertions are unchanged, so a replica that does not rejoin still fails them.
   The simulator asserts a rejoin's duration, in virtual time.
-- **Test:** `a_fault_waits_until_its_required_replicas_vote` schedules the crash 10 ms after the restart.
+- **Test:** `a_fault_waits_until_its_required_replicas_vote` schedules the crash 10 ms after the restart. All six tests passed 20 runs on 2 busy cores.
 - **Cost:** None in the product.
