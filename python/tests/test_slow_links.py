@@ -4,9 +4,10 @@ import selectors
 from collections import deque
 
 import pytest
+from mock_replicas import CLUSTER, certify_input
 from test_seals import MockCluster, MockSocket
 
-from vumara import commands
+from vumara import SensorState, commands
 from vumara.wire import FrameType, pop_frame
 
 
@@ -64,3 +65,21 @@ def test_only_a_slow_copy_delays_the_next_one_and_a_pause_does_not(spread_ms, ex
     send_pongs(frame_types[copy_index:])
     mock.clock.now_ms += 500
     assert (FrameType.INPUT in read_frame_types(mock)) == expected
+
+
+def test_wait_that_times_out_delays_the_next_unchanged_report_by_one_interval():
+    mock = MockCluster(is_sensor=True)
+    sensor, results = mock.device, []
+    certify_input(sensor)
+    sensor.report_state(SensorState.OCCUPIED)
+    certify_input(sensor)
+    sensor.report_state(SensorState.OCCUPIED)
+    for delay_ms in [0, CLUSTER.report_interval_ms - 1, 1]:
+        mock.clock.now_ms += delay_ms
+        with pytest.raises(TimeoutError):
+            mock.client.wait_for_answers(sensor, timeout_s=0)
+        results.append(sensor.is_waiting)
+        if sensor.is_waiting:
+            certify_input(sensor)
+            sensor.report_state(SensorState.OCCUPIED)
+    assert results == [True, False, True]

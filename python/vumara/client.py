@@ -56,6 +56,7 @@ class Client:
         self._heights = CertifiedHeights(cluster)
         self._devices: dict[int, Device] = {}
         self._session_wait_budget_s = SESSION_WAIT_BUDGET_S
+        self._next_renewal_ms = clock()
         self._selector = selectors.DefaultSelector()
         self._connections = [
             Connection(cluster, replica, self._selector, self._handle_frame, self._discard_votes)
@@ -148,13 +149,23 @@ class Client:
         A sensor's newest observation is then acknowledged, unless it is an unchanged or abandoned
         `CLEAR`.
         """
+        has_sent = False
 
         def is_answered() -> bool:
+            nonlocal has_sent
             for device in devices:
-                device.prepare_wait()
-            return not any(device.is_waiting for device in devices)
+                if device.has_unsent_renewal and self._clock() >= self._next_renewal_ms:
+                    device.send_renewal()
+                    has_sent = True
+            return not any(device.is_waiting or device.has_unsent_renewal for device in devices)
 
-        self.wait_until(is_answered, timeout_s)
+        try:
+            self.wait_until(is_answered, timeout_s)
+        except TimeoutError:
+            if has_sent:
+                # Waits that are too short for their answers would otherwise keep the link full.
+                self._next_renewal_ms = self._clock() + self.cluster.report_interval_ms
+            raise
         for device in devices:
             if device.is_revoked:
                 keys = device.keys

@@ -115,8 +115,13 @@ class Device(ABC):
         self.reopen_session()
         self._is_deferred |= is_unanswered and self._INPUT_KIND is InputKind.REQUEST
 
-    def prepare_wait(self) -> None:  # noqa: B027 - only a sensor reacts
-        """Send an input that was held back, and that a wait for answers must include."""
+    @property
+    def has_unsent_renewal(self) -> bool:
+        """Whether an unchanged input was held back that a wait for answers must include."""
+        return False
+
+    def send_renewal(self) -> None:  # noqa: B027 - only a sensor has one
+        """Send the input of `has_unsent_renewal`."""
 
     def follow_cluster(self, cluster: Cluster) -> None:
         """Adopt the next configuration."""

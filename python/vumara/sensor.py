@@ -84,15 +84,19 @@ class Sensor(Device):
         if is_other_generation:
             self._handle_takeover()
 
-    def prepare_wait(self) -> None:
-        """Send an unchanged state other than `CLEAR` that was observed since the last report.
+    @property
+    def has_unsent_renewal(self) -> bool:
+        """Whether the idle sensor has observed a state other than `CLEAR` since its last report.
 
         Another process may have fenced this one unnoticed, and reported `CLEAR`.
         """
         is_unsent = self._is_observation_unsent and self._observed_state is not SensorState.CLEAR
-        if is_unsent and self.is_idle:
-            self._reported = None
-            self._send_observation()
+        return is_unsent and self.is_idle
+
+    def send_renewal(self) -> None:
+        """Send the newest observation, although it is unchanged."""
+        self._reported = None
+        self._send_observation()
 
     def _handle_takeover(self) -> None:
         observation = self._observation

@@ -467,6 +467,9 @@ pub struct SensorClient {
     reported_mismatches: BTreeSet<SensorHandle>,
     /// The cluster has accepted the layout, so a `LayoutMismatch` means that a block is retired.
     is_layout_accepted: bool,
+    /// No wait sends an unchanged state before this time. Waits that are too short for their
+    /// acknowledgements would otherwise keep the link full.
+    next_renewal_us: Micros,
 }
 
 impl SensorClient {
@@ -492,6 +495,7 @@ impl SensorClient {
             outdated_clears: BTreeSet::new(),
             reported_mismatches: BTreeSet::new(),
             is_layout_accepted: false,
+            next_renewal_us: 0,
         })
     }
 
@@ -563,15 +567,20 @@ impl SensorClient {
 
     fn wait_for_changes(&mut self, timeout: Duration) -> Result<(), ClientError> {
         let deadline = compute_deadline(timeout);
-        for &sensor in self.unacknowledged.keys() {
-            (self.driver.client).send_renewal(read_monotonic_us(), sensor);
-        }
+        let mut renewed = Vec::from_iter(self.unacknowledged.keys().copied());
+        let mut has_sent = self.send_renewals(&mut renewed);
         let mut refusal = self.run_once(0)?;
         while (self.check_unacknowledged_sessions()).any(|result| result.is_ok()) {
-            if read_monotonic_us() >= deadline {
+            let now = read_monotonic_us();
+            if now >= deadline {
+                if has_sent {
+                    self.next_renewal_us = now + self.get_report_interval_us();
+                }
                 return Err(self.driver.create_timeout_error(timeout));
             }
-            refusal = refusal.or(self.run_once(deadline)?);
+            has_sent |= self.send_renewals(&mut renewed);
+            let renewal_us = Some(self.next_renewal_us).filter(|&time_us| now < time_us);
+            refusal = refusal.or(self.run_once(deadline.min(renewal_us.unwrap_or(deadline)))?);
         }
         if self.is_layout_accepted {
             (self.unacknowledged).retain(|sensor, _| !self.reported_mismatches.contains(sensor));
@@ -586,6 +595,24 @@ impl SensorClient {
             (self.reported_mismatches).extend(sensors.filter(is_mismatched));
         }
         result.or(refusal.map(Err)).unwrap_or(Ok(()))
+    }
+
+    /// Sends the unchanged states of `sensors` that a wait needs, and returns whether it sent any.
+    /// Leaves those in `sensors` that must wait for an acknowledgement or for `next_renewal_us`.
+    fn send_renewals(&mut self, sensors: &mut Vec<SensorHandle>) -> bool {
+        let (now, client) = (read_monotonic_us(), &mut self.driver.client);
+        let mut has_sent = false;
+        sensors.retain(|&sensor| {
+            if client.has_unsent_renewal(sensor)
+                && now >= self.next_renewal_us
+                && !client.has_outstanding_input(DeviceHandle::Sensor(sensor))
+            {
+                client.send_renewal(now, sensor);
+                has_sent = true;
+            }
+            client.has_unsent_renewal(sensor)
+        });
+        has_sent
     }
 
     fn check_unacknowledged_sessions(&self) -> impl Iterator<Item = Result<(), ClientError>> {

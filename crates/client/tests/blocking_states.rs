@@ -233,6 +233,28 @@ fn wait_for_a_repeated_occupied_succeeds_only_until_the_sensor_is_fenced() {
 }
 
 #[test]
+fn wait_that_times_out_delays_the_next_unchanged_report_by_one_interval() {
+    let fixture = Fixture::new(2_000, 60_000);
+    let mut sensors = fixture.create_sensors(&[0]);
+    let (timeout, mut attempt_count) = (Duration::ZERO, 0);
+    // An attempt ends early if a repetition is due, or the acknowledgement arrives within `timeout`.
+    loop {
+        attempt_count += 1;
+        assert!(attempt_count <= 10, "no wait was delayed");
+        sensors.set_state(BlockId(0), Occupied).unwrap();
+        sensors.wait_until_acknowledged(TIMEOUT).unwrap();
+        let start = Instant::now();
+        sensors.set_state(BlockId(0), Occupied).unwrap();
+        let is_timed_out = sensors.wait_until_acknowledged(timeout).is_err();
+        sensors.set_state(BlockId(0), Occupied).unwrap();
+        sensors.wait_until_acknowledged(TIMEOUT).unwrap();
+        if is_timed_out && start.elapsed() >= Duration::from_secs(2) {
+            break;
+        }
+    }
+}
+
+#[test]
 fn resumed_query_waits_for_a_working_sensor() {
     let fixture = Fixture::new(30_000, 60_000);
     let mut sensors = fixture.create_sensors(&[0]);
