@@ -318,7 +318,6 @@ pub struct DispatcherClient {
     /// The newest command and the time of its first call, if it is a `ShowBlock` that was sent
     /// before a working sensor had to report.
     early_query: Option<(Command, Micros)>,
-    pub(crate) is_backdated: bool,
 }
 
 impl DispatcherClient {
@@ -337,7 +336,6 @@ impl DispatcherClient {
             dispatcher,
             unanswered_ticket: None,
             early_query: None,
-            is_backdated: false,
         })
     }
 
@@ -345,7 +343,6 @@ impl DispatcherClient {
     /// user decides before [`Self::connect`] must call this directly after it.
     pub fn backdate_commands(&mut self, decided_us: Option<Micros>) {
         (self.driver.client).backdate_commands(read_monotonic_us(), self.dispatcher, decided_us);
-        self.is_backdated = decided_us.is_some();
     }
 
     /// Sends `command` and waits for its reply. After a timeout the command may still take effect,

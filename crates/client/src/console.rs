@@ -9,7 +9,7 @@ use vumara_change::{
 };
 use vumara_protocol::DeviceId;
 
-use crate::{Certified, ClientError, DispatcherClient, read_monotonic_us};
+use crate::{Certified, ClientError, DispatcherClient};
 
 /// The time between two queries while a new key's tick is ahead.
 const ACTIVATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -42,27 +42,20 @@ impl From<ClusterReply> for ConsoleError {
 /// `timeout` limits the wait for each reply.
 impl DispatcherClient {
     /// Proposes `change`. Returns whether that confirmed another dispatcher's proposal: the change
-    /// is then applied, and [`Self::publish_change`] must follow. The time that its parts take counts
-    /// against the confirmation window.
+    /// is then applied, and [`Self::publish_change`] must follow.
+    ///
+    /// [`Self::backdate_commands`] ends with the first part, or no long upload could be confirmed.
+    /// The cluster refuses a part that does not follow the previous one within the window.
     pub fn propose_change(
         &mut self,
         change: &Change,
         timeout: Duration,
     ) -> Result<bool, ConsoleError> {
-        if self.is_backdated {
-            return self.send_change(change, timeout);
-        }
-        self.backdate_commands(Some(read_monotonic_us()));
-        let result = self.send_change(change, timeout);
-        self.backdate_commands(None);
-        result
-    }
-
-    fn send_change(&mut self, change: &Change, timeout: Duration) -> Result<bool, ConsoleError> {
         let mut reply = ClusterReply::PartStored;
         for command in ClusterCommand::split_change(change) {
             if reply == ClusterReply::PartStored {
                 reply = self.send_cluster_command(&command, timeout)?.reply;
+                self.backdate_commands(None);
             }
         }
         match reply {

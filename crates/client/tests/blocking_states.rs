@@ -420,3 +420,36 @@ fn gateway_with_a_retired_sensor_still_waits_for_its_other_sensors() {
         "a retired sensor fails the wait for a live one: {result:?}"
     );
 }
+
+#[test]
+fn backdating_ends_with_the_first_part_of_a_change() {
+    let fixture = Fixture::new(2_000, 8_000);
+    let mut dispatcher = fixture.connect_dispatcher(0);
+    let propose_revocation = |dispatcher: &mut DispatcherClient| {
+        let device = Device::Sensor(BlockId(0));
+        let answer = dispatcher.send_command(&Command::RevokeKeys { device }, TIMEOUT);
+        let answer = answer.unwrap();
+        match answer.reply {
+            CommandReply::AwaitingConfirmation { expires_at_ms } => {
+                (answer.certificate.answer.batch_time_ms, expires_at_ms)
+            }
+            reply => panic!("reply={reply:?}"),
+        }
+    };
+    dispatcher.backdate_commands(Some(0));
+    let window_ms = fixture.service.parameters.confirmation_window_ms;
+    let start = Instant::now();
+    let backdated_expiry_ms = loop {
+        let (time_ms, expires_at_ms) = propose_revocation(&mut dispatcher);
+        if expires_at_ms + 5_000 < time_ms + window_ms {
+            break expires_at_ms;
+        }
+        assert!(start.elapsed() < TIMEOUT, "no command is backdated");
+        thread::sleep(Duration::from_millis(200));
+    };
+    let layout = Layout::straight_line(BLOCK_COUNT);
+    let mut change = (fixture.cluster.config.prepare_change(&layout, &layout)).unwrap();
+    change.amendment.device_counts[1] += 1;
+    dispatcher.propose_change(&change, TIMEOUT).unwrap();
+    assert!(propose_revocation(&mut dispatcher).1 > backdated_expiry_ms + 2_000);
+}
