@@ -25,6 +25,7 @@ fn run_recovery(data: &[u8]) -> String {
         write_file(path, NAMES[usize::from(selector) % NAMES.len()], bytes);
     }
     let options = RecoveryOptions {
+        addresses: Default::default(),
         survivors: vec![path.to_owned()],
         epoch: None,
         audit_tail: None,
