@@ -1,5 +1,7 @@
 //! Compares track by the straight lines between its boundaries, which is all that a layout records.
 
+use std::collections::HashSet;
+
 use crate::extent::{Extent, ExtentTree};
 use crate::{BlockId, Layout};
 
@@ -13,6 +15,8 @@ pub(crate) type Line = [[i32; 2]; 2];
 pub(crate) struct Drawing {
     lines: Vec<(BlockId, Line)>,
     tree: ExtentTree,
+    /// Finds an unchanged line without comparing it with all near ones.
+    line_set: HashSet<Line>,
 }
 
 /// Two distances from the start of a line, in decimetres.
@@ -56,7 +60,12 @@ impl Drawing {
     pub(crate) fn new(lines: Vec<(BlockId, Line)>) -> Self {
         let extents = lines.iter().map(|it| compute_extent(it.1, TOLERANCE_DM));
         let tree = ExtentTree::new(&mut Vec::from_iter(extents.enumerate()));
-        Self { lines, tree }
+        let line_set = HashSet::from_iter(lines.iter().map(|it| it.1));
+        Self {
+            lines,
+            tree,
+            line_set,
+        }
     }
 
     /// Draws `blocks` of `layout`, except the retired ones.
@@ -89,6 +98,9 @@ impl Drawing {
 
     /// Returns whether all of `line` runs along this drawing.
     pub(crate) fn covers_line(&self, line: Line) -> bool {
+        if self.line_set.contains(&line) {
+            return true;
+        }
         // A layout without coordinates has all its lines at one point, so the first match must do.
         if line[0] == line[1] {
             let mut is_match = |index: usize| is_collinear(self.lines[index].1, line[0]);
@@ -144,5 +156,25 @@ impl Layout {
     pub(crate) fn iter_lines(&self, block: BlockId) -> impl Iterator<Item = Line> {
         (self.block_links(block))
             .map(|(from, to)| [from, to].map(|it| self.positions_dm[it as usize]))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Comparing all pairs would take 10 billion steps.
+    #[test]
+    fn an_unchanged_line_is_not_compared_with_near_ones() {
+        let (sender, receiver) = std::sync::mpsc::channel();
+        std::thread::spawn(move || {
+            let lines = Vec::from_iter((1..100_000).map(|it| (BlockId(0), [[0, 0], [it, 999]])));
+            let drawing = Drawing::new(lines.clone());
+            sender.send(lines.iter().all(|it| drawing.covers_line(it.1)))
+        });
+        assert_eq!(
+            receiver.recv_timeout(std::time::Duration::from_secs(60)),
+            Ok(true)
+        );
     }
 }
