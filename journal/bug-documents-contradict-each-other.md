@@ -16,7 +16,7 @@
 | Hosts without a key | They can delay new connections, and more only with a forged peer address. `guarantees.md` says both. |
 | How long a repaired replica counts | One definition, in the assumptions of `guarantees.md` |
 | Timing | Safety needs no bound on delays, and does need monotonic clocks. |
-| At most once | A failed open has no effect, so its several certificates break nothing. An input repeats only after the cluster has lost certified state. |
+| At most once | A failed open has no effect, so its several certificates break nothing. In a new session a client sends a new input, and both may execute: after `replace_keys`, `reopen_session` or a loss of certified state. `clients.md` lists the cases. |
 | Revocations | Two dispatchers, except for a device's own rotation |
 | Grants | A registration needs an `Occupied` block or a passage. A passage does not override `AwaitingClear`. |
 | In force | No holder and every block `Clear` at one height, in the console and on the page |
@@ -49,3 +49,14 @@
 | Loads above the requirement | Stated as measured |
 | The bound on the wait assumes limited skew and no loss | Kept. That bound is far below the deadline, which seeds check on unequal and lossy links. |
 | A replaced replica needs 5 working ones | Kept. It is the quorum of the deadline. |
+
+## A check by another model
+
+A model that wrote none of the documents compared all 37 items with the pages at 66a05ff, and ran the manuals' commands on 7 processes.
+
+- None of the 18 contradictions remains. The row "At most once" above omitted two cases, and is corrected.
+- Of the 19 weaker promises, only the harness's exit status and the lagging replica are fixed in full. The pages still state the others, some with narrower limits.
+- The table omits four that the pages state and the product keeps: a defect in the monitor can stop the service, restoring all disks from copies can fork
+  the history, peer links yield to loss-based TCP, and no check fills the network. A superseded request may also still never execute.
+- Every command ran. The corrections were to examples: an output file that `init` had created, an added train's index, the wait before `complete-removal`,
+  the directory for `vumara-harness check`, and what `audit export --train` includes. The systemd units, Prometheus and an OpenStreetMap import were not run.

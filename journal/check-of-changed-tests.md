@@ -49,3 +49,17 @@ new format version are left out.
 | Three replaced keys | The same, but with seals it fails. | The expected failure in `tests/cases` has seals. |
 | A command that executes twice after `replace_keys` | The command now waits for a probe, whose answer the script holds. With a fresh height it passes. | `DispatcherModel` |
 | A revoked permission that `replace_keys` restores | Rule 23 keeps the second train from the block. Without that train it passes, and fails at 8392d80. | `TrainModel` |
+
+## A second check, of six replacements
+
+Another model, which wrote none of them, read these diffs. It did not run the tests.
+
+| Change | Verdict |
+|---|---|
+| `after_voting` in the 3 disk tests and `a_wiped_replica_recovers_among_liars_*` (`c84c561`) | As strict on the outcome: a replica that never rejoins still fails them. **Weaker on time:** real processes had about 6 s to rejoin, and now have 120 s more. `two_disks_that_are_lost_within_a_window_*` and `catch_up_among_liars` assert 1 s, but only in the simulator. |
+| `after_voting` in `repaired_flooders_complete_every_quorum` (`c84c561`) | **Weaker.** The repaired replicas had 1.9 s until every quorum needed them. Now the crash waits for them, so the test misses a flooder that votes late, or only while the other 5 run. `forged_future_statements_do_not_outlast_their_flood` has no restart, and `repaired_liars_resume_when_two_others_stop` no flood. |
+| The recovery at the quota (`f45a8f4`) | Stricter: exact owners and quotas in 5 states, and a further stop by each owner. |
+| The fixture `split_block` (`44d9b2d`) | As strict. No assertion changed. |
+| `reimport.rs` (`4907580`, `0228976`) | Stricter on blocks that must retire, and the expected failure remains for layouts without an origin. Weaker on blocks that stay: an extended track without `geo` keeps none, and without an origin no test requires that an extended track keeps its blocks. Retiring too many is safe. |
+| `pause_of_a_replica_does_not_delay_the_next_copy` (`ee5c171`) | As strict. The assertions are the same. |
+| `test_session_mismatch_causes_a_new_open`, `SensorModel` (`31a4599`) | Stricter, except for a device's very first session, which no other process can precede. `test_clear_from_before_the_earliest_session_is_fresh` covers that. |

@@ -11,7 +11,7 @@ The first part of this entry is the present design. The rest is the miss before 
 
 Counters in one replica, printed every second, found in minutes what profiles had not: listings, final inputs, exclusions and each queue's delay.
 All rows are single runs on a machine that other work shared, with four emulated sites, one core per replica and the devices of 10x. They
-were not alternated, so only the large differences count. [Performance](../docs/performance.md#load) has the alternating runs.
+were not alternated, so only the large differences count. [The figures of that build](figures-earlier-build.md#load) have the alternating runs.
 
 | Step | Finding | Change | Result by itself |
 |---|---|---|---|
