@@ -141,8 +141,10 @@ impl FollowerService {
                 "the archive may have first_height={first_height}, but is not listed yet"
             );
             let archive = Arc::clone(&self.archive);
-            let archived = tokio::task::spawn_blocking(move || archive.read_batches(first_height));
-            return Ok(archived.await?.unwrap_or(response));
+            let archived = tokio::task::spawn_blocking(move || {
+                archive.read_batches(first_height, Instant::now())
+            });
+            return Ok(archived.await??.unwrap_or(response));
         }
         Ok(response)
     }

@@ -140,13 +140,16 @@ impl Record {
     }
 }
 
-/// Ends before the first record that is incomplete, zeroed or unreadable.
-fn iter_records(file: &File) -> io::Result<impl Iterator<Item = Record>> {
+/// Ends before the first record that is incomplete or zeroed. The caller must stop at an error.
+fn iter_records(file: &File) -> io::Result<impl Iterator<Item = io::Result<Record>>> {
     let (length, mut end) = (file.metadata()?.len(), 0);
     Ok(std::iter::from_fn(move || {
-        let record = Record::read_header(file, end).ok()?;
+        let record = match Record::read_header(file, end) {
+            Ok(record) => record,
+            Err(error) => return error.raw_os_error().map(|_| Err(error)),
+        };
         end = Some(record.get_end()).filter(|&end| record.offset < end && end <= length)?;
-        Some(record)
+        Some(Ok(record))
     }))
 }
 
@@ -174,7 +177,7 @@ fn check_torn_end(file: &File, start: u64, length: u64) -> io::Result<()> {
 pub fn find_next_height(path: &Path) -> io::Result<Option<u64>> {
     let file = File::open(path)?;
     let last_batch = iter_records(&file)?
-        .map_while(|record| record.read_run(&file).ok()?.0.pop())
+        .map_while(|record| record.ok()?.read_run(&file).ok()?.0.pop())
         .last();
     Ok(last_batch.map(|batch| batch.id().height.saturating_add(1)))
 }
@@ -182,24 +185,35 @@ pub fn find_next_height(path: &Path) -> io::Result<Option<u64>> {
 /// Returns the file's first proof of finality.
 pub fn find_finalization(path: &Path) -> io::Result<Option<Certificate>> {
     let file = File::open(path)?;
-    Ok(iter_records(&file)?.find_map(|record| record.read_run(&file).ok()?.1))
+    Ok(iter_records(&file)?
+        .map_while(Result::ok)
+        .find_map(|record| record.read_run(&file).ok()?.1))
 }
 
 /// Returns the batches from `first_height` to the end of a record, if the file has that height.
-/// Fails if damage hides it.
+/// Fails if damage or an I/O error hides it.
 pub fn read_batches(path: &Path, first_height: u64) -> io::Result<Option<Run>> {
     let file = File::open(path)?;
     // The archive thread may append meanwhile.
     let length = file.metadata()?.len();
     let (mut batches, mut certified, mut byte_count, mut end) = (Vec::new(), None, 0, 0);
     for record in iter_records(&file)? {
+        let record = match record {
+            Ok(record) => record,
+            Err(error) if batches.is_empty() => return Err(error),
+            Err(_) => break,
+        };
         if record.last_height >= first_height {
             byte_count += record.byte_count;
             if !batches.is_empty() && byte_count > MAX_JOINED_BYTES {
                 break;
             }
-            let Ok((run, certificate)) = record.read_run(&file) else {
-                break;
+            let (run, certificate) = match record.read_run(&file) {
+                Ok(run) => run,
+                Err(error) if batches.is_empty() && error.raw_os_error().is_some() => {
+                    return Err(error);
+                }
+                Err(_) => break,
             };
             batches.extend(
                 run.into_iter()

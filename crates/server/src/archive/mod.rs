@@ -31,6 +31,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 /// A copy of one response that takes longer hangs.
 const COPY_TIMEOUT: Duration = Duration::from_secs(30);
+/// A series of I/O errors that lasts longer is permanent. A pause of this length ends a series.
+const TRANSIENT_ERROR_TIMEOUT: Duration = Duration::from_secs(30);
 /// A lookup scans one file's record headers.
 const MAX_FILE_BYTES: u64 = 8 << 20;
 /// Whole files are deleted, so each is a small part of the budget.
@@ -90,11 +92,13 @@ pub(crate) struct Archive {
     min_available_bytes: u64,
     /// The lock is never held during I/O.
     files: Mutex<BTreeMap<FileName, FileExtent>>,
-    /// Whether the first attempt to list `files` has ended.
+    /// Whether `files` was listed, or that has failed permanently.
     is_listed: AtomicBool,
     progress: Mutex<ArchiveProgress>,
     /// The newest file that could not be read.
     damaged_file: Mutex<Option<FileName>>,
+    /// The times of the first and the last of the newest series of I/O errors.
+    error_series: Mutex<Option<(Instant, Instant)>>,
     /// When the archive thread last began an iteration or a copy.
     progressed_at: Mutex<Instant>,
 }
@@ -111,6 +115,7 @@ impl Archive {
             is_listed: AtomicBool::new(false),
             progress: Mutex::default(),
             damaged_file: Mutex::default(),
+            error_series: Mutex::default(),
             progressed_at: Mutex::new(Instant::now()),
         }
     }
@@ -147,9 +152,28 @@ impl Archive {
         }
     }
 
-    /// Returns the final batches from `first_height` on, if the archive has that one.
-    pub fn read_batches(&self, first_height: u64) -> Option<Response> {
-        let (batches, finalization) = [false, true].into_iter().find_map(|lacks_cluster_id| {
+    /// Records `error`, and returns whether a retry may find the batches that it hides.
+    fn check_transient_error(&self, error: &io::Error, now: Instant) -> bool {
+        use io::ErrorKind::{AlreadyExists, NotADirectory, NotFound};
+        // Damaged bytes have no error number, and these kinds mean that nothing is stored.
+        if error.raw_os_error().is_none()
+            || matches!(error.kind(), NotFound | NotADirectory | AlreadyExists)
+        {
+            return false;
+        }
+        let mut series = self.error_series.lock();
+        let first_at = series
+            .filter(|(_, last_at)| now < *last_at + TRANSIENT_ERROR_TIMEOUT)
+            .map_or(now, |(first_at, _)| first_at);
+        *series = Some((first_at, now));
+        now < first_at + TRANSIENT_ERROR_TIMEOUT
+    }
+
+    /// Returns the final batches from `first_height` on, if the archive has that one. Fails if a
+    /// transient error may hide it.
+    pub fn read_batches(&self, first_height: u64, now: Instant) -> io::Result<Option<Response>> {
+        let mut transient_error = None;
+        let run = [false, true].into_iter().find_map(|lacks_cluster_id| {
             let (name, extent) = self.find_file(first_height, lacks_cluster_id)?;
             let result = match file::read_batches(&self.get_path(name), first_height) {
                 Ok(None) if first_height <= extent.written_height => {
@@ -157,13 +181,22 @@ impl Archive {
                 }
                 result => result,
             };
-            (result.inspect_err(|error| self.record_read_error(name, error))).ok()?
-        })?;
-        Some(Response::FinalBatches {
+            result.unwrap_or_else(|error| {
+                self.record_read_error(name, &error);
+                if self.check_transient_error(&error, now) {
+                    transient_error = Some(error);
+                }
+                None
+            })
+        });
+        let Some((batches, finalization)) = run else {
+            return transient_error.map_or(Ok(None), Err);
+        };
+        Ok(Some(Response::FinalBatches {
             retained_height: first_height,
             batches,
             finalization,
-        })
+        }))
     }
 
     /// Returns the only file with that form of name that can hold `height`.
@@ -198,11 +231,18 @@ impl Archive {
                 tracing::error!(%error, directory = %self.directory.display(), "cannot write the archive");
             }
             metrics.archive_bytes.set(self.count_bytes() as i64);
-            if result.is_err() {
-                self.is_listed.store(true, Ordering::Release);
+            if let Err(error) = &result {
+                self.record_writer_error(error, Instant::now());
                 *self.progress.lock() = ArchiveProgress::INACTIVE;
                 thread::sleep(SYNC_INTERVAL);
             }
+        }
+    }
+
+    /// Stops waiting for the first listing, unless `error` is transient.
+    fn record_writer_error(&self, error: &io::Error, now: Instant) {
+        if !self.is_listed.load(Ordering::Acquire) && !self.check_transient_error(error, now) {
+            self.is_listed.store(true, Ordering::Release);
         }
     }
 

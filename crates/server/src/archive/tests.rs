@@ -45,13 +45,17 @@ fn create_archive(directory: &Path, max_bytes: u64) -> Archive {
     }
 }
 
+fn read_response(archive: &Archive, first_height: u64) -> Option<Response> {
+    archive.read_batches(first_height, Instant::now()).unwrap()
+}
+
 fn read_all(archive: &Archive, first_height: u64) -> Vec<Arc<Batch>> {
     let mut all = Vec::new();
     while let Some(Response::FinalBatches {
         batches,
         finalization,
         ..
-    }) = archive.read_batches(first_height + all.len() as u64)
+    }) = read_response(archive, first_height + all.len() as u64)
     {
         assert_eq!(
             finalization.unwrap().statement,
@@ -120,7 +124,7 @@ fn serves_the_parts_of_a_run_across_files() {
             batches: part.to_vec(),
             finalization,
         };
-        assert_eq!(archive.read_batches(first_height), Some(expected));
+        assert_eq!(read_response(&archive, first_height), Some(expected));
     }
 }
 
@@ -144,7 +148,7 @@ fn uses_only_files_of_its_own_cluster() {
             assert_eq!(writer.next_height, 65);
             assert_eq!(read_all(&archive, 1), batches);
         } else {
-            assert_eq!((writer.next_height, archive.read_batches(1)), (0, None));
+            assert_eq!((writer.next_height, read_response(&archive, 1)), (0, None));
             append_batches(&mut writer, &batches[..8]).unwrap();
             assert_eq!(read_all(&archive, 1), batches[..8]);
         }
@@ -217,7 +221,7 @@ fn counts_as_damaged_until_an_unreadable_file_is_pruned() {
     let mut bytes = fs::read(&path).unwrap();
     bytes[16..].fill(0xff);
     fs::write(&path, bytes).unwrap();
-    assert_eq!(archive.read_batches(1), None);
+    assert_eq!(read_response(&archive, 1), None);
     assert!(archive.is_hung_or_damaged(now));
     append_batches(&mut writer, &batches[640..]).unwrap();
     assert!(!archive.is_hung_or_damaged(now));
@@ -345,4 +349,41 @@ fn serves_its_files_although_the_sync_at_its_start_fails() {
     assert!(ArchiveWriter::open(&restarted).is_err());
     assert!(!restarted.is_opening(now));
     assert_eq!(read_all(&restarted, 1), batches);
+}
+
+#[test]
+fn an_unreadable_batch_counts_as_pruned_only_after_a_timeout() {
+    let (directory, batches) = (tempfile::tempdir().unwrap(), create_batches(64));
+    let archive = create_archive(directory.path(), 1 << 20);
+    append_batches(&mut ArchiveWriter::open(&archive).unwrap(), &batches).unwrap();
+    let (path, moved_path) = (get_first_path(&archive), directory.path().join("moved"));
+    let start = Instant::now();
+    let read_after = |seconds| archive.read_batches(1, start + Duration::from_secs(seconds));
+    fs::rename(&path, &moved_path).unwrap();
+    assert_eq!(read_after(0).unwrap(), None);
+    // Opening a link to itself fails with `ELOOP`.
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    assert!(read_after(0).is_err() && read_after(29).is_err());
+    assert_eq!(read_after(30).unwrap(), None);
+    // Reading a directory fails with `EISDIR`. The pause starts a new series.
+    fs::remove_file(&path).unwrap();
+    fs::create_dir(&path).unwrap();
+    assert!(read_after(60).is_err());
+    fs::remove_dir(&path).unwrap();
+    fs::rename(&moved_path, &path).unwrap();
+    assert_eq!(read_all(&archive, 1), batches);
+}
+
+#[test]
+fn a_failed_listing_is_awaited_until_a_timeout() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("loop");
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    let archive = create_archive(&path.join("archive"), 1 << 20);
+    let start = *archive.progressed_at.lock();
+    for (seconds, expected) in [(0, true), (29, true), (30, false)] {
+        let error = ArchiveWriter::open(&archive).err().unwrap();
+        archive.record_writer_error(&error, start + Duration::from_secs(seconds));
+        assert_eq!(archive.is_opening(start), expected, "seconds={seconds}");
+    }
 }
