@@ -93,8 +93,14 @@ impl AuditLog {
         let mut omissions = Vec::new();
         let is_start_requested = interval.has_start() || self.is_after(first, interval);
         if first.height > 0 && is_start_requested && !self.is_before(first, interval) {
+            let advice = match summary.first_batch == self.config.genesis.batch {
+                true => {
+                    ", as does the epoch, so query earlier batches with their epoch's --cluster file"
+                }
+                false => "",
+            };
             omissions.push(format!(
-                "the log starts after height {} ({})",
+                "the log starts after height {} ({}){advice}",
                 first.height,
                 format_time(first.time_ms)
             ));

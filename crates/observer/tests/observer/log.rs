@@ -347,6 +347,28 @@ fn reports_a_gap_at_the_start_of_a_later_epoch() {
 }
 
 #[test]
+fn a_query_from_before_a_recovered_epoch_refers_to_the_earlier_epoch() {
+    let mut chain = Chain::create();
+    chain.config.genesis = chain.images[&10].checkpoint;
+    chain.set_epoch(1);
+    chain.write_log(&[(10, 30)]);
+    let log = chain.open_log().unwrap();
+    for (from_ms, from_height, is_complete) in
+        [(0, 0, true), (0, 11, true), (0, 10, false), (1, 0, false)]
+    {
+        let interval = Interval {
+            from_ms,
+            from_height,
+            ..Interval::ALL
+        };
+        let omissions = log.replay(interval, |_| Ok(())).unwrap().omissions;
+        assert_eq!(omissions.is_empty(), is_complete, "{omissions:?}");
+        let has_advice = |text: &String| text.contains("their epoch's --cluster file");
+        assert!(omissions.iter().all(has_advice), "{omissions:?}");
+    }
+}
+
+#[test]
 fn a_query_reports_the_batches_that_only_the_next_epoch_inherited() {
     for last_height in [4, 10] {
         let mut chain = Chain::create();
