@@ -8,4 +8,4 @@
 - **Test:** `tests/cases/console_wait_extends_window.py`, and `backdated_command_takes_no_height_that_arrived_over_7_s_after_its_decision` in
   `crates/client/tests/command_dates.rs`.
 - **Cost:** A command whose session took over 7 s is expired, and must be repeated. So is one whose layout took a window, or 64 s, to download.
-  `change confirm` still prints the full window then.
+  `change confirm` [says so](bug-change-confirm-prints-full-window.md).

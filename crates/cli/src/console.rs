@@ -126,6 +126,9 @@ impl ConsoleArguments {
             client,
             dispatcher: DispatcherId(index),
             timeout,
+            started_us,
+            is_session_overdue: vumara_client::read_monotonic_us()
+                >= started_us + vumara_client::MAX_COMMAND_WAIT_US,
             saved_number: config.number(),
         })
     }
@@ -167,6 +170,10 @@ pub struct Console {
     pub client: DispatcherClient,
     pub dispatcher: DispatcherId,
     pub timeout: Duration,
+    /// The time to which commands are backdated.
+    pub started_us: vumara_client::Micros,
+    /// Whether the session opened too late for a backdated command to get a reference height.
+    pub is_session_overdue: bool,
     /// The configuration that the files beside the cluster file have.
     saved_number: u32,
 }

@@ -441,3 +441,18 @@ fn recovery_carries_a_split_and_a_new_key_into_the_next_epoch() {
     }
     assert!(expect_status(&cluster, "vumara dispatch show-train 0", 0).contains("B2"));
 }
+
+#[test]
+fn the_first_confirm_prints_less_than_the_full_window() {
+    let cluster = LocalCluster::start();
+    let layout = cluster.config.load_layout().unwrap();
+    layout
+        .save(cluster.directory.0.join("network.json"))
+        .unwrap();
+    let [prepare, _, _, first, ..] = list_commands::<7>("Changing the layout");
+    expect_status(&cluster, prepare, 0);
+    let text = expect_status(&cluster, first, 4);
+    let window_s = cluster.config.parameters.confirmation_window_ms / 1000;
+    assert!(text.contains("Not in effect"), "{text}");
+    assert!(!text.contains(&format!("within {window_s} s")), "{text}");
+}

@@ -12,7 +12,7 @@ use crate::heights::CertifiedHeights;
 /// The greatest age of the newest height at which a command needs no probe.
 const MAX_HEIGHT_AGE_US: Micros = 1_000_000;
 /// How long after the call a command may still take a new height.
-const MAX_WAIT_US: Micros = 7_000_000;
+pub const MAX_WAIT_US: Micros = 7_000_000;
 /// Later intervals double, so that a probe outlasts the round trip before the next replaces it.
 const FIRST_PROBE_INTERVAL_US: Micros = 250_000;
 

@@ -9,7 +9,7 @@ use vumara_change::{
 };
 use vumara_protocol::DeviceId;
 
-use crate::{Certified, ClientError, DispatcherClient};
+use crate::{Certified, ClientError, DispatcherClient, Micros, read_monotonic_us};
 
 /// The time between two queries while a new key's tick is ahead.
 const ACTIVATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -51,16 +51,27 @@ impl DispatcherClient {
         change: &Change,
         timeout: Duration,
     ) -> Result<bool, ConsoleError> {
-        let mut reply = ClusterReply::PartStored;
-        for command in ClusterCommand::split_change(change) {
+        Ok(self.upload_change(change, timeout)?.0)
+    }
+
+    /// Like [`Self::propose_change`]. If `change` has several parts, it also returns the value of
+    /// [`read_monotonic_us`] before the last one, which starts the confirmation window.
+    pub fn upload_change(
+        &mut self,
+        change: &Change,
+        timeout: Duration,
+    ) -> Result<(bool, Option<Micros>), ConsoleError> {
+        let (mut reply, mut last_part_us) = (ClusterReply::PartStored, None);
+        for (index, command) in ClusterCommand::split_change(change).into_iter().enumerate() {
             if reply == ClusterReply::PartStored {
+                last_part_us = (index > 0).then(read_monotonic_us);
                 reply = self.send_cluster_command(&command, timeout)?.reply;
                 self.backdate_commands(None);
             }
         }
         match reply {
-            ClusterReply::AwaitingConfirmation => Ok(false),
-            ClusterReply::Pending { .. } | ClusterReply::Current { .. } => Ok(true),
+            ClusterReply::AwaitingConfirmation => Ok((false, last_part_us)),
+            ClusterReply::Pending { .. } | ClusterReply::Current { .. } => Ok((true, last_part_us)),
             reply => Err(reply.into()),
         }
     }

@@ -27,6 +27,7 @@ pub use blocking::{
     Certified, ClientError, DispatcherClient, SensorClient, ServiceConfig, TrainClient,
 };
 pub use client::{Client, UsageError};
+pub use command_date::MAX_WAIT_US as MAX_COMMAND_WAIT_US;
 pub use console::ConsoleError;
 pub use endpoint::{Action, ConnectionError, ConnectionId, Endpoint, GroupId, Micros};
 pub use event::{DeviceHandle, DispatcherHandle, Event, SensorHandle, Ticket, TrainHandle};

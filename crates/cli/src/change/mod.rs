@@ -6,14 +6,18 @@ mod prepare;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use vumara_change::Change;
-use vumara_client::ConsoleError;
+use vumara_client::{ConsoleError, read_monotonic_us};
 use vumara_config::{ClusterConfig, ClusterDirectory, read_change_file};
 
 use crate::arguments::ClusterArgument;
 use crate::console::{Console, ConsoleArguments, EXIT_STATUS_HELP, Status};
+
+/// A command that is over 64 steps old is dated at 0, and the steps can lead real time by 2 s.
+const MAX_COMMAND_AGE: Duration = Duration::from_secs(62);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -130,15 +134,16 @@ fn confirm_change(
     change: &Change,
 ) -> Result<Status> {
     let number = change.amendment.number;
-    let (status, text) = match console.client.propose_change(change, console.timeout) {
-        Ok(false) => {
-            let window_s =
-                change.compute_window_ms(&config.parameters, config.roster.counts()) / 1000;
-            let text =
-                format!("Not in effect until a second dispatcher confirms it within {window_s} s.");
+    let (status, text) = match console.client.upload_change(change, console.timeout) {
+        Ok((false, last_part_us)) => {
+            let window_ms = change.compute_window_ms(&config.parameters, config.roster.counts());
+            let start_us =
+                last_part_us.or((!console.is_session_overdue).then_some(console.started_us));
+            let age = start_us.map(|it| Duration::from_micros(read_monotonic_us() - it));
+            let text = describe_proposal(Duration::from_millis(window_ms), age);
             (Status::AwaitingConfirmation, text)
         }
-        Ok(true) => match finish_change(console, config) {
+        Ok((true, _)) => match finish_change(console, config) {
             Ok(()) => (
                 Status::Applied,
                 format!("Configuration {number} is in force."),
@@ -163,4 +168,39 @@ fn confirm_change(
     };
     writeln!(io::stdout(), "{text}")?;
     Ok(status)
+}
+
+/// `age` is the time since the start of `window`, or `None` for a proposal without a reference
+/// height. The reply states no expiry, so this is the console's estimate.
+fn describe_proposal(window: Duration, age: Option<Duration>) -> String {
+    match age.filter(|age| *age < window.min(MAX_COMMAND_AGE)) {
+        Some(age) => format!(
+            "Not in effect until a second dispatcher confirms it within {} s.",
+            (window - age).as_secs()
+        ),
+        None => "Not in effect: the proposal was delayed, and may have expired. Repeat this \
+                 command; a second dispatcher must confirm it too."
+            .to_owned(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_age_of_a_proposal_counts_against_its_window() {
+        for (window_s, age_s, expected) in [
+            (60, Some(0), "within 60 s"),
+            (60, Some(25), "within 35 s"),
+            (60, Some(60), "may have expired"),
+            (60, None, "may have expired"),
+            (150, Some(61), "within 89 s"),
+            (150, Some(62), "may have expired"),
+        ] {
+            let age = age_s.map(Duration::from_secs);
+            let text = describe_proposal(Duration::from_secs(window_s), age);
+            assert!(text.contains(expected), "age={age:?}: {text}");
+        }
+    }
 }
