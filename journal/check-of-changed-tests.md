@@ -63,3 +63,5 @@ Another model, which wrote none of them, read these diffs. It did not run the te
 | `reimport.rs` (`4907580`, `0228976`) | Stricter on blocks that must retire, and the expected failure remains for layouts without an origin. Weaker on blocks that stay: an extended track without `geo` keeps none, and without an origin no test requires that an extended track keeps its blocks. Retiring too many is safe. |
 | `pause_of_a_replica_does_not_delay_the_next_copy` (`ee5c171`) | As strict. The assertions are the same. |
 | `test_session_mismatch_causes_a_new_open`, `SensorModel` (`31a4599`) | Stricter, except for a device's very first session, which no other process can precede. `test_clear_from_before_the_earliest_session_is_fresh` covers that. |
+
+As that check proposed, `repaired_liars_resume_when_two_others_stop` now has the same flood, and stops two others 0 and 100 ms after the restart. It passes.

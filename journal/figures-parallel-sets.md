@@ -1,6 +1,6 @@
 # The figures of parallel sets
 
-Every run behind the one-machine figures of [performance](../docs/performance.md), and the figures that they replaced. Each series had a fresh
+Every run behind the one-machine figures of [an earlier build](figures-earlier-build.md), and the figures that they replaced. Each series had a fresh
 32-core AMD EPYC virtual machine, so series differ by their hosts too. Cases are those of `scripts/benchmark.py`, and every history was checked.
 Values separated by semicolons are runs, in order. Waits are the longest, and leave out inputs that were never answered.
 

@@ -105,7 +105,7 @@ steps = [{ at_s = 0, factor = 1.3 }]   # 13x
 vumara init --output 10x --sensor-count 600000 --no-device-keys     # with each version
 vumara-harness machine load.toml --cluster 10x --gateway --seed 301 --share-count 5 \
     --hosts a,b,c,d,e,f,g --index $INDEX --start-unix-s $START --report new-13x-A/$INDEX.json
-scripts/plot_waits.py --series "this version" new-* --series 0.1.0 old-* --title TITLE --output docs/wait-against-load.png
+scripts/plot_waits.py --series "this version" new-* --series 0.1.0 old-* --title TITLE --output journal/wait-against-load.png
 ```
 
 - 0.1.0 ran with `--harness` and `--keep`. Its own `check --report` then read each share, renumbered as share 0 of 1, with share 0's header.

@@ -3,7 +3,7 @@
 use crate::support::*;
 use std::cell::Cell;
 use std::rc::Rc;
-use vumara_adversary::peer::{PeerFault, Strategy};
+use vumara_adversary::peer::{FloodFault, PeerFault, Strategy};
 use vumara_consensus::Phase;
 use vumara_consensus::message::{Message, Response};
 use vumara_consensus::reservation::RecentStatements;
@@ -163,7 +163,12 @@ fn ordering_resumes_if_two_replicas_stop_just_after_a_nonce_is_included() {
 /// The logs of X and Y lack their lies. Every quorum needs both before they can have rejoined.
 #[test]
 fn repaired_liars_resume_when_two_others_stop() {
+    let flood = PeerFault::Flood {
+        variant: Some(FloodFault::FarFuture),
+        bytes_per_s: 2_000_000,
+    };
     for (fault, stopped) in [
+        (flood, [C, E]),
         (PeerFault::Equivocate, [C, D]),
         (PeerFault::PartialProposal, [B, C]),
         (PeerFault::LateProposal(None), [A, B]),
