@@ -18,6 +18,8 @@ class CertifiedHeights:
         self.newest_sent_ms: int | None = None
         """When the latest answered input was first sent. `newest_height` was decided later."""
         self._probed_ms: int | None = None
+        # When an answer last arrived while the window had none. Its height may be as new as that.
+        self._resumed_ms = 0
         # (first_sent_ms, height) of answered inputs. Both ascend.
         self._answered: deque[tuple[int, int]] = deque()
 
@@ -37,6 +39,9 @@ class CertifiedHeights:
             # The cluster has lost batches that it had certified, and uses their heights again.
             self._answered.clear()
             self.newest_height = 0
+        self._discard_expired(now_ms)
+        if not self._answered:
+            self._resumed_ms = now_ms
         if self.newest_sent_ms is None or first_sent_ms > self.newest_sent_ms:
             self.newest_sent_ms = first_sent_ms
         if height > self.newest_height:
@@ -55,7 +60,9 @@ class CertifiedHeights:
     def is_warming_up(self, now_ms: int) -> bool:
         """Return whether a working sensor may not have reported since the oldest height."""
         self._discard_expired(now_ms)
-        return not self._answered or now_ms < self._answered[0][0] + self.warm_up_ms
+        if not self._answered:
+            return True
+        return now_ms < max(self._answered[0][0], self._resumed_ms) + self.warm_up_ms
 
     def claim_refresh(self, now_ms: int) -> bool:
         """Return whether the caller must send a probe, because no height is recent."""

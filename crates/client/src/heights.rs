@@ -28,6 +28,8 @@ pub(crate) struct CertifiedHeights {
     newest_certified_us: Micros,
     /// When the latest answered input was first sent, even if that is before the window.
     newest_sent_us: Micros,
+    /// When an answer last arrived while the window had none. Its height may be as new as that.
+    resumed_us: Micros,
     /// `(first_sent_us, height)` of answered inputs within the window. Both ascend.
     answered: VecDeque<(Micros, u64)>,
 }
@@ -43,6 +45,7 @@ impl CertifiedHeights {
             newest_height: 0,
             newest_certified_us: 0,
             newest_sent_us: 0,
+            resumed_us: 0,
             answered: VecDeque::new(),
         }
     }
@@ -64,6 +67,9 @@ impl CertifiedHeights {
             // The cluster has lost batches that it had certified, and uses their heights again.
             self.answered.clear();
             self.newest_height = 0;
+        }
+        if (self.answered.back()).is_none_or(|last| last.0 + self.window_us < now) {
+            self.resumed_us = now;
         }
         self.newest_sent_us = self.newest_sent_us.max(first_sent_us);
         if height > self.newest_height {
@@ -121,7 +127,7 @@ impl CertifiedHeights {
     /// Returns whether every working sensor has reported since the oldest height of `now`.
     pub(crate) fn spans_report_interval(&self, now: Micros) -> bool {
         self.find_oldest(now)
-            .is_some_and(|entry| entry.0 + self.span_us <= now)
+            .is_some_and(|entry| entry.0.max(self.resumed_us) + self.span_us <= now)
     }
 
     /// Returns when a client whose last probe was sent at `probed_us` needs another height.
@@ -131,5 +137,23 @@ impl CertifiedHeights {
         let interval_us =
             (self.window_us.saturating_sub(self.span_us)).max(self.observation_lifetime_us);
         newest_sent_us.max(probed_us) + interval_us
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn warm_up_counts_from_a_late_first_answer() {
+        let mut heights = CertifiedHeights::new(&Parameters::default());
+        // The second input follows a pause that is longer than the window.
+        for (sent_us, height) in [(0, 10), (20_000_000, 20)] {
+            let answered_us = sent_us + heights.span_us;
+            heights.record_answer(answered_us, sent_us, height);
+            heights.record_answer(answered_us + 2, answered_us + 1, height + 1);
+            assert!(!heights.spans_report_interval(answered_us + heights.span_us - 1));
+            assert!(heights.spans_report_interval(answered_us + heights.span_us));
+        }
     }
 }
