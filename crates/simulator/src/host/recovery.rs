@@ -3,9 +3,11 @@
 use crate::{Check, Random, Simulation};
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
-use vumara_change::KeySchedule;
+use std::collections::BTreeMap;
+use vumara_change::{Chain, KeySchedule};
 use vumara_consensus::{BatchChain, Evidence, LogRecord};
-use vumara_protocol::{BatchId, MATCH_QUORUM, ReplicaId};
+use vumara_execution::{ExecutionError, Implementation, StateMachine};
+use vumara_protocol::{BatchId, MATCH_QUORUM, ReplicaId, SnapshotImage};
 
 /// One periodic check in this many tries a recovery.
 const MEAN_CHECK_COUNT: u32 = 8;
@@ -35,40 +37,68 @@ impl Simulation {
             && !(self.hosts[replica.index()].disk.list_records().iter()).any(is_history_lost)
     }
 
-    /// Recovers from the disks of `survivors`, and those of the faulty replicas.
+    /// Recovers from the disks of `survivors`, and those of the faulty replicas. Like
+    /// `vumara recover`, it starts with the links that those disks store, and repeats while the
+    /// recovered state knows a further one.
     fn check_recovery(&self, survivors: &[ReplicaId]) -> Result<(), String> {
-        let initial = &self.world.deployment.cluster;
-        let schedule = KeySchedule::new(vumara_change::Chain::new(initial.clone()));
-        for host in &self.hosts {
-            let chains = [
-                host.process.as_ref().map(|it| it.schedule.get_chain()),
-                Some(host.load_schedule(&self.world.deployment).get_chain()),
-            ];
-            (chains.iter().flatten()).for_each(|chain| _ = schedule.advance_to(chain));
-        }
-        let cluster = schedule.create_ordering_cluster(None);
+        let deployment = &self.world.deployment;
         let disks: Vec<_> = (self.hosts.iter())
             .filter(|it| {
                 survivors.contains(&it.id.replica) || !self.world.is_correct(it.id.replica)
             })
             .map(|host| &host.disk)
             .collect();
-        let mut evidence = Evidence::new(&cluster);
-        for disk in &disks {
-            evidence.add_survivor(disk.list_records().into_iter());
+        let schedule = KeySchedule::new(Chain::new(deployment.cluster.clone()));
+        for chain in disks.iter().filter_map(|disk| disk.chain.as_ref()) {
+            schedule.advance_to(chain);
         }
-        let bases = (disks.iter().flat_map(|disk| disk.snapshots.values()))
-            .filter(|image| evidence.is_certified(&image.checkpoint))
-            .map(|image| image.checkpoint.batch)
-            .chain([cluster.genesis.batch])
-            .collect();
-        let chain = evidence.find_chain(&bases).map_err(|it| it.to_string())?;
-        let mut chain = chain.ok_or("no batch is reachable")?;
-        match evidence.extend_chain(&mut chain, survivors.len()) {
-            Ok(None) => self.check_certified_answers(&chain),
-            Ok(Some(missing)) => Err(missing.to_string()),
-            Err(conflict) => Err(conflict.to_string()),
+        loop {
+            let cluster = schedule.create_ordering_cluster(None);
+            let mut evidence = Evidence::new(&cluster);
+            for disk in &disks {
+                evidence.add_survivor(disk.list_records().into_iter());
+            }
+            let snapshots: BTreeMap<_, _> = (disks.iter().flat_map(|disk| disk.snapshots.values()))
+                .filter(|image| evidence.is_certified(&image.checkpoint))
+                .chain([&deployment.genesis])
+                .map(|image| (image.checkpoint.batch, image))
+                .collect();
+            let chain = evidence.find_chain(&snapshots.keys().copied().collect());
+            let mut chain = (chain.map_err(|it| it.to_string())?).ok_or("no batch is reachable")?;
+            let missing = (evidence.extend_chain(&mut chain, survivors.len()))
+                .map_err(|it| it.to_string())?;
+            // Execution is slow, and is needed only if a replica has executed a link that `schedule` lacks.
+            let number = schedule.get_chain().number();
+            if number < self.world.operator.chain.number() {
+                let state = (self.execute_chain(snapshots[&chain.base], &chain))
+                    .map_err(|it| it.to_string())?;
+                if state.chain().number() > number && schedule.advance_to(state.chain()) {
+                    continue;
+                }
+            }
+            return match missing {
+                None => self.check_certified_answers(&chain),
+                Some(missing) => Err(missing.to_string()),
+            };
         }
+    }
+
+    fn execute_chain(
+        &self,
+        base: &SnapshotImage,
+        chain: &BatchChain,
+    ) -> Result<StateMachine, ExecutionError> {
+        let deployment = &self.world.deployment;
+        let mut state = StateMachine::restore(
+            &deployment.cluster,
+            &deployment.configuration,
+            &Implementation::list_all()[0],
+            base,
+        )?;
+        for batch in &chain.batches {
+            state.execute_batch(batch)?;
+        }
+        Ok(state)
     }
 
     fn check_certified_answers(&self, chain: &BatchChain) -> Result<(), String> {

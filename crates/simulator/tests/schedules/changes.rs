@@ -328,3 +328,34 @@ fn two_replicas_that_missed_an_unpublished_key_change_are_among_five() {
         cluster.finish();
     }
 }
+
+/// With X and Y stopped, every quorum has a signature of C's new key. Once all processes stop and C
+/// loses its disk, only the snapshots and batches name that key.
+#[test]
+fn recovery_check_learns_an_unpublished_key_from_the_surviving_disks() {
+    for interval_ms in [200, 60_000] {
+        let mut config = Config::default();
+        config.settings.checkpoint_interval_ms = interval_ms;
+        let mut cluster = Cluster::start(config);
+        cluster.simulation.start_key_change(C);
+        cluster.run_for_ms(500);
+        // Only the dispatchers of clients 0 and 1 publish links.
+        let isolations = [0, 1].map(|client_index| {
+            cluster.simulation.begin_fault(Fault::DeviceIsolation {
+                client_index,
+                replicas: to_mask(&ALL),
+            })
+        });
+        let absence = cluster.stop_replicas(&[X, Y]);
+        run_for_ticks(&mut cluster, KEY_ACTIVATION_TICKS + 200);
+        let outage = cluster.stop_replicas(&CORRECT);
+        cluster.simulation.damage_disk(C, Damage::Wipe);
+        cluster.run_for_ms(1_000);
+        assert_eq!(cluster.simulation.report().violations, []);
+        for id in [absence, outage].into_iter().chain(isolations) {
+            cluster.simulation.end_fault(id);
+        }
+        finish_change(&mut cluster.simulation);
+        cluster.finish();
+    }
+}
