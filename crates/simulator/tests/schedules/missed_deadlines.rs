@@ -5,7 +5,8 @@ use vumara_adversary::peer::{
     Delivery, HeartbeatLies, OtherSets, PeerFault, SetContents, Strategy, VoteMove,
 };
 use vumara_consensus::Phase;
-use vumara_simulator::{Check, Config, Damage, Fault, Healing, Topology};
+use vumara_consensus::timing::PERIOD_TICKS;
+use vumara_simulator::{Check, Config, Damage, Fault, Healing, LinkSet, Topology};
 
 /// Any violation other than a missed deadline fails with another message.
 #[track_caller]
@@ -121,4 +122,52 @@ fn new_sessions_keep_the_deadline_on_limited_disks() {
     }
     cluster.run_for_ms(2_000);
     assert_deadline_is_kept([cluster]);
+}
+
+/// E restarts on lossy links, so the timeout of its requests for batches grows to 400 ms. Once the
+/// loss ends, it is needed, and waits that long for each of X and Y, which send only heartbeats.
+#[test]
+#[should_panic(expected = "the deadline is missed")]
+fn replica_that_fetches_batches_after_heavy_loss_keeps_the_deadline() {
+    assert_deadline_is_kept((0..6).map(|seed| {
+        let mut config = create_site_config(20, &[X, Y]);
+        (config.seed, config.settings.checkpoint_interval_ms) = (seed, 60_000);
+        let mut cluster = Cluster::start(config);
+        let loss = cluster.simulation.begin_fault(Fault::Loss {
+            links: LinkSet::around(to_mask(&[E])),
+            percent: 80,
+        });
+        cluster.run_for_ms(800);
+        cluster.restart_replicas(&[E]);
+        cluster.run_for_ms(1_000);
+        cluster.silence_faulty_replicas();
+        cluster.run_for_ms(1_200);
+        cluster.simulation.end_fault(loss);
+        cluster.run_for_ms(1_500);
+        cluster
+    }));
+}
+
+/// The simulated connections lose the answers to the probes, and stay open. A replica answers a
+/// probe once per connection and period, and a period of these ticks takes 2 s.
+#[test]
+#[should_panic(expected = "the deadline is missed")]
+fn probe_whose_answer_is_lost_on_an_open_connection_keeps_the_deadline() {
+    assert_deadline_is_kept((0..5).map(|index| {
+        let mut config = create_site_config(50, &[]);
+        config.settings.min_tick_interval_us = 32_000;
+        let mut cluster = Cluster::start(config);
+        cluster.isolate_client();
+        cluster.wait_until(|cluster| cluster.get_status(A).tick.is_multiple_of(PERIOD_TICKS));
+        cluster.simulation.restart_client(0);
+        cluster.run_for_ms(100 + 25 * index);
+        let isolation = cluster.simulation.begin_fault(Fault::DeviceIsolation {
+            client_index: 0,
+            replicas: to_mask(&ALL),
+        });
+        cluster.run_for_ms(50);
+        cluster.simulation.end_fault(isolation);
+        cluster.run_for_ms(1_500);
+        cluster
+    }));
 }
