@@ -585,6 +585,12 @@ def test_shows_a_train_s_authority_and_keeps_its_waiting_time(cluster, observer,
 
 @with_long_lifetimes
 def test_shows_a_closure_as_in_force_only_if_its_track_is_clear(cluster, page):
+    def fetch_time_ms():
+        return fetch_api(page, "state").json()["railway"]["time_ms"]
+
+    # A report counts only if its logical time is later than that of the observer's first frame.
+    started_at_ms = fetch_time_ms()
+    wait_until(lambda: fetch_time_ms() > started_at_ms + 2000)
     row = page.locator("#restrictions li")
     with cluster.connect_client() as client:
         sensors = [client.add_sensor(block) for block in range(2)]

@@ -25,13 +25,16 @@ impl ClockSamples {
     }
 
     /// Returns whether a report with the logical age `age_ms` at the last sample is older than
-    /// `max_age_ms` if the outages since it count.
+    /// `max_age_ms` if the outages since it count. A report that is not later than the first sample is
+    /// expired, because an outage before that sample is unknown.
     pub fn is_expired(&self, age_ms: u64, max_age_ms: u64) -> bool {
         let Some(&(logical_ms, batch_time_ms)) = self.0.back() else {
             return false;
         };
         let later_index = (self.0).partition_point(|sample| sample.0 + age_ms < logical_ms);
-        let earlier = self.0[later_index.saturating_sub(1)];
+        let Some(earlier) = later_index.checked_sub(1).map(|index| self.0[index]) else {
+            return true;
+        };
         let outage_ms = batch_time_ms.saturating_sub(earlier.1 + (logical_ms - earlier.0));
         outage_ms > MAX_LEAD_MS && age_ms + outage_ms - MAX_LEAD_MS > max_age_ms
     }
@@ -42,9 +45,20 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_report_from_before_the_first_sample_is_expired() {
+        let mut samples = ClockSamples::default();
+        samples.add_sample(3_000, 60_000);
+        samples.add_sample(4_000, 61_000);
+        let results = [500, 1_000, 1_500].map(|age_ms| samples.is_expired(age_ms, 8_000));
+        assert_eq!(results, [false, true, true]);
+    }
+
+    #[test]
     fn only_an_outage_after_a_report_adds_to_its_age() {
         let mut samples = ClockSamples::default();
-        for (logical_ms, batch_time_ms) in [(1_000, 5_000), (2_000, 6_000), (3_000, 60_000)] {
+        samples.add_sample(0, 4_000);
+        samples.add_sample(1_500, 5_500);
+        for (logical_ms, batch_time_ms) in [(1_750, 5_750), (2_000, 6_000), (3_000, 60_000)] {
             assert!(!samples.is_expired(1_000, 8_000));
             samples.add_sample(logical_ms, batch_time_ms);
         }
