@@ -203,4 +203,10 @@ pub enum ChangeRefusal {
         block.0
     )]
     DuplicateTrack { block: BlockId },
+    #[error(
+        "checking the change needs over max_comparison_count={} comparisons of links whose bounding \
+         boxes overlap; divide it",
+        vumara_layout::MAX_CHANGE_COMPARISON_COUNT
+    )]
+    TooManyOverlappingLinks,
 }

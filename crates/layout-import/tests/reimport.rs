@@ -278,7 +278,8 @@ fn a_new_track_without_a_usable_geometry_overlays_no_other() {
     let names = Vec::from_iter((0..200).map(|index| format!("T{index}")));
     let [layout, target] = [100, 200].map(|count| import_points(&names[..count], |_| 0.0));
     let change = layout.compute_change(&layout.align_import(&target).unwrap());
-    let block = layout.find_overlaid_block(&change, layout.blocks());
+    let budget = vumara_layout::ComparisonBudget::unlimited();
+    let block = layout.find_overlaid_block(&change, layout.blocks(), &budget);
     assert_eq!(block, None, "separate track counts as a duplicate");
 }
 

@@ -1,5 +1,6 @@
 //! Compares track by the straight lines between its boundaries, which is all that a layout records.
 
+use std::cell::Cell;
 use std::collections::HashSet;
 
 use crate::extent::{Extent, ExtentTree};
@@ -10,6 +11,34 @@ pub(crate) const TOLERANCE_DM: i32 = 4;
 
 /// The positions of a link's boundaries, in decimetres.
 pub(crate) type Line = [[i32; 2]; 2];
+
+/// The most pairs of near lines that replicas compare to check one change.
+pub const MAX_CHANGE_COMPARISON_COUNT: u64 = 1 << 21;
+
+/// Counts the pairs of near lines that are compared. Once it is exceeded, no further pair is
+/// compared, and every result that was computed with it must be discarded.
+pub struct ComparisonBudget {
+    max_count: u64,
+    count: Cell<u64>,
+}
+
+impl ComparisonBudget {
+    /// Allows `max_count` comparisons.
+    pub fn new(max_count: u64) -> Self {
+        let count = Cell::new(0);
+        Self { max_count, count }
+    }
+
+    /// Creates a budget that is never exceeded.
+    pub fn unlimited() -> Self {
+        Self::new(u64::MAX)
+    }
+
+    /// Returns whether more than `max_count` comparisons were needed.
+    pub fn is_exceeded(&self) -> bool {
+        self.count.get() > self.max_count
+    }
+}
 
 /// The lines of some blocks, indexed by position.
 pub(crate) struct Drawing {
@@ -75,42 +104,65 @@ impl Drawing {
         Self::new(lines.collect())
     }
 
+    /// Passes the lines near `line` to `is_match` until it holds, and returns whether it did. Returns
+    /// true early if `budget` is exceeded.
+    fn compare_near_lines(
+        &self,
+        line: Line,
+        budget: &ComparisonBudget,
+        mut is_match: impl FnMut((BlockId, Line)) -> bool,
+    ) -> bool {
+        let mut compare_line = |index: usize| {
+            budget.count.set(budget.count.get() + 1);
+            budget.is_exceeded() || is_match(self.lines[index])
+        };
+        budget.is_exceeded()
+            || (self
+                .tree
+                .find_overlap(&compute_extent(line, 0), &mut compare_line))
+            .is_some()
+    }
+
     /// Returns the parts of `line` that run along this drawing, with their blocks, in ascending order.
-    fn list_shared_intervals(&self, line: Line) -> Vec<(Interval, BlockId)> {
-        let near_lines = self
-            .list_near_lines(line)
-            .into_iter()
-            .map(|it| self.lines[it]);
-        let mut intervals = Vec::from_iter(
-            near_lines
-                .filter_map(|(block, other)| Some((find_shared_interval(line, other)?, block))),
-        );
+    fn list_shared_intervals(
+        &self,
+        line: Line,
+        budget: &ComparisonBudget,
+    ) -> Vec<(Interval, BlockId)> {
+        let mut intervals = Vec::new();
+        self.compare_near_lines(line, budget, |(block, other)| {
+            intervals.extend(find_shared_interval(line, other).map(|interval| (interval, block)));
+            false
+        });
         intervals.sort_unstable();
         intervals
     }
 
     /// Returns a block along which a part of `line` runs. Touching or crossing does not count.
-    pub(crate) fn find_overlapping_block(&self, line: Line) -> Option<BlockId> {
-        let mut intervals = self.list_shared_intervals(line).into_iter();
+    pub(crate) fn find_overlapping_block(
+        &self,
+        line: Line,
+        budget: &ComparisonBudget,
+    ) -> Option<BlockId> {
+        let mut intervals = self.list_shared_intervals(line, budget).into_iter();
         let (_, block) = intervals.find(|([start, end], _)| end - start > TOLERANCE_DM.into())?;
         Some(block)
     }
 
     /// Returns whether all of `line` runs along this drawing.
-    pub(crate) fn covers_line(&self, line: Line) -> bool {
+    pub(crate) fn covers_line(&self, line: Line, budget: &ComparisonBudget) -> bool {
         if self.line_set.contains(&line) {
             return true;
         }
         // A layout without coordinates has all its lines at one point, so the first match must do.
         if line[0] == line[1] {
-            let mut is_match = |index: usize| is_collinear(self.lines[index].1, line[0]);
-            return (self
-                .tree
-                .find_overlap(&compute_extent(line, 0), &mut is_match))
-            .is_some();
+            return self
+                .compare_near_lines(line, budget, |(_, other)| is_collinear(other, line[0]));
         }
-        let (intervals, tolerance_dm) =
-            (self.list_shared_intervals(line), i128::from(TOLERANCE_DM));
+        let (intervals, tolerance_dm) = (
+            self.list_shared_intervals(line, budget),
+            i128::from(TOLERANCE_DM),
+        );
         let covered_dm = intervals.iter().fold(0, |covered_dm, &([start, end], _)| {
             if start <= covered_dm + tolerance_dm {
                 end.max(covered_dm)
@@ -144,12 +196,13 @@ fn compute_extent([start, end]: Line, margin_dm: i32) -> Extent {
 pub(crate) fn subtract_lines(
     lines: &[(BlockId, Line)],
     others: &[(BlockId, Line)],
+    budget: &ComparisonBudget,
 ) -> Vec<(BlockId, Line)> {
     if lines.is_empty() || (lines.iter().map(|it| it.1)).eq(others.iter().map(|it| it.1)) {
         return Vec::new();
     }
     let drawing = Drawing::new(others.to_vec());
-    Vec::from_iter((lines.iter().copied()).filter(|it| !drawing.covers_line(it.1)))
+    Vec::from_iter((lines.iter().copied()).filter(|it| !drawing.covers_line(it.1, budget)))
 }
 
 impl Layout {
@@ -163,6 +216,17 @@ impl Layout {
 mod tests {
     use super::*;
 
+    #[test]
+    fn no_line_is_compared_beyond_the_budget() {
+        let create_lines =
+            |y_dm| Vec::from_iter((1..=100).map(|it| (BlockId(0), [[0, 0], [it, y_dm]])));
+        for (max_count, expected) in [(10_000, (10_000, false)), (250, (251, true))] {
+            let budget = ComparisonBudget::new(max_count);
+            subtract_lines(&create_lines(999), &create_lines(1_000), &budget);
+            assert_eq!((budget.count.get(), budget.is_exceeded()), expected);
+        }
+    }
+
     /// Comparing all pairs would take 10 billion steps.
     #[test]
     fn an_unchanged_line_is_not_compared_with_near_ones() {
@@ -170,7 +234,8 @@ mod tests {
         std::thread::spawn(move || {
             let lines = Vec::from_iter((1..100_000).map(|it| (BlockId(0), [[0, 0], [it, 999]])));
             let drawing = Drawing::new(lines.clone());
-            sender.send(lines.iter().all(|it| drawing.covers_line(it.1)))
+            let budget = ComparisonBudget::unlimited();
+            sender.send(lines.iter().all(|it| drawing.covers_line(it.1, &budget)))
         });
         assert_eq!(
             receiver.recv_timeout(std::time::Duration::from_secs(60)),

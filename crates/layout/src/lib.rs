@@ -40,6 +40,7 @@ mod text;
 pub use binary::BINARY_MAGIC;
 pub use builder::{LayoutBuilder, MAX_LINKS_PER_BLOCK};
 pub use change::{BlockDefinition, BlockLabels, LayoutChange};
+pub use drawing::{ComparisonBudget, MAX_CHANGE_COMPARISON_COUNT};
 pub use error::{FileError, FormatError, LayoutError};
 pub use generator::{GeneratorConfig, generate_layout};
 pub use ids::{BlockId, BoundaryId, SegmentId};

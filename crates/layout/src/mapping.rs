@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::drawing::Drawing;
+use crate::drawing::{ComparisonBudget, Drawing};
 use crate::replacement::pair_groups;
 use crate::{BlockId, Layout, LayoutChange, Replacement, list_successors};
 
@@ -21,7 +21,7 @@ impl<'a> LayoutMapping<'a> {
     /// The time is linear in the sizes of both layouts.
     pub fn new(earlier: &'a Layout, later: &'a Layout) -> Self {
         let change = earlier.compute_change(later);
-        let groups = earlier.list_groups(&change);
+        let groups = earlier.list_groups(&change, &ComparisonBudget::unlimited());
         let incomplete_groups = groups.iter().filter(|it| !it.is_complete());
         Self {
             earlier,
@@ -46,9 +46,11 @@ impl<'a> LayoutMapping<'a> {
     /// Returns the live blocks that only the later layout has, and draws on the earlier `blocks`.
     pub fn list_overlying_blocks(&self, blocks: &[BlockId]) -> Vec<BlockId> {
         let drawing = Drawing::from_blocks(self.earlier, blocks.iter().copied());
+        let budget = ComparisonBudget::unlimited();
         let is_overlying = |&block: &BlockId| {
-            (self.later.iter_lines(block))
-                .any(|line| line[0] != line[1] && drawing.find_overlapping_block(line).is_some())
+            (self.later.iter_lines(block)).any(|line| {
+                line[0] != line[1] && drawing.find_overlapping_block(line, &budget).is_some()
+            })
         };
         let added_blocks = (self.later.blocks()).skip(self.earlier.block_count() as usize);
         added_blocks.filter(is_overlying).collect()

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::hash::Hash;
 
 use crate::change::Draft;
-use crate::drawing::{Drawing, Line, subtract_lines};
+use crate::drawing::{ComparisonBudget, Drawing, Line, subtract_lines};
 use crate::extent::{Extent, ExtentTree};
 use crate::{BlockDefinition, BlockId, Layout, LayoutChange, LayoutError};
 
@@ -265,8 +265,8 @@ pub struct ChangeGroups(Vec<Group>);
 
 impl ChangeGroups {
     /// `change` must be valid for `layout`.
-    pub fn new(layout: &Layout, change: &LayoutChange) -> Self {
-        Self(layout.list_groups(change))
+    pub fn new(layout: &Layout, change: &LayoutChange, budget: &ComparisonBudget) -> Self {
+        Self(layout.list_groups(change, budget))
     }
 
     /// See [`Layout::list_replacements`].
@@ -285,7 +285,7 @@ impl Layout {
     /// Lists which added blocks of a valid `change` can be the track of which retired ones. A block
     /// can be in several entries.
     pub fn list_replacements(&self, change: &LayoutChange) -> Vec<Replacement> {
-        pair_groups(&self.list_groups(change))
+        pair_groups(&self.list_groups(change, &ComparisonBudget::unlimited()))
     }
 
     /// Joins the results of [`Self::list_replacements`] for the valid, successive `changes`. It
@@ -314,6 +314,7 @@ impl Layout {
                 (block_count as u32, &draft.positions_dm),
                 |block| draft.blocks[block.index()].clone(),
                 |number| link_counts.get(number as usize) > Some(&0),
+                &ComparisonBudget::unlimited(),
             )));
             draft.apply_change(change)?;
             link_counts.resize(draft.positions_dm.len(), 0);
@@ -363,21 +364,26 @@ impl Layout {
         &self,
         change: &LayoutChange,
         blocks: impl IntoIterator<Item = BlockId>,
+        budget: &ComparisonBudget,
     ) -> Option<BlockId> {
         let retired = Drawing::from_blocks(self, change.retired_blocks.iter().copied());
         let mut lines = (change.added_blocks.iter())
             .flat_map(|block| iter_lines(block, &self.positions_dm, change))
-            .filter(|&line| line[0] != line[1] && !retired.covers_line(line))
+            .filter(|&line| line[0] != line[1] && !retired.covers_line(line, budget))
             .peekable();
         lines.peek()?;
         let mut is_kept = vec![false; self.block_count() as usize];
         (blocks.into_iter()).for_each(|block| is_kept[block.index()] = true);
         (change.retired_blocks.iter()).for_each(|block| is_kept[block.index()] = false);
         let kept = Drawing::from_blocks(self, self.blocks().filter(|it| is_kept[it.index()]));
-        lines.find_map(|line| kept.find_overlapping_block(line))
+        lines.find_map(|line| kept.find_overlapping_block(line, budget))
     }
 
-    pub(crate) fn list_groups(&self, change: &LayoutChange) -> Vec<Group> {
+    pub(crate) fn list_groups(
+        &self,
+        change: &LayoutChange,
+        budget: &ComparisonBudget,
+    ) -> Vec<Group> {
         let mut is_kept = vec![false; self.boundary_count() as usize];
         for block in (self.blocks()).filter(|block| !change.retired_blocks.contains(block)) {
             for number in self.block_links(block).flat_map(|(from, to)| [from, to]) {
@@ -389,6 +395,7 @@ impl Layout {
             (self.block_count(), &self.positions_dm),
             |block| self.define_block(block),
             |number| is_kept.get(number as usize) == Some(&true),
+            budget,
         )
     }
 }
@@ -407,6 +414,7 @@ fn list_groups(
     (block_count, positions_dm): (u32, &[[i32; 2]]),
     define_block: impl Fn(BlockId) -> BlockDefinition,
     is_kept: impl Fn(u32) -> bool,
+    budget: &ComparisonBudget,
 ) -> Vec<Group> {
     let retired = (change.retired_blocks.iter()).map(|&block| (block, define_block(block)));
     let added = (block_count..)
@@ -444,8 +452,11 @@ fn list_groups(
         let added = retired.split_off(&BlockId(block_count));
         let [retired_lines, added_lines] = [&retired, &added].map(list_lines);
         Group {
-            retired: create_side(retired, subtract_lines(&retired_lines, &added_lines)),
-            added: create_side(added, subtract_lines(&added_lines, &retired_lines)),
+            retired: create_side(
+                retired,
+                subtract_lines(&retired_lines, &added_lines, budget),
+            ),
+            added: create_side(added, subtract_lines(&added_lines, &retired_lines, budget)),
         }
     };
     let components = list_components(&definitions.keys().copied().collect(), list_joints);

@@ -10,7 +10,9 @@ use vumara_authority::{
     BlockId, MAX_RESTRICTION_BLOCK_COUNT, MAX_STORED_RESTRICTION_BLOCK_COUNT, Restriction,
     RestrictionRecord, RulesVersion,
 };
-use vumara_layout::{ChangeGroups, Layout, LayoutChange, Replacement};
+use vumara_layout::{
+    ChangeGroups, ComparisonBudget, Layout, LayoutChange, MAX_CHANGE_COMPARISON_COUNT, Replacement,
+};
 
 /// The replacements of one change, by retired block.
 struct ReplacementIndex<'a> {
@@ -80,7 +82,11 @@ pub(crate) fn transform_restrictions(
         true => MAX_STORED_RESTRICTION_BLOCK_COUNT,
         false => MAX_RESTRICTION_BLOCK_COUNT,
     };
-    let groups = ChangeGroups::new(layout, change);
+    let budget = match is_checked {
+        true => ComparisonBudget::new(MAX_CHANGE_COMPARISON_COUNT),
+        false => ComparisonBudget::unlimited(),
+    };
+    let groups = ChangeGroups::new(layout, change, &budget);
     let protected_blocks = (records.iter_mut().filter_map(get_blocks))
         .flat_map(|blocks| blocks.iter().copied())
         .chain(held_blocks);
@@ -88,9 +94,12 @@ pub(crate) fn transform_restrictions(
     // held track, a line that joins others counts too: a layout cannot tell which one is the original.
     if is_checked
         && let Some(block) = (layout.find_duplicated_block(change, &groups))
-            .or_else(|| layout.find_overlaid_block(change, protected_blocks))
+            .or_else(|| layout.find_overlaid_block(change, protected_blocks, &budget))
     {
         return Err(ChangeRefusal::DuplicateTrack { block });
+    }
+    if budget.is_exceeded() {
+        return Err(ChangeRefusal::TooManyOverlappingLinks);
     }
     let replacements = if is_checked {
         groups.list_replacements()

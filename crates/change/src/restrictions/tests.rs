@@ -105,6 +105,40 @@ fn a_renamed_line_keeps_its_restrictions() {
 }
 
 #[test]
+fn a_change_that_moves_too_many_overlapping_links_is_refused() {
+    // A line that runs back and forth between two positions.
+    let create_overlapping_layout = |block_count: u32, end_m: f64| {
+        let mut builder = LayoutBuilder::default();
+        let boundaries = Vec::from_iter((0..=block_count).map(|index| {
+            let x_m = f64::from(index % 2) * end_m;
+            builder.add_boundary(Point { x_m, y_m: 0.0 }).unwrap()
+        }));
+        for (index, ends) in boundaries.windows(2).enumerate() {
+            let links = [(ends[0], ends[1])];
+            builder
+                .add_block(&format!("B{index}"), 100, &links)
+                .unwrap();
+        }
+        builder.build().unwrap()
+    };
+    // The checks compare 3 x `block_count`^2 pairs.
+    for (block_count, rules_version, expected) in [
+        (800, RulesVersion::V3, Ok(())),
+        (
+            900,
+            RulesVersion::V3,
+            Err(ChangeRefusal::TooManyOverlappingLinks),
+        ),
+        (1_100, RulesVersion::V2, Ok(())),
+    ] {
+        let mut network = Network::from_layout(create_overlapping_layout(block_count, 100.0), "B0");
+        network.rules_version = rules_version;
+        let target = create_overlapping_layout(block_count, 101.0);
+        assert_eq!(network.change_layout(&target), expected);
+    }
+}
+
+#[test]
 fn no_block_is_added_while_removed_track_is_restricted() {
     let blocks = [("A", 0..1), ("B", 1..2), ("C", 2..3)];
     let mut network = Network::new(&create_track(&blocks), "B");
