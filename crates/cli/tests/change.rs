@@ -136,7 +136,9 @@ fn a_train_crosses_a_split_and_a_change_of_parameters() {
     ] {
         assert!(difference.contains(line), "{difference}");
     }
-    for (line, status) in [(first, 4), (second, 0), (issue, 0), (lift, 0)] {
+    // The manual's cluster has 18 trains, and this one has 2.
+    let issue = issue.replace("--train 18", "--train 2");
+    for (line, status) in [(first, 4), (second, 0), (&issue, 0), (lift, 0)] {
         expect_status(&cluster, line, status);
     }
     assert_refused(&run_line(&cluster, first), &["prepare it again"]);
