@@ -67,14 +67,14 @@ def test_only_a_slow_copy_delays_the_next_one_and_a_pause_does_not(spread_ms, ex
     assert (FrameType.INPUT in read_frame_types(mock)) == expected
 
 
-def test_wait_that_times_out_delays_the_next_unchanged_report_by_one_interval():
+def test_waits_that_time_out_delay_the_next_unchanged_report_by_one_interval():
     mock = MockCluster(is_sensor=True)
     sensor, results = mock.device, []
     certify_input(sensor)
     sensor.report_state(SensorState.OCCUPIED)
     certify_input(sensor)
     sensor.report_state(SensorState.OCCUPIED)
-    for delay_ms in [0, CLUSTER.report_interval_ms - 1, 1]:
+    for delay_ms in [0, 0, 0, CLUSTER.report_interval_ms - 1, 1]:
         mock.clock.now_ms += delay_ms
         with pytest.raises(TimeoutError):
             mock.client.wait_for_answers(sensor, timeout_s=0)
@@ -82,4 +82,30 @@ def test_wait_that_times_out_delays_the_next_unchanged_report_by_one_interval():
         if sensor.is_waiting:
             certify_input(sensor)
             sensor.report_state(SensorState.OCCUPIED)
-    assert results == [True, False, True]
+    assert results == [True, True, True, False, True]
+
+
+def test_timeout_of_a_delayed_wait_does_not_delay_the_next_one(monkeypatch):
+    mock = MockCluster(is_sensor=True)
+    sensor = mock.device
+    certify_input(sensor)
+    sensor.report_state(SensorState.OCCUPIED)
+
+    def expire_wait(condition, timeout_s):
+        condition()
+        mock.clock.now_ms += round(timeout_s * 1000)
+        assert not condition()
+        raise TimeoutError
+
+    monkeypatch.setattr(mock.client, "wait_until", expire_wait)
+    # The fourth wait begins during the delay, and sends at its deadline.
+    for index, timeout_s in enumerate([0, 0, 0, CLUSTER.report_interval_ms / 1000, 0]):
+        certify_input(sensor)
+        sensor.report_state(SensorState.OCCUPIED)
+        if not sensor.has_unsent_renewal:
+            certify_input(sensor)
+            sensor.report_state(SensorState.OCCUPIED)
+        assert sensor.has_unsent_renewal
+        with pytest.raises(TimeoutError):
+            mock.client.wait_for_answers(sensor, timeout_s=timeout_s)
+        assert sensor.is_waiting, f"wait {index=} sent nothing"

@@ -23,6 +23,8 @@ from .voter import QUORUM_SIZE
 from .wire import FrameType
 
 MAX_POLL_TIMEOUT_S = 0.02
+# Fewer timeouts in a row delay no unchanged report, since a delay makes shorter waits time out.
+MIN_RENEWAL_TIMEOUT_COUNT = 3
 DEFAULT_TIMEOUT_S = 10.0
 QUERY_RETRY_INTERVAL_S = 0.2
 SESSION_WAIT_BUDGET_S = 1.0
@@ -57,6 +59,7 @@ class Client:
         self._devices: dict[int, Device] = {}
         self._session_wait_budget_s = SESSION_WAIT_BUDGET_S
         self._next_renewal_ms = clock()
+        self._renewal_timeout_count = 0
         self._selector = selectors.DefaultSelector()
         self._connections = [
             Connection(cluster, replica, self._selector, self._handle_frame, self._discard_votes)
@@ -149,7 +152,7 @@ class Client:
         A sensor's newest observation is then acknowledged, unless it is an unchanged or abandoned
         `CLEAR`.
         """
-        has_sent = False
+        has_sent, is_delayed = False, self._clock() < self._next_renewal_ms
 
         def is_answered() -> bool:
             nonlocal has_sent
@@ -162,10 +165,14 @@ class Client:
         try:
             self.wait_until(is_answered, timeout_s)
         except TimeoutError:
-            if has_sent:
-                # Waits that are too short for their answers would otherwise keep the link full.
-                self._next_renewal_ms = self._clock() + self.cluster.report_interval_ms
+            # A delayed wait sends with part of `timeout_s` left, which says nothing about the link.
+            if has_sent and not is_delayed:
+                self._renewal_timeout_count += 1
+                if self._renewal_timeout_count >= MIN_RENEWAL_TIMEOUT_COUNT:
+                    # Waits that are too short for their answers would otherwise keep the link full.
+                    self._next_renewal_ms = self._clock() + self.cluster.report_interval_ms
             raise
+        self._renewal_timeout_count = 0
         for device in devices:
             if device.is_revoked:
                 keys = device.keys

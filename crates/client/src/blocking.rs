@@ -19,6 +19,7 @@ use vumara_protocol::{
     REPLICA_COUNT, ReplicaMask,
 };
 
+use crate::renewal_delay::RenewalDelay;
 use crate::report_schedule::ReportSchedule;
 use crate::{
     Client, DeviceHandle, DispatcherHandle, Event, GroupId, Micros, ReplicaStatus, SensorHandle,
@@ -464,9 +465,7 @@ pub struct SensorClient {
     reported_mismatches: BTreeSet<SensorHandle>,
     /// The cluster has accepted the layout, so a `LayoutMismatch` means that a block is retired.
     is_layout_accepted: bool,
-    /// No wait sends an unchanged state before this time. Waits that are too short for their
-    /// acknowledgements would otherwise keep the link full.
-    next_renewal_us: Micros,
+    renewal_delay: RenewalDelay,
 }
 
 impl SensorClient {
@@ -492,7 +491,7 @@ impl SensorClient {
             outdated_clears: BTreeSet::new(),
             reported_mismatches: BTreeSet::new(),
             is_layout_accepted: false,
-            next_renewal_us: 0,
+            renewal_delay: RenewalDelay::default(),
         })
     }
 
@@ -563,7 +562,7 @@ impl SensorClient {
     }
 
     fn wait_for_changes(&mut self, timeout: Duration) -> Result<(), ClientError> {
-        let deadline = compute_deadline(timeout);
+        let (started_us, deadline) = (read_monotonic_us(), compute_deadline(timeout));
         let mut renewed = Vec::from_iter(self.unacknowledged.keys().copied());
         let mut has_sent = self.send_renewals(&mut renewed);
         let mut refusal = self.run_once(0)?;
@@ -571,14 +570,16 @@ impl SensorClient {
             let now = read_monotonic_us();
             if now >= deadline {
                 if has_sent {
-                    self.next_renewal_us = now + self.get_report_interval_us();
+                    let interval_us = self.get_report_interval_us();
+                    (self.renewal_delay).record_timeout(started_us, now, interval_us);
                 }
                 return Err(self.driver.create_timeout_error(timeout));
             }
             has_sent |= self.send_renewals(&mut renewed);
-            let renewal_us = Some(self.next_renewal_us).filter(|&time_us| now < time_us);
+            let renewal_us = Some(self.renewal_delay.end_us).filter(|&time_us| now < time_us);
             refusal = refusal.or(self.run_once(deadline.min(renewal_us.unwrap_or(deadline)))?);
         }
+        self.renewal_delay.record_success();
         if self.is_layout_accepted {
             (self.unacknowledged).retain(|sensor, _| !self.reported_mismatches.contains(sensor));
         }
@@ -595,13 +596,13 @@ impl SensorClient {
     }
 
     /// Sends the unchanged states of `sensors` that a wait needs, and returns whether it sent any.
-    /// Leaves those in `sensors` that must wait for an acknowledgement or for `next_renewal_us`.
+    /// Leaves those in `sensors` that must wait for an acknowledgement or for `renewal_delay`.
     fn send_renewals(&mut self, sensors: &mut Vec<SensorHandle>) -> bool {
         let (now, client) = (read_monotonic_us(), &mut self.driver.client);
         let mut has_sent = false;
         sensors.retain(|&sensor| {
             if client.has_unsent_renewal(sensor)
-                && now >= self.next_renewal_us
+                && now >= self.renewal_delay.end_us
                 && !client.has_outstanding_input(DeviceHandle::Sensor(sensor))
             {
                 client.send_renewal(now, sensor);

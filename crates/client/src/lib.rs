@@ -14,6 +14,7 @@ mod heights;
 mod links;
 mod monitor;
 mod permission;
+mod renewal_delay;
 mod report_schedule;
 mod resends;
 mod sensor;

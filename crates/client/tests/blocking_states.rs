@@ -233,19 +233,23 @@ fn wait_for_a_repeated_occupied_succeeds_only_until_the_sensor_is_fenced() {
 }
 
 #[test]
-fn wait_that_times_out_delays_the_next_unchanged_report_by_one_interval() {
+fn waits_that_time_out_delay_the_next_unchanged_report_by_one_interval() {
     let fixture = Fixture::new(2_000, 60_000);
     let mut sensors = fixture.create_sensors(&[0]);
     let (timeout, mut attempt_count) = (Duration::ZERO, 0);
-    // An attempt ends early if a repetition is due, or the acknowledgement arrives within `timeout`.
+    // An attempt ends early if a repetition is due, a wait succeeds, or fewer than 3 waits send.
     loop {
         attempt_count += 1;
         assert!(attempt_count <= 10, "no wait was delayed");
         sensors.set_state(BlockId(0), Occupied).unwrap();
         sensors.wait_until_acknowledged(TIMEOUT).unwrap();
         let start = Instant::now();
-        sensors.set_state(BlockId(0), Occupied).unwrap();
-        let is_timed_out = sensors.wait_until_acknowledged(timeout).is_err();
+        let mut is_timed_out = true;
+        while start.elapsed() < Duration::from_secs(1) {
+            sensors.set_state(BlockId(0), Occupied).unwrap();
+            is_timed_out &= sensors.wait_until_acknowledged(timeout).is_err();
+            thread::sleep(Duration::from_millis(5));
+        }
         sensors.set_state(BlockId(0), Occupied).unwrap();
         sensors.wait_until_acknowledged(TIMEOUT).unwrap();
         if is_timed_out && start.elapsed() >= Duration::from_secs(2) {
