@@ -6,18 +6,24 @@ use vumara_adversary::peer::{
 };
 use vumara_consensus::Phase;
 use vumara_consensus::timing::PERIOD_TICKS;
-use vumara_simulator::{Check, Config, Damage, Fault, Healing, LinkSet, Topology};
+use vumara_simulator::{
+    Check, Config, Damage, Fault, Healing, LinkSet, Report, Topology, run_seed,
+};
 
 /// Any violation other than a missed deadline fails with another message.
 #[track_caller]
 fn assert_deadline_is_kept(clusters: impl IntoIterator<Item = Cluster>) {
     for cluster in clusters {
-        let violations = cluster.simulation.finish().violations;
-        for violation in &violations {
-            assert_eq!(violation.check, Check::Deadline, "{violation}");
-        }
-        assert_eq!(violations, [], "the deadline is missed");
+        assert_no_deadline_is_missed(cluster.simulation.finish());
     }
+}
+
+#[track_caller]
+fn assert_no_deadline_is_missed(report: Report) {
+    for violation in &report.violations {
+        assert_eq!(violation.check, Check::Deadline, "{violation}");
+    }
+    assert_eq!(report.violations, [], "the deadline is missed");
 }
 
 /// C answers again, but may not vote in the 32 ticks that its lost disk may have signed.
@@ -170,4 +176,20 @@ fn probe_whose_answer_is_lost_on_an_open_connection_keeps_the_deadline() {
         cluster.run_for_ms(1_500);
         cluster
     }));
+}
+
+/// The client reaches only replicas 3, 5 and 6. The last two hear only the twins of the faulty
+/// replicas, and their sets are excluded repeatedly. A change of any schedule can make the seed pass.
+#[test]
+#[should_panic(expected = "the deadline is missed")]
+fn device_keeps_the_deadline_while_the_sets_of_its_3_replicas_are_excluded() {
+    assert_no_deadline_is_missed(run_seed(40_015_360));
+}
+
+/// The client reaches only 3 replicas, whose listings of a report fall into different periods, and
+/// it does not resend that report. A change of any schedule can make the seed pass.
+#[test]
+#[should_panic(expected = "the deadline is missed")]
+fn unmatched_report_keeps_the_deadline_after_an_outage_has_spent_the_resend_budget() {
+    assert_no_deadline_is_missed(run_seed(40_019_913));
 }
