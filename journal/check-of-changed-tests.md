@@ -65,3 +65,9 @@ Another model, which wrote none of them, read these diffs. It did not run the te
 | `test_session_mismatch_causes_a_new_open`, `SensorModel` (`31a4599`) | Stricter, except for a device's very first session, which no other process can precede. `test_clear_from_before_the_earliest_session_is_fresh` covers that. |
 
 As that check proposed, `repaired_liars_resume_when_two_others_stop` now has the same flood, and stops two others 0 and 100 ms after the restart. It passes.
+
+A third model read two more changes that it had not written:
+
+- **`waits_that_time_out_delay_*`** (`92ea799`) need 3 timeouts instead of 1, as the client now does. They still require the delay of one interval.
+- **The tester's script for [a proven change](bug-recover-ignores-proven-changes.md)** recovers from 2 intact disks, which is now refused anyway. Its adapted copy requires
+  a refusal that names the change, and its control passes `--accept-data-loss`.
