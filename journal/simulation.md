@@ -269,3 +269,21 @@ Seeds 20,000,000 to 20,099,999 cover 148 hours of virtual time and 58 million ti
 
 Of 20,000 seeds that also change the layout or keys, none breaks safety and 5 miss the deadline. With a
 [later fix](deadline-tail.md), 13 of the 22 pass, and 1 of 40,000 new seeds misses the deadline, at 1.3 s.
+
+## Campaign on commit 883d7e0
+
+Seeds 40,000,000 to 40,019,999 and 1,040,000,000 to 1,040,019,999. [The manual](../docs/simulation.md#results) has the totals. A script assigned the misses to the known
+causes from their logs, and a model traced those that fitted none or fitted badly. Two of the new causes had passed the script as orderings.
+
+| Cause | Seeds |
+|---|---|
+| Rejoin | 40005765, 40006146, 40010193, 40011368, 40015614, 40019774, 1040001144, 1040003393, 1040003893, 1040005081, 1040005998, 1040006079, 1040011875, 1040012404, 1040012895, 1040014803, 1040015489, 1040016250 |
+| Orderings | 40004134, 40011501, 40012252, 40012806, 40018442, 40019077, 1040005739, 1040015574 |
+| Backlog | 1040002270, 1040008335 |
+| [Resend budget](bug-unmatched-report-waits-for-next-report.md) | 40019913; 1040019124 has the same symptoms, but its listings were not traced |
+| [Unpublished key](bug-unpublished-key-delays-device-with-three-replicas.md) | 1040019677 |
+| [Replay](bug-slow-replay-misses-deadline.md) | 1040017941 |
+| [Probe](bug-failed-open-lost-on-open-connection.md) | 1040011491 |
+| [Fetch](bug-batch-fetch-waits-after-loss.md) | 40007365 |
+| [Exclusion](bug-excluded-sets-delay-device-with-three-replicas.md) | 40015360 |
+| [A defect of the `recovery` check](bug-recovery-check-lacks-unpublished-key.md), now fixed | 1040000020, 1040019952 |

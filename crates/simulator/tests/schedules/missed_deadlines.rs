@@ -193,3 +193,29 @@ fn device_keeps_the_deadline_while_the_sets_of_its_3_replicas_are_excluded() {
 fn unmatched_report_keeps_the_deadline_after_an_outage_has_spent_the_resend_budget() {
     assert_no_deadline_is_missed(run_seed(40_019_913));
 }
+
+/// After a power loss, each replica executes the batches since its snapshot again, at 20 ms each.
+#[test]
+#[should_panic(expected = "the deadline is missed")]
+fn slow_replay_after_a_restart_of_all_replicas_keeps_the_deadline() {
+    let mut config = Config::default();
+    config.settings.checkpoint_interval_ms = 60_000;
+    let mut cluster = Cluster::start(config);
+    cluster.run_for_ms(5_000);
+    let slowdown = cluster.simulation.begin_fault(Fault::SlowExecution {
+        replicas: to_mask(&ALL),
+        delay_us: 20_000,
+    });
+    cluster.restart_replicas(&ALL);
+    cluster.run_for_ms(3_000);
+    cluster.simulation.end_fault(slowdown);
+    assert_deadline_is_kept([cluster]);
+}
+
+/// The client reaches only 3 replicas, and cannot verify one of them until its new key is published.
+/// A change of any schedule can make the seed pass.
+#[test]
+#[should_panic(expected = "the deadline is missed")]
+fn device_keeps_the_deadline_while_one_of_its_3_replicas_has_an_unpublished_key() {
+    assert_no_deadline_is_missed(run_seed(1_040_019_677));
+}
