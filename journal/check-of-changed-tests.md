@@ -66,8 +66,10 @@ Another model, which wrote none of them, read these diffs. It did not run the te
 
 As that check proposed, `repaired_liars_resume_when_two_others_stop` now has the same flood, and stops two others 0 and 100 ms after the restart. It passes.
 
-A third model read two more changes that it had not written:
+A third model read these changes that it had not written:
 
 - **`waits_that_time_out_delay_*`** (`92ea799`) need 3 timeouts instead of 1, as the client now does. They still require the delay of one interval.
 - **The tester's script for [a proven change](bug-recover-ignores-proven-changes.md)** recovers from 2 intact disks, which is now refused anyway. Its adapted copy requires
   a refusal that names the change, and its control passes `--accept-data-loss`.
+- **The simulator's `recovery` check** (`c73dca1`) is stricter: it takes keys only from the recovering disks, and still compares every certified answer.
+- **The closure tests** (`5e84e88`) report only after the observer's first frame, and **the manual's change** (`9405b70`) uses the test's train index. No assertion changed.
