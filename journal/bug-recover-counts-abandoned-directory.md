@@ -12,5 +12,6 @@ any survivor holds a statement of that replica above the directory's horizon, wh
 
 **Cost.** One more small file per start. A replica that has not restarted since its change does not count, although its log may be complete. An old copy is
 still undetectable if no input is newer, so the manual tells the operator to leave such copies out.
+[Finalizations](bug-recover-counts-copy-behind-audit-log.md) were added as evidence later.
 
 **Also fixed.** A change to a replica's unchanged address counted as a move, so with `listen.peer` its next start was refused.

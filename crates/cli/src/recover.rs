@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use vumara_config::ClusterConfig;
@@ -98,6 +99,8 @@ fn read_audit_tail(path: &Path, config: &ClusterConfig, has_survivors: bool) -> 
     Ok(AuditTail {
         snapshot: tail.snapshot,
         batches: tail.batches,
+        finalizations: tail.finalizations,
+        read_batch_ids: Arc::new(move |heights| log.read_batch_ids(heights)),
         damage: tail.damage,
         changes: tail.changes,
         highest_epoch: tail.highest_epoch,

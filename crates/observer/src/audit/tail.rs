@@ -1,11 +1,12 @@
 //! The end of an audit log, for disaster recovery.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use vumara_change::PublishedChange;
-use vumara_protocol::{Batch, BatchId, SnapshotImage};
+use vumara_protocol::{Batch, BatchId, Certificate, SnapshotImage};
 
 use super::AuditLog;
 use crate::log::{SegmentReader, list_segments};
@@ -16,6 +17,8 @@ pub struct LogTail {
     pub snapshot: SnapshotImage,
     /// The consecutive final batches after it.
     pub batches: Vec<Arc<Batch>>,
+    /// Their proofs of finality, and the last one of the previous segment.
+    pub finalizations: Vec<Certificate>,
     /// The damage because of which `batches` lacks records that the observer had synced.
     pub damage: Option<String>,
     /// The changes that the observer has stored.
@@ -32,6 +35,7 @@ impl LogTail {
     /// Takes the batches of `reader` that continue the tail, up to the first invalid record.
     fn append_runs(&mut self, reader: &mut SegmentReader) -> Result<()> {
         while let Some(run) = reader.read_run()? {
+            self.finalizations.push(run.finalization);
             for batch in run.batches {
                 if batch.parent() == self.get_last_batch() {
                     self.batches.push(batch);
@@ -68,6 +72,28 @@ impl LogTail {
 }
 
 impl AuditLog {
+    /// Returns the verified batches at `heights`, except those that a gap or damage hides.
+    pub fn read_batch_ids(&self, heights: &BTreeSet<u64>) -> Vec<BatchId> {
+        let mut ids = Vec::new();
+        for (index, (file, _)) in self.segments.iter().enumerate() {
+            let end_height = (self.segments.get(index + 1)).map_or(u64::MAX, |it| it.0.height);
+            let Some(&last_height) = heights.range(file.height..end_height).next_back() else {
+                continue;
+            };
+            let Ok((mut reader, _)) = SegmentReader::open(file, &self.config) else {
+                continue;
+            };
+            ids.push(reader.last_batch);
+            while reader.last_batch.height < last_height
+                && let Ok(Some(run)) = reader.read_run()
+            {
+                ids.extend(run.batches.iter().map(|batch| batch.id()));
+            }
+        }
+        ids.retain(|id| heights.contains(&id.height));
+        ids
+    }
+
     /// Returns the newest certified snapshot, and the final batches after it.
     pub fn read_tail(&self) -> Result<LogTail> {
         let (newest, _) = self.segments.last().expect("a log has a segment");
@@ -76,6 +102,7 @@ impl AuditLog {
         let mut tail = LogTail {
             snapshot,
             batches: Vec::new(),
+            finalizations: Vec::from_iter(reader.header.previous_end.clone()),
             damage: None,
             changes: self.config.published_changes().to_vec(),
             highest_epoch: epochs.fold(newest.epoch, u32::max),

@@ -61,3 +61,28 @@ fn a_missing_segment_is_damage_if_it_had_later_batches() {
         }
     }
 }
+
+#[test]
+fn the_tail_has_the_newest_finalization_also_directly_after_a_new_segment() {
+    for segments in [[(0, 4), (4, 12)], [(0, 12), (12, 12)]] {
+        let chain = Chain::create();
+        drop(chain.write_log(&segments));
+        let tail = chain.open_log().unwrap().read_tail().unwrap();
+        assert!((tail.finalizations).contains(&chain.create_run(11..=12).finalization));
+    }
+}
+
+#[test]
+fn reads_the_identifiers_of_earlier_segments_around_gaps_and_damage() {
+    let chain = Chain::create();
+    drop(chain.write_log(&[(0, 4), (4, 8), (12, 16), (16, 20)]));
+    let path = &list_segments(&chain.log_directory).unwrap()[1].path;
+    let mut bytes = fs::read(path).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(path, bytes).unwrap();
+    let ids = (chain.open_log().unwrap()).read_batch_ids(&[3, 6, 7, 10, 12, 15].into());
+    assert_eq!(
+        ids,
+        [3, 6, 12, 15].map(|height| chain.batches[height - 1].id())
+    );
+}

@@ -1,6 +1,6 @@
 //! Joins the ends of audit logs with what the survivors prove. No I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
@@ -8,17 +8,23 @@ use vumara_authority::Configuration;
 use vumara_change::PublishedChange;
 use vumara_consensus::BatchChain;
 use vumara_execution::Implementation;
-use vumara_protocol::{Batch, BatchId, Cluster, SnapshotImage};
+use vumara_protocol::{Batch, BatchId, Certificate, Cluster, SnapshotImage};
 
 use super::genesis::execute_chain;
 
+type BatchIdReader = dyn Fn(&BTreeSet<u64>) -> Vec<BatchId>;
+
 /// The end of an audit log, which the caller has verified.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct AuditTail {
     /// A certified snapshot.
     pub snapshot: SnapshotImage,
     /// The consecutive final batches after it.
     pub batches: Vec<Arc<Batch>>,
+    /// The newest proofs of finality.
+    pub finalizations: Vec<Certificate>,
+    /// Returns the final batches that the whole log has at the given heights.
+    pub read_batch_ids: Arc<BatchIdReader>,
     /// The damage because of which the log ends before a batch that it once held.
     pub damage: Option<String>,
     /// The changes that the observer has stored.
@@ -50,6 +56,7 @@ pub(super) fn add_final_state(
 }
 
 /// Returns the survivors' chain if it continues beyond the audit log, and otherwise the log's end.
+/// [`super::conflicts`] compares the final batches below that end.
 pub(super) fn choose_chain(
     survivor_chain: Option<BatchChain>,
     tail: &AuditTail,
@@ -85,6 +92,8 @@ mod tests {
         let tail = AuditTail {
             snapshot: SnapshotImage::new(root, vec![0]),
             batches: vec![recorded],
+            finalizations: Vec::new(),
+            read_batch_ids: Arc::new(|_| Vec::new()),
             damage: None,
             changes: Vec::new(),
             highest_epoch: 0,

@@ -2,6 +2,7 @@
 //! `docs/operations.md` has the procedure and its limits.
 
 mod audit_log;
+mod conflicts;
 mod genesis;
 mod inheritance;
 mod reconstruction;
@@ -27,7 +28,7 @@ use self::survivor::Survivor;
 use crate::init::{create_cluster_directory, write_epoch_files};
 
 /// What to recover from.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Default)]
 pub struct RecoveryOptions {
     /// Data directories of the old epoch, intact or damaged. They are only read.
     pub survivors: Vec<PathBuf>,
@@ -101,7 +102,7 @@ pub fn recover_cluster(
         audit_log::add_final_state(initial, tail, &mut trusted_snapshots)?;
     }
     (survivors.iter()).for_each(|survivor| survivor.add_links(&mut newest));
-    survivor::mark_stale_survivors(&mut survivors, &newest);
+    survivor::mark_stale_survivors(&mut survivors, options.audit_tail.as_ref(), &newest);
     // Only survivors that never pruned their logs need the old genesis.
     if let Ok(image) = old_cluster.load_genesis() {
         trusted_snapshots.insert(image.checkpoint.batch, image);

@@ -11,7 +11,7 @@ use vumara_execution::{Implementation, StateMachine};
 use vumara_protocol::{BatchId, MATCH_QUORUM, SnapshotImage};
 
 use super::survivor::Survivor;
-use super::{AuditTail, SurvivorReport, audit_log, genesis};
+use super::{AuditTail, SurvivorReport, audit_log, conflicts, genesis};
 
 /// Something that the old epoch had, and that the new one lacks.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -68,6 +68,8 @@ impl Inputs<'_> {
             let mut result = self.reconstruct_with_keys(keys.clone())?;
             let applied = result.state.chain();
             if applied.number() <= keys.number() {
+                let cluster = KeySchedule::new(keys).create_ordering_cluster(None);
+                conflicts::check_histories(&cluster, self.survivors, self.audit_tail)?;
                 result.losses.extend(self.list_other_losses(&result.state));
                 return Ok(result);
             }

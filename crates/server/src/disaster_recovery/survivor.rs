@@ -6,9 +6,11 @@ use anyhow::Result;
 use vumara_change::{KeySchedule, PublishedChange};
 use vumara_config::{ClusterConfig, ClusterDirectory, read_published_changes};
 use vumara_consensus::LogRecord;
-use vumara_protocol::{Claim, ReplicaId, SnapshotImage, TickStatement};
+use vumara_consensus::timing::FIRST_TICK;
+use vumara_protocol::{Certificate, Claim, ReplicaId, SnapshotImage, Statement, TickStatement};
 use vumara_storage::Salvage;
 
+use super::AuditTail;
 use crate::persistence::decode_snapshot;
 use crate::reconfiguration::find_later_change;
 
@@ -16,6 +18,8 @@ pub(super) struct Survivor {
     pub path: PathBuf,
     /// The epoch that its metadata states for this cluster.
     pub epoch: Option<u32>,
+    /// Its replica's index, if it is of the old epoch.
+    pub replica_index: Option<u8>,
     /// Its replica's index, if its log is of the old epoch, is not empty and has lost no record, and
     /// nothing shows that the replica has continued on another disk.
     pub intact_index: Option<u8>,
@@ -57,12 +61,13 @@ impl Survivor {
         }
         let changes = read_published_changes(&path.join(ClusterDirectory::CHANGES_FILE))
             .inspect_err(|error| errors.push(error.to_string()));
+        let replica_index = (identity.filter(|identity| identity.epoch == cluster.epoch))
+            .map(|identity| identity.replica_index);
         Ok(Self {
             path: path.to_owned(),
             epoch: identity.map(|identity| identity.epoch),
-            intact_index: identity
-                .filter(|identity| identity.epoch == cluster.epoch && has_every_vote(&directory))
-                .map(|identity| identity.replica_index),
+            replica_index,
+            intact_index: replica_index.filter(|_| has_every_vote(&directory)),
             records: decode_records(records).collect(),
             snapshots,
             changes: changes.unwrap_or_default(),
@@ -84,8 +89,33 @@ impl Survivor {
             .filter(move |it| it.signer == signer && it.claim != Claim::Abstain)
     }
 
+    /// Iterates over the unverified certificates.
+    pub fn iter_certificates(&self) -> impl Iterator<Item = &Certificate> {
+        self.records.iter().filter_map(|record| match record {
+            LogRecord::Certificate(certificate) => Some(certificate),
+            _ => None,
+        })
+    }
+
+    /// Iterates over the ticks of the batches that it stores or names as final.
+    fn iter_final_ticks(&self) -> impl Iterator<Item = u64> {
+        let logged = self.records.iter().filter_map(|record| match record {
+            LogRecord::Batch(batch) => Some(batch.id().view),
+            LogRecord::Certificate(certificate) => Some(certificate.statement.view()),
+            LogRecord::CheckpointVotes(votes) => Some(votes.first()?.checkpoint.batch.view),
+            LogRecord::Reservation(reservation) => Some(reservation.base.view),
+            _ => None,
+        });
+        logged.chain(self.snapshots.iter().map(|it| it.checkpoint.batch.view))
+    }
+
     /// Returns the evidence that this directory lacks votes of its replica, which ran on another one.
-    fn find_later_run(&self, survivors: &[Self], newest: &ClusterConfig) -> Option<String> {
+    fn find_later_run(
+        &self,
+        survivors: &[Self],
+        audit_tail: Option<&AuditTail>,
+        newest: &ClusterConfig,
+    ) -> Option<String> {
         let replica = ReplicaId::new(self.intact_index?.into())?;
         let cluster = KeySchedule::new(newest.to_chain()).create_ordering_cluster(None);
         let signed_tick = (self.iter_statements(replica).rev())
@@ -100,12 +130,28 @@ impl Survivor {
             LogRecord::Reservation(reservation) => Some(reservation.horizon_tick),
             _ => None,
         });
-        let horizon_tick = horizons.max()?;
-        let tick = (survivors.iter().flat_map(|it| it.iter_statements(replica)))
-            .find(|it| it.tick > horizon_tick && it.is_valid(&cluster))?
-            .tick;
+        // A directory of version 1 has no horizon.
+        let horizon_tick = horizons.max().unwrap_or(FIRST_TICK - 1);
+        if let Some(statement) = (survivors.iter().flat_map(|it| it.iter_statements(replica)))
+            .find(|it| it.tick > horizon_tick && it.is_valid(&cluster))
+        {
+            return Some(format!(
+                "replica={replica} has signed tick={}, but its log there ends at horizon_tick={horizon_tick}",
+                statement.tick
+            ));
+        }
+        // A replica also finalizes batches above its horizon, but only once it has synced them.
+        let last_tick = (self.iter_final_ticks()).fold(horizon_tick.max(FIRST_TICK - 1), u64::max);
+        let finalization = (survivors.iter().flat_map(Self::iter_certificates))
+            .chain(audit_tail.into_iter().flat_map(|tail| &tail.finalizations))
+            .find(|it| {
+                matches!(it.statement, Statement::Finalize(batch) if batch.view > last_tick)
+                    && it.signatures.iter().any(|(signer, _)| *signer == replica)
+                    && it.verify(&cluster).is_ok()
+            })?;
         Some(format!(
-            "replica={replica} has signed tick={tick}, but its log there ends at horizon_tick={horizon_tick}"
+            "replica={replica} has finalized tick={}, but its log there ends at last_tick={last_tick}",
+            finalization.statement.view()
         ))
     }
 
@@ -121,9 +167,13 @@ impl Survivor {
 }
 
 /// Stops counting each directory as intact that its replica has left behind.
-pub(super) fn mark_stale_survivors(survivors: &mut [Survivor], newest: &ClusterConfig) {
+pub(super) fn mark_stale_survivors(
+    survivors: &mut [Survivor],
+    audit_tail: Option<&AuditTail>,
+    newest: &ClusterConfig,
+) {
     for index in 0..survivors.len() {
-        if let Some(evidence) = survivors[index].find_later_run(survivors, newest) {
+        if let Some(evidence) = survivors[index].find_later_run(survivors, audit_tail, newest) {
             let survivor = &mut survivors[index];
             survivor.intact_index = None;
             (survivor.errors).push(format!(

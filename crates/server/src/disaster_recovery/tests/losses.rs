@@ -9,7 +9,6 @@ use vumara_protocol::{
 };
 
 use super::*;
-use crate::AuditTail;
 
 pub(super) fn create_new_key() -> SigningKey {
     SigningKey::from_seed([9; 32])
@@ -111,7 +110,7 @@ impl Fixture {
     }
 
     /// Writes the directories of replicas 0 to 2, each with `records`.
-    fn write_quorum(&self, name: &str, records: &[LogRecord]) -> [PathBuf; 3] {
+    pub(super) fn write_quorum(&self, name: &str, records: &[LogRecord]) -> [PathBuf; 3] {
         [0, 1, 2].map(|index| {
             let replica = ReplicaId::new(index).unwrap();
             let identity = get_storage_identity(&self.cluster.config, replica);
@@ -119,7 +118,7 @@ impl Fixture {
         })
     }
 
-    fn recover_with(&self, options: &RecoveryOptions) -> anyhow::Result<RecoveryReport> {
+    pub(super) fn recover_with(&self, options: &RecoveryOptions) -> anyhow::Result<RecoveryReport> {
         let output_directory = tempfile::tempdir().unwrap();
         recover_cluster(
             &self.cluster.config,
@@ -228,11 +227,8 @@ fn a_damaged_audit_log_is_a_loss_unless_3_distinct_replicas_are_intact() {
             damaged,
         ],
         audit_tail: Some(AuditTail {
-            snapshot: fixture.create_snapshot(2),
-            batches: Vec::new(),
             damage: Some("it was truncated".into()),
-            changes: Vec::new(),
-            highest_epoch: 0,
+            ..fixture.create_audit_tail(2, 2)
         }),
         ..RecoveryOptions::default()
     };
@@ -268,13 +264,7 @@ fn fewer_than_3_intact_survivors_are_refused_unless_the_loss_is_accepted() {
 
     // An audit log lags behind the replicas.
     let mut options = RecoveryOptions {
-        audit_tail: Some(AuditTail {
-            snapshot: fixture.create_snapshot(2),
-            batches: Vec::new(),
-            damage: None,
-            changes: Vec::new(),
-            highest_epoch: 0,
-        }),
+        audit_tail: Some(fixture.create_audit_tail(2, 2)),
         ..RecoveryOptions::default()
     };
     let message = fixture.recover_with(&options).unwrap_err().to_string();

@@ -1,5 +1,6 @@
 //! Recovery from constructed survivors, so that each test controls exactly what they hold.
 
+mod conflicts;
 mod inheritance;
 mod losses;
 mod stale;
@@ -22,7 +23,7 @@ use vumara_protocol::{
 };
 use vumara_storage::{DataDirectory, LogOptions, LogState, OsFileSystem};
 
-use super::{DataLoss, RecoveryOptions, RecoveryReport, genesis, recover_cluster};
+use super::{AuditTail, DataLoss, RecoveryOptions, RecoveryReport, genesis, recover_cluster};
 use crate::get_storage_identity;
 use crate::persistence::save_snapshot;
 use crate::test_cluster::TestCluster;
@@ -144,6 +145,22 @@ impl Fixture {
     fn create_snapshot(&self, height: usize) -> SnapshotImage {
         self.execute_through(height, &Implementation::list_all())
             .unwrap()
+    }
+
+    /// Returns a log from the genesis to `last_height`, whose last segment starts at `snapshot_height`.
+    fn create_audit_tail(&self, snapshot_height: usize, last_height: usize) -> AuditTail {
+        let ids = Vec::from_iter((0..=last_height as u64).map(|height| self.get_id(height)));
+        AuditTail {
+            snapshot: self.create_snapshot(snapshot_height),
+            batches: self.batches[snapshot_height..last_height].to_vec(),
+            finalizations: Vec::new(),
+            read_batch_ids: Arc::new(move |heights| {
+                Vec::from_iter((ids.iter().copied()).filter(|id| heights.contains(&id.height)))
+            }),
+            damage: None,
+            changes: Vec::new(),
+            highest_epoch: 0,
+        }
     }
 
     /// Writes each record separately, into segments of 3 sectors.

@@ -2,6 +2,7 @@
 
 use vumara_change::ReplicaChange;
 use vumara_consensus::Reservation;
+use vumara_consensus::timing::FIRST_TICK;
 use vumara_protocol::{Claim, TickStatement};
 
 use super::*;
@@ -122,5 +123,72 @@ fn a_directory_is_not_intact_if_its_replica_has_moved_since_its_last_start() {
             report.intact_count, expected_count,
             "port_offset={port_offset}"
         );
+    }
+}
+
+#[test]
+fn a_directory_is_not_intact_if_its_replica_finalized_a_batch_beyond_its_log() {
+    let fixture = Fixture::create();
+    let tick = FIRST_TICK + 63;
+    let batch = Arc::new(Batch::new(
+        fixture.get_id(4),
+        tick,
+        50,
+        Vec::new(),
+        Default::default(),
+    ));
+    let reserve_through = |horizon_tick| {
+        LogRecord::Reservation(Reservation {
+            horizon_tick,
+            ..Reservation::default()
+        })
+    };
+    let finalization = fixture.certify_statement(Statement::Finalize(batch.id()), 5);
+    let LogRecord::Certificate(genuine) = finalization else {
+        unreachable!()
+    };
+    let mut forged = genuine.clone();
+    forged.signatures[4].1 = forged.signatures[0].1;
+    let (earlier, body) = (reserve_through(tick - 1), LogRecord::Batch(batch.clone()));
+    let cases = [
+        (4, vec![earlier.clone()], &genuine, false),
+        (
+            4,
+            vec![LogRecord::Version1Horizon([0; 2], false)],
+            &genuine,
+            false,
+        ),
+        (4, vec![earlier.clone()], &forged, true),
+        (5, vec![earlier.clone()], &genuine, true),
+        (4, vec![reserve_through(tick)], &genuine, true),
+        // A starting replica finalizes batches before it raises its horizon.
+        (4, vec![earlier, body.clone()], &genuine, true),
+    ];
+    for (case_index, (index, records, certificate, expected)) in cases.into_iter().enumerate() {
+        let identity =
+            get_storage_identity(&fixture.cluster.config, ReplicaId::new(index).unwrap());
+        let records = [fixture.list_records(1..=4), records].concat();
+        let survivor = fixture.write_survivor_as(identity, &case_index.to_string(), &records, &[]);
+        let records = [body.clone(), LogRecord::Certificate(certificate.clone())];
+        let newer = fixture.write_survivor(&format!("newer-{case_index}"), &records, &[]);
+        let mut tail = fixture.create_audit_tail(4, 4);
+        tail.batches.push(batch.clone());
+        tail.finalizations.push(certificate.clone());
+        for (survivors, audit_tail) in [
+            (vec![survivor.clone()], Some(tail)),
+            (vec![survivor, newer], None),
+        ] {
+            let options = RecoveryOptions {
+                survivors,
+                audit_tail,
+                accepts_data_loss: true,
+                ..RecoveryOptions::default()
+            };
+            let report = fixture.recover_with(&options).unwrap();
+            assert_eq!(
+                report.survivors[0].is_intact, expected,
+                "case_index={case_index}"
+            );
+        }
     }
 }
