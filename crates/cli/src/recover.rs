@@ -103,6 +103,7 @@ fn read_audit_tail(path: &Path, config: &ClusterConfig, has_survivors: bool) -> 
         read_batch_ids: Arc::new(move |heights| log.read_batch_ids(heights)),
         damage: tail.damage,
         changes: tail.changes,
+        later_links: tail.later_links,
         highest_epoch: tail.highest_epoch,
     })
 }
@@ -178,6 +179,12 @@ fn write_report(output: &mut impl Write, report: &RecoveryReport) -> io::Result<
     }
     for loss in &report.losses {
         eprintln!("warning: {loss}, so saved answers may be lost");
+    }
+    for change in &report.unverified_changes {
+        eprintln!(
+            "warning: a discarded epoch has a change of replica={} without valid signatures, so the new epoch lacks it",
+            change.index
+        );
     }
     let survivor_count = report.intact_count;
     if survivor_count < MATCH_QUORUM {

@@ -28,7 +28,7 @@ pub fn add_stored_changes(config: &ClusterConfig, log_directory: &Path) -> Resul
     Ok(config)
 }
 
-fn get_changes_file(log_directory: &Path, epoch: u32) -> PathBuf {
+pub(crate) fn get_changes_file(log_directory: &Path, epoch: u32) -> PathBuf {
     log_directory.join(format!("{epoch}-{}", ClusterDirectory::CHANGES_FILE))
 }
 

@@ -5,10 +5,12 @@ use std::io;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use vumara_change::PublishedChange;
+use vumara_change::{PublishedChange, SignedLink};
+use vumara_config::read_published_changes;
 use vumara_protocol::{Batch, BatchId, Certificate, SnapshotImage};
 
 use super::AuditLog;
+use crate::changes::get_changes_file;
 use crate::log::{SegmentReader, list_segments};
 
 /// The verified end of an audit log.
@@ -23,6 +25,8 @@ pub struct LogTail {
     pub damage: Option<String>,
     /// The changes that the observer has stored.
     pub changes: Vec<Arc<PublishedChange>>,
+    /// The unverified links that it has stored for later epochs.
+    pub later_links: Vec<SignedLink>,
     /// The highest epoch of any segment.
     pub highest_epoch: u32,
 }
@@ -98,14 +102,19 @@ impl AuditLog {
     pub fn read_tail(&self) -> Result<LogTail> {
         let (newest, _) = self.segments.last().expect("a log has a segment");
         let (reader, snapshot) = SegmentReader::open(newest, &self.config)?;
-        let epochs = list_segments(&self.path)?.into_iter().map(|it| it.epoch);
+        let epochs = BTreeSet::from_iter(list_segments(&self.path)?.iter().map(|it| it.epoch));
+        let later_files = (epochs.iter().filter(|epoch| **epoch > newest.epoch))
+            .map(|epoch| get_changes_file(&self.path, *epoch));
+        let later_changes =
+            later_files.flat_map(|path| read_published_changes(&path).unwrap_or_default());
         let mut tail = LogTail {
             snapshot,
             batches: Vec::new(),
             finalizations: Vec::from_iter(reader.header.previous_end.clone()),
             damage: None,
             changes: self.config.published_changes().to_vec(),
-            highest_epoch: epochs.fold(newest.epoch, u32::max),
+            later_links: later_changes.map(|change| change.signed_link).collect(),
+            highest_epoch: epochs.into_iter().fold(newest.epoch, u32::max),
         };
         // The previous segment can reach further, until the newest has repeated its end.
         let is_ahead =

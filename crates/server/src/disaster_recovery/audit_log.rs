@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use vumara_authority::Configuration;
-use vumara_change::PublishedChange;
+use vumara_change::{PublishedChange, SignedLink};
 use vumara_consensus::BatchChain;
 use vumara_execution::Implementation;
 use vumara_protocol::{Batch, BatchId, Certificate, Cluster, SnapshotImage};
@@ -29,6 +29,8 @@ pub struct AuditTail {
     pub damage: Option<String>,
     /// The changes that the observer has stored.
     pub changes: Vec<Arc<PublishedChange>>,
+    /// The unverified links that it has stored for later epochs.
+    pub later_links: Vec<SignedLink>,
     /// The highest epoch of any segment.
     pub highest_epoch: u32,
 }
@@ -96,6 +98,7 @@ mod tests {
             read_batch_ids: Arc::new(|_| Vec::new()),
             damage: None,
             changes: Vec::new(),
+            later_links: Vec::new(),
             highest_epoch: 0,
         };
         let choose_tip = |base, view| {

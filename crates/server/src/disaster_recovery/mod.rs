@@ -69,10 +69,12 @@ pub struct RecoveryReport {
     pub base_height: u64,
     /// How many distinct replicas have an intact log among the survivors.
     pub intact_count: usize,
-    /// Empty without [`RecoveryOptions::accepts_data_loss`].
+    /// Without [`RecoveryOptions::accepts_data_loss`], only what [`RecoveryOptions::epoch`] skips.
     pub losses: Vec<DataLoss>,
     /// The changes of replicas that were unfinished, lost or requested, and that the new epoch starts with.
     pub completed_changes: Vec<ReplicaChange>,
+    /// The changes of replicas that an input of a discarded epoch claims, and that the new epoch lacks.
+    pub unverified_changes: Vec<ReplicaChange>,
     /// The longest `permission_lifetime_ms` of any configuration that the inputs show.
     pub longest_lifetime_ms: u64,
     /// The restrictions that stop all trains until each of them is lifted.
@@ -119,7 +121,7 @@ pub fn recover_cluster(
         state,
         base_height,
         survivors,
-        losses,
+        mut losses,
     } = inputs.reconstruct_state()?;
     let descriptions: Vec<_> = losses.iter().map(ToString::to_string).collect();
     ensure!(
@@ -143,12 +145,19 @@ pub fn recover_cluster(
          with, or --accept-data-loss if that epoch never answered",
         old_cluster.epoch
     );
+    if epoch - 1 > old_cluster.epoch {
+        losses.push(DataLoss::Epoch(epoch - 1));
+    }
     let is_complete = intact_count >= MATCH_QUORUM && has_batch && losses.is_empty();
     let raised_quota =
         genesis::choose_raised_quota(state.configuration(), &state.export_snapshot()?);
     let additions = (&options.addresses, raised_quota);
-    let mut inherited =
-        inheritance::inherit_changes(old_cluster, &inputs.links, &state, epoch, additions);
+    let later_links = (inputs.survivors.iter())
+        .filter(|survivor| survivor.replica_index.is_none())
+        .flat_map(|survivor| survivor.changes.iter().map(|change| &change.signed_link))
+        .chain(options.audit_tail.iter().flat_map(|tail| &tail.later_links));
+    let links = (&inputs.links, later_links.collect());
+    let mut inherited = inheritance::inherit_changes(old_cluster, links, &state, epoch, additions);
     if !is_complete {
         inherited.log.withdraw_proposals();
     }
@@ -168,7 +177,7 @@ pub fn recover_cluster(
     };
     let mut changed = new_cluster.clone();
     (inherited.log.iter_published()).try_for_each(|change| changed.add_change(change))?;
-    if !options.addresses.is_empty() {
+    if !options.addresses.is_empty() || !inherited.discarded_links.is_empty() {
         (changed.validate()).map_err(|error| anyhow!("in the new epoch, {}", error.message))?;
     }
     let cluster = create_cluster_directory(output_directory, |staging| {
@@ -180,6 +189,7 @@ pub fn recover_cluster(
         Ok(())
     })?;
     let longest_lifetime_ms = (inputs.links.iter_links().chain(state.chain().iter_links()))
+        .chain(&inherited.discarded_links)
         .map(|link| link.amendment.parameters.permission_lifetime_ms)
         .fold(initial.parameters.permission_lifetime_ms, u64::max);
     Ok(RecoveryReport {
@@ -189,6 +199,7 @@ pub fn recover_cluster(
         intact_count,
         losses,
         completed_changes: inherited.completed,
+        unverified_changes: inherited.unverified,
         longest_lifetime_ms,
         stop_orders,
         raised_quota,

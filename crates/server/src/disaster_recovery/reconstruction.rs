@@ -22,6 +22,9 @@ pub enum DataLoss {
     /// The end of the audit log, and fewer than 3 survivors are intact.
     #[error("the end of the audit log is lost: {0}")]
     AuditLog(String),
+    /// The epochs after the old one, up to this one.
+    #[error("epoch={0} is discarded")]
+    Epoch(u32),
     /// A published change.
     #[error(
         "configuration_number={number} is certified at height={height}, but no input leads to it"

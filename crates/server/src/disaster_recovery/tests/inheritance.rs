@@ -1,7 +1,8 @@
 //! Which links and keys of the old epoch are valid in the new one.
 
-use vumara_change::{ChainError, SignedLink};
+use vumara_change::{Amendment, ChainError, Link, SignedLink};
 use vumara_config::{ClusterConfig, ClusterDirectory};
+use vumara_protocol::{AnswerProof, SignatureDomain, SigningKey};
 
 use super::losses::create_new_key;
 use super::*;
@@ -108,4 +109,90 @@ fn two_genesis_states_of_one_epoch_accept_no_votes_of_each_other() {
         clusters.map(|cluster| vote.is_valid(&cluster)),
         [true, false]
     );
+}
+
+/// Returns the link of `amendment` as replicas 0 to 2 sign it in epoch 1, with `first_key` for replica 0.
+fn sign_later_link(
+    fixture: &Fixture,
+    amendment: Amendment,
+    first_key: Option<SigningKey>,
+) -> SignedLink {
+    let link = Link {
+        amendment,
+        epoch: 1,
+        height: 9,
+        first_tick: 90,
+    };
+    let mut signed = SignedLink::create_unsigned(link, 1, 9);
+    let leaf = signed.certificate.answer.compute_leaf();
+    let mut identities = Vec::from_iter(fixture.list_identities(3));
+    if let Some(key) = first_key {
+        identities[0].signer = Arc::new(key);
+    }
+    for mut identity in identities {
+        Arc::make_mut(&mut identity.cluster).epoch = 1;
+        signed.certificate.proofs.push(AnswerProof {
+            replica: identity.replica,
+            signature: identity.sign_payload(SignatureDomain::AnswerRoot, &leaf),
+            path: Default::default(),
+        });
+    }
+    signed
+}
+
+#[test]
+fn a_discarded_epoch_keeps_its_signed_key_replacements_and_lifetimes() {
+    let fixture = Fixture::create();
+    let (old, second_key) = (
+        &fixture.cluster.config,
+        SigningKey::from_seed([8; 32]).public_key(),
+    );
+    let (mut first, mut second) = (fixture.create_amendment(), fixture.create_amendment());
+    first.parameters.permission_lifetime_ms = 100_000;
+    second.number = 2;
+    second.replica.as_mut().unwrap().public_key = Some(second_key);
+    let mut later = ClusterConfig {
+        epoch: 1,
+        ..old.clone()
+    };
+    for (amendment, key) in [(first, None), (second, Some(create_new_key()))] {
+        (later.add_change(sign_later_link(&fixture, amendment, key).into())).unwrap();
+    }
+    let quorum = fixture.write_quorum("old", &fixture.list_records(1..=4));
+    let later_directories = ["later", "copy"].map(|name| {
+        let identity = get_storage_identity(&later, ReplicaId::FIRST);
+        let path = fixture.write_survivor_as(identity, name, &[], &[]);
+        (later.write_changes(&path.join(ClusterDirectory::CHANGES_FILE))).unwrap();
+        path
+    });
+    let survivors = Vec::from_iter(quorum.iter().chain(&later_directories));
+    let report = fixture.recover_from(&survivors, true).unwrap();
+    let new = ClusterConfig::load(&report.cluster.path).unwrap();
+    assert_eq!((new.replicas[0].public_key, new.number()), (second_key, 2));
+    assert_eq!((new.roster, new.parameters), (old.roster, old.parameters));
+    assert_eq!(report.longest_lifetime_ms, 100_000);
+    assert!(report.unverified_changes.is_empty());
+
+    for (proof_count, expected_counts) in [(3, (2, 0)), (2, (0, 2))] {
+        let mut tail = fixture.create_audit_tail(4, 4);
+        tail.highest_epoch = 1;
+        (tail.later_links).extend(
+            later
+                .published_changes()
+                .iter()
+                .map(|it| it.signed_link.clone()),
+        );
+        tail.later_links[0].certificate.proofs.truncate(proof_count);
+        let options = RecoveryOptions {
+            audit_tail: Some(tail),
+            accepts_data_loss: true,
+            ..RecoveryOptions::default()
+        };
+        let report = fixture.recover_with(&options).unwrap();
+        let counts = (
+            report.completed_changes.len(),
+            report.unverified_changes.len(),
+        );
+        assert_eq!(counts, expected_counts);
+    }
 }

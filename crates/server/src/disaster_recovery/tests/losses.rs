@@ -299,3 +299,35 @@ fn a_proposed_change_is_withdrawn_if_batches_may_be_lost() {
         assert_eq!(state.change_log().is_empty(), is_withdrawn);
     }
 }
+
+#[test]
+fn a_recovery_that_discards_or_skips_an_epoch_may_have_lost_batches() {
+    let fixture = Fixture::create();
+    let [first, second] = fixture.propose_change([1]);
+    let mut records = fixture.list_records(1..=6);
+    records.push(fixture.certify_statement(Statement::Finalize(second.id()), 5));
+    records.extend([first, second].map(LogRecord::Batch));
+    let quorum = fixture.write_quorum("survivor", &records);
+    let identity = vumara_storage::Identity {
+        epoch: 1,
+        ..get_storage_identity(&fixture.cluster.config, ReplicaId::FIRST)
+    };
+    let later = fixture.write_survivor_as(identity, "later", &[], &[]);
+    for (later, epoch) in [(Some(later), None), (None, Some(2))] {
+        let options = RecoveryOptions {
+            accepts_data_loss: later.is_some(),
+            survivors: quorum.iter().cloned().chain(later).collect(),
+            epoch,
+            ..RecoveryOptions::default()
+        };
+        let output_directory = fixture.cluster.directory.0.join(format!("{epoch:?}"));
+        let report = recover_cluster(&fixture.cluster.config, &options, &output_directory).unwrap();
+        assert!(
+            fixture
+                .restore_genesis(&report.cluster)
+                .change_log()
+                .is_empty()
+        );
+        assert_eq!(report.losses, [DataLoss::Epoch(1)]);
+    }
+}

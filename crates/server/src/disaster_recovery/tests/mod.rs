@@ -159,6 +159,7 @@ impl Fixture {
             }),
             damage: None,
             changes: Vec::new(),
+            later_links: Vec::new(),
             highest_epoch: 0,
         }
     }
