@@ -31,8 +31,11 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 /// A copy of one response that takes longer hangs.
 const COPY_TIMEOUT: Duration = Duration::from_secs(30);
-/// A series of I/O errors that lasts longer is permanent. A pause of this length ends a series.
+/// A series of I/O errors that lasts longer is permanent. A successful retry, or a pause of this
+/// length, ends a series.
 const TRANSIENT_ERROR_TIMEOUT: Duration = Duration::from_secs(30);
+/// How often the archive thread retries failed reads.
+const READ_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A lookup scans one file's record headers.
 const MAX_FILE_BYTES: u64 = 8 << 20;
 /// Whole files are deleted, so each is a small part of the budget.
@@ -85,6 +88,16 @@ struct FileExtent {
     written_height: u64,
 }
 
+/// Consecutive I/O errors of one file, or of the listing.
+#[derive(Clone, Copy)]
+struct ErrorSeries {
+    first_at: Instant,
+    last_at: Instant,
+    /// The height whose read failed last, or 0 for the listing. A read of another height proves
+    /// nothing, because the error can be that of one sector.
+    height: u64,
+}
+
 pub(crate) struct Archive {
     directory: PathBuf,
     cluster: Arc<Cluster>,
@@ -97,8 +110,8 @@ pub(crate) struct Archive {
     progress: Mutex<ArchiveProgress>,
     /// The newest file that could not be read.
     damaged_file: Mutex<Option<FileName>>,
-    /// The times of the first and the last of the newest series of I/O errors.
-    error_series: Mutex<Option<(Instant, Instant)>>,
+    /// By file, or `None` for the listing.
+    error_series: Mutex<BTreeMap<Option<FileName>, ErrorSeries>>,
     /// When the archive thread last began an iteration or a copy.
     progressed_at: Mutex<Instant>,
 }
@@ -152,8 +165,15 @@ impl Archive {
         }
     }
 
-    /// Records `error`, and returns whether a retry may find the batches that it hides.
-    fn check_transient_error(&self, error: &io::Error, now: Instant) -> bool {
+    /// Records `error` of a read of `height` from the file `name`, or else of the listing. Returns
+    /// whether a retry may find the batches that it hides.
+    fn check_transient_error(
+        &self,
+        name: Option<FileName>,
+        height: u64,
+        error: &io::Error,
+        now: Instant,
+    ) -> bool {
         use io::ErrorKind::{AlreadyExists, NotADirectory, NotFound};
         // Damaged bytes have no error number, and these kinds mean that nothing is stored.
         if error.raw_os_error().is_none()
@@ -162,11 +182,36 @@ impl Archive {
             return false;
         }
         let mut series = self.error_series.lock();
-        let first_at = series
-            .filter(|(_, last_at)| now < *last_at + TRANSIENT_ERROR_TIMEOUT)
-            .map_or(now, |(first_at, _)| first_at);
-        *series = Some((first_at, now));
+        let first_at = (series.get(&name))
+            .filter(|it| now < it.last_at + TRANSIENT_ERROR_TIMEOUT)
+            .map_or(now, |it| it.first_at);
+        let extended = ErrorSeries {
+            first_at,
+            last_at: now,
+            height,
+        };
+        series.insert(name, extended);
         now < first_at + TRANSIENT_ERROR_TIMEOUT
+    }
+
+    /// Ends the file's error series if this read is a successful retry.
+    fn read_file(&self, name: FileName, height: u64) -> io::Result<Option<file::Run>> {
+        let run = file::read_batches(&self.get_path(name), height)?;
+        (self.error_series.lock()).retain(|key, it| (*key, it.height) != (Some(name), height));
+        Ok(run)
+    }
+
+    /// Detects the end of an error although no request repeats the read: an observer may have got
+    /// the batches from another replica.
+    fn retry_failed_reads(&self, now: Instant) {
+        (self.error_series.lock()).retain(|_, it| now < it.last_at + TRANSIENT_ERROR_TIMEOUT);
+        let error_series = self.error_series.lock().clone();
+        for (name, series) in error_series {
+            if let Some(name) = name {
+                // A failure leaves the series as it is.
+                _ = self.read_file(name, series.height);
+            }
+        }
     }
 
     /// Returns the final batches from `first_height` on, if the archive has that one. Fails if a
@@ -175,7 +220,7 @@ impl Archive {
         let mut transient_error = None;
         let run = [false, true].into_iter().find_map(|lacks_cluster_id| {
             let (name, extent) = self.find_file(first_height, lacks_cluster_id)?;
-            let result = match file::read_batches(&self.get_path(name), first_height) {
+            let result = match self.read_file(name, first_height) {
                 Ok(None) if first_height <= extent.written_height => {
                     Err(io::Error::other(format!("height={first_height} is lost")))
                 }
@@ -183,7 +228,7 @@ impl Archive {
             };
             result.unwrap_or_else(|error| {
                 self.record_read_error(name, &error);
-                if self.check_transient_error(&error, now) {
+                if self.check_transient_error(Some(name), first_height, &error, now) {
                     transient_error = Some(error);
                 }
                 None
@@ -214,10 +259,14 @@ impl Archive {
 
     /// Runs the archive thread. A failure raises an alarm, and is retried.
     pub fn run(&self, node: &NodeRequester, metrics: &Metrics, shutdown: &Shutdown) {
-        let mut writer = None;
+        let (mut writer, mut retried_at) = (None, Instant::now());
         while !shutdown.is_requested() {
             thread::sleep(POLL_INTERVAL);
             *self.progressed_at.lock() = Instant::now();
+            if retried_at.elapsed() >= READ_RETRY_INTERVAL {
+                self.retry_failed_reads(Instant::now());
+                retried_at = Instant::now();
+            }
             let mut extend_archive = || {
                 let mut open = writer
                     .take()
@@ -241,7 +290,9 @@ impl Archive {
 
     /// Stops waiting for the first listing, unless `error` is transient.
     fn record_writer_error(&self, error: &io::Error, now: Instant) {
-        if !self.is_listed.load(Ordering::Acquire) && !self.check_transient_error(error, now) {
+        if !self.is_listed.load(Ordering::Acquire)
+            && !self.check_transient_error(None, 0, error, now)
+        {
             self.is_listed.store(true, Ordering::Release);
         }
     }

@@ -374,6 +374,64 @@ fn an_unreadable_batch_counts_as_pruned_only_after_a_timeout() {
     assert_eq!(read_all(&archive, 1), batches);
 }
 
+/// Calls `read` while opening the file at `path` fails with `ELOOP`.
+fn run_with_unreadable_file<T>(path: &Path, read: impl FnOnce() -> T) -> T {
+    let moved_path = path.with_extension("moved");
+    fs::rename(path, &moved_path).unwrap();
+    std::os::unix::fs::symlink(path, path).unwrap();
+    let result = read();
+    fs::rename(moved_path, path).unwrap();
+    result
+}
+
+#[test]
+fn separate_errors_of_a_file_do_not_add_up() {
+    for is_requested_again in [true, false] {
+        let (directory, batches) = (tempfile::tempdir().unwrap(), create_batches(64));
+        let archive = create_archive(directory.path(), 1 << 20);
+        append_batches(&mut ArchiveWriter::open(&archive).unwrap(), &batches).unwrap();
+        let (path, start) = (get_first_path(&archive), Instant::now());
+        for seconds in [0, 20, 40] {
+            let now = start + Duration::from_secs(seconds);
+            let result = run_with_unreadable_file(&path, || archive.read_batches(1, now));
+            assert!(result.is_err(), "seconds={seconds}");
+            match is_requested_again {
+                true => assert!(archive.read_batches(1, now).unwrap().is_some()),
+                false => archive.retry_failed_reads(now),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_permanent_error_is_independent_of_other_files_and_heights() {
+    let (directory, batches) = (tempfile::tempdir().unwrap(), create_batches(128));
+    let archive = create_archive(directory.path(), 1 << 20);
+    for part in batches.chunks(64) {
+        append_batches(&mut ArchiveWriter::open(&archive).unwrap(), part).unwrap();
+    }
+    let start = Instant::now();
+    for (seconds, height, is_transient) in [
+        (0, 40, true),
+        (20, 40, true),
+        (40, 40, false),
+        (40, 65, true),
+    ] {
+        let now = start + Duration::from_secs(seconds);
+        let path = archive.get_path(archive.find_file(height, false).unwrap().0);
+        let result = run_with_unreadable_file(&path, || {
+            archive.retry_failed_reads(now);
+            archive.read_batches(height, now)
+        });
+        assert_eq!(
+            result.is_err(),
+            is_transient,
+            "seconds={seconds} height={height}"
+        );
+        assert!(archive.read_batches(1, now).unwrap().is_some());
+    }
+}
+
 #[test]
 fn a_failed_listing_is_awaited_until_a_timeout() {
     let directory = tempfile::tempdir().unwrap();
