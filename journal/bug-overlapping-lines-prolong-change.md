@@ -8,4 +8,4 @@
 - **Test.** `an_unchanged_line_is_not_compared_with_near_ones` and `no_line_is_compared_beyond_the_budget` in `crates/layout/src/drawing.rs`, and
   `a_change_that_moves_too_many_overlapping_links_is_refused` in `crates/change/src/restrictions/tests.rs`.
 - **Cost.** A change that moves about 900 links which all overlap must be divided. Moving all 60,000 blocks of a generated network needs under half the limit.
-  `change prepare` does not predict the refusal, and its own comparisons have no limit.
+  `change prepare` does not predict the refusal, and its own comparisons have no limit. [Other quadratic work](bug-uncounted-work-prolongs-change.md) was found later.

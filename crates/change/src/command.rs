@@ -209,4 +209,10 @@ pub enum ChangeRefusal {
         vumara_layout::MAX_CHANGE_COMPARISON_COUNT
     )]
     TooManyOverlappingLinks,
+    #[error(
+        "the restrictions of the retired blocks would inherit over max_inherited_block_count={} \
+         further blocks in all; divide the change, or combine restrictions",
+        crate::restrictions::MAX_INHERITED_BLOCK_COUNT
+    )]
+    TooManyInheritedBlocks,
 }

@@ -15,18 +15,28 @@ pub(crate) type Line = [[i32; 2]; 2];
 /// The most pairs of near lines that replicas compare to check one change.
 pub const MAX_CHANGE_COMPARISON_COUNT: u64 = 1 << 21;
 
-/// Counts the pairs of near lines that are compared. Once it is exceeded, no further pair is
-/// compared, and every result that was computed with it must be discarded.
+/// The branches of an [`ExtentTree`] that each search visits without a cost: several times its depth.
+const FREE_BRANCH_COUNT: u64 = 128;
+/// A comparison of two lines takes about as long as the visits of this many branches.
+const BRANCHES_PER_COMPARISON: u64 = 8;
+
+/// Counts the pairs of near lines that are compared, and the searches for them. Once it is exceeded,
+/// no further pair is compared, and every result that was computed with it must be discarded.
 pub struct ComparisonBudget {
     max_count: u64,
     count: Cell<u64>,
+    /// The branches that searches have visited beyond [`FREE_BRANCH_COUNT`] each.
+    branch_count: Cell<u64>,
 }
 
 impl ComparisonBudget {
-    /// Allows `max_count` comparisons.
+    /// Allows `max_count` comparisons, and searches that take as long.
     pub fn new(max_count: u64) -> Self {
-        let count = Cell::new(0);
-        Self { max_count, count }
+        Self {
+            max_count,
+            count: Cell::new(0),
+            branch_count: Cell::new(0),
+        }
     }
 
     /// Creates a budget that is never exceeded.
@@ -34,9 +44,15 @@ impl ComparisonBudget {
         Self::new(u64::MAX)
     }
 
-    /// Returns whether more than `max_count` comparisons were needed.
+    /// Returns whether more than `max_count` comparisons, or longer searches, were needed.
     pub fn is_exceeded(&self) -> bool {
         self.count.get() > self.max_count
+            || self.branch_count.get() / BRANCHES_PER_COMPARISON > self.max_count
+    }
+
+    pub(crate) fn record_search(&self, branch_count: u64) {
+        let excess_count = branch_count.saturating_sub(FREE_BRANCH_COUNT);
+        (self.branch_count).set(self.branch_count.get() + excess_count);
     }
 }
 
@@ -119,7 +135,7 @@ impl Drawing {
         budget.is_exceeded()
             || (self
                 .tree
-                .find_overlap(&compute_extent(line, 0), &mut compare_line))
+                .find_overlap(&compute_extent(line, 0), budget, &mut compare_line))
             .is_some()
     }
 
@@ -174,10 +190,10 @@ impl Drawing {
     }
 
     /// Returns the indexes of the lines whose bounding boxes are near that of `line`.
-    pub(crate) fn list_near_lines(&self, line: Line) -> Vec<usize> {
+    pub(crate) fn list_near_lines(&self, line: Line, budget: &ComparisonBudget) -> Vec<usize> {
         let mut indexes = Vec::new();
         self.tree
-            .find_overlap(&compute_extent(line, 0), &mut |index| {
+            .find_overlap(&compute_extent(line, 0), budget, &mut |index| {
                 indexes.push(index);
                 false
             });
@@ -224,6 +240,25 @@ mod tests {
             let budget = ComparisonBudget::new(max_count);
             subtract_lines(&create_lines(999), &create_lines(1_000), &budget);
             assert_eq!((budget.count.get(), budget.is_exceeded()), expected);
+        }
+    }
+
+    #[test]
+    fn a_search_among_long_parallel_lines_visits_few_branches() {
+        for axis in [0, 1] {
+            let [lines, others] = [0, 10].map(|offset_dm| {
+                Vec::from_iter((0..2_000).map(|index| {
+                    let line = [0, 500_000].map(|distance_dm| {
+                        let mut point = [20 * index + offset_dm; 2];
+                        point[axis] = distance_dm + index * 7_919 % 500;
+                        point
+                    });
+                    (BlockId(0), line)
+                }))
+            });
+            let budget = ComparisonBudget::unlimited();
+            assert!(subtract_lines(&lines, &others, &budget) == lines);
+            assert_eq!(budget.branch_count.get(), 0, "axis={axis}");
         }
     }
 

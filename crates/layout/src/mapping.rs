@@ -21,12 +21,13 @@ impl<'a> LayoutMapping<'a> {
     /// The time is linear in the sizes of both layouts.
     pub fn new(earlier: &'a Layout, later: &'a Layout) -> Self {
         let change = earlier.compute_change(later);
-        let groups = earlier.list_groups(&change, &ComparisonBudget::unlimited());
+        let budget = ComparisonBudget::unlimited();
+        let groups = earlier.list_groups(&change, &budget);
         let incomplete_groups = groups.iter().filter(|it| !it.is_complete());
         Self {
             earlier,
             later,
-            replacements: pair_groups(&groups),
+            replacements: pair_groups(&groups, &budget),
             removed_blocks: BTreeSet::from_iter(incomplete_groups.flat_map(|it| it.iter_retired())),
             change,
         }

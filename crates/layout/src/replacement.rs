@@ -146,7 +146,7 @@ impl Group {
 }
 
 /// Pairs the groups that lose an end with the other groups that gain one at the same positions.
-fn find_transferred_track(groups: &[Group]) -> Option<Replacement> {
+fn find_transferred_track(groups: &[Group], budget: &ComparisonBudget) -> Option<Replacement> {
     let list_candidates = |get_sides: fn(&Group) -> (&Side, &Side)| {
         Vec::from_iter(groups.iter().enumerate().filter_map(|(index, group)| {
             let (side, other) = get_sides(group);
@@ -160,7 +160,8 @@ fn find_transferred_track(groups: &[Group]) -> Option<Replacement> {
             let tree = ExtentTree::new(&mut Vec::from_iter(
                 others.iter().map(|it| (it.0, it.1.clone())),
             ));
-            let paired = (own.iter()).filter(|(index, extent, _)| tree.has_overlap(extent, *index));
+            let paired =
+                (own.iter()).filter(|(index, extent, _)| tree.has_overlap(extent, *index, budget));
             Vec::from_iter(BTreeSet::from_iter(
                 paired.flat_map(|it| it.2.blocks.iter().copied()),
             ))
@@ -174,7 +175,11 @@ fn find_transferred_track(groups: &[Group]) -> Option<Replacement> {
 
 /// Pairs each block whose line its group loses with the blocks of other groups that gain a line
 /// there. It omits the pairs of `transfer`.
-fn list_rerouted_track(groups: &[Group], transfer: Option<&Replacement>) -> Vec<Replacement> {
+fn list_rerouted_track(
+    groups: &[Group],
+    transfer: Option<&Replacement>,
+    budget: &ComparisonBudget,
+) -> Vec<Replacement> {
     let list_lines = |get_side: fn(&Group) -> &Side| {
         Vec::from_iter(groups.iter().enumerate().flat_map(|(index, group)| {
             (get_side(group).unmatched_lines.iter()).map(move |&line| (index, line))
@@ -193,7 +198,7 @@ fn list_rerouted_track(groups: &[Group], transfer: Option<&Replacement>) -> Vec<
     };
     let (mut pairs, mut comparison_count) = (BTreeMap::<_, BTreeSet<_>>::new(), 0);
     for &(loss_index, (retired, line)) in &losses {
-        for index in drawing.list_near_lines(line) {
+        for index in drawing.list_near_lines(line, budget) {
             let (gain_index, (added, _)) = gains[index];
             let is_transferred = transfer.is_some_and(|it| {
                 it.retired_blocks.binary_search(&retired).is_ok()
@@ -270,8 +275,8 @@ impl ChangeGroups {
     }
 
     /// See [`Layout::list_replacements`].
-    pub fn list_replacements(&self) -> Vec<Replacement> {
-        pair_groups(&self.0)
+    pub fn list_replacements(&self, budget: &ComparisonBudget) -> Vec<Replacement> {
+        pair_groups(&self.0, budget)
     }
 
     /// Like [`Self::list_replacements`], but only by shared boundaries and names. Stored batches of
@@ -285,7 +290,8 @@ impl Layout {
     /// Lists which added blocks of a valid `change` can be the track of which retired ones. A block
     /// can be in several entries.
     pub fn list_replacements(&self, change: &LayoutChange) -> Vec<Replacement> {
-        pair_groups(&self.list_groups(change, &ComparisonBudget::unlimited()))
+        let budget = ComparisonBudget::unlimited();
+        pair_groups(&self.list_groups(change, &budget), &budget)
     }
 
     /// Joins the results of [`Self::list_replacements`] for the valid, successive `changes`. It
@@ -303,19 +309,21 @@ impl Layout {
         let mut link_counts = vec![0_u32; draft.positions_dm.len()];
         (draft.blocks.iter().flat_map(list_boundaries))
             .for_each(|it| link_counts[it as usize] += 1);
+        let budget = ComparisonBudget::unlimited();
         for change in changes {
             let retired = || change.retired_blocks.iter().map(|block| block.index());
             for number in retired().flat_map(|index| list_boundaries(&draft.blocks[index])) {
                 link_counts[number as usize] -= 1;
             }
             let block_count = draft.blocks.len();
-            replacements.extend(pair_groups(&list_groups(
+            let groups = list_groups(
                 change,
                 (block_count as u32, &draft.positions_dm),
                 |block| draft.blocks[block.index()].clone(),
                 |number| link_counts.get(number as usize) > Some(&0),
-                &ComparisonBudget::unlimited(),
-            )));
+                &budget,
+            );
+            replacements.extend(pair_groups(&groups, &budget));
             draft.apply_change(change)?;
             link_counts.resize(draft.positions_dm.len(), 0);
             let written = retired().chain(block_count..draft.blocks.len());
@@ -400,10 +408,10 @@ impl Layout {
     }
 }
 
-pub(crate) fn pair_groups(groups: &[Group]) -> Vec<Replacement> {
+pub(crate) fn pair_groups(groups: &[Group], budget: &ComparisonBudget) -> Vec<Replacement> {
     let replacements = groups.iter().filter_map(Group::to_replacement);
-    let transfer = find_transferred_track(groups);
-    let rerouted = list_rerouted_track(groups, transfer.as_ref());
+    let transfer = find_transferred_track(groups, budget);
+    let rerouted = list_rerouted_track(groups, transfer.as_ref(), budget);
     replacements.chain(transfer).chain(rerouted).collect()
 }
 

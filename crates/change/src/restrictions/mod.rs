@@ -14,6 +14,10 @@ use vumara_layout::{
     ChangeGroups, ComparisonBudget, Layout, LayoutChange, MAX_CHANGE_COMPARISON_COUNT, Replacement,
 };
 
+/// The most blocks that one change passes to restrictions, beyond one for each block that they have.
+/// A block counts once for each replacement through which a restriction gets it.
+pub(crate) const MAX_INHERITED_BLOCK_COUNT: usize = 1 << 20;
+
 /// The replacements of one change, by retired block.
 struct ReplacementIndex<'a> {
     replacements: &'a [Replacement],
@@ -38,26 +42,43 @@ impl<'a> ReplacementIndex<'a> {
         }
     }
 
+    /// Iterates over the indexes of the replacements that retire `block`.
+    fn iter_indexes(&self, block: BlockId) -> impl Iterator<Item = usize> {
+        let entries = &self.entries[self.entries.partition_point(|it| it.0 < block)..];
+        (entries.iter().take_while(move |it| it.0 == block)).map(|it| it.1)
+    }
+
+    fn is_completely_replaced(&self, block: BlockId) -> bool {
+        (self.iter_indexes(block)).any(|index| self.replacements[index].is_complete)
+    }
+
     /// Returns the replacements that retire any of `blocks`.
     fn list_matches(&self, blocks: &[BlockId]) -> Vec<&'a Replacement> {
-        let indexes = BTreeSet::from_iter(blocks.iter().flat_map(|&block| {
-            let entries = &self.entries[self.entries.partition_point(|it| it.0 < block)..];
-            (entries.iter().take_while(move |it| it.0 == block)).map(|it| it.1)
-        }));
+        let indexes = BTreeSet::from_iter(blocks.iter().flat_map(|&it| self.iter_indexes(it)));
         Vec::from_iter(indexes.into_iter().map(|index| &self.replacements[index]))
     }
 }
 
 /// Turns `blocks`, the ascending blocks of a restriction, into those that it has after a change.
 /// A retired block remains only if some of its track may have been removed.
-fn replace_blocks(blocks: &mut Vec<BlockId>, index: &ReplacementIndex<'_>) {
+/// `remaining_count` is what is left of [`MAX_INHERITED_BLOCK_COUNT`].
+fn replace_blocks(
+    blocks: &mut Vec<BlockId>,
+    index: &ReplacementIndex<'_>,
+    remaining_count: &mut usize,
+) -> Result<(), ChangeRefusal> {
     let covered = index.list_matches(blocks);
-    let replaced_blocks: BTreeSet<_> = (covered.iter().filter(|it| it.is_complete))
-        .flat_map(|replacement| &replacement.retired_blocks)
-        .collect();
-    blocks.retain(|block| !replaced_blocks.contains(block));
+    if covered.is_empty() {
+        return Ok(());
+    }
+    let inherited_count: usize = covered.iter().map(|it| it.added_blocks.len()).sum();
+    *remaining_count = remaining_count
+        .checked_sub(inherited_count.saturating_sub(blocks.len()))
+        .ok_or(ChangeRefusal::TooManyInheritedBlocks)?;
+    blocks.retain(|&block| !index.is_completely_replaced(block));
     let added_blocks = covered.iter().flat_map(|it| &it.added_blocks);
     blocks.extend(BTreeSet::from_iter(added_blocks));
+    Ok(())
 }
 
 fn get_blocks(record: &mut RestrictionRecord) -> Option<&mut Vec<BlockId>> {
@@ -98,15 +119,19 @@ pub(crate) fn transform_restrictions(
     {
         return Err(ChangeRefusal::DuplicateTrack { block });
     }
-    if budget.is_exceeded() {
-        return Err(ChangeRefusal::TooManyOverlappingLinks);
-    }
     let replacements = if is_checked {
-        groups.list_replacements()
+        groups.list_replacements(&budget)
     } else {
         let mut replacements = groups.list_connected_replacements();
         (replacements.iter_mut()).for_each(|replacement| replacement.is_complete = false);
         replacements
+    };
+    if budget.is_exceeded() {
+        return Err(ChangeRefusal::TooManyOverlappingLinks);
+    }
+    let mut remaining_count = match is_checked {
+        true => MAX_INHERITED_BLOCK_COUNT,
+        false => usize::MAX,
     };
     let index = ReplacementIndex::new(&replacements);
     for record in records {
@@ -120,7 +145,7 @@ pub(crate) fn transform_restrictions(
         {
             return Err(ChangeRefusal::RemovedTrackRestricted { id, block });
         }
-        replace_blocks(blocks, &index);
+        replace_blocks(blocks, &index, &mut remaining_count)?;
         if blocks.len() > max_block_count {
             return Err(ChangeRefusal::RestrictionTooLarge { id });
         }
@@ -128,6 +153,6 @@ pub(crate) fn transform_restrictions(
     Ok(if is_checked {
         replacements
     } else {
-        groups.list_replacements()
+        groups.list_replacements(&budget)
     })
 }

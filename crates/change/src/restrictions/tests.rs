@@ -138,6 +138,117 @@ fn a_change_that_moves_too_many_overlapping_links_is_refused() {
     }
 }
 
+/// Each track is a row of blocks between the given positions, in metres.
+fn create_tracks<const N: usize>(tracks: impl Iterator<Item = [[i32; 2]; N]>) -> Layout {
+    let mut builder = LayoutBuilder::default();
+    for positions in tracks {
+        let numbers = positions.map(|position| {
+            let [x_m, y_m] = position.map(f64::from);
+            builder.add_boundary(Point { x_m, y_m }).unwrap()
+        });
+        for ends in numbers.windows(2) {
+            let name = format!("B{}", builder.block_count());
+            (builder.add_block(&name, 100, &[(ends[0], ends[1])])).unwrap();
+        }
+    }
+    builder.build().unwrap()
+}
+
+/// Changes `layout` to `target` under `restriction_count` stop orders of `blocks`.
+fn change_restricted_layout(
+    [layout, target]: &[Layout; 2],
+    blocks: &[BlockId],
+    restriction_count: u32,
+    rules_version: RulesVersion,
+) -> Result<(), ChangeRefusal> {
+    let mut records = Vec::from_iter((0..restriction_count).map(|index| RestrictionRecord {
+        id: RestrictionId(index),
+        owner: DispatcherId(0),
+        restriction: Restriction::StopBlocks {
+            blocks: blocks.to_vec(),
+        },
+    }));
+    let change = layout.compute_change(target);
+    transform_restrictions(&mut records, (layout, &change), None, rules_version).map(drop)
+}
+
+#[test]
+fn a_change_that_reroutes_too_many_pairs_for_its_restrictions_is_refused() {
+    // The bounding boxes of all these diagonal tracks overlap.
+    let layouts = [0, 1].map(|shift_m| {
+        create_tracks((0..100).map(|it| {
+            [
+                [0, 5 * it],
+                [900, 900 + 5 * it + shift_m],
+                [1_800, 1_800 + 5 * it],
+            ]
+        }))
+    });
+    let blocks = Vec::from_iter(layouts[0].blocks());
+    for (count, expected) in [
+        (20, Ok(())),
+        (200, Err(ChangeRefusal::TooManyInheritedBlocks)),
+    ] {
+        let result = change_restricted_layout(&layouts, &blocks, count, RulesVersion::V3);
+        assert_eq!(result, expected, "restriction_count={count}");
+    }
+}
+
+/// Returns a line of one block, and the same line of `block_count` blocks.
+fn create_split_line(block_count: u32) -> [Layout; 2] {
+    let parts = (0..block_count).map(|index| (format!("B{index}"), index..index + 1));
+    [create_track(&[("B0", 0..block_count)]), parts.collect()].map(|it| create_layout(&it, 0.0))
+}
+
+#[test]
+fn a_change_that_extends_too_many_restrictions_is_refused() {
+    let layouts = create_split_line(4_097);
+    let refusal = Err(ChangeRefusal::TooManyInheritedBlocks);
+    for (count, expected) in [(256, Ok(())), (257, refusal)] {
+        let result = change_restricted_layout(&layouts, &[BlockId(0)], count, RulesVersion::V3);
+        assert_eq!(result, expected, "restriction_count={count}");
+    }
+    let layouts = create_split_line(4_000);
+    let result = change_restricted_layout(&layouts, &[BlockId(0)], 300, RulesVersion::V2);
+    assert_eq!(result, Ok(()));
+}
+
+/// Reading all retired blocks for each restriction would take 20 billion steps.
+#[test]
+fn a_restriction_is_compared_only_with_its_own_retired_blocks() {
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        let [joined, split] = create_split_line(10_000);
+        let result =
+            change_restricted_layout(&[split, joined], &[BlockId(0)], 2_000_000, RulesVersion::V3);
+        sender.send(result)
+    });
+    let timeout = std::time::Duration::from_secs(60);
+    assert_eq!(receiver.recv_timeout(timeout), Ok(Ok(())));
+}
+
+#[test]
+fn a_change_whose_searches_visit_too_many_branches_is_refused() {
+    // Short links become the sides of nested corners around their old positions. No side overlaps
+    // those positions, but the bounds of any two perpendicular sides do.
+    let create_links = |is_short: bool| {
+        create_tracks((0..10_000).map(move |index| {
+            let offset_m = 2 * (index / 2);
+            let mut track = match is_short {
+                true => [[20_000 + offset_m, 50_000], [20_001 + offset_m, 50_000]],
+                false => [[offset_m, offset_m], [100_000, offset_m]],
+            };
+            track
+                .iter_mut()
+                .for_each(|it| it.rotate_left(index as usize % 2));
+            track
+        }))
+    };
+    let layouts = [true, false].map(create_links);
+    let result = change_restricted_layout(&layouts, &[], 0, RulesVersion::V3);
+    assert_eq!(result, Err(ChangeRefusal::TooManyOverlappingLinks));
+}
+
 #[test]
 fn no_block_is_added_while_removed_track_is_restricted() {
     let blocks = [("A", 0..1), ("B", 1..2), ("C", 2..3)];
