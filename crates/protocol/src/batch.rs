@@ -101,6 +101,19 @@ impl Batch {
         )
     }
 
+    /// Returns a batch of the same version and parent with other `inputs`, and so another digest.
+    #[must_use]
+    pub fn with_inputs(&self, inputs: EncodedInputs) -> Self {
+        Self::from_fields(
+            self.parent,
+            self.id.view,
+            self.id.time_ms,
+            self.restart_nonces.clone(),
+            (self.aged_height, self.is_version_3),
+            inputs,
+        )
+    }
+
     fn from_fields(
         parent: BatchId,
         view: u64,

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use vumara_authority::{
     AuthorityEnd, BlockId, Command, CommandReply, Device, DispatcherId, Encoding, Layout, Obstacle,
-    Outcome, Request, Restriction, RestrictionId, SensorState, TrainId, TrainReply,
+    Outcome, Request, RequestRefusal, Restriction, RestrictionId, SensorState, TrainId, TrainReply,
 };
 use vumara_change::{ClusterCommand, ClusterReply, is_cluster_payload};
 use vumara_layout::{Replacement, list_successors};
@@ -265,7 +265,8 @@ impl<'a> EventDecoder<'a> {
                 if let Outcome::Accepted(AuthorityEnd::Obstructed {
                     obstacle: Obstacle::Held { holder },
                     ..
-                }) = reply.outcome
+                })
+                | Outcome::Refused(RequestRefusal::BlockHeld { holder, .. }) = reply.outcome
                 {
                     subjects.trains.push(holder);
                 }

@@ -1,19 +1,22 @@
 //! Who held a block at a time, and why.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
 use serde::Serialize;
 use vumara_authority::{
-    BlockId, BlockRecord, Command, CommandReply, HeldBlock, Layout, Passage, RestrictionRecord,
-    TrainId,
+    BlockId, BlockRecord, Command, CommandReply, DispatcherId, Encoding, HeldBlock, Layout,
+    Passage, RestrictionRecord, TrainId,
 };
 use vumara_execution::StateMachine;
-use vumara_protocol::BatchId;
+use vumara_protocol::input_codec::EncodedInputs;
+use vumara_protocol::{Batch, BatchId, Input, InputKind};
 
 use super::events::{EventDecoder, get_restricted_blocks};
 use super::{AuditLog, Event, EventDetail, EventFilter, Interval, ReplaySummary};
 use crate::format_time;
+use crate::log::SegmentReader;
 
 /// The state of a block after a batch, and the inputs that led to it.
 #[derive(Clone, Debug, Serialize)]
@@ -178,10 +181,19 @@ impl AuditLog {
             release: None,
             searched_from: summary.first_batch,
         };
+        let mut proposers = None;
         while !report.is_explained() {
             if let Some(event) = causes.pop() {
-                if let Some(grant_height) = report.add_earlier_cause(layout, block, event) {
+                if let Some(grant_height) = report.add_earlier_cause(
+                    layout,
+                    block,
+                    event,
+                    proposers.as_deref().unwrap_or_default(),
+                ) {
                     report.is_by_passage = self.has_passage(holder, block, grant_height)?;
+                }
+                if let ([confirmation], None) = (report.permit.as_slice(), &proposers) {
+                    proposers = Some(self.list_proposers(index, confirmation)?);
                 }
                 continue;
             }
@@ -211,6 +223,53 @@ impl AuditLog {
         let block = self.find_namesake(block, &state.configuration().layout);
         Ok((state.export_snapshot()?.passages.iter())
             .any(|passage| (Some(passage.train), Some(passage.block)) == (train, block)))
+    }
+
+    /// Returns the other dispatchers that had a live proposal of the command of `confirmation` when it
+    /// executed. An expired command gets the same reply as a live one, so only the state shows that.
+    /// The replay starts with the segment at `index`.
+    fn list_proposers(&self, index: usize, confirmation: &Event) -> Result<Vec<DispatcherId>> {
+        let EventDetail::Command {
+            dispatcher,
+            command,
+            ..
+        } = &confirmation.detail
+        else {
+            return Ok(Vec::new());
+        };
+        let height = confirmation.height;
+        let (_, mut state) = self.replay_from(index, |it| it.height < height, |_| Ok(()))?;
+        let batch = self.read_batch(index, height)?;
+        let mut inputs = batch.inputs().decode()?;
+        // All opens and reports execute before the commands, and requests and cluster commands after them.
+        let mut is_earlier = true;
+        inputs.retain(|input: &Input| match input.header.kind {
+            InputKind::Command => {
+                is_earlier &= Some(input.compute_digest()) != confirmation.input_digest;
+                is_earlier && Command::decode(input.payload()).is_ok()
+            }
+            kind => kind != InputKind::Request,
+        });
+        state.execute_batch(&batch.with_inputs(EncodedInputs::encode(&inputs)))?;
+        let proposals = state.export_snapshot()?.proposals.into_iter();
+        Ok(
+            (proposals.filter(|it| it.command == *command && it.dispatcher != *dispatcher))
+                .map(|proposal| proposal.dispatcher)
+                .collect(),
+        )
+    }
+
+    /// Reads the batch at `height` from the first segment, from `first_index` on, that has it.
+    fn read_batch(&self, first_index: usize, height: u64) -> Result<Arc<Batch>> {
+        for (file, _) in &self.segments[first_index..] {
+            let (mut reader, _) = SegmentReader::open(file, &self.config)?;
+            while let Some(run) = reader.read_intact_run()? {
+                if let Some(batch) = run.batches.into_iter().find(|it| it.id().height == height) {
+                    return Ok(batch);
+                }
+            }
+        }
+        bail!("the log lacks height={height}")
     }
 
     fn collect_causes(
@@ -244,8 +303,14 @@ impl HolderReport {
     }
 
     /// Adds `event`, which precedes all that were added before. Returns its height if it is the
-    /// grant, and on sight.
-    fn add_earlier_cause(&mut self, layout: &Layout, block: BlockId, event: Event) -> Option<u64> {
+    /// grant, and on sight. `proposers` are those of the confirmation in `permit`.
+    fn add_earlier_cause(
+        &mut self,
+        layout: &Layout,
+        block: BlockId,
+        event: Event,
+        proposers: &[DispatcherId],
+    ) -> Option<u64> {
         if event.released.contains(&self.block_name) && self.release.is_none() {
             self.release = Some(event.clone());
         }
@@ -276,16 +341,14 @@ impl HolderReport {
                         Event {
                             detail:
                                 EventDetail::Command {
-                                    command: confirmed,
-                                    dispatcher: confirmer,
-                                    ..
+                                    command: confirmed, ..
                                 },
                             ..
                         },
                     ] => {
                         matches!(reply, CommandReply::AwaitingConfirmation { .. })
                             && command == confirmed
-                            && dispatcher != confirmer
+                            && proposers.contains(dispatcher)
                     }
                     _ => false,
                 };

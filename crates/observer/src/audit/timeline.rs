@@ -17,6 +17,10 @@ use crate::log::{LABEL_TOLERANCE_MS, Label, SegmentReader};
 /// An idle cluster has one batch per period, which can exceed the tolerance without a pause.
 const MAX_TICK_MS: u64 = MAX_TICK_INTERVAL / 1_000 * 5 / 4;
 
+/// [`MAX_OPEN_TICKS`] and [`MAX_TICK_MS`] of the release that formed batches of version 2.
+const VERSION_2_OPEN_TICKS: u64 = 128;
+const VERSION_2_TICK_MS: u64 = 16 * 5 / 4;
+
 /// The batches from `first.height` to `last_height` were decided at unknown times from
 /// `first.time_ms` to `end_ms`.
 #[derive(Clone, Copy, Debug)]
@@ -64,6 +68,7 @@ struct PauseDetector {
     /// The batches that can have been undecided at that time. A tick with under 5 sets repeats the
     /// previous tick's label, so that time can be from any tick after the peak's parent.
     open_batches: VecDeque<BatchId>,
+    last_version_2_tick: Option<u64>,
 }
 
 impl PauseDetector {
@@ -83,7 +88,8 @@ impl PauseDetector {
             };
             self.peak = Some(batch);
             let parent = self.open_batches.back().filter(|_| !follows_gap);
-            let first_open_tick = get_first_open_tick(parent.map_or(batch.view, |it| it.view + 1));
+            let first_open_tick =
+                self.get_first_open_tick(parent.map_or(batch.view, |it| it.view + 1));
             while (self
                 .open_batches
                 .pop_front_if(|it| it.view < first_open_tick))
@@ -111,12 +117,17 @@ impl PauseDetector {
         max_jump_ms: u64,
     ) -> Option<Pause> {
         let is_overdue = |open: &BatchId| {
-            // The batches of an idle cluster are so far apart that an older one is always listed.
-            let tick_count = match open.view < get_first_open_tick(peak.view) {
-                true => batch.view.saturating_sub(open.view),
-                false => 0,
+            let tick_ms = if open.view < self.get_first_open_tick(peak.view) {
+                // The batches of an idle cluster are so far apart that an older one is always listed.
+                MAX_TICK_MS
+            } else if peak.view.saturating_sub(open.view) > MAX_OPEN_TICKS {
+                // The open ticks of version 2 exceed the tolerance without a pause.
+                VERSION_2_TICK_MS
+            } else {
+                0
             };
-            batch.time_ms - open.time_ms > max_jump_ms.max(tick_count.saturating_mul(MAX_TICK_MS))
+            let tick_count = batch.view.saturating_sub(open.view);
+            batch.time_ms - open.time_ms > max_jump_ms.max(tick_count.saturating_mul(tick_ms))
         };
         if !self.open_batches.iter().any(is_overdue) {
             return None;
@@ -143,14 +154,23 @@ impl PauseDetector {
             refused_end_ms: end_ms,
         })
     }
-}
 
-/// Returns the lowest tick that can have been undecided when `tick` was labelled. Version 1 decided
-/// one batch at a time.
-fn get_first_open_tick(tick: u64) -> u64 {
-    match tick < FIRST_TICK {
-        true => tick,
-        false => tick - MAX_OPEN_TICKS,
+    /// Returns how many earlier ticks can have been undecided when `tick` was labelled. Version 1 decided
+    /// one batch at a time. Version 2 also labelled ticks after its last batch, before the upgrade.
+    fn count_open_ticks(&self, tick: u64) -> u64 {
+        match self.last_version_2_tick {
+            _ if tick < FIRST_TICK => 0,
+            Some(last_tick)
+                if tick.saturating_sub(last_tick) < PERIOD_TICKS + VERSION_2_OPEN_TICKS =>
+            {
+                VERSION_2_OPEN_TICKS
+            }
+            _ => MAX_OPEN_TICKS,
+        }
+    }
+
+    fn get_first_open_tick(&self, tick: u64) -> u64 {
+        tick - self.count_open_ticks(tick)
     }
 }
 
@@ -182,7 +202,10 @@ impl AuditLog {
             .unwrap_or(self.segments[first_index].1.batch);
         let (mut first_height, mut last_batch, mut read_batch) = (None, None, last_near);
         let mut detector = PauseDetector::default();
-        self.visit_batch_ids(first_index, |batch, follows_gap| {
+        self.visit_batch_ids(first_index, |batch, follows_gap, is_version_2| {
+            if is_version_2 {
+                detector.last_version_2_tick = Some(batch.view);
+            }
             let label = Label::from(batch);
             if !self.is_before(label, interval) {
                 first_height.get_or_insert(batch.height);
@@ -208,7 +231,8 @@ impl AuditLog {
                 last_near = batch;
             }
             read_batch = batch;
-            batch.view <= last_near.view.saturating_add(PERIOD_TICKS)
+            let tick_count = PERIOD_TICKS.max(2 * detector.count_open_ticks(last_near.view));
+            batch.view <= last_near.view.saturating_add(tick_count)
                 || last_batch.is_some_and(|last| !detector.is_decided(last.height))
         })?;
         selection.first_height = first_height.unwrap_or(read_batch.height + 1);
@@ -220,18 +244,18 @@ impl AuditLog {
         Ok(selection)
     }
 
-    /// Passes each verified batch and snapshot once to `visit`, with whether a gap precedes it,
-    /// until that returns false.
+    /// Passes each verified batch and snapshot once to `visit`, with whether a gap precedes it and
+    /// whether it is of version 2, until that returns false.
     fn visit_batch_ids(
         &self,
         first_index: usize,
-        mut visit: impl FnMut(BatchId, bool) -> bool,
+        mut visit: impl FnMut(BatchId, bool, bool) -> bool,
     ) -> Result<()> {
         let mut last_height = None;
-        let mut visit_once = |batch: BatchId, follows_gap| {
+        let mut visit_once = |batch: BatchId, follows_gap, is_version_2| {
             let is_repeated = Some(batch.height) <= last_height;
             last_height = last_height.max(Some(batch.height));
-            is_repeated || visit(batch, follows_gap)
+            is_repeated || visit(batch, follows_gap, is_version_2)
         };
         let mut previous = None;
         for (file, _) in &self.segments[first_index..] {
@@ -239,13 +263,14 @@ impl AuditLog {
             if let Some(previous) = &previous {
                 super::check_succession(previous, &reader)?;
             }
-            if !visit_once(reader.last_batch, true) {
+            if !visit_once(reader.last_batch, true, reader.records.version == 2) {
                 return Ok(());
             }
             while let Some(run) = reader.read_intact_run()? {
                 for batch in &run.batches {
                     self.check_label(batch)?;
-                    if !visit_once(batch.id(), false) {
+                    let is_version_2 = !batch.is_version_1() && !batch.is_version_3();
+                    if !visit_once(batch.id(), false, is_version_2) {
                         return Ok(());
                     }
                 }

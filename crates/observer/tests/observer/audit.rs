@@ -1,6 +1,8 @@
 //! Questions about a log.
 
-use vumara_authority::{BlockId, Command, Encoding, Restriction, RestrictionId, TrainId};
+use vumara_authority::{
+    BlockId, Command, Encoding, Request, Restriction, RestrictionId, SegmentId, TrainId,
+};
 use vumara_observer::audit::{Event, EventDetail, EventFilter, Interval};
 use vumara_observer::{format_time, parse_time};
 
@@ -312,4 +314,68 @@ fn exports_the_commands_that_withdraw_a_permit_or_passage_on_a_block() {
         let later = expected.into_iter().filter(|it| *it >= from_height);
         assert_eq!(heights, Vec::from_iter(later), "from_height={from_height}");
     }
+}
+
+#[test]
+fn names_the_dispatcher_whose_proposal_was_live_at_the_confirmation() {
+    let permit = Command::PermitOnSight {
+        train: TrainId(0),
+        blocks: vec![BlockId(2)],
+    };
+    // The heights of the proposal, of an expired command, and of the confirmation by dispatcher 2.
+    for heights in [[14, 15, 16], [15, 16, 16], [16, 16, 16]] {
+        let mut chain = Chain::create();
+        chain.config.parameters.confirmation_window_ms = 5_000;
+        chain.build_batches(get_time_ms, |height| {
+            let mut inputs = crate::chain::list_on_sight_inputs(height);
+            inputs.retain(|input| input.header.device.0 < BLOCK_COUNT + 2);
+            for (index, command_height) in (0..).zip(heights) {
+                let device = BLOCK_COUNT + 2 + index;
+                if height == 1 {
+                    inputs.push(create_input(height, device, InputKind::Open, 0, &[]));
+                } else if height == command_height {
+                    let mut input =
+                        create_input(height, device, InputKind::Command, 0, &permit.encode());
+                    input.header.reference_height = if index == 1 { 1 } else { height - 1 };
+                    inputs.push(input);
+                }
+            }
+            inputs
+        });
+        chain.write_log(&[(0, 16), (15, 30)]);
+        let report = (chain.open_log().unwrap().find_holder(BlockId(2), None)).unwrap();
+        let dispatchers = report.permit.iter().map(|event| match event.detail {
+            EventDetail::Command { dispatcher, .. } => dispatcher.0,
+            _ => unreachable!(),
+        });
+        assert_eq!(Vec::from_iter(dispatchers), [0, 2], "heights={heights:?}");
+    }
+}
+
+#[test]
+fn exports_a_registration_that_the_train_obstructed() {
+    let mut chain = Chain::create();
+    chain.build_batches(get_time_ms, |height| {
+        let mut inputs = crate::chain::list_inputs(height);
+        inputs.retain(|input| height == 1 || input.header.device.0 <= BLOCK_COUNT);
+        let path = vec![SegmentId(0)];
+        let payload = Request::Register { path }.encode();
+        inputs.extend(
+            (height == 4)
+                .then(|| create_input(height, BLOCK_COUNT + 1, InputKind::Request, 0, &payload)),
+        );
+        inputs
+    });
+    chain.write_log(&[(0, 4)]);
+    let filter = EventFilter {
+        train: Some(TrainId(0)),
+        ..EventFilter::default()
+    };
+    let (log, mut heights) = (chain.open_log().unwrap(), Vec::new());
+    log.export_events(Interval::ALL, filter, |event| {
+        heights.push(event.height);
+        Ok(())
+    })
+    .unwrap();
+    assert_eq!(heights, [1, 3, 4]);
 }

@@ -184,6 +184,8 @@ pub struct Chain {
     /// The state after each height.
     pub images: BTreeMap<u64, SnapshotImage>,
     pub log_directory: PathBuf,
+    /// New batches up to this height are of version 2.
+    pub last_version_2_height: u64,
     _directory: TempDir,
 }
 
@@ -215,6 +217,7 @@ impl Chain {
             batches: Vec::new(),
             images: BTreeMap::new(),
             log_directory: directory.path().join("audit"),
+            last_version_2_height: 0,
             _directory: directory,
         };
         chain.set_epoch(0);
@@ -251,7 +254,7 @@ impl Chain {
         .unwrap();
         for (height, (tick, time_ms)) in (1..).zip(stamps) {
             let inputs = EncodedInputs::encode(&list_inputs(height));
-            let batch = Batch::with_aged_height(
+            let mut batch = Batch::with_aged_height(
                 state.last_batch(),
                 tick,
                 time_ms,
@@ -259,6 +262,9 @@ impl Chain {
                 Vec::new(),
                 inputs,
             );
+            if height <= self.last_version_2_height {
+                batch = batch.into_version_2();
+            }
             state.execute_batch(&batch).unwrap();
             self.batches.push(Arc::new(batch));
             self.images

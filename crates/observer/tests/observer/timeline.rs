@@ -251,3 +251,42 @@ fn verifies_a_log_whose_dispute_begins_after_the_step_of_a_pause() {
         );
     }
 }
+
+/// Writes 40 batches with 16 ms per tick, of version 2 up to `last_old_height`, and `pause_ms` after
+/// height 20. Also returns the label by height.
+fn write_upgraded_log(
+    ticks_per_batch: u64,
+    last_old_height: u64,
+    pause_ms: u64,
+) -> (Chain, impl Fn(u64) -> u64) {
+    let get_label = move |height| {
+        get_time_ms(0) + height * ticks_per_batch * 16 + pause_ms * u64::from(height > 20)
+    };
+    let mut chain = Chain::create();
+    chain.last_version_2_height = last_old_height;
+    let stamps = (1..=40).map(|height| (FIRST_TICK + height * ticks_per_batch, get_label(height)));
+    chain.build_stamped_batches(stamps, list_inputs);
+    chain.write_log(&[(0, 40)]);
+    (chain, get_label)
+}
+
+#[test]
+fn a_pause_under_version_2_covers_128_ticks() {
+    for (last_old_height, first_refused_height) in [(40, 12), (20, 12), (19, 12), (2, 18)] {
+        let (chain, get_label) = write_upgraded_log(16, last_old_height, 8_000);
+        let log = chain.open_log().unwrap();
+        assert_answered(&log, get_label(first_refused_height - 1), true);
+        assert_answered(&log, get_label(first_refused_height), false);
+        // Height 20 can have been open until 2 s after the label of height 22.
+        assert_answered(&log, get_label(23), true);
+    }
+}
+
+#[test]
+fn the_longest_ticks_of_version_2_are_no_pause() {
+    for ticks_per_batch in [16, 50, 64] {
+        let (chain, get_label) = write_upgraded_log(ticks_per_batch, 20, 0);
+        let log = chain.open_log().unwrap();
+        (2..30).for_each(|height| assert_answered(&log, get_label(height), true));
+    }
+}
