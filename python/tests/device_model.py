@@ -339,7 +339,10 @@ class TrainModel(DeviceModel):
             if (block.detection, described.detection) == (Detection.CLEAR, Detection.UNKNOWN):
                 described = replace(described, detection=Detection.CLEAR)
             self.blocks[index] = described
+        unknown_links = {link for link in held if held[link].detection is Detection.UNKNOWN}
+        retained_links = self.sight_links & unknown_links
         self.record_sight(self.blocks)
+        self.sight_links |= retained_links
 
     def record_sight(self, blocks):
         """Rule 12.1: `self.sight_links` are those in which the train runs on sight."""
@@ -388,7 +391,14 @@ class DispatcherModel(DeviceModel):
         self.command, self.executed = None, set()
         # A command waits until `waits_until_ms` for a height, which must be known by then.
         self.waits_until_ms = self.max_height = 0
-        self.answered_ms = None
+        self.answered_ms = self.answered_input = None
+
+    def answer_input(self):
+        sent = self.inputs[-1]
+        if self.command and sent.session == PROBE_SESSION and sent is not self.answered_input:
+            self.deliver_answer(sent, self.decide_input(sent))
+        else:
+            super().answer_input()
 
     def call_application(self):
         encoding = encode_value(commands.Command, commands.Lift(self.now_ms))
@@ -412,6 +422,7 @@ class DispatcherModel(DeviceModel):
         return encode_value(commands.CommandReply, commands.Applied())
 
     def handle_answer(self, sent, outcome, height, _):
+        self.answered_input = sent
         sent_ms = next(call[0] for call in self.calls if sent in call[3])
         # Only an input that was sent at most 1 s before the command's call can date the command.
         if sent_ms + 1_000 >= self.waits_until_ms - 7_000:

@@ -324,6 +324,19 @@ def test_train_stays_on_sight_in_a_permitted_block_that_becomes_occupied(train, 
     assert flags == [False, expected, False, False]
 
 
+@pytest.mark.parametrize(("later_state", "expected"), [(CEILING, True), ({}, False)])
+def test_open_that_hides_an_old_clear_does_not_end_on_sight_movement(train, later_state, expected):
+    certify_input(train, encode_reply(changes={2: PERMIT}))
+    train.reopen_session()
+    certify_input(train, outcome=SessionOutcome.SESSION_MISMATCH, session=1)
+    certify_input(train, encode_reply(Described(), changes={2: {"detection": Detection.UNKNOWN}}))
+    assert train.get_permitted_path([2])[0].is_on_sight
+    assert get_permitted_segments(train) == [0]
+    train.send_move(PATH)
+    certify_input(train, encode_reply(changes={2: later_state}))
+    assert train.get_permitted_path([2])[0].is_on_sight == expected
+
+
 def test_restriction_in_a_refusal_is_obeyed(train):
     certify_input(train, encode_reply())
     train.send_move(PATH)

@@ -136,7 +136,12 @@ class Train(Device):
 
 
 def _update_block(usable: HeldBlock, described: HeldBlock) -> HeldBlock:
-    """An open shows no block as clear, so a block stays as clear as the last request showed it."""
+    """An open shows no block as clear, so a block stays as clear as the last request showed it.
+
+    A hidden `CLEAR` also hides a permit, so an unknown block stays on sight.
+    """
+    if usable.is_on_sight and described.detection is Detection.UNKNOWN:
+        described = replace(described, is_on_sight=True)
     is_hidden = (usable.detection, described.detection) == (Detection.CLEAR, Detection.UNKNOWN)
     detection = Detection.CLEAR if is_hidden else described.detection
     return _derive_on_sight(replace(described, segment=usable.segment, detection=detection), usable)

@@ -90,7 +90,8 @@ impl Permission {
     /// Adopts the certified `reply` to an open, which adds no block.
     ///
     /// It shows no block as clear, so a block stays as clear as the last request's reply showed it:
-    /// the train could have relied on that just as long without the open.
+    /// the train could have relied on that just as long without the open. A hidden `Clear` also hides a
+    /// permit, so an `Unknown` block stays on sight.
     pub(crate) fn adopt_description(&mut self, reply: TrainReply) {
         let update_block = |relied: &HeldBlock| {
             let held = find_block(&reply.authority, relied.segment)?;
@@ -101,6 +102,8 @@ impl Permission {
             let held = HeldBlock {
                 segment: relied.segment,
                 detection,
+                is_on_sight: held.is_on_sight
+                    || (relied.is_on_sight && held.detection == Detection::Unknown),
                 ..*held
             };
             Some(derive_on_sight(held, Some(relied)))

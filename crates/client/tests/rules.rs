@@ -191,6 +191,40 @@ fn train_stays_on_sight_in_a_permitted_block_that_becomes_occupied() {
 }
 
 #[test]
+fn open_that_hides_an_old_clear_does_not_end_on_sight_movement() {
+    use Detection::{Clear, Occupied, Unknown};
+    for (later_state, expected) in [((Occupied, Some(40)), true), ((Clear, None), false)] {
+        let mut mock = MockCluster::new();
+        let train = mock.add_train(0);
+        let is_on_sight = |mock: &MockCluster| {
+            (mock.client).get_permitted_blocks(mock.now, train, |it| it.0 == 2)[0].is_on_sight
+        };
+        let mut reply = create_grant(&[0, 2]);
+        (reply.authority[1].detection, reply.authority[1].is_on_sight) = (Unknown, true);
+        mock.request_path(train, &[0, 2]);
+        mock.answer_last_input(&reply);
+
+        let keys = derive_keys(ROSTER.sensor_count, 1);
+        (mock
+            .client
+            .replace_keys(mock.now, DeviceHandle::Train(train), keys))
+        .unwrap();
+        mock.state_session(0);
+        (reply.outcome, reply.authority[1].is_on_sight) = (Outcome::Described, false);
+        mock.answer_last_input(&reply);
+        assert!(is_on_sight(&mock));
+        assert_eq!(list_permitted_segments(&mock, train, &[0]), [0]);
+
+        let mut reply = create_grant(&[0, 2]);
+        let held = &mut reply.authority[1];
+        (held.detection, held.speed_limit_kmh) = later_state;
+        mock.request_path(train, &[0, 2]);
+        mock.answer_last_input(&reply);
+        assert_eq!(is_on_sight(&mock), expected);
+    }
+}
+
+#[test]
 fn dispatcher_has_one_command_at_a_time() {
     let mut mock = MockCluster::new();
     let device = ROSTER.device_count() - 1;
