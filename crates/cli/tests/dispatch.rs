@@ -389,6 +389,23 @@ fn each_part_of_a_closure_states_the_height_of_its_check() {
 }
 
 #[test]
+fn a_repeated_closure_checks_the_parts_that_were_already_imposed() {
+    let cluster = start_cluster(4_100, 4);
+    cluster.grant_path();
+    let line = "close --prefix B --id 10";
+    assert_output(&cluster, line, 0, "NOT YET IN FORCE");
+    assert_output(&cluster, "lift 11", 0, "Applied");
+    let expected = "Already imposed 10: closure of 4096 blocks, by dispatcher 0, NOT YET IN FORCE: \
+                    a train still holds one of its blocks at height ";
+    assert_output(&cluster, line, REFUSED, expected);
+    let text = assert_output(&cluster, &format!("--json {line}"), REFUSED, "");
+    let document: Value = serde_json::from_str(&text).unwrap();
+    for (index, expected) in ["held", "unknown"].into_iter().enumerate() {
+        assert_eq!(document["results"][index]["track"]["state"], expected);
+    }
+}
+
+#[test]
 fn a_closure_s_parts_are_checked_again_and_those_certificates_are_saved() {
     let cluster = start_cluster(4_100, 4);
     let key_file = cluster.directory.get_sensor_key_file();

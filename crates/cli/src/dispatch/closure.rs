@@ -44,17 +44,16 @@ pub fn check_closures(
     }
 }
 
-/// Asks for the state of the track if `exchange` imposed or showed a closure.
+/// Asks for the state of the track if `exchange` imposed, repeated or showed a closure.
 /// `printed_blocks` are the blocks that the output lists for it.
 fn check_closure(
     console: &mut Console,
     exchange: &Exchange,
     printed_blocks: &[BlockId],
 ) -> Option<ClosureCheck> {
-    let (CommandReply::Imposed(summary) | CommandReply::Restriction { summary, .. }) =
-        &exchange.reply
-    else {
-        return None;
+    let summary = match exchange.reply {
+        CommandReply::Imposed(summary) | CommandReply::Restriction { summary, .. } => summary,
+        _ => exchange.earlier_closure?,
     };
     if summary.kind != RestrictionKind::Closure {
         return None;

@@ -6,7 +6,7 @@ use std::ops::Range;
 use anyhow::{Context, Result};
 use vumara_authority::{
     BlockId, Command, CommandRefusal, CommandReply, DispatcherId, MAX_RESTRICTION_BLOCK_COUNT,
-    Restriction, RestrictionId,
+    Restriction, RestrictionId, RestrictionKind, RestrictionSummary,
 };
 use vumara_layout::{Layout, LayoutMapping, list_removed_blocks, list_successors};
 use vumara_observer::audit::get_restricted_blocks;
@@ -202,11 +202,17 @@ impl Order {
                 // A repeated command continues where the reply to an earlier one was lost.
                 CommandReply::Refused(CommandRefusal::IdentifierInUse) => {
                     match read_restriction(session, id)? {
-                        Some((owner, _)) if owner != session.console.dispatcher => {
-                            progress.foreign_restriction = Some((id, owner));
+                        Some((summary, _)) if summary.owner != session.console.dispatcher => {
+                            progress.foreign_restriction = Some((id, summary.owner));
                             return Ok(false);
                         }
-                        Some((_, stored)) if stored == restriction => {}
+                        Some((summary, stored)) if stored == restriction => {
+                            if summary.kind == RestrictionKind::Closure
+                                && let Some(exchange) = session.exchanges.last_mut()
+                            {
+                                exchange.earlier_closure = Some(summary);
+                            }
+                        }
                         _ => return Ok(false),
                     }
                 }
@@ -293,17 +299,16 @@ fn follow_retired_blocks(
     Ok(blocks)
 }
 
-/// Returns the owner too.
 fn read_restriction(
     session: &mut Session,
     id: RestrictionId,
-) -> Result<Option<(DispatcherId, Restriction)>> {
+) -> Result<Option<(RestrictionSummary, Restriction)>> {
     Ok(
         match session.send_query(&Command::ShowRestriction { id })? {
             CommandReply::Restriction {
                 summary,
                 restriction,
-            } => Some((summary.owner, restriction)),
+            } => Some((summary, restriction)),
             _ => None,
         },
     )

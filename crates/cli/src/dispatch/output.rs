@@ -80,8 +80,15 @@ impl Report<'_> {
         let mut lines: Vec<_> = (self.exchanges.iter().zip(tracks.clone()))
             .flat_map(|(exchange, track)| {
                 let mut lines = self.describe_exchange(exchange, track.map(|it| it.reply));
+                let mut summary_index = 0;
+                if let Some(summary) = &exchange.earlier_closure {
+                    summary_index = lines.len();
+                    let summary = self.describe_summary(summary, track.map(|it| it.reply));
+                    lines.push(format!("Already imposed {summary}"));
+                }
                 if let Some(track) = track.filter(|_| has_several_heights) {
-                    lines[0] += &format!(" at height {}", track.certificate.answer.height);
+                    lines[summary_index] +=
+                        &format!(" at height {}", track.certificate.answer.height);
                 }
                 lines
             })

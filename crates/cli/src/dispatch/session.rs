@@ -1,6 +1,6 @@
 //! Sends commands, and keeps their certified replies.
 
-use vumara_authority::{BlockId, Command, CommandReply};
+use vumara_authority::{BlockId, Command, CommandReply, RestrictionSummary};
 use vumara_client::{Certified, ClientError};
 use vumara_protocol::AnswerCertificate;
 
@@ -12,6 +12,8 @@ pub struct Exchange {
     pub certificate: AnswerCertificate,
     /// The blocks of an imposed stop, if the console's layout was outdated when it was sent.
     pub stored_blocks: Option<Vec<BlockId>>,
+    /// The closure that refused the command, if it counts as that part of the order.
+    pub earlier_closure: Option<RestrictionSummary>,
 }
 
 pub struct Session {
@@ -43,6 +45,7 @@ impl Session {
             reply,
             certificate,
             stored_blocks: None,
+            earlier_closure: None,
         });
         Ok(())
     }
