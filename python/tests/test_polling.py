@@ -1,11 +1,19 @@
 """An application that polls its client once per control cycle."""
 
+import random
 import selectors
 
 import pytest
-from mock_replicas import CLUSTER, ManualClock, derive_keys, sign_answer
+from mock_replicas import (
+    CLUSTER,
+    ManualClock,
+    certify_input,
+    create_context,
+    derive_keys,
+    sign_answer,
+)
 
-from vumara import Client, SensorState
+from vumara import Client, Sensor, SensorState
 
 
 class ImmediateReplica:
@@ -52,3 +60,22 @@ def test_clear_stays_fresh_for_a_client_that_has_warmed_up(cycle_ms, reports_fir
             assert clock.now_ms < 15_000 or age_ms <= client._heights.warm_up_ms
             for call in calls if reports_first else reversed(calls):
                 call()
+
+
+@pytest.mark.parametrize("cycles_ms", [[250], [660], [900], [999], range(1, 1_000)])
+def test_clear_of_a_gateway_that_waits_and_sleeps_stays_fresh_after_the_warm_up(cycles_ms):
+    clock, generator, stored_height = ManualClock(), random.Random(0), 0
+    context = create_context(clock)
+    states = (SensorState.CLEAR, SensorState.OCCUPIED)
+    clear, occupied = sensors = [Sensor(context, derive_keys(block)) for block in range(2)]
+    for _ in range(200):
+        for sensor, state in zip(sensors, states, strict=True):
+            sensor.report_state(state)
+        if occupied.has_unsent_renewal:
+            occupied.send_renewal()
+        for sensor in sensors:
+            while sent := sensor.poll_transmission():
+                stored_height = sent.reference_height if sensor is clear else stored_height
+                certify_input(sensor, height=clock.now_ms)
+        clock.now_ms += generator.choice(cycles_ms)
+        assert clock.now_ms - stored_height <= context.heights.warm_up_ms

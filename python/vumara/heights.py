@@ -18,8 +18,11 @@ class CertifiedHeights:
         self.newest_sent_ms: int | None = None
         """When the latest answered input was first sent. `newest_height` was decided later."""
         self._probed_ms: int | None = None
-        # When an answer last arrived while the window had none. Its height may be as new as that.
+        # When an answer last arrived while the window had none, or after an outage, in which no
+        # sensor may have been able to report.
         self._resumed_ms = 0
+        # Of the last answer. Only an increase shows an outage, since the link may be slow.
+        self._latency_ms = 0
         # (first_sent_ms, height) of answered inputs. Both ascend.
         self._answered: deque[tuple[int, int]] = deque()
 
@@ -29,7 +32,12 @@ class CertifiedHeights:
         """How long after an observation a sensor may still learn the height that dates it."""
         # Clock readings are truncated, so both limits are exclusive.
         self._window_ms = cluster.report_max_age_ms * 7 // 8
-        self.warm_up_ms = cluster.report_interval_ms + self.observation_lifetime_ms
+        # A report's height can be `share_ms` old when it is sent, and the next report waits for the
+        # application's next call. The warm-up must fit in the window.
+        share_ms = self.observation_lifetime_ms
+        min_warm_up_ms = cluster.report_interval_ms + share_ms
+        call_delay_ms = min(share_ms, max(0, self._window_ms - min_warm_up_ms - share_ms))
+        self.warm_up_ms = min_warm_up_ms + call_delay_ms
         self._refresh_ms = max(self._window_ms - self.warm_up_ms, self.observation_lifetime_ms)
 
     def record_answer(self, now_ms: int, first_sent_ms: int, height: int) -> None:
@@ -40,8 +48,10 @@ class CertifiedHeights:
             self._answered.clear()
             self.newest_height = 0
         self._discard_expired(now_ms)
-        if not self._answered:
+        latency_ms = now_ms - first_sent_ms
+        if not self._answered or latency_ms > self._latency_ms + self.observation_lifetime_ms:
             self._resumed_ms = now_ms
+        self._latency_ms = latency_ms
         if self.newest_sent_ms is None or first_sent_ms > self.newest_sent_ms:
             self.newest_sent_ms = first_sent_ms
         if height > self.newest_height:

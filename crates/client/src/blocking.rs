@@ -266,7 +266,7 @@ impl TrainClient {
     }
 
     /// Serves the connections for `duration`. A train that requests less often than every
-    /// `report_max_age_ms` / 2 must wait with this, or it cannot prove any report fresh.
+    /// 7/16 of `report_max_age_ms` must wait with this, or it cannot prove every report fresh.
     pub fn run_for(&mut self, duration: Duration) -> Result<(), ClientError> {
         let (driver, deadline) = (&mut self.driver, compute_deadline(duration));
         while read_monotonic_us() < deadline {

@@ -28,8 +28,11 @@ pub(crate) struct CertifiedHeights {
     newest_certified_us: Micros,
     /// When the latest answered input was first sent, even if that is before the window.
     newest_sent_us: Micros,
-    /// When an answer last arrived while the window had none. Its height may be as new as that.
+    /// When an answer last arrived while the window had none, or after an outage, in which no sensor
+    /// may have been able to report.
     resumed_us: Micros,
+    /// How long the last answer took. Only an increase shows an outage, since the link may be slow.
+    latency_us: Micros,
     /// `(first_sent_us, height)` of answered inputs within the window. Both ascend.
     answered: VecDeque<(Micros, u64)>,
 }
@@ -37,15 +40,21 @@ pub(crate) struct CertifiedHeights {
 impl CertifiedHeights {
     pub(crate) fn new(parameters: &Parameters) -> Self {
         let max_age_us = parameters.report_max_age_ms.saturating_mul(1000);
+        let share_us = max_age_us / SENSOR_SHARE_DIVISOR;
+        let window_us = max_age_us - share_us;
+        // A report's height can be `share_us` old when it is sent.
+        let min_span_us = parameters.report_interval_ms.saturating_mul(1000) + share_us;
+        // The next report waits for the application's next call. The span must fit in the window.
+        let call_delay_us = share_us.min(window_us.saturating_sub(min_span_us + share_us));
         Self {
-            observation_lifetime_us: max_age_us / SENSOR_SHARE_DIVISOR,
-            window_us: max_age_us - max_age_us / SENSOR_SHARE_DIVISOR,
-            span_us: parameters.report_interval_ms.saturating_mul(1000)
-                + max_age_us / SENSOR_SHARE_DIVISOR,
+            observation_lifetime_us: share_us,
+            window_us,
+            span_us: min_span_us + call_delay_us,
             newest_height: 0,
             newest_certified_us: 0,
             newest_sent_us: 0,
             resumed_us: 0,
+            latency_us: 0,
             answered: VecDeque::new(),
         }
     }
@@ -68,9 +77,13 @@ impl CertifiedHeights {
             self.answered.clear();
             self.newest_height = 0;
         }
-        if (self.answered.back()).is_none_or(|last| last.0 + self.window_us < now) {
+        let latency_us = now.saturating_sub(first_sent_us);
+        if latency_us > self.latency_us + self.observation_lifetime_us
+            || (self.answered.back()).is_none_or(|last| last.0 + self.window_us < now)
+        {
             self.resumed_us = now;
         }
+        self.latency_us = latency_us;
         self.newest_sent_us = self.newest_sent_us.max(first_sent_us);
         if height > self.newest_height {
             (self.newest_height, self.newest_certified_us) = (height, now);
@@ -145,11 +158,23 @@ mod tests {
     use super::*;
 
     #[test]
+    fn outage_restarts_the_warm_up_and_a_constant_latency_does_not() {
+        for latency_us in [1_500_000, 2_900_000] {
+            let mut heights = CertifiedHeights::new(&Parameters::default());
+            let resumed_us = 500_000 + latency_us;
+            heights.record_answer(10_000, 0, 10);
+            heights.record_answer(resumed_us, 500_000, 11);
+            heights.record_answer(resumed_us + latency_us, resumed_us, 12);
+            assert!(!heights.spans_report_interval(resumed_us + heights.span_us - 1));
+            assert!(heights.spans_report_interval(resumed_us + heights.span_us));
+        }
+    }
+
+    #[test]
     fn warm_up_counts_from_a_late_first_answer() {
         let mut heights = CertifiedHeights::new(&Parameters::default());
         // The second input follows a pause that is longer than the window.
-        for (sent_us, height) in [(0, 10), (20_000_000, 20)] {
-            let answered_us = sent_us + heights.span_us;
+        for (sent_us, answered_us, height) in [(0, 2_900_000, 10), (20_000_000, 20_900_000, 20)] {
             heights.record_answer(answered_us, sent_us, height);
             heights.record_answer(answered_us + 2, answered_us + 1, height + 1);
             assert!(!heights.spans_report_interval(answered_us + heights.span_us - 1));

@@ -261,3 +261,17 @@ fn height_that_waited_for_a_poll_is_as_old_as_its_input() {
         mock.now += 900 * MS;
     }
 }
+
+#[test]
+fn warm_up_outlasts_an_unrepeated_height_and_a_late_report() {
+    let (mut gateway, mut reader) = (MockCluster::new(), MockCluster::new());
+    let sensor = gateway.add_sensor(0);
+    // The reader's first height is just above the one that the gateway has.
+    reader.add_train(0);
+    gateway.now += 990 * MS;
+    gateway.client.report_state(gateway.now, sensor, Clear);
+    acknowledge_at_height(&mut gateway, 500);
+    assert_eq!(gateway.get_last_input().header.reference_height, 10);
+    // With a control cycle of 990 ms, the next report is due in the third cycle.
+    assert!(reader.client.is_warming_up(gateway.now + 3 * 990 * MS));
+}
