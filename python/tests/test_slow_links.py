@@ -2,13 +2,14 @@
 
 import selectors
 from collections import deque
+from types import SimpleNamespace
 
 import pytest
 from mock_replicas import CLUSTER, certify_input
 from test_seals import MockCluster, MockSocket
 
 from vumara import SensorState, commands
-from vumara.wire import FrameType, pop_frame
+from vumara.wire import FrameType, SessionOutcome, pop_frame
 
 
 @pytest.fixture(autouse=True)
@@ -26,8 +27,43 @@ def read_frame_types(mock):
     return [frame[0] for frame in iter(lambda: pop_frame(output), None)]
 
 
-def test_input_is_not_resent_while_the_queues_grow_and_is_resent_once_they_have_drained():
+def start_command_with_probe(mock):
+    certify_input(mock.device)
+    mock.clock.now_ms += 1_500
+    mock.device.send_command(commands.Lift(1))
+
+
+def test_probe_of_a_command_is_resent_like_an_input_and_its_late_answer_counts():
+    mock = MockCluster(is_sensor=False)
+    start_command_with_probe(mock)
+    probe, start_ms, resend_times_ms = mock.device.poll_probe(), mock.clock(), []
+    for elapsed_ms in range(0, 6_500, 50):
+        mock.clock.now_ms = start_ms + elapsed_ms
+        if mock.device.poll_probe():
+            resend_times_ms.append(elapsed_ms)
+    assert resend_times_ms == list(range(250, 6_500, 500))
+    outcome = SessionOutcome.SESSION_MISMATCH
+    certify_input(mock.device, sent=probe, outcome=outcome, session=1, height=500)
+    assert mock.device.poll_transmission().reference_height == 500
+
+
+def test_probe_of_a_command_is_resent_after_a_hello():
+    mock, queued = MockCluster(is_sensor=False), []
+    start_command_with_probe(mock)
+    probe = mock.device.poll_probe()
+    connection = SimpleNamespace(queue_input=lambda sent, *_: queued.append(sent))
+    mock.client._handle_frame(connection, FrameType.HELLO, b"")
+    assert queued == [probe]
+
+
+@pytest.mark.parametrize("is_probe", [False, True])
+def test_input_is_not_resent_while_the_queues_grow_and_is_resent_once_they_have_drained(
+    is_probe, monkeypatch
+):
     mock, queue, frame_types = MockCluster(is_sensor=False), deque(), []
+    if is_probe:
+        monkeypatch.setattr("vumara.dispatcher.MAX_HEIGHT_WAIT_MS", 60_000)
+        start_command_with_probe(mock)
     read_frame_types(mock)
     for step in range(400):
         mock.clock.now_ms += 50

@@ -217,9 +217,8 @@ class Client:
             for sent in filter(None, inputs):
                 for connection in self._connections:
                     connection.queue_input(sent, device.keys, now_ms)
-            is_resend_delayed |= (
-                device.pending is not None and device.pending.next_send_ms <= now_ms
-            )
+            awaited = device.awaited_input
+            is_resend_delayed |= awaited is not None and awaited.next_send_ms <= now_ms
         for connection in self._connections:
             if is_resend_delayed:
                 connection.request_seal(now_ms)
@@ -284,8 +283,8 @@ class Client:
     def _handle_frame(self, connection: Connection, frame_type: int, body: bytes) -> None:
         if frame_type == FrameType.HELLO:
             for device in self._devices.values():
-                if device.pending is not None:
-                    connection.queue_input(device.pending.input, device.keys, self._clock())
+                if awaited := device.awaited_input:
+                    connection.queue_input(awaited.input, device.keys, self._clock())
         elif frame_type == FrameType.LINK:
             self._handle_link(connection, int.from_bytes(body[:4], "little"), body[4:])
         elif addressee := self._devices.get(int.from_bytes(body[:4], "little")):

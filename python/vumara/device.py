@@ -88,6 +88,11 @@ class Device(ABC):
         return self.pending is not None or (self.is_open and self._is_deferred)
 
     @property
+    def awaited_input(self) -> PendingInput | None:
+        """What is resent until it is answered: `pending`, or a probe that a command waits for."""
+        return self.pending
+
+    @property
     def is_idle(self) -> bool:
         """Whether the session is open and the newest input has a certified answer."""
         return self.is_open and not self.is_waiting
@@ -134,7 +139,10 @@ class Device(ABC):
 
         It is not resent within `min_interval_ms` of its last transmission.
         """
-        now_ms, pending = self._clock(), self.pending
+        return self._poll_input(self.pending, min_interval_ms)
+
+    def _poll_input(self, pending: PendingInput | None, min_interval_ms: int) -> Input | None:
+        now_ms = self._clock()
         if pending is None or now_ms < pending.next_send_ms:
             return None
         if pending.last_sent_ms is not None and now_ms < pending.last_sent_ms + min_interval_ms:

@@ -12,7 +12,6 @@ MAX_HEIGHT_AGE_MS = 1_000
 """The confirmation window starts at a command's reference height, so an older one needs a probe."""
 MAX_HEIGHT_WAIT_MS = 7_000
 """A command that has waited this long takes the height of its call, so that the wait counts."""
-FIRST_PROBE_INTERVAL_MS = 250
 CONFIRMED_COMMANDS = (
     commands.Lift,
     commands.PermitOnSight,
@@ -38,7 +37,11 @@ class Dispatcher(Device):
         # Of the newest command, if it is one of `CONFIRMED_COMMANDS`.
         self._called_ms: int | None = None
         self._known_height = 0
-        self._height_probe_at_ms = 0
+
+    @property
+    def awaited_input(self) -> PendingInput | None:
+        """The pending input, or the probe that a command waits for."""
+        return self._probe if self._is_awaiting_probe() else self.pending
 
     def send_command(self, command: Command) -> None:
         """Send `command`, once the previous one has a reply or `reopen_session` abandoned it."""
@@ -46,8 +49,11 @@ class Dispatcher(Device):
             raise CommandPendingError(f"command={self._pending_command!r} has no reply yet")
         payload, now_ms = encode_value(Command, command, "command"), self._clock()
         self._called_ms = now_ms if isinstance(command, CONFIRMED_COMMANDS) else None
-        self._known_height, self._height_probe_at_ms = self._heights.newest_height, now_ms
+        self._known_height = self._heights.newest_height
         self._submit_input(payload)
+        if self._is_awaiting_probe():
+            # An earlier probe may be too old to date the command.
+            self._probe = None
         self._pending_command = command
         self.reply = None
 
@@ -63,15 +69,13 @@ class Dispatcher(Device):
 
     def poll_probe(self, delay_ms: int = 0) -> Input | None:
         """Return a probe to send to all replicas, also for a command that awaits a height."""
-        if self._called_ms is None or not (self.is_open and self._is_deferred):
+        if not self._is_awaiting_probe():
             return super().poll_probe(delay_ms)
-        now_ms = self._clock()
-        if now_ms < self._height_probe_at_ms:
-            return None
-        # The interval doubles, so that a probe outlasts the round trip before the next replaces it.
-        self._height_probe_at_ms = now_ms + max(now_ms - self._called_ms, FIRST_PROBE_INTERVAL_MS)
-        self._probe = self._create_open(PROBE_SESSION)
-        return self._probe.input
+        self._probe = self._probe or self._create_open(PROBE_SESSION)
+        return self._poll_input(self._probe, delay_ms)
+
+    def _is_awaiting_probe(self) -> bool:
+        return self._called_ms is not None and self.is_open and self._is_deferred
 
     def _is_awaiting_height(self) -> bool:
         now_ms, certified_ms = self._clock(), self._heights.certified_ms

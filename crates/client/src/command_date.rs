@@ -13,16 +13,12 @@ use crate::heights::CertifiedHeights;
 const MAX_HEIGHT_AGE_US: Micros = 1_000_000;
 /// How long after the call a command may still take a new height.
 pub const MAX_WAIT_US: Micros = 7_000_000;
-/// Later intervals double, so that a probe outlasts the round trip before the next replaces it.
-const FIRST_PROBE_INTERVAL_US: Micros = 250_000;
 
 #[derive(Clone, Copy)]
 pub(crate) struct CommandDate {
     called_us: Micros,
     /// The newest height at `called_us`, or one that was known within [`MAX_WAIT_US`] of it.
     known_height: u64,
-    /// When a command that has no height yet needs the next probe, or ends its wait.
-    pub(crate) next_check_us: Micros,
 }
 
 impl CommandDate {
@@ -36,7 +32,6 @@ impl CommandDate {
             } else {
                 heights.get_newest_height()
             },
-            next_check_us: now,
         }
     }
 
@@ -62,7 +57,7 @@ impl CommandDate {
 
     /// Returns the reference height for a transmission at `now`, or `None` to wait for a probe.
     pub(crate) fn find_height(&self, now: Micros, heights: &CertifiedHeights) -> Option<u64> {
-        if now >= self.called_us + MAX_WAIT_US {
+        if now >= self.get_deadline() {
             return Some(self.known_height);
         }
         // A delayed answer carries a height that can be as old as its input.
@@ -71,15 +66,8 @@ impl CommandDate {
         is_recent.then(|| heights.get_newest_height())
     }
 
-    /// Returns whether the caller must send a probe.
-    pub(crate) fn claim_probe(&mut self, now: Micros) -> bool {
-        let is_due = now >= self.next_check_us;
-        if is_due {
-            let interval_us = now
-                .saturating_sub(self.called_us)
-                .max(FIRST_PROBE_INTERVAL_US);
-            self.next_check_us = (now + interval_us).min(self.called_us + MAX_WAIT_US);
-        }
-        is_due
+    /// Returns when the command stops waiting for a height.
+    pub(crate) fn get_deadline(&self) -> Micros {
+        self.called_us + MAX_WAIT_US
     }
 }

@@ -101,6 +101,8 @@ pub(crate) struct Session<T> {
     pub(crate) outstanding: SmallVec<[Outstanding<T>; 1]>,
     /// The newest probe, until it is answered. It changes no state, so no event reports it.
     pub(crate) probe: Option<Box<Outstanding<T>>>,
+    /// The next input waits for `probe`, which is therefore resent like an outstanding input.
+    is_probe_awaited: bool,
     unanswered_check_count: u8,
     pub(crate) status: SessionStatus,
     /// The newest input has been sent more than once.
@@ -135,6 +137,7 @@ impl<T: Tally> Session<T> {
         Self {
             outstanding: SmallVec::new(),
             probe: None,
+            is_probe_awaited: false,
             unanswered_check_count: 0,
             status: SessionStatus::Closed,
             is_resent: false,
@@ -238,6 +241,12 @@ impl<T: Tally> Session<T> {
             ticket,
             input,
         });
+        self.is_probe_awaited = false;
+        self.schedule_resend(now, priority, outbox);
+    }
+
+    #[inline]
+    fn schedule_resend(&mut self, now: Micros, priority: Priority, outbox: &mut Outbox) {
         self.is_resent = false;
         self.last_sent_us = now;
         if !std::mem::replace(&mut self.is_in_resend_queue[priority as usize], true) {
@@ -246,7 +255,8 @@ impl<T: Tally> Session<T> {
     }
 
     fn find_newest_input(&self, priority: Priority) -> Option<&Input> {
-        let newest = self.outstanding.last().map(|newest| &newest.input);
+        let awaited_probe = self.probe.as_deref().filter(|_| self.is_probe_awaited);
+        let newest = (self.outstanding.last().or(awaited_probe)).map(|newest| &newest.input);
         newest.filter(|input| Priority::of(&input.header) == priority)
     }
 
@@ -300,6 +310,7 @@ impl<T: Tally> Session<T> {
         // Inputs that supersede each other are never due.
         if self.unanswered_check_count >= PROBE_CHECK_COUNT
             && self.status == SessionStatus::Open
+            && !self.is_probe_awaited
             && outbox.probe_budget.try_spend(now, self.is_taken_over)
         {
             self.send_probe(now, outbox);
@@ -326,6 +337,15 @@ impl<T: Tally> Session<T> {
             first_sent_us: now,
         }));
         self.unanswered_check_count = 0;
+    }
+
+    /// Sends a probe that is resent until it is answered or an input follows, unless there is one.
+    pub(crate) fn await_probe(&mut self, now: Micros, outbox: &mut Outbox) {
+        if !self.is_probe_awaited || self.probe.is_none() {
+            self.send_probe(now, outbox);
+            self.is_probe_awaited = true;
+            self.schedule_resend(now, Priority::Urgent, outbox);
+        }
     }
 
     /// Returns whether another process has had a session since this client's last one, given a

@@ -120,17 +120,17 @@ impl SignedDevice {
             self.deferred_payload.is_some() && self.session.status == SessionStatus::Open;
         self.command_date
             .filter(|_| is_waiting)
-            .map(|date| date.next_check_us)
+            .map(|date| date.get_deadline())
     }
 
     /// Returns `None` while the deferred command waits for the answer to a probe.
     fn obtain_reference_height(&mut self, now: Micros, outbox: &mut Outbox) -> Option<u64> {
-        let Some(date) = &mut self.command_date else {
+        let Some(date) = &self.command_date else {
             return Some(outbox.heights.find_oldest_height(now));
         };
         let height = date.find_height(now, &outbox.heights);
-        if height.is_none() && date.claim_probe(now) {
-            self.session.send_probe(now, outbox);
+        if height.is_none() {
+            self.session.await_probe(now, outbox);
         }
         height
     }

@@ -5,7 +5,7 @@ mod support;
 use support::*;
 use vumara_authority::{Command, Restriction, RestrictionId, TrainId};
 use vumara_client::{DeviceHandle, DispatcherHandle, GroupId};
-use vumara_protocol::{Answer, InputKind, Outcome};
+use vumara_protocol::{Answer, Input, InputKind, Outcome};
 
 const REMOVAL: Command = Command::BeginRemoval { train: TrainId(0) };
 
@@ -26,9 +26,10 @@ fn idle_dispatcher_probes_before_a_command_that_needs_confirmation() {
     let (mut mock, dispatcher) = start_idle_dispatcher();
     (mock.client.send_command(mock.now, dispatcher, &REMOVAL)).unwrap();
     let lost_probe = mock.get_last_input();
+    mock.inputs[6].clear();
     mock.run_for(300 * MS);
     let probe = mock.get_last_input();
-    assert!(probe.header.kind == InputKind::Open && probe != lost_probe);
+    assert!(probe.header.kind == InputKind::Open && probe == lost_probe);
     let answer = Answer {
         outcome: Outcome::SessionMismatch,
         session: 1,
@@ -109,5 +110,44 @@ fn backdated_command_takes_no_height_that_arrived_over_7_s_after_its_decision() 
             (header.kind, header.reference_height),
             (InputKind::Command, expected)
         );
+    }
+}
+
+fn answer_probe(mock: &mut MockCluster, probe: &Input) {
+    let answer = Answer {
+        outcome: Outcome::SessionMismatch,
+        session: 1,
+        height: 500,
+        ..create_answer(probe, Vec::new())
+    };
+    mock.send_answer(&[0, 1, 2], &answer);
+}
+
+#[test]
+fn command_s_probe_is_resent_after_an_outage() {
+    for outage_ms in [2_200, 4_400, 6_000] {
+        let (mut mock, dispatcher) = start_idle_dispatcher();
+        mock.behaviours.fill(Behaviour::Silent);
+        (mock.client.send_command(mock.now, dispatcher, &REMOVAL)).unwrap();
+        mock.run_for(outage_ms * MS);
+        mock.inputs[6].clear();
+        mock.behaviours.fill(Behaviour::Responsive);
+        mock.run_for(250 * MS);
+        assert!(!mock.inputs[6].is_empty(), "outage_ms={outage_ms}");
+        let probe = mock.get_last_input();
+        answer_probe(&mut mock, &probe);
+        assert_eq!(mock.get_last_input().header.reference_height, 500);
+    }
+}
+
+#[test]
+fn command_s_first_probe_counts_however_late_it_is_answered() {
+    for delay_ms in [300, 1_500, 6_500] {
+        let (mut mock, dispatcher) = start_idle_dispatcher();
+        (mock.client.send_command(mock.now, dispatcher, &REMOVAL)).unwrap();
+        let probe = mock.get_last_input();
+        mock.run_for(delay_ms * MS);
+        answer_probe(&mut mock, &probe);
+        assert_eq!(mock.get_last_input().header.reference_height, 500);
     }
 }

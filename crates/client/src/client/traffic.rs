@@ -102,6 +102,7 @@ impl Client {
         self.height_probed_us = now;
         let devices = self.trains.iter_mut().chain(&mut self.dispatchers);
         if let Some(session) = devices
+            .filter(|device| device.get_date_check_time().is_none())
             .map(|device| &mut device.session)
             .find(|session| session.status == SessionStatus::Open && session.outstanding.is_empty())
         {
