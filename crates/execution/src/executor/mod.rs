@@ -129,13 +129,14 @@ impl Executor {
         arrivals.retain(|arrival| arrival.header.device.0 < self.table.device_count());
         let state = self.state.as_ref().filter(|_| self.is_reply_enabled);
         for arrival in (self.table).iter_prefetched(arrivals.iter(), |item| item.header.device) {
-            // A connection that already had the route has got the answer, or gets it with the others.
             if let Some(result) = self.failed_opens.find_result(&arrival.header)
                 && self.is_replying()
-                && !self.routes.add_route(arrival)
             {
                 (self.replies).send_result(result, arrival.connection, &mut self.output.outboxes);
-                continue;
+                // A resend also reaches the relay: if this replica lags, its peers have a later result.
+                if !self.routes.add_route(arrival) {
+                    continue;
+                }
             }
             let Some(state) = state else {
                 let is_resent = self.routes.add_route(arrival);

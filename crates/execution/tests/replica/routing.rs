@@ -138,6 +138,17 @@ fn failed_open_is_answered_again_on_a_new_connection() {
 }
 
 #[test]
+fn failed_open_is_answered_again_on_the_same_connection() {
+    for device in [1, TRAINS[0]] {
+        let mut replica = Replica::start().populate();
+        let (link, open) = (replica.connect(), create_open(device, 0, 5));
+        let original = replica.exchange_input(link, &open).unwrap();
+        replica.send_input(link, &open);
+        assert_eq!(replica.read_replies(link), [original]);
+    }
+}
+
+#[test]
 fn failed_open_is_answered_once_replies_are_enabled() {
     for device in [1, TRAINS[0]] {
         let mut replica = Replica::start().populate();

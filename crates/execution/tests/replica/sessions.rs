@@ -52,9 +52,12 @@ fn resent_input_gets_its_original_answer_even_after_a_failed_open() {
     let mut replica = Replica::start();
     let link = replica.connect();
     for device in ONE_OF_EACH_CLASS {
-        for input in [create_open(device, 0, 7), create_any_input(device, 1)] {
+        for (input, nonce) in [
+            (create_open(device, 0, 7), 8),
+            (create_any_input(device, 1), 9),
+        ] {
             let original = replica.exchange_input(link, &input).unwrap();
-            let failed = replica.exchange_input(link, &create_open(device, 0, 8));
+            let failed = replica.exchange_input(link, &create_open(device, 0, nonce));
             assert_eq!(failed.unwrap().outcome, Outcome::SessionMismatch);
             assert_eq!(replica.exchange_input(link, &input), Some(original));
         }

@@ -1,4 +1,4 @@
-//! One schedule for each open cause of a missed deadline. `docs/simulation.md` lists the causes.
+//! One schedule for each cause of a missed deadline. `docs/simulation.md` lists the open ones.
 
 use crate::support::*;
 use vumara_adversary::peer::{
@@ -154,10 +154,9 @@ fn replica_that_fetches_batches_after_heavy_loss_keeps_the_deadline() {
     }));
 }
 
-/// The simulated connections lose the answers to the probes, and stay open. A replica answers a
-/// probe once per connection and period, and a period of these ticks takes 2 s.
+/// The simulated connections lose the answers to the probes, and stay open. Ordering matches a
+/// probe once per period, and a period of these ticks takes 2 s.
 #[test]
-#[should_panic(expected = "the deadline is missed")]
 fn probe_whose_answer_is_lost_on_an_open_connection_keeps_the_deadline() {
     assert_deadline_is_kept((0..5).map(|index| {
         let mut config = create_site_config(50, &[]);
