@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::process::Output;
 
 use serde_json::Value;
-use support::{LocalCluster, TIMEOUT, assert_refused, run_vumara};
+use support::{LocalCluster, TIMEOUT, assert_refused, run_vumara, wait_until};
 use vumara_authority::{Layout, Parameters};
 use vumara_client::DispatcherClient;
 use vumara_config::{ClusterDirectory, read_change_file, read_device_keys};
@@ -276,6 +276,37 @@ fn a_stop_states_the_longest_lifetime_that_a_train_may_use() {
             }
         }
     }
+}
+
+#[test]
+fn a_stop_states_the_lifetime_without_a_query_for_each_missed_link() {
+    const LINK_COUNT: u64 = 10;
+    let cluster = start_with_unpublished_layout("");
+    publish_change(&cluster);
+    expect_status(&cluster, "dispatch list-trains", 0);
+    for number in 2..=LINK_COUNT {
+        let text = format!("permission_lifetime_ms = {}", 62_000 - 1_000 * number);
+        fs::write(cluster.directory.0.join("limits.toml"), text).unwrap();
+        apply_change(&cluster, "--parameters limits.toml");
+        publish_change(&cluster);
+        expect_status(&cluster, "dispatch list-trains", 0);
+    }
+    let read_input_count = || {
+        let input_count = std::cell::Cell::new(0);
+        cluster.wait_for_status(0, "a status", |status| {
+            input_count.set(status.input_count);
+            true
+        });
+        input_count.get()
+    };
+    fs::remove_file(get_changes_file(&cluster)).unwrap();
+    // A replica also counts resends, so an invocation can exceed the limit on a busy machine.
+    wait_until("a stop with fewer inputs than links", || {
+        let initial_count = read_input_count();
+        let text = expect_status(&cluster, "dispatch stop-all", 0);
+        assert!(text.contains("may go on for 60 s"), "{text}");
+        read_input_count() - initial_count < LINK_COUNT
+    });
 }
 
 #[test]

@@ -416,6 +416,16 @@ impl DispatcherClient {
         self.driver.client.get_cluster().configuration_number
     }
 
+    /// Returns the `permission_lifetime_ms` of configuration `number`, if the client has received its link.
+    pub fn find_permission_lifetime_ms(&self, number: u32) -> Option<u64> {
+        self.driver.client.find_permission_lifetime_ms(number)
+    }
+
+    /// Returns [`Client::get_link`].
+    pub fn get_link(&self) -> Option<&Link> {
+        self.driver.client.get_link()
+    }
+
     /// Continues to wait for the command that timed out. Returns `None` if there is none. A block
     /// that is shown as `Unknown` is queried again, as by [`Self::send_command`].
     pub fn resume_command(

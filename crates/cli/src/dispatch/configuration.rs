@@ -97,22 +97,47 @@ impl KnownConfiguration {
     /// Returns the longest `permission_lifetime_ms` that the cluster has had, since a train without
     /// contact may have missed a change. Returns `None` if the replicas do not tell their links.
     pub fn fetch_max_lifetime_ms(&mut self, console: &mut Console) -> Option<u64> {
-        if !self.has_all_links {
-            self.update_links(console).ok()?;
-            self.save_changes();
+        let (published_number, unpublished_link) = match self.has_all_links {
+            true => (self.config.number(), self.unpublished_link.clone()),
+            false => console.client.show_configuration(console.timeout).ok()?,
+        };
+        if published_number < self.config.number() {
+            return None;
+        }
+        let mut missed_lifetimes_ms = Vec::new();
+        for number in self.config.number() + 1..=published_number {
+            let Some(lifetime_ms) = console.client.find_permission_lifetime_ms(number) else {
+                self.update_links(console).ok()?;
+                break;
+            };
+            missed_lifetimes_ms.push(lifetime_ms);
         }
         let chain = self.config.to_chain();
-        (chain.iter_links().chain(&self.unpublished_link))
+        (chain.iter_links().chain(&unpublished_link))
             .map(|link| &link.amendment.parameters)
             .chain([&self.config.initial().parameters])
             .map(|parameters| parameters.permission_lifetime_ms)
+            .chain(missed_lifetimes_ms)
             .max()
+    }
+
+    /// Saves the links that the console has missed, unless one needs a layout's difference.
+    pub fn save_missed_links(&mut self, console: &mut Console) {
+        let is_download_needed = console.client.get_link().is_some_and(|link| {
+            link.amendment.number > self.config.number()
+                && link.amendment.layout_digest == self.config.layout_digest
+        });
+        if !is_download_needed || self.update_links(console).is_ok() {
+            self.save_changes();
+        }
     }
 
     /// Saves the links that `certificate` needs, so that it verifies offline on this machine.
     pub fn save_links(&mut self, console: &mut Console, certificate: &AnswerCertificate) {
         let mut update_changes = || {
-            if (self.config.to_chain().verify_certificate(certificate)).is_err() {
+            if console.client.get_configuration_number() > self.config.number()
+                || (self.config.to_chain().verify_certificate(certificate)).is_err()
+            {
                 self.update_links(console)?;
             }
             if !self.has_all_differences() {

@@ -107,6 +107,9 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
             known.save_links(&mut console, last);
         }
     }
+    if max_lifetime_ms.is_some() {
+        known.save_missed_links(&mut console);
+    }
     if let Err(error) = print_result
         && error.kind() != io::ErrorKind::BrokenPipe
     {

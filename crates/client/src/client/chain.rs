@@ -23,6 +23,11 @@ impl Client {
         self.link.as_ref()
     }
 
+    pub(crate) fn find_permission_lifetime_ms(&self, number: u32) -> Option<u64> {
+        let later_link_count = self.cluster.configuration_number.checked_sub(number)?;
+        (self.link_lifetimes_ms.iter().copied()).nth_back(later_link_count as usize)
+    }
+
     /// Adopts the next link, and asks for those that precede a later one.
     pub(super) fn handle_link(
         &mut self,
@@ -55,6 +60,7 @@ impl Client {
                 moved = Some(replica.index);
             }
             (self.outbox.links).close_moved_connections(now, next_number, moved);
+            (self.link_lifetimes_ms).push(link.amendment.parameters.permission_lifetime_ms);
             self.link = Some(link);
             (self.outbox.events).push_back(Event::Reconfigured(signed_link.into()));
         }

@@ -74,6 +74,8 @@ mod traffic;
 pub struct Client {
     cluster: Arc<Cluster>,
     link: Option<Link>,
+    /// The `permission_lifetime_ms` of each received link, oldest first.
+    link_lifetimes_ms: Vec<u64>,
     /// The device addresses that links have set.
     moved_addresses: [Option<SocketAddr>; REPLICA_COUNT],
     parameters: Parameters,
@@ -105,6 +107,7 @@ impl Client {
             checker: SignatureChecker::new(cluster.clone()),
             cluster,
             link: None,
+            link_lifetimes_ms: Vec::new(),
             moved_addresses: [None; REPLICA_COUNT],
             parameters: *parameters,
             sensors: Vec::new(),
