@@ -8,5 +8,5 @@
   Idle clients probe often enough to keep a height of that age. Earlier or repeated reports were rejected: they add load just when a link is slow.
 - **Test:** `test_clear_of_a_gateway_that_waits_and_sleeps_stays_fresh_after_the_warm_up` in `python/tests/test_polling.py`, also with irregular cycles, and
   `warm_up_outlasts_an_unrepeated_height_and_a_late_report` in `crates/client/tests/reports.rs`. `warm_up_counts_from_a_late_first_answer` now delays its answers by 2.9 s
-  and 0.9 s instead of one warm-up, since two warm-ups no longer fit in the window.
+  and 0.9 s instead of one warm-up, since two warm-ups no longer fit in the window. `python/tests/test_changes.py` expects the new duration.
 - **Cost:** By default, a new console's query of a silent sensor takes 4 s instead of 3 s, and an idle client probes every 3 s instead of 4 s.

@@ -106,7 +106,7 @@ def test_unknown_is_returned_only_after_a_working_sensor_would_have_reported(mon
         monkeypatch.setattr(client, "poll", answer_input)
         monkeypatch.setattr(time, "monotonic", lambda: clock.now_ms / 1000)
         assert client.execute_command(dispatcher, commands.ShowBlock(0)) == unknown
-    assert 27_500 <= clock.now_ms - start_ms <= 28_000
+    assert 35_000 <= clock.now_ms - start_ms <= 35_500
 
 
 def test_a_signature_with_a_small_order_component_counts_in_a_link():
