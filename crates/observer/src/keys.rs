@@ -30,6 +30,8 @@ pub(crate) struct ReplicaKeys {
     logged_chain: Chain,
     /// The keys after a link that a snapshot has applied, and that is not yet published.
     pending_cluster: Option<Arc<Cluster>>,
+    /// Whether that link replaces a key.
+    is_key_replacement: bool,
 }
 
 impl ReplicaKeys {
@@ -39,6 +41,7 @@ impl ReplicaKeys {
             cluster: config.to_cluster(),
             logged_chain: config.initial().to_chain(),
             pending_cluster: None,
+            is_key_replacement: false,
         }
     }
 
@@ -66,8 +69,15 @@ impl ReplicaKeys {
             }
         }
         if chain.number() > self.chain.number() {
+            self.is_key_replacement = (chain.iter_links().next_back())
+                .is_some_and(|link| link.amendment.get_new_key().is_some());
             self.pending_cluster = Some(KeySchedule::create_audit_cluster(chain));
         }
+    }
+
+    /// Returns whether a snapshot has shown a key whose signatures do not verify until its publication.
+    pub fn has_unpublished_key(&self) -> bool {
+        self.pending_cluster.is_some() && self.is_key_replacement
     }
 
     /// Iterates over the keys under which a new segment's checkpoint must verify: those that a

@@ -32,6 +32,11 @@ impl GapDetector {
         }
     }
 
+    /// Returns whether all replicas, without exception, have repeatedly missed the next batch.
+    pub fn is_missed_by_all(&self) -> bool {
+        (self.quorum).is_some_and(|(_, counts)| counts.iter().all(|count| *count >= MIN_MISS_COUNT))
+    }
+
     /// Returns whether every replica that is not `rejected` has repeatedly missed the next batch.
     pub fn is_gap_certain(&self, rejected: ReplicaMask, now: Instant) -> bool {
         self.quorum.is_some_and(|(since, miss_counts)| {

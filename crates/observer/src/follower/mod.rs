@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use vumara_config::{ClusterConfig, ObserverKeys};
 use vumara_consensus::Limits;
 use vumara_consensus::message::{Request, Response};
-use vumara_protocol::{BatchId, MATCH_QUORUM, REPLICA_COUNT, ReplicaId};
+use vumara_protocol::{BatchId, MATCH_QUORUM, REPLICA_COUNT, ReplicaId, SnapshotImage};
 use vumara_service::Shutdown;
 use vumara_service::follower::BACKLOG_BYTES;
 
@@ -126,7 +126,9 @@ impl Follower {
         if let Some(heights) = self.get_needed_snapshot_heights()
             && let Some((start, image)) = self.snapshots.poll_snapshot(&mut self.sources, heights)
         {
-            self.keys.follow_snapshot(&image);
+            if !self.follow_snapshot_keys(&image) {
+                return Ok(None);
+            }
             if let Err(error) =
                 (self.keys.iter_checkpoint_clusters()).try_for_each(|it| start.verify(it))
             {
@@ -160,6 +162,31 @@ impl Follower {
             Err(error) => self.sources.reject_response(replica, &error),
         }
         Ok(None)
+    }
+
+    /// Takes the keys of `image`, and returns whether a segment should still start there. A replica that
+    /// has the next batch may have been rejected only because one of those keys was unknown.
+    fn follow_snapshot_keys(&mut self, image: &SnapshotImage) -> bool {
+        let (height, number) = (
+            image.checkpoint.batch.height,
+            self.keys.cluster().configuration_number,
+        );
+        self.keys.follow_snapshot(image);
+        if height <= self.log.last_batch().height {
+            return true;
+        }
+        if self.keys.cluster().configuration_number > number {
+            (self.gap, self.link_height) = (GapDetector::default(), height);
+            self.sources.clear_rejections();
+        }
+        self.is_gap_certain()
+    }
+
+    fn is_gap_certain(&self) -> bool {
+        match self.keys.has_unpublished_key() {
+            true => self.gap.is_missed_by_all(),
+            false => (self.gap).is_gap_certain(self.sources.list_rejected(), Instant::now()),
+        }
     }
 
     fn append_run(&mut self, run: &FinalRun) -> Result<()> {
@@ -229,7 +256,7 @@ impl Follower {
     /// Returns the heights at which a new segment should start, if one should.
     fn get_needed_snapshot_heights(&self) -> Option<RangeInclusive<u64>> {
         let last_height = self.log.last_batch().height;
-        if (self.gap).is_gap_certain(self.sources.list_rejected(), Instant::now()) {
+        if self.is_gap_certain() {
             return Some(last_height + 1..=u64::MAX);
         }
         let min_height = (self.log.get_full_segment_height()? + 1).max(self.link_height);

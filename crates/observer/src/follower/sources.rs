@@ -133,6 +133,14 @@ impl Sources {
         source.status.error = Some(error);
     }
 
+    /// Makes all replicas usable again.
+    pub fn clear_rejections(&mut self) {
+        let now = Instant::now();
+        for source in &mut self.sources {
+            (source.paused_until, source.rejected_until) = (now, now);
+        }
+    }
+
     pub fn list_statuses(&self) -> Vec<SourceStatus> {
         self.sources
             .iter()

@@ -1,7 +1,9 @@
 //! Logs that cross the replacement of a replica's key.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
+use parking_lot::RwLock;
 use vumara_authority::{Encoding, Layout};
 use vumara_change::{
     Amendment, Change, ClusterCommand, ClusterReply, Link, ReplicaChange, SignedLink,
@@ -16,7 +18,7 @@ use crate::chain::{
     BLOCK_COUNT, Chain, LAST_HEIGHT, assert_error, create_input, get_time_ms, list_inputs,
 };
 use crate::mock::Behaviour::*;
-use crate::mock::{Observer, start_replicas};
+use crate::mock::{Observer, Script, start_replicas};
 
 /// The old key of replica 0 counts up to this height.
 const LAST_OLD_HEIGHT: u64 = 10;
@@ -46,6 +48,27 @@ fn create_amendment(chain: &Chain) -> Amendment {
     }
 }
 
+/// Returns the command that publishes `link`, which is certified at `height`.
+fn encode_publication(chain: &Chain, link: Link, height: u64) -> Vec<u8> {
+    let answer = Answer {
+        device: Default::default(),
+        input_digest: Default::default(),
+        outcome: Outcome::Executed,
+        session: 1,
+        height,
+        batch_time_ms: 0,
+        decision: ClusterReply::Current { link }.encode(),
+    };
+    let sign_answer = |identity: &Identity| AnswerProof {
+        replica: identity.replica,
+        signature: identity.sign_payload(SignatureDomain::AnswerRoot, &answer.compute_leaf()),
+        path: Default::default(),
+    };
+    let proofs = chain.identities[..3].iter().map(sign_answer).collect();
+    let certificate = AnswerCertificate { answer, proofs };
+    ClusterCommand::PublishLink { certificate }.encode()
+}
+
 /// Rebuilds `chain` up to `last_height`, so that height 10 publishes the link that replaces the key of replica 0.
 fn publish_key_replacement(chain: &mut Chain, last_height: u64) {
     publish_key_replacement_at(chain, LAST_OLD_HEIGHT, last_height);
@@ -59,23 +82,7 @@ fn publish_key_replacement_at(chain: &mut Chain, publication_height: u64, last_h
         height: LAST_OLD_HEIGHT - 1,
         first_tick: get_tick(LAST_OLD_HEIGHT),
     };
-    let answer = Answer {
-        device: Default::default(),
-        input_digest: Default::default(),
-        outcome: Outcome::Executed,
-        session: 1,
-        height: LAST_OLD_HEIGHT,
-        batch_time_ms: 0,
-        decision: ClusterReply::Current { link }.encode(),
-    };
-    let sign_answer = |identity: &Identity| AnswerProof {
-        replica: identity.replica,
-        signature: identity.sign_payload(SignatureDomain::AnswerRoot, &answer.compute_leaf()),
-        path: Default::default(),
-    };
-    let proofs = chain.identities[..3].iter().map(sign_answer).collect();
-    let certificate = AnswerCertificate { answer, proofs };
-    let payload = ClusterCommand::PublishLink { certificate }.encode();
+    let payload = encode_publication(chain, link, LAST_OLD_HEIGHT);
     let stamps = (1..=last_height).map(|height| (get_tick(height), get_time_ms(height)));
     chain.build_stamped_batches(stamps, |height| {
         let input = create_input(height, BLOCK_COUNT + 2, InputKind::Command, 0, &payload);
@@ -250,4 +257,61 @@ fn verifies_a_new_key_before_the_publication_of_its_link() {
         chain.append_batches(&mut writer, LAST_HEIGHT);
         assert_eq!(chain.verify_log().unwrap().batch_count, LAST_HEIGHT);
     }
+}
+
+/// Starts replicas whose finalizations after the log's end, at height 4, have a new key. The last 3
+/// have pruned those batches.
+fn start_replicas_with_new_key(publication_height: Option<u64>) -> Arc<RwLock<Script>> {
+    let mut behaviours = [Correct; 7];
+    behaviours[4..].fill(KeepsNoArchive);
+    let script = start_replicas(behaviours);
+    {
+        let chain = &mut script.write().chain;
+        let change = Change {
+            amendment: create_amendment(chain),
+            layout: Default::default(),
+        };
+        apply_unpublished_change(chain, &change);
+        let (image, cluster) = (&chain.images[&LAST_HEIGHT], chain.config.to_cluster());
+        let links = vumara_execution::read_snapshot_chain(image, &cluster).unwrap();
+        let payload = encode_publication(chain, links.iter_links().next().unwrap().clone(), 4);
+        let batches = chain.batches.clone();
+        let stamps = batches.iter().map(|it| (it.id().view, it.id().time_ms));
+        chain.build_stamped_batches(stamps, |height| match Some(height) == publication_height {
+            true => vec![create_input(
+                height,
+                BLOCK_COUNT + 2,
+                InputKind::Command,
+                0,
+                &payload,
+            )],
+            false => batches[height as usize - 1].inputs().decode().unwrap(),
+        });
+        chain.write_log(&[(0, 4)]);
+        chain.identities[0].signer = Arc::new(create_new_key());
+    }
+    script
+}
+
+#[test]
+fn leaves_no_gap_while_an_unpublished_key_signs_the_next_batches() {
+    let script = start_replicas_with_new_key(None);
+    let observer = Observer::start(&script);
+    observer.wait_for_state(|_| script.read().has_served_chunk.load(Ordering::Relaxed));
+    let count_requests = || script.read().request_count.load(Ordering::Relaxed);
+    let request_count = count_requests();
+    observer.wait_for_state(|_| count_requests() > request_count + 21);
+    observer.stop();
+    let summary = script.read().chain.verify_log().unwrap();
+    assert_eq!((summary.last_batch.height, summary.gaps.len()), (4, 0));
+}
+
+#[test]
+fn asks_rejected_replicas_again_once_a_snapshot_shows_their_key() {
+    let script = start_replicas_with_new_key(Some(9));
+    let observer = Observer::start(&script);
+    observer.wait_for_height(LAST_HEIGHT);
+    observer.stop();
+    let summary = script.read().chain.verify_log().unwrap();
+    assert_eq!(summary.batch_count, LAST_HEIGHT);
 }

@@ -47,6 +47,7 @@ pub struct Script {
     /// Whether the checkpoint's snapshot is deleted between its votes and the request for it.
     pub is_snapshot_pruned: bool,
     pub has_refused_manifest: AtomicBool,
+    pub has_served_chunk: AtomicBool,
     /// The requests for batches.
     pub request_count: AtomicUsize,
 }
@@ -87,11 +88,14 @@ impl Script {
                 root: checkpoint.root,
                 chunk_digests: image.chunk_digests,
             },
-            Request::Chunk { root, index } => Response::Chunk {
-                root,
-                index,
-                bytes: image.bytes,
-            },
+            Request::Chunk { root, index } => {
+                self.has_served_chunk.store(true, Ordering::Relaxed);
+                Response::Chunk {
+                    root,
+                    index,
+                    bytes: image.bytes,
+                }
+            }
             _ => panic!("unexpected request={request:?}"),
         }
     }
@@ -195,6 +199,7 @@ pub fn start_replicas(behaviours: [Behaviour; 7]) -> Arc<RwLock<Script>> {
         final_height: LAST_HEIGHT,
         is_snapshot_pruned: false,
         has_refused_manifest: AtomicBool::new(false),
+        has_served_chunk: AtomicBool::new(false),
         request_count: AtomicUsize::new(0),
     }));
     for (index, listener) in listeners.into_iter().enumerate() {
