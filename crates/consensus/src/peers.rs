@@ -52,7 +52,11 @@ pub(crate) struct Peer {
     /// The tick of its last abstention.
     pub(crate) abstained_tick: u64,
     pub(crate) equivocation: Option<EquivocationProof>,
+    /// For verifications that a correct peer's message passes, so that they are not repeated.
     pub(crate) signature_budget: TokenBucket,
+    /// For certificates of ticks whose keys are unknown. Those of a correct peer can fail in every
+    /// response, and must leave `signature_budget` to the messages that lead to the missing key.
+    pub(crate) unknown_key_budget: TokenBucket,
     /// Bounds the memory that its sets take.
     pub(crate) set_budget: TokenBucket,
     pub(crate) repair_budget: TokenBucket,
@@ -176,6 +180,7 @@ impl Peers {
             abstained_tick: 0,
             equivocation: None,
             signature_budget: TokenBucket::new(SIGNATURES_PER_S, SECOND / 10),
+            unknown_key_budget: TokenBucket::new(SIGNATURES_PER_S, SECOND / 10),
             set_budget: TokenBucket::new(peak_set_rate, SECOND),
             repair_budget: TokenBucket::new(repair_rate, repair_burst),
             bulk_budgets: [

@@ -11,6 +11,8 @@ mod receiving;
 mod reporting;
 #[cfg(test)]
 mod serving_tests;
+#[cfg(test)]
+mod signature_budget_tests;
 mod ticking;
 #[cfg(test)]
 mod vote_lifetime_tests;

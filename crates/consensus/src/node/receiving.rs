@@ -418,7 +418,7 @@ impl Node {
         let is_new = (self.history.checkpoints.certified)
             .is_none_or(|held| held.batch.height < checkpoint.batch.height)
             && !(self.identity.cluster.verifier).is_tick_obsolete(checkpoint.batch.view);
-        // Certificates with the unknown key use up `signature_budget`, so proofs have their own limit.
+        // A proof can fail repeatedly, and certificates can use up `unknown_key_budget`, so it has its own limit.
         let due_at = &mut self.cursors.checkpoint_proof_at[sender.index()];
         if is_new && now >= *due_at {
             *due_at = now + SILENCE_TIMEOUT;
@@ -448,11 +448,16 @@ impl Node {
             || batch.view > self.participation.get_base().view)
             && !chain.get_certificates().contains_key(&batch.height)
             && !self.identity.cluster.verifier.is_tick_obsolete(batch.view);
-        if is_new && self.charge_signatures(now, sender, AGREEMENT_QUORUM) {
+        let are_keys_known = batch.view <= self.history.get_known_key_tick();
+        let budget = match are_keys_known {
+            true => &mut self.peers[sender].signature_budget,
+            false => &mut self.peers[sender].unknown_key_budget,
+        };
+        if is_new && budget.try_spend_tokens(now, AGREEMENT_QUORUM as u64) {
             match certificate.verify(&self.identity.cluster) {
                 Ok(()) => self.add_certificate(certificate),
                 // It may have a key that this replica has yet to learn.
-                Err(_) if batch.view > self.history.get_known_key_tick() => {}
+                Err(_) if !are_keys_known => {}
                 Err(_) => return Err("an invalid certificate"),
             }
         }
