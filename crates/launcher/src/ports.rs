@@ -24,7 +24,11 @@ pub struct PortReservations {
 /// Returns the UDP socket of `address` if both protocols' ports are free. TCP is probed first, so
 /// that this never occupies the UDP port of a replica that is restarting.
 fn lock_address(address: SocketAddr) -> io::Result<UdpSocket> {
-    probe_port(address).and_then(|()| UdpSocket::bind(address))
+    probe_port(address)?;
+    let lock = UdpSocket::bind(address)?;
+    // Another launcher can have completed `try_reserve_peer` since the first probe.
+    probe_port(address)?;
+    Ok(lock)
 }
 
 impl PortReservations {

@@ -2,6 +2,7 @@
 
 use std::net::{TcpListener, UdpSocket};
 use std::process::Command;
+use std::sync::Barrier;
 use std::time::{Duration, Instant};
 
 use vumara_launcher::{ChildProcess, PortReservations, Signal};
@@ -53,4 +54,22 @@ fn reserved_port_is_free_while_another_thread_starts_processes() {
         TcpListener::bind(ports.reserve_address().unwrap()).unwrap();
     }
     spawner.join().unwrap();
+}
+
+#[test]
+fn concurrent_reservations_for_both_protocols_do_not_share_a_port() {
+    for _ in 0..2_000 {
+        let address = PortReservations::default().reserve_address().unwrap();
+        let (mut tcp_ports, mut udp_ports) = <(PortReservations, PortReservations)>::default();
+        let barrier = Barrier::new(2);
+        let results = std::thread::scope(|scope| {
+            let udp_thread = scope.spawn(|| {
+                barrier.wait();
+                udp_ports.try_reserve_peer(address)
+            });
+            barrier.wait();
+            (tcp_ports.try_reserve(address), udp_thread.join().unwrap())
+        });
+        assert_ne!(results, (true, true), "address={address} is reserved twice");
+    }
 }
