@@ -73,3 +73,14 @@ A third model read these changes that it had not written:
   a refusal that names the change, and its control passes `--accept-data-loss`.
 - **The simulator's `recovery` check** (`c73dca1`) is stricter: it takes keys only from the recovering disks, and still compares every certified answer.
 - **The closure tests** (`5e84e88`) report only after the observer's first frame, and **the manual's change** (`9405b70`) uses the test's train index. No assertion changed.
+
+Two model testers read these changes, which they had not written:
+
+| Test | Verdict |
+|---|---|
+| `TrainModel`, `DispatcherModel` (`de6f677`) | As strict. The first has the new rule for opens, and the second now answers probes. Its old and new versions catch the same 4 of 6 mutants. |
+| `warm_up_counts_from_a_late_first_answer` (`75fb951`) | As strict: both boundaries are still exact. |
+| The warm-up in `test_changes.py` (`d4e1f9e`) | The same tolerance of 500 ms, around the longer warm-up |
+| `idle_dispatcher_probes_before_*` (`43a7cc2`) | As strict, and it shows the resend. |
+| `resent_input_gets_its_original_answer_*` (`0ecf716`) | The same assertions, but narrower: it no longer executes one failed open twice. |
+| The tests of recovery, audit queries, the archive and changes (`b18d5fb` to `e4825d6`) | As strict. The edits extract functions, or add fields and arguments. |
