@@ -74,7 +74,8 @@ class Device(ABC):
         # The newest payload, and whether it waits for the session to open.
         self._payload = b""
         self._is_deferred = False
-        self._probe: PendingInput | None = None
+        # The unanswered probes, from the oldest.
+        self._probes: list[PendingInput] = []
         self._probe_at_ms = 0
         # The key generation and the number of the last session that this device opened.
         self._own_session: tuple[int, int] | None = None
@@ -131,7 +132,7 @@ class Device(ABC):
     def follow_cluster(self, cluster: Cluster) -> None:
         """Adopt the next configuration."""
         self.cluster = cluster
-        for sent in filter(None, (self.pending, self._probe)):
+        for sent in filter(None, (self.pending, *self._probes)):
             sent.voter.follow_cluster(cluster)
 
     def poll_transmission(self, min_interval_ms: int = 0) -> Input | None:
@@ -168,27 +169,36 @@ class Device(ABC):
         if self.pending is None:
             if is_sensor or not self._heights.claim_refresh(now_ms):
                 return None
+            # An answer can take longer than the interval between two probes.
+            self._probes = [
+                probe
+                for probe in self._probes
+                if self._heights.is_in_window(now_ms, probe.first_sent_ms)
+            ]
         elif now_ms < self._probe_at_ms + delay_ms:
             return None
+        else:
+            self._probes.clear()
         self._probe_at_ms = now_ms + PROBE_INTERVAL_MS
-        self._probe = self._create_open(PROBE_SESSION)
-        return self._probe.input
+        self._probes.append(self._create_open(PROBE_SESSION))
+        return self._probes[-1].input
 
     def handle_frame(self, replica: int, frame_type: int, body: bytes) -> None:
         """Count a frame from `replica`. Raises `EncodingError` if it is malformed."""
-        for sent in filter(None, (self.pending, self._probe)):
+        for sent in filter(None, (self.pending, *self._probes)):
             if certificate := self._count_frame(sent.voter, replica, frame_type, body):
                 answer = certificate.answer
                 self._heights.record_answer(self._clock(), sent.first_sent_ms, answer.height)
                 if sent is self.pending:
                     self._handle_certificate(sent, certificate)
                 else:
+                    del self._probes[: self._probes.index(sent) + 1]
                     self._handle_probe_answer(answer)
                 return
 
     def discard_votes(self, replica: int) -> None:
         """Forget the votes of `replica`, whose connection has ended."""
-        for sent in filter(None, (self.pending, self._probe)):
+        for sent in filter(None, (self.pending, *self._probes)):
             sent.voter.discard_votes(replica)
 
     @abstractmethod
@@ -243,7 +253,6 @@ class Device(ABC):
 
     def _handle_probe_answer(self, answer: Answer) -> None:
         """Reopen and repeat the pending input, unless the session is current or was taken over."""
-        self._probe = None
         self._detect_takeover(answer)
         if (answer.outcome, answer.session) != (SessionOutcome.SESSION_MISMATCH, self._session):
             self._handle_session_end()
@@ -259,7 +268,8 @@ class Device(ABC):
             answered.voter = Voter(self.cluster, self.keys, answered.input)
             self._handle_session_end()
             return
-        self.pending = self._probe = None
+        self.pending = None
+        self._probes.clear()
         self.certificate = certificate
         self._session, self._is_session_certified = answer.session, True
         self._detect_takeover(answer)
@@ -319,7 +329,7 @@ class Device(ABC):
 
     def _send_open(self) -> None:
         self.is_open = self.is_revoked = self.has_layout_mismatch = False
-        self._probe = None
+        self._probes.clear()
         self.pending = self._create_open(self._session)
 
     def _create_open(self, session: int) -> PendingInput:

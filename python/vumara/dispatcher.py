@@ -41,7 +41,7 @@ class Dispatcher(Device):
     @property
     def awaited_input(self) -> PendingInput | None:
         """The pending input, or the probe that a command waits for."""
-        return self._probe if self._is_awaiting_probe() else self.pending
+        return next(iter(self._probes), None) if self._is_awaiting_probe() else self.pending
 
     def send_command(self, command: Command) -> None:
         """Send `command`, once the previous one has a reply or `reopen_session` abandoned it."""
@@ -53,7 +53,7 @@ class Dispatcher(Device):
         self._submit_input(payload)
         if self._is_awaiting_probe():
             # An earlier probe may be too old to date the command.
-            self._probe = None
+            self._probes.clear()
         self._pending_command = command
         self.reply = None
 
@@ -71,8 +71,8 @@ class Dispatcher(Device):
         """Return a probe to send to all replicas, also for a command that awaits a height."""
         if not self._is_awaiting_probe():
             return super().poll_probe(delay_ms)
-        self._probe = self._probe or self._create_open(PROBE_SESSION)
-        return self._poll_input(self._probe, delay_ms)
+        self._probes = self._probes or [self._create_open(PROBE_SESSION)]
+        return self._poll_input(self._probes[0], delay_ms)
 
     def _is_awaiting_probe(self) -> bool:
         return self._called_ms is not None and self.is_open and self._is_deferred

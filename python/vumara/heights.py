@@ -67,6 +67,10 @@ class CertifiedHeights:
         self._discard_expired(now_ms)
         return self._answered[0][1] if self._answered else NO_HEIGHT
 
+    def is_in_window(self, now_ms: int, first_sent_ms: int) -> bool:
+        """Return whether the height of an input of `first_sent_ms` may date a request now."""
+        return now_ms < first_sent_ms + self._window_ms
+
     def is_warming_up(self, now_ms: int) -> bool:
         """Return whether a working sensor may not have reported since the oldest height."""
         self._discard_expired(now_ms)

@@ -127,6 +127,11 @@ impl CertifiedHeights {
         now > self.newest_sent_us + self.observation_lifetime_us
     }
 
+    /// Returns whether the height of an input of `first_sent_us` may date a request at `now`.
+    pub(crate) fn is_in_window(&self, now: Micros, first_sent_us: Micros) -> bool {
+        now <= first_sent_us + self.window_us
+    }
+
     fn find_oldest(&self, now: Micros) -> Option<&(Micros, u64)> {
         let expired_count = (self.answered).partition_point(|entry| entry.0 + self.window_us < now);
         self.answered.get(expired_count)

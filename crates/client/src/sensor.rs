@@ -261,7 +261,8 @@ impl Sensor {
     ) {
         let session = &mut self.session;
         let (key, result) = (&session.keys.keys[replica.index()], acknowledgement.into());
-        let is_certified = session.probe.as_deref_mut().is_some_and(|probe| {
+        // A sensor has at most one probe.
+        let is_certified = session.probes.first_mut().is_some_and(|probe| {
             acknowledgement.compute_tag(key, epoch, &probe.input.header) == tag
                 && probe
                     .tally
@@ -270,7 +271,7 @@ impl Sensor {
         });
         if is_certified {
             let answer = (result.outcome, result.session, result.height);
-            self.is_deferred |= session.settle_probe(now, answer, outbox).is_some();
+            self.is_deferred |= session.settle_probe(now, 0, answer, outbox).is_some();
         }
     }
 
@@ -297,7 +298,7 @@ impl Sensor {
                 );
                 let monitor = &mut outbox.links.monitor;
                 monitor.record_late_vote(replica, is_matching, batch, &mut outbox.events);
-            } else if self.session.probe.is_some() {
+            } else if !self.session.probes.is_empty() {
                 self.handle_probe_answer(
                     now,
                     (replica, epoch),

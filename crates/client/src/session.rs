@@ -99,9 +99,9 @@ pub(crate) struct Intent<'a> {
 pub(crate) struct Session<T> {
     /// From the oldest to the newest.
     pub(crate) outstanding: SmallVec<[Outstanding<T>; 1]>,
-    /// The newest probe, until it is answered. It changes no state, so no event reports it.
-    pub(crate) probe: Option<Box<Outstanding<T>>>,
-    /// The next input waits for `probe`, which is therefore resent like an outstanding input.
+    /// The unanswered probes, from the oldest. They change no state, so no event reports them.
+    pub(crate) probes: Vec<Outstanding<T>>,
+    /// The next input waits for the newest probe, which is therefore resent like an outstanding input.
     is_probe_awaited: bool,
     unanswered_check_count: u8,
     pub(crate) status: SessionStatus,
@@ -136,7 +136,7 @@ impl<T: Tally> Session<T> {
     pub(crate) fn new(handle: DeviceHandle, group: GroupId, keys: DeviceKeys) -> Self {
         Self {
             outstanding: SmallVec::new(),
-            probe: None,
+            probes: Vec::new(),
             is_probe_awaited: false,
             unanswered_check_count: 0,
             status: SessionStatus::Closed,
@@ -183,7 +183,7 @@ impl<T: Tally> Session<T> {
 
     fn send_open(&mut self, now: Micros, outbox: &mut Outbox) {
         self.status = SessionStatus::Opening;
-        self.probe = None;
+        self.probes = Vec::new();
         let header = InputHeader {
             sequence: 0,
             ..self.create_header(InputKind::Open, 0, outbox.nonces.next_u64())
@@ -255,7 +255,7 @@ impl<T: Tally> Session<T> {
     }
 
     fn find_newest_input(&self, priority: Priority) -> Option<&Input> {
-        let awaited_probe = self.probe.as_deref().filter(|_| self.is_probe_awaited);
+        let awaited_probe = self.probes.last().filter(|_| self.is_probe_awaited);
         let newest = (self.outstanding.last().or(awaited_probe)).map(|newest| &newest.input);
         newest.filter(|input| Priority::of(&input.header) == priority)
     }
@@ -274,7 +274,7 @@ impl<T: Tally> Session<T> {
 
     /// Forgets the votes of `replica`, which may have been repaired since it sent them.
     pub(crate) fn discard_votes(&mut self, replica: ReplicaId) {
-        for entry in self.outstanding.iter_mut().chain(self.probe.as_deref_mut()) {
+        for entry in self.outstanding.iter_mut().chain(&mut self.probes) {
             entry.tally.discard_votes(replica);
         }
     }
@@ -323,6 +323,14 @@ impl<T: Tally> Session<T> {
     /// outage, and two processes of one device would keep taking the session from each other.
     #[cold]
     pub(crate) fn send_probe(&mut self, now: Micros, outbox: &mut Outbox) {
+        self.probes.clear();
+        self.add_probe(now, outbox);
+    }
+
+    /// Sends a probe and keeps the earlier ones whose heights would still be in the window, since an
+    /// answer can take longer than the interval between two probes.
+    pub(crate) fn add_probe(&mut self, now: Micros, outbox: &mut Outbox) {
+        (self.probes).retain(|probe| outbox.heights.is_in_window(now, probe.first_sent_us));
         let header = InputHeader {
             session: PROBE_SESSION,
             sequence: 0,
@@ -330,18 +338,19 @@ impl<T: Tally> Session<T> {
         };
         let input = Input::new(header, &outbox.layout_tag);
         (outbox.links).send_input(now, self.group, ReplicaMask::ALL, &input, &self.keys);
-        self.probe = Some(Box::new(Outstanding {
+        self.probes.reserve_exact(1);
+        self.probes.push(Outstanding {
             tally: T::from(&input),
             input,
             ticket: Ticket::OPEN,
             first_sent_us: now,
-        }));
+        });
         self.unanswered_check_count = 0;
     }
 
     /// Sends a probe that is resent until it is answered or an input follows, unless there is one.
     pub(crate) fn await_probe(&mut self, now: Micros, outbox: &mut Outbox) {
-        if !self.is_probe_awaited || self.probe.is_none() {
+        if !self.is_probe_awaited || self.probes.is_empty() {
             self.send_probe(now, outbox);
             self.is_probe_awaited = true;
             self.schedule_resend(now, Priority::Urgent, outbox);
@@ -400,8 +409,9 @@ impl<T: Tally> Session<T> {
         (outcome, session_number) == (Outcome::SessionMismatch, self.number)
     }
 
-    /// Applies the certified answer to the probe. If the cluster no longer has this session and no
-    /// other process has a later one, opens a new session and returns the abandoned newest input.
+    /// Applies the certified answer to the probe at `index`, and removes the older probes. If the
+    /// cluster no longer has this session and no other process has a later one, opens a new session
+    /// and returns the abandoned newest input.
     ///
     /// The sequence continues. The new session can have the lost one's number, and a delayed input
     /// that executes in it would otherwise suppress all new ones up to its own sequence.
@@ -409,10 +419,12 @@ impl<T: Tally> Session<T> {
     pub(crate) fn settle_probe(
         &mut self,
         now: Micros,
+        index: usize,
         (outcome, session_number, height): (Outcome, u32, u64),
         outbox: &mut Outbox,
     ) -> Option<Outstanding<T>> {
-        let probe = self.probe.take()?;
+        let probe = self.probes.drain(..=index).next_back()?;
+        self.probes.shrink_to_fit();
         outbox
             .heights
             .record_answer(now, probe.first_sent_us, height);

@@ -80,7 +80,7 @@ impl SignedDevice {
     /// Returns whether an answer to the input with `input_digest` would be counted.
     pub(crate) fn is_awaiting(&self, input_digest: &Digest) -> bool {
         let tallies = self.session.outstanding.iter().map(|entry| &entry.tally);
-        let mut tallies = tallies.chain(self.session.probe.as_deref().map(|probe| &probe.tally));
+        let mut tallies = tallies.chain(self.session.probes.iter().map(|probe| &probe.tally));
         tallies.any(|tally| tally.input_digest == *input_digest)
     }
 
@@ -176,15 +176,14 @@ impl SignedDevice {
         checker: &mut SignatureChecker,
         outbox: &mut Outbox,
     ) -> Result<(), ConnectionError> {
-        if (self.session.probe.as_deref())
-            .is_none_or(|probe| probe.tally.input_digest != frame.input_digest)
-        {
+        let Some(index) = (self.session.probes.iter())
+            .position(|probe| probe.tally.input_digest == frame.input_digest)
+        else {
             return Ok(());
-        }
+        };
         let vote = self.decode_vote(replica, frame)?;
-        if let Some(probe) = self.session.probe.as_deref_mut()
-            && let Some((certificate, _)) = probe.tally.add_vote(now, vote, true, checker)
-        {
+        let tally = &mut self.session.probes[index].tally;
+        if let Some((certificate, _)) = tally.add_vote(now, vote, true, checker) {
             let Answer {
                 outcome,
                 session,
@@ -195,7 +194,7 @@ impl SignedDevice {
                 self.permission.revoke();
             }
             let answer = (outcome, session, height);
-            if let Some(abandoned) = self.session.settle_probe(now, answer, outbox) {
+            if let Some(abandoned) = self.session.settle_probe(now, index, answer, outbox) {
                 (self.deferred_payload).get_or_insert_with(|| abandoned.input.payload().to_vec());
             }
             if self.get_date_check_time().is_some() {

@@ -4,7 +4,7 @@ mod support;
 
 use support::*;
 use vumara_authority::{Encoding, SensorState};
-use vumara_client::{DeviceHandle, Event, SessionStatus};
+use vumara_client::{DeviceHandle, Event, SessionStatus, TrainHandle};
 use vumara_protocol::frame::Acknowledgement;
 use vumara_protocol::{Answer, Input, InputKind, Outcome, REPORT_STATE_MASK};
 
@@ -196,4 +196,54 @@ fn fenced_sensors_leave_a_probe_for_each_other_sensor() {
         mock.inputs[6].clear();
     }
     assert_eq!(probed_devices.len(), 8);
+}
+
+/// Returns a train that has been idle for `duration_ms`, and its unanswered probes.
+fn start_idle_train(duration_ms: u64) -> (MockCluster, TrainHandle, Vec<Input>) {
+    let mut mock = MockCluster::new();
+    let train = mock.add_train(0);
+    mock.inputs[6].clear();
+    mock.run_for(duration_ms * MS);
+    let probes = list_probes(&mock);
+    assert_eq!(probes.len() as u64, duration_ms / 3_000);
+    (mock, train, probes)
+}
+
+fn send_probe_height(mock: &mut MockCluster, probe: &Input, voters: &[usize], height: u64) {
+    let answer = Answer {
+        outcome: Outcome::SessionMismatch,
+        session: 1,
+        height,
+        ..create_answer(probe, Vec::new())
+    };
+    mock.send_answer(voters, &answer);
+}
+
+#[test]
+fn idle_probe_counts_after_the_next_one_and_dates_its_own_height() {
+    // The probes of 3 s and 6 s leave the window at 10 s and 13 s.
+    for (request_ms, expected) in [(9_900, 500), (10_100, 600), (13_100, u64::MAX)] {
+        let (mut mock, train, probes) = start_idle_train(6_500);
+        send_probe_height(&mut mock, &probes[0], &[0, 1, 2], 500);
+        send_probe_height(&mut mock, &probes[1], &[0, 1, 2], 600);
+        mock.run_for((request_ms - 6_500) * MS);
+        mock.request_path(train, &[0]);
+        assert_eq!(mock.get_last_input().header.reference_height, expected);
+    }
+}
+
+#[test]
+fn idle_probe_ends_with_its_window_and_with_its_session() {
+    let (mut mock, train, probes) = start_idle_train(12_500);
+    let (device, lost) = (DeviceHandle::Train(train), (Outcome::SessionMismatch, 0));
+    answer_probe(&mut mock, &probes[0], &[0, 1, 2], lost);
+    assert_eq!(mock.client.get_session_status(device), SessionStatus::Open);
+    answer_probe(&mut mock, &probes[1], &[0, 1, 2], lost);
+    assert_eq!(
+        mock.client.get_session_status(device),
+        SessionStatus::Opening
+    );
+    mock.answer_last_input(&create_grant(&[]));
+    answer_probe(&mut mock, &probes[2], &[0, 1, 2], lost);
+    assert_eq!(mock.client.get_session_status(device), SessionStatus::Open);
 }

@@ -106,7 +106,7 @@ impl Client {
             .map(|device| &mut device.session)
             .find(|session| session.status == SessionStatus::Open && session.outstanding.is_empty())
         {
-            session.send_probe(now, &mut self.outbox);
+            session.add_probe(now, &mut self.outbox);
         }
     }
 
