@@ -210,8 +210,8 @@ pub enum ChangeRefusal {
     )]
     TooManyOverlappingLinks,
     #[error(
-        "the restrictions of the retired blocks would inherit over max_inherited_block_count={} \
-         further blocks in all; divide the change, or combine restrictions",
+        "the restrictions of the retired blocks would inherit or lose over max_inherited_block_count={} \
+         blocks in all; divide the change, or combine restrictions",
         crate::restrictions::MAX_INHERITED_BLOCK_COUNT
     )]
     TooManyInheritedBlocks,

@@ -213,6 +213,26 @@ fn a_change_that_extends_too_many_restrictions_is_refused() {
     assert_eq!(result, Ok(()));
 }
 
+#[test]
+fn a_change_that_replaces_too_many_blocks_of_large_restrictions_is_refused() {
+    // Divides the 2,049 sections between two blocks that stay.
+    let create_line = |prefix: &str, section_count: u32| {
+        let mut track = create_track(&[("West", 0..1), ("East", 2_050..2_051)]);
+        let starts = (1..2_050).step_by(section_count as usize);
+        track.extend(starts.map(|it| (format!("{prefix}{it}"), it..it + section_count)));
+        create_layout(&track, 0.0)
+    };
+    let refusal = Err(ChangeRefusal::TooManyInheritedBlocks);
+    for section_count in [1, 2_049] {
+        let layouts = [create_line("A", 1), create_line("B", section_count)];
+        let blocks = Vec::from_iter(layouts[0].blocks());
+        for (count, expected) in [(512, &Ok(())), (513, &refusal)] {
+            let result = change_restricted_layout(&layouts, &blocks, count, RulesVersion::V3);
+            assert_eq!(&result, expected, "restriction_count={count}");
+        }
+    }
+}
+
 /// Reading all retired blocks for each restriction would take 20 billion steps.
 #[test]
 fn a_restriction_is_compared_only_with_its_own_retired_blocks() {
