@@ -107,6 +107,11 @@ impl ChangeLog {
         })
     }
 
+    /// Returns the certificates of the published changes.
+    pub fn into_signed_links(self) -> impl Iterator<Item = SignedLink> {
+        self.changes.into_iter().filter_map(|it| it.signed_link)
+    }
+
     /// Deletes every proposal, for an epoch that lacks batches which may have withdrawn them.
     pub fn withdraw_proposals(&mut self) {
         self.proposals.clear();

@@ -60,6 +60,14 @@ impl Salvage {
         })
     }
 
+    /// Returns whether `identity` wrote the log's manifest, whose checksum depends on its owner.
+    pub fn has_manifest_of(&mut self, identity: Identity) -> bool {
+        self.volume.identity = identity;
+        let is_owner = log::has_valid_manifest(&self.volume);
+        self.volume.identity = self.identity.unwrap_or_default();
+        is_owner
+    }
+
     /// Returns the records of the log, oldest first, if a replica would find it intact.
     pub fn read_intact_log(&self) -> Option<Vec<LogRecord>> {
         self.identity

@@ -247,6 +247,11 @@ pub fn read_snapshot_version(image: &SnapshotImage) -> Option<u8> {
     Some(Header::deserialize(&mut bytes).ok()?.version)
 }
 
+/// Returns the unverified changes in `image`, or `None` if they cannot be decoded.
+pub fn read_snapshot_changes(image: &SnapshotImage) -> Option<ChangeLog> {
+    read_changes(&mut &image.bytes[..]).ok()
+}
+
 /// Returns the chain in `image` without restoring it, or `None` if the restore will fail on it.
 pub fn read_snapshot_chain(image: &SnapshotImage, initial: &Arc<Cluster>) -> Option<Chain> {
     let changes = read_changes(&mut &image.bytes[..]).ok()?;

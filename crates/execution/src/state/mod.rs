@@ -14,8 +14,8 @@ mod takeover;
 pub use batch::ExecutedBatch;
 pub use checkpoint::CheckpointJob;
 pub use image::{
-    create_epoch_genesis, create_genesis, read_snapshot_chain, read_snapshot_version,
-    replace_snapshot_changes,
+    create_epoch_genesis, create_genesis, read_snapshot_chain, read_snapshot_changes,
+    read_snapshot_version, replace_snapshot_changes,
 };
 
 use crate::error::catch_panic;

@@ -55,7 +55,7 @@ pub struct ReplaySummary {
     pub matched_checkpoint_count: usize,
     /// The batches that the observer missed.
     pub gaps: Vec<Gap>,
-    /// The batches after the log's end that a recovery carried into the next epoch, as far as that
+    /// The batches after the log's end that a recovery carried into a later epoch, as far as that
     /// epoch's first segment shows.
     pub missing_end: Option<Gap>,
     /// Whether the last segment had a successor that is not in the directory.
@@ -88,8 +88,8 @@ pub struct AuditLog {
     /// The batches before the first segment, if a segment of an earlier epoch shows that they were
     /// missed instead of deleted.
     initial_gap: Option<Gap>,
-    /// The batch at which the first segment of a later epoch starts.
-    next_epoch_start: Option<BatchId>,
+    /// See [`list_successor_starts`].
+    successor_starts: Vec<BatchId>,
 }
 
 impl AuditLog {
@@ -117,15 +117,6 @@ impl AuditLog {
         let segments: Vec<_> = (files.into_iter().map(read_checkpoint)).collect::<Result<_>>()?;
         let initial_gap = Gap::find_between(config.genesis.batch, segments[0].1.batch)
             .filter(|_| other_files.iter().any(|file| file.epoch < config.epoch));
-        let next_file = other_files.iter().find(|file| file.epoch > config.epoch);
-        let next_epoch_start = next_file.map(|file| match SegmentHeader::read(file) {
-            Ok((header, _)) => header.start_batch(),
-            // The damage of another epoch's segment is for that epoch's queries to report.
-            Err(_) => BatchId {
-                height: file.height,
-                ..BatchId::default()
-            },
-        });
         Ok(Self {
             path: path.to_owned(),
             labels: LabelRecord::load(&directory, config.epoch)?,
@@ -135,7 +126,7 @@ impl AuditLog {
             implementation,
             segments,
             initial_gap,
-            next_epoch_start,
+            successor_starts: list_successor_starts(&other_files, config.epoch),
             other_epoch_segment_count: other_files.len(),
         })
     }
@@ -336,8 +327,9 @@ impl AuditLog {
         };
         self.check_stored_layouts(&state)?;
         summary.last_batch = state.last_batch();
-        summary.missing_end = (self.next_epoch_start.filter(|_| !summary.has_later_batch))
-            .and_then(|start| Gap::find_between(summary.last_batch, start));
+        summary.missing_end = (self.successor_starts.iter())
+            .find_map(|start| Gap::find_between(summary.last_batch, *start))
+            .filter(|_| !summary.has_later_batch);
         Ok((summary, state))
     }
 
@@ -364,8 +356,32 @@ impl AuditLog {
     }
 }
 
+/// Returns where the first segment of each epoch in `files` starts that may directly continue `epoch`.
+/// That is any later one, because a recovery can discard epochs, unless its genesis is a batch from
+/// the time of an epoch in between.
+fn list_successor_starts(files: &[SegmentFile], epoch: u32) -> Vec<BatchId> {
+    let mut first_files = Vec::from_iter(files.iter().filter(|file| file.epoch > epoch));
+    first_files.dedup_by_key(|file| file.epoch);
+    let continues_later_epoch = |header: &SegmentHeader| {
+        header.start.signatures.is_empty()
+            && (first_files.iter())
+                .find(|file| Some(file.epoch) == header.epoch.checked_sub(1))
+                .and_then(|file| file.read_first_decided_batch())
+                .is_some_and(|first| first.time_ms <= header.start_batch().time_ms)
+    };
+    let read_start = |file: &&SegmentFile| match SegmentHeader::read(file) {
+        Ok((header, _)) => (!continues_later_epoch(&header)).then(|| header.start_batch()),
+        // The damage of another epoch's segment is for that epoch's queries to report.
+        Err(_) => Some(BatchId {
+            height: file.height,
+            ..BatchId::default()
+        }),
+    };
+    first_files.iter().filter_map(read_start).collect()
+}
+
 fn describe_missing_end(gap: Gap) -> String {
-    format!("the log lacks {gap}, which precede the next epoch's first segment")
+    format!("the log lacks {gap}, which precede a later epoch's first segment")
 }
 
 /// Checks that `reader`, which was read to its end, had every record that was synced.

@@ -11,7 +11,7 @@ use vumara_protocol::{Batch, BatchId, Certificate, SnapshotImage};
 
 use super::AuditLog;
 use crate::changes::get_changes_file;
-use crate::log::{SegmentReader, list_segments};
+use crate::log::{SegmentFile, SegmentReader, list_segments};
 
 /// The verified end of an audit log.
 pub struct LogTail {
@@ -98,22 +98,36 @@ impl AuditLog {
         ids
     }
 
+    /// Returns the unverified links that the log has for `epoch`, whose segments are among `files`.
+    fn read_epoch_links(&self, epoch: u32, files: &[SegmentFile]) -> Vec<SignedLink> {
+        let changes = read_published_changes(&get_changes_file(&self.path, epoch));
+        let mut links = Vec::from_iter(changes.into_iter().flatten().map(|it| it.signed_link));
+        // A snapshot has all earlier links, but the previous segment can reach beyond the newest.
+        let mut readable_count = 0;
+        for file in files.iter().rev().filter(|file| file.epoch == epoch) {
+            readable_count += usize::from(file.read_links(&mut links).is_ok());
+            if readable_count == 2 {
+                break;
+            }
+        }
+        links
+    }
+
     /// Returns the newest certified snapshot, and the final batches after it.
     pub fn read_tail(&self) -> Result<LogTail> {
         let (newest, _) = self.segments.last().expect("a log has a segment");
         let (reader, snapshot) = SegmentReader::open(newest, &self.config)?;
-        let epochs = BTreeSet::from_iter(list_segments(&self.path)?.iter().map(|it| it.epoch));
-        let later_files = (epochs.iter().filter(|epoch| **epoch > newest.epoch))
-            .map(|epoch| get_changes_file(&self.path, *epoch));
-        let later_changes =
-            later_files.flat_map(|path| read_published_changes(&path).unwrap_or_default());
+        let files = list_segments(&self.path)?;
+        let epochs = BTreeSet::from_iter(files.iter().map(|it| it.epoch));
+        let later_links = (epochs.iter().filter(|epoch| **epoch > newest.epoch))
+            .flat_map(|epoch| self.read_epoch_links(*epoch, &files));
         let mut tail = LogTail {
             snapshot,
             batches: Vec::new(),
             finalizations: Vec::from_iter(reader.header.previous_end.clone()),
             damage: None,
             changes: self.config.published_changes().to_vec(),
-            later_links: later_changes.map(|change| change.signed_link).collect(),
+            later_links: later_links.collect(),
             highest_epoch: epochs.into_iter().fold(newest.epoch, u32::max),
         };
         // The previous segment can reach further, until the newest has repeated its end.

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use vumara_change::SignedLink;
 use vumara_config::ClusterConfig;
 use vumara_protocol::{BatchId, Certificate, Cluster, ClusterId, Digest, SnapshotImage};
 
@@ -133,6 +134,46 @@ pub(super) fn decode_record(records: &RecordReader, payload: &[u8]) -> Result<Fi
         batches,
         finalization,
     })
+}
+
+/// What can be read without the cluster file of the segment's epoch. None of it is verified.
+impl SegmentFile {
+    /// Adds the links in the snapshot and the batches to `links`, up to the first damage.
+    pub(crate) fn read_links(&self, links: &mut Vec<SignedLink>) -> Result<()> {
+        let (header, mut records) = SegmentHeader::read(self)?;
+        let bytes = records
+            .read_record()?
+            .context("the snapshot is truncated")?;
+        let image = SnapshotImage::new(header.start_batch(), bytes);
+        let changes = vumara_execution::read_snapshot_changes(&image);
+        links.extend(changes.unwrap_or_default().into_signed_links());
+        while let Some(payload) = records.read_record()? {
+            let batches = decode_record(&records, &payload)?.batches;
+            links.extend(
+                batches
+                    .iter()
+                    .flat_map(|it| SignedLink::list_publications(it)),
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns the first batch that the segment names, and that its own epoch decided.
+    pub(crate) fn read_first_decided_batch(&self) -> Option<BatchId> {
+        let (header, mut records) = SegmentHeader::read(self).ok()?;
+        if !header.start.signatures.is_empty() {
+            return Some(header.start_batch());
+        }
+        let _snapshot = records.read_record().ok()??;
+        let payload = records.read_record().ok()??;
+        Some(
+            decode_record(&records, &payload)
+                .ok()?
+                .batches
+                .first()?
+                .id(),
+        )
+    }
 }
 
 /// Reads a segment, and returns only what it has verified against the cluster's public keys.

@@ -315,3 +315,28 @@ fn asks_rejected_replicas_again_once_a_snapshot_shows_their_key() {
     let summary = script.read().chain.verify_log().unwrap();
     assert_eq!(summary.batch_count, LAST_HEIGHT);
 }
+
+#[test]
+fn the_tail_has_the_links_of_a_later_epoch_without_its_file_of_changes() {
+    let mut chain = Chain::create();
+    drop(chain.write_log(&[(0, 4)]));
+    chain.set_epoch(1);
+    let link = Link {
+        amendment: create_amendment(&chain),
+        epoch: 1,
+        height: 5,
+        first_tick: 100,
+    };
+    let payload = encode_publication(&chain, link.clone(), 5);
+    chain.build_batches(get_time_ms, |height| {
+        let input = create_input(height, BLOCK_COUNT + 2, InputKind::Command, 0, &payload);
+        let mut inputs = list_inputs(height);
+        inputs.extend((height == 6).then_some(input));
+        inputs
+    });
+    drop(chain.write_log(&[(0, 8)]));
+    chain.set_epoch(0);
+    let links = chain.open_log().unwrap().read_tail().unwrap().later_links;
+    let links = Vec::from_iter(links.iter().map(|it| (it.epoch, it.decode_link())));
+    assert_eq!(links, [(1, Ok(link))]);
+}

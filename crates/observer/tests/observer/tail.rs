@@ -1,10 +1,13 @@
 //! What disaster recovery reads from the end of a damaged log.
 
 use std::fs;
+use std::sync::Arc;
 
 use vumara_observer::log::list_segments;
+use vumara_observer::{CertifiedCheckpoint, FinalRun};
+use vumara_protocol::{Batch, BatchId, SnapshotImage, Statement};
 
-use crate::chain::Chain;
+use crate::chain::{Chain, get_time_ms};
 
 /// Returns the height that the tail reaches after `edit` has changed the newest segment, and its damage.
 fn read_edited_tail(edit: impl FnOnce(&mut Vec<u8>)) -> (u64, Option<String>) {
@@ -85,4 +88,45 @@ fn reads_the_identifiers_of_earlier_segments_around_gaps_and_damage() {
         ids,
         [3, 6, 12, 15].map(|height| chain.batches[height - 1].id())
     );
+}
+
+/// Records the genesis of `epoch` after `parent`, and one batch, which it returns.
+fn record_epoch(chain: &mut Chain, epoch: u32, parent: BatchId) -> BatchId {
+    let image = SnapshotImage::new(BatchId { view: 0, ..parent }, vec![0]);
+    let (checkpoint, signatures) = (image.checkpoint, Vec::new());
+    chain.config.genesis = checkpoint;
+    chain.set_epoch(epoch);
+    let mut writer = chain.write_log(&[]);
+    let start = CertifiedCheckpoint {
+        checkpoint,
+        signatures,
+    };
+    writer.start_segment(start, &image).unwrap();
+    let time_ms = get_time_ms(100 * u64::from(epoch));
+    let batch = Batch::new(checkpoint.batch, 1, time_ms, Vec::new(), Default::default());
+    let run = FinalRun {
+        finalization: chain.sign_statement(Statement::Finalize(batch.id()), 5),
+        batches: vec![Arc::new(batch)],
+    };
+    writer.append_run(&run).unwrap();
+    writer.last_batch()
+}
+
+#[test]
+fn a_discarded_epoch_hides_no_batches_that_its_successor_kept() {
+    for is_discarded in [false, true] {
+        let mut chain = Chain::create();
+        drop(chain.write_log(&[(0, 4)]));
+        let config = chain.config.clone();
+        let [recorded, missed] = [4, 8].map(|height| chain.batches[height - 1].id());
+        let continued = record_epoch(&mut chain, 1, recorded);
+        record_epoch(&mut chain, 2, if is_discarded { missed } else { continued });
+        chain.config = config;
+        let summary = chain.verify_log().unwrap();
+        let heights = summary
+            .missing_end
+            .map(|gap| (gap.first_height, gap.last_height));
+        assert_eq!(heights, is_discarded.then_some((5, 8)));
+        assert_eq!(summary.omissions.len(), usize::from(is_discarded));
+    }
 }

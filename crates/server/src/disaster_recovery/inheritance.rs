@@ -1,6 +1,7 @@
 //! Decides which changes the new epoch starts with. No I/O.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use vumara_authority::Parameters;
 use vumara_change::{
@@ -16,49 +17,99 @@ pub(super) struct InheritedChanges {
     pub inheritance: Inheritance,
     /// The changes of replicas that the last state had not published.
     pub completed: Vec<ReplicaChange>,
-    /// The verified links of discarded epochs.
-    pub discarded_links: Vec<Link>,
-    /// The other changes of replicas that inputs of those epochs claim.
+    /// The changes of replicas that inputs of discarded epochs claim without valid signatures.
     pub unverified: Vec<ReplicaChange>,
 }
 
-/// Gives `cluster` the new key of `link`, if it has one. Returns `None` if that key is invalid.
-fn apply_new_key(cluster: &mut Cluster, link: &Link) -> Option<()> {
-    if let Some((replica, key)) = link.amendment.get_new_key() {
-        cluster.verifier = cluster.verifier.replace_key(replica, &key)?;
-    }
-    Some(())
+/// Gives `cluster` the new key of `link`. Returns whether it has one, and that key is valid and unused.
+fn apply_new_key(cluster: &mut Cluster, link: &Link) -> bool {
+    (link.amendment.get_new_key())
+        .and_then(|(replica, key)| cluster.verifier.replace_key(replica, &key))
+        .map(|verifier| cluster.verifier = verifier)
+        .is_some()
 }
 
-/// Returns the `candidates` that were signed after the epoch of `signers`, which has that epoch's last
-/// keys. Without the later cluster files, their numbers and unsigned links cannot be checked.
-fn verify_later_links(mut signers: Cluster, candidates: &[&SignedLink]) -> Vec<Link> {
-    let mut candidates: Vec<_> = (candidates.iter().filter(|it| it.epoch > signers.epoch))
-        .filter_map(|signed| Some((signed, signed.decode_link().ok()?)))
-        .collect();
-    candidates.sort_by_key(|(signed, link)| (signed.epoch, link.amendment.number));
-    let mut links = Vec::new();
-    for (signed, link) in candidates {
-        signers.epoch = signed.epoch;
-        if !links.contains(&link)
-            && signed.certificate.verify(&signers).is_ok()
-            && apply_new_key(&mut signers, &link).is_some()
-        {
-            links.push(link);
+/// The distinct, unverified links of the inputs from other epochs, by epoch and number.
+pub(super) struct LinkCandidates(Vec<(SignedLink, Link)>);
+
+impl LinkCandidates {
+    pub fn new(links: impl Iterator<Item = SignedLink>) -> Self {
+        let entries = links.filter_map(|signed| {
+            let link = signed.decode_link().ok()?;
+            let key = (signed.epoch, link.amendment.number, signed.compute_digest());
+            Some((key, (signed, link)))
+        });
+        Self(BTreeMap::from_iter(entries).into_values().collect())
+    }
+
+    /// Adds those to `newest` that its own epoch signed. A later epoch has them as inherited links.
+    pub fn extend_config(&self, newest: &mut ClusterConfig) {
+        for (signed, _) in &self.0 {
+            _ = newest.add_change(signed.clone().into());
         }
     }
-    links
+
+    /// Returns those that were signed after the epoch of `chains`. Without the later cluster files,
+    /// their numbers and unsigned links cannot be checked. A recovery can lose key replacements, so
+    /// each epoch may have started with the keys of any configuration since the old genesis.
+    pub fn verify_later_links(&self, chains: [&Chain; 2]) -> Vec<Link> {
+        let old_epoch = chains[0].current().epoch;
+        let inheritance = chains[0].current().inheritance.as_ref();
+        let inherited_count = inheritance.map_or(0, |it| it.link_digests.len() as u32);
+        let mut key_sets = Vec::from_iter(chains.into_iter().flat_map(|chain| {
+            (inherited_count..=chain.number())
+                .map(|number| Cluster::clone(chain.get_cluster(number)))
+        }));
+        key_sets.dedup_by(|next, previous| Arc::ptr_eq(&next.verifier, &previous.verifier));
+        let later = &self.0[self.0.partition_point(|it| it.0.epoch <= old_epoch)..];
+        let mut links = Vec::new();
+        for candidates in later.chunk_by(|first, second| first.0.epoch == second.0.epoch) {
+            let mut signers = key_sets.clone();
+            (signers.iter_mut()).for_each(|cluster| cluster.epoch = candidates[0].0.epoch);
+            for (signed, link) in candidates {
+                let is_signer = |cluster| signed.certificate.verify(cluster).is_ok();
+                if links.contains(link) || !signers.iter().any(is_signer) {
+                    continue;
+                }
+                links.push(link.clone());
+                for cluster in &mut signers {
+                    if apply_new_key(cluster, link) {
+                        key_sets.push(cluster.clone());
+                    }
+                }
+            }
+        }
+        links
+    }
+}
+
+/// Returns the changes of replicas in `links`, without each key that `cluster` or an earlier link has
+/// used: a discarded epoch may have repeated a replacement that it had lost.
+fn list_repeatable_changes<'a>(
+    mut cluster: Cluster,
+    links: impl Iterator<Item = &'a Link>,
+) -> Vec<ReplicaChange> {
+    Vec::from_iter(links.filter_map(|link| {
+        let mut change = link.amendment.replica.clone()?;
+        change
+            .public_key
+            .take_if(|_| !apply_new_key(&mut cluster, link));
+        let is_empty = change.public_key.is_none()
+            && change.implementation.is_none()
+            && change.addresses.is_none();
+        (!is_empty).then_some(change)
+    }))
 }
 
 /// Returns the changes of `state` for the new `epoch`. `known` has the old epoch's links of every
-/// input, and `later_links` the unverified ones of inputs from other epochs.
+/// input, and `discarded_links` are the `candidates` that later epochs have signed.
 ///
 /// A replica may already have the key or the address of a change that `state` lacks, and its old key
 /// may be stolen. So that part of a lost change is repeated, as a new link. Further links move
 /// replicas to `addresses`, and set `raised_quota` as `max_restrictions_per_dispatcher`.
 pub(super) fn inherit_changes(
     old_cluster: &ClusterConfig,
-    (known, later_links): (&Chain, Vec<&SignedLink>),
+    (known, candidates, discarded_links): (&Chain, &LinkCandidates, &[Link]),
     state: &StateMachine,
     epoch: u32,
     (addresses, raised_quota): (&BTreeMap<ReplicaId, ReplicaAddresses>, Option<u32>),
@@ -77,13 +128,9 @@ pub(super) fn inherit_changes(
         completed.extend(link.amendment.replica);
     }
     let configuration = state.configuration();
-    let lost = known.iter_links().skip(common_count);
-    let mut signers = Cluster::clone(chain.current());
-    (lost.clone()).for_each(|link| _ = apply_new_key(&mut signers, link));
-    let discarded_links = verify_later_links(signers, &later_links);
-    let lost = lost.chain(&discarded_links);
+    let lost = known.iter_links().skip(common_count).chain(discarded_links);
     let mut unverified = Vec::new();
-    for change in (later_links.iter()).filter_map(|it| it.decode_link().ok()?.amendment.replica) {
+    for change in (candidates.0.iter()).filter_map(|(_, link)| link.amendment.replica.clone()) {
         let mut verified = chain.iter_links().chain(lost.clone());
         if !verified.any(|link| link.amendment.replica.as_ref() == Some(&change))
             && !unverified.contains(&change)
@@ -97,7 +144,8 @@ pub(super) fn inherit_changes(
         implementation: None,
         addresses: Some(addresses),
     });
-    let replicas = (lost.filter_map(|link| link.amendment.replica.clone())).chain(moves);
+    let repeated = list_repeatable_changes(Cluster::clone(chain.current()), lost);
+    let replicas = repeated.into_iter().chain(moves);
     let raised = raised_quota.map(|max_restrictions_per_dispatcher| Parameters {
         max_restrictions_per_dispatcher,
         ..configuration.parameters
@@ -130,7 +178,6 @@ pub(super) fn inherit_changes(
         log,
         inheritance,
         completed,
-        discarded_links,
         unverified,
     }
 }

@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, anyhow, ensure};
 use vumara_authority::RestrictionRecord;
-use vumara_change::{PublishedChange, ReplicaAddresses, ReplicaChange};
+use vumara_change::{Link, PublishedChange, ReplicaAddresses, ReplicaChange};
 use vumara_config::{ClusterConfig, ClusterDirectory};
 use vumara_execution::replace_snapshot_changes;
 use vumara_protocol::{BatchId, MATCH_QUORUM, ReplicaId};
@@ -93,7 +93,8 @@ pub fn recover_cluster(
     let read_survivor = |path: &PathBuf| Survivor::read(path, old_cluster);
     let mut survivors: Vec<_> =
         (options.survivors.iter().map(read_survivor)).collect::<Result<_>>()?;
-    let epoch = choose_epoch(old_cluster, options, &survivors)?;
+    // An outdated cluster file explains any other error, so it is reported first.
+    choose_epoch(old_cluster, options, &survivors, &[])?;
     let initial = old_cluster.initial();
     let layout = initial.load_layout()?;
     let configuration = initial.to_authority_configuration(Arc::clone(&layout));
@@ -104,6 +105,12 @@ pub fn recover_cluster(
         audit_log::add_final_state(initial, tail, &mut trusted_snapshots)?;
     }
     (survivors.iter()).for_each(|survivor| survivor.add_links(&mut newest));
+    let candidates = inheritance::LinkCandidates::new(
+        (survivors.iter().filter(|it| it.replica_index.is_none()))
+            .flat_map(Survivor::iter_links)
+            .chain((options.audit_tail.iter()).flat_map(|tail| tail.later_links.clone())),
+    );
+    candidates.extend_config(&mut newest);
     survivor::mark_stale_survivors(&mut survivors, options.audit_tail.as_ref(), &newest);
     // Only survivors that never pruned their logs need the old genesis.
     if let Ok(image) = old_cluster.load_genesis() {
@@ -123,6 +130,8 @@ pub fn recover_cluster(
         survivors,
         mut losses,
     } = inputs.reconstruct_state()?;
+    let discarded_links = candidates.verify_later_links([&inputs.links, state.chain()]);
+    let epoch = choose_epoch(old_cluster, options, inputs.survivors, &discarded_links)?;
     let descriptions: Vec<_> = losses.iter().map(ToString::to_string).collect();
     ensure!(
         losses.is_empty() || options.accepts_data_loss,
@@ -152,11 +161,7 @@ pub fn recover_cluster(
     let raised_quota =
         genesis::choose_raised_quota(state.configuration(), &state.export_snapshot()?);
     let additions = (&options.addresses, raised_quota);
-    let later_links = (inputs.survivors.iter())
-        .filter(|survivor| survivor.replica_index.is_none())
-        .flat_map(|survivor| survivor.changes.iter().map(|change| &change.signed_link))
-        .chain(options.audit_tail.iter().flat_map(|tail| &tail.later_links));
-    let links = (&inputs.links, later_links.collect());
+    let links = (&inputs.links, &candidates, &discarded_links[..]);
     let mut inherited = inheritance::inherit_changes(old_cluster, links, &state, epoch, additions);
     if !is_complete {
         inherited.log.withdraw_proposals();
@@ -177,7 +182,7 @@ pub fn recover_cluster(
     };
     let mut changed = new_cluster.clone();
     (inherited.log.iter_published()).try_for_each(|change| changed.add_change(change))?;
-    if !options.addresses.is_empty() || !inherited.discarded_links.is_empty() {
+    if !options.addresses.is_empty() || !discarded_links.is_empty() {
         (changed.validate()).map_err(|error| anyhow!("in the new epoch, {}", error.message))?;
     }
     let cluster = create_cluster_directory(output_directory, |staging| {
@@ -189,7 +194,7 @@ pub fn recover_cluster(
         Ok(())
     })?;
     let longest_lifetime_ms = (inputs.links.iter_links().chain(state.chain().iter_links()))
-        .chain(&inherited.discarded_links)
+        .chain(&discarded_links)
         .map(|link| link.amendment.parameters.permission_lifetime_ms)
         .fold(initial.parameters.permission_lifetime_ms, u64::max);
     Ok(RecoveryReport {
@@ -211,10 +216,12 @@ fn choose_epoch(
     old_cluster: &ClusterConfig,
     options: &RecoveryOptions,
     survivors: &[Survivor],
+    discarded_links: &[Link],
 ) -> Result<u32> {
     let old_epoch = old_cluster.epoch;
     let highest_epoch = (survivors.iter().filter_map(|survivor| survivor.epoch))
         .chain(options.audit_tail.as_ref().map(|tail| tail.highest_epoch))
+        .chain(discarded_links.iter().map(|link| link.epoch))
         .fold(old_epoch, u32::max);
     ensure!(
         highest_epoch == old_epoch || options.accepts_data_loss,

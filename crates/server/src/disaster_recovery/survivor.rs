@@ -3,20 +3,24 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use vumara_change::{KeySchedule, PublishedChange};
+use vumara_change::{ChangeLog, KeySchedule, PublishedChange, SignedLink};
 use vumara_config::{ClusterConfig, ClusterDirectory, read_published_changes};
 use vumara_consensus::LogRecord;
 use vumara_consensus::timing::FIRST_TICK;
 use vumara_protocol::{Certificate, Claim, ReplicaId, SnapshotImage, Statement, TickStatement};
-use vumara_storage::Salvage;
+use vumara_storage::{Identity, Salvage};
 
 use super::AuditTail;
+use crate::get_storage_identity;
 use crate::persistence::decode_snapshot;
 use crate::reconfiguration::find_later_change;
 
+/// How many epochs after the old one are tried as that of a directory without metadata.
+const MAX_PROBED_EPOCH_COUNT: usize = 1024;
+
 pub(super) struct Survivor {
     pub path: PathBuf,
-    /// The epoch that its metadata states for this cluster.
+    /// The epoch that its metadata states for this cluster, or a later one that its manifest shows.
     pub epoch: Option<u32>,
     /// Its replica's index, if it is of the old epoch.
     pub replica_index: Option<u8>,
@@ -46,10 +50,25 @@ fn has_every_vote(directory: &Salvage) -> bool {
         .is_some_and(|log| !log.is_empty() && !decode_records(log).any(is_history_lost))
 }
 
+/// Returns the epoch after that of `cluster` in which the manifest of `directory` was written.
+fn find_later_epoch(directory: &mut Salvage, cluster: &ClusterConfig) -> Option<u32> {
+    let mut epochs = (cluster.epoch..=u32::MAX)
+        .skip(1)
+        .take(MAX_PROBED_EPOCH_COUNT);
+    epochs.find(|&epoch| {
+        let mut identities = ReplicaId::all().map(|it| get_storage_identity(cluster, it));
+        identities.any(|identity| directory.has_manifest_of(Identity { epoch, ..identity }))
+    })
+}
+
 impl Survivor {
     pub fn read(path: &Path, cluster: &ClusterConfig) -> Result<Self> {
-        let directory = Salvage::open(path)?;
+        let mut directory = Salvage::open(path)?;
         let identity = (directory.identity).filter(|it| it.cluster_id == cluster.cluster_id.0);
+        let epoch = match directory.identity {
+            Some(_) => identity.map(|identity| identity.epoch),
+            None => find_later_epoch(&mut directory, cluster),
+        };
         let (records, errors) = directory.read_records();
         let mut errors: Vec<_> = errors.iter().map(ToString::to_string).collect();
         let mut snapshots = Vec::new();
@@ -65,7 +84,7 @@ impl Survivor {
             .map(|identity| identity.replica_index);
         Ok(Self {
             path: path.to_owned(),
-            epoch: identity.map(|identity| identity.epoch),
+            epoch,
             replica_index,
             intact_index: replica_index.filter(|_| has_every_vote(&directory)),
             records: decode_records(records).collect(),
@@ -153,6 +172,18 @@ impl Survivor {
             "replica={replica} has finalized tick={}, but its log there ends at last_tick={last_tick}",
             finalization.statement.view()
         ))
+    }
+
+    /// Iterates over the unverified links in its file of changes, its snapshots and its log.
+    pub fn iter_links(&self) -> impl Iterator<Item = SignedLink> {
+        let logs = (self.snapshots.iter()).filter_map(vumara_execution::read_snapshot_changes);
+        let publications = self.records.iter().flat_map(|record| match record {
+            LogRecord::Batch(batch) => SignedLink::list_publications(batch),
+            _ => Vec::new(),
+        });
+        (self.changes.iter().map(|it| it.signed_link.clone()))
+            .chain(logs.flat_map(ChangeLog::into_signed_links))
+            .chain(publications)
     }
 
     /// Adds the links that verify, from its file of changes and its snapshots, to `newest`.

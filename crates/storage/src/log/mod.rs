@@ -237,6 +237,11 @@ pub(crate) fn is_log_file(name: &str) -> bool {
     name == MANIFEST_NAME || parse_segment_name(name).is_some()
 }
 
+/// Returns whether the manifest has the checksum for `volume.identity`.
+pub(crate) fn has_valid_manifest(volume: &Volume) -> bool {
+    (volume.read_envelope(MANIFEST_NAME, volume.derive_seed(MANIFEST_NAME))).is_ok()
+}
+
 /// Writes a log of a new generation, and switches to it by replacing the manifest.
 pub(crate) fn create_log(
     volume: &Volume,

@@ -1,6 +1,6 @@
 //! Which links and keys of the old epoch are valid in the new one.
 
-use vumara_change::{Amendment, ChainError, Link, SignedLink};
+use vumara_change::{Amendment, ChainError, ChangeLog, ClusterCommand, Link, SignedLink};
 use vumara_config::{ClusterConfig, ClusterDirectory};
 use vumara_protocol::{AnswerProof, SignatureDomain, SigningKey};
 
@@ -194,5 +194,138 @@ fn a_discarded_epoch_keeps_its_signed_key_replacements_and_lifetimes() {
             report.unverified_changes.len(),
         );
         assert_eq!(counts, expected_counts);
+    }
+}
+
+impl Fixture {
+    /// Returns the first link of epoch 1, which replaces the key of `replica` and raises the lifetime.
+    fn sign_later_replacement(&self, replica: ReplicaId, key: SigningKey) -> SignedLink {
+        let mut amendment = self.create_amendment();
+        amendment.parameters.permission_lifetime_ms = 100_000;
+        let change = amendment.replica.as_mut().unwrap();
+        (change.index, change.public_key) = (replica, Some(key.public_key()));
+        sign_later_link(self, amendment, None)
+    }
+
+    /// Writes a directory of epoch 1 without a file of changes. Its snapshot has `links`.
+    fn write_later_survivor(&self, records: &[LogRecord], links: &[SignedLink]) -> PathBuf {
+        let identity = vumara_storage::Identity {
+            epoch: 1,
+            ..get_storage_identity(&self.cluster.config, ReplicaId::new(6).unwrap())
+        };
+        let mut log = ChangeLog::default();
+        (links.iter()).for_each(|it| log.append_inherited(it.decode_link().unwrap(), it.clone()));
+        let image = vumara_execution::replace_snapshot_changes(&self.create_snapshot(1), &log);
+        self.write_survivor_as(identity, "later", records, &[&image.unwrap()])
+    }
+
+    /// Recovers from `later` and 3 intact directories of epoch 0.
+    fn recover_beside(
+        &self,
+        later: &PathBuf,
+        accepts_data_loss: bool,
+    ) -> anyhow::Result<RecoveryReport> {
+        let name = format!("old-{accepts_data_loss}");
+        let quorum = self.write_quorum(&name, &self.list_records(1..=4));
+        self.recover_from(
+            &Vec::from_iter(quorum.iter().chain([later])),
+            accepts_data_loss,
+        )
+    }
+}
+
+#[test]
+fn the_links_of_a_discarded_epoch_need_no_file_of_changes() {
+    for is_in_snapshot in [true, false] {
+        let fixture = Fixture::create();
+        let link = fixture.sign_later_replacement(ReplicaId::FIRST, create_new_key());
+        let later = if is_in_snapshot {
+            fixture.write_later_survivor(&[], &[link])
+        } else {
+            let header = InputHeader {
+                kind: InputKind::Command,
+                ..InputHeader::default()
+            };
+            let certificate = link.certificate;
+            let input = Input::new(
+                header,
+                &ClusterCommand::PublishLink { certificate }.encode(),
+            );
+            let inputs = EncodedInputs::encode([&input]);
+            let batch = Batch::new(fixture.get_id(6), 70, 70, Vec::new(), inputs);
+            fixture.write_later_survivor(&[LogRecord::Batch(Arc::new(batch))], &[])
+        };
+        let report = fixture.recover_beside(&later, true).unwrap();
+        assert_eq!(
+            (report.completed_changes.len(), report.longest_lifetime_ms),
+            (1, 100_000)
+        );
+    }
+}
+
+#[test]
+fn a_discarded_epoch_may_have_lost_or_repeated_a_key_replacement() {
+    let other_key = SigningKey::from_seed([8; 32]);
+    for (index, key, expected_number) in [(3, other_key, 2), (0, create_new_key(), 1)] {
+        let mut fixture = Fixture::create();
+        let (replica, expected_key) = (ReplicaId::new(index).unwrap(), key.public_key());
+        let mut later_config = ClusterConfig {
+            epoch: 1,
+            ..fixture.cluster.config.clone()
+        };
+        (later_config.add_change(fixture.sign_later_replacement(replica, key).into())).unwrap();
+        let later = fixture.write_later_survivor(&[], &[]);
+        (later_config.write_changes(&later.join(ClusterDirectory::CHANGES_FILE))).unwrap();
+        fixture.cluster.config = fixture.publish_change(6);
+        let report = fixture.recover_beside(&later, true).unwrap();
+        let new = ClusterConfig::load(&report.cluster.path).unwrap();
+        assert_eq!(
+            (new.number(), report.longest_lifetime_ms),
+            (expected_number, 100_000)
+        );
+        assert_eq!(new.replicas[0].public_key, create_new_key().public_key());
+        assert_eq!(new.replicas[replica.index()].public_key, expected_key);
+        assert!(report.unverified_changes.is_empty());
+    }
+}
+
+#[test]
+fn a_discarded_epoch_proves_the_key_replacements_that_it_inherited() {
+    let fixture = Fixture::create();
+    let inherited = fixture.publish_change(6).published_changes()[0]
+        .signed_link
+        .clone();
+    let mut amendment = fixture.create_amendment();
+    (amendment.number, amendment.replica) = (2, None);
+    amendment.parameters.permission_lifetime_ms = 100_000;
+    let link = sign_later_link(&fixture, amendment, Some(create_new_key()));
+    let later = fixture.write_later_survivor(&[], &[inherited, link]);
+    let report = fixture.recover_beside(&later, true).unwrap();
+    assert_eq!(
+        (report.completed_changes.len(), report.longest_lifetime_ms),
+        (1, 100_000)
+    );
+}
+
+#[test]
+fn the_manifest_or_a_link_shows_a_later_epoch_without_its_metadata() {
+    for has_manifest in [true, false] {
+        let fixture = Fixture::create();
+        let link = fixture.sign_later_replacement(ReplicaId::FIRST, create_new_key());
+        let later = fixture.write_later_survivor(&[], (!has_manifest).then_some(link).as_slice());
+        fs::remove_file(later.join("metadata")).unwrap();
+        if !has_manifest {
+            fs::remove_file(later.join("log-manifest")).unwrap();
+        }
+        let error = fixture.recover_beside(&later, false).unwrap_err();
+        assert!(
+            error.to_string().contains("an input is of epoch=1"),
+            "{error}"
+        );
+        let report = fixture.recover_beside(&later, true).unwrap();
+        assert_eq!(
+            (report.cluster.epoch, report.losses),
+            (2, vec![DataLoss::Epoch(1)])
+        );
     }
 }
