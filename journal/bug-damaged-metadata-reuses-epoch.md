@@ -8,3 +8,4 @@
 - **Test:** `the_manifest_or_a_link_shows_a_later_epoch_without_its_metadata`.
 - **Cost:** Up to 7,168 reads of the manifest of such a directory. One that has lost both files and holds no link of its epoch shows no epoch,
   because votes cannot be verified without their genesis. It needs `--epoch`, like an epoch of which no file is passed.
+  The expected failure is `a_later_epoch_without_metadata_manifest_and_links_is_not_reused`.

@@ -329,3 +329,16 @@ fn the_manifest_or_a_link_shows_a_later_epoch_without_its_metadata() {
         );
     }
 }
+
+/// Known issue: `journal/bug-damaged-metadata-reuses-epoch.md`.
+#[test]
+#[should_panic(expected = "the new epoch must be above that of every input")]
+fn a_later_epoch_without_metadata_manifest_and_links_is_not_reused() {
+    let fixture = Fixture::create();
+    let later = fixture.write_later_survivor(&[], &[]);
+    for name in ["metadata", "log-manifest"] {
+        fs::remove_file(later.join(name)).unwrap();
+    }
+    let epoch = fixture.recover_beside(&later, true).unwrap().cluster.epoch;
+    assert_eq!(epoch, 2, "the new epoch must be above that of every input");
+}
