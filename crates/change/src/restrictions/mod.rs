@@ -14,8 +14,8 @@ use vumara_layout::{
     ChangeGroups, ComparisonBudget, Layout, LayoutChange, MAX_CHANGE_COMPARISON_COUNT, Replacement,
 };
 
-/// The most blocks that one change passes to restrictions, beyond one for each restriction. A restriction
-/// that loses more blocks than it gets counts those, because the rules update an index entry for each.
+/// The most blocks that restrictions get and lose in one change, beyond one of either for each
+/// restriction. The rules update an index entry for each.
 /// A block counts once for each replacement through which a restriction gets it.
 pub(crate) const MAX_INHERITED_BLOCK_COUNT: usize = 1 << 20;
 
@@ -75,9 +75,10 @@ fn replace_blocks(
     let inherited_count: usize = covered.iter().map(|it| it.added_blocks.len()).sum();
     let previous_count = blocks.len();
     blocks.retain(|&block| !index.is_completely_replaced(block));
-    let replaced_count = inherited_count.max(previous_count - blocks.len());
+    let lost_count = previous_count - blocks.len();
+    let replaced_count = inherited_count.saturating_sub(1) + lost_count.saturating_sub(1);
     *remaining_count = remaining_count
-        .checked_sub(replaced_count.saturating_sub(1))
+        .checked_sub(replaced_count)
         .ok_or(ChangeRefusal::TooManyInheritedBlocks)?;
     let added_blocks = covered.iter().flat_map(|it| &it.added_blocks);
     blocks.extend(BTreeSet::from_iter(added_blocks));

@@ -223,10 +223,10 @@ fn a_change_that_replaces_too_many_blocks_of_large_restrictions_is_refused() {
         create_layout(&track, 0.0)
     };
     let refusal = Err(ChangeRefusal::TooManyInheritedBlocks);
-    for section_count in [1, 2_049] {
+    for (section_count, max_count) in [(1, 256), (2_049, 512)] {
         let layouts = [create_line("A", 1), create_line("B", section_count)];
         let blocks = Vec::from_iter(layouts[0].blocks());
-        for (count, expected) in [(512, &Ok(())), (513, &refusal)] {
+        for (count, expected) in [(max_count, &Ok(())), (max_count + 1, &refusal)] {
             let result = change_restricted_layout(&layouts, &blocks, count, RulesVersion::V3);
             assert_eq!(&result, expected, "restriction_count={count}");
         }
