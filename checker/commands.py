@@ -16,6 +16,8 @@ TWO_DISPATCHER_COMMANDS = {
 # Commands from this tag on make changes or only read. The header has the changes that they made.
 FIRST_CLUSTER_TAG = b"\x80"
 UNKNOWN_RESTRICTION = ("Refused", ("UnknownRestriction",))
+# The deletions whose identifiers the replicas keep.
+KEPT_DELETION_COUNT = 4096
 
 
 class Command(NamedTuple):
@@ -189,6 +191,44 @@ class CommandEffects:
                 self.check_confirmation(command, rotations)
                 self.check_existence(command, command.reply)
                 self.check_named_blocks(command)
+        self.check_reused_identifiers()
+
+    def check_reused_identifiers(self) -> None:
+        """Checks that no command applies to a reuse of its identifier after its date."""
+        deletion_count = 0
+        # By whether the object is a removal, and its identifier.
+        deletion_numbers: dict[tuple[bool, int], int] = {}
+        reuses: dict[tuple[bool, int], Operation] = {}
+        uncertain_keys = set()
+        for each in sorted(self.commands, key=lambda each: each.operation.earliest):
+            operation, name = each.operation, each.command[0]
+            is_removal = name in ("BeginRemoval", "CompleteRemoval", "ReinstateTrain")
+            if not is_removal and name not in ("Impose", "Lift", "PermitPassage"):
+                continue
+            key = is_removal, each.command[4 if name == "PermitPassage" else 1]
+            if name in ("Impose", "BeginRemoval"):
+                later_count = deletion_count - deletion_numbers.get(key, -KEPT_DELETION_COUNT)
+                if each.reply is None:
+                    uncertain_keys.add(key)
+                elif each.may_have_effect and later_count < KEPT_DELETION_COUNT:
+                    reuses[key] = operation
+                continue
+            if key in reuses and key not in uncertain_keys:
+                self.check_fence(each, reuses[key])
+            if name in ("Lift", "ReinstateTrain") and each.may_have_effect:
+                deletion_count += 1
+                reuses.pop(key, None)
+                if each.reply:
+                    deletion_numbers[key] = deletion_count
+
+    def check_fence(self, command: Command, creation: Operation) -> None:
+        operation = command.operation
+        sessions = {(each.device, each.generation, each.session) for each in (operation, creation)}
+        heights = range(creation.earliest >> RANK_BITS, operation.earliest >> RANK_BITS)
+        is_fenced = len(sessions) > 1 and operation.reference_height not in heights
+        if is_fenced and command.reply not in (None, ("AwaitingConfirmation", 0)):
+            message = f"it is dated before the reuse of its identifier by {creation.describe()}"
+            self.report.add_violation("rules", f"{operation.describe()}: {message}")
 
     def check_named_blocks(self, command: Command) -> None:
         """Checks that only a stop order takes effect for a block that does not exist."""

@@ -17,6 +17,7 @@ from .builder import (
     BLOCK_COUNT,
     CLEAR,
     DESCRIBED,
+    FIRST_DISPATCHER,
     OCCUPIED,
     PATH_END,
     UNKNOWN,
@@ -51,6 +52,16 @@ def expect_violation(promise: str) -> Callable[[Case], Case]:
 
 def encode_blocked_reply(obstacle: bytes) -> bytes:
     return encode_reply(encode_obstruction(1, obstacle), REAR)
+
+
+@expect_violation("rules")
+def lift_reused_identifier(history: HistoryBuilder, is_faulty: bool) -> None:
+    delayed = history.send_input(FIRST_DISPATCHER + 1, "command", payload=LIFT)
+    history.impose_restriction(7, CLOSURE)
+    history.send_command(LIFT, APPLIED)
+    history.impose_restriction(7, CLOSURE)
+    history.answer_input(delayed, struct.pack("<BQ", 1, is_faulty))
+    history.send_command(LIFT, APPLIED)
 
 
 def clear_second_rear(history: HistoryBuilder) -> bytes:

@@ -185,6 +185,12 @@ impl Report<'_> {
                 )]
             }
             CommandReply::Refused(reason) => vec![format!("Refused: {command}: {reason}.")],
+            CommandReply::AwaitingConfirmation { expires_at_ms: 0 } => vec![
+                format!(
+                    "NOT IN EFFECT: {command}: it may be older than the restriction or removal that it names."
+                ),
+                "Check the current state, and repeat the command if it still applies.".to_owned(),
+            ],
             CommandReply::AwaitingConfirmation { expires_at_ms } => {
                 let batch_time_ms = exchange.certificate.answer.batch_time_ms;
                 let remaining_s = expires_at_ms.saturating_sub(batch_time_ms) / 1000;

@@ -4,6 +4,7 @@
 use super::clock::Timestamps;
 use super::retired_track::RetiredTrack;
 use super::retired_track::report_removed_blocks;
+use super::reuse::ReusedIdentifiers;
 use super::session::{Session, is_state_change};
 use super::table::{DeviceTable, TableWriter};
 use super::takeover::WithheldBlocks;
@@ -87,6 +88,7 @@ struct BatchRun<'a> {
     configurations: &'a mut Configurations,
     retired_track: &'a RetiredTrack,
     withheld_blocks: &'a mut WithheldBlocks,
+    reused_identifiers: &'a mut ReusedIdentifiers,
     executed: &'a mut ExecutedBatch,
     /// Deferred to the end of the batch, because they can replace all of the above.
     cluster_commands: Vec<(u32, DispatcherId, ClusterCommand)>,
@@ -157,6 +159,7 @@ impl<'a> BatchRun<'a> {
             configurations: &mut state.configurations,
             retired_track: &state.retired_track,
             withheld_blocks: &mut state.withheld_blocks,
+            reused_identifiers: &mut state.reused_identifiers,
             executed,
             cluster_commands: Vec::new(),
             decision: Vec::new(),
@@ -391,6 +394,13 @@ impl<'a> BatchRun<'a> {
             self.record_answer(input, verdict);
             return Ok(());
         }
+        let height = self.timestamps.height;
+        if (self.reused_identifiers).is_fenced(&input.header, &command, height) {
+            // An expired proposal, because released clients cannot decode a new refusal.
+            self.encode_reply(&CommandReply::AwaitingConfirmation { expires_at_ms: 0 })?;
+            self.record_answer(input, verdict);
+            return Ok(());
+        }
         let can_show_clear = matches!(command, Command::ShowBlock { .. });
         let timestamp_ms = self
             .timestamps
@@ -403,6 +413,9 @@ impl<'a> BatchRun<'a> {
         };
         let mut reply = (self.authority).apply_command(dispatcher, timestamp_ms, &command);
         self.monitor.check_command(dispatcher, &command, &reply)?;
+        if self.has_version_3_rules() {
+            (self.reused_identifiers).record_effect(&input.header, (&command, &reply), height);
+        }
         report_removed_blocks(&mut reply, removed_blocks);
         if reply == CommandReply::Applied {
             let layout = &self.configurations.current().layout;

@@ -2,6 +2,7 @@
 
 use super::clock::LogicalClock;
 use super::image::ImageWriter;
+use super::reuse::ReusedIdentifiers;
 use super::table::Capture;
 use super::takeover::WithheldBlocks;
 use super::{Failure, LastAnswers};
@@ -17,6 +18,7 @@ pub struct CheckpointJob {
     pub(super) batch: BatchId,
     pub(super) clock: Option<LogicalClock>,
     pub(super) withheld_blocks: WithheldBlocks,
+    pub(super) reused_identifiers: ReusedIdentifiers,
     pub(super) roster: DeviceRoster,
     pub(super) changes: ChangeLog,
     pub(super) sessions: Capture,
@@ -43,6 +45,7 @@ impl CheckpointJob {
             let mut writer =
                 ImageWriter::new(&self.changes, self.roster, self.batch, self.clock.as_ref());
             writer.write_withheld_blocks(&self.withheld_blocks);
+            writer.write_reused_identifiers(&self.reused_identifiers);
             self.sessions.read_sessions(|session| {
                 let index =
                     (session.last_input.device.0).checked_sub(self.roster.initial_counts()[0]);

@@ -6,6 +6,7 @@
 //! | Header | Borsh: the version, the roster, and the last batch's height and time |
 //! | Clock | Borsh: the [`LogicalClock`]. Version 1 has none. |
 //! | Withheld blocks | Only in version 3, and if there are any: the byte 128, and the [`WithheldBlocks`] in Borsh |
+//! | Reused identifiers | Only in version 3, and unless empty: the byte 129, and the [`ReusedIdentifiers`] in Borsh |
 //! | Devices | One entry per device, in identifier order |
 //! | Authority | The [`Snapshot`], up to the end |
 //!
@@ -25,6 +26,7 @@
 //! [`RulesVersion::V3`]. A genesis is of version 2, and its first batch converts it.
 
 use super::clock::{LogicalClock, convert_to_logical_time};
+use super::reuse::ReusedIdentifiers;
 use super::session::Session;
 use super::takeover::WithheldBlocks;
 use super::{LastAnswers, get_roster};
@@ -42,6 +44,8 @@ const FORMAT_VERSION: u8 = 3;
 const CHANGES_TAG: u8 = 128;
 /// No flag byte of a device has this value.
 const WITHHELD_BLOCKS_TAG: u8 = 128;
+/// No flag byte of a device has this value.
+const REUSED_IDENTIFIERS_TAG: u8 = 129;
 const GENERATION_FLAG: u8 = 1 << 5;
 const OPEN_FLAG: u8 = 1 << 6;
 /// A little more than the size of a whole image, with one train per 15 sensors.
@@ -144,6 +148,13 @@ impl ImageWriter {
         }
     }
 
+    pub(super) fn write_reused_identifiers(&mut self, identifiers: &ReusedIdentifiers) {
+        if !identifiers.is_empty() {
+            borsh::to_writer(&mut self.bytes, &(REUSED_IDENTIFIERS_TAG, identifiers))
+                .expect("writing to a Vec cannot fail");
+        }
+    }
+
     #[inline]
     pub(super) fn write_device(&mut self, session: &Session, answer: Option<&Answer>) {
         let input = &session.last_input;
@@ -206,6 +217,7 @@ pub(super) struct DecodedImage {
     pub(super) configuration: Configuration,
     pub(super) clock: Option<LogicalClock>,
     pub(super) withheld_blocks: WithheldBlocks,
+    pub(super) reused_identifiers: ReusedIdentifiers,
     pub(super) last_answers: LastAnswers,
     pub(super) snapshot: Snapshot,
 }
@@ -284,6 +296,8 @@ pub(super) fn decode_image(
     let mut reader = ImageReader::new(roster, bytes).map_err(ExecutionError::InvalidSnapshot)?;
     let withheld_blocks =
         (reader.read_withheld_blocks(configuration)).map_err(ExecutionError::InvalidSnapshot)?;
+    let reused_identifiers =
+        (reader.read_reused_identifiers()).map_err(ExecutionError::InvalidSnapshot)?;
     let mut answers = LastAnswers::new();
     for device in (0..roster.device_count()).map(DeviceId) {
         let (session, answer) = (reader.read_device(device)).map_err(|error| {
@@ -313,6 +327,7 @@ pub(super) fn decode_image(
         configuration,
         clock: reader.clock,
         withheld_blocks,
+        reused_identifiers,
         last_answers: answers,
         snapshot,
     })
@@ -369,6 +384,20 @@ impl<'a> ImageReader<'a> {
             return Err("the withheld blocks are empty, unsorted or repeated".into());
         }
         section.1.validate(configuration)?;
+        Ok(section.1)
+    }
+
+    fn read_reused_identifiers(&mut self) -> Result<ReusedIdentifiers, String> {
+        if self.header.version < 3 || self.bytes.first() != Some(&REUSED_IDENTIFIERS_TAG) {
+            return Ok(ReusedIdentifiers::default());
+        }
+        let start = self.bytes;
+        let section = <(u8, ReusedIdentifiers)>::deserialize(&mut self.bytes)
+            .map_err(|error| format!("reused identifiers: {error}"))?;
+        let is_canonical = borsh::to_vec(&section).is_ok_and(|bytes| start.starts_with(&bytes));
+        if section.1.is_empty() || !is_canonical {
+            return Err("the reused identifiers are empty, unsorted or repeated".into());
+        }
         Ok(section.1)
     }
 

@@ -7,6 +7,7 @@ mod closure;
 mod image;
 mod reconfiguration;
 mod retired_track;
+mod reuse;
 pub(crate) mod session;
 pub(crate) mod table;
 mod takeover;
@@ -22,6 +23,7 @@ use crate::error::catch_panic;
 use crate::{ExecutionError, Implementation};
 use clock::{LogicalClock, convert_to_logical_time};
 use retired_track::RetiredTrack;
+use reuse::ReusedIdentifiers;
 use std::sync::{Arc, OnceLock};
 use table::DeviceTable;
 use takeover::WithheldBlocks;
@@ -96,6 +98,7 @@ pub struct StateMachine {
     configurations: Configurations,
     retired_track: RetiredTrack,
     withheld_blocks: WithheldBlocks,
+    reused_identifiers: ReusedIdentifiers,
 }
 
 impl StateMachine {
@@ -138,6 +141,7 @@ impl StateMachine {
             last_batch: image.checkpoint.batch,
             clock: state.clock,
             withheld_blocks: state.withheld_blocks,
+            reused_identifiers: state.reused_identifiers,
             table,
             last_answers: state.last_answers,
             authority: catch_panic(|| Ok(implementation.restore(&configuration, &snapshot)))?,
@@ -245,6 +249,7 @@ impl StateMachine {
             batch: self.last_batch,
             clock: self.clock.clone(),
             withheld_blocks: self.withheld_blocks.clone(),
+            reused_identifiers: self.reused_identifiers.clone(),
             roster: self.roster,
             changes: self.configurations.log().clone(),
             sessions: self.table.begin_capture(),

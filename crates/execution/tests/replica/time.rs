@@ -5,9 +5,9 @@ use crate::inputs::*;
 use crate::keys::Deployment;
 use vumara_authority::{
     AuthorityEnd, BlockId, Command, CommandReply, Detection, Encoding, Obstacle, Outcome,
-    RulesVersion, SensorState, TrainId, TrainReply,
+    Restriction, RestrictionId, RulesVersion, SensorState, TrainId, TrainReply,
 };
-use vumara_execution::{ExecutedBatch, StateMachine};
+use vumara_execution::{ExecutedBatch, StateMachine, create_epoch_genesis};
 use vumara_protocol::input_codec::EncodedInputs;
 use vumara_protocol::{Batch, Input};
 
@@ -343,4 +343,129 @@ fn command_older_than_the_window_or_without_a_height_is_not_confirmed() {
             }
         }
     }
+}
+
+/// The reply of rule 24.
+const FENCED: CommandReply = CommandReply::AwaitingConfirmation { expires_at_ms: 0 };
+
+fn create_lift(id: u32) -> Command {
+    Command::Lift {
+        id: RestrictionId(id),
+    }
+}
+
+/// Dispatcher 0 owns the closures. Its commands have no reference height.
+impl Machine {
+    fn impose_closure(&mut self, id: u32) {
+        let command = Command::Impose {
+            id: RestrictionId(id),
+            restriction: Restriction::Closure {
+                blocks: vec![BlockId(1)],
+            },
+        };
+        let reply = self.send_command(0, &command, u64::MAX);
+        assert!(matches!(reply, CommandReply::Imposed(_)), "reply={reply:?}");
+    }
+
+    fn impose_and_lift(&mut self, id: u32) {
+        self.impose_closure(id);
+        let reply = self.send_command(0, &create_lift(id), u64::MAX);
+        assert_eq!(reply, CommandReply::Applied);
+    }
+}
+
+#[test]
+fn delayed_command_does_not_apply_to_a_later_restriction_with_its_identifier() {
+    let passage = Command::PermitPassage {
+        train: TrainId(0),
+        blocks: vec![BlockId(1)],
+        speed_kmh: 30,
+        closure: Some(RestrictionId(40)),
+        giver: None,
+    };
+    for rules_version in [RulesVersion::V2, RulesVersion::V3] {
+        for command in [&create_lift(40), &passage] {
+            let mut machine = Machine::start_with(rules_version);
+            machine.impose_and_lift(40);
+            let sent_height = machine.get_height();
+            machine.restore_checkpoint();
+            machine.impose_closure(40);
+            let imposed_height = machine.get_height();
+            machine.restore_checkpoint();
+            let has_fence = rules_version == RulesVersion::V3;
+            for reference_height in [sent_height - 1, sent_height, u64::MAX] {
+                let reply = machine.send_command(1, command, reference_height);
+                let proposals = machine.state.export_snapshot().unwrap().proposals;
+                assert_eq!(proposals.is_empty(), has_fence, "proposals={proposals:?}");
+                assert_eq!(reply == FENCED, has_fence);
+            }
+            assert_ne!(machine.send_command(1, command, imposed_height), FENCED);
+            assert_eq!(machine.send_command(0, command, 2), CommandReply::Applied);
+        }
+    }
+}
+
+#[test]
+fn delayed_lift_of_the_owner_does_not_apply_to_its_later_restriction() {
+    let mut machine = Machine::start();
+    machine.impose_and_lift(40);
+    let lift = create_command(DISPATCHERS[0], 0, &create_lift(40));
+    let delayed = machine.number_input(&lift, machine.get_height());
+    machine.impose_closure(40);
+    let executed = machine.execute_batch(0, [delayed.clone()]);
+    assert_eq!(executed.iter_answers().count(), 0);
+    // The command has waited for a session.
+    machine.execute_batch(0, [create_open(DISPATCHERS[0], 1, 2)]);
+    let lift = edit_header(&lift, |header| header.session = 2);
+    let reply: CommandReply = machine.exchange_input(&lift, delayed.header.reference_height);
+    assert_eq!(reply, FENCED);
+    let reply: CommandReply = machine.exchange_input(&lift, machine.get_height());
+    assert_eq!(reply, CommandReply::Applied);
+}
+
+#[test]
+fn old_date_suffices_for_a_new_identifier_and_in_the_imposing_session() {
+    let mut machine = Machine::start();
+    (0..3).for_each(|_| machine.impose_and_lift(40));
+    machine.impose_closure(41);
+    assert_ne!(machine.send_command(1, &create_lift(41), 2), FENCED);
+}
+
+#[test]
+fn delayed_command_does_not_apply_to_a_later_removal_of_its_train() {
+    let train = TrainId(0);
+    for command in [
+        Command::CompleteRemoval { train },
+        Command::ReinstateTrain { train },
+    ] {
+        let mut machine = Machine::start();
+        assert!(machine.confirm_command(&Command::BeginRemoval { train }));
+        let sent_height = machine.get_height();
+        assert!(machine.confirm_command(&Command::ReinstateTrain { train }));
+        assert!(machine.confirm_command(&Command::BeginRemoval { train }));
+        machine.send_command(1, &command, machine.get_height());
+        assert_eq!(machine.send_command(0, &command, sent_height), FENCED);
+        machine.execute_steps(123);
+        assert!(machine.confirm_command(&command));
+    }
+}
+
+#[test]
+fn deletions_are_bounded_and_an_evicted_one_still_fences_in_a_new_epoch() {
+    let mut machine = Machine::start();
+    let images = [0..4_100, 4_100..4_200].map(|ids| {
+        ids.for_each(|id| machine.impose_and_lift(id));
+        machine.state.begin_checkpoint().unwrap().run().unwrap()
+    });
+    assert_eq!(images[0].bytes.len(), images[1].bytes.len());
+    let Deployment {
+        cluster,
+        configuration,
+        ..
+    } = &machine.deployment;
+    let genesis = create_epoch_genesis(configuration, &images[1], |_| {}).unwrap();
+    machine.state = StateMachine::restore(cluster, configuration, &get_tables(), &genesis).unwrap();
+    machine.impose_closure(0);
+    assert_eq!(machine.send_command(1, &create_lift(0), 3), FENCED);
+    assert_ne!(machine.send_command(1, &create_lift(0), 1_000), FENCED);
 }

@@ -2,6 +2,7 @@
 
 use super::position::Window;
 use super::report::Subject;
+use super::reuse::is_fenced_reply;
 use super::sessions::{self, Chain};
 use super::{Context, Promise, texts};
 use crate::Micros;
@@ -19,6 +20,8 @@ pub(super) struct CommandStep {
     pub window: Window,
     pub subject: Subject,
     pub dispatcher: DispatcherId,
+    /// Its key generation and session number.
+    pub session: (u16, u32),
     pub reference_height: u64,
     /// The lowest height at which its dispatcher may have changed to later keys, which deletes its proposals.
     pub rotation_height: Option<u64>,
@@ -103,6 +106,7 @@ impl CommandStep {
                 operation.response.as_ref().map(|it| it.reception.height),
             ) {
                 if let Some(reply) = reply.filter(|reply| *reply != CommandReply::Refused(refusal))
+                    && !is_fenced_reply(&command, &reply)
                 {
                     context.report_violation(
                         Promise::Rules,
@@ -119,6 +123,7 @@ impl CommandStep {
                     DeviceClass::Dispatcher(index) => DispatcherId(index),
                     _ => return None,
                 },
+                session: (header.generation, header.session),
                 reference_height: header.reference_height,
                 rotation_height: rotation_heights.get(&header.generation).copied(),
                 earliest_sent_us: operation.earliest_sent_us,

@@ -5,6 +5,7 @@ use super::directives::{Directives, Status};
 use super::holdings::Holdings;
 use super::passages::Passages;
 use super::proposals::ProposalTracker;
+use super::reuse::ReuseTracker;
 use super::sensors::{Claim, ReadPoint, Sensors};
 use super::steps::StepBounds;
 use super::trains::Train;
@@ -342,7 +343,11 @@ pub(super) fn check_commands(
     steps: &[CommandStep],
 ) {
     let mut tracker = ProposalTracker::new(known_state.context);
+    let mut reuse_tracker = ReuseTracker::default();
     for step in steps {
+        if reuse_tracker.check_step(known_state.context, step) {
+            continue;
+        }
         let Some(reply) = &step.reply else {
             tracker.add_unanswered(step);
             continue;

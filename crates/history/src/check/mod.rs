@@ -23,6 +23,7 @@ mod queries;
 mod register;
 mod replies;
 mod report;
+mod reuse;
 mod sensors;
 mod sessions;
 mod steps;

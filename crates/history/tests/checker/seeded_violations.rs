@@ -504,3 +504,23 @@ fn export_has_one_line_per_block_stream_and_event() {
         assert_eq!(exported, service.certify_answer(exported.answer.clone()));
     }
 }
+
+#[test]
+fn delayed_lift_of_a_reused_identifier_breaks_the_rules() {
+    assert_detected(Promise::Rules, "reuses its identifier", |script| {
+        let id = RestrictionId(40);
+        let impose = Command::Impose {
+            id,
+            restriction: Restriction::StopAll,
+        };
+        let delayed = script.send_command(DISPATCHER + 1, Command::Lift { id });
+        for command in [impose.clone(), Command::Lift { id }, impose] {
+            let input = script.send_command(DISPATCHER, command);
+            script.execute_input(input);
+        }
+        script.execute_input(delayed);
+        script.alter_decision(|reply| {
+            *reply = CommandReply::AwaitingConfirmation { expires_at_ms: 1 }
+        });
+    });
+}
