@@ -70,7 +70,7 @@ A third model read these changes that it had not written:
 
 - **`waits_that_time_out_delay_*`** (`92ea799`) need 3 timeouts instead of 1, as the client now does. They still require the delay of one interval.
 - **The tester's script for [a proven change](bug-recover-ignores-proven-changes.md)** recovers from 2 intact disks, which is now refused anyway. Its adapted copy requires
-  a refusal that names the change, and its control passes `--accept-data-loss`.
+  a refusal that names the change, and its control passes `--accept-data-loss`. The controls for a truncated audit log and a damaged `changes.bin` need that option for the same reason, and hold with it.
 - **The simulator's `recovery` check** (`c73dca1`) is stricter: it takes keys only from the recovering disks, and still compares every certified answer.
 - **The closure tests** (`5e84e88`) report only after the observer's first frame, and **the manual's change** (`9405b70`) uses the test's train index. No assertion changed.
 
