@@ -14,4 +14,4 @@
   failed before. The tester's script and its control now hold in both modes.
 - **Cost:** Up to 52 KiB in a snapshot, and 23 bytes per object with a fence. A connected client that has seen no height since a reuse must repeat its
   command, which no replica can tell from a delayed one. The imposing session and a newly started console never have to.
-- **Not covered:** Deletions before the upgrade or in batches that a recovery lost. A delayed `RevokeKeys` can revoke a later generation, which relaxes nothing.
+- **Not covered:** [A stall before the transmission](bug-stall-before-transmission-evades-fence.md). Deletions before the upgrade or in batches that a recovery lost. A delayed `RevokeKeys` can revoke a later generation, which relaxes nothing.

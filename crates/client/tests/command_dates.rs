@@ -151,3 +151,24 @@ fn command_s_first_probe_counts_however_late_it_is_answered() {
         assert_eq!(mock.get_last_input().header.reference_height, 500);
     }
 }
+
+/// Known issue: `journal/bug-stall-before-transmission-evades-fence.md`.
+#[test]
+#[should_panic(expected = "the lift must not pass the fence of a later restriction")]
+fn lift_that_waits_for_a_stalled_probe_passes_no_later_fence() {
+    let (mut mock, dispatcher) = start_idle_dispatcher();
+    let lift = Command::Lift {
+        id: RestrictionId(40),
+    };
+    (mock.client.send_command(mock.now, dispatcher, &lift)).unwrap();
+    let probe = mock.get_last_input();
+    // The identifier is reused at this height, while the link stalls.
+    let fence_height = 499;
+    mock.run_for(2_000 * MS);
+    answer_probe(&mut mock, &probe);
+    let header = mock.get_last_input().header;
+    assert!(
+        header.kind != InputKind::Command || header.reference_height < fence_height,
+        "the lift must not pass the fence of a later restriction"
+    );
+}
