@@ -346,8 +346,11 @@ impl HolderReport {
                             ..
                         },
                     ] => {
-                        matches!(reply, CommandReply::AwaitingConfirmation { .. })
-                            && command == confirmed
+                        // A fenced command has `expires_at_ms == 0`, and overwrites no proposal.
+                        matches!(
+                            reply,
+                            CommandReply::AwaitingConfirmation { expires_at_ms: 1.. }
+                        ) && command == confirmed
                             && proposers.contains(dispatcher)
                     }
                     _ => false,

@@ -379,3 +379,40 @@ fn exports_a_registration_that_the_train_obstructed() {
     .unwrap();
     assert_eq!(heights, [1, 3, 4]);
 }
+
+#[test]
+fn cites_no_fenced_command_as_the_proposal_of_a_passage() {
+    let (id, blocks) = (RestrictionId(9), vec![BlockId(2)]);
+    let passage = Command::PermitPassage {
+        train: TrainId(0),
+        blocks: blocks.clone(),
+        speed_kmh: 20,
+        closure: Some(id),
+        giver: None,
+    };
+    let restriction = Restriction::Closure { blocks };
+    let (impose, lift) = (Command::Impose { id, restriction }, Command::Lift { id });
+    let mut chain = Chain::create();
+    chain.build_batches(get_time_ms, |height| {
+        let mut inputs = crate::chain::list_on_sight_inputs(height);
+        inputs.retain(|input| input.header.kind != InputKind::Command);
+        let (dispatcher, command, reference_height) = match height {
+            12 | 14 => (0, &impose, height - 1),
+            13 => (0, &lift, 12),
+            15 => (1, &passage, 14),
+            // Fenced: the reference height precedes the second closure with `id`.
+            16 => (1, &passage, 13),
+            17 => (0, &passage, 16),
+            _ => return inputs,
+        };
+        let device = BLOCK_COUNT + 2 + dispatcher;
+        let mut input = create_input(height, device, InputKind::Command, 0, &command.encode());
+        input.header.reference_height = reference_height;
+        inputs.push(input);
+        inputs
+    });
+    chain.write_log(&[(0, 30)]);
+    let report = (chain.open_log().unwrap().find_holder(BlockId(2), None)).unwrap();
+    let heights = report.permit.iter().map(|event| event.height);
+    assert_eq!(Vec::from_iter(heights), [15, 17]);
+}
