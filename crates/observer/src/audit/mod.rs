@@ -365,9 +365,9 @@ fn list_successor_starts(files: &[SegmentFile], epoch: u32) -> Vec<BatchId> {
     let continues_later_epoch = |header: &SegmentHeader| {
         header.start.signatures.is_empty()
             && (first_files.iter())
-                .find(|file| Some(file.epoch) == header.epoch.checked_sub(1))
-                .and_then(|file| file.read_first_decided_batch())
-                .is_some_and(|first| first.time_ms <= header.start_batch().time_ms)
+                .filter(|file| file.epoch < header.epoch)
+                .filter_map(|file| file.read_first_decided_batch())
+                .any(|first| first.time_ms <= header.start_batch().time_ms)
     };
     let read_start = |file: &&SegmentFile| match SegmentHeader::read(file) {
         Ok((header, _)) => (!continues_later_epoch(&header)).then(|| header.start_batch()),

@@ -130,3 +130,27 @@ fn a_discarded_epoch_hides_no_batches_that_its_successor_kept() {
         assert_eq!(summary.omissions.len(), usize::from(is_discarded));
     }
 }
+
+#[test]
+fn a_skipped_or_discarded_epoch_adds_no_missing_batches_to_an_earlier_one() {
+    for has_epoch_2 in [false, true] {
+        for parent_epoch in [0, 1] {
+            let mut chain = Chain::create();
+            drop(chain.write_log(&[(0, 4)]));
+            let config = chain.config.clone();
+            let [recorded, missed] = [4, 8].map(|height| chain.batches[height - 1].id());
+            let continued = record_epoch(&mut chain, 1, recorded);
+            if has_epoch_2 {
+                record_epoch(&mut chain, 2, continued);
+            }
+            record_epoch(&mut chain, 3, [missed, continued][parent_epoch]);
+            chain.config = config;
+            let missing_end = chain.verify_log().unwrap().missing_end;
+            assert_eq!(
+                missing_end.map(|gap| (gap.first_height, gap.last_height)),
+                (parent_epoch == 0).then_some((5, 8)),
+                "has_epoch_2={has_epoch_2} parent_epoch={parent_epoch}"
+            );
+        }
+    }
+}
