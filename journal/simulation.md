@@ -272,7 +272,7 @@ Of 20,000 seeds that also change the layout or keys, none breaks safety and 5 mi
 
 ## Campaign on commit 883d7e0
 
-Seeds 40,000,000 to 40,019,999 and 1,040,000,000 to 1,040,019,999. [The manual](../docs/simulation.md#results) has the totals. A script assigned the misses to the known
+Seeds 40,000,000 to 40,019,999 and 1,040,000,000 to 1,040,019,999. None showed a wrong answer, and 35 missed the deadline, by up to 3.7 s. A script assigned the misses to the known
 causes from their logs, and a model traced those that fitted none or fitted badly. Two of the new causes had passed the script as orderings.
 
 | Cause | Seeds |
@@ -287,3 +287,16 @@ causes from their logs, and a model traced those that fitted none or fitted badl
 | [Fetch](bug-batch-fetch-waits-after-loss.md) | 40007365 |
 | [Exclusion](bug-excluded-sets-delay-device-with-three-replicas.md) | 40015360 |
 | [A defect of the `recovery` check](bug-recovery-check-lacks-unpublished-key.md), now fixed | 1040000020, 1040019952 |
+
+## Campaign on commit 2f1c6e3
+
+[The manual](../docs/simulation.md#results) has the totals. 100,000 seeds were planned, and half ran in the time available. A script recognized the rejoins.
+A model assigned the other misses by their faults and by the replicas' ticks and heights, without tracing messages.
+
+| Cause | Seeds |
+|---|---|
+| Rejoin | 60004606, 60010816, 60022879, 1060002993, 1060006232, 1060009445, 1060013699, 1060014082, 1060015967, 1060016777, 1060018695, 1060020534, 1060023887 |
+| Orderings | 60000830, 60010558, 1060008207, 1060016461, 1060019004 |
+| Unpublished key | 1060005666 |
+| Fetch | 60013515, in which the lagging replica had not restarted |
+| Backlog | 60024630 |
