@@ -83,17 +83,25 @@ impl LinkCandidates {
     }
 }
 
-/// Returns the changes of replicas in `links`, without each key that `cluster` or an earlier link has
-/// used: a discarded epoch may have repeated a replacement that it had lost.
+/// Returns the changes of replicas in `links`, without each key that `chain` or an earlier link has
+/// used: a discarded epoch may have repeated a replacement that it had lost. A key cannot be installed
+/// twice, so a replica keeps its current key if a later link installs that again.
 fn list_repeatable_changes<'a>(
-    mut cluster: Cluster,
-    links: impl Iterator<Item = &'a Link>,
+    chain: &Chain,
+    links: impl Iterator<Item = &'a Link> + Clone,
 ) -> Vec<ReplicaChange> {
-    Vec::from_iter(links.filter_map(|link| {
+    let mut cluster = Cluster::clone(chain.current());
+    let get_new_key = |link: &Link| link.amendment.get_new_key();
+    let mut current_keys = BTreeMap::from_iter(chain.iter_links().filter_map(get_new_key));
+    Vec::from_iter(links.clone().enumerate().filter_map(|(index, link)| {
         let mut change = link.amendment.replica.clone()?;
+        let current_key = current_keys.get(&change.index);
+        let is_reverted = (links.clone().skip(index + 1).filter_map(get_new_key))
+            .any(|(replica, key)| replica == change.index && Some(&key) == current_key);
         change
             .public_key
-            .take_if(|_| !apply_new_key(&mut cluster, link));
+            .take_if(|_| is_reverted || !apply_new_key(&mut cluster, link));
+        current_keys.extend(change.public_key.map(|key| (change.index, key)));
         let is_empty = change.public_key.is_none()
             && change.implementation.is_none()
             && change.addresses.is_none();
@@ -144,7 +152,7 @@ pub(super) fn inherit_changes(
         implementation: None,
         addresses: Some(addresses),
     });
-    let repeated = list_repeatable_changes(Cluster::clone(chain.current()), lost);
+    let repeated = list_repeatable_changes(&chain, lost);
     let replicas = repeated.into_iter().chain(moves);
     let raised = raised_quota.map(|max_restrictions_per_dispatcher| Parameters {
         max_restrictions_per_dispatcher,

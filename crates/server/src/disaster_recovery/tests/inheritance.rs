@@ -342,3 +342,21 @@ fn a_later_epoch_without_metadata_manifest_and_links_is_not_reused() {
     let epoch = fixture.recover_beside(&later, true).unwrap().cluster.epoch;
     assert_eq!(epoch, 2, "the new epoch must be above that of every input");
 }
+
+#[test]
+fn a_key_that_a_discarded_epoch_replaced_with_the_current_one_is_not_installed() {
+    let mut fixture = Fixture::create();
+    let replaced_key = SigningKey::from_seed([8; 32]);
+    let mut amendment = fixture.create_amendment();
+    amendment.number = 2;
+    let links = [
+        fixture.sign_later_replacement(ReplicaId::FIRST, replaced_key.clone()),
+        sign_later_link(&fixture, amendment, Some(replaced_key)),
+    ];
+    let later = fixture.write_later_survivor(&[], &links);
+    fixture.cluster.config = fixture.publish_change(6);
+    let report = fixture.recover_beside(&later, true).unwrap();
+    let new = ClusterConfig::load(&report.cluster.path).unwrap();
+    assert!(report.unverified_changes.is_empty());
+    assert_eq!(new.replicas[0].public_key, create_new_key().public_key());
+}
