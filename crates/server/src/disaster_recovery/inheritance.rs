@@ -152,7 +152,7 @@ pub(super) fn inherit_changes(
         implementation: None,
         addresses: Some(addresses),
     });
-    let repeated = list_repeatable_changes(&chain, lost);
+    let repeated = list_repeatable_changes(chain, lost);
     let replicas = repeated.into_iter().chain(moves);
     let raised = raised_quota.map(|max_restrictions_per_dispatcher| Parameters {
         max_restrictions_per_dispatcher,
