@@ -7,3 +7,5 @@
 - **Rejected:** Exempting only checkpoint votes would leave finality votes and certificates with known keys behind the failures. Skipping certificates of such ticks would also discard the valid ones that a replica with an empty disk uses.
 - **Tests:** `node/signature_budget_tests.rs`. Three tests fail without the fix, one for each displaced message, and a fourth checks the new limit. A simulated schedule of the whole sequence passed without the fix, and was not kept. The tester's script halted in 3 of 3 runs before, and was answered within 0.8 s in 6 of 6 after, as was its control.
 - **Cost:** A faulty peer can spend two budgets of 500 signatures a second instead of one.
+
+At 1x with 2 liars, the longest waits of 3 alternating runs were 114, 40 and 54 ms at `4e60501`, which has this fix, and 68, 49 and 60 ms at `8392d80`.
