@@ -225,7 +225,9 @@ class CommandEffects:
         operation = command.operation
         sessions = {(each.device, each.generation, each.session) for each in (operation, creation)}
         heights = range(creation.earliest >> RANK_BITS, operation.earliest >> RANK_BITS)
-        is_fenced = len(sessions) > 1 and operation.reference_height not in heights
+        is_called_earlier = operation.decided_by_us - operation.wait_us < creation.sent_from_us
+        is_outdated = is_called_earlier or operation.reference_height not in heights
+        is_fenced = len(sessions) > 1 and is_outdated
         if is_fenced and command.reply not in (None, ("AwaitingConfirmation", 0)):
             message = f"it is dated before the reuse of its identifier by {creation.describe()}"
             self.report.add_violation("rules", f"{operation.describe()}: {message}")

@@ -199,6 +199,8 @@ class Operation(NamedTuple):
     # Real times: it was not sent before the first, and its answer was decided by the second.
     sent_from_us: int
     decided_by_us: int
+    # The stated time from a command's call to the certification of `reference_height`.
+    wait_us: int
 
     def describe(self) -> str:
         return (

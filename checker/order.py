@@ -52,7 +52,7 @@ class Order:
         decision_indexes = np.append(history.answers.decision_index, -1)[self.answer_row[rows]]
         columns = [
             inputs.device[rows], inputs.generation[rows], inputs.kind[rows], inputs.session[rows],
-            inputs.sequence[rows], inputs.reference_height[rows],
+            inputs.sequence[rows], inputs.reference_height[rows], inputs.value[rows],
             inputs.payload_index[rows], decision_indexes,
             self.earliest_height[rows], self.latest_height[rows],
             inputs.sent_us[rows] - history.clock_uncertainty_us[inputs.stream[rows]],
@@ -62,8 +62,8 @@ class Order:
         ]  # fmt: skip
         compute_rank = history.header.compute_rank
         for row in zip(*(column.tolist() for column in columns), strict=True):
-            device, generation, kind, session, sequence, reference_height = row[:6]
-            payload_index, decision_index, earliest, latest, sent_from_us, decided_by_us = row[6:]
+            device, generation, kind, session, sequence, reference_height, wait_s = row[:7]
+            payload_index, decision_index, earliest, latest, sent_from_us, decided_by_us = row[7:]
             yield Operation(
                 device,
                 generation,
@@ -77,6 +77,7 @@ class Order:
                 latest << RANK_BITS | compute_rank(device, kind, latest),
                 sent_from_us,
                 decided_by_us,
+                wait_s * 1_000_000,
             )
 
 

@@ -13,5 +13,5 @@
 - **Test:** In `crates/execution/tests/replica/time.rs`, the three tests `delayed_*` and `deletions_are_bounded_and_an_evicted_one_still_fences_in_a_new_epoch`
   failed before. The tester's script and its control now hold in both modes.
 - **Cost:** Up to 52 KiB in a snapshot, and 23 bytes per object with a fence. A connected client that has seen no height since a reuse must repeat its
-  command, which no replica can tell from a delayed one. The imposing session and a newly started console never have to.
-- **Not covered:** [A stall before the transmission](bug-stall-before-transmission-evades-fence.md). Deletions before the upgrade or in batches that a recovery lost. A delayed `RevokeKeys` can revoke a later generation, which relaxes nothing.
+  command, which no replica can tell from a delayed one. The imposing session never has to.
+- **Not covered:** [A stall before the transmission](bug-stall-before-transmission-evades-fence.md), since fixed. [Deletions without a record](bug-unrecorded-deletion-leaves-no-fence.md). A delayed `RevokeKeys` can revoke a later generation, which relaxes nothing.

@@ -25,6 +25,11 @@ def mark_open_bug(name, reason, is_racy=False):
 CASES = [
     pytest.param("console_hides_partly_imposed", False, id="console_hides_partly_imposed"),
     pytest.param("console_wait_extends_window", False, id="console_wait_extends_window"),
+    pytest.param(
+        "stalled_console_lifts_later_restriction",
+        False,
+        id="stalled_console_lifts_later_restriction",
+    ),
     pytest.param("stale_backup_never_rejoins", False, id="stale_backup_never_rejoins"),
     pytest.param(
         "earlier_client_still_retakes_session", False, id="earlier_client_still_retakes_session"

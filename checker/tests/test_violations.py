@@ -64,6 +64,17 @@ def lift_reused_identifier(history: HistoryBuilder, is_faulty: bool) -> None:
     history.send_command(LIFT, APPLIED)
 
 
+@expect_violation("rules")
+def lift_identifier_reused_during_wait(history: HistoryBuilder, is_faulty: bool) -> None:
+    history.impose_restriction(7, CLOSURE)
+    history.send_command(LIFT, APPLIED)
+    history.impose_restriction(7, CLOSURE)
+    delayed = history.send_input(FIRST_DISPATCHER + 1, "command", value=2, payload=LIFT)
+    delayed["reference_height"] = history.height
+    history.answer_input(delayed, struct.pack("<BQ", 1, is_faulty))
+    history.send_command(LIFT, APPLIED)
+
+
 def clear_second_rear(history: HistoryBuilder) -> bytes:
     """Makes block 2 look free although train 1 holds it. Returns the reply that grants it."""
     history.report_state(2, CLEAR)

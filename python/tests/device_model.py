@@ -390,7 +390,8 @@ class DispatcherModel(DeviceModel):
         super().__init__(device, seed)
         self.command, self.executed = None, set()
         # A command waits until `waits_until_ms` for a height, which must be known by then.
-        self.waits_until_ms = self.max_height = 0
+        self.waits_until_ms = self.max_height = self.call_height = 0
+        self.certified_times_ms = {}
         self.answered_ms = self.answered_input = None
 
     def answer_input(self):
@@ -406,7 +407,7 @@ class DispatcherModel(DeviceModel):
             self.expect_refusal("send_command", *encoding)
             return
         self.command, self.waits_until_ms = encoding, self.now_ms + 7_000
-        self.max_height = self.height
+        self.max_height = self.call_height = self.height
         assert self.make_call("send_command", *encoding)
 
     def handle_reopening(self):
@@ -415,6 +416,9 @@ class DispatcherModel(DeviceModel):
     def check_input(self, sent):
         assert sent.payload == self.command, "an abandoned command was sent"
         assert sent.reference_height <= self.max_height, "the command is dated too late"
+        if sent.reference_height > self.call_height:
+            wait_ms = self.certified_times_ms[sent.reference_height] - (self.waits_until_ms - 7_000)
+            assert wait_ms <= 1_000 * sent.value <= 7_000, "the command misstates its wait"
 
     def apply_input(self, sent):
         assert sent.payload not in self.executed, "a command executed twice"
@@ -423,6 +427,7 @@ class DispatcherModel(DeviceModel):
 
     def handle_answer(self, sent, outcome, height, _):
         self.answered_input = sent
+        self.certified_times_ms.setdefault(height, self.now_ms)
         sent_ms = next(call[0] for call in self.calls if sent in call[3])
         # Only an input that was sent at most 1 s before the command's call can date the command.
         if sent_ms + 1_000 >= self.waits_until_ms - 7_000:

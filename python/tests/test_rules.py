@@ -392,6 +392,32 @@ def test_command_whose_probes_are_unanswered_takes_the_height_of_its_call(idle_d
     assert idle_dispatcher.poll_transmission().reference_height == 10
 
 
+@pytest.mark.parametrize(("stall_ms", "wait_s"), [(0, 1), (1_999, 2), (2_000, 3), (6_999, 7)])
+def test_lift_that_waits_for_a_stalled_probe_passes_no_later_fence(
+    idle_dispatcher, clock, stall_ms, wait_s
+):
+    """Execution subtracts the stated wait before it compares the height with a fence."""
+    idle_dispatcher.send_command(commands.Lift(40))
+    probe, outcome = idle_dispatcher.poll_probe(), SessionOutcome.SESSION_MISMATCH
+    clock.now_ms += stall_ms
+    certify_input(idle_dispatcher, sent=probe, outcome=outcome, session=1, height=500)
+    sent = idle_dispatcher.poll_transmission()
+    assert (sent.reference_height, sent.value) == (500, wait_s)
+
+
+@pytest.mark.parametrize(("is_open", "wait_s"), [(False, 3), (True, 0)])
+def test_lift_states_its_wait_for_a_session(clock, is_open, wait_s):
+    dispatcher = Dispatcher(create_context(clock), derive_keys(6))
+    if is_open:
+        certify_input(dispatcher, height=10)
+    dispatcher.send_command(commands.Lift(40))
+    clock.now_ms += 2_500
+    if not is_open:
+        certify_input(dispatcher, height=10)
+    sent = dispatcher.poll_transmission()
+    assert (sent.reference_height, sent.value) == (10, wait_s)
+
+
 def test_stop_order_waits_for_no_height(idle_dispatcher):
     idle_dispatcher.send_command(commands.Impose(1, commands.StopAll()))
     assert idle_dispatcher.poll_transmission().kind is InputKind.COMMAND

@@ -90,8 +90,13 @@ class Dispatcher(Device):
     def _prepare_header(self, now_ms: int) -> tuple[int, int]:
         if self._called_ms is None:
             return super()._prepare_header(now_ms)
+        height, certified_ms = self._heights.newest_height, self._heights.certified_ms
         is_overdue = now_ms >= self._called_ms + MAX_HEIGHT_WAIT_MS
-        return 0, self._known_height if is_overdue else self._heights.newest_height
+        if is_overdue or certified_ms is None or height == self._known_height:
+            return 0, self._known_height
+        # Rule 24 needs an upper bound on the wait for `height`, and clock readings are truncated.
+        wait_s = (certified_ms - self._called_ms) // 1000 + 1
+        return wait_s, height
 
     def _handle_probe_answer(self, answer: Answer) -> None:
         super()._handle_probe_answer(answer)

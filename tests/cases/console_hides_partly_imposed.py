@@ -25,16 +25,19 @@ def check_stop(arguments):
             "blocks": restored["blocks"][:-1],
             "boundaries": [it for it in restored["boundaries"] if it["name"] != "Bn4"],
         }
-        for each in [restored] if arguments.control else [shortened, restored]:
-            apply_command(cluster, "close", "B3", "--id=7")
+        layouts = [restored] if arguments.control else [shortened, restored]
+        for closure_id, each in enumerate(layouts, 7):
+            apply_command(cluster, "close", "B3", f"--id={closure_id}")
             result = submit_change(cluster, each)
             assert result.returncode == 0, result
-            apply_command(cluster, "lift", "7")
+            apply_command(cluster, "lift", str(closure_id))
         failures = []
         for index, options in enumerate([["B3"], ["--prefix=B"], ["B3", "--json"]]):
             console = shutil.copytree(original, arguments.directory / f"console-{index}")
+            stop_id = 10 + 2 * index
+            stop = ["stop", f"--id={stop_id}", *options]
             result = subprocess.run(
-                [arguments.binary, "dispatch", f"--cluster={console}", "stop", "--id=10", *options],
+                [arguments.binary, "dispatch", f"--cluster={console}", *stop],
                 capture_output=True,
                 text=True,
             )
@@ -43,7 +46,8 @@ def check_stop(arguments):
             if not is_stopped or result.returncode != 0:
                 failures.append(f"stop {options} exits with {result.returncode}, {is_stopped=}")
             has_second_part = is_stopped and not arguments.control
-            apply_command(cluster, "lift", "10", *(["11"] if has_second_part else []))
+            stop_ids = [stop_id, stop_id + 1] if has_second_part else [stop_id]
+            apply_command(cluster, "lift", *map(str, stop_ids))
         require(not failures, "; ".join(failures))
 
 

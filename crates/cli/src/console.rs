@@ -112,7 +112,15 @@ impl ConsoleArguments {
     }
 
     pub fn connect(&self, config: &ClusterConfig) -> Result<Console> {
-        let started_us = vumara_client::read_monotonic_us();
+        self.connect_backdated(config, vumara_client::read_monotonic_us())
+    }
+
+    /// Opens a session whose commands count as called at `started_us`.
+    pub fn connect_backdated(
+        &self,
+        config: &ClusterConfig,
+        started_us: vumara_client::Micros,
+    ) -> Result<Console> {
         let (keys, newest) = self.load_keys(config)?;
         let timeout = Duration::from_secs(self.timeout_s);
         let Some(DeviceClass::Dispatcher(index)) = newest.roster.classify_device(keys.device)

@@ -317,7 +317,9 @@ fn a_repeated_stop_completes_its_area_after_a_change() {
     expect_status(&cluster, line, 0);
     for has_saved_layout in [true, false] {
         // Only the first restriction remains, as after a lost reply.
-        expect_status(&cluster, "dispatch lift 51", 0);
+        wait_until("the lift passes the fence of the reused identifier", || {
+            run_line(&cluster, "dispatch lift 51").status.success()
+        });
         if !has_saved_layout {
             fs::remove_file(get_changes_file(&cluster)).unwrap();
         }
@@ -361,10 +363,14 @@ fn a_stop_covers_track_that_one_change_removed_and_another_restored() {
     for block_count in [6, 9] {
         create_line(&names[..block_count]).save(&path).unwrap();
         let area = if block_count == 6 { "B5 B6 B7" } else { "B5" };
-        expect_status(&cluster, &format!("dispatch close {area} --id 7"), 0);
+        expect_status(
+            &cluster,
+            &format!("dispatch close {area} --id {block_count}"),
+            0,
+        );
         apply_change(&cluster, "--layout network.json");
         publish_change(&cluster);
-        expect_status(&cluster, "dispatch lift 7", 0);
+        expect_status(&cluster, &format!("dispatch lift {block_count}"), 0);
         expect_status(&cluster, "change sync", 0);
     }
     for (selection, expected) in [

@@ -2,6 +2,9 @@
 //!
 //! The confirmation window starts at that height. An old one shortens the window, so the command
 //! waits for a probe. A height from long after the call would hide that wait.
+//!
+//! Rule 24 needs a height from before the call, which a new client lacks. The command therefore
+//! states how long it waited for its height, and execution subtracts that time.
 
 use vumara_authority::{Command, Encoding};
 use vumara_change::ClusterCommand;
@@ -11,7 +14,7 @@ use crate::heights::CertifiedHeights;
 
 /// The greatest age of the newest height at which a command needs no probe.
 const MAX_HEIGHT_AGE_US: Micros = 1_000_000;
-/// How long after the call a command may still take a new height.
+/// How long after the call a command may still take a new height. A header cannot state more.
 pub const MAX_WAIT_US: Micros = 7_000_000;
 
 #[derive(Clone, Copy)]
@@ -19,19 +22,35 @@ pub(crate) struct CommandDate {
     called_us: Micros,
     /// The newest height at `called_us`, or one that was known within [`MAX_WAIT_US`] of it.
     known_height: u64,
+    /// The seconds from `called_us` to the certification of `known_height`, rounded up.
+    known_wait_s: u8,
+}
+
+/// Returns the newest height, and the seconds from `called_us` to its certification, rounded up.
+/// After [`MAX_WAIT_US`], it returns height 0, which precedes every call.
+fn compute_height_and_wait(called_us: Micros, heights: &CertifiedHeights) -> (u64, u8) {
+    match (heights.get_newest_certified_time()).saturating_sub(called_us) {
+        wait_us @ ..=MAX_WAIT_US => (
+            heights.get_newest_height(),
+            wait_us.div_ceil(1_000_000) as u8,
+        ),
+        _ => (0, 0),
+    }
 }
 
 impl CommandDate {
     /// Returns the date of a command that counts as called at `called_us`, which is at most `now`.
     pub(crate) fn new(now: Micros, called_us: Micros, heights: &CertifiedHeights) -> Self {
         let is_overdue = now >= called_us.saturating_add(MAX_WAIT_US);
+        let called_us = called_us.min(now);
+        let (known_height, known_wait_s) = match is_overdue {
+            true => (0, 0),
+            false => compute_height_and_wait(called_us, heights),
+        };
         Self {
-            called_us: called_us.min(now),
-            known_height: if is_overdue {
-                0
-            } else {
-                heights.get_newest_height()
-            },
+            called_us,
+            known_height,
+            known_wait_s,
         }
     }
 
@@ -55,15 +74,16 @@ impl CommandDate {
         }
     }
 
-    /// Returns the reference height for a transmission at `now`, or `None` to wait for a probe.
-    pub(crate) fn find_height(&self, now: Micros, heights: &CertifiedHeights) -> Option<u64> {
+    /// Returns the header's `reference_height` and `value` for a transmission at `now`, or `None` to
+    /// wait for a probe.
+    pub(crate) fn find_height(&self, now: Micros, heights: &CertifiedHeights) -> Option<(u64, u8)> {
         if now >= self.get_deadline() {
-            return Some(self.known_height);
+            return Some((self.known_height, self.known_wait_s));
         }
         // A delayed answer carries a height that can be as old as its input.
         let is_recent = now <= heights.get_newest_certified_time() + MAX_HEIGHT_AGE_US
             && self.called_us <= heights.get_newest_sent_time() + MAX_HEIGHT_AGE_US;
-        is_recent.then(|| heights.get_newest_height())
+        is_recent.then(|| compute_height_and_wait(self.called_us, heights))
     }
 
     /// Returns when the command stops waiting for a height.

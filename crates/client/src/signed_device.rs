@@ -123,10 +123,11 @@ impl SignedDevice {
             .map(|date| date.get_deadline())
     }
 
-    /// Returns `None` while the deferred command waits for the answer to a probe.
-    fn obtain_reference_height(&mut self, now: Micros, outbox: &mut Outbox) -> Option<u64> {
+    /// Returns the header's `reference_height` and `value`, or `None` while the deferred command
+    /// waits for the answer to a probe.
+    fn obtain_reference_height(&mut self, now: Micros, outbox: &mut Outbox) -> Option<(u64, u8)> {
         let Some(date) = &self.command_date else {
-            return Some(outbox.heights.find_oldest_height(now));
+            return Some((outbox.heights.find_oldest_height(now), 0));
         };
         let height = date.find_height(now, &outbox.heights);
         if height.is_none() {
@@ -137,7 +138,7 @@ impl SignedDevice {
 
     pub(crate) fn send_deferred(&mut self, now: Micros, outbox: &mut Outbox) {
         if self.session.ensure_open(now, outbox)
-            && let Some(reference_height) = self.obtain_reference_height(now, outbox)
+            && let Some((reference_height, value)) = self.obtain_reference_height(now, outbox)
             && let Some(payload) = &self.deferred_payload.take()
         {
             let kind = if self.is_train() {
@@ -147,7 +148,7 @@ impl SignedDevice {
             };
             let intent = Intent {
                 kind,
-                value: 0,
+                value,
                 payload,
                 reference_height,
                 ticket: self.last_ticket,

@@ -1,4 +1,4 @@
-//! Rule 19: the height at which a command's confirmation window starts.
+//! Rules 19 and 24: the height at which a command's confirmation window starts, and its wait for it.
 
 mod support;
 
@@ -152,23 +152,86 @@ fn command_s_first_probe_counts_however_late_it_is_answered() {
     }
 }
 
-/// Known issue: `journal/bug-stall-before-transmission-evades-fence.md`.
-#[test]
-#[should_panic(expected = "the lift must not pass the fence of a later restriction")]
-fn lift_that_waits_for_a_stalled_probe_passes_no_later_fence() {
-    let (mut mock, dispatcher) = start_idle_dispatcher();
-    let lift = Command::Lift {
-        id: RestrictionId(40),
-    };
-    (mock.client.send_command(mock.now, dispatcher, &lift)).unwrap();
-    let probe = mock.get_last_input();
-    // The identifier is reused at this height, while the link stalls.
-    let fence_height = 499;
-    mock.run_for(2_000 * MS);
-    answer_probe(&mut mock, &probe);
+const LIFT: Command = Command::Lift {
+    id: RestrictionId(40),
+};
+
+/// Returns `reference_height` and `value` of the last input, which must be a command.
+fn get_command_date(mock: &mut MockCluster) -> (u64, u8) {
     let header = mock.get_last_input().header;
-    assert!(
-        header.kind != InputKind::Command || header.reference_height < fence_height,
-        "the lift must not pass the fence of a later restriction"
-    );
+    assert_eq!(header.kind, InputKind::Command);
+    (header.reference_height, header.value)
+}
+
+/// Execution subtracts the stated wait before it compares the height with a fence.
+#[test]
+fn lift_that_waits_for_a_stalled_probe_passes_no_later_fence() {
+    for (stall_us, wait_s) in [
+        (1, 1),
+        (2_000 * MS, 2),
+        (2_000 * MS + 1, 3),
+        (6_999 * MS, 7),
+    ] {
+        let (mut mock, dispatcher) = start_idle_dispatcher();
+        (mock.client.send_command(mock.now, dispatcher, &LIFT)).unwrap();
+        let probe = mock.get_last_input();
+        mock.run_for(stall_us / MS / 100 * 100 * MS);
+        mock.now += stall_us % (100 * MS);
+        answer_probe(&mut mock, &probe);
+        assert_eq!(get_command_date(&mut mock), (500, wait_s));
+    }
+}
+
+#[test]
+fn lift_states_its_wait_for_a_session() {
+    // The last two calls are backdated. The very last one is too late for a new height.
+    for backdated_delay_ms in [None, Some(0), Some(8_000)] {
+        let mut mock = MockCluster::new();
+        let (keys, called_us) = (derive_keys(ROSTER.device_count() - 1, 0), mock.now);
+        let dispatcher = mock.client.add_dispatcher(GroupId(0), keys).unwrap();
+        (mock.client).open_session(mock.now, DeviceHandle::Dispatcher(dispatcher));
+        if backdated_delay_ms.is_none() {
+            (mock.client.send_command(mock.now, dispatcher, &LIFT)).unwrap();
+        }
+        let open = mock.get_last_input();
+        mock.run_for(2_500 * MS);
+        mock.send_answer(&[0, 1, 2], &create_answer(&open, Vec::new()));
+        if let Some(delay_ms) = backdated_delay_ms {
+            (mock.client).backdate_commands(mock.now, dispatcher, Some(called_us));
+            mock.now += delay_ms * MS;
+            (mock.client.send_command(mock.now, dispatcher, &LIFT)).unwrap();
+        }
+        assert_eq!(get_command_date(&mut mock), (10, 3));
+    }
+}
+
+#[test]
+fn lift_that_is_resent_in_a_new_session_states_the_wait_since_its_call() {
+    let mut mock = MockCluster::new();
+    let keys = derive_keys(ROSTER.device_count() - 1, 0);
+    let dispatcher = mock.client.add_dispatcher(GroupId(0), keys).unwrap();
+    (mock.client).open_session(mock.now, DeviceHandle::Dispatcher(dispatcher));
+    let open = mock.get_last_input();
+    mock.send_answer(&[0, 1, 2], &create_answer(&open, Vec::new()));
+    let called_us = mock.now;
+    (mock.client.send_command(mock.now, dispatcher, &LIFT)).unwrap();
+    assert_eq!(get_command_date(&mut mock), (10, 0));
+    while mock.get_last_input().header.kind != InputKind::Open {
+        mock.run_for(10 * MS);
+    }
+    let session_loss = Answer {
+        outcome: Outcome::SessionMismatch,
+        session: 0,
+        height: 500,
+        ..create_answer(&mock.get_last_input(), Vec::new())
+    };
+    mock.send_answer(&[0, 1, 2], &session_loss);
+    let opening = Answer {
+        height: 501,
+        ..create_answer(&mock.get_last_input(), Vec::new())
+    };
+    mock.send_answer(&[0, 1, 2], &opening);
+    let wait_s = (mock.now - called_us).div_ceil(1_000 * MS) as u8;
+    assert!(wait_s > 0);
+    assert_eq!(get_command_date(&mut mock), (501, wait_s));
 }

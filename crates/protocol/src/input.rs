@@ -79,7 +79,8 @@ pub struct InputHeader {
     pub generation: u16,
     /// The kind of input.
     pub kind: InputKind,
-    /// A report's state and [`REPORT_CHANGED_FLAG`]. Zero for other kinds.
+    /// A report's state and [`REPORT_CHANGED_FLAG`]. In a command, the seconds from its call to the
+    /// certification of `reference_height`, rounded up. Zero for other kinds. At most 7.
     pub value: u8,
     /// The sender's session. A device that never opened one is in session 0, which takes only opens.
     pub session: u32,
@@ -269,10 +270,9 @@ impl InputRef<'_> {
             .classify_device(device)
             .ok_or(InputError::UnknownDevice(device))?;
         let is_value_valid = match (kind, class) {
-            (InputKind::Report, DeviceClass::Sensor(_)) => value < 8,
-            (InputKind::Open, _)
-            | (InputKind::Request, DeviceClass::Train(_))
-            | (InputKind::Command, DeviceClass::Dispatcher(_)) => value == 0,
+            (InputKind::Report, DeviceClass::Sensor(_))
+            | (InputKind::Command, DeviceClass::Dispatcher(_)) => value < 8,
+            (InputKind::Open, _) | (InputKind::Request, DeviceClass::Train(_)) => value == 0,
             _ => return Err(InputError::WrongKind(device, kind)),
         };
         if !is_value_valid {

@@ -17,6 +17,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
+use vumara_client::{Micros, read_monotonic_us};
 use vumara_protocol::AnswerCertificate;
 use vumara_storage::{FileSystem, OsFileSystem};
 
@@ -45,9 +46,10 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    let started_us = read_monotonic_us();
     let config = arguments.cluster.load_initial_config()?;
     let mut known = KnownConfiguration::load(config, &arguments.action)?;
-    let (console, plan) = connect_and_plan(&arguments, &mut known)?;
+    let (console, plan) = connect_and_plan(&arguments, &mut known, started_us)?;
     let certificate_file = (arguments.certificate.as_ref())
         .map(|path| {
             File::create_new(path)
@@ -123,10 +125,12 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
 fn connect_and_plan(
     arguments: &Arguments,
     known: &mut KnownConfiguration,
+    started_us: Micros,
 ) -> Result<(Console, Plan)> {
     let action = &arguments.action;
     let local_plan = action.create_plan(known.get_layout(), arguments.json);
-    let mut console = match (arguments.console.connect(known.get_config()), &local_plan) {
+    let console = (arguments.console).connect_backdated(known.get_config(), started_us);
+    let mut console = match (console, &local_plan) {
         (Err(error), Err(cause)) => return Err(error.context(format!("{cause:#}"))),
         (console, _) => console?,
     };

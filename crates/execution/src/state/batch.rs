@@ -395,7 +395,8 @@ impl<'a> BatchRun<'a> {
             return Ok(());
         }
         let height = self.timestamps.height;
-        if (self.reused_identifiers).is_fenced(&input.header, &command, height) {
+        let call_height = self.timestamps.find_call_height(&input.header);
+        if (self.reused_identifiers).is_fenced(&input.header, &command, call_height) {
             // An expired proposal, because released clients cannot decode a new refusal.
             self.encode_reply(&CommandReply::AwaitingConfirmation { expires_at_ms: 0 })?;
             self.record_answer(input, verdict);

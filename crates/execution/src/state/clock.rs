@@ -6,7 +6,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use vumara_authority::{CommandReply, Configuration, Parameters, RulesVersion};
-use vumara_protocol::{AGED_HEIGHT_INTERVAL_MS, Batch};
+use vumara_protocol::{AGED_HEIGHT_INTERVAL_MS, Batch, InputHeader};
 
 const STEP_MS: u64 = AGED_HEIGHT_INTERVAL_MS;
 /// The most by which logical time can outrun real time: a step that follows at once, and the
@@ -104,6 +104,16 @@ impl LogicalClock {
         self.step_time_ms + if is_step { 0 } else { STEP_MS }
     }
 
+    /// Returns a height that was final `elapsed_ms` of real time before `height` was, or 0.
+    fn find_earlier_height(&self, height: u64, elapsed_ms: u64) -> u64 {
+        if elapsed_ms == 0 {
+            return height;
+        }
+        let step_count = self.step_heights.partition_point(|&step| step <= height);
+        (step_count.checked_sub(1 + elapsed_ms.div_ceil(STEP_MS) as usize))
+            .map_or(0, |index| self.step_heights[index])
+    }
+
     /// Returns the time of the last step at or below `height`, plus the batches since that step up
     /// to `max_offset_ms`. Returns `None` below the kept steps.
     #[inline]
@@ -163,6 +173,14 @@ impl Timestamps<'_> {
                 clock.get_min_distinct_time_ms(reference_height + 1) + self.report_max_age_ms
             }
         }
+    }
+
+    /// Returns a height that was final when the command with `header` was called, or 0.
+    pub(super) fn find_call_height(&self, header: &InputHeader) -> u64 {
+        let wait_ms = u64::from(header.value) * 1000;
+        (self.clock.filter(|_| header.reference_height < self.height)).map_or(0, |clock| {
+            clock.find_earlier_height(header.reference_height, wait_ms)
+        })
     }
 
     /// Logical time means nothing to a dispatcher, so `reply` gets each earliest expiry as a label.

@@ -184,6 +184,7 @@ impl StateMachine {
             let snapshot = self.export_checked_snapshot()?;
             self.reconfigure_rules(&snapshot);
             self.withhold_after_upgrade(&snapshot, start_ms);
+            (self.reused_identifiers).record_upgrade(batch.parent().height);
         }
         Ok(())
     }

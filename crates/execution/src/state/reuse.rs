@@ -1,7 +1,7 @@
 //! Rule 24: a delayed command must not apply to a later object with the identifier that it names.
 //!
-//! Only its reference height shows when a command was sent, and a prompt command's may be seconds
-//! old. So the height is compared with an object's creation only if the identifier was used before.
+//! A command's header gives only a lower bound on the height at its call, which may be seconds too
+//! low. So that height is compared with an object's creation only if the identifier was used before.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -21,7 +21,7 @@ enum ObjectId {
 /// The commands that may apply to one object.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 struct Fence {
-    min_reference_height: u64,
+    min_call_height: u64,
     /// The session that created the object. Its sequence numbers already fence its earlier commands.
     exempt_session: (u32, u16, u32),
 }
@@ -35,6 +35,8 @@ pub(super) struct ReusedIdentifiers {
     deletions: VecDeque<(ObjectId, u64)>,
     /// The height of the last entry that was evicted from `deletions`, or 0.
     evicted_height: u64,
+    /// The last height before the rules of version 3, up to which no deletion was recorded.
+    upgrade_height: u64,
 }
 
 fn get_session_id(header: &InputHeader) -> (u32, u16, u32) {
@@ -43,11 +45,24 @@ fn get_session_id(header: &InputHeader) -> (u32, u16, u32) {
 
 impl ReusedIdentifiers {
     pub(super) fn is_empty(&self) -> bool {
-        self.fences.is_empty() && self.deletions.is_empty() && self.evicted_height == 0
+        self.fences.is_empty()
+            && self.deletions.is_empty()
+            && self.evicted_height == 0
+            && self.upgrade_height == 0
     }
 
-    /// Returns whether `command`, in the batch at `height`, may be meant for an earlier object.
-    pub(super) fn is_fenced(&self, header: &InputHeader, command: &Command, height: u64) -> bool {
+    /// Records that earlier rules executed the batches up to `upgrade_height`.
+    pub(super) fn record_upgrade(&mut self, upgrade_height: u64) {
+        self.upgrade_height = upgrade_height;
+    }
+
+    /// Returns whether `command`, which was called after `call_height`, may be meant for an earlier object.
+    pub(super) fn is_fenced(
+        &self,
+        header: &InputHeader,
+        command: &Command,
+        call_height: u64,
+    ) -> bool {
         let object = match command {
             Command::Lift { id }
             | Command::PermitPassage {
@@ -59,8 +74,11 @@ impl ReusedIdentifiers {
             _ => return false,
         };
         self.fences.get(&object).is_some_and(|fence| {
+            // Not `call_height`, which would fence prompt commands directly after the upgrade, and
+            // commands without a height for good. Those are dated at 0, so they confirm nothing.
+            let is_before_upgrade = (1..=self.upgrade_height).contains(&header.reference_height);
             fence.exempt_session != get_session_id(header)
-                && !(fence.min_reference_height..height).contains(&header.reference_height)
+                && (call_height < fence.min_call_height || is_before_upgrade)
         })
     }
 
@@ -90,14 +108,14 @@ impl ReusedIdentifiers {
 
     fn record_creation(&mut self, object: ObjectId, header: &InputHeader, height: u64) {
         let index = self.deletions.iter().rposition(|entry| entry.0 == object);
-        let min_reference_height = match index.and_then(|index| self.deletions.remove(index)) {
+        let min_call_height = match index.and_then(|index| self.deletions.remove(index)) {
             Some(_) => height,
             // Any earlier object with this identifier was deleted by then.
             None => self.evicted_height,
         };
-        if min_reference_height > 0 {
+        if min_call_height > 0 || self.upgrade_height > 0 {
             let fence = Fence {
-                min_reference_height,
+                min_call_height,
                 exempt_session: get_session_id(header),
             };
             self.fences.insert(object, fence);

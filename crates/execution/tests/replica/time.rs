@@ -367,6 +367,13 @@ impl Machine {
         assert!(matches!(reply, CommandReply::Imposed(_)), "reply={reply:?}");
     }
 
+    /// Dispatcher 1 lifts `id` with the newest height, which it obtained `wait_s` after the call.
+    fn lift_after_wait(&mut self, id: u32, wait_s: u8) -> CommandReply {
+        let lift = create_command(DISPATCHERS[1], 0, &create_lift(id));
+        let lift = edit_header(&lift, |header| header.value = wait_s);
+        self.exchange_input(&lift, self.get_height())
+    }
+
     fn impose_and_lift(&mut self, id: u32) {
         self.impose_closure(id);
         let reply = self.send_command(0, &create_lift(id), u64::MAX);
@@ -468,4 +475,84 @@ fn deletions_are_bounded_and_an_evicted_one_still_fences_in_a_new_epoch() {
     machine.impose_closure(0);
     assert_eq!(machine.send_command(1, &create_lift(0), 3), FENCED);
     assert_ne!(machine.send_command(1, &create_lift(0), 1_000), FENCED);
+}
+
+#[test]
+fn command_passes_a_fence_only_if_the_reuse_provably_precedes_its_wait() {
+    for (wait_s, step_count) in (0..8).flat_map(|wait_s| (0..10_u8).map(move |it| (wait_s, it))) {
+        let mut machine = Machine::start();
+        machine.impose_and_lift(40);
+        machine.execute_steps(u64::from(wait_s % 2) * 70);
+        machine.impose_closure(40);
+        machine.execute_steps(step_count.into());
+        // The first step can follow the reuse at once, so it proves no elapsed time.
+        assert_eq!(
+            machine.lift_after_wait(40, wait_s) == FENCED,
+            wait_s > step_count.max(1) - 1,
+            "wait_s={wait_s} step_count={step_count}"
+        );
+        machine.restore_checkpoint();
+        machine.impose_closure(41);
+        assert_ne!(machine.lift_after_wait(41, wait_s), FENCED);
+    }
+}
+
+#[test]
+fn stated_wait_does_not_shorten_the_confirmation_window() {
+    let proposals = [0, 7].map(|wait_s| {
+        let mut machine = Machine::start();
+        machine.impose_closure(40);
+        machine.execute_steps(10);
+        machine.lift_after_wait(40, wait_s);
+        machine.state.export_snapshot().unwrap().proposals
+    });
+    assert_eq!((proposals[0].len(), &proposals[0]), (1, &proposals[1]));
+}
+
+#[test]
+fn command_from_before_the_upgrade_applies_to_no_object_from_after_it() {
+    let mut machine = Machine::start_with(RulesVersion::V2);
+    machine.impose_closure(41);
+    machine.impose_and_lift(40);
+    let sent_height = machine.get_height();
+    machine.rules_version = RulesVersion::V3;
+    machine.execute_batch(0, []);
+    machine.restore_checkpoint();
+    machine.impose_closure(40);
+    machine.restore_checkpoint();
+    assert_eq!(
+        machine.send_command(1, &create_lift(40), sent_height),
+        FENCED
+    );
+    assert_ne!(
+        machine.send_command(1, &create_lift(41), sent_height),
+        FENCED
+    );
+    assert_ne!(machine.lift_after_wait(40, 1), FENCED);
+    // An idle client of version 2 has no height.
+    assert_ne!(machine.send_command(1, &create_lift(40), u64::MAX), FENCED);
+}
+
+/// Known issue: `journal/bug-unrecorded-deletion-leaves-no-fence.md`.
+#[test]
+#[should_panic(expected = "the lift must not apply to a restriction that follows its call")]
+fn lift_of_a_restriction_that_a_recovery_lost_applies_to_no_later_one() {
+    let mut machine = Machine::start();
+    let image = machine.state.begin_checkpoint().unwrap().run().unwrap();
+    machine.impose_and_lift(40);
+    let Deployment {
+        cluster,
+        configuration,
+        ..
+    } = &machine.deployment;
+    let genesis = create_epoch_genesis(configuration, &image, |_| {}).unwrap();
+    machine.state = StateMachine::restore(cluster, configuration, &get_tables(), &genesis).unwrap();
+    machine.execute_steps(10);
+    let call_height = machine.get_height();
+    machine.impose_closure(40);
+    assert_eq!(
+        machine.send_command(1, &create_lift(40), call_height),
+        FENCED,
+        "the lift must not apply to a restriction that follows its call"
+    );
 }

@@ -23,6 +23,8 @@ pub(super) struct CommandStep {
     /// Its key generation and session number.
     pub session: (u16, u32),
     pub reference_height: u64,
+    /// The stated time from its call to the certification of `reference_height`.
+    pub wait_us: Micros,
     /// The lowest height at which its dispatcher may have changed to later keys, which deletes its proposals.
     pub rotation_height: Option<u64>,
     pub earliest_sent_us: Micros,
@@ -125,6 +127,7 @@ impl CommandStep {
                 },
                 session: (header.generation, header.session),
                 reference_height: header.reference_height,
+                wait_us: Micros::from(header.value) * 1_000_000,
                 rotation_height: rotation_heights.get(&header.generation).copied(),
                 earliest_sent_us: operation.earliest_sent_us,
                 command,

@@ -65,16 +65,26 @@ impl<'a> ReuseTracker<'a> {
         let object = self.objects.entry(target).or_default();
         let is_uncertain =
             object.has_unanswered_creation || context.header.has_unrecorded_dispatcher();
-        let is_outdated = object.creation.is_none_or(|(creation, _)| {
-            let heights = creation.window.from.height..step.window.from.height;
-            (creation.dispatcher, creation.session) != (step.dispatcher, step.session)
-                && !heights.contains(&step.reference_height)
+        let is_exempt = object.creation.is_some_and(|(creation, _)| {
+            (creation.dispatcher, creation.session) == (step.dispatcher, step.session)
         });
+        let is_outdated = !is_exempt
+            && object.creation.is_none_or(|(creation, _)| {
+                let heights = creation.window.from.height..step.window.from.height;
+                !heights.contains(&step.reference_height)
+                    || (step.wait_us > 0
+                        && creation.earliest_sent_us.saturating_add(step.wait_us)
+                            > context
+                                .batches
+                                .get_latest_decision_us(step.reference_height))
+            });
         if step.reply == Some(FENCED) {
             let may_be_reused = object.may_have_been_deleted
                 || self.deletion_count > KEPT_DELETION_COUNT
                 || context.has_unknown_restrictions();
-            return is_uncertain || (is_outdated && may_be_reused);
+            // Logical time can stop, so it may not cover a wait that real time covers.
+            let may_be_outdated = is_outdated || (!is_exempt && step.wait_us > 0);
+            return is_uncertain || (may_be_outdated && may_be_reused);
         }
         let is_reused = matches!(object.creation, Some((_, true)));
         if step.reply.is_some() && is_reused && is_outdated && !is_uncertain {

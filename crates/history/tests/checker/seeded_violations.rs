@@ -3,11 +3,11 @@
 use crate::script::{CLEAR, DISPATCHER, EASTBOUND_TRAIN, OCCUPIED, Script, WESTBOUND_TRAIN};
 use crate::service::{Entry, Service};
 use vumara_authority::{
-    AuthorityEnd, BlockId, Command, CommandReply, Obstacle, Outcome, RequestRefusal, Restriction,
-    RestrictionId, TrainId, TrainReply,
+    AuthorityEnd, BlockId, Command, CommandReply, Encoding, Obstacle, Outcome, RequestRefusal,
+    Restriction, RestrictionId, TrainId, TrainReply,
 };
 use vumara_history::{History, Promise, Recorder, check_history, export_history};
-use vumara_protocol::{AnswerCertificate, InputHeader};
+use vumara_protocol::{AnswerCertificate, InputHeader, InputKind};
 
 /// Asserts that `scenario` passes on a correct service, and breaks `promise` on a faulty one with a
 /// message that contains `expected`.
@@ -518,6 +518,28 @@ fn delayed_lift_of_a_reused_identifier_breaks_the_rules() {
             let input = script.send_command(DISPATCHER, command);
             script.execute_input(input);
         }
+        script.execute_input(delayed);
+        script.alter_decision(|reply| {
+            *reply = CommandReply::AwaitingConfirmation { expires_at_ms: 1 }
+        });
+    });
+}
+
+#[test]
+fn lift_of_an_identifier_that_was_reused_during_its_wait_breaks_the_rules() {
+    assert_detected(Promise::Rules, "reuses its identifier", |script| {
+        let id = RestrictionId(40);
+        let impose = Command::Impose {
+            id,
+            restriction: Restriction::StopAll,
+        };
+        for command in [impose.clone(), Command::Lift { id }, impose] {
+            let input = script.send_command(DISPATCHER, command);
+            script.execute_input(input);
+        }
+        script.min_reference_height = script.service.find_height(0);
+        let payload = Command::Lift { id }.encode();
+        let delayed = script.send_input(DISPATCHER + 1, InputKind::Command, 2, &payload);
         script.execute_input(delayed);
         script.alter_decision(|reply| {
             *reply = CommandReply::AwaitingConfirmation { expires_at_ms: 1 }
