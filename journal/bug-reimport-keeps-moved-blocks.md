@@ -10,11 +10,10 @@ positions were measured from a detector, which hid a move of all detectors.
 measured from its beginning, and its line depends on its length and on a detector's name and position. For a cluster without an origin the fit remains, but needs 2
 tracks, and an unmoved boundary of a switch contradicts it too. If it fails, no block with a geometry is kept, and `prepare` says why.
 
-**Still open** for a cluster without an origin, if most tracks move alike. Two such sources gave one layout, so nothing in the cluster tells
-which it has. The only safe rule would retire every block at every import, which closes the whole network for each change.
+The fit stayed wrong if most tracks moved alike, so [a later fix](bug-fitted-origin-keeps-moved-blocks.md) removed it.
 
 **Tests.** `crates/layout-import/tests/reimport.rs`: `a_track_that_begins_elsewhere_keeps_no_block`,
-`a_track_keeps_no_block_if_all_its_detectors_move_by_one_block`, and the two tests of parallel tracks, of which one is an expected failure.
+`a_track_keeps_no_block_if_all_its_detectors_move_by_one_block`, and the two tests of parallel tracks.
 
 **Cost.** Imports have a new format version and digest. A cluster of one track without an origin retires all its blocks at each import.
 A track without a geometry retires all its blocks when its length changes.

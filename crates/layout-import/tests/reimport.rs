@@ -83,7 +83,14 @@ fn assert_only_changed_blocks_retire(sources: &[Source], context: &str) {
 #[track_caller]
 fn assert_changes_are_exact(mut layout: Layout, sources: &[Source], context: &str) {
     for (step, pair) in sources.windows(2).enumerate() {
-        let change = layout.compute_change(&layout.align_import(&import_source(&pair[1])).unwrap());
+        let current = match layout.has_origin() {
+            true => layout.clone(),
+            false => layout
+                .with_origin_of(&import_source(&sources[0]))
+                .expect(context),
+        };
+        let change =
+            layout.compute_change(&current.align_import(&import_source(&pair[1])).unwrap());
         let [before, after] = [&pair[0], &pair[1]].map(list_blocks);
         assert_eq!(
             BTreeSet::from_iter((change.retired_blocks.iter()).map(|&it| layout.block_name(it))),
@@ -219,7 +226,6 @@ fn parallel_tracks_keep_no_block_if_their_ends_move_by_one_block() {
 
 /// The earlier layouts of both sources are equal.
 #[test]
-#[should_panic(expected = "a kept block is other track")]
 fn parallel_tracks_without_an_origin_keep_no_block_if_their_ends_move_by_one_block() {
     assert_moved_tracks_retire(Layout::without_origin);
 }
@@ -246,13 +252,33 @@ fn a_track_keeps_no_block_if_all_its_detectors_move_by_one_block() {
 }
 
 #[test]
-fn one_track_does_not_determine_the_origin_of_a_layout_without_one() {
-    for (track_count, expected) in [(1, false), (2, true)] {
-        let layout = import_source(&create_row(track_count)).without_origin();
+fn only_its_own_source_determines_the_origin_of_a_layout_without_one() {
+    for track_count in [1, 2, 9] {
+        let original = import_source(&create_row(track_count));
+        let layout = original.clone().without_origin();
         let target = import_source(&create_row(track_count + 2));
-        assert_eq!(layout.can_align_import(&target), expected);
-        let expected_count = usize::from(expected) * layout.blocks().len();
-        assert_eq!(list_kept_names(&layout, &target).len(), expected_count);
+        assert!(!layout.can_align_import(&target));
+        assert_eq!(list_kept_names(&layout, &target), [""; 0]);
+        assert!(layout.with_origin_of(&target).is_none());
+        assert!(layout.with_origin_of(&layout).is_none());
+        let layout = layout.with_origin_of(&original).unwrap();
+        assert_eq!(
+            list_kept_names(&layout, &target).len(),
+            layout.blocks().len()
+        );
+    }
+    assert_moved_tracks_retire(|it| it.clone().without_origin().with_origin_of(&it).unwrap());
+}
+
+#[test]
+fn an_import_that_has_retired_every_block_gives_the_origin_for_the_next() {
+    for counts in [[2, 4, 6], [2, 2, 6]] {
+        let [layout, first, second] = counts.map(|it| import_source(&create_row(it)));
+        let layout = layout.without_origin();
+        let change = layout.compute_change(&layout.align_import(&first).unwrap());
+        let layout = layout.apply_changes([&change]).unwrap();
+        let names = list_kept_names(&layout.with_origin_of(&first).unwrap(), &second);
+        assert_eq!(names.len(), layout.blocks().len(), "counts={counts:?}");
     }
 }
 

@@ -20,6 +20,9 @@ pub struct Arguments {
     /// The whole new track. Blocks are matched by name, so its own numbering is irrelevant
     #[arg(long, value_name = "FILE")]
     layout: Option<PathBuf>,
+    /// If the cluster's layout records no origin: a new import of the unedited source of that layout
+    #[arg(long, value_name = "FILE", requires = "layout")]
+    origin_from: Option<PathBuf>,
     /// The number of train identifiers to add
     #[arg(long, value_name = "N", default_value_t = 0)]
     add_trains: u32,
@@ -71,13 +74,23 @@ pub fn run(config: &ClusterConfig, arguments: Arguments) -> Result<()> {
     if let Some(path) = &arguments.layout {
         let target = Layout::load(path)?;
         target.check_new_layout_rules()?;
-        if !layout.can_align_import(&target) {
+        let mut current = Layout::clone(&layout);
+        if let Some(path) = (arguments.origin_from.as_ref()).filter(|_| !layout.has_origin()) {
+            current = layout.with_origin_of(&Layout::load(path)?).with_context(|| {
+                format!(
+                    "--origin-from={} has no origin, or other positions than the cluster's layout: \
+                     expected a new import of the unedited source",
+                    path.display()
+                )
+            })?;
+        }
+        if !current.can_align_import(&target) {
             eprintln!(
-                "warning: the cluster's layout records no origin, and too few tracks agree on one, so \
-                 the change retires every block that has a geometry"
+                "warning: the cluster's layout records no origin, so the change retires every block that \
+                 has a geometry. To keep them, import the unedited source again and pass it as --origin-from"
             );
         }
-        change = config.prepare_change(&layout, &layout.align_import(&target)?)?;
+        change = config.prepare_change(&layout, &current.align_import(&target)?)?;
     }
     let amendment = &mut change.amendment;
     let [_, train_count, dispatcher_count] = &mut amendment.device_counts;
