@@ -5,7 +5,9 @@
 - **Cause:** Only the `metadata` file told the epoch of a data directory.
 - **Fix:** Without metadata, the checksum of `log-manifest` tells it, because its seed includes the epoch. The next 1,024 epochs are tried.
   A verified link also proves its epoch.
-- **Test:** `the_manifest_or_a_link_shows_a_later_epoch_without_its_metadata`.
-- **Cost:** Up to 7,168 reads of the manifest of such a directory. One that has lost both files and holds no link of its epoch shows no epoch,
-  because votes cannot be verified without their genesis. It needs `--epoch`, like an epoch of which no file is passed.
-  The expected failure is `a_later_epoch_without_metadata_manifest_and_links_is_not_reused`.
+  Without the manifest, a sector's tag tells it. The tag hashes a position that is then unknown, but XXH3 of 8 bytes is a bijection, and only
+  the right seed gives a plausible position. Without sectors, a snapshot's checksum tells it.
+- **Test:** `the_manifest_or_a_link_shows_a_later_epoch_without_its_metadata`, `a_later_epoch_without_metadata_manifest_and_links_is_not_reused`
+  and `a_sector_at_any_position_matches_only_its_seed`.
+- **Cost:** Up to 7,175 reads of the manifest of such a directory, and of its snapshots if no sector matches. One that has none of these
+  undamaged needs `--epoch`, like an epoch of which no file is passed.

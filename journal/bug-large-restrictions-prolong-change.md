@@ -6,4 +6,4 @@
 - **Fix:** A restriction counts the blocks that it gets, and those that it loses, each beyond the first. Blocks that it keeps are free.
 - **Tried:** Counting only the larger of the two. A change just within that limit paused answers for 1.02 s (1 run, on a busy machine). With the sum it is 0.35 and 0.46 s.
 - **Test:** `a_change_that_replaces_too_many_blocks_of_large_restrictions_is_refused`.
-- **Cost:** With over 131 restrictions of that whole line, the change must be divided. Batches of the released rules still have no limit.
+- **Cost:** With over 131 restrictions of that whole line, the change must be divided. Batches of the released rules have no limit, but [are only replayed](bug-uncounted-work-prolongs-change.md).

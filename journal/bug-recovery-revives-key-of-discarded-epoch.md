@@ -5,4 +5,4 @@
 - **Cause:** The lost replacements were repeated in order, and the second A was skipped because a key cannot be installed twice.
 - **Fix:** A replica keeps its current key if a later link installs that key again.
 - **Test:** `a_key_that_a_discarded_epoch_replaced_with_the_current_one_is_not_installed`. The tester's script and its control hold.
-- **Cost:** The new epoch does not record B as used, so it would not refuse a change that installs B.
+- **Cost:** The new epoch did not record B as used, until [a later fix](bug-recovery-forgets-skipped-key.md).

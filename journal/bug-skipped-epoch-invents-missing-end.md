@@ -6,5 +6,4 @@
 - **Cause:** A genesis was compared only with the first batch of the epoch whose number was one lower.
 - **Fix:** It is compared with the first batch of every recorded epoch in between.
 - **Test:** `a_skipped_or_discarded_epoch_adds_no_missing_batches_to_an_earlier_one`.
-- **Cost:** An epoch of which the log has no segment cannot be told from a skipped one. If an unrecorded epoch 2 discards epoch 1 and keeps
-  more batches of epoch 0, the genesis of epoch 3 does not reveal them.
+- **Cost:** An epoch without a segment counted as skipped, until [a later fix](bug-unrecorded-epoch-hides-missing-end.md).

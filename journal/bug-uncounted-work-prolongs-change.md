@@ -16,4 +16,5 @@
   `a_change_that_extends_too_many_restrictions_is_refused` and `a_restriction_is_compared_only_with_its_own_retired_blocks`.
   12 changes of generated networks, which retire 84 to 60,000 blocks, have the same replacements as before. Listing them takes under 0.1 % of the budget for searches.
 - **Cost:** The second and third changes must be divided, which `change prepare` does not predict. Batches of the released rules have no limit, so that they
-  replay as before. A change can therefore still be slow in a cluster that runs those rules.
+  replay as before. No new change runs under them. Every set of a correct replica is now of version 3, one such set makes its batch version 3,
+  and the state never returns to earlier rules. They apply only to ticks whose correct sets the released program stored.

@@ -210,8 +210,11 @@ impl ClusterConfig {
         if self.history.is_some() {
             return KeySchedule::create_audit_cluster(self.to_chain());
         }
-        let verifier =
+        let mut verifier =
             Ed25519Verifier::new(&self.get_public_keys()).expect("the public keys were validated");
+        if let Some(inheritance) = &self.inheritance {
+            verifier.retire_keys(&inheritance.retired_keys);
+        }
         Arc::new(Cluster {
             id: self.cluster_id,
             epoch: self.epoch,

@@ -105,6 +105,8 @@ mod tests {
             epoch,
             inheritance: Some(Inheritance {
                 first_epoch: 1,
+                ancestors: Vec::new(),
+                retired_keys: Vec::new(),
                 link_digests: links[..link_count]
                     .iter()
                     .map(SignedLink::compute_digest)

@@ -37,7 +37,7 @@ pub use ids::{
     AGREEMENT_QUORUM, DeviceId, MATCH_QUORUM, MAX_FAULTY_COUNT, REPLICA_COUNT, ReplicaId,
     ReplicaMask,
 };
-pub use inheritance::Inheritance;
+pub use inheritance::{Ancestor, Inheritance};
 pub use input::{
     INPUT_HEADER_BYTES, Input, InputError, InputHeader, InputKind, InputRef, InputVersion,
     LayoutTag, MAX_COMMAND_BYTES, MAX_REQUEST_BYTES, REPORT_CHANGED_FLAG,

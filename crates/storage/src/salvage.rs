@@ -11,7 +11,7 @@ use crate::directory::{lock_directory, read_metadata};
 use crate::envelope::{TRAILER_BYTES, Volume};
 use crate::error::{IoContext, ReadError};
 use crate::file_system::ReadOnlyFileSystem;
-use crate::log::sector::{decode_records, split_sector};
+use crate::log::sector::{SectorSample, decode_records, split_sector};
 use crate::{
     Identity, LogRecord, OsFileSystem, SECTOR_BYTES, StorageError, StoredSnapshot, log, snapshot,
 };
@@ -60,12 +60,36 @@ impl Salvage {
         })
     }
 
-    /// Returns whether `identity` wrote the log's manifest, whose checksum depends on its owner.
-    pub fn has_manifest_of(&mut self, identity: Identity) -> bool {
-        self.volume.identity = identity;
-        let is_owner = log::has_valid_manifest(&self.volume);
+    /// Returns the first of `candidates` that wrote the manifest, or else a segment, or else a
+    /// snapshot. Their checksums depend on their owner.
+    pub fn find_owner(&mut self, candidates: &[Identity]) -> Option<Identity> {
+        let samples = Vec::from_iter(self.names.iter().filter_map(|name| {
+            let seed_name = log::get_seed_name(name)?;
+            Some((
+                seed_name,
+                SectorSample::find_first(&self.read_file(name).ok()?)?,
+            ))
+        }));
+        let has_segment = |volume: &Volume| {
+            (samples.iter()).any(|(name, sample)| sample.matches_seed(volume.derive_seed(name)))
+        };
+        let has_snapshot = |volume: &Volume| {
+            (self
+                .names
+                .iter()
+                .filter(|name| snapshot::parse_height(name).is_some()))
+            .any(|name| volume.read_envelope(name, volume.derive_seed(name)).is_ok())
+        };
+        let checks: [&dyn Fn(&Volume) -> bool; 3] =
+            [&log::has_valid_manifest, &has_segment, &has_snapshot];
+        let owner = checks.into_iter().find_map(|is_owner| {
+            candidates.iter().copied().find(|&identity| {
+                self.volume.identity = identity;
+                is_owner(&self.volume)
+            })
+        });
         self.volume.identity = self.identity.unwrap_or_default();
-        is_owner
+        owner
     }
 
     /// Returns the records of the log, oldest first, if a replica would find it intact.

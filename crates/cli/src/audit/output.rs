@@ -50,6 +50,12 @@ pub fn write_summary(
     if let Some(gap) = summary.missing_end {
         writeln!(output, "Not recorded before the next epoch: {gap}")?;
     }
+    if let Some(epoch) = summary.unrecorded_epoch {
+        writeln!(
+            output,
+            "Not recorded: epoch {epoch}, which may have kept later batches"
+        )?;
+    }
     for range in &summary.disputed_labels {
         writeln!(output, "Disputed times: {range}")?;
     }

@@ -129,8 +129,8 @@ impl AuditLog {
                 "the log lacks the segments after height {}",
                 end.height
             );
-            if let Some(gap) = summary.missing_end {
-                bail!("{}, so ask for a height", super::describe_missing_end(gap));
+            if let Some(reason) = summary.describe_missing_end() {
+                bail!("{reason}, so ask for a height");
             }
         } else if Some(end.height) != height {
             match (summary.gaps.last()).filter(|gap| gap.first_height > end.height) {

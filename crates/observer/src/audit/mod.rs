@@ -23,7 +23,7 @@ pub use tail::LogTail;
 use crate::format_time;
 use crate::log::{
     DisputedRange, ForkEvidence, Gap, LABEL_TOLERANCE_MS, LabelRecord, SegmentFile, SegmentHeader,
-    SegmentReader, list_segments,
+    SegmentReader, list_segments, read_ancestors,
 };
 
 /// What a replay passes to its caller.
@@ -58,6 +58,9 @@ pub struct ReplaySummary {
     /// The batches after the log's end that a recovery carried into a later epoch, as far as that
     /// epoch's first segment shows.
     pub missing_end: Option<Gap>,
+    /// Without `missing_end`: a later epoch without a segment, through which recoveries may have
+    /// carried batches after the log's end into a recorded epoch.
+    pub unrecorded_epoch: Option<u32>,
     /// Whether the last segment had a successor that is not in the directory.
     pub lacks_newest_segment: bool,
     /// The batches whose labels cannot be trusted, in the whole epoch.
@@ -70,6 +73,21 @@ pub struct ReplaySummary {
     pub discarded_files: Vec<PathBuf>,
     /// The segments of other epochs, which need the cluster files of those epochs.
     pub other_epoch_segment_count: usize,
+}
+
+impl ReplaySummary {
+    /// Returns why a later epoch may have the effects of batches after the log's end.
+    fn describe_missing_end(&self) -> Option<String> {
+        if let Some(gap) = self.missing_end {
+            return Some(format!(
+                "the log lacks {gap}, which precede a later epoch's first segment"
+            ));
+        }
+        Some(format!(
+            "the log has no segment of epoch={}, which may have kept batches after height {}",
+            self.unrecorded_epoch?, self.last_batch.height
+        ))
+    }
 }
 
 /// The segments of one epoch.
@@ -90,6 +108,8 @@ pub struct AuditLog {
     initial_gap: Option<Gap>,
     /// See [`list_successor_starts`].
     successor_starts: Vec<BatchId>,
+    /// See [`ReplaySummary::unrecorded_epoch`].
+    unrecorded_epoch: Option<u32>,
 }
 
 impl AuditLog {
@@ -117,6 +137,8 @@ impl AuditLog {
         let segments: Vec<_> = (files.into_iter().map(read_checkpoint)).collect::<Result<_>>()?;
         let initial_gap = Gap::find_between(config.genesis.batch, segments[0].1.batch)
             .filter(|_| other_files.iter().any(|file| file.epoch < config.epoch));
+        let (successor_starts, unrecorded_epoch) =
+            list_successor_starts(&other_files, config.epoch);
         Ok(Self {
             path: path.to_owned(),
             labels: LabelRecord::load(&directory, config.epoch)?,
@@ -126,7 +148,8 @@ impl AuditLog {
             implementation,
             segments,
             initial_gap,
-            successor_starts: list_successor_starts(&other_files, config.epoch),
+            successor_starts,
+            unrecorded_epoch,
             other_epoch_segment_count: other_files.len(),
         })
     }
@@ -188,8 +211,10 @@ impl AuditLog {
         visit: impl FnMut(Step<'_>) -> Result<()>,
     ) -> Result<ReplaySummary> {
         let mut summary = self.replay_recorded(interval, visit)?;
-        let missing_end = summary.missing_end.filter(|_| !interval.has_end());
-        (summary.omissions).extend(missing_end.map(describe_missing_end));
+        let missing_end = summary
+            .describe_missing_end()
+            .filter(|_| !interval.has_end());
+        (summary.omissions).extend(missing_end);
         Ok(summary)
     }
 
@@ -328,8 +353,11 @@ impl AuditLog {
         self.check_stored_layouts(&state)?;
         summary.last_batch = state.last_batch();
         summary.missing_end = (self.successor_starts.iter())
-            .find_map(|start| Gap::find_between(summary.last_batch, *start))
+            .max_by_key(|start| start.height)
+            .and_then(|start| Gap::find_between(summary.last_batch, *start))
             .filter(|_| !summary.has_later_batch);
+        summary.unrecorded_epoch = (self.unrecorded_epoch)
+            .filter(|_| !summary.has_later_batch && summary.missing_end.is_none());
         Ok((summary, state))
     }
 
@@ -356,32 +384,57 @@ impl AuditLog {
     }
 }
 
-/// Returns where the first segment of each epoch in `files` starts that may directly continue `epoch`.
-/// That is any later one, because a recovery can discard epochs, unless its genesis is a batch from
-/// the time of an epoch in between.
-fn list_successor_starts(files: &[SegmentFile], epoch: u32) -> Vec<BatchId> {
+/// Returns the last batch of `epoch` that each later epoch in `files` has kept. One without recorded
+/// ancestors counts with the start of its first segment, unless that is a genesis from the time of an
+/// epoch in between. Also returns an epoch without a segment that may have decided such a genesis.
+fn list_successor_starts(files: &[SegmentFile], epoch: u32) -> (Vec<BatchId>, Option<u32>) {
     let mut first_files = Vec::from_iter(files.iter().filter(|file| file.epoch > epoch));
     first_files.dedup_by_key(|file| file.epoch);
-    let continues_later_epoch = |header: &SegmentHeader| {
-        header.start.signatures.is_empty()
-            && (first_files.iter())
-                .filter(|file| file.epoch < header.epoch)
-                .filter_map(|file| file.read_first_decided_batch())
-                .any(|first| first.time_ms <= header.start_batch().time_ms)
+    let find_parent_epoch = |header: &SegmentHeader| {
+        let parent = first_files.iter().rfind(|file| {
+            header.start.signatures.is_empty()
+                && file.epoch < header.epoch
+                && (file.read_first_decided_batch())
+                    .is_some_and(|first| first.time_ms <= header.start_batch().time_ms)
+        });
+        parent.map(|file| file.epoch)
     };
-    let read_start = |file: &&SegmentFile| match SegmentHeader::read(file) {
-        Ok((header, _)) => (!continues_later_epoch(&header)).then(|| header.start_batch()),
-        // The damage of another epoch's segment is for that epoch's queries to report.
-        Err(_) => Some(BatchId {
-            height: file.height,
-            ..BatchId::default()
-        }),
+    let is_recorded = |epoch, genesis: BatchId| {
+        (files
+            .iter()
+            .rfind(|file| file.epoch == epoch && file.height <= genesis.height))
+        .is_some_and(|file| file.has_decided_batch(genesis).unwrap_or(false))
     };
-    first_files.iter().filter_map(read_start).collect()
-}
-
-fn describe_missing_end(gap: Gap) -> String {
-    format!("the log lacks {gap}, which precede a later epoch's first segment")
+    let (mut starts, mut unrecorded_epoch) = (Vec::new(), None);
+    for file in &first_files {
+        let ancestors = read_ancestors(&file.path.with_file_name("."), file.epoch);
+        if let Some(ancestor) = ancestors.iter().flatten().rfind(|it| it.epoch <= epoch) {
+            starts.extend((ancestor.epoch == epoch).then(|| BatchId {
+                height: ancestor.height,
+                time_ms: ancestor.time_ms,
+                ..BatchId::default()
+            }));
+            continue;
+        }
+        let Ok((header, _)) = SegmentHeader::read(file) else {
+            // The damage of another epoch's segment is for that epoch's queries to report.
+            starts.push(BatchId {
+                height: file.height,
+                ..BatchId::default()
+            });
+            continue;
+        };
+        let Some(parent_epoch) = find_parent_epoch(&header) else {
+            starts.push(header.start_batch());
+            continue;
+        };
+        unrecorded_epoch = unrecorded_epoch.or_else(|| {
+            (parent_epoch..file.epoch)
+                .find(|&epoch| first_files.iter().all(|file| file.epoch != epoch))
+                .filter(|_| !is_recorded(parent_epoch, header.start_batch()))
+        });
+    }
+    (starts, unrecorded_epoch)
 }
 
 /// Checks that `reader`, which was read to its end, had every record that was synced.

@@ -1,5 +1,6 @@
 //! The audit log: a directory of self-contained segments. `docs/audit.md` specifies the format.
 
+mod ancestors;
 mod fork;
 mod labels;
 pub mod record;
@@ -15,6 +16,7 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use vumara_protocol::BatchId;
 
+pub(crate) use ancestors::read_ancestors;
 pub use fork::{ForkEvidence, ForkProof};
 pub use labels::{DisputedRange, LABEL_TOLERANCE_MS, Label, LabelRecord, Receipt};
 pub use retention::Retention;

@@ -158,6 +158,20 @@ impl SegmentFile {
         Ok(())
     }
 
+    /// Returns whether the segment names a batch with the height and time of `genesis` that its own
+    /// epoch decided. Nothing is verified.
+    pub(crate) fn has_decided_batch(&self, genesis: BatchId) -> Result<bool> {
+        let is_match = |id: BatchId| (id.height, id.time_ms) == (genesis.height, genesis.time_ms);
+        let (header, mut records) = SegmentHeader::read(self)?;
+        let mut is_found = !header.start.signatures.is_empty() && is_match(header.start_batch());
+        let _snapshot = records.read_record()?;
+        while !is_found && let Some(payload) = records.read_record()? {
+            is_found =
+                (decode_record(&records, &payload)?.batches.iter()).any(|it| is_match(it.id()));
+        }
+        Ok(is_found)
+    }
+
     /// Returns the first batch that the segment names, and that its own epoch decided.
     pub(crate) fn read_first_decided_batch(&self) -> Option<BatchId> {
         let (header, mut records) = SegmentHeader::read(self).ok()?;

@@ -12,6 +12,7 @@ use vumara_config::ClusterConfig;
 use vumara_protocol::{BatchId, Certificate, SnapshotImage};
 use vumara_storage::{FileSystem, LockGuard, OsFileSystem};
 
+use super::ancestors::{encode_ancestors, get_ancestors_path, read_ancestors};
 use super::labels::LabelMonitor;
 use super::record::{Extent, FORMAT_VERSION, write_preamble, write_record};
 use super::retention::Pruner;
@@ -219,6 +220,14 @@ impl LogWriter {
                 .and_then(|segment| segment.last_finalization.clone()),
         };
         self.check_labels([start_batch.into()].into_iter(), None)?;
+        let epoch = self.config.epoch;
+        if let Some(inheritance) = &self.config.inheritance
+            && read_ancestors(&self.directory, epoch).unwrap_or_default() != inheritance.ancestors
+        {
+            let bytes = encode_ancestors(&inheritance.ancestors);
+            let path = get_ancestors_path(&self.directory, epoch);
+            self.replace_file(&path, |output| output.write_all(&bytes))?;
+        }
         let mut output = self.replace_file(&file.path, |output| {
             write_preamble(output)?;
             write_record(output, &borsh::to_vec(&header)?)?;

@@ -1,11 +1,14 @@
 //! What disaster recovery reads from the end of a damaged log.
 
+use std::collections::BTreeMap;
 use std::fs;
+use std::path::Path;
 use std::sync::Arc;
 
+use vumara_observer::audit::ReplaySummary;
 use vumara_observer::log::list_segments;
 use vumara_observer::{CertifiedCheckpoint, FinalRun};
-use vumara_protocol::{Batch, BatchId, SnapshotImage, Statement};
+use vumara_protocol::{Ancestor, Batch, BatchId, Inheritance, SnapshotImage, Statement};
 
 use crate::chain::{Chain, get_time_ms};
 
@@ -92,6 +95,10 @@ fn reads_the_identifiers_of_earlier_segments_around_gaps_and_damage() {
 
 /// Records the genesis of `epoch` after `parent`, and one batch, which it returns.
 fn record_epoch(chain: &mut Chain, epoch: u32, parent: BatchId) -> BatchId {
+    record_epoch_at(chain, epoch, parent, get_time_ms(100 * u64::from(epoch)))
+}
+
+fn record_epoch_at(chain: &mut Chain, epoch: u32, parent: BatchId, time_ms: u64) -> BatchId {
     let image = SnapshotImage::new(BatchId { view: 0, ..parent }, vec![0]);
     let (checkpoint, signatures) = (image.checkpoint, Vec::new());
     chain.config.genesis = checkpoint;
@@ -102,7 +109,6 @@ fn record_epoch(chain: &mut Chain, epoch: u32, parent: BatchId) -> BatchId {
         signatures,
     };
     writer.start_segment(start, &image).unwrap();
-    let time_ms = get_time_ms(100 * u64::from(epoch));
     let batch = Batch::new(checkpoint.batch, 1, time_ms, Vec::new(), Default::default());
     let run = FinalRun {
         finalization: chain.sign_statement(Statement::Finalize(batch.id()), 5),
@@ -153,4 +159,181 @@ fn a_skipped_or_discarded_epoch_adds_no_missing_batches_to_an_earlier_one() {
             );
         }
     }
+}
+
+/// How a recovery began an epoch, and whether the observer recorded that epoch.
+#[derive(Clone, Copy, Debug)]
+struct Recovery {
+    parent_epoch: usize,
+    /// Whether it kept a batch of the parent after the last one that an observer could record.
+    has_unrecorded_end: bool,
+    is_recorded: bool,
+}
+
+/// Lists every history of the epochs 1 to 3. One that is neither recorded nor continued is skipped.
+fn list_histories() -> Vec<Vec<Recovery>> {
+    (1..=3).fold(vec![Vec::new()], |histories, epoch| {
+        let recoveries = (0..4 * epoch).map(|bits| Recovery {
+            parent_epoch: bits / 4,
+            has_unrecorded_end: bits & 1 != 0,
+            is_recorded: bits & 2 != 0,
+        });
+        recoveries
+            .flat_map(|last| histories.iter().map(move |it| [&it[..], &[last]].concat()))
+            .collect()
+    })
+}
+
+/// Returns the log's files of `epoch`, which continues `ancestors` with one batch at `time_ms`.
+fn record_epoch_files(
+    chain: &mut Chain,
+    (epoch, time_ms): (u32, u64),
+    ancestors: &[Ancestor],
+    has_ancestors_file: bool,
+) -> tempfile::TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    chain.log_directory = directory.path().to_owned();
+    chain.config.inheritance = has_ancestors_file.then(|| Inheritance {
+        first_epoch: 1,
+        link_digests: Vec::new(),
+        retired_keys: Vec::new(),
+        ancestors: ancestors.to_vec(),
+    });
+    let end = ancestors.last().unwrap();
+    let parent = BatchId {
+        height: end.height,
+        time_ms: end.time_ms,
+        ..BatchId::default()
+    };
+    record_epoch_at(chain, epoch, parent, time_ms);
+    directory
+}
+
+/// Passes each history to `check`, with the last height of epoch 0 that a recorded epoch has kept,
+/// and the summary of epoch 0, whose log ends at height 4.
+fn check_histories(
+    has_ancestors_file: bool,
+    get_epoch_time_ms: fn(u64) -> u64,
+    check: impl Fn(&[Recovery], u64, ReplaySummary),
+) {
+    let mut chain = Chain::create();
+    drop(chain.write_log(&[(0, 4)]));
+    let (config, first_directory) = (chain.config.clone(), chain.log_directory.clone());
+    let mut epoch_directories = BTreeMap::new();
+    for history in list_histories() {
+        let directory = tempfile::tempdir().unwrap();
+        let link_files = |source: &Path| {
+            for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+                _ = fs::hard_link(entry.path(), directory.path().join(entry.file_name()));
+            }
+        };
+        link_files(&first_directory);
+        // By epoch: its ancestors, and then its own last recordable batch.
+        let mut lineages = vec![vec![Ancestor {
+            epoch: 0,
+            height: 4,
+            time_ms: get_time_ms(4),
+        }]];
+        let mut kept_height = 4;
+        for (epoch, recovery) in (1..).zip(&history) {
+            let mut lineage = lineages[recovery.parent_epoch].clone();
+            let end = lineage.last_mut().unwrap();
+            if recovery.has_unrecorded_end {
+                end.height += u64::from(epoch);
+                end.time_ms += 1;
+            }
+            let (height, time_ms) = (end.height + 1, get_epoch_time_ms(epoch.into()));
+            if recovery.is_recorded {
+                let files = (epoch_directories.entry(format!("{epoch} {lineage:?}")))
+                    .or_insert_with(|| {
+                        record_epoch_files(
+                            &mut chain,
+                            (epoch, time_ms),
+                            &lineage,
+                            has_ancestors_file,
+                        )
+                    });
+                link_files(files.path());
+                kept_height = kept_height.max(lineage[0].height);
+            }
+            lineage.push(Ancestor {
+                epoch,
+                height,
+                time_ms,
+            });
+            lineages.push(lineage);
+        }
+        (chain.config, chain.log_directory) = (config.clone(), directory.path().to_owned());
+        check(&history, kept_height, chain.verify_log().unwrap());
+    }
+}
+
+#[test]
+fn the_missing_end_is_exact_in_every_history_of_epochs_with_slow_clocks() {
+    check_histories(
+        true,
+        |epoch| epoch,
+        |history, kept_height, summary| {
+            let expected = (kept_height > 4).then_some((5, kept_height));
+            let heights = summary
+                .missing_end
+                .map(|it| (it.first_height, it.last_height));
+            assert_eq!(heights, expected, "{history:?}");
+            assert_eq!(
+                summary.omissions.is_empty(),
+                expected.is_none(),
+                "{history:?}"
+            );
+        },
+    );
+}
+
+#[test]
+fn no_history_of_epochs_without_recorded_ancestors_hides_kept_batches() {
+    check_histories(
+        false,
+        |epoch| get_time_ms(100 * epoch),
+        |history, kept_height, summary| {
+            // The log lacks both the batch that an epoch continues, and an epoch that may have it.
+            let is_ambiguous = history.iter().enumerate().any(|(index, recovery)| {
+                let (earlier, between) = history[..index].split_at(recovery.parent_epoch);
+                recovery.is_recorded
+                    && (earlier.last().is_some_and(|parent| !parent.is_recorded)
+                        || (recovery.has_unrecorded_end
+                            && between.iter().any(|it| !it.is_recorded)))
+            });
+            if kept_height > 4 || !is_ambiguous {
+                assert_eq!(
+                    summary.omissions.is_empty(),
+                    kept_height == 4,
+                    "{history:?}"
+                );
+            }
+        },
+    );
+}
+
+#[test]
+fn a_discarded_epoch_lacks_no_batches_of_its_predecessor() {
+    let mut chain = Chain::create();
+    chain.set_epoch(1);
+    drop(chain.write_log(&[(0, 4)]));
+    let (config, log_directory) = (chain.config.clone(), chain.log_directory.clone());
+    let ancestor = Ancestor {
+        epoch: 0,
+        height: 60,
+        time_ms: get_time_ms(0),
+    };
+    let files = record_epoch_files(&mut chain, (2, get_time_ms(200)), &[ancestor], true);
+    for entry in fs::read_dir(&files).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), log_directory.join(entry.file_name())).unwrap();
+    }
+    (chain.config, chain.log_directory) = (config, log_directory);
+    assert_eq!(chain.verify_log().unwrap().omissions, [""; 0]);
+    // A damaged file is not trusted.
+    let path = chain.log_directory.join("0000000002.ancestors");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[8] ^= 1;
+    fs::write(path, bytes).unwrap();
+    assert!(chain.verify_log().unwrap().missing_end.is_some());
 }

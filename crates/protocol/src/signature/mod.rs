@@ -160,6 +160,11 @@ impl Ed25519Verifier {
             used_keys: public_keys.to_vec(),
         })
     }
+
+    /// Makes [`Verifier::replace_key`] refuse `keys`.
+    pub fn retire_keys(&mut self, keys: &[PublicKey]) {
+        self.used_keys.extend_from_slice(keys);
+    }
 }
 
 impl Verifier for Ed25519Verifier {

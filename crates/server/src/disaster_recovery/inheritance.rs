@@ -9,7 +9,7 @@ use vumara_change::{
 };
 use vumara_config::ClusterConfig;
 use vumara_execution::StateMachine;
-use vumara_protocol::{Cluster, Inheritance, ReplicaId};
+use vumara_protocol::{Ancestor, Cluster, Inheritance, PublicKey, ReplicaId};
 
 pub(super) struct InheritedChanges {
     /// Every link is published.
@@ -85,19 +85,28 @@ impl LinkCandidates {
 
 /// Returns the changes of replicas in `links`, without each key that `chain` or an earlier link has
 /// used: a discarded epoch may have repeated a replacement that it had lost. A key cannot be installed
-/// twice, so a replica keeps its current key if a later link installs that again.
+/// twice, so a replica keeps its current key if a later link installs that again. Also returns the
+/// keys in `links` that are then still unused.
 fn list_repeatable_changes<'a>(
     chain: &Chain,
     links: impl Iterator<Item = &'a Link> + Clone,
-) -> Vec<ReplicaChange> {
+) -> (Vec<ReplicaChange>, Vec<PublicKey>) {
     let mut cluster = Cluster::clone(chain.current());
     let get_new_key = |link: &Link| link.amendment.get_new_key();
     let mut current_keys = BTreeMap::from_iter(chain.iter_links().filter_map(get_new_key));
-    Vec::from_iter(links.clone().enumerate().filter_map(|(index, link)| {
+    let changes = Vec::from_iter(links.clone().enumerate().filter_map(|(index, link)| {
         let mut change = link.amendment.replica.clone()?;
         let current_key = current_keys.get(&change.index);
-        let is_reverted = (links.clone().skip(index + 1).filter_map(get_new_key))
-            .any(|(replica, key)| replica == change.index && Some(&key) == current_key);
+        let installs_current_key = |other: &Link| {
+            get_new_key(other)
+                .is_some_and(|it| Some(it) == current_key.map(|key| (change.index, *key)))
+        };
+        // No epoch that continues this link can install the current key again.
+        let replaces_current_key = link.epoch <= chain.current().epoch
+            || (links.clone().take(index))
+                .any(|it| it.epoch == link.epoch && installs_current_key(it));
+        let is_reverted =
+            !replaces_current_key && links.clone().skip(index + 1).any(installs_current_key);
         change
             .public_key
             .take_if(|_| is_reverted || !apply_new_key(&mut cluster, link));
@@ -106,7 +115,10 @@ fn list_repeatable_changes<'a>(
             && change.implementation.is_none()
             && change.addresses.is_none();
         (!is_empty).then_some(change)
-    }))
+    }));
+    let skipped_keys = (links.filter_map(get_new_key))
+        .filter_map(|(replica, key)| cluster.verifier.replace_key(replica, &key).map(|_| key));
+    (changes, skipped_keys.collect())
 }
 
 /// Returns the changes of `state` for the new `epoch`. `known` has the old epoch's links of every
@@ -139,8 +151,12 @@ pub(super) fn inherit_changes(
     let lost = known.iter_links().skip(common_count).chain(discarded_links);
     let mut unverified = Vec::new();
     for change in (candidates.0.iter()).filter_map(|(_, link)| link.amendment.replica.clone()) {
+        let is_overridden = addresses.contains_key(&change.index)
+            && change.public_key.is_none()
+            && change.implementation.is_none();
         let mut verified = chain.iter_links().chain(lost.clone());
         if !verified.any(|link| link.amendment.replica.as_ref() == Some(&change))
+            && !is_overridden
             && !unverified.contains(&change)
         {
             unverified.push(change);
@@ -152,7 +168,7 @@ pub(super) fn inherit_changes(
         implementation: None,
         addresses: Some(addresses),
     });
-    let repeated = list_repeatable_changes(chain, lost);
+    let (repeated, skipped_keys) = list_repeatable_changes(chain, lost);
     let replicas = repeated.into_iter().chain(moves);
     let raised = raised_quota.map(|max_restrictions_per_dispatcher| Parameters {
         max_restrictions_per_dispatcher,
@@ -181,6 +197,18 @@ pub(super) fn inherit_changes(
     let inheritance = Inheritance {
         first_epoch: (old_cluster.inheritance.as_ref()).map_or(epoch, |it| it.first_epoch),
         link_digests: links.map(|link| link.compute_digest()).collect(),
+        ancestors: (old_cluster.inheritance.iter())
+            .flat_map(|it| it.ancestors.iter().copied())
+            .chain([Ancestor {
+                epoch: old_cluster.epoch,
+                height,
+                time_ms: state.last_batch().time_ms,
+            }])
+            .collect(),
+        retired_keys: (old_cluster.inheritance.iter())
+            .flat_map(|it| it.retired_keys.iter().copied())
+            .chain(skipped_keys)
+            .collect(),
     };
     InheritedChanges {
         log,

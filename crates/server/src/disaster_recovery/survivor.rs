@@ -20,7 +20,7 @@ const MAX_PROBED_EPOCH_COUNT: usize = 1024;
 
 pub(super) struct Survivor {
     pub path: PathBuf,
-    /// The epoch that its metadata states for this cluster, or a later one that its manifest shows.
+    /// The epoch that its metadata states for this cluster, or a later one that its checksums show.
     pub epoch: Option<u32>,
     /// Its replica's index, if it is of the old epoch.
     pub replica_index: Option<u8>,
@@ -50,15 +50,17 @@ fn has_every_vote(directory: &Salvage) -> bool {
         .is_some_and(|log| !log.is_empty() && !decode_records(log).any(is_history_lost))
 }
 
-/// Returns the epoch after that of `cluster` in which the manifest of `directory` was written.
+/// Returns the epoch after that of `cluster` in which the files of `directory` were written.
 fn find_later_epoch(directory: &mut Salvage, cluster: &ClusterConfig) -> Option<u32> {
-    let mut epochs = (cluster.epoch..=u32::MAX)
+    let later_epochs = (cluster.epoch..=u32::MAX)
         .skip(1)
         .take(MAX_PROBED_EPOCH_COUNT);
-    epochs.find(|&epoch| {
-        let mut identities = ReplicaId::all().map(|it| get_storage_identity(cluster, it));
-        identities.any(|identity| directory.has_manifest_of(Identity { epoch, ..identity }))
-    })
+    // A log of the old epoch ends the search before the snapshots, which are slow to check.
+    let candidates = Vec::from_iter(later_epochs.chain([cluster.epoch]).flat_map(|epoch| {
+        let identities = ReplicaId::all().map(|it| get_storage_identity(cluster, it));
+        identities.map(move |identity| Identity { epoch, ..identity })
+    }));
+    Some(directory.find_owner(&candidates)?.epoch).filter(|&epoch| epoch > cluster.epoch)
 }
 
 impl Survivor {
@@ -143,6 +145,16 @@ impl Survivor {
         if let Some(number) = find_later_change(&self.path, newest, replica, signed_tick) {
             return Some(format!(
                 "configuration_number={number} has changed the key or address of replica={replica} since its last known start there"
+            ));
+        }
+        let floors = self.records.iter().filter_map(|record| match record {
+            LogRecord::Reservation(reservation) => Some(reservation.floor_tick),
+            _ => None,
+        });
+        let floor_tick = floors.max().unwrap_or(0);
+        if floor_tick > self.iter_final_ticks().max().unwrap_or(0) {
+            return Some(format!(
+                "replica={replica} has rejoined without its votes up to floor_tick={floor_tick}, and no final batch there reaches that tick"
             ));
         }
         let horizons = self.records.iter().filter_map(|record| match record {

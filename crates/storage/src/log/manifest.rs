@@ -78,7 +78,7 @@ impl Manifest {
     }
 
     pub fn derive_sector_seed(&self, volume: &Volume) -> u64 {
-        volume.derive_seed(&format!("log-{}", self.generation))
+        volume.derive_seed(&format_seed_name(self.generation))
     }
 
     pub fn get_segment_bytes(&self) -> usize {
@@ -107,6 +107,10 @@ impl Manifest {
             .map(|offset| &fill[..fill.len().min(segment_bytes - offset)]);
         volume.write_bulk_file(&self.format_file_name(file_id), 0, pieces)
     }
+}
+
+pub(super) fn format_seed_name(generation: u64) -> String {
+    format!("log-{generation}")
 }
 
 /// Returns the generation and file id in the name of a segment file.

@@ -233,6 +233,12 @@ pub(crate) fn is_segment_file(name: &str) -> bool {
     parse_segment_name(name.strip_prefix(CORRUPT_PREFIX).unwrap_or(name)).is_some()
 }
 
+/// Returns the name from which the seed of the sectors in the segment file `name` is derived.
+pub(crate) fn get_seed_name(name: &str) -> Option<String> {
+    let (generation, _) = parse_segment_name(name.strip_prefix(CORRUPT_PREFIX).unwrap_or(name))?;
+    Some(manifest::format_seed_name(generation))
+}
+
 pub(crate) fn is_log_file(name: &str) -> bool {
     name == MANIFEST_NAME || parse_segment_name(name).is_some()
 }

@@ -46,6 +46,51 @@ fn compute_tag(seed: u64, position: u64) -> u64 {
     xxh3_64_with_seed(&position.to_le_bytes(), seed)
 }
 
+/// Undoes the last stage of XXH3-64 for 8 bytes, `rrmxmx`, which is a bijection. The result is the
+/// input with its halves swapped, XOR a value that depends only on the seed.
+fn invert_mixing(mut hash: u64) -> u64 {
+    /// The inverse of 0x9fb21c651e98df25 modulo 2^64.
+    const INVERSE_MULTIPLIER: u64 = 0x2ab_9c72_0d10_24ad;
+    hash = (hash ^ hash >> 28 ^ hash >> 56).wrapping_mul(INVERSE_MULTIPLIER);
+    hash = (hash ^ ((hash >> 35) + 8)).wrapping_mul(INVERSE_MULTIPLIER);
+    // 64 applications of this step are the identity.
+    (1..64).fold(hash, |it, _| it ^ it.rotate_left(49) ^ it.rotate_left(24))
+}
+
+/// Returns the only position that has `tag` under `seed`.
+fn compute_position(seed: u64, tag: u64) -> u64 {
+    (invert_mixing(tag) ^ invert_mixing(compute_tag(seed, 0))).rotate_left(32)
+}
+
+/// One undamaged sector of a segment whose position in the log is unknown.
+pub(crate) struct SectorSample {
+    tag: u64,
+    index: u64,
+    sectors_per_segment: u64,
+}
+
+impl SectorSample {
+    /// 512 TiB in segments of 4 MiB. A wrong seed passes with a probability of 2^-37.
+    const MAX_SEGMENT_COUNT: u64 = 1 << 27;
+
+    pub fn find_first(segment: &[u8]) -> Option<Self> {
+        let (sectors, _) = segment.as_chunks::<SECTOR_BYTES>();
+        let index = sectors.iter().position(is_recycled)?;
+        Some(Self {
+            tag: u64::from_le_bytes(*sectors[index].last_chunk()?),
+            index: index as u64,
+            sectors_per_segment: sectors.len() as u64,
+        })
+    }
+
+    /// Returns whether `seed` gives the sector a position that fits its index in the segment.
+    pub fn matches_seed(&self, seed: u64) -> bool {
+        let position = compute_position(seed, self.tag);
+        position % self.sectors_per_segment == self.index
+            && position / self.sectors_per_segment < Self::MAX_SEGMENT_COUNT
+    }
+}
+
 /// Returns the index, the sector count and the payload of `sector`, without verifying it.
 pub(crate) fn split_sector(sector: &[u8; SECTOR_BYTES]) -> (u32, u32, &[u8]) {
     let read_u32 = |offset: usize| {
@@ -162,5 +207,26 @@ impl WriteBuffer {
         self.bytes.clear();
         self.bytes.shrink_to(Self::RETAINED_BYTES);
         self.maximum_tick = 0;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sector_at_any_position_matches_only_its_seed() {
+        for (bit, seed) in (0..40).map(|bit| (bit, compute_tag(0, bit))) {
+            let position = (1 << bit) + bit;
+            let mut buffer = WriteBuffer::default();
+            buffer.append_record(1, b"record");
+            let mut segment = vec![FILL_BYTE; 8192 * SECTOR_BYTES];
+            segment[position as usize % 8192 * SECTOR_BYTES..][..SECTOR_BYTES]
+                .copy_from_slice(buffer.seal_sectors(seed, position));
+            let sample = SectorSample::find_first(&segment).unwrap();
+            assert_eq!(compute_position(seed, sample.tag), position);
+            assert!(sample.matches_seed(seed));
+            assert!(!(0..7168).any(|index| sample.matches_seed(compute_tag(1, index))));
+        }
     }
 }

@@ -117,20 +117,29 @@ fn sign_later_link(
     amendment: Amendment,
     first_key: Option<SigningKey>,
 ) -> SignedLink {
+    sign_link(fixture, 1, amendment, first_key)
+}
+
+fn sign_link(
+    fixture: &Fixture,
+    epoch: u32,
+    amendment: Amendment,
+    first_key: Option<SigningKey>,
+) -> SignedLink {
     let link = Link {
         amendment,
-        epoch: 1,
+        epoch,
         height: 9,
         first_tick: 90,
     };
-    let mut signed = SignedLink::create_unsigned(link, 1, 9);
+    let mut signed = SignedLink::create_unsigned(link, epoch, 9);
     let leaf = signed.certificate.answer.compute_leaf();
     let mut identities = Vec::from_iter(fixture.list_identities(3));
     if let Some(key) = first_key {
         identities[0].signer = Arc::new(key);
     }
     for mut identity in identities {
-        Arc::make_mut(&mut identity.cluster).epoch = 1;
+        Arc::make_mut(&mut identity.cluster).epoch = epoch;
         signed.certificate.proofs.push(AnswerProof {
             replica: identity.replica,
             signature: identity.sign_payload(SignatureDomain::AnswerRoot, &leaf),
@@ -330,17 +339,64 @@ fn the_manifest_or_a_link_shows_a_later_epoch_without_its_metadata() {
     }
 }
 
-/// Known issue: `journal/bug-damaged-metadata-reuses-epoch.md`.
 #[test]
-#[should_panic(expected = "the new epoch must be above that of every input")]
 fn a_later_epoch_without_metadata_manifest_and_links_is_not_reused() {
-    let fixture = Fixture::create();
-    let later = fixture.write_later_survivor(&[], &[]);
-    for name in ["metadata", "log-manifest"] {
-        fs::remove_file(later.join(name)).unwrap();
+    for (has_records, has_snapshot) in [(true, true), (false, true), (true, false)] {
+        let fixture = Fixture::create();
+        let mut records = fixture.list_records(1..=2);
+        records.retain(|_| has_records);
+        let later = fixture.write_later_survivor(&records, &[]);
+        for entry in fs::read_dir(&later).unwrap() {
+            let name = entry.unwrap().file_name().into_string().unwrap();
+            if ["metadata", "log-manifest"].contains(&&*name)
+                || (name.starts_with("snapshot-") && !has_snapshot)
+            {
+                fs::remove_file(later.join(name)).unwrap();
+            }
+        }
+        let epoch = fixture.recover_beside(&later, true).unwrap().cluster.epoch;
+        assert_eq!(epoch, 2, "the new epoch must be above that of every input");
+        let error = fixture.recover_beside(&later, false).unwrap_err();
+        assert!(error.to_string().contains("is of epoch=1"), "{error}");
     }
-    let epoch = fixture.recover_beside(&later, true).unwrap().cluster.epoch;
-    assert_eq!(epoch, 2, "the new epoch must be above that of every input");
+}
+
+#[test]
+fn an_address_option_overrides_the_moves_of_a_discarded_epoch() {
+    for is_repeated in [false, true] {
+        let fixture = Fixture::create();
+        let [(initial, mut unsigned), (moved, signed)] = [1, 2].map(|number| {
+            let mut addresses = fixture.cluster.config.replicas[0].addresses;
+            addresses.peer.set_port(1000 + number);
+            let mut amendment = fixture.create_amendment();
+            amendment.number = number.into();
+            let change = amendment.replica.as_mut().unwrap();
+            (change.public_key, change.addresses) = (None, Some(addresses));
+            (addresses, sign_later_link(&fixture, amendment, None))
+        });
+        unsigned.certificate.proofs.clear();
+        let mut survivors = (fixture.write_quorum("old", &fixture.list_records(1..=4))).to_vec();
+        survivors.push(fixture.write_later_survivor(&[], &[unsigned, signed]));
+        let options = RecoveryOptions {
+            survivors,
+            addresses: (is_repeated
+                .then_some((ReplicaId::FIRST, initial))
+                .into_iter())
+            .collect(),
+            accepts_data_loss: true,
+            ..RecoveryOptions::default()
+        };
+        let report = recover_cluster(
+            &fixture.cluster.config,
+            &options,
+            &fixture.cluster.directory.0.join("new"),
+        )
+        .unwrap();
+        let new = ClusterConfig::load(&report.cluster.path).unwrap();
+        let expected = if is_repeated { initial } else { moved };
+        assert_eq!(new.replicas[0].addresses, expected);
+        assert_eq!(report.unverified_changes.is_empty(), is_repeated);
+    }
 }
 
 #[test]
@@ -351,7 +407,7 @@ fn a_key_that_a_discarded_epoch_replaced_with_the_current_one_is_not_installed()
     amendment.number = 2;
     let links = [
         fixture.sign_later_replacement(ReplicaId::FIRST, replaced_key.clone()),
-        sign_later_link(&fixture, amendment, Some(replaced_key)),
+        sign_later_link(&fixture, amendment, Some(replaced_key.clone())),
     ];
     let later = fixture.write_later_survivor(&[], &links);
     fixture.cluster.config = fixture.publish_change(6);
@@ -359,4 +415,54 @@ fn a_key_that_a_discarded_epoch_replaced_with_the_current_one_is_not_installed()
     let new = ClusterConfig::load(&report.cluster.path).unwrap();
     assert!(report.unverified_changes.is_empty());
     assert_eq!(new.replicas[0].public_key, create_new_key().public_key());
+
+    let options = RecoveryOptions {
+        audit_tail: Some(AuditTail {
+            snapshot: new.load_genesis().unwrap(),
+            batches: Vec::new(),
+            finalizations: Vec::new(),
+            read_batch_ids: Arc::new(|_| Vec::new()),
+            ..fixture.create_audit_tail(4, 4)
+        }),
+        accepts_data_loss: true,
+        ..RecoveryOptions::default()
+    };
+    let next = recover_cluster(&new, &options, &fixture.cluster.directory.0.join("next")).unwrap();
+    let ancestors = &next.cluster.inheritance.as_ref().unwrap().ancestors;
+    let ends = Vec::from_iter(ancestors.iter().map(|it| (it.epoch, it.height)));
+    assert_eq!(ends, [(0, 4), (2, 4)]);
+    for config in [new, ClusterConfig::load(&next.cluster.path).unwrap()] {
+        for (key, expected) in [
+            (&replaced_key, false),
+            (&SigningKey::from_seed([77; 32]), true),
+        ] {
+            let signed = fixture.sign_later_replacement(ReplicaId::FIRST, key.clone());
+            let mut link = signed.decode_link().unwrap();
+            link.amendment.number = config.number() + 1;
+            for mut chain in [
+                config.to_chain(),
+                fixture.restore_genesis(&config).chain().clone(),
+            ] {
+                let is_accepted = chain.append_link(link.clone()).is_ok();
+                assert_eq!(is_accepted, expected, "epoch={}", config.epoch);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_key_stays_replaced_if_a_discarded_epoch_repeated_only_its_installation() {
+    let mut fixture = Fixture::create();
+    let expected = SigningKey::from_seed([8; 32]).public_key();
+    let repeated = fixture.sign_later_replacement(ReplicaId::FIRST, create_new_key());
+    let later = fixture.write_later_survivor(&[], &[repeated]);
+    let mut amendment = fixture.create_amendment();
+    amendment.number = 2;
+    amendment.replica.as_mut().unwrap().public_key = Some(expected);
+    let second = sign_link(&fixture, 0, amendment, Some(create_new_key()));
+    fixture.cluster.config = fixture.publish_change(6);
+    fixture.cluster.config.add_change(second.into()).unwrap();
+    let report = fixture.recover_beside(&later, true).unwrap();
+    let new = ClusterConfig::load(&report.cluster.path).unwrap();
+    assert_eq!(new.replicas[0].public_key, expected);
 }

@@ -192,3 +192,18 @@ fn a_directory_is_not_intact_if_its_replica_finalized_a_batch_beyond_its_log() {
         }
     }
 }
+
+/// A checkpoint has pruned the record of the lost history.
+#[test]
+fn a_rejoined_replica_is_intact_only_once_its_final_batches_cover_its_lost_votes() {
+    for (offset, expected_count) in [(0, 3), (1, 2)] {
+        let fixture = Fixture::create();
+        let survivors = fixture.write_reserved_quorum(&[LogRecord::Reservation(Reservation {
+            horizon_tick: HORIZON_TICK,
+            floor_tick: fixture.get_id(4).view + offset,
+            ..Reservation::default()
+        })]);
+        let report = fixture.recover_without_proven_loss(&survivors.each_ref());
+        assert_eq!(report.intact_count, expected_count, "offset={offset}");
+    }
+}
