@@ -337,3 +337,17 @@ fn a_discarded_epoch_lacks_no_batches_of_its_predecessor() {
     fs::write(path, bytes).unwrap();
     assert!(chain.verify_log().unwrap().missing_end.is_some());
 }
+
+/// Known issue: `journal/bug-slow-clocks-hide-missing-end.md`.
+#[test]
+#[should_panic(expected = "kept batches are not reported")]
+fn slow_clocks_hide_no_kept_batches_without_recorded_ancestors() {
+    check_histories(
+        false,
+        |epoch| epoch,
+        |history, kept_height, summary| {
+            let is_hidden = kept_height > 4 && summary.omissions.is_empty();
+            assert!(!is_hidden, "kept batches are not reported: {history:?}");
+        },
+    );
+}
