@@ -1,5 +1,11 @@
 //! The `vumara` command. Each subcommand is one module with `Arguments` and `run`.
 
+// These macros panic on a write error.
+#![deny(clippy::print_stderr, clippy::print_stdout)]
+
+#[macro_use]
+mod diagnostic;
+
 mod arguments;
 mod audit;
 mod change;

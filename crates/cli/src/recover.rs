@@ -79,7 +79,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
             tail.get_last_batch().height
         )?;
         if let Some(gap) = Gap::find_between(tail.get_last_batch(), report.cluster.genesis.batch) {
-            eprintln!("warning: the new epoch has the effects of {gap}, which the audit log lacks");
+            print_diagnostic!(
+                "warning: the new epoch has the effects of {gap}, which the audit log lacks"
+            );
         }
     }
     Ok(write_report(output, &report)?)
@@ -92,7 +94,9 @@ fn read_audit_tail(path: &Path, config: &ClusterConfig, has_survivors: bool) -> 
         Some(fork) if has_survivors => {
             bail!("{fork}: recover from either the audit log or the data directories")
         }
-        Some(fork) => eprintln!("warning: {fork}: the answers of the other history are lost"),
+        Some(fork) => {
+            print_diagnostic!("warning: {fork}: the answers of the other history are lost")
+        }
         None => {}
     }
     let tail = log.read_tail()?;
@@ -175,20 +179,20 @@ fn write_report(output: &mut impl Write, report: &RecoveryReport) -> io::Result<
         .iter()
         .flat_map(|survivor| &survivor.errors)
     {
-        eprintln!("warning: {error}");
+        print_diagnostic!("warning: {error}");
     }
     for loss in &report.losses {
-        eprintln!("warning: {loss}, so saved answers may be lost");
+        print_diagnostic!("warning: {loss}, so saved answers may be lost");
     }
     for change in &report.unverified_changes {
-        eprintln!(
+        print_diagnostic!(
             "warning: a discarded epoch has a change of replica={} without valid signatures, so the new epoch lacks it",
             change.index
         );
     }
     let survivor_count = report.intact_count;
     if survivor_count < MATCH_QUORUM {
-        eprintln!(
+        print_diagnostic!(
             "warning: survivor_count={survivor_count} with an intact log is below {MATCH_QUORUM}, so later batches may have been final without them"
         );
     }

@@ -4,7 +4,7 @@ mod support;
 
 use std::fs;
 use std::path::PathBuf;
-use std::process::Output;
+use std::process::{Command, Output};
 
 use serde_json::Value;
 use support::{LocalCluster, TIMEOUT, assert_refused, run_vumara, wait_until};
@@ -252,6 +252,22 @@ fn a_stop_goes_out_despite_a_damaged_file_of_changes() {
         let text = expect_status(&cluster, &format!("dispatch stop {name}"), 0);
         assert_eq!(list_stopped_blocks(&cluster, &list_lift_ids(&text)), [name]);
     }
+}
+
+#[test]
+fn a_stop_goes_out_although_its_warning_cannot_be_written() {
+    let cluster = start_with_unpublished_layout("");
+    publish_change(&cluster);
+    fs::write(get_changes_file(&cluster), "damaged").unwrap();
+    let output = Command::new(env!("CARGO_BIN_EXE_vumara"))
+        .args("dispatch stop B5 B6 --timeout-s=60 --cluster=.".split(' '))
+        .current_dir(&cluster.directory.0)
+        .stderr(fs::File::options().write(true).open("/dev/full").unwrap())
+        .output()
+        .unwrap();
+    assert_eq!(output.status.code(), Some(0), "{output:?}");
+    let ids = list_lift_ids(&String::from_utf8(output.stdout).unwrap());
+    assert_eq!(list_stopped_blocks(&cluster, &ids), ["B5a", "B5b", "B6"]);
 }
 
 #[test]

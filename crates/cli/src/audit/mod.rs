@@ -129,7 +129,7 @@ fn check_completeness(log: &AuditLog, omissions: &[String], allows_gaps: bool) -
     );
     omissions
         .iter()
-        .for_each(|omission| eprintln!("warning: {omission}"));
+        .for_each(|omission| print_diagnostic!("warning: {omission}"));
     Ok(())
 }
 

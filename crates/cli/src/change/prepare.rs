@@ -85,7 +85,7 @@ pub fn run(config: &ClusterConfig, arguments: Arguments) -> Result<()> {
             })?;
         }
         if !current.can_align_import(&target) {
-            eprintln!(
+            print_diagnostic!(
                 "warning: the cluster's layout records no origin, so the change retires every block that \
                  has a geometry. To keep them, import the unedited source again and pass it as --origin-from"
             );

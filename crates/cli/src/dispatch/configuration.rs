@@ -31,7 +31,7 @@ impl KnownConfiguration {
     pub fn load(mut config: ClusterConfig, action: &Action) -> Result<Self> {
         let tolerate_error = |error: ConfigError| match action.is_stop() {
             true => {
-                eprintln!("warning: {error}");
+                print_diagnostic!("warning: {error}");
                 Ok(())
             }
             false => Err(error),
@@ -146,7 +146,9 @@ impl KnownConfiguration {
             anyhow::Ok(())
         };
         if let Err(error) = update_changes() {
-            eprintln!("warning: run `vumara change sync` to verify the certificates: {error:#}");
+            print_diagnostic!(
+                "warning: run `vumara change sync` to verify the certificates: {error:#}"
+            );
         }
         self.save_changes();
     }
@@ -221,7 +223,7 @@ impl KnownConfiguration {
         self.saved_changes = changes.to_vec();
         let path = (self.config.path).with_file_name(ClusterDirectory::CHANGES_FILE);
         if let Err(error) = self.config.write_changes(&path) {
-            eprintln!("warning: the next command downloads the changes again: {error}");
+            print_diagnostic!("warning: the next command downloads the changes again: {error}");
         }
     }
 }

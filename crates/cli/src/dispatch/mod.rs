@@ -91,8 +91,8 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     };
     let print_result = io::stdout().write_all(text.as_bytes());
     if let Some(error) = failure {
-        eprintln!("error: {error:#}");
-        eprintln!(
+        print_diagnostic!("error: {error:#}");
+        print_diagnostic!(
             "The last command may or may not take effect. Once the cluster answers, `list` or a \
              `show-` command settles it and shows the state."
         );
