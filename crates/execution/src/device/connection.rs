@@ -210,7 +210,15 @@ impl Connection {
         context: &mut ReceiveContext<'_>,
     ) -> Result<(), ConnectionError> {
         let header = &input.header;
-        input.validate(&context.verifier.roster)?;
+        match input.validate(&context.verifier.roster) {
+            // This replica may not have executed the change that adds the device, which resends.
+            Err(InputError::UnknownDevice(_)) => {
+                self.limiter.admit_input(header, input.payload.len());
+                context.statistics.dropped_input_count += 1;
+                return Ok(());
+            }
+            result => result?,
+        };
         let decoded = match header.kind {
             InputKind::Open | InputKind::Report => Ok(()),
             InputKind::Request => Request::decode(input.payload).map(drop),

@@ -11,7 +11,7 @@ use vumara_protocol::{DeviceRoster, DeviceSecrets, InputList};
 pub struct EndpointStatistics {
     /// Inputs passed to ordering.
     pub accepted_input_count: u64,
-    /// Authenticated inputs above a device's rate limit.
+    /// Authenticated inputs above a device's rate limit, or of a device outside the roster.
     pub dropped_input_count: u64,
     /// Unchanged reports that arrived while [`Received::is_shedding`] held.
     pub shed_input_count: u64,

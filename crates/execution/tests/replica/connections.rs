@@ -75,7 +75,6 @@ fn bad_frame_closes_only_its_own_connection() {
         (&[2, 0, 5, 0], "trailing_byte_count=1"),
     ];
     let bad_inputs = [
-        (create_open(13, 0, 1), "device=13 is not in"),
         (create_move(1, 1, &[0]), "device=1 may not send"),
         (create_report(1, 0, Clear), "sequence=0"),
         (edit_header(&report, |header| header.value = 8), "value=8"),
@@ -112,6 +111,20 @@ fn bad_frame_closes_only_its_own_connection() {
     }
     assert_eq!(replica.pool, []);
     assert!(replica.exchange_input(other_link, &report).is_some());
+}
+
+#[test]
+fn device_outside_the_roster_is_rate_limited_and_authenticates_no_connection() {
+    let mut replica = Replica::start().populate();
+    let link = replica.connect();
+    let frame = link.encode_frame(&create_open(13, 0, 1));
+    let frame_count = INPUT_LIMIT + MAX_EXCESS_BYTES_PER_WINDOW / 64;
+    (replica.send_bytes(link, &frame.repeat(frame_count))).unwrap();
+    assert_eq!(replica.pool, []);
+    let now = replica.now;
+    let endpoint = replica.get_endpoint(link);
+    assert!(!endpoint.is_authenticated(link.id));
+    assert!(endpoint.get_resume_time(link.id, now).is_some());
 }
 
 /// Opens a connection to endpoint 0, and sends one report for each of `devices`.

@@ -737,6 +737,23 @@ fn rotating_a_dispatchers_keys_deletes_its_proposals() {
 }
 
 #[test]
+fn a_lagging_replica_keeps_serving_the_gateway_of_an_added_device() {
+    let [mut current, mut lagging] = [(); 2].map(|()| Fixture::start(get_tables()));
+    let change = current.prepare_change(LayoutChange::default(), |it| it.device_counts[1] += 1);
+    current.apply_change(&change);
+    let open = create_open(current.get_device(DeviceClass::Train(3)), 0, 1);
+    let report = create_report(1, 2, SensorState::Occupied);
+    let link = lagging.replica.connect();
+    let frames = [&open, &report].map(|input| link.encode_frame(input));
+    (lagging.replica.send_bytes(link, &frames.concat())).unwrap();
+    assert_eq!(lagging.replica.pool, std::slice::from_ref(&report));
+    assert!(lagging.replica.exchange_input(link, &report).is_some());
+    lagging.apply_change(&change);
+    lagging.replica.read_bytes(link);
+    assert!(lagging.replica.exchange_input(link, &open).is_some());
+}
+
+#[test]
 fn a_host_without_a_key_that_never_reads_gets_few_links() {
     let mut fixture = Fixture::start(get_tables());
     let change = fixture.prepare_change(LayoutChange::default(), |it| it.device_counts[1] += 1);
