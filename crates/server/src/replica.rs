@@ -272,6 +272,11 @@ fn start_threads(
         running_archive.run(&node_requester, &archive_metrics, shutdown);
         Ok(())
     })?;
+    let retried_archive = Arc::clone(&archive);
+    threads.spawn_thread("archive-retry", move |shutdown| {
+        retried_archive.run_read_retries(shutdown);
+        Ok(())
+    })?;
     let service = ServiceThread {
         http_listener,
         follower_listener,

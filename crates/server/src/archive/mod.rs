@@ -34,7 +34,7 @@ const COPY_TIMEOUT: Duration = Duration::from_secs(30);
 /// A series of I/O errors that lasts longer is permanent. A successful retry, or a pause of this
 /// length, ends a series.
 const TRANSIENT_ERROR_TIMEOUT: Duration = Duration::from_secs(30);
-/// How often the archive thread retries failed reads.
+/// How often failed reads are retried.
 const READ_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A lookup scans one file's record headers.
 const MAX_FILE_BYTES: u64 = 8 << 20;
@@ -214,6 +214,18 @@ impl Archive {
         }
     }
 
+    /// Runs the retry thread. A read of a bad sector can hang, for which the writer must not wait.
+    pub fn run_read_retries(&self, shutdown: &Shutdown) {
+        let mut retried_at = Instant::now();
+        while !shutdown.is_requested() {
+            thread::sleep(POLL_INTERVAL);
+            if retried_at.elapsed() >= READ_RETRY_INTERVAL {
+                self.retry_failed_reads(Instant::now());
+                retried_at = Instant::now();
+            }
+        }
+    }
+
     /// Returns the final batches from `first_height` on, if the archive has that one. Fails if a
     /// transient error may hide it.
     pub fn read_batches(&self, first_height: u64, now: Instant) -> io::Result<Option<Response>> {
@@ -259,14 +271,10 @@ impl Archive {
 
     /// Runs the archive thread. A failure raises an alarm, and is retried.
     pub fn run(&self, node: &NodeRequester, metrics: &Metrics, shutdown: &Shutdown) {
-        let (mut writer, mut retried_at) = (None, Instant::now());
+        let mut writer = None;
         while !shutdown.is_requested() {
             thread::sleep(POLL_INTERVAL);
             *self.progressed_at.lock() = Instant::now();
-            if retried_at.elapsed() >= READ_RETRY_INTERVAL {
-                self.retry_failed_reads(Instant::now());
-                retried_at = Instant::now();
-            }
             let mut extend_archive = || {
                 let mut open = writer
                     .take()

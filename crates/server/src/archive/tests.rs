@@ -404,6 +404,39 @@ fn separate_errors_of_a_file_do_not_add_up() {
 }
 
 #[test]
+fn a_hung_retry_of_a_read_does_not_block_the_writer() {
+    let (directory, batches) = (tempfile::tempdir().unwrap(), create_batches(128));
+    let archive = create_archive(directory.path(), 1 << 20);
+    for part in batches.chunks(64) {
+        append_batches(&mut ArchiveWriter::open(&archive).unwrap(), part).unwrap();
+    }
+    let path = get_first_path(&archive);
+    run_with_unreadable_file(&path, || archive.read_batches(1, Instant::now())).unwrap_err();
+    // Opening a FIFO for reading blocks until it has a writer.
+    fs::remove_file(&path).unwrap();
+    let status = std::process::Command::new("mkfifo").arg(&path).status();
+    assert!(status.unwrap().success());
+    let (requests, receiver) = std::sync::mpsc::channel();
+    let poll = mio::Poll::new().unwrap();
+    let node = NodeRequester {
+        requests,
+        ordering_waker: Arc::new(mio::Waker::new(poll.registry(), mio::Token(0)).unwrap()),
+    };
+    let shutdown = Shutdown::default();
+    let expected_count = (2 * READ_RETRY_INTERVAL.as_millis() / POLL_INTERVAL.as_millis()) as usize;
+    let (request_count, _fifo) = thread::scope(|scope| {
+        scope.spawn(|| archive.run(&node, &Metrics::default(), &shutdown));
+        scope.spawn(|| archive.run_read_retries(&shutdown));
+        let requests = std::iter::from_fn(move || receiver.recv_timeout(COPY_TIMEOUT).ok());
+        let request_count = requests.take(expected_count).count();
+        shutdown.request();
+        let fifo = fs::File::options().read(true).write(true).open(&path);
+        (request_count, fifo.unwrap())
+    });
+    assert_eq!(request_count, expected_count);
+}
+
+#[test]
 fn a_permanent_error_is_independent_of_other_files_and_heights() {
     let (directory, batches) = (tempfile::tempdir().unwrap(), create_batches(128));
     let archive = create_archive(directory.path(), 1 << 20);
