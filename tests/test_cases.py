@@ -31,6 +31,7 @@ CASES = [
         id="stalled_console_lifts_later_restriction",
     ),
     pytest.param("stale_backup_never_rejoins", False, id="stale_backup_never_rejoins"),
+    pytest.param("backup_predates_all_moves", False, id="backup_predates_all_moves"),
     pytest.param(
         "earlier_client_still_retakes_session", False, id="earlier_client_still_retakes_session"
     ),
