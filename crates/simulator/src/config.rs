@@ -1,5 +1,6 @@
 //! What is fixed for one simulation.
 
+use crate::load::RESEND_TIMEOUT_US;
 use crate::{MILLISECOND, Micros, Random, Topology};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -24,6 +25,8 @@ pub struct Config {
     pub device_delay_us: Micros,
     /// The processor time of messages, signatures and inputs, in percent of a current server's.
     pub processor_percent: u64,
+    /// A replica's threads share one processor, which also authenticates [`crate::Fault::Load`].
+    pub has_single_core: bool,
     /// Exempts reports from the deadline, for a load above the capacity.
     pub is_overloaded: bool,
     /// The mean duration of a log sync.
@@ -34,6 +37,8 @@ pub struct Config {
     pub snapshot_us: Micros,
     /// Blocks that no train reaches. Their sensors send [`crate::Fault::Load`].
     pub spare_block_count: u32,
+    /// When they resend. A gateway waits 250 ms, and up to 500 ms while answers are slow.
+    pub load_resend_timeout_us: Micros,
 }
 
 impl Default for Config {
@@ -49,11 +54,13 @@ impl Default for Config {
             topology: Topology::with_delay(MILLISECOND),
             device_delay_us: MILLISECOND,
             processor_percent: 0,
+            has_single_core: false,
             is_overloaded: false,
             sync_us: 500,
             execution_us: 200,
             snapshot_us: 5 * MILLISECOND,
             spare_block_count: 0,
+            load_resend_timeout_us: RESEND_TIMEOUT_US,
         }
     }
 }
@@ -79,6 +86,7 @@ impl Config {
             },
             device_delay_us: choose(&[100, 5_000]),
             processor_percent: choose(&[0, 100]),
+            has_single_core: false,
             is_overloaded: false,
             sync_us: choose(&[300, 1_000, 3_000]),
             execution_us: choose(&[50, 300, 2_000]),
@@ -88,6 +96,7 @@ impl Config {
             } else {
                 0
             },
+            load_resend_timeout_us: RESEND_TIMEOUT_US,
             faulty: (ReplicaId::all().sample(random, faulty_count).into_iter()).collect(),
         }
     }

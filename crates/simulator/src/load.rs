@@ -16,7 +16,7 @@ use vumara_protocol::{
 
 /// Like the client's, resends add at most a fifth to a high load. This many per interval always pass.
 const MIN_RESEND_COUNT: usize = 64;
-const RESEND_TIMEOUT_US: Micros = 250 * MILLISECOND;
+pub(crate) const RESEND_TIMEOUT_US: Micros = 250 * MILLISECOND;
 const SENDING_INTERVAL_US: Micros = MILLISECOND;
 /// A prime, so that consecutive reports come from distant sensors, and all sensors in turn.
 const SENSOR_STRIDE: usize = 1_299_709;
@@ -128,7 +128,8 @@ impl World {
         }
         self.report.count_effects(Effect::Load, report_count);
         let (inputs, delay_us) = (Rc::new(inputs), self.config.device_delay_us);
-        (load.resends).push_item(self.now + RESEND_TIMEOUT_US, inputs.clone());
+        let resend_at = self.now + self.config.load_resend_timeout_us;
+        load.resends.push_item(resend_at, inputs.clone());
         for host in self
             .hosts
             .iter()

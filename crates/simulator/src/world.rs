@@ -57,6 +57,8 @@ pub(crate) struct World {
     pub(crate) deployment: Deployment,
     pub(crate) hosts: Vec<HostId>,
     pub(crate) is_running: [bool; HOST_COUNT],
+    /// When each host ends the work of [`World::reserve_processor`].
+    pub(crate) processor_idle_at: [Micros; HOST_COUNT],
     pub(crate) faults: ActiveFaults,
     pub(crate) behaviours: Vec<BehaviourEntry>,
     pub(crate) network: Network,
@@ -85,6 +87,7 @@ impl World {
             now: 0,
             random,
             hosts: ReplicaId::all().map(HostId::primary).chain(twins).collect(),
+            processor_idle_at: [0; HOST_COUNT],
             is_running: [false; HOST_COUNT],
             faults: ActiveFaults::default(),
             behaviours: Vec::new(),
@@ -137,6 +140,16 @@ impl World {
     /// Converts processor time on a current server to virtual time.
     pub(crate) fn scale_cost(&self, cost_ns: u64) -> Micros {
         cost_ns * self.config.processor_percent / 100_000
+    }
+
+    /// Returns the time until `host` has done work of `cost_us`. A single core works in FIFO order.
+    pub(crate) fn reserve_processor(&mut self, host: HostId, cost_us: Micros) -> Micros {
+        if !self.config.has_single_core {
+            return cost_us;
+        }
+        let idle_at = &mut self.processor_idle_at[host.index()];
+        *idle_at = self.now.max(*idle_at) + cost_us;
+        *idle_at - self.now
     }
 
     pub(crate) fn count_effect(&mut self, effect: Effect) {

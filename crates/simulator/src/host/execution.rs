@@ -94,7 +94,7 @@ impl ExecutionThread {
                 (world.report).count_effects(Effect::SlowExecution, slow_us.is_some().into());
                 let cost_ns = u64::from(batch.inputs().input_count) * EXECUTED_INPUT_NS;
                 slow_us.unwrap_or_else(|| world.draw_duration(world.config.execution_us))
-                    + world.scale_cost(cost_ns)
+                    + world.reserve_processor(host, world.scale_cost(cost_ns))
             }
             Some(ExecutionCommand::Restore(_)) => world.draw_duration(world.config.snapshot_us / 2),
             _ => 0,

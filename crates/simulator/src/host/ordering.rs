@@ -1,6 +1,6 @@
 //! The ordering thread: polls the `Node`, and performs its actions strictly in order.
 
-use super::processor::{POOLED_INPUT_NS, compute_message_cost};
+use super::processor::{AUTHENTICATED_INPUT_NS, POOLED_INPUT_NS, compute_message_cost};
 use super::{Disk, Halt, Process};
 use crate::world::{HostId, World};
 use crate::{Effect, Micros, NEVER};
@@ -148,6 +148,9 @@ impl Process {
         }
         while let Some(inputs) = world.load.mailboxes[mailbox_index].pop_arrived(world.now) {
             cost_ns += inputs.len() as u64 * POOLED_INPUT_NS;
+            if world.config.has_single_core {
+                cost_ns += inputs.len() as u64 * AUTHENTICATED_INPUT_NS;
+            }
             thread.node.add_inputs(&inputs);
         }
         for action in thread.actions.insert(thread.node.poll(now)) {
@@ -164,7 +167,7 @@ impl Process {
         let cost_us = if self.byzantine.is_some() {
             0
         } else {
-            world.scale_cost(cost_ns)
+            world.reserve_processor(host, world.scale_cost(cost_ns))
         };
         if cost_us >= SILENCE_TIMEOUT {
             tracing::debug!(cost_us, "long poll");

@@ -4,6 +4,8 @@ use vumara_consensus::message::Message;
 
 pub(crate) const SIGNING_NS: u64 = 26_000;
 pub(crate) const VERIFICATION_NS: u64 = 32_000;
+/// The device thread uses 26% of a core at 900,000 inputs a second.
+pub(super) const AUTHENTICATED_INPUT_NS: u64 = 290;
 pub(super) const POOLED_INPUT_NS: u64 = 60;
 pub(super) const EXECUTED_INPUT_NS: u64 = 400;
 const MESSAGE_NS: u64 = 4_000;

@@ -97,6 +97,47 @@ fn reports_keep_the_deadline_3_s_after_an_overload_of_the_links() {
     );
 }
 
+/// Runs single-core replicas just under their capacity, except for 4 s at `peak_factor` times that.
+fn check_recovery_near_capacity(peak_factor: u64) {
+    const REPORTS_PER_S: u64 = 94_000;
+    let mut cluster = Cluster::start(Config {
+        processor_percent: 800,
+        has_single_core: true,
+        is_overloaded: true,
+        spare_block_count: 2 * REPORTS_PER_S as u32,
+        load_resend_timeout_us: 500 * MILLISECOND,
+        ..create_site_config(20, &[])
+    });
+    let mut measure_wait = |factor: u64, duration_ms| {
+        let reports_per_s = factor * REPORTS_PER_S;
+        (cluster.simulation).begin_fault(Fault::Load { reports_per_s });
+        cluster.run_for_ms(duration_ms);
+        cluster.simulation.take_waits().get_longest()
+    };
+    let wait_us = measure_wait(1, 4_000);
+    assert!(wait_us <= SECOND, "before the peak, wait_us={wait_us}");
+    measure_wait(peak_factor, 4_000);
+    // A wait over 1 s that starts 3 s after the overload ends after 4 s.
+    let [_, wait_us, later_wait_us] = [(); 3].map(|()| measure_wait(1, 4_000));
+    assert!(
+        later_wait_us <= SECOND,
+        "the overload persists for over 8 s: later_wait_us={later_wait_us}"
+    );
+    assert!(wait_us <= SECOND, "after the peak, wait_us={wait_us}");
+}
+
+/// See `journal/bug-overload-persists-near-capacity.md`.
+#[test]
+#[should_panic(expected = "the overload persists")]
+fn load_near_the_capacity_keeps_the_deadline_after_an_overload() {
+    check_recovery_near_capacity(2);
+}
+
+#[test]
+fn load_near_the_capacity_keeps_the_deadline_without_an_overload() {
+    check_recovery_near_capacity(1);
+}
+
 /// Until C has executed the proposal, it does not know the keys of ticks that are 2,048 later.
 #[test]
 fn national_load_keeps_the_deadline_when_a_key_is_proposed_to_a_slow_quorum_of_five() {
