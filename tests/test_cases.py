@@ -32,6 +32,7 @@ CASES = [
     ),
     pytest.param("stale_backup_never_rejoins", False, id="stale_backup_never_rejoins"),
     pytest.param("backup_predates_all_moves", False, id="backup_predates_all_moves"),
+    pytest.param("restored_listener_never_rejoins", False, id="restored_listener_never_rejoins"),
     pytest.param(
         "earlier_client_still_retakes_session", False, id="earlier_client_still_retakes_session"
     ),
