@@ -19,7 +19,7 @@ from vumara import Client, Sensor, SensorState
 class ImmediateReplica:
     """Replaces a `Connection`. It executes what is written at once, with the time as the height."""
 
-    is_ready, seal_lag_ms = True, 0
+    is_ready, ready_since_ms, seal_lag_ms = True, 0, 0
 
     def __init__(self, replica, sensor):
         self.replica, self.sensor = replica, sensor

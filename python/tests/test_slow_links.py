@@ -5,7 +5,7 @@ from collections import deque
 from types import SimpleNamespace
 
 import pytest
-from mock_replicas import CLUSTER, certify_input
+from mock_replicas import CLUSTER, certify_input, derive_keys
 from test_seals import MockCluster, MockSocket
 
 from vumara import SensorState, commands
@@ -145,3 +145,51 @@ def test_timeout_of_a_delayed_wait_does_not_delay_the_next_one(monkeypatch):
         with pytest.raises(TimeoutError):
             mock.client.wait_for_answers(sensor, timeout_s=timeout_s)
         assert sensor.is_waiting, f"wait {index=} sent nothing"
+
+
+def start_unchanged_report():
+    mock = MockCluster(is_sensor=True)
+    certify_input(mock.device)
+    mock.clock.now_ms += 50
+    mock.device.report_state(SensorState.CLEAR)
+    assert FrameType.INPUT in read_frame_types(mock)
+    return mock
+
+
+def list_resend_times(mock, duration_ms, reconnected=(), is_observing=False):
+    """Replace the connections to `reconnected`, and return when replica 6 then gets an input."""
+    times_ms, sent = [], mock.device.pending.input
+    mock.clock.now_ms += 1
+    for replica in reconnected:
+        mock.sockets[replica] = MockSocket(mock.sockets[replica].connection, mock.clock)
+    for elapsed_ms in range(50, duration_ms + 1, 50):
+        mock.clock.now_ms += 50
+        if is_observing:
+            mock.device.report_state(SensorState.CLEAR)
+        if FrameType.INPUT in read_frame_types(mock):
+            times_ms.append(elapsed_ms)
+    assert mock.device.pending.input == sent
+    return times_ms
+
+
+def test_unchanged_report_is_resent_to_all_replicas_once_after_it_missed_3_of_them():
+    mock = start_unchanged_report()
+    assert list_resend_times(mock, 700, reconnected=[0, 1]) == []
+    assert list_resend_times(mock, 1_000, reconnected=[2]) == [50]
+    assert list_resend_times(mock, 1_000, reconnected=range(5)) == [250]
+
+
+def test_unchanged_report_is_resent_after_each_interval_without_an_observation():
+    assert list_resend_times(start_unchanged_report(), 4_500) == [2_000, 4_000]
+    mock = start_unchanged_report()
+    assert list_resend_times(mock, 1_500, is_observing=True) == []
+    assert list_resend_times(mock, 2_500) == [2_000]
+
+
+def test_acknowledgement_of_another_sensor_restarts_the_resend_interval():
+    mock = start_unchanged_report()
+    mock.client._keys[1] = derive_keys(1)
+    assert list_resend_times(mock, 1_500) == []
+    mock.sent = mock.client.add_sensor(1).pending.input
+    mock.send_votes([4, 5, 6])
+    assert list_resend_times(mock, 2_500) == [2_000]

@@ -60,6 +60,8 @@ class Client:
         self._session_wait_budget_s = SESSION_WAIT_BUDGET_S
         self._next_renewal_ms = clock()
         self._renewal_timeout_count = 0
+        # When the last certified answer to any sensor arrived.
+        self._acknowledged_ms = clock()
         self._selector = selectors.DefaultSelector()
         self._connections = [
             Connection(cluster, replica, self._selector, self._handle_frame, self._discard_votes)
@@ -212,7 +214,10 @@ class Client:
     def _send_inputs(self, now_ms: int) -> None:
         # On a congested link the last copy or its answer still queues. A copy adds 7 answers.
         delay_ms, is_resend_delayed = 2 * self._compute_seal_lag_ms(), False
+        ready_times_ms = sorted(each.ready_since_ms for each in self._connections if each.is_ready)
         for device in self._devices.values():
+            if device.pending and isinstance(device, Sensor):
+                device.advance_resend(ready_times_ms, self._acknowledged_ms, delay_ms)
             inputs = (device.poll_transmission(delay_ms), device.poll_probe(delay_ms))
             for sent in filter(None, inputs):
                 for connection in self._connections:
@@ -290,4 +295,7 @@ class Client:
         elif addressee := self._devices.get(int.from_bytes(body[:4], "little")):
             now_ms = self._clock()
             if connection in [each for each in self._connections if each.expire_votes(now_ms)]:
+                certificate = addressee.certificate
                 addressee.handle_frame(connection.replica, frame_type, body)
+                if isinstance(addressee, Sensor) and addressee.certificate is not certificate:
+                    self._acknowledged_ms = now_ms

@@ -107,6 +107,8 @@ class Connection:
         """`handle_frame` also gets an empty Hello when a suspected connection is used again."""
         self.replica = replica
         self.last_error: str | None = None
+        self.ready_since_ms = 0
+        """When `is_ready` last became true. The replica may have missed the earlier inputs."""
         self._cluster = cluster
         self._selector = selector
         self._handle_frame = handle_frame
@@ -335,6 +337,8 @@ class Connection:
         self.last_error = stream.waiting_since_ms = None
         self._attempt_count = 0
         self._ping_at_ms = now_ms + IDLE_PING_DELAY_MS
+        if was_suspected or frame_type == FrameType.HELLO:
+            self.ready_since_ms = now_ms
         if was_suspected and frame_type != FrameType.HELLO:
             self._handle_frame(self, FrameType.HELLO, b"")
         if frame_type == FrameType.LINK:

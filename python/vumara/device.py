@@ -15,7 +15,7 @@ from .wire import LAYOUT_TAG_SIZE, Answer, FrameType, Input, InputKind, SessionO
 FIRST_RESEND_DELAY_MS = 250
 RESEND_INTERVAL_MS = 500
 UNCHANGED_RESEND_INTERVAL_MS = 10_000
-"""The next report supersedes an unchanged one, whose resends would multiply an overload."""
+"""Resends of unchanged reports would multiply an overload. See `Sensor.advance_resend`."""
 PROBE_INTERVAL_MS = 5_000
 CHANGED_FLAG = 4
 PROBE_SESSION = 0xFFFF_FFFF

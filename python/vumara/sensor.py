@@ -4,10 +4,13 @@ from dataclasses import dataclass, replace
 from enum import IntEnum
 
 from .config import DeviceKeys
-from .device import CHANGED_FLAG, Device, DeviceContext, PendingInput
+from .device import CHANGED_FLAG, FIRST_RESEND_DELAY_MS, Device, DeviceContext, PendingInput
+from .voter import QUORUM_SIZE
 from .wire import InputKind
 
 CLEAR_AFTER_OCCUPIED = 3
+SUFFICIENT_RECIPIENT_COUNT = 2 * QUORUM_SIZE - 1
+"""So many recipients include `QUORUM_SIZE` correct replicas."""
 
 
 class SensorState(IntEnum):
@@ -97,6 +100,34 @@ class Sensor(Device):
         """Send the newest observation, although it is unchanged."""
         self._reported = None
         self._send_observation()
+
+    def advance_resend(
+        self, ready_times_ms: list[int], acknowledged_ms: int, min_interval_ms: int
+    ) -> None:
+        """Make the resend of an unchanged report due if it cannot rely on the next report.
+
+        Replicas list a report together only if they receive it together. So it is due if it reached
+        fewer than 5 and would now reach more, and after each `report_interval_ms` without an
+        observation. That interval also follows `acknowledged_ms`, since acknowledgements of other
+        sensors show a queue that is still draining.
+
+        `ready_times_ms` holds `ready_since_ms` of the ready connections, in ascending order.
+        """
+        pending, now_ms = self.pending, self._clock()
+        if pending is None or pending.last_sent_ms is None or len(ready_times_ms) < QUORUM_SIZE:
+            return
+        if pending.input.kind is not InputKind.REPORT or pending.input.value & CHANGED_FLAG:
+            return
+        sent_ms = pending.last_sent_ms
+        # Each connection got a copy when it became ready, whose answer may still queue.
+        copied_ms = max(sent_ms, ready_times_ms[QUORUM_SIZE - 1])
+        if now_ms < copied_ms + max(FIRST_RESEND_DELAY_MS, min_interval_ms):
+            return
+        has_more_recipients = sent_ms <= max(ready_times_ms[:SUFFICIENT_RECIPIENT_COUNT])
+        observed_ms = self._observation.observed_ms if self._observation else sent_ms
+        active_ms = max(sent_ms, observed_ms, acknowledged_ms)
+        if has_more_recipients or now_ms >= active_ms + self.cluster.report_interval_ms:
+            pending.next_send_ms = now_ms
 
     def _handle_takeover(self) -> None:
         observation = self._observation

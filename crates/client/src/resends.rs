@@ -44,6 +44,8 @@ pub(crate) struct ResendQueues {
     /// By priority, the times of the checks in ascending order. A queue lists a device at most once.
     queues: [VecDeque<(Micros, DeviceHandle)>; 2],
     pub(crate) device_count: usize,
+    /// When the last certified answer to any sensor arrived.
+    pub(crate) acknowledged_us: Micros,
     /// The time up to which the resends of unchanged reports have spent their rate.
     spent_until_us: Micros,
     /// The sum over about [`LATENCY_SAMPLE_COUNT`] recent waits for an answer.

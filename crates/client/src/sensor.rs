@@ -126,6 +126,17 @@ impl Sensor {
         self.send_deferred(now, outbox);
     }
 
+    pub(crate) fn resend_awaited_report(
+        &mut self,
+        now: Micros,
+        interval_us: Micros,
+        outbox: &mut Outbox,
+    ) {
+        // Acknowledgements of other sensors show a queue that is still draining.
+        let active_us = self.newest.observed_us.max(outbox.resends.acknowledged_us);
+        (self.session).resend_awaited_report(now, active_us, interval_us, outbox);
+    }
+
     /// Opens a session with `keys`, in which an unacknowledged observation is sent again.
     ///
     /// Another generation's session numbers do not show a takeover in this one, so a change of
@@ -376,6 +387,7 @@ impl Sensor {
         outbox
             .resends
             .record_latency(now.saturating_sub(first_sent_us));
+        outbox.resends.acknowledged_us = now;
         self.session.apply_outcome(now, outcome, session, outbox);
         self.send_deferred(now, outbox);
         self.is_repeat_due &= !is_repeating;

@@ -10,7 +10,7 @@ use vumara_protocol::{
 };
 
 use crate::heights::CertifiedHeights;
-use crate::links::Links;
+use crate::links::{Links, Transmission};
 use crate::resends::{Priority, ResendQueues};
 use crate::voter::Tally;
 use crate::{DeviceHandle, Event, GroupId, Micros, Ticket};
@@ -110,6 +110,8 @@ pub(crate) struct Session<T> {
     /// By priority.
     is_in_resend_queue: [bool; 2],
     last_sent_us: Micros,
+    /// The first one of the newest input, or the last of [`Self::resend_awaited_report`].
+    transmission: Transmission,
     number: u32,
     /// The current open names a number that the cluster certified, and not a guess.
     is_number_certified: bool,
@@ -143,6 +145,7 @@ impl<T: Tally> Session<T> {
             is_resent: false,
             is_in_resend_queue: [false; 2],
             last_sent_us: 0,
+            transmission: Transmission::default(),
             number: guess_session_number(handle),
             is_number_certified: false,
             sequence: 0,
@@ -221,9 +224,10 @@ impl<T: Tally> Session<T> {
     #[inline]
     fn transmit_input(&mut self, now: Micros, input: Input, ticket: Ticket, outbox: &mut Outbox) {
         let priority = Priority::of(&input.header);
-        outbox
-            .links
-            .send_input(now, self.group, ReplicaMask::ALL, &input, &self.keys);
+        self.transmission =
+            outbox
+                .links
+                .send_input(now, self.group, ReplicaMask::ALL, &input, &self.keys);
         if self.outstanding.len() == MAX_OUTSTANDING_COUNT {
             // With an interval far below the round trip, none of the newest reports is acknowledged.
             let is_oldest_awaited = input.header.kind == InputKind::Report
@@ -269,6 +273,35 @@ impl<T: Tally> Session<T> {
     ) {
         if let Some(input) = self.find_newest_input(priority) {
             (outbox.links).send_input(now, self.group, replicas, input, &self.keys);
+        }
+    }
+
+    /// Resends an unchanged report outside the budget, if it would reach the replicas that it has
+    /// missed, or if `interval_us` has passed since both its transmission and `active_us`.
+    pub(crate) fn resend_awaited_report(
+        &mut self,
+        now: Micros,
+        active_us: Micros,
+        interval_us: Micros,
+        outbox: &mut Outbox,
+    ) {
+        let (links, last) = (&mut outbox.links, self.transmission);
+        let timeout_us = outbox.resends.get_timeout();
+        if now >= last.sent_us + timeout_us
+            && let Some(input) = self.find_newest_input(Priority::Routine)
+            && (now >= last.sent_us.max(active_us) + interval_us
+                || links.has_more_recipients(self.group, last))
+            && let Some(quorum_us) = links.get_quorum_time(self.group)
+        {
+            // Each connection got a copy when it became usable, whose answer may still queue.
+            let delay_us = (links.get_round_trip(self.group)).max(links.get_seal_lag(self.group));
+            if now >= last.sent_us.max(quorum_us) + timeout_us.max(2 * delay_us) {
+                self.transmission =
+                    links.send_input(now, self.group, ReplicaMask::ALL, input, &self.keys);
+                self.last_sent_us = now;
+            } else {
+                links.request_seals(now, self.group);
+            }
         }
     }
 

@@ -55,3 +55,5 @@ pub(crate) const MAX_RESEND_TIMEOUT_US: Micros = 500_000;
 /// A client resends at most one unchanged report per this time and device, which adds a fifth to the
 /// load of an overloaded cluster.
 pub(crate) const RESEND_BUDGET_PERIOD_US: Micros = 10_000_000;
+/// The time between two checks of the reports that a blocking wait needs. Each visits all of them.
+pub(crate) const AWAITED_REPORT_CHECK_INTERVAL_US: Micros = RESEND_TIMEOUT_US / 4;

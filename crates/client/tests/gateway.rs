@@ -157,3 +157,81 @@ fn unanswered_reports_neither_multiply_the_load_nor_delay_a_request() {
         );
     }
 }
+
+/// Waits for `sensors` for `duration_ms`, and returns the inputs that replica 6 gets meanwhile.
+fn wait_for_reports(
+    mock: &mut MockCluster,
+    sensors: &[SensorHandle],
+    duration_ms: u64,
+) -> Vec<Input> {
+    mock.inputs = Default::default();
+    for _ in 0..duration_ms / 50 {
+        for &sensor in sensors {
+            mock.client.resend_awaited_report(mock.now, sensor);
+        }
+        mock.run_for(50 * MS);
+    }
+    mock.inputs[6].clone()
+}
+
+/// Returns how often `received` has the rarest of `reports`. The resend budget covers only some.
+fn count_copies(reports: &[Input], received: &[Input]) -> usize {
+    let count = |report| received.iter().filter(|&input| input == report).count();
+    reports.iter().map(count).min().unwrap()
+}
+
+#[test]
+fn awaited_reports_that_a_short_stall_dropped_are_sent_once_when_it_ends() {
+    let (mut mock, sensors) = start_gateway(600);
+    mock.run_for(100 * MS);
+    mock.behaviours[..6].fill(Behaviour::Backlogged);
+    report_all(&mut mock, &sensors[..300], SensorState::Clear);
+    mock.run_for(320 * MS);
+    let reports = report_all(&mut mock, &sensors[300..], SensorState::Clear);
+    assert!(mock.inputs[0].is_empty());
+    mock.behaviours.fill(Behaviour::Responsive);
+    (0..6).for_each(|index| mock.send_bytes(index, &PONG_FRAME));
+    for (duration_ms, expected_count) in [(500, 1), (1_500, 0)] {
+        wait_for_reports(&mut mock, &sensors[300..], duration_ms);
+        for received in &mock.inputs {
+            assert_eq!(count_copies(&reports, received), expected_count);
+        }
+    }
+}
+
+#[test]
+fn awaited_reports_are_resent_to_all_replicas_as_paths_return_until_5_have_them() {
+    let (mut mock, sensors) = start_gateway(300);
+    mock.behaviours[..5].fill(Behaviour::Silent);
+    let reports = report_all(&mut mock, &sensors, SensorState::Clear);
+    for (silent_count, expected_count) in [(5, 0), (3, 1), (1, 1), (0, 0)] {
+        mock.behaviours[silent_count..].fill(Behaviour::Responsive);
+        let received = wait_for_reports(&mut mock, &sensors, 700);
+        assert_eq!(
+            count_copies(&reports, &received),
+            expected_count,
+            "silent_count={silent_count}"
+        );
+    }
+}
+
+#[test]
+fn wait_on_an_overloaded_cluster_sends_no_more_than_the_reports_that_it_replaces() {
+    let (mut mock, sensors) = start_gateway(300);
+    let reports = report_all(&mut mock, &sensors, SensorState::Clear);
+    let received = wait_for_reports(&mut mock, &sensors, 10_050);
+    assert!(count_copies(&reports, &received) >= 5);
+    // Five report intervals, and one period of the resend budget with its burst.
+    assert!(received.len() <= 6 * 300 + 17, "count={}", received.len());
+}
+
+#[test]
+fn wait_resends_nothing_while_acknowledgements_keep_arriving() {
+    let (mut mock, sensors) = start_gateway(300);
+    let reports = report_all(&mut mock, &sensors, SensorState::Clear);
+    for report in reports[..3].chunks(1) {
+        let received = wait_for_reports(&mut mock, &sensors, 1_500);
+        assert_eq!(count_copies(&reports[3..], &received), 0);
+        (0..3).for_each(|index| send_group(&mut mock, index, report, 1));
+    }
+}

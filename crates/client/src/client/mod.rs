@@ -329,6 +329,18 @@ impl Client {
         self.sensors[sensor.0 as usize].send_renewal(now, &mut self.outbox);
     }
 
+    /// Resends the unacknowledged, unchanged report of `sensor` if that is due. An application that
+    /// stops reporting to wait for it must call this several times a second, since the client
+    /// otherwise relies on the next report.
+    ///
+    /// It is due if it reached fewer than 5 replicas together and would now reach more, and after
+    /// each `report_interval_ms` without an observation or any sensor's acknowledgement. A copy
+    /// keeps the reference height.
+    pub fn resend_awaited_report(&mut self, now: Micros, sensor: SensorHandle) {
+        let interval_us = self.parameters.report_interval_ms * 1000;
+        self.sensors[sensor.0 as usize].resend_awaited_report(now, interval_us, &mut self.outbox);
+    }
+
     /// Loads the state of `sensor` into the cache. Calling this for a few dozen sensors before they
     /// report overlaps their cache misses.
     #[inline]

@@ -15,6 +15,7 @@ use vumara_protocol::{Challenge, Cluster, MATCH_QUORUM, REPLICA_COUNT, ReplicaId
 
 use self::dialer::Dialer;
 use self::seals::NonceSource;
+pub(crate) use self::sending::Transmission;
 use self::sending::{MIN_GATEWAY_DEVICE_COUNT, StagedInputs};
 use self::stream::{Liveness, Stream};
 use self::transfer::CommandTransfer;
@@ -234,6 +235,9 @@ impl Links {
             is_ready: stream.challenge.is_some(),
             is_resumed: matches!(liveness, Liveness::Suspected { .. }),
         };
+        if state.is_resumed {
+            stream.usable_since_us = now;
+        }
         let link = self.get_link(id);
         if let Some(transfer) = &mut link.transfer {
             transfer.record_response(now, was_transferring);

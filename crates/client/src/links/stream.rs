@@ -32,6 +32,8 @@ pub(super) struct Stream {
     pub(super) started_us: Micros,
     /// When the first bytes arrived.
     pub(super) opened_us: Micros,
+    /// When the connection opened or was last resumed. It may have missed the earlier inputs.
+    pub(super) usable_since_us: Micros,
     /// `None` until the replica's first frame is complete.
     pub(super) challenge: Option<Challenge>,
     pub(super) liveness: Liveness,
@@ -64,6 +66,7 @@ impl Stream {
             attempt,
             started_us,
             opened_us: now,
+            usable_since_us: now,
             challenge: None,
             liveness: Liveness::Confirmed,
             output: Vec::new(),
