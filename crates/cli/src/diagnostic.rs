@@ -7,3 +7,21 @@ macro_rules! print_diagnostic {
         _ = writeln!(std::io::stderr(), $($argument)*);
     }};
 }
+
+/// Prints its warnings when it is dropped, so that a blocked standard error delays no command.
+#[derive(Default)]
+pub struct DeferredWarnings(Vec<String>);
+
+impl DeferredWarnings {
+    pub fn add_warning(&mut self, warning: String) {
+        self.0.push(warning);
+    }
+}
+
+impl Drop for DeferredWarnings {
+    fn drop(&mut self) {
+        for warning in &self.0 {
+            print_diagnostic!("warning: {warning}");
+        }
+    }
+}

@@ -3,8 +3,11 @@
 mod support;
 
 use std::fs;
+use std::io::Write;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
-use std::process::{Command, Output};
+use std::process::{Command, Output, Stdio};
 
 use serde_json::Value;
 use support::{LocalCluster, TIMEOUT, assert_refused, run_vumara, wait_until};
@@ -267,6 +270,32 @@ fn a_stop_goes_out_although_its_warning_cannot_be_written() {
         .unwrap();
     assert_eq!(output.status.code(), Some(0), "{output:?}");
     let ids = list_lift_ids(&String::from_utf8(output.stdout).unwrap());
+    assert_eq!(list_stopped_blocks(&cluster, &ids), ["B5a", "B5b", "B6"]);
+}
+
+#[test]
+fn a_stop_goes_out_although_its_warning_blocks() {
+    let cluster = start_with_unpublished_layout("");
+    publish_change(&cluster);
+    fs::write(get_changes_file(&cluster), "damaged").unwrap();
+    let (mut writer, reader) = UnixStream::pair().unwrap();
+    writer.set_nonblocking(true).unwrap();
+    while writer.write_all(b" ").is_ok() {}
+    writer.set_nonblocking(false).unwrap();
+    let output_path = cluster.directory.0.join("output");
+    let mut console = Command::new(env!("CARGO_BIN_EXE_vumara"))
+        .args("dispatch stop B5 B6 --timeout-s=60 --cluster=.".split(' '))
+        .current_dir(&cluster.directory.0)
+        .stdout(fs::File::create(&output_path).unwrap())
+        .stderr(Stdio::from(OwnedFd::from(writer)))
+        .spawn()
+        .unwrap();
+    let read_output = || fs::read_to_string(&output_path).unwrap();
+    wait_until("the stop's result", || !read_output().is_empty());
+    let warnings = std::io::read_to_string(reader).unwrap();
+    assert!(warnings.contains("warning: "), "{warnings}");
+    assert!(console.wait().unwrap().success());
+    let ids = list_lift_ids(&read_output());
     assert_eq!(list_stopped_blocks(&cluster, &ids), ["B5a", "B5b", "B6"]);
 }
 

@@ -10,6 +10,7 @@ use vumara_protocol::AnswerCertificate;
 
 use super::action::Action;
 use crate::console::Console;
+use crate::diagnostic::DeferredWarnings;
 
 pub struct KnownConfiguration {
     config: ClusterConfig,
@@ -22,6 +23,7 @@ pub struct KnownConfiguration {
     /// Whether [`Self::update_links`] has succeeded.
     has_all_links: bool,
     layout: Option<Arc<Layout>>,
+    warnings: DeferredWarnings,
 }
 
 impl KnownConfiguration {
@@ -29,15 +31,16 @@ impl KnownConfiguration {
     /// wait for a layout of any size, so the layout is loaded only if `action` needs it. A stop goes
     /// out despite a damaged file of changes, with what that file proves.
     pub fn load(mut config: ClusterConfig, action: &Action) -> Result<Self> {
-        let tolerate_error = |error: ConfigError| match action.is_stop() {
+        let mut warnings = DeferredWarnings::default();
+        let mut tolerate_error = |error: ConfigError| match action.is_stop() {
             true => {
-                print_diagnostic!("warning: {error}");
+                warnings.add_warning(error.to_string());
                 Ok(())
             }
             false => Err(error),
         };
         let path = config.path.with_file_name(ClusterDirectory::CHANGES_FILE);
-        config.read_changes(&path).or_else(tolerate_error)?;
+        config.read_changes(&path).or_else(&mut tolerate_error)?;
         let load_layout = || {
             config.load_known_layout().or_else(|error| {
                 tolerate_error(error)?;
@@ -55,6 +58,7 @@ impl KnownConfiguration {
             unpublished_difference: None,
             has_all_links: false,
             config,
+            warnings,
         })
     }
 
@@ -146,9 +150,9 @@ impl KnownConfiguration {
             anyhow::Ok(())
         };
         if let Err(error) = update_changes() {
-            print_diagnostic!(
-                "warning: run `vumara change sync` to verify the certificates: {error:#}"
-            );
+            self.warnings.add_warning(format!(
+                "run `vumara change sync` to verify the certificates: {error:#}"
+            ));
         }
         self.save_changes();
     }
@@ -223,7 +227,9 @@ impl KnownConfiguration {
         self.saved_changes = changes.to_vec();
         let path = (self.config.path).with_file_name(ClusterDirectory::CHANGES_FILE);
         if let Err(error) = self.config.write_changes(&path) {
-            print_diagnostic!("warning: the next command downloads the changes again: {error}");
+            self.warnings.add_warning(format!(
+                "the next command downloads the changes again: {error}"
+            ));
         }
     }
 }
