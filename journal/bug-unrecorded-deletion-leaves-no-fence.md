@@ -10,5 +10,5 @@
 | An object that only lost batches had | No command crosses the recovery. But a `Lift` for that object that is called in the new epoch, and then delayed, applies to a restriction that takes the identifier meanwhile. | **Open** | `lift_of_a_restriction_that_a_recovery_lost_applies_to_no_later_one`, an expected failure |
 
 - **Why it is open:** The recovered state cannot tell a lost identifier from a new one, so every later object would need a fence at its creation. A console's `lift`
-  within 2 s of any `stop` would then fail for the rest of the cluster's life. That was not built. A command that is called over 4,096 deletions after that of its object has the same gap.
+  within 2 s of any `stop` would then fail for the rest of the cluster's life. That was not built. A command that is called over 4,096 deletions after that of its object has the same gap, and so has [one that is called after the upgrade](bug-upgrade-wait-evades-fence.md).
 - **Cost:** 8 bytes in the snapshot section of rule 24. In an upgraded cluster, 23 bytes for each restriction or removal from after the upgrade.

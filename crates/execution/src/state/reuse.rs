@@ -74,9 +74,9 @@ impl ReusedIdentifiers {
             _ => return false,
         };
         self.fences.get(&object).is_some_and(|fence| {
-            // Not `call_height`, which would fence prompt commands directly after the upgrade, and
-            // commands without a height for good. Those are dated at 0, so they confirm nothing.
-            let is_before_upgrade = (1..=self.upgrade_height).contains(&header.reference_height);
+            // A command without a height is exempt, or an earlier client could be fenced for good.
+            let has_height = call_height > 0 || header.value > 0;
+            let is_before_upgrade = has_height && call_height <= self.upgrade_height;
             fence.exempt_session != get_session_id(header)
                 && (call_height < fence.min_call_height || is_before_upgrade)
         })

@@ -528,6 +528,9 @@ fn command_from_before_the_upgrade_applies_to_no_object_from_after_it() {
         machine.send_command(1, &create_lift(41), sent_height),
         FENCED
     );
+    assert_eq!(machine.lift_after_wait(40, 1), FENCED);
+    machine.execute_steps(2);
+    assert_eq!(machine.lift_after_wait(40, 7), FENCED);
     assert_ne!(machine.lift_after_wait(40, 1), FENCED);
     // An idle client of version 2 has no height.
     assert_ne!(machine.send_command(1, &create_lift(40), u64::MAX), FENCED);
