@@ -9,3 +9,5 @@
   `only_its_own_source_determines_the_origin_of_a_layout_without_one`, and `random_edits_retire_exactly_the_changed_blocks` now supplies the first source.
 - **Cost:** Such a cluster needs its source for each change. If that is lost, one change retires every block. `prepare` refuses a file that shares
   no position with the cluster, but cannot verify that it is of the right source.
+- **Regression:** A model tester found that this change exceeds the limit of 4,992 connected blocks on Cologne's 7,738. Without its source, such a cluster can change
+  only through `export-layout`. The fix stays, because that refusal is safe and the kept blocks were not. The README lists it with that limit.
