@@ -56,6 +56,19 @@ def test_probe_of_a_command_is_resent_after_a_hello():
     assert queued == [probe]
 
 
+def test_idle_probe_is_resent_after_a_hello_until_it_is_answered():
+    mock, queued = MockCluster(is_sensor=False), []
+    certify_input(mock.device)
+    mock.clock.now_ms += 3_000
+    probe = mock.device.poll_probe()
+    connection = SimpleNamespace(queue_input=lambda sent, *_: queued.append(sent))
+    mock.client._handle_frame(connection, FrameType.HELLO, b"")
+    assert queued == [probe]
+    certify_input(mock.device, sent=probe, outcome=SessionOutcome.SESSION_MISMATCH, session=1)
+    mock.client._handle_frame(connection, FrameType.HELLO, b"")
+    assert queued == [probe]
+
+
 @pytest.mark.parametrize("is_probe", [False, True])
 def test_input_is_not_resent_while_the_queues_grow_and_is_resent_once_they_have_drained(
     is_probe, monkeypatch

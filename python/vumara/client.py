@@ -288,7 +288,7 @@ class Client:
     def _handle_frame(self, connection: Connection, frame_type: int, body: bytes) -> None:
         if frame_type == FrameType.HELLO:
             for device in self._devices.values():
-                if awaited := device.awaited_input:
+                if awaited := device.awaited_input or device.newest_probe:
                     connection.queue_input(awaited.input, device.keys, self._clock())
         elif frame_type == FrameType.LINK:
             self._handle_link(connection, int.from_bytes(body[:4], "little"), body[4:])

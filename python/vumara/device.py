@@ -94,6 +94,11 @@ class Device(ABC):
         return self.pending
 
     @property
+    def newest_probe(self) -> PendingInput | None:
+        """The newest unanswered probe."""
+        return self._probes[-1] if self._probes else None
+
+    @property
     def is_idle(self) -> bool:
         """Whether the session is open and the newest input has a certified answer."""
         return self.is_open and not self.is_waiting

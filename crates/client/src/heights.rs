@@ -175,6 +175,20 @@ mod tests {
         }
     }
 
+    /// Known issue: `journal/bug-outage-ends-warm-up.md`.
+    #[test]
+    #[should_panic(expected = "no sensor could report during the outage")]
+    fn second_of_two_equal_outages_restarts_the_warm_up() {
+        let mut heights = CertifiedHeights::new(&Parameters::default());
+        heights.record_answer(10_000, 0, 10);
+        heights.record_answer(3_000_000, 100_000, 11);
+        heights.record_answer(7_000_000, 4_100_000, 12);
+        assert!(
+            !heights.spans_report_interval(7_000_000),
+            "no sensor could report during the outage"
+        );
+    }
+
     #[test]
     fn warm_up_counts_from_a_late_first_answer() {
         let mut heights = CertifiedHeights::new(&Parameters::default());

@@ -264,14 +264,17 @@ impl<T: Tally> Session<T> {
         newest.filter(|input| Priority::of(&input.header) == priority)
     }
 
-    /// Resends the newest input to `replicas` if it has `priority` and no certified answer.
+    /// Resends the newest input, or an idle device's probe, to `replicas` if it has `priority` and
+    /// no certified answer.
     pub(crate) fn resend_input(
         &mut self,
         now: Micros,
         (replicas, priority): (ReplicaMask, Priority),
         outbox: &mut Outbox,
     ) {
-        if let Some(input) = self.find_newest_input(priority) {
+        let idle_probe = (self.probes.last().map(|probe| &probe.input))
+            .filter(|input| self.outstanding.is_empty() && Priority::of(&input.header) == priority);
+        if let Some(input) = self.find_newest_input(priority).or(idle_probe) {
             (outbox.links).send_input(now, self.group, replicas, input, &self.keys);
         }
     }

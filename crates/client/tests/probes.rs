@@ -247,3 +247,17 @@ fn idle_probe_ends_with_its_window_and_with_its_session() {
     answer_probe(&mut mock, &probes[2], &[0, 1, 2], lost);
     assert_eq!(mock.client.get_session_status(device), SessionStatus::Open);
 }
+
+#[test]
+fn idle_probe_is_resent_on_a_new_connection_until_it_is_answered() {
+    let (mut mock, _, probes) = start_idle_train(3_500);
+    for expected in [&probes[..], &[]] {
+        mock.inputs[6].clear();
+        let connection = mock.connections[&(vumara_client::GroupId(0), 6)];
+        let error = vumara_client::ConnectionError::Io(std::io::ErrorKind::ConnectionReset);
+        vumara_client::Endpoint::handle_disconnect(&mut mock.client, mock.now, connection, error);
+        mock.run_for(1_000 * MS);
+        assert_eq!(list_probes(&mock), expected);
+        send_probe_height(&mut mock, &probes[0], &[0, 1, 2], 500);
+    }
+}
