@@ -83,33 +83,70 @@ impl LinkCandidates {
     }
 }
 
+/// Returns the key with which `replica` starts the new epoch, unless that is its initial one. Of its
+/// key in `chain` and the unused ones in `links`, that is the newest that no epoch has replaced. If
+/// the epochs have replaced them all, it is the newest.
+fn choose_final_key<'a>(
+    chain: &Chain,
+    links: impl Iterator<Item = &'a Link>,
+    replica: ReplicaId,
+) -> Option<PublicKey> {
+    struct Installation {
+        key: PublicKey,
+        epoch: u32,
+        number: u32,
+    }
+    let get_installation = |link: &Link| {
+        let (index, key) = link.amendment.get_new_key()?;
+        (index == replica).then(|| Installation {
+            key,
+            epoch: link.epoch.max(chain.current().epoch),
+            number: link.amendment.number,
+        })
+    };
+    let mut installations = Vec::from_iter(chain.iter_links().filter_map(get_installation));
+    let mut usable_keys = Vec::from_iter(installations.last().map(|it| it.key));
+    let mut cluster = Cluster::clone(chain.current());
+    for link in links {
+        let is_unused = apply_new_key(&mut cluster, link);
+        if let Some(installation) = get_installation(link) {
+            usable_keys.extend(is_unused.then_some(installation.key));
+            installations.push(installation);
+        }
+    }
+    let candidates =
+        (installations.iter().enumerate()).filter(|(_, it)| usable_keys.contains(&it.key));
+    let best = candidates.max_by_key(|&(index, candidate)| {
+        let is_replaced = (installations.windows(2))
+            .any(|pair| pair[0].key == candidate.key && pair[0].epoch == pair[1].epoch);
+        // A later epoch may have inherited the key if its link has a higher number.
+        let may_be_replaced =
+            (installations[index..].iter()).any(|it| it.number > candidate.number);
+        (!is_replaced, !is_replaced && !may_be_replaced, index)
+    });
+    best.map(|(_, installation)| installation.key)
+}
+
 /// Returns the changes of replicas in `links`, without each key that `chain` or an earlier link has
 /// used: a discarded epoch may have repeated a replacement that it had lost. A key cannot be installed
-/// twice, so a replica keeps its current key if a later link installs that again. Also returns the
-/// keys in `links` that are then still unused.
-fn list_repeatable_changes<'a>(
+/// twice, so a replica gets none after that of [`choose_final_key`]. Also returns the keys in `links`
+/// that are then still unused.
+pub(super) fn list_repeatable_changes<'a>(
     chain: &Chain,
     links: impl Iterator<Item = &'a Link> + Clone,
 ) -> (Vec<ReplicaChange>, Vec<PublicKey>) {
     let mut cluster = Cluster::clone(chain.current());
     let get_new_key = |link: &Link| link.amendment.get_new_key();
     let mut current_keys = BTreeMap::from_iter(chain.iter_links().filter_map(get_new_key));
-    let changes = Vec::from_iter(links.clone().enumerate().filter_map(|(index, link)| {
+    let mut final_keys = BTreeMap::new();
+    let changes = Vec::from_iter(links.clone().filter_map(|link| {
         let mut change = link.amendment.replica.clone()?;
-        let current_key = current_keys.get(&change.index);
-        let installs_current_key = |other: &Link| {
-            get_new_key(other)
-                .is_some_and(|it| Some(it) == current_key.map(|key| (change.index, *key)))
-        };
-        // No epoch that continues this link can install the current key again.
-        let replaces_current_key = link.epoch <= chain.current().epoch
-            || (links.clone().take(index))
-                .any(|it| it.epoch == link.epoch && installs_current_key(it));
-        let is_reverted =
-            !replaces_current_key && links.clone().skip(index + 1).any(installs_current_key);
+        let final_key = (final_keys.entry(change.index))
+            .or_insert_with(|| choose_final_key(chain, links.clone(), change.index));
+        let has_final_key = current_keys.get(&change.index) == final_key.as_ref();
         change
             .public_key
-            .take_if(|_| is_reverted || !apply_new_key(&mut cluster, link));
+            .take_if(|_| has_final_key || !apply_new_key(&mut cluster, link));
         current_keys.extend(change.public_key.map(|key| (change.index, key)));
         let is_empty = change.public_key.is_none()
             && change.implementation.is_none()

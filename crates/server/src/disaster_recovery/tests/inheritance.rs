@@ -4,6 +4,7 @@ use vumara_change::{Amendment, ChainError, ChangeLog, ClusterCommand, Link, Sign
 use vumara_config::{ClusterConfig, ClusterDirectory};
 use vumara_protocol::{AnswerProof, SignatureDomain, SigningKey};
 
+use super::super::inheritance::list_repeatable_changes;
 use super::losses::create_new_key;
 use super::*;
 
@@ -465,4 +466,128 @@ fn a_key_stays_replaced_if_a_discarded_epoch_repeated_only_its_installation() {
     let report = fixture.recover_beside(&later, true).unwrap();
     let new = ClusterConfig::load(&report.cluster.path).unwrap();
     assert_eq!(new.replicas[0].public_key, expected);
+}
+
+/// Lists every sequence of distinct key indices below `key_count`.
+fn list_key_orders(key_count: usize) -> Vec<Vec<usize>> {
+    let mut orders = vec![Vec::new()];
+    let mut index = 0;
+    while let Some(order) = orders.get(index).cloned() {
+        let unused = (0..key_count).filter(|key| !order.contains(key));
+        orders.extend(unused.map(|key| [&order[..], &[key]].concat()));
+        index += 1;
+    }
+    orders
+}
+
+/// Recovers histories in which replica 0 gets some of 4 keys.
+struct KeyHistories {
+    chain: vumara_change::Chain,
+    amendments: [Amendment; 4],
+}
+
+impl KeyHistories {
+    fn create() -> Self {
+        let fixture = Fixture::create();
+        Self {
+            chain: fixture.cluster.config.to_chain(),
+            amendments: [70, 71, 72, 73].map(|seed| {
+                let mut amendment = fixture.create_amendment();
+                amendment.replica.as_mut().unwrap().public_key =
+                    Some(SigningKey::from_seed([seed; 32]).public_key());
+                amendment
+            }),
+        }
+    }
+
+    fn create_links(&self, epoch: u32, inherited_count: usize, keys: &[usize]) -> Vec<Link> {
+        let create_link = |(number, &key): (u32, &usize)| Link {
+            amendment: Amendment {
+                number,
+                ..self.amendments[key].clone()
+            },
+            epoch,
+            height: 9,
+            first_tick: 90,
+        };
+        Vec::from_iter((inherited_count as u32 + 1..).zip(keys).map(create_link))
+    }
+
+    /// Returns the new epoch's key if the state has `kept_count` of `links`. Checks that the new
+    /// epoch can install none of their keys again.
+    fn recover_key(&self, links: &[Link], kept_count: usize) -> Option<usize> {
+        let get_key = |amendment: &Amendment| amendment.get_new_key().unwrap().1;
+        let (kept, lost) = links.split_at(kept_count);
+        let signed = Vec::from_iter(
+            (kept.iter()).map(|link| SignedLink::create_unsigned(link.clone(), 0, 9)),
+        );
+        let mut cluster = vumara_protocol::Cluster::clone(self.chain.current());
+        cluster.epoch = 1;
+        cluster.inheritance = Some(vumara_protocol::Inheritance {
+            first_epoch: 1,
+            link_digests: signed.iter().map(SignedLink::compute_digest).collect(),
+            ancestors: Vec::new(),
+            retired_keys: Vec::new(),
+        });
+        let mut chain = vumara_change::Chain::new(Arc::new(cluster));
+        (signed.into_iter()).for_each(|link| chain.publish_link(link).unwrap());
+        let (changes, retired_keys) = list_repeatable_changes(&chain, lost.iter());
+        let mut keys = Vec::from_iter(kept.iter().map(|link| get_key(&link.amendment)));
+        keys.extend(changes.iter().filter_map(|change| change.public_key));
+        for key in links.iter().map(|link| get_key(&link.amendment)) {
+            let installation_count = keys.iter().filter(|it| **it == key).count();
+            assert_eq!(
+                installation_count,
+                usize::from(!retired_keys.contains(&key))
+            );
+        }
+        (self.amendments.iter()).position(|it| Some(&get_key(it)) == keys.last())
+    }
+}
+
+#[test]
+fn no_order_of_lost_and_discarded_keys_prefers_a_replaced_key() {
+    let histories = KeyHistories::create();
+    let counts = (0..=4).flat_map(|old| (0..=old).map(move |kept| (old, kept)));
+    for (old_count, kept_count) in counts {
+        let old = Vec::from_iter(0..old_count);
+        for discarded in list_key_orders(4) {
+            let max_inherited_count = discarded.iter().fold(old_count, |min, &key| min.min(key));
+            for inherited_count in 0..=max_inherited_count {
+                let links = [
+                    histories.create_links(0, 0, &old[..kept_count]),
+                    histories.create_links(1, kept_count, &old[kept_count..]),
+                    histories.create_links(2, inherited_count, &discarded),
+                ];
+                let is_replaced = |key: &usize| {
+                    [&old, &discarded]
+                        .iter()
+                        .any(|it| it.contains(key) && it.last() != Some(key))
+                };
+                // From the newest, without those that the state itself has replaced.
+                let mut usable = (old.iter().chain(&discarded).rev().copied())
+                    .filter(|key| key + 1 >= kept_count);
+                let expected = (usable.clone().find(|key| !is_replaced(key))).or(usable.next());
+                assert_eq!(
+                    histories.recover_key(&links.concat(), kept_count),
+                    expected,
+                    "old={old:?} kept_count={kept_count} discarded={discarded:?} inherited_count={inherited_count}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_key_stays_replaced_across_two_consecutive_discarded_epochs() {
+    let histories = KeyHistories::create();
+    // The epochs install A and B, then C, and then A. Either the second or the third loses nothing.
+    for (inherited_counts, expected) in [([0, 1], 1), ([2, 0], 2)] {
+        let links = [
+            histories.create_links(1, 0, &[0, 1]),
+            histories.create_links(2, inherited_counts[0], &[2]),
+            histories.create_links(3, inherited_counts[1], &[0]),
+        ];
+        assert_eq!(histories.recover_key(&links.concat(), 0), Some(expected));
+    }
 }
