@@ -58,8 +58,8 @@ pub struct ReplaySummary {
     /// The batches after the log's end that a recovery carried into a later epoch, as far as that
     /// epoch's first segment shows.
     pub missing_end: Option<Gap>,
-    /// Without `missing_end`: a later epoch without a segment, through which recoveries may have
-    /// carried batches after the log's end into a recorded epoch.
+    /// A later epoch whose start is not recorded, and through which recoveries may have carried
+    /// batches after the log's end, and after `missing_end`, into a recorded epoch.
     pub unrecorded_epoch: Option<u32>,
     /// Whether the last segment had a successor that is not in the directory.
     pub lacks_newest_segment: bool,
@@ -78,15 +78,19 @@ pub struct ReplaySummary {
 impl ReplaySummary {
     /// Returns why a later epoch may have the effects of batches after the log's end.
     fn describe_missing_end(&self) -> Option<String> {
-        if let Some(gap) = self.missing_end {
-            return Some(format!(
-                "the log lacks {gap}, which precede a later epoch's first segment"
-            ));
-        }
-        Some(format!(
-            "the log has no segment of epoch={}, which may have kept batches after height {}",
-            self.unrecorded_epoch?, self.last_batch.height
-        ))
+        let gap = (self.missing_end)
+            .map(|gap| format!("the log lacks {gap}, which precede a later epoch's first segment"));
+        let epoch = self.unrecorded_epoch.map(|epoch| {
+            format!(
+                "the log lacks the start of epoch={epoch}, which may have kept batches after height {}",
+                self.get_known_end_height()
+            )
+        });
+        (gap.into_iter().chain(epoch)).reduce(|gap, epoch| format!("{gap}, and {epoch}"))
+    }
+
+    fn get_known_end_height(&self) -> u64 {
+        (self.missing_end).map_or(self.last_batch.height, |gap| gap.last_height)
     }
 }
 
@@ -108,8 +112,8 @@ pub struct AuditLog {
     initial_gap: Option<Gap>,
     /// See [`list_successor_starts`].
     successor_starts: Vec<BatchId>,
-    /// See [`ReplaySummary::unrecorded_epoch`].
-    unrecorded_epoch: Option<u32>,
+    /// The candidates for [`ReplaySummary::unrecorded_epoch`], each with its greatest possible genesis height.
+    unknown_starts: Vec<(u32, u64)>,
 }
 
 impl AuditLog {
@@ -137,8 +141,7 @@ impl AuditLog {
         let segments: Vec<_> = (files.into_iter().map(read_checkpoint)).collect::<Result<_>>()?;
         let initial_gap = Gap::find_between(config.genesis.batch, segments[0].1.batch)
             .filter(|_| other_files.iter().any(|file| file.epoch < config.epoch));
-        let (successor_starts, unrecorded_epoch) =
-            list_successor_starts(&other_files, config.epoch);
+        let (successor_starts, unknown_starts) = list_successor_starts(&other_files, config.epoch);
         Ok(Self {
             path: path.to_owned(),
             labels: LabelRecord::load(&directory, config.epoch)?,
@@ -149,7 +152,7 @@ impl AuditLog {
             segments,
             initial_gap,
             successor_starts,
-            unrecorded_epoch,
+            unknown_starts,
             other_epoch_segment_count: other_files.len(),
         })
     }
@@ -356,8 +359,10 @@ impl AuditLog {
             .max_by_key(|start| start.height)
             .and_then(|start| Gap::find_between(summary.last_batch, *start))
             .filter(|_| !summary.has_later_batch);
-        summary.unrecorded_epoch = (self.unrecorded_epoch)
-            .filter(|_| !summary.has_later_batch && summary.missing_end.is_none());
+        summary.unrecorded_epoch = (self.unknown_starts.iter())
+            .find(|(_, max_height)| *max_height > summary.get_known_end_height())
+            .map(|(epoch, _)| *epoch)
+            .filter(|_| !summary.has_later_batch);
         Ok((summary, state))
     }
 
@@ -385,9 +390,9 @@ impl AuditLog {
 }
 
 /// Returns the last batch of `epoch` that each later epoch in `files` has kept. One without recorded
-/// ancestors counts with the start of its first segment, unless that is a genesis from the time of an
-/// epoch in between. Also returns an epoch without a segment that may have decided such a genesis.
-fn list_successor_starts(files: &[SegmentFile], epoch: u32) -> (Vec<BatchId>, Option<u32>) {
+/// ancestors counts with the start of its first segment, unless a recorded epoch in between may lead to
+/// that. Also returns the epochs of unknown origin, each with its greatest possible genesis height.
+fn list_successor_starts(files: &[SegmentFile], epoch: u32) -> (Vec<BatchId>, Vec<(u32, u64)>) {
     let mut first_files = Vec::from_iter(files.iter().filter(|file| file.epoch > epoch));
     first_files.dedup_by_key(|file| file.epoch);
     let find_parent_epoch = |header: &SegmentHeader| {
@@ -405,7 +410,8 @@ fn list_successor_starts(files: &[SegmentFile], epoch: u32) -> (Vec<BatchId>, Op
             .rfind(|file| file.epoch == epoch && file.height <= genesis.height))
         .is_some_and(|file| file.has_decided_batch(genesis).unwrap_or(false))
     };
-    let (mut starts, mut unrecorded_epoch) = (Vec::new(), None);
+    let lacks_segments = |epoch: u32| first_files.iter().all(|file| file.epoch != epoch);
+    let (mut starts, mut unknown_starts) = (Vec::new(), Vec::new());
     for file in &first_files {
         let ancestors = read_ancestors(&file.path.with_file_name("."), file.epoch);
         if let Some(ancestor) = ancestors.iter().flatten().rfind(|it| it.epoch <= epoch) {
@@ -416,8 +422,20 @@ fn list_successor_starts(files: &[SegmentFile], epoch: u32) -> (Vec<BatchId>, Op
             }));
             continue;
         }
-        let Ok((header, _)) = SegmentHeader::read(file) else {
-            // The damage of another epoch's segment is for that epoch's queries to report.
+        if let Some(oldest) = ancestors.iter().flatten().next() {
+            // This epoch has the same batches of `epoch` as `oldest`, which an earlier version began.
+            unknown_starts
+                .extend(lacks_segments(oldest.epoch).then_some((oldest.epoch, oldest.height)));
+            continue;
+        }
+        // The damage of another epoch's segment is for that epoch's queries to report.
+        let header = SegmentHeader::read(file).ok().map(|(header, _)| header);
+        let has_genesis = (header.as_ref()).is_some_and(|it| it.start.signatures.is_empty());
+        if !has_genesis && file.epoch > first_files[0].epoch {
+            unknown_starts.push((file.epoch, file.height));
+            continue;
+        }
+        let Some(header) = header else {
             starts.push(BatchId {
                 height: file.height,
                 ..BatchId::default()
@@ -428,13 +446,12 @@ fn list_successor_starts(files: &[SegmentFile], epoch: u32) -> (Vec<BatchId>, Op
             starts.push(header.start_batch());
             continue;
         };
-        unrecorded_epoch = unrecorded_epoch.or_else(|| {
-            (parent_epoch..file.epoch)
-                .find(|&epoch| first_files.iter().all(|file| file.epoch != epoch))
-                .filter(|_| !is_recorded(parent_epoch, header.start_batch()))
-        });
+        let unrecorded_epoch = (parent_epoch..file.epoch)
+            .find(|&epoch| lacks_segments(epoch))
+            .filter(|_| !is_recorded(parent_epoch, header.start_batch()));
+        unknown_starts.extend(unrecorded_epoch.map(|epoch| (epoch, file.height)));
     }
-    (starts, unrecorded_epoch)
+    (starts, unknown_starts)
 }
 
 /// Checks that `reader`, which was read to its end, had every record that was synced.

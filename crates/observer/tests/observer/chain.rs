@@ -321,7 +321,11 @@ impl Chain {
     }
 
     pub fn start_segment(&self, writer: &mut LogWriter, height: u64) {
-        let (image, checkpoint) = (&self.images[&height], self.images[&height].checkpoint);
+        self.start_segment_from(writer, &self.images[&height]);
+    }
+
+    pub fn start_segment_from(&self, writer: &mut LogWriter, image: &SnapshotImage) {
+        let checkpoint = image.checkpoint;
         let votes = self.identities[..3]
             .iter()
             .map(|identity| CheckpointVote::sign(identity, checkpoint));

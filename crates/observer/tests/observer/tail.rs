@@ -351,3 +351,166 @@ fn slow_clocks_hide_no_kept_batches_without_recorded_ancestors() {
         },
     );
 }
+
+/// The part of an epoch that the observer recorded.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Coverage {
+    Full,
+    /// Without the last batches, which each successor keeps.
+    Early,
+    /// From a checkpoint after the genesis.
+    Late,
+    Absent,
+}
+
+#[derive(Clone, Debug)]
+struct EpochShape {
+    coverage: Coverage,
+    ancestors: Vec<Ancestor>,
+    /// How many of the last `ancestors` the cluster file has: 0 if an earlier version wrote it.
+    known_count: usize,
+    last_recorded: Ancestor,
+}
+
+/// Lists every history of the epochs 0 to 3. The log of epoch 0 ends at height 4.
+fn list_mixed_histories() -> Vec<Vec<EpochShape>> {
+    use Coverage::*;
+    let mut histories = Vec::from([Full, Early].map(|coverage| {
+        vec![EpochShape {
+            coverage,
+            ancestors: Vec::new(),
+            known_count: 0,
+            last_recorded: Ancestor {
+                epoch: 0,
+                height: 4,
+                time_ms: get_time_ms(4),
+            },
+        }]
+    }));
+    for epoch in 1..=3 {
+        for history in std::mem::take(&mut histories) {
+            for parent in &history {
+                let mut end = parent.last_recorded;
+                if parent.coverage == Early {
+                    end.height += [3, 5, 1][epoch as usize - 1];
+                    end.time_ms += 1;
+                }
+                for known_count in [0, parent.known_count + 1] {
+                    histories.extend([Full, Early, Late, Absent].map(|coverage| {
+                        let shape = EpochShape {
+                            coverage,
+                            ancestors: [&parent.ancestors[..], &[end]].concat(),
+                            known_count,
+                            last_recorded: Ancestor {
+                                epoch,
+                                height: end.height + 1,
+                                time_ms: get_time_ms(100 * u64::from(epoch)),
+                            },
+                        };
+                        [&history[..], &[shape]].concat()
+                    }));
+                }
+            }
+        }
+    }
+    histories
+}
+
+fn record_epoch_shape(chain: &mut Chain, shape: &EpochShape) -> tempfile::TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    chain.log_directory = directory.path().to_owned();
+    chain.config.inheritance = (shape.known_count > 0).then(|| Inheritance {
+        first_epoch: 1,
+        link_digests: Vec::new(),
+        retired_keys: Vec::new(),
+        ancestors: shape.ancestors[shape.ancestors.len() - shape.known_count..].to_vec(),
+    });
+    let [genesis, last] =
+        [*shape.ancestors.last().unwrap(), shape.last_recorded].map(|it| BatchId {
+            height: it.height,
+            time_ms: it.time_ms,
+            ..BatchId::default()
+        });
+    if shape.coverage == Coverage::Late {
+        chain.config.genesis = SnapshotImage::new(genesis, vec![0]).checkpoint;
+        chain.set_epoch(shape.last_recorded.epoch);
+        let image = SnapshotImage::new(BatchId { view: 1, ..last }, vec![0]);
+        chain.start_segment_from(&mut chain.write_log(&[]), &image);
+    } else {
+        record_epoch_at(chain, shape.last_recorded.epoch, genesis, last.time_ms);
+    }
+    directory
+}
+
+/// Checks `summary`, which is of epoch 0, against the true `history`.
+fn check_missing_end(history: &[EpochShape], summary: &ReplaySummary) {
+    let recorded = Vec::from_iter(
+        history[1..]
+            .iter()
+            .filter(|it| it.coverage != Coverage::Absent),
+    );
+    let kept_height = (recorded.iter()).fold(4, |max, it| it.ancestors[0].height.max(max));
+    let listed_height = summary.missing_end.map_or(4, |gap| gap.last_height);
+    let is_uncertain = summary.unrecorded_epoch.is_some();
+    assert!(
+        listed_height >= kept_height || is_uncertain,
+        "understated: {history:?}"
+    );
+    assert_eq!(
+        summary.omissions.is_empty(),
+        listed_height == 4 && !is_uncertain,
+        "{history:?}"
+    );
+    // Only the first segment of an epoch without ancestors extends the range, and only if the log
+    // has no batch that leads to it from epoch 0.
+    let ends_gap = |shape: &&EpochShape| {
+        let start_height = shape.last_recorded.height - u64::from(shape.coverage != Coverage::Late);
+        (shape.known_count, start_height) == (0, listed_height)
+            && (shape.ancestors[1..].iter())
+                .all(|it| history[it.epoch as usize].coverage == Coverage::Absent)
+    };
+    assert!(
+        listed_height <= kept_height || recorded.iter().any(ends_gap),
+        "overstated: {history:?}"
+    );
+    let has_known_start = |shape: &EpochShape| match shape.coverage {
+        Coverage::Full | Coverage::Early => true,
+        Coverage::Late => shape.known_count > 0,
+        Coverage::Absent => false,
+    };
+    if history.iter().all(has_known_start) || history[1..].iter().all(|it| it.known_count > 0) {
+        assert_eq!(
+            (listed_height, is_uncertain),
+            (kept_height, false),
+            "{history:?}"
+        );
+    }
+}
+
+#[test]
+fn no_mix_of_versions_and_partial_logs_hides_kept_batches_or_lists_recorded_ones() {
+    let mut chain = Chain::create();
+    drop(chain.write_log(&[(0, 4)]));
+    let (config, log_directory) = (chain.config.clone(), chain.log_directory.clone());
+    let mut epoch_directories = BTreeMap::new();
+    for history in list_mixed_histories() {
+        let mut linked_paths = Vec::new();
+        for shape in history[1..]
+            .iter()
+            .filter(|it| it.coverage != Coverage::Absent)
+        {
+            let files = (epoch_directories.entry(format!("{shape:?}")))
+                .or_insert_with(|| record_epoch_shape(&mut chain, shape));
+            for entry in fs::read_dir(files).unwrap().map(Result::unwrap) {
+                let path = log_directory.join(entry.file_name());
+                if !path.exists() {
+                    fs::hard_link(entry.path(), &path).unwrap();
+                    linked_paths.push(path);
+                }
+            }
+        }
+        (chain.config, chain.log_directory) = (config.clone(), log_directory.clone());
+        check_missing_end(&history, &chain.verify_log().unwrap());
+        (linked_paths.iter()).for_each(|path| fs::remove_file(path).unwrap());
+    }
+}
