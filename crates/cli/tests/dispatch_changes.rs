@@ -465,3 +465,39 @@ fn a_stop_that_names_diverted_track_is_incomplete() {
         ["X5a", "X5b"]
     );
 }
+
+/// The halves of `B6` make the first 4,096 blocks too many, so the console divides that part.
+#[test]
+fn a_repeated_stop_completes_an_area_whose_part_was_divided() {
+    let names = Vec::from_iter((0..4_100).map(|index| format!("B{index}")));
+    let mut names = Vec::from_iter(names.iter().map(String::as_str));
+    let mut cluster = LocalCluster::create_with_layout(create_line(&names), 2);
+    cluster.start_replicas(0..REPLICA_COUNT);
+    names.splice(6..7, ["B6-5a", "B6-5b"]);
+    let path = cluster.directory.0.join("network.json");
+    create_line(&names).save(path).unwrap();
+    expect_status(&cluster, "dispatch close B6 --id 7", 0);
+    apply_change(&cluster, "--layout network.json");
+    publish_change(&cluster);
+    names.sort_unstable();
+    for (first_id, kept_count, has_saved_layout) in
+        [(10, 1, true), (20, 2, true), (30, 1, false), (40, 2, false)]
+    {
+        let line = format!("dispatch stop --prefix B --id {first_id}");
+        _ = fs::remove_file(get_changes_file(&cluster));
+        let ids = list_lift_ids(&expect_status(&cluster, &line, 0));
+        assert_eq!(ids, [first_id, first_id + 1, first_id + 2]);
+        // Only the first restrictions remain, as after a lost reply.
+        for id in &ids[kept_count..] {
+            expect_status(&cluster, &format!("dispatch lift {id}"), 0);
+        }
+        if !has_saved_layout {
+            fs::remove_file(get_changes_file(&cluster)).unwrap();
+        }
+        for _ in 0..2 {
+            let text = expect_status(&cluster, &line, 3);
+            assert!(!text.contains("INCOMPLETE"), "{line}: {text}");
+            assert_eq!(list_stopped_blocks(&cluster, &list_lift_ids(&text)), names);
+        }
+    }
+}

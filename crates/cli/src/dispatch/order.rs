@@ -153,12 +153,16 @@ impl Order {
         let initial_layout = known.get_config().initial().load_layout()?;
         let layout = known.get_layout().expect("a stop loads the layout");
         let replacements = known.list_replacements()?;
+        let is_retired = |block| layout.is_retired(block);
+        let count_successors =
+            |part: &[BlockId]| list_successors(part, &replacements, is_retired).len();
         known.visit_layouts(|layout| {
             let area = selection.find_blocks(layout).unwrap_or_default();
             let part = (area.chunks(MAX_RESTRICTION_BLOCK_COUNT)).nth(progress.ids.len());
             parts.extend(part.map(<[_]>::to_vec));
+            let divided_part = find_divided_part(&area, progress.ids.len(), count_successors);
+            parts.extend(divided_part.map(<[_]>::to_vec));
         })?;
-        let is_retired = |block| layout.is_retired(block);
         blocks.retain(|&block| !is_retired(block));
         let is_adopted = !blocks.is_empty()
             && (parts.iter())
@@ -192,9 +196,7 @@ impl Order {
                 // The successors of retired blocks have made the part too large.
                 CommandReply::Refused(CommandRefusal::TooManyBlocks) if part.len() > 1 => {
                     session.exchanges.pop();
-                    let (first, second) = part.split_at(part.len() / 2);
-                    parts.push_front(second);
-                    parts.push_front(first);
+                    push_halves(&mut parts, part);
                     progress.missing_count += 1;
                     continue;
                 }
@@ -266,6 +268,33 @@ impl Order {
             }
             session.exchanges.pop();
             retry_count += 1;
+        }
+    }
+}
+
+fn push_halves<'a>(parts: &mut VecDeque<&'a [BlockId]>, part: &'a [BlockId]) {
+    let (first, second) = part.split_at(part.len() / 2);
+    parts.push_front(second);
+    parts.push_front(first);
+}
+
+/// Returns the part of `area` that [`Order::impose_parts`] imposes at `index`, after it has divided
+/// the parts with too many successors and skipped those with none.
+fn find_divided_part(
+    area: &[BlockId],
+    mut index: usize,
+    count_successors: impl Fn(&[BlockId]) -> usize,
+) -> Option<&[BlockId]> {
+    let mut parts = VecDeque::from_iter(area.chunks(MAX_RESTRICTION_BLOCK_COUNT));
+    loop {
+        let part = parts.pop_front()?;
+        match count_successors(part) {
+            0 => {}
+            count if count > MAX_RESTRICTION_BLOCK_COUNT && part.len() > 1 => {
+                push_halves(&mut parts, part);
+            }
+            _ if index == 0 => return Some(part),
+            _ => index -= 1,
         }
     }
 }
