@@ -1,0 +1,37 @@
+"""A lone sensor whose acknowledgements take about one report interval."""
+
+import dataclasses
+from collections import deque
+
+import pytest
+from mock_replicas import CLUSTER, ManualClock, certify_input, create_context, derive_keys
+
+from vumara import Sensor, SensorState
+
+
+def assert_report_is_acknowledged(round_trip_ms):
+    clock = ManualClock()
+    cluster = dataclasses.replace(CLUSTER, report_interval_ms=500, report_max_age_ms=4_000)
+    context = create_context(clock)
+    context.heights.set_parameters(cluster)
+    sensor = Sensor(context, derive_keys(0))
+    sensor.follow_cluster(cluster)
+    certify_input(sensor)
+    in_flight = deque()
+    for _ in range(400):
+        sensor.report_state(SensorState.CLEAR)
+        if sent := sensor.poll_transmission():
+            in_flight.append((clock.now_ms + round_trip_ms, sent))
+        clock.now_ms += 50
+        while in_flight and in_flight[0][0] <= clock.now_ms:
+            certify_input(sensor, sent=in_flight.popleft()[1], height=clock.now_ms)
+    assert sensor.acknowledged_state is SensorState.CLEAR
+
+
+def test_sensor_is_acknowledged_within_an_eighth_of_the_age_limit():
+    assert_report_is_acknowledged(450)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each report is superseded first")
+def test_sensor_is_acknowledged_beyond_an_eighth_of_the_age_limit():
+    assert_report_is_acknowledged(600)
