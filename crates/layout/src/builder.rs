@@ -246,10 +246,18 @@ fn create_link_count_error(block: BlockId, link_count: usize) -> LayoutError {
 }
 
 impl Layout {
-    /// Checks the rules that only a binary file can violate: no invisible character in a name, and
-    /// at most [`MAX_LINKS_PER_BLOCK`] links. Call it before a cluster adopts such a file.
+    /// Applies [`Self::check_new_blocks`] to every block. Call it before a new cluster adopts a file.
     pub fn check_new_layout_rules(&self) -> Result<(), LayoutError> {
-        for block in self.blocks() {
+        self.check_new_blocks(self.blocks())
+    }
+
+    /// Checks the rules that loading omits, because an existing cluster's blocks may violate them: no
+    /// invisible character in a name, and at most [`MAX_LINKS_PER_BLOCK`] links.
+    pub fn check_new_blocks(
+        &self,
+        blocks: impl IntoIterator<Item = BlockId>,
+    ) -> Result<(), LayoutError> {
+        for block in blocks {
             check_visible(self.block_name(block), || format!("blocks[{block}].name"))?;
             let link_count = self.block_links(block).len();
             if link_count > MAX_LINKS_PER_BLOCK {

@@ -20,7 +20,7 @@ impl Layout {
         }
     }
 
-    /// Reads and validates a file in either form.
+    /// Reads and validates a file in either form, without [`Self::check_new_layout_rules`].
     pub fn load(path: impl AsRef<Path>) -> Result<Self, FileError> {
         let path = path.as_ref();
         Self::read_file(path).map_err(|error| FileError::new(path, error))

@@ -306,8 +306,8 @@ fn both_forms_preserve_station_names() {
 fn names_with_invisible_characters_are_refused_unless_stored() {
     for character in ['\u{200b}', '\u{202e}', '\u{2028}', '\u{3164}', '\u{a0}'] {
         let name = format!("Loop{character}1");
-        let error = Layout::from_bytes(SAMPLE.replace("Loop 2", &name).as_bytes()).unwrap_err();
-        let message = error.to_string();
+        let layout = Layout::from_bytes(SAMPLE.replace("Loop 2", &name).as_bytes()).unwrap();
+        let message = layout.check_new_layout_rules().unwrap_err().to_string();
         let expected = format!("U+{:04X}", u32::from(character));
         assert!(
             message.contains(&expected) && message.is_ascii(),

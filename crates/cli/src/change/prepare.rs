@@ -8,7 +8,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use vumara_authority::Parameters;
 use vumara_change::ReplicaChange;
 use vumara_config::{ClusterConfig, Visibility, read_toml, write_change_file};
-use vumara_layout::Layout;
+use vumara_layout::{FileError, Layout};
 use vumara_protocol::{PublicKey, ReplicaId};
 
 use crate::arguments::parse_replica;
@@ -73,7 +73,6 @@ pub fn run(config: &ClusterConfig, arguments: Arguments) -> Result<()> {
     let mut change = unchanged.clone();
     if let Some(path) = &arguments.layout {
         let target = Layout::load(path)?;
-        target.check_new_layout_rules()?;
         let mut current = Layout::clone(&layout);
         if let Some(path) = (arguments.origin_from.as_ref()).filter(|_| !layout.has_origin()) {
             current = layout.with_origin_of(&Layout::load(path)?).with_context(|| {
@@ -91,6 +90,9 @@ pub fn run(config: &ClusterConfig, arguments: Arguments) -> Result<()> {
             );
         }
         change = config.prepare_change(&layout, &current.align_import(&target)?)?;
+        let added_blocks =
+            (change.layout.added_blocks.iter()).filter_map(|block| target.find_block(&block.name));
+        (target.check_new_blocks(added_blocks)).map_err(|error| FileError::new(path, error))?;
     }
     let amendment = &mut change.amendment;
     let [_, train_count, dispatcher_count] = &mut amendment.device_counts;

@@ -97,7 +97,7 @@ impl Converter {
 
     pub fn build_layout(self) -> Result<Layout, LayoutError> {
         drop(self.boundary_index);
-        self.builder.build()
+        self.builder.build_stored()
     }
 
     /// Tries the neighbours of the previous result first. Files mostly list boundaries in the order
