@@ -363,7 +363,9 @@ fn a_repeated_stop_completes_its_area_after_a_change() {
     for has_saved_layout in [true, false] {
         // Only the first restriction remains, as after a lost reply.
         wait_until("the lift passes the fence of the reused identifier", || {
-            run_line(&cluster, "dispatch lift 51").status.success()
+            let output = run_line(&cluster, "dispatch lift 51");
+            assert!(matches!(output.status.code(), Some(0 | 4)), "{output:?}");
+            output.status.success()
         });
         if !has_saved_layout {
             fs::remove_file(get_changes_file(&cluster)).unwrap();
