@@ -7,7 +7,7 @@
   unedited source. Refusing only fits to parallel tracks was considered, but any tracks that move alike are ambiguous.
 - **Test:** `parallel_tracks_without_an_origin_keep_no_block_if_their_ends_move_by_one_block`. The test of the fit is replaced by
   `only_its_own_source_determines_the_origin_of_a_layout_without_one`, and `random_edits_retire_exactly_the_changed_blocks` now supplies the first source.
-- **Cost:** Such a cluster needs its source for each change. If that is lost, one change retires every block. `prepare` refuses a file that shares
-  no position with the cluster, but cannot verify that it is of the right source.
+- **Cost:** Such a cluster needs its source for each change. If that is lost, one change retires every block. `prepare` refuses a file that
+  [contradicts the cluster](bug-wrong-origin-moves-stop.md), but cannot verify that it is of the right source.
 - **Regression:** A model tester found that this change exceeds the limit of 4,992 connected blocks on Cologne's 7,738. Without its source, such a cluster can change
   only through `export-layout`. The fix stays, because that refusal is safe and the kept blocks were not. The README lists it with that limit.

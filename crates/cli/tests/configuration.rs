@@ -7,8 +7,10 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Output;
 
+use serde_json::json;
 use support::{LocalCluster, assert_refused, copy_directory, run_vumara};
 use vumara_config::{ClusterConfig, ClusterDirectory, read_device_keys};
+use vumara_layout::Layout;
 
 const SMALL_INIT: [&str; 3] = ["init", "--sensor-count", "300"];
 
@@ -330,4 +332,37 @@ fn export_layout_refuses_to_replace_the_clusters_layout() {
     for _ in 0..2 {
         assert!(export_layout("layout.bin").status.success());
     }
+}
+
+#[test]
+fn prepare_refuses_the_origin_of_an_edited_source() {
+    let parent = tempfile::tempdir().unwrap();
+    let run_line = |line: &str| run_vumara(parent.path(), line.split(' '));
+    // The origin moves with the median track.
+    for (name, shift) in [("original", 0.0), ("edited", 0.001)] {
+        let tracks = Vec::from_iter((0..9).map(|index| {
+            let x = 2.0 + 0.02 * f64::from(index) + if index == 4 { shift } else { 0.0 };
+            let geometry = json!({"coordinates": [[x, 48.0], [x + 0.01, 48.0]]});
+            json!({"id": format!("T{index}"), "length": 750, "geo": geometry})
+        }));
+        let source = json!({
+            "version": "3.4.12", "switches": [], "buffer_stops": [],
+            "track_sections": tracks, "detectors": [],
+        });
+        fs::write(parent.path().join("source.json"), source.to_string()).unwrap();
+        let output = run_line(&format!("layout import source.json --output {name}.bin"));
+        assert!(output.status.success(), "{output:?}");
+    }
+    let layout = Layout::load(parent.path().join("original.bin")).unwrap();
+    let first_path = parent.path().join("first.bin");
+    layout.without_origin().save(first_path).unwrap();
+    let output = run_line("init --layout first.bin");
+    assert!(output.status.success(), "{output:?}");
+    let prepare = "change prepare --layout edited.bin --output next.change --origin-from";
+    assert_refused(
+        &run_line(&format!("{prepare} edited.bin")),
+        &["the unedited source"],
+    );
+    let output = run_line(&format!("{prepare} original.bin"));
+    assert!(output.status.success(), "{output:?}");
 }

@@ -95,6 +95,14 @@ impl Layout {
             || list_boundary_pairs(self, target).is_empty()
     }
 
+    /// Returns whether most boundaries of the blocks that `import` shares with this layout have equal
+    /// positions in both. Those of a track that has moved with the origin always do.
+    pub fn matches_import(&self, import: &Self) -> bool {
+        let pairs = list_boundary_pairs(self, import);
+        let matches = (pairs.iter()).filter(|it| is_near(it.target_dm, it.current_dm));
+        2 * matches.count() > pairs.len()
+    }
+
     /// Returns this layout with the origin of `original`, a new import of the source that gave it its
     /// positions. Returns `None` if that has no origin, or if no block has a position in both.
     pub fn with_origin_of(&self, original: &Self) -> Option<Self> {

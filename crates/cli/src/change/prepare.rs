@@ -67,6 +67,18 @@ fn override_parameters(current: Parameters, path: &Path) -> Result<Parameters> {
         .with_context(|| path.display().to_string())
 }
 
+/// Compares `import` with each layout that the cluster has had, since changes may have moved most blocks.
+fn matches_any_layout(config: &ClusterConfig, import: &Layout) -> Result<bool> {
+    let mut layout = config.initial().load_layout()?;
+    for difference in (config.published_changes().iter()).flat_map(|change| &change.layout) {
+        if layout.matches_import(import) {
+            return Ok(true);
+        }
+        layout = layout.apply_changes([difference])?.into();
+    }
+    Ok(layout.matches_import(import))
+}
+
 pub fn run(config: &ClusterConfig, arguments: Arguments) -> Result<()> {
     let layout = config.load_layout()?;
     let unchanged = config.prepare_change(&layout, &layout)?;
@@ -75,7 +87,10 @@ pub fn run(config: &ClusterConfig, arguments: Arguments) -> Result<()> {
         let target = Layout::load(path)?;
         let mut current = Layout::clone(&layout);
         if let Some(path) = (arguments.origin_from.as_ref()).filter(|_| !layout.has_origin()) {
-            current = layout.with_origin_of(&Layout::load(path)?).with_context(|| {
+            let original = Layout::load(path)?;
+            let is_source = matches_any_layout(config, &original)?;
+            let with_origin = layout.with_origin_of(&original).filter(|_| is_source);
+            current = with_origin.with_context(|| {
                 format!(
                     "--origin-from={} has no origin, or other positions than the cluster's layout: \
                      expected a new import of the unedited source",
