@@ -31,6 +31,10 @@ CASES = [
         id="stalled_console_lifts_later_restriction",
     ),
     pytest.param("stale_backup_never_rejoins", False, id="stale_backup_never_rejoins"),
+    pytest.param("recovery_loses_key_generations", False, id="recovery_loses_key_generations"),
+    pytest.param(
+        "recovery_revives_passage_on_held_block", False, id="recovery_revives_passage_on_held_block"
+    ),
     pytest.param("backup_predates_all_moves", False, id="backup_predates_all_moves"),
     pytest.param("restored_listener_never_rejoins", False, id="restored_listener_never_rejoins"),
     pytest.param(

@@ -87,6 +87,26 @@ def install_epoch(cluster: Cluster) -> None:
         (output_directory / name).rename(directory / name)
 
 
+def stop_observer_at_height(cluster: Cluster, height: int) -> None:
+    """Stop the observer once its audit log has `height`. The log lacks all later batches."""
+
+    def has_height():
+        options = ("--log=audit", "--block=B0", f"--height={height}")
+        return cluster.run("audit", "holder", *options).returncode == 0
+
+    assert wait_until(has_height, 90), cluster.read_log("observer")
+    cluster.kill_process("observer")
+
+
+def recover_from_audit_log(cluster: Cluster) -> str:
+    """Perform steps 1 to 4 of the recovery procedure without survivors. Returns the report."""
+    result = recover_cluster(cluster, [], "--audit-log=audit", "--accept-data-loss")
+    assert result.returncode == 0, result.stderr
+    install_epoch(cluster)
+    cluster.start_replicas()
+    return result.stdout
+
+
 def prepare_key_replacement(cluster: Cluster, index: int) -> str:
     """Write `renewed-INDEX.key`, confirm its change as dispatcher 0, and return its name."""
     renewed = cluster.run(

@@ -174,6 +174,17 @@ fn write_report(output: &mut impl Write, report: &RecoveryReport) -> io::Result<
             "All trains are stopped by restriction {id} of dispatcher {owner}."
         )?;
     }
+    for stop in &report.on_sight_stops {
+        let lifts: Vec<_> = (stop.restrictions.iter())
+            .map(|record| format!("dispatcher {} lifts {}", record.owner.0, record.id.0))
+            .collect();
+        writeln!(
+            output,
+            "Train {} holds blocks on sight that another train may have entered. They are stopped until {}.",
+            stop.train.0,
+            lifts.join(" and ")
+        )?;
+    }
     for error in report
         .survivors
         .iter()

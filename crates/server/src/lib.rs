@@ -43,7 +43,8 @@ mod timer;
 pub use archive::ArchiveSettings;
 pub use config::{DeviceSettings, ListenAddresses, ReplicaConfig};
 pub use disaster_recovery::{
-    AuditTail, DataLoss, RecoveryOptions, RecoveryReport, SurvivorReport, recover_cluster,
+    AuditTail, DataLoss, OnSightStop, RecoveryOptions, RecoveryReport, SurvivorReport,
+    recover_cluster,
 };
 pub use hooks::{DeviceContext, DeviceInterceptor, Hooks, PeerContext, PeerInterceptor};
 pub use init::{InitOptions, assign_implementations, initialize_cluster};

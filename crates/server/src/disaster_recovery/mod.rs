@@ -22,6 +22,7 @@ use vumara_execution::replace_snapshot_changes;
 use vumara_protocol::{BatchId, MATCH_QUORUM, ReplicaId};
 
 pub use self::audit_log::AuditTail;
+pub use self::genesis::OnSightStop;
 pub use self::reconstruction::DataLoss;
 use self::reconstruction::{Inputs, Reconstruction};
 use self::survivor::Survivor;
@@ -79,7 +80,9 @@ pub struct RecoveryReport {
     pub longest_lifetime_ms: u64,
     /// The restrictions that stop all trains until each of them is lifted.
     pub stop_orders: Vec<RestrictionRecord>,
-    /// The new `max_restrictions_per_dispatcher`, if the stop orders need more than the old one.
+    /// The stops of held blocks with a permit or passage, by ascending train. Empty if no batch can be lost.
+    pub on_sight_stops: Vec<OnSightStop>,
+    /// The new `max_restrictions_per_dispatcher`, if these restrictions need more than the old one.
     pub raised_quota: Option<u32>,
 }
 
@@ -158,8 +161,11 @@ pub fn recover_cluster(
         losses.push(DataLoss::Epoch(epoch - 1));
     }
     let is_complete = intact_count >= MATCH_QUORUM && has_batch && losses.is_empty();
-    let raised_quota =
-        genesis::choose_raised_quota(state.configuration(), &state.export_snapshot()?);
+    let raised_quota = genesis::choose_raised_quota(
+        state.configuration(),
+        &state.export_snapshot()?,
+        is_complete,
+    );
     let additions = (&options.addresses, raised_quota);
     let links = (&inputs.links, &candidates, &discarded_links[..]);
     let mut inherited = inheritance::inherit_changes(old_cluster, links, &state, epoch, additions);
@@ -172,7 +178,7 @@ pub fn recover_cluster(
         current.parameters.max_restrictions_per_dispatcher = quota;
     }
     let configurations = (&configuration, &current);
-    let (genesis, stop_orders) =
+    let (genesis, stop_orders, on_sight_stops) =
         genesis::create_genesis(configurations, &image, epoch, is_complete)?;
     let new_cluster = ClusterConfig {
         epoch,
@@ -207,6 +213,7 @@ pub fn recover_cluster(
         unverified_changes: inherited.unverified,
         longest_lifetime_ms,
         stop_orders,
+        on_sight_stops,
         raised_quota,
     })
 }

@@ -438,13 +438,13 @@ fn stop_orders_avoid_used_identifiers_and_leave_their_2_owners_below_the_quota()
         let amend = |snapshot: &mut Snapshot| {
             let records = (0..used_count).map(|index| create_record((index, index % 8)));
             snapshot.restrictions.extend(records);
-            quota = genesis::choose_raised_quota(initial, snapshot);
+            quota = genesis::choose_raised_quota(initial, snapshot, true);
         };
         let image = create_epoch_genesis(initial, &base, amend).unwrap();
         assert_eq!(quota, expected_quota, "used_count={used_count}");
         let mut raised = initial.clone();
         raised.parameters.max_restrictions_per_dispatcher = quota.unwrap_or(2);
-        let (_, stop_orders) =
+        let (_, stop_orders, _) =
             genesis::create_genesis((&raised, &raised), &image, 1, true).unwrap();
         let expected = (used_count..).zip(expected_owners).map(create_record);
         assert_eq!(stop_orders, Vec::from_iter(expected));
@@ -512,7 +512,7 @@ fn permits_and_passages_outside_a_path_are_withdrawn_if_batches_may_be_lost() {
     let base = fixture.cluster.config.load_genesis().unwrap();
     let image = create_epoch_genesis(configuration, &base, amend).unwrap();
     for (is_complete, expected_count) in [(true, 2), (false, 1)] {
-        let (genesis, _) =
+        let (genesis, ..) =
             genesis::create_genesis((configuration, configuration), &image, 1, is_complete)
                 .unwrap();
         let check = |snapshot: &mut Snapshot| {
@@ -526,5 +526,64 @@ fn permits_and_passages_outside_a_path_are_withdrawn_if_batches_may_be_lost() {
             );
         };
         create_epoch_genesis(configuration, &genesis, check).unwrap();
+    }
+}
+
+#[test]
+fn held_blocks_with_a_permit_or_passage_are_stopped_if_batches_may_be_lost() {
+    let fixture = Fixture::create();
+    let create_passage = |(train, block)| Passage {
+        train: TrainId(train),
+        block: BlockId(block),
+        speed_kmh: 20,
+        closure: None,
+        is_handover: false,
+    };
+    let create_stop = |(id, owner, block)| RestrictionRecord {
+        id: RestrictionId(id),
+        owner: DispatcherId(owner),
+        restriction: Restriction::StopBlocks {
+            blocks: vec![BlockId(block)],
+        },
+    };
+    let amend = |snapshot: &mut Snapshot| {
+        let layout = &fixture.configuration.layout;
+        for (train, block) in snapshot.trains.iter_mut().zip([0, 1].map(BlockId)) {
+            let segments = (0..layout.segment_count()).map(SegmentId);
+            let mut segments = segments.filter(|it| layout.segment_block(*it) == block);
+            train.path.extend(segments.next());
+        }
+        snapshot.trains[0].permit = [0, 2].map(BlockId).into();
+        snapshot.passages = [(0, 1), (1, 1), (1, 3)].map(create_passage).into();
+        snapshot.restrictions = vec![create_stop((4_100_100_001, 2, 4))];
+    };
+    let base = fixture.cluster.config.load_genesis().unwrap();
+    let image = create_epoch_genesis(&fixture.configuration, &base, amend).unwrap();
+    let stops = [
+        (0, [(4_100_100_000, 0, 0), (4_100_100_002, 1, 0)]),
+        (1, [(4_100_100_003, 0, 1), (4_100_100_004, 1, 1)]),
+    ]
+    .map(|(train, records)| (TrainId(train), records.map(create_stop).to_vec()));
+    for (is_complete, expected_quota, expected) in [(true, 2, &[][..]), (false, 4, &stops)] {
+        let mut configuration = fixture.configuration.clone();
+        configuration.parameters.max_restrictions_per_dispatcher = 1;
+        let check_quota = |snapshot: &mut Snapshot| {
+            let quota = genesis::choose_raised_quota(&configuration, snapshot, is_complete);
+            assert_eq!(quota, Some(expected_quota));
+        };
+        create_epoch_genesis(&configuration, &image, check_quota).unwrap();
+        configuration.parameters.max_restrictions_per_dispatcher = expected_quota;
+        let configurations = (&configuration, &configuration);
+        let (genesis, _, actual) =
+            genesis::create_genesis(configurations, &image, 1, is_complete).unwrap();
+        let actual = Vec::from_iter(actual.into_iter().map(|it| (it.train, it.restrictions)));
+        assert_eq!(actual, expected);
+        let check_restrictions = |snapshot: &mut Snapshot| {
+            assert_eq!(snapshot.restrictions.len(), 3 + 2 * expected.len());
+            for record in expected.iter().flat_map(|(_, records)| records) {
+                assert!(snapshot.restrictions.contains(record), "{record:?}");
+            }
+        };
+        create_epoch_genesis(&configuration, &genesis, check_restrictions).unwrap();
     }
 }
