@@ -264,6 +264,19 @@ fn zeros_in_a_log_of_version_2_are_repaired_only_in_its_last_write() {
     }
 }
 
+/// Known issue: `journal/bug-zeroed-end-of-earlier-log.md`.
+#[test]
+#[should_panic(expected = "a log that lost a synced write must not count as intact")]
+fn a_zeroed_end_of_a_log_of_version_2_is_corruption() {
+    let disk = create_zero_filled_disk(2, 0);
+    assert_eq!(open_intact_log(&disk).unwrap().1.len(), 4);
+    edit_file(&disk, "log-0-1", |bytes| bytes[512..].fill(0));
+    assert!(
+        is_corrupt(&disk),
+        "a log that lost a synced write must not count as intact"
+    );
+}
+
 #[test]
 fn a_pruned_log_of_version_2_without_a_write_is_corrupt() {
     let disk = create_zero_filled_disk(2, 3);
