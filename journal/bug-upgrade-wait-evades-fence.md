@@ -8,4 +8,4 @@
   The tester's script holds for consoles that start before or during the upgrade.
 - **Cost:** For about 2 s after the upgrade, a new console may have to repeat a command that names a new object.
 - **Open:** A command that is called after the upgrade, when its object no longer exists. That is the known issue of an unrecorded deletion.
-  So is one without a height from an earlier client, which can confirm only in a cluster's first minute.
+  So is one without a height from an earlier client. [A stall of over 7 s](bug-long-stall-evades-upgrade-fence.md) needed another fix.

@@ -75,7 +75,7 @@ impl ReusedIdentifiers {
         };
         self.fences.get(&object).is_some_and(|fence| {
             // A command without a height is exempt, or an earlier client could be fenced for good.
-            let has_height = call_height > 0 || header.value > 0;
+            let has_height = header.reference_height != u64::MAX;
             let is_before_upgrade = has_height && call_height <= self.upgrade_height;
             fence.exempt_session != get_session_id(header)
                 && (call_height < fence.min_call_height || is_before_upgrade)

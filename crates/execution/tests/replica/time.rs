@@ -532,6 +532,8 @@ fn command_from_before_the_upgrade_applies_to_no_object_from_after_it() {
     machine.execute_steps(2);
     assert_eq!(machine.lift_after_wait(40, 7), FENCED);
     assert_ne!(machine.lift_after_wait(40, 1), FENCED);
+    // A new console that has waited over 7 s for its session states height 0.
+    assert_eq!(machine.send_command(1, &create_lift(40), 0), FENCED);
     // An idle client of version 2 has no height.
     assert_ne!(machine.send_command(1, &create_lift(40), u64::MAX), FENCED);
 }
