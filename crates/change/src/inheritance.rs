@@ -55,7 +55,7 @@ impl SignedLink {
 }
 
 impl Chain {
-    /// Lists the epochs with a change on which keys depend, for [`vumara_protocol::DeviceSecrets`].
+    /// Lists the epochs on which keys depend, for [`vumara_protocol::DeviceSecrets`].
     pub fn list_key_epochs(&self) -> Vec<(DeviceRoster, u32)> {
         let Some(inheritance) = &self.current().inheritance else {
             return Vec::new();
@@ -64,6 +64,8 @@ impl Chain {
             .filter(|(_, link)| link.epoch >= inheritance.first_epoch)
             .map(|(number, link)| (self.get_cluster(number).roster, link.epoch))
             .collect();
+        // A replica that lags behind the epoch's first change already gets its devices' inputs.
+        epochs.push((self.current().roster, self.current().epoch));
         epochs.dedup_by_key(|(_, epoch)| *epoch);
         epochs
     }

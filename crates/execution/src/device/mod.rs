@@ -85,9 +85,10 @@ pub struct DeviceEndpoint {
 impl DeviceEndpoint {
     /// Creates the endpoint that serves [`crate::Output::outboxes`] at `thread_index`.
     pub fn new(identity: Identity, master_secret: MasterSecret, thread_index: u8) -> Self {
+        let key_epochs = vumara_change::Chain::new(identity.cluster.clone()).list_key_epochs();
         Self {
             verifier: Verifier {
-                secrets: DeviceSecrets::new(master_secret, &[]),
+                secrets: DeviceSecrets::new(master_secret, &key_epochs),
                 roster: identity.cluster.roster,
             },
             identity,

@@ -2,6 +2,7 @@
 
 use crate::driver::*;
 use crate::inputs::*;
+use crate::keys::get_master_secret;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -13,11 +14,12 @@ use vumara_authority::{
 use vumara_change::{
     Amendment, Change, ChangeRefusal, ClusterCommand, ClusterReply, ReplicaChange, TrackState,
 };
-use vumara_execution::{Implementation, StateMachine};
+use vumara_execution::{DeviceEndpoint, Implementation, StateMachine};
 use vumara_layout::{BlockDefinition, LayoutChange};
 use vumara_protocol::{
-    AnswerCertificate, AnswerProof, Batch, DeviceClass, DeviceId, Digest, Input, InputKind,
-    KEY_ACTIVATION_TICKS, ReplicaId, SignatureDomain, SigningKey,
+    AnswerCertificate, AnswerProof, Batch, DeviceClass, DeviceId, DeviceSecrets, Digest,
+    Inheritance, Input, InputKind, KEY_ACTIVATION_TICKS, ReplicaId, SecretSource, SignatureDomain,
+    SigningKey,
 };
 
 /// A populated replica: trains 0 and 1 hold blocks 0 and 4 of a line of 8.
@@ -751,6 +753,30 @@ fn a_lagging_replica_keeps_serving_the_gateway_of_an_added_device() {
     lagging.apply_change(&change);
     lagging.replica.read_bytes(link);
     assert!(lagging.replica.exchange_input(link, &open).is_some());
+}
+
+#[test]
+fn a_lagging_replica_of_a_recovered_epoch_derives_the_secret_of_an_added_device() {
+    let mut replica = Replica::start();
+    let mut identity = replica.deployment.get_identity(REPLICA);
+    let cluster = Arc::make_mut(&mut identity.cluster);
+    cluster.epoch = 1;
+    cluster.inheritance = Some(Inheritance {
+        first_epoch: 1,
+        link_digests: Vec::new(),
+        ancestors: Vec::new(),
+        retired_keys: Vec::new(),
+    });
+    replica.endpoints =
+        [0, 1].map(|it| DeviceEndpoint::new(identity.clone(), get_master_secret(REPLICA), it));
+    let added_device = ROSTER.sensor_count + ROSTER.train_count + ROSTER.dispatcher_count;
+    let (open, link) = (create_open(added_device, 0, 1), replica.connect());
+    let secrets = DeviceSecrets::new(get_master_secret(REPLICA), &[(ROSTER, 1)]);
+    let key = (secrets.get_secret(open.header.device)).derive_key(open.header.device, 0);
+    let mut frame = Vec::new();
+    vumara_protocol::frame::write_input_frame(&mut frame, &open, &key, link.challenge);
+    replica.send_bytes(link, &frame).unwrap();
+    assert_eq!(replica.pool, []);
 }
 
 #[test]
