@@ -248,16 +248,34 @@ fn idle_probe_ends_with_its_window_and_with_its_session() {
     assert_eq!(mock.client.get_session_status(device), SessionStatus::Open);
 }
 
+fn reset_last_connection(mock: &mut MockCluster) {
+    let connection = mock.connections[&(vumara_client::GroupId(0), 6)];
+    let error = vumara_client::ConnectionError::Io(std::io::ErrorKind::ConnectionReset);
+    vumara_client::Endpoint::handle_disconnect(&mut mock.client, mock.now, connection, error);
+    mock.run_for(1_000 * MS);
+}
+
 #[test]
 fn idle_probe_is_resent_on_a_new_connection_until_it_is_answered() {
     let (mut mock, _, probes) = start_idle_train(3_500);
     for expected in [&probes[..], &[]] {
         mock.inputs[6].clear();
-        let connection = mock.connections[&(vumara_client::GroupId(0), 6)];
-        let error = vumara_client::ConnectionError::Io(std::io::ErrorKind::ConnectionReset);
-        vumara_client::Endpoint::handle_disconnect(&mut mock.client, mock.now, connection, error);
-        mock.run_for(1_000 * MS);
+        reset_last_connection(&mut mock);
         assert_eq!(list_probes(&mock), expected);
         send_probe_height(&mut mock, &probes[0], &[0, 1, 2], 500);
     }
+}
+
+/// Known issue: `journal/bug-staggered-heal-loses-idle-probe.md`.
+#[test]
+#[should_panic(expected = "3 replicas must get the probe together")]
+fn idle_probe_reaches_3_replicas_together_after_a_connection_returns() {
+    let (mut mock, _, probes) = start_idle_train(3_900);
+    mock.inputs.iter_mut().for_each(Vec::clear);
+    reset_last_connection(&mut mock);
+    let recipients = mock.inputs.iter().filter(|it| it.contains(&probes[0]));
+    assert!(
+        recipients.count() >= 3,
+        "3 replicas must get the probe together"
+    );
 }
