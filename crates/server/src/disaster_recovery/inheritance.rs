@@ -120,8 +120,11 @@ fn choose_final_key<'a>(
         let is_replaced = (installations.windows(2))
             .any(|pair| pair[0].key == candidate.key && pair[0].epoch == pair[1].epoch);
         // A later epoch may have inherited the key if its link has a higher number.
-        let may_be_replaced =
-            (installations[index..].iter()).any(|it| it.number > candidate.number);
+        let may_be_replaced = (installations.iter().enumerate()).any(|(index, earlier)| {
+            earlier.key == candidate.key
+                && (installations[index..].iter())
+                    .any(|it| it.number > earlier.number && it.key != earlier.key)
+        });
         (!is_replaced, !is_replaced && !may_be_replaced, index)
     });
     best.map(|(_, installation)| installation.key)

@@ -591,3 +591,14 @@ fn a_key_stays_replaced_across_two_consecutive_discarded_epochs() {
         assert_eq!(histories.recover_key(&links.concat(), 0), Some(expected));
     }
 }
+
+#[test]
+fn a_key_stays_replaced_if_a_later_discarded_epoch_repeats_its_installation() {
+    let histories = KeyHistories::create();
+    let links = [
+        histories.create_links(0, 0, &[0]),
+        histories.create_links(2, 1, &[1]),
+        histories.create_links(3, 0, &[0]),
+    ];
+    assert_eq!(histories.recover_key(&links.concat(), 1), Some(1));
+}
