@@ -35,6 +35,7 @@ CASES = [
     pytest.param(
         "recovery_revives_passage_on_held_block", False, id="recovery_revives_passage_on_held_block"
     ),
+    pytest.param("lost_passage_gives_line_speed", False, id="lost_passage_gives_line_speed"),
     pytest.param("backup_predates_all_moves", False, id="backup_predates_all_moves"),
     pytest.param("restored_listener_never_rejoins", False, id="restored_listener_never_rejoins"),
     pytest.param(
