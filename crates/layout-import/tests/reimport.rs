@@ -357,3 +357,18 @@ fn random_edits_retire_exactly_the_changed_blocks() {
         );
     }
 }
+
+/// Known issue: `journal/bug-outdated-origin-moves-stop.md`.
+#[test]
+#[should_panic(expected = "an edited source must not supply the origin")]
+fn an_edited_source_supplies_no_origin_if_the_moved_track_has_most_blocks() {
+    let mut source = create_row(3);
+    source.get_mut(&1).unwrap().detectors_m = (10..TRACK_LENGTH_M).step_by(10).collect();
+    let layout = import_source(&source).without_origin();
+    let [x, y] = source[&1].start.unwrap();
+    source.get_mut(&1).unwrap().start = Some([x + 0.001, y + 0.0006]);
+    assert!(
+        !layout.matches_import(&import_source(&source)),
+        "an edited source must not supply the origin"
+    );
+}
