@@ -387,7 +387,10 @@ impl Sensor {
         outbox
             .resends
             .record_latency(now.saturating_sub(first_sent_us));
-        outbox.resends.acknowledged_us = now;
+        // The budget's copies are answered one by one, although no queue is draining.
+        if !self.session.has_used_resend_budget {
+            outbox.resends.acknowledged_us = now;
+        }
         self.session.apply_outcome(now, outcome, session, outbox);
         self.send_deferred(now, outbox);
         self.is_repeat_due &= !is_repeating;

@@ -107,6 +107,8 @@ pub(crate) struct Session<T> {
     pub(crate) status: SessionStatus,
     /// The newest input has been sent more than once.
     pub(crate) is_resent: bool,
+    /// The resend budget has admitted a copy of the newest input, whose timeout has not ended.
+    pub(crate) has_used_resend_budget: bool,
     /// By priority.
     is_in_resend_queue: [bool; 2],
     last_sent_us: Micros,
@@ -143,6 +145,7 @@ impl<T: Tally> Session<T> {
             unanswered_check_count: 0,
             status: SessionStatus::Closed,
             is_resent: false,
+            has_used_resend_budget: false,
             is_in_resend_queue: [false; 2],
             last_sent_us: 0,
             transmission: Transmission::default(),
@@ -251,7 +254,7 @@ impl<T: Tally> Session<T> {
 
     #[inline]
     fn schedule_resend(&mut self, now: Micros, priority: Priority, outbox: &mut Outbox) {
-        self.is_resent = false;
+        (self.is_resent, self.has_used_resend_budget) = (false, false);
         self.last_sent_us = now;
         if !std::mem::replace(&mut self.is_in_resend_queue[priority as usize], true) {
             outbox.resends.push_device(now, priority, self.handle);
@@ -339,7 +342,8 @@ impl<T: Tally> Session<T> {
         }
         if is_due {
             (self.is_resent, self.last_sent_us) = (true, now);
-            if outbox.resends.admit_resend(now, priority) {
+            self.has_used_resend_budget = outbox.resends.admit_resend(now, priority);
+            if self.has_used_resend_budget {
                 self.resend_input(now, (ReplicaMask::ALL, priority), outbox);
             }
         }

@@ -235,3 +235,30 @@ fn wait_resends_nothing_while_acknowledgements_keep_arriving() {
         (0..3).for_each(|index| send_group(&mut mock, index, report, 1));
     }
 }
+
+/// The cluster loses the first transmissions of 20 reports, and acknowledges every copy.
+fn assert_lost_reports_are_acknowledged(timeout_ms: u64) {
+    let (mut mock, sensors) = start_gateway(20);
+    let mut reports = report_all(&mut mock, &sensors, SensorState::Clear);
+    // This spends the burst of the resend budget.
+    wait_for_reports(&mut mock, &sensors, 2_100);
+    for _ in 0..timeout_ms / 50 {
+        for copy in wait_for_reports(&mut mock, &sensors, 50).chunks(1) {
+            (0..3).for_each(|index| send_group(&mut mock, index, copy, 1));
+            reports.retain(|report| *report != copy[0]);
+        }
+    }
+    assert_eq!(reports.len(), 0, "reports are still unacknowledged");
+}
+
+#[test]
+fn acknowledged_resends_of_the_budget_do_not_postpone_the_other_reports() {
+    assert_lost_reports_are_acknowledged(2_100);
+}
+
+/// Known issue: `journal/bug-budget-resends-prolong-gateway-wait.md`.
+#[test]
+#[should_panic(expected = "reports are still unacknowledged")]
+fn awaited_reports_keep_the_deadline_after_a_loss_that_the_client_cannot_see() {
+    assert_lost_reports_are_acknowledged(1_000);
+}
