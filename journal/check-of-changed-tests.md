@@ -84,3 +84,16 @@ Two model testers read these changes, which they had not written:
 | `idle_dispatcher_probes_before_*` (`43a7cc2`) | As strict, and it shows the resend. |
 | `resent_input_gets_its_original_answer_*` (`0ecf716`) | The same assertions, but narrower: it no longer executes one failed open twice. |
 | The tests of recovery, audit queries, the archive and changes (`b18d5fb` to `e4825d6`) | As strict. The edits extract functions, or add fields and arguments. |
+
+Four more model testers read the changes from `01c0a8f` to `3c27f0f`, which they had not written. They did not run the tests.
+
+| Test | Verdict |
+|---|---|
+| `lift_that_waits_for_a_stalled_probe_passes_no_later_fence` | It now checks only the header. It is as strict together with the new tests of execution and of the console. |
+| `a_repeated_stop_completes_its_area_after_a_change` | It retried its `lift` after any failure. It now does so only after status 4. |
+| `a_stop_covers_track_that_one_change_removed_and_another_restored`, `console_hides_partly_imposed` | The same assertions, with distinct identifiers, because rule 24 fences a reused one for 2 s |
+| The Rust checker's rule 24 | Stricter on a missed fence. **Weaker** on a needless one: it accepts that for any command with a wait that names a reused identifier. |
+| `command_from_before_the_upgrade_*`, `one_track_does_not_determine_*`, one case of `bad_frame_closes_only_its_own_connection` | They required the faulty behaviour. Their replacements require the corrected one. |
+| `random_edits_retire_exactly_the_changed_blocks` | **Weaker:** its layouts without an origin now get one, because the fit is removed. |
+| `names_with_invisible_characters_are_refused_unless_stored` | **Weaker:** loading JSON no longer refuses them. New tests require the refusal from `init`, `dev`, `layout check` and `change prepare`. |
+| Two former expected failures, and the tests of recovery and audit | As strict or stricter |

@@ -288,15 +288,15 @@ causes from their logs, and a model traced those that fitted none or fitted badl
 | [Exclusion](bug-excluded-sets-delay-device-with-three-replicas.md) | 40015360 |
 | [A defect of the `recovery` check](bug-recovery-check-lacks-unpublished-key.md), now fixed | 1040000020, 1040019952 |
 
-## Campaign on commit 2f1c6e3
+## Campaign of 100,000 seeds
 
-[The manual](../docs/simulation.md#results) has the totals. 100,000 seeds were planned, and half ran in the time available. A script recognized the rejoins.
+[The manual](../docs/simulation.md#results) has the totals. A script recognized the rejoins.
 A model assigned the other misses by their faults and by the replicas' ticks and heights, without tracing messages.
 
 | Cause | Seeds |
 |---|---|
-| Rejoin | 60004606, 60010816, 60022879, 1060002993, 1060006232, 1060009445, 1060013699, 1060014082, 1060015967, 1060016777, 1060018695, 1060020534, 1060023887 |
-| Orderings | 60000830, 60010558, 1060008207, 1060016461, 1060019004 |
-| Unpublished key | 1060005666 |
+| Rejoin | 60004606, 60010816, 60022879, 1060002993, 1060006232, 1060009445, 1060013699, 1060014082, 1060015967, 1060016777, 1060018695, 1060020534, 1060023887, 60044689, 60045365, 1060026025, 1060031539, 1060032354, 1060033217, 1060033494, 1060038925, 1060042092, 1060042484, 1060043901, 1060047848, 1060047901, 1060049676 |
+| Orderings | 60000830, 60010558, 1060008207, 1060016461, 1060019004, 60037954, 1060035863, 1060043129, 1060044339; 60029634, in which the outage's open ticks took 1.1 s; 1060037881, in which only the client had restarted |
+| Unpublished key | 1060005666, 1060030247, 1060045164 |
 | Fetch | 60013515, in which the lagging replica had not restarted |
-| Backlog | 60024630 |
+| Backlog | 60024630, 60035099 |
