@@ -602,3 +602,26 @@ fn a_key_stays_replaced_if_a_later_discarded_epoch_repeats_its_installation() {
     ];
     assert_eq!(histories.recover_key(&links.concat(), 1), Some(1));
 }
+
+/// Known issue: `journal/bug-renumbered-repetition-revives-key.md`.
+#[test]
+#[should_panic(expected = "a replaced key must not stay valid")]
+fn a_key_stays_replaced_if_its_repetition_has_a_higher_number() {
+    let histories = KeyHistories::create();
+    let mut last_links = histories.create_links(3, 0, &[0, 0, 0]);
+    for link in &mut last_links[..2] {
+        link.amendment.replica = None;
+    }
+    let links = [
+        histories.create_links(1, 0, &[0]),
+        histories.create_links(2, 1, &[1]),
+        last_links,
+    ]
+    .concat();
+    let (changes, _) = list_repeatable_changes(&histories.chain, links.iter());
+    assert_eq!(
+        changes.last(),
+        histories.amendments[1].replica.as_ref(),
+        "a replaced key must not stay valid"
+    );
+}
