@@ -1,8 +1,9 @@
 """After a recovery that lost its passage or permit, a train inside the block stays on sight.
 
 Trigger: a passage admits train 0 to occupied B2, and a permit admits train 2 to B6, whose sensor
-has failed. The recovery loses both commands. The operator gives new passages only if the recovery
-steps in docs/operations.md mention `permit-passage`. Needs `--source`.
+has failed. Train 1 enters occupied B4 by a passage. The recovery loses these commands, and the
+grant of B4. The operator gives new passages only if docs/operations.md mentions `permit-passage`,
+and has train 1 deregister before or after that, in the manual's order. Needs `--source`.
 """
 
 from devices_support import DISTURBED, OCCUPIED, SensorGateway, confirm_command, request_path
@@ -13,41 +14,55 @@ from support import Cluster, require, run_case
 import vumara
 
 CLEAR = vumara.SensorState.CLEAR
-PATHS = {0: [2, 4], 2: [10, 12]}
+PATHS = {0: [2, 4], 1: [6], 2: [10, 12]}
 TIMEOUT_S = 90
 
 
 def run_old_epoch(cluster, states):
     with SensorGateway(cluster.directory, states) as gateway, cluster.connect_client() as client:
+        trains = [client.add_train(index) for index in PATHS]
         for index, path in PATHS.items():
-            train = client.add_train(index)
-            request_path(client, train, path, TIMEOUT_S)
-        stop_observer_at_height(cluster, train.certificate.answer.height)
+            request_path(client, trains[index], path, TIMEOUT_S)
+        stop_observer_at_height(cluster, trains[2].certificate.answer.height)
         states.update({2: OCCUPIED, 6: DISTURBED})
         gateway.wait_for_acknowledgements()
         confirm_command(cluster, "permit-passage", 0, "--speed-kmh=20", "B2")
         confirm_command(cluster, "permit-on-sight", 2, "B6")
+        confirm_command(cluster, "permit-passage", 1, "--speed-kmh=20", "B4")
+        request_path(client, trains[1], [6, 8], TIMEOUT_S)
+
+
+def follow_manual(cluster, manual, client, misplaced_train):
+    steps = [step for step in ("deregister", "`permit-passage`") if step in manual]
+    for step in sorted(steps, key=manual.index):
+        if step == "deregister":
+            misplaced_train.send_move([])
+            client.wait_for_answers(misplaced_train, timeout_s=TIMEOUT_S)
+        else:
+            for index, block in enumerate(("B2", "B4", "B6")):
+                confirm_command(cluster, "permit-passage", index, "--speed-kmh=20", block)
 
 
 def check_trains_stay_on_sight(arguments):
     assert arguments.source, "--source is required"
+    manual = (arguments.source / "docs" / "operations.md").read_text()
     with Cluster(arguments) as cluster:
         cluster.start_observer()
         cluster.start_replicas()
-        states = {1: OCCUPIED, 2: CLEAR, 5: OCCUPIED, 6: CLEAR}
+        states = {1: OCCUPIED, 2: CLEAR, 3: OCCUPIED, 4: OCCUPIED, 5: OCCUPIED, 6: CLEAR}
         run_old_epoch(cluster, states)
         recover_from_audit_log(cluster)
-        if "`permit-passage`" in (arguments.source / "docs" / "operations.md").read_text():
-            for index, block in ((0, "B2"), (2, "B6")):
-                confirm_command(cluster, "permit-passage", index, "--speed-kmh=20", block)
-        for owner in (0, 1):
-            apply_command(cluster, "lift", 4_000_000_002 + owner, dispatcher=owner)
         with SensorGateway(cluster.directory, states), cluster.connect_client() as client:
-            for index, path in PATHS.items():
-                train = client.add_train(index)
-                request_path(client, train, path[1:], TIMEOUT_S)
-                (block,) = train.get_permitted_path(path[1:])
-                require(block.is_on_sight, f"train={index} may run at line speed: {block}")
+            trains = [client.add_train(index) for index in PATHS]
+            follow_manual(cluster, manual, client, trains[1])
+            trains[1].send_registration([8])
+            client.wait_for_answers(trains[1], timeout_s=TIMEOUT_S)
+            for owner in (0, 1):
+                apply_command(cluster, "lift", 4_000_000_002 + owner, dispatcher=owner)
+            for train, segment in zip(trains, (4, 8, 12), strict=True):
+                request_path(client, train, [segment], TIMEOUT_S)
+                (block,) = train.get_permitted_path([segment])
+                require(block.is_on_sight, f"a train may run at line speed: {block}")
 
 
 run_case(check_trains_stay_on_sight)
