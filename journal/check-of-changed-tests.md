@@ -1,7 +1,7 @@
 # A check of the tests that changed since 8392d80
 
 A model that wrote none of these changes read every removed line of the tests, scenarios, oracles, fuzz targets and conformance vectors, and compared the
-lists of test names. It left out its own changes, to rule 23, the history checkers and [the harness's crashes](bug-harness-crash-races-rejoin.md). [An earlier check](bug-loosened-fault-tests.md) covers the changes before that commit. Edits that only follow a renamed function or a
+lists of test names. It left out its own changes, to rule 23, the history checkers and [the harness's crashes](bugs/bug-harness-crash-races-rejoin.md). [An earlier check](bugs/bug-loosened-fault-tests.md) covers the changes before that commit. Edits that only follow a renamed function or a
 new format version are left out.
 
 ## Weaker, and now restored
@@ -38,7 +38,7 @@ new format version are left out.
 
 - `every_implementation_replays_the_answers_that_the_train_received` queries by height if a query by time is refused. It does so only if the log proves a stall or a
   disputed time, for which that refusal is now the documented answer.
-- `backlog_drains_requests_first_*` and `requests_keep_the_deadline_while_the_links_are_overloaded`, as [recorded](bug-loosened-fault-tests.md).
+- `backlog_drains_requests_first_*` and `requests_keep_the_deadline_while_the_links_are_overloaded`, as [recorded](bugs/bug-loosened-fault-tests.md).
 - A critical `VumaraReplicaEquivocated` needs 3 replicas in `deploy/alerts_test.yml`, because the alert has changed. The test covers the warning for fewer.
 
 ## Testers' scripts that no longer reach their trigger
@@ -69,7 +69,7 @@ As that check proposed, `repaired_liars_resume_when_two_others_stop` now has the
 A third model read these changes that it had not written:
 
 - **`waits_that_time_out_delay_*`** (`92ea799`) need 3 timeouts instead of 1, as the client now does. They still require the delay of one interval.
-- **The tester's script for [a proven change](bug-recover-ignores-proven-changes.md)** recovers from 2 intact disks, which is now refused anyway. Its adapted copy requires
+- **The tester's script for [a proven change](bugs/bug-recover-ignores-proven-changes.md)** recovers from 2 intact disks, which is now refused anyway. Its adapted copy requires
   a refusal that names the change, and its control passes `--accept-data-loss`. The controls for a truncated audit log and a damaged `changes.bin` need that option for the same reason, and hold with it.
 - **The simulator's `recovery` check** (`c73dca1`) is stricter: it takes keys only from the recovering disks, and still compares every certified answer.
 - **The closure tests** (`5e84e88`) report only after the observer's first frame, and **the manual's change** (`9405b70`) uses the test's train index. No assertion changed.

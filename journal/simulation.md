@@ -280,13 +280,13 @@ causes from their logs, and a model traced those that fitted none or fitted badl
 | Rejoin | 40005765, 40006146, 40010193, 40011368, 40015614, 40019774, 1040001144, 1040003393, 1040003893, 1040005081, 1040005998, 1040006079, 1040011875, 1040012404, 1040012895, 1040014803, 1040015489, 1040016250 |
 | Orderings | 40004134, 40011501, 40012252, 40012806, 40018442, 40019077, 1040005739, 1040015574 |
 | Backlog | 1040002270, 1040008335 |
-| [Resend budget](bug-unmatched-report-waits-for-next-report.md) | 40019913; 1040019124 has the same symptoms, but its listings were not traced |
-| [Unpublished key](bug-unpublished-key-delays-device-with-three-replicas.md) | 1040019677 |
-| [Replay](bug-slow-replay-misses-deadline.md) | 1040017941 |
-| [Probe](bug-failed-open-lost-on-open-connection.md) | 1040011491 |
-| [Fetch](bug-batch-fetch-waits-after-loss.md) | 40007365 |
-| [Exclusion](bug-excluded-sets-delay-device-with-three-replicas.md) | 40015360 |
-| [A defect of the `recovery` check](bug-recovery-check-lacks-unpublished-key.md), now fixed | 1040000020, 1040019952 |
+| [Resend budget](bugs/bug-unmatched-report-waits-for-next-report.md) | 40019913; 1040019124 has the same symptoms, but its listings were not traced |
+| [Unpublished key](bugs/bug-unpublished-key-delays-device-with-three-replicas.md) | 1040019677 |
+| [Replay](bugs/bug-slow-replay-misses-deadline.md) | 1040017941 |
+| [Probe](bugs/bug-failed-open-lost-on-open-connection.md) | 1040011491 |
+| [Fetch](bugs/bug-batch-fetch-waits-after-loss.md) | 40007365 |
+| [Exclusion](bugs/bug-excluded-sets-delay-device-with-three-replicas.md) | 40015360 |
+| [A defect of the `recovery` check](bugs/bug-recovery-check-lacks-unpublished-key.md), now fixed | 1040000020, 1040019952 |
 
 ## Campaign of 100,000 seeds
 

@@ -175,7 +175,7 @@ mod tests {
         }
     }
 
-    /// Known issue: `journal/bug-outage-ends-warm-up.md`.
+    /// Known issue: `journal/bugs/bug-outage-ends-warm-up.md`.
     #[test]
     #[should_panic(expected = "no sensor could report during the outage")]
     fn second_of_two_equal_outages_restarts_the_warm_up() {

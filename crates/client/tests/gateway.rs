@@ -256,7 +256,7 @@ fn acknowledged_resends_of_the_budget_do_not_postpone_the_other_reports() {
     assert_lost_reports_are_acknowledged(2_100);
 }
 
-/// Known issue: `journal/bug-budget-resends-prolong-gateway-wait.md`.
+/// Known issue: `journal/bugs/bug-budget-resends-prolong-gateway-wait.md`.
 #[test]
 #[should_panic(expected = "reports are still unacknowledged")]
 fn awaited_reports_keep_the_deadline_after_a_loss_that_the_client_cannot_see() {

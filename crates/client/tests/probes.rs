@@ -266,7 +266,7 @@ fn idle_probe_is_resent_on_a_new_connection_until_it_is_answered() {
     }
 }
 
-/// Known issue: `journal/bug-staggered-heal-loses-idle-probe.md`.
+/// Known issue: `journal/bugs/bug-staggered-heal-loses-idle-probe.md`.
 #[test]
 #[should_panic(expected = "3 replicas must get the probe together")]
 fn idle_probe_reaches_3_replicas_together_after_a_connection_returns() {

@@ -358,7 +358,7 @@ fn random_edits_retire_exactly_the_changed_blocks() {
     }
 }
 
-/// Known issue: `journal/bug-outdated-origin-moves-stop.md`.
+/// Known issue: `journal/bugs/bug-outdated-origin-moves-stop.md`.
 #[test]
 #[should_panic(expected = "an edited source must not supply the origin")]
 fn an_edited_source_supplies_no_origin_if_the_moved_track_has_most_blocks() {

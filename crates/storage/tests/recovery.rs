@@ -264,7 +264,7 @@ fn zeros_in_a_log_of_version_2_are_repaired_only_in_its_last_write() {
     }
 }
 
-/// Known issue: `journal/bug-zeroed-end-of-earlier-log.md`.
+/// Known issue: `journal/bugs/bug-zeroed-end-of-earlier-log.md`.
 #[test]
 #[should_panic(expected = "a log that lost a synced write must not count as intact")]
 fn a_zeroed_end_of_a_log_of_version_2_is_corruption() {

@@ -538,7 +538,7 @@ fn command_from_before_the_upgrade_applies_to_no_object_from_after_it() {
     assert_ne!(machine.send_command(1, &create_lift(40), u64::MAX), FENCED);
 }
 
-/// Known issue: `journal/bug-unrecorded-deletion-leaves-no-fence.md`.
+/// Known issue: `journal/bugs/bug-unrecorded-deletion-leaves-no-fence.md`.
 #[test]
 #[should_panic(expected = "the lift must not apply to a restriction that follows its call")]
 fn lift_of_a_restriction_that_a_recovery_lost_applies_to_no_later_one() {

@@ -338,7 +338,7 @@ fn a_discarded_epoch_lacks_no_batches_of_its_predecessor() {
     assert!(chain.verify_log().unwrap().missing_end.is_some());
 }
 
-/// Known issue: `journal/bug-slow-clocks-hide-missing-end.md`.
+/// Known issue: `journal/bugs/bug-slow-clocks-hide-missing-end.md`.
 #[test]
 #[should_panic(expected = "kept batches are not reported")]
 fn slow_clocks_hide_no_kept_batches_without_recorded_ancestors() {

@@ -126,7 +126,7 @@ fn check_recovery_near_capacity(peak_factor: u64) {
     assert!(wait_us <= SECOND, "after the peak, wait_us={wait_us}");
 }
 
-/// See `journal/bug-overload-persists-near-capacity.md`.
+/// See `journal/bugs/bug-overload-persists-near-capacity.md`.
 #[test]
 #[should_panic(expected = "the overload persists")]
 fn load_near_the_capacity_keeps_the_deadline_after_an_overload() {

@@ -603,7 +603,7 @@ fn a_key_stays_replaced_if_a_later_discarded_epoch_repeats_its_installation() {
     assert_eq!(histories.recover_key(&links.concat(), 1), Some(1));
 }
 
-/// Known issue: `journal/bug-renumbered-repetition-revives-key.md`.
+/// Known issue: `journal/bugs/bug-renumbered-repetition-revives-key.md`.
 #[test]
 #[should_panic(expected = "a replaced key must not stay valid")]
 fn a_key_stays_replaced_if_its_repetition_has_a_higher_number() {

@@ -12,7 +12,7 @@
 | Subject | Resolution |
 |---|---|
 | Known misses | The README's known issues and the results in `guarantees.md` list them. |
-| Leaders, disconnection, a `Clear` that waits | `performance.md` described a removed protocol. Those figures are in [figures-0.1.0.md](figures-0.1.0.md). |
+| Leaders, disconnection, a `Clear` that waits | `performance.md` described a removed protocol. Those figures are in [figures-0.1.0.md](../figures-0.1.0.md). |
 | Hosts without a key | They can delay new connections, and more only with a forged peer address. `guarantees.md` says both. |
 | How long a repaired replica counts | One definition, in the assumptions of `guarantees.md` |
 | Timing | Safety needs no bound on delays, and does need monotonic clocks. |
@@ -38,7 +38,7 @@
 | Keys that accumulate for an offline device | [Known issue](bug-offline-device-trusts-replaced-keys.md) |
 | An old disk that no peer exposes | [Known issue](bug-old-disk-votes-twice.md) |
 | A third lost vote history | [Known issue](bug-third-lost-vote-history.md) |
-| Missed deadlines | Most causes are [fixed](deadline-tail.md). The README lists the rest. |
+| Missed deadlines | Most causes are [fixed](../deadline-tail.md). The README lists the rest. |
 | Sensors, clocks, one dispatcher, secrets, flushes | Kept. Replicas cannot vote on what they all receive from one source. |
 | Removals, lapses and passages | Kept. A removal waits until the permission has lapsed, and each of the two commands needs two dispatchers. |
 | Flanks and overlaps | Outside the requirements |

@@ -4,7 +4,7 @@
 - **Symptom:** With 7 correct, connected replicas, of which 3 had been emptied or repaired before any of them had rejoined, no request was answered.
 - **Cause:** Such a replica votes only after a tick that 5 others decide, and only 4 are left.
 - **Fix:** **The halt remains, because no safe way out exists.** A repaired liar whose lie a peer proves no longer counts
-  ([restart-time.md](restart-time.md)). `vumara status` now names the cause and the procedure.
+  ([restart-time.md](../restart-time.md)). `vumara status` now names the cause and the procedure.
 - **Test:** `status_names_the_cause_of_a_halt_by_3_emptied_disks_and_recover_loses_nothing` in `cli/tests/recover.rs`.
 - **Cost:** None.
 

@@ -3,7 +3,7 @@
 - **Found by:** A model's review of [rule 23](bug-earlier-client-retakes-session.md).
 - **Symptom:** A train's second process released a block. About 23 s after its open, another train was granted it. The first process starts to brake only
   when its permission lapses, after up to 20 s, and may stop in any block that it relied on.
-- **Cause:** The rule was a lease of one permission lifetime, which [grant-validity.md](grant-validity.md) rejects for this reason. Its end was also fixed at the open,
+- **Cause:** The rule was a lease of one permission lifetime, which [grant-validity.md](../grant-validity.md) rejects for this reason. Its end was also fixed at the open,
   although a client of 8392d80 applies a raised lifetime to its running permission.
 - **Fix:** The block is withheld for `removal_wait_ms`, the time after which a removal takes the train to stand. The state keeps the start, so a later change of the wait applies.
   The implementations and the monitor know no sessions, so only execution and both history checkers change.

@@ -3,7 +3,7 @@
 - **Found by:** A model's code review.
 - **Symptom:** In a unit test, replica 0 decided a ballot that its peers could reject, from the votes of 2 pairs of liars 60 s apart.
 - **Cause:** A verified statement never expires, because it is evidence that peers and logs pass on.
-- **Fix:** The statements stay undated, and applying a tick needs [dated reports](../docs/design.md#recovery) of 5 replicas: either the tick's liars
+- **Fix:** The statements stay undated, and applying a tick needs [dated reports](../../docs/design.md#recovery) of 5 replicas: either the tick's liars
   all still count as faulty, or a correct replica has applied the same sets. It does not matter who collected the statements.
 - **Test:** `statements_of_successive_liars_decide_no_split_ballot` and the two after it in `consensus/src/node/confirmation_tests.rs`. It now asserts on
   the applied tick, and also tries false and delayed reports.

@@ -10,4 +10,4 @@
 - **What would reduce it** is three more implementations of the shared crates, by independent authors. That was not attempted. Four by one model would
   share its misreadings, and each would add its own defects to the 2 tolerated faults.
 - **Test:** `history_checker_reports_wrong_replies_of_three_replicas` in the simulator shows 3 identical wrong replies being certified.
-- **Cost:** None. The README's limits and [Diversity](../docs/diversity.md#what-is-shared) state it.
+- **Cost:** None. The README's limits and [Diversity](../../docs/diversity.md#what-is-shared) state it.

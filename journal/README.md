@@ -1,0 +1,82 @@
+# Journal
+
+Each entry records one design decision: the problem, the options tried, their numbers, and what failed. An entry describes the code of its day;
+[the manual](../README.md) describes the present. Entries marked † were written, wholly or mostly, for the leader-based ordering protocol of 0.1.0.
+
+[`bugs/`](bugs/) has one entry for each bug.
+
+## Ordering
+
+- [parallel-sets](parallel-sets.md): why every replica proposes a set, and there is no leader.
+- [ordering-candidate-a](ordering-candidate-a.md): the leader-based design that lost to parallel sets.
+- [agreement](agreement.md) †: how the first protocol ordered inputs with a leader.
+- [input-voting](input-voting.md) †: how replicas know that an input came from its device.
+- [signatures](signatures.md) †: the cost of signing and verifying, and the choice of scheme.
+- [peer-transport](peer-transport.md): why peer links use QUIC.
+- [unlanded-ordering-fixes](unlanded-ordering-fixes.md): which fixes were taken from a refused submission.
+
+## Rules and layout
+
+- [grant-validity](grant-validity.md): when a grant's validity starts and ends.
+- [real-time](real-time.md): why report age and the removal wait do not use batch time.
+- [degraded-working](degraded-working.md): failed sensors, rescue, coupling and handover.
+- [rules-of-stored-batches](rules-of-stored-batches.md): how corrected rules begin while stored batches replay unchanged.
+- [diversity](diversity.md): why there are four implementations of the rules.
+- [layout-model](layout-model.md): how track is modelled and stored.
+
+## Devices
+
+- [client](client.md): one library for a single train and for a large gateway.
+- [output-voting](output-voting.md): how each replica answers every input cheaply.
+- [gateway-frames](gateway-frames.md): fewer bytes per input for gateways.
+- [radio](radio.md): slow links, outages and overload at the device.
+- [outside-client](outside-client.md): a client built from the protocol documents, and SUMO as a check.
+
+## Storage, recovery and changes
+
+- [storage](storage.md): how a torn write is told from corruption.
+- [restart-time](restart-time.md): what delays a restarted replica's participation.
+- [repaired-replicas](repaired-replicas.md) †: the waits that followed a repair or a site's return.
+- [disaster-recovery](disaster-recovery.md) †: recovery after 3 or more logs are lost.
+- [reconfiguration](reconfiguration.md): changes of layout, roster, parameters and keys in a running cluster.
+
+## Operation and audit
+
+- [observer](observer.md): an audit log that public keys alone can verify.
+- [audit-completeness](audit-completeness.md): how the audit log survives restarts and retention.
+
+## Performance and overload
+
+- [overload](overload.md): what a cluster sheds above its capacity.
+- [slow-execution](slow-execution.md): a correct replica that executes slowly.
+- [slow-disks](slow-disks.md) †: disks with few operations per second.
+- [deadline-tail](deadline-tail.md): the simulator's seeds that missed the deadline.
+- [longest-wait](longest-wait.md) †: the faults that exceeded 1 s.
+- [latency](latency.md) †: where the latency goes at 1x.
+- [ordering-cost](ordering-cost.md) †: the CPU cost of ordering.
+- [throughput](throughput.md) †: the CPU cost of an input outside ordering.
+- [server-threads](server-threads.md) †: TCP peer links and the threads that serve devices.
+- [separate-machines](separate-machines.md) †: packet loss and returning sites on real networks.
+
+## Testing
+
+- [simulation](simulation.md) †: deterministic simulation of a cluster.
+- [model-check](model-check.md) †: the model check and the fuzz targets.
+- [harness](harness.md): fault injection into real processes.
+- [byzantine-faults](byzantine-faults.md) †: the behaviours of a lying replica.
+- [history-checker](history-checker.md): finding broken promises from what clients saw.
+- [load-generator](load-generator.md): offering 50x load without hiding delay.
+- [deadlock-free-routes](deadlock-free-routes.md): routes for simulated trains that conflict and never deadlock.
+- [final-check](final-check.md): an independent check of parallel sets.
+- [check-of-changed-tests](check-of-changed-tests.md): an independent check of the tests that changed since 8392d80.
+- [compiler-defect](compiler-defect.md): a wrong count that only release builds showed.
+
+## Measurements
+
+- [baseline](baseline.md) †: the first commit that did the whole job.
+- [recovery-runs](recovery-runs.md) †: the first runs of the recovery and overload scenarios.
+- [other-measurements](other-measurements.md) †: BFT-SMaRt's peak, and the commands outside the request path.
+- [figures-0.1.0](figures-0.1.0.md) †: the figures of 0.1.0.
+- [figures-parallel-sets](figures-parallel-sets.md): every run behind the first figures of parallel sets.
+- [figures-earlier-build](figures-earlier-build.md): the manual's figures of an earlier build.
+- [load-on-one-machine](load-on-one-machine.md): the highest load on one machine, and what limits it.
