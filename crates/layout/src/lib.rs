@@ -34,6 +34,7 @@ mod model;
 mod names;
 mod origin;
 mod replacement;
+mod succession;
 mod summary;
 mod text;
 
@@ -49,5 +50,6 @@ pub use mapping::LayoutMapping;
 pub use model::{Layout, Point, Route};
 pub use origin::Coordinate;
 pub use replacement::{ChangeGroups, Replacement, list_removed_blocks, list_successors};
+pub use succession::Succession;
 pub use summary::LayoutSummary;
 pub use text::{escape_invisible, is_invisible, normalize_name, sanitize_name};
