@@ -6,7 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::format::{BUFFER_BYTES, MAX_VERSION};
 use crate::origin::Origin;
-use crate::{BlockId, FormatError, Layout, LayoutBuilder, LayoutError, Point, Route};
+use crate::{
+    BlockDetails, BlockId, Border, FormatError, Layout, LayoutBuilder, LayoutError, Point, Route,
+};
 
 /// The first bytes of the binary form.
 pub const BINARY_MAGIC: &[u8; 8] = b"VUMARALY";
@@ -61,9 +63,10 @@ impl Layout {
     }
 
     fn write_body(&self, mut writer: impl Write) -> io::Result<()> {
+        let version = self.format_version();
         (
             BINARY_MAGIC,
-            self.format_version(),
+            version,
             &self.positions_dm,
             self.block_count(),
         )
@@ -85,11 +88,20 @@ impl Layout {
         for route in &self.routes {
             (&route.name, &route.segments).serialize(&mut writer)?;
         }
-        if self.format_version() >= 2 {
+        if version >= 2 {
             self.station_names.serialize(&mut writer)?;
+        }
+        if version >= 4 {
+            self.origin.is_some().serialize(&mut writer)?;
         }
         if let Some(origin) = self.origin {
             (origin, &self.schematic_boundaries).serialize(&mut writer)?;
+        }
+        if version >= 4 {
+            self.borders.serialize(&mut writer)?;
+            for block in self.blocks() {
+                self.block_details(block).serialize(&mut writer)?;
+            }
         }
         writer.flush()
     }
@@ -110,8 +122,7 @@ pub(crate) fn decode_binary(bytes: &[u8]) -> Result<Layout, FormatError> {
     }
     let mut builder = LayoutBuilder::with_capacity(bytes.len() as u64 / TYPICAL_BYTES_PER_BLOCK);
     for _ in 0..read_value::<u32>(reader)? {
-        let [x_m, y_m] = read_value::<[i32; 2]>(reader)?.map(|value_dm| f64::from(value_dm) / 10.0);
-        builder.add_boundary(Point { x_m, y_m })?;
+        builder.add_boundary(Point::from_dm(read_value(reader)?))?;
     }
     for _ in 0..read_value::<u32>(reader)? {
         let (name, length_m, is_platform, links): (String, u32, bool, Vec<(u32, u32)>) =
@@ -132,22 +143,23 @@ pub(crate) fn decode_binary(bytes: &[u8]) -> Result<Layout, FormatError> {
     }
     if version >= 2 {
         for (block, name) in read_value::<Vec<(BlockId, String)>>(reader)? {
-            if !builder.layout.contains_block(block) {
-                let reason = format!("must be less than block_count={}", builder.block_count());
-                return Err(LayoutError::new("stations.block", block.0, reason).into());
-            }
+            builder.check_block_id("stations.block", block)?;
             builder.set_station(block, &name)?;
         }
     }
-    if version >= 3 {
+    if version == 3 || (version >= 4 && read_value(reader)?) {
         builder.set_origin(read_value::<Origin>(reader)?.to_coordinate())?;
-        let boundary_count = builder.layout.boundary_count();
         for number in read_value::<Vec<u32>>(reader)? {
-            if number >= boundary_count {
-                let reason = format!("must be less than boundary_count={boundary_count}");
-                return Err(LayoutError::new("schematic_boundaries", number, reason).into());
-            }
+            builder.check_boundary_number("schematic_boundaries", number)?;
             builder.mark_schematic(number);
+        }
+    }
+    if version >= 4 {
+        for (number, border) in read_value::<Vec<(u32, Border)>>(reader)? {
+            builder.set_border(number, border)?;
+        }
+        for block in builder.layout.blocks() {
+            builder.set_details(block, read_value::<BlockDetails>(reader)?)?;
         }
     }
     if !reader.is_empty() {
@@ -157,7 +169,8 @@ pub(crate) fn decode_binary(bytes: &[u8]) -> Result<Layout, FormatError> {
     if version == 1 {
         layout.digest = (*digest).into();
     } else if layout.digest() != *digest {
-        let reason = "needs stations in Unicode NFC, ascending lists, and in version 2 a station";
+        let reason =
+            "needs names in Unicode NFC, ascending lists, and data that no lower version can hold";
         return Err(LayoutError::new("version", version, reason).into());
     }
     Ok(layout)

@@ -49,15 +49,7 @@ impl LayoutBuilder {
     /// Adds a boundary and returns its number.
     pub fn add_boundary(&mut self, position: Point) -> Result<u32, LayoutError> {
         let number = self.layout.boundary_count();
-        let convert = |field: &str, value_m: f64| {
-            if value_m.abs() <= MAX_COORDINATE_M {
-                return Ok((value_m * 10.0).round() as i32);
-            }
-            let reason = format!("must be between -{MAX_COORDINATE_M} and {MAX_COORDINATE_M}");
-            let field = format!("boundaries[{number}].{field}");
-            Err(LayoutError::new(field, value_m, reason))
-        };
-        let position_dm = [convert("x_m", position.x_m)?, convert("y_m", position.y_m)?];
+        let position_dm = convert_position(position, format_args!("boundaries[{number}]"))?;
         self.layout.positions_dm.push(position_dm);
         self.layout.entered_blocks.extend([NO_BLOCK; 2]);
         Ok(number)
@@ -110,11 +102,8 @@ impl LayoutBuilder {
 
     /// Assigns `block`, which was added before, to the station `name`.
     pub fn set_station(&mut self, block: BlockId, name: &str) -> Result<(), LayoutError> {
-        let name = normalize_name(name);
-        let create_field = || format!("blocks[{block}].station");
-        check_name(&name, create_field)?;
-        check_visible(&name, create_field)?;
-        self.layout.station_names.insert(block, name.into_owned());
+        let name = parse_label(name, || format!("blocks[{block}].station"))?;
+        self.layout.station_names.insert(block, name);
         Ok(())
     }
 
@@ -170,6 +159,29 @@ impl LayoutBuilder {
         SegmentId(self.layout.segment_count())
     }
 
+    /// Refuses a boundary `number` from a file, in `field`, that was not added.
+    pub(crate) fn check_boundary_number(
+        &self,
+        field: &str,
+        number: u32,
+    ) -> Result<(), LayoutError> {
+        let boundary_count = self.layout.boundary_count();
+        if number >= boundary_count {
+            let reason = format!("must be less than boundary_count={boundary_count}");
+            return Err(LayoutError::new(field, number, reason));
+        }
+        Ok(())
+    }
+
+    /// Refuses a `block` from a file, in `field`, that was not added.
+    pub(crate) fn check_block_id(&self, field: &str, block: BlockId) -> Result<(), LayoutError> {
+        if !self.layout.contains_block(block) {
+            let reason = format!("must be less than block_count={}", self.block_count());
+            return Err(LayoutError::new(field, block.0, reason));
+        }
+        Ok(())
+    }
+
     fn add_link(&mut self, block: BlockId, from: u32, to: u32) -> Result<(), String> {
         if from == to {
             return Err("a link must join two different boundaries".into());
@@ -222,8 +234,34 @@ impl LayoutBuilder {
             return Err(LayoutError::new("blocks.length", 0, "must be at least 1"));
         }
         NameIndex::new(&layout.block_names, "blocks")?;
+        layout.check_borders()?;
         Ok(layout)
     }
+}
+
+/// Rounds `position`, which errors call `field`, to decimetres.
+pub(crate) fn convert_position(
+    position: Point,
+    field: std::fmt::Arguments,
+) -> Result<[i32; 2], LayoutError> {
+    for (axis, value_m) in [("x_m", position.x_m), ("y_m", position.y_m)] {
+        if !(-MAX_COORDINATE_M..=MAX_COORDINATE_M).contains(&value_m) {
+            let reason = format!("must be between -{MAX_COORDINATE_M} and {MAX_COORDINATE_M}");
+            return Err(LayoutError::new(format!("{field}.{axis}"), value_m, reason));
+        }
+    }
+    Ok(position.to_dm())
+}
+
+/// Validates the name of a station, border, switch or position, and returns it in NFC.
+pub(crate) fn parse_label(
+    name: &str,
+    create_field: impl Fn() -> String,
+) -> Result<String, LayoutError> {
+    let name = normalize_name(name);
+    check_name(&name, &create_field)?;
+    check_visible(&name, &create_field)?;
+    Ok(name.into_owned())
 }
 
 fn check_name(name: &str, create_field: impl FnOnce() -> String) -> Result<(), LayoutError> {

@@ -28,6 +28,12 @@ impl LayoutError {
             reason: reason.into(),
         }
     }
+
+    /// Makes the field a member of `parent`.
+    pub(crate) fn prefix_field(mut self, parent: std::fmt::Arguments) -> Self {
+        self.field = format!("{parent}.{}", self.field);
+        self
+    }
 }
 
 /// Bytes that are not a valid layout.

@@ -19,8 +19,10 @@
 
 mod alignment;
 mod binary;
+mod border;
 mod builder;
 mod change;
+mod details;
 mod drawing;
 mod error;
 mod extent;
@@ -39,8 +41,13 @@ mod summary;
 mod text;
 
 pub use binary::BINARY_MAGIC;
+pub use border::Border;
 pub use builder::{LayoutBuilder, MAX_LINKS_PER_BLOCK};
 pub use change::{BlockDefinition, BlockLabels, LayoutChange};
+pub use details::{
+    BlockDetails, LinkDetails, MAX_LINE_SPEED_KMH, MAX_POINTS_PER_CURVE, MAX_POSITIONS_PER_SWITCH,
+    MAX_SWITCHES_PER_BLOCK, Switch, SwitchPosition,
+};
 pub use drawing::{ComparisonBudget, MAX_CHANGE_COMPARISON_COUNT};
 pub use error::{FileError, FormatError, LayoutError};
 pub use generator::{GeneratorConfig, generate_layout};

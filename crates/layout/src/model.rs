@@ -6,7 +6,7 @@ use std::sync::OnceLock;
 use crate::names::NameList;
 use crate::normalize_name;
 use crate::origin::Origin;
-use crate::{BlockId, BoundaryId, SegmentId};
+use crate::{BlockId, Border, BoundaryId, SegmentId, Switch, SwitchPosition};
 
 /// Marks a directed boundary that leads out of the layout.
 pub(crate) const NO_BLOCK: u32 = u32::MAX;
@@ -21,6 +21,17 @@ pub struct Point {
 }
 
 impl Point {
+    /// Converts x and y in decimetres.
+    pub fn from_dm(position_dm: [i32; 2]) -> Self {
+        let [x_m, y_m] = position_dm.map(|value_dm| f64::from(value_dm) / 10.0);
+        Self { x_m, y_m }
+    }
+
+    /// Rounds x and y to decimetres.
+    pub fn to_dm(self) -> [i32; 2] {
+        [self.x_m, self.y_m].map(|value_m| (value_m * 10.0).round() as i32)
+    }
+
     /// The point at `fraction` of the way to `other`.
     pub fn interpolate(self, other: Self, fraction: f64) -> Self {
         Self {
@@ -65,6 +76,14 @@ pub struct Layout {
     pub(crate) origin: Option<Origin>,
     /// The numbers of the boundaries whose positions do not depend on `origin`. Empty without one.
     pub(crate) schematic_boundaries: BTreeSet<u32>,
+    /// By boundary number.
+    pub(crate) borders: BTreeMap<u32, Border>,
+    /// By a link's even segment. No value is empty, here and in the next two maps.
+    pub(crate) curves_dm: BTreeMap<SegmentId, Vec<[i32; 2]>>,
+    pub(crate) switch_positions: BTreeMap<SegmentId, Vec<SwitchPosition>>,
+    pub(crate) switches: BTreeMap<BlockId, Vec<Switch>>,
+    /// Per segment. Segments beyond its end have no line speed.
+    pub(crate) line_speeds_kmh: Vec<Option<u16>>,
     pub(crate) digest: OnceLock<[u8; 32]>,
     pub(crate) blocks_by_name: OnceLock<Vec<BlockId>>,
 }
@@ -210,6 +229,7 @@ impl Layout {
     /// keeps its digest when a later version is added.
     pub(crate) fn format_version(&self) -> u32 {
         match self.origin {
+            _ if self.has_details() || !self.borders.is_empty() => 4,
             Some(_) => 3,
             None if self.station_names.is_empty() => 1,
             None => 2,
@@ -244,13 +264,9 @@ impl Layout {
         mean
     }
 
-    /// The map position of `boundary`. A segment is drawn from its entry to its exit.
+    /// The map position of `boundary`.
     pub fn boundary_position(&self, boundary: BoundaryId) -> Point {
-        let [x_dm, y_dm] = self.positions_dm[boundary.index() / 2];
-        Point {
-            x_m: f64::from(x_dm) / 10.0,
-            y_m: f64::from(y_dm) / 10.0,
-        }
+        Point::from_dm(self.positions_dm[boundary.index() / 2])
     }
 
     /// Finds the block with this name, which is case-sensitive. The first call builds an index.

@@ -1,6 +1,8 @@
 //! Both file forms, and the errors for invalid files.
 
-use vumara_layout::{BINARY_MAGIC, BlockId, GeneratorConfig, Layout, generate_layout};
+use vumara_layout::{
+    BINARY_MAGIC, BlockId, GeneratorConfig, Layout, LinkDetails, SwitchPosition, generate_layout,
+};
 
 const SAMPLE: &str = include_str!("data/passing_loop.json");
 
@@ -87,7 +89,7 @@ fn errors_name_the_file_field_and_value() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("network.json");
     for (original, replacement, expected) in [
-        (r#""version": 1"#, r#""version": 4, "new": 0"#, "version=4:"),
+        (r#""version": 1"#, r#""version": 5, "new": 0"#, "version=5:"),
         ("vumara-layout", "other", r#"format="other":"#),
         (
             r#""length_m": 60"#,
@@ -236,7 +238,63 @@ fn binary_form_from_another_program_is_validated() {
     let encode_stations = |stations: &[(u32, &str)]| encode_binary(2, &["A", "B"], stations);
     let encode_origin =
         |origin: [i32; 2], numbers: &[u32]| encode_binary(3, &["A", "B"], (0u32, origin, numbers));
+    let encode_details = |borders: &[(u32, &str, [u8; 16])], links: &[LinkDetails]| {
+        encode_binary(4, &["A"], (0u32, false, borders, 0u32, links))
+    };
+    let link = LinkDetails::default;
+    let unknown_position = SwitchPosition {
+        switch_index: 0,
+        position_index: 0,
+    };
     for (bytes, expected) in [
+        (encode_details(&[], &[]), "version=4:"),
+        (
+            encode_details(&[(0, "X", [1; 16])], &[link()]),
+            "version=4:",
+        ),
+        (
+            encode_details(&[(1, "X", [1; 16]), (0, "Y", [1; 16])], &[]),
+            "version=4:",
+        ),
+        (
+            encode_details(&[(3, "X", [1; 16])], &[]),
+            "borders.boundary=3:",
+        ),
+        (encode_details(&[(2, "X", [1; 16])], &[]), "block_count=0"),
+        (
+            encode_details(&[], &[link(), link()]),
+            "blocks[0].links.length=2:",
+        ),
+        (
+            encode_details(
+                &[],
+                &[LinkDetails {
+                    line_speeds_kmh: [None, Some(0)],
+                    ..link()
+                }],
+            ),
+            "links[0].line_speeds_kmh=0",
+        ),
+        (
+            encode_details(
+                &[],
+                &[LinkDetails {
+                    curve_dm: vec![[0, i32::MIN]],
+                    ..link()
+                }],
+            ),
+            "links[0].curve[0].y_m=",
+        ),
+        (
+            encode_details(
+                &[],
+                &[LinkDetails {
+                    switch_positions: vec![unknown_position],
+                    ..link()
+                }],
+            ),
+            "no such switch",
+        ),
         (encode_binary(1, &[], ()), "blocks.length=0:"),
         (encode_binary(1, &["A", "A"], ()), r#"blocks[1].name="A":"#),
         (

@@ -2,7 +2,10 @@
 
 use super::{BlockRecord, BoundaryRecord, RouteRecord};
 use crate::names::{NameIndex, NameList};
-use crate::{BoundaryId, Coordinate, Layout, LayoutBuilder, LayoutError, Point, Route, SegmentId};
+use crate::{
+    BlockDetails, BoundaryId, Coordinate, Layout, LayoutBuilder, LayoutError, Point, Route,
+    SegmentId,
+};
 
 /// Call the methods in the order of their declaration.
 pub(super) struct Converter {
@@ -33,10 +36,14 @@ impl Converter {
             x_m,
             y_m,
             schematic,
+            border,
         } = record;
         let number = self.builder.add_boundary(Point { x_m, y_m })?;
         if schematic {
             self.builder.mark_schematic(number);
+        }
+        if let Some(border) = border {
+            self.builder.set_border(number, border)?;
         }
         self.builder.boundary_names.push(&name);
         Ok(())
@@ -50,9 +57,13 @@ impl Converter {
     pub fn add_block(&mut self, record: BlockRecord) -> Result<(), LayoutError> {
         let block_index = self.builder.block_count();
         let mut links = Vec::with_capacity(record.links.len());
-        for (index, [from, to]) in record.links.iter().enumerate() {
+        let mut link_details = Vec::with_capacity(record.links.len());
+        for (index, link) in record.links.iter().enumerate() {
+            let [from, to] = &link.boundaries;
             let field = format_args!("blocks[{block_index}].links[{index}]");
             links.push((self.find_number(from, field)?, self.find_number(to, field)?));
+            let details = link.to_details(&record.switches);
+            link_details.push(details.map_err(|error| error.prefix_field(field))?);
         }
         let length_m = record.length_m.round() as u32;
         let block =
@@ -68,7 +79,11 @@ impl Converter {
         if let Some(station) = &record.station {
             self.builder.set_station(block, station)?;
         }
-        Ok(())
+        let details = BlockDetails {
+            switches: record.switches,
+            links: link_details,
+        };
+        self.builder.set_details(block, details)
     }
 
     pub fn add_route(&mut self, record: RouteRecord) -> Result<(), LayoutError> {

@@ -1,6 +1,7 @@
 //! The JSON form, which users edit.
 
 mod converter;
+mod link;
 mod stream;
 mod writer;
 
@@ -12,7 +13,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::format::MAX_VERSION;
-use crate::{Coordinate, FormatError, Layout, LayoutError};
+use crate::{Border, Coordinate, FormatError, Layout, LayoutError, Switch};
+use link::LinkRecord;
 pub(crate) use stream::stream_json;
 pub(crate) use writer::write_json;
 
@@ -60,6 +62,8 @@ struct BoundaryRecord {
     y_m: f64,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     schematic: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    border: Option<Border>,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -71,7 +75,9 @@ struct BlockRecord {
     platform: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     station: Option<String>,
-    links: Vec<[String; 2]>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    switches: Vec<Switch>,
+    links: Vec<LinkRecord>,
 }
 
 #[derive(Deserialize, Serialize)]

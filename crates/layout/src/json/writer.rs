@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use serde::Serialize;
 
-use super::{BlockRecord, BoundaryRecord, FORMAT_NAME, RouteRecord};
+use super::{BlockRecord, BoundaryRecord, FORMAT_NAME, LinkRecord, RouteRecord};
 use crate::{BoundaryId, Layout, Point};
 
 /// Writes one record per line, so that files can be searched and compared.
@@ -26,18 +26,25 @@ pub(crate) fn write_json(layout: &Layout, mut writer: impl Write) -> io::Result<
             x_m,
             y_m,
             schematic: layout.schematic_boundaries.contains(&number),
+            border: layout.borders.get(&number).cloned(),
         }
     });
     write_array(&mut writer, "boundaries", boundaries)?;
-    let blocks = layout.blocks().map(|block| BlockRecord {
-        name: layout.block_name(block).to_owned(),
-        length_m: layout.block_length_m(block).into(),
-        platform: layout.is_platform(block),
-        station: layout.block_station(block).map(str::to_owned),
-        links: layout
-            .block_links(block)
-            .map(|(from, to)| [from, to].map(format_name))
-            .collect(),
+    let blocks = layout.blocks().map(|block| {
+        let details = layout.block_details(block);
+        let mut link_details = details.links.into_iter();
+        let links = layout.block_links(block).map(|(from, to)| {
+            let link = link_details.next().unwrap_or_default();
+            LinkRecord::new([from, to].map(format_name), &link, &details.switches)
+        });
+        BlockRecord {
+            name: layout.block_name(block).to_owned(),
+            length_m: layout.block_length_m(block).into(),
+            platform: layout.is_platform(block),
+            station: layout.block_station(block).map(str::to_owned),
+            links: links.collect(),
+            switches: details.switches,
+        }
     });
     write_array(&mut writer, "blocks", blocks)?;
     let routes = layout.routes().iter().map(|route| RouteRecord {

@@ -1,0 +1,61 @@
+//! Borders: the track ends at which the track continues in another cluster's layout.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::builder::parse_label;
+use crate::{BoundaryId, Layout, LayoutBuilder, LayoutError};
+
+/// A boundary that the layouts of two areas both name.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, expecting = "an object with name and cluster_id")]
+pub struct Border {
+    /// Unique in a layout, and equal in the neighbouring area's.
+    pub name: String,
+    /// The `cluster_id` of the neighbouring area.
+    #[serde(with = "hex")]
+    pub cluster_id: [u8; 16],
+}
+
+impl Layout {
+    /// The border at `boundary`, in either direction.
+    pub fn boundary_border(&self, boundary: BoundaryId) -> Option<&Border> {
+        self.borders.get(&boundary.number())
+    }
+
+    /// All borders with their boundary numbers, in ascending order. Each adjoins exactly one block.
+    pub fn borders(&self) -> impl ExactSizeIterator<Item = (u32, &Border)> {
+        (self.borders.iter()).map(|(&number, border)| (number, border))
+    }
+
+    pub(crate) fn check_borders(&self) -> Result<(), LayoutError> {
+        let mut numbers_by_name = BTreeMap::new();
+        for (number, Border { name, .. }) in self.borders() {
+            let directions = [2 * number, 2 * number + 1].map(BoundaryId);
+            let blocks = directions.iter().filter_map(|&id| self.entered_block(id));
+            let reason = match (numbers_by_name.insert(name, number), blocks.count()) {
+                (None, 1) => continue,
+                (None, count) => format!("must adjoin 1 block, but adjoins block_count={count}"),
+                (Some(earlier), _) => format!("is also the name of boundaries[{earlier}].border"),
+            };
+            return Err(LayoutError::new(format_name_field(number), name, reason));
+        }
+        Ok(())
+    }
+}
+
+impl LayoutBuilder {
+    /// Makes boundary `number` a border. In the finished layout it must adjoin exactly one block.
+    pub fn set_border(&mut self, number: u32, mut border: Border) -> Result<(), LayoutError> {
+        self.check_boundary_number("borders.boundary", number)?;
+        border.name = parse_label(&border.name, || format_name_field(number))?;
+        self.layout.borders.insert(number, border);
+        Ok(())
+    }
+}
+
+fn format_name_field(number: u32) -> String {
+    format!("boundaries[{number}].border.name")
+}
