@@ -16,7 +16,7 @@ import time
 from urllib.parse import parse_qsl, urlsplit
 
 import pytest
-from local_cluster import TIMEOUT_S, LocalCluster, build_programs
+from local_cluster import TIMEOUT_S, LocalCluster, build_programs, reserve_ports
 from playwright.sync_api import expect, sync_playwright
 
 from vumara import SensorState, commands
@@ -112,7 +112,7 @@ def cluster(tmp_path, layout, parameters):
 
 
 @contextlib.contextmanager
-def run_observer(cluster, address="127.0.0.1:0"):
+def run_observer(cluster, address):
     command = [build_programs()["vumara"], "observer", f"--listen={address}", "--cluster=."]
     with subprocess.Popen(
         command, cwd=cluster.directory, stdout=subprocess.PIPE, text=True
@@ -125,7 +125,9 @@ def run_observer(cluster, address="127.0.0.1:0"):
 
 @pytest.fixture
 def observer(cluster):
-    with run_observer(cluster) as process:
+    """Its port stays reserved, so that a test can restart it at the same address."""
+    (port,), port_lock = reserve_ports(1)
+    with port_lock, run_observer(cluster, f"127.0.0.1:{port}") as process:
         yield process
 
 

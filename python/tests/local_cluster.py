@@ -1,5 +1,6 @@
 """Runs 7 replica processes on loopback."""
 
+import contextlib
 import functools
 import json
 import random
@@ -13,17 +14,18 @@ from vumara import Client, load_cluster, load_device_keys
 REPOSITORY = Path(__file__).parents[2]
 TIMEOUT_S = 120
 PORTS_PER_REPLICA = 4
-
-
-def build_programs() -> dict[str, str]:
-    """Build `vumara` and `vumara-harness`, and return their paths by name."""
-    return build_targets("--package=vumara-cli", "--package=vumara-harness")
+# Each locks the ports up to the next one. All are below the product's defaults, the launcher's
+# range, and the ephemeral range, from which an outgoing connection could take a port.
+LOCK_PORTS = range(2_100, 7_000, 32)
 
 
 @functools.cache
-def build_targets(*options: str) -> dict[str, str]:
-    """Build what cargo's `options` select, and return the executables' paths by name."""
-    command = ["cargo", "build", *options, "--message-format=json"]
+def build_programs() -> dict[str, str]:
+    """Build the workspace's binaries and `scripted_device`, and return their paths by name."""
+    # This selection has the features of the Rust tests' build. Another one would replace the
+    # binaries while concurrent tests start them.
+    selection = ["--workspace", "--bins", "--example=scripted_device"]
+    command = ["cargo", "build", *selection, "--message-format=json"]
     output = subprocess.run(command, cwd=REPOSITORY, check=True, stdout=subprocess.PIPE).stdout
     return {
         message["target"]["name"]: message["executable"]
@@ -33,19 +35,20 @@ def build_targets(*options: str) -> dict[str, str]:
 
 
 def reserve_ports(port_count: int) -> tuple[range, socket.socket]:
-    """Return free ports, and a listener that keeps other test processes from choosing them.
-
-    The ports are below the ephemeral range, so no outgoing connection can take one.
-    """
-    while True:
-        lock_port = random.SystemRandom().randrange(2_000, 9_000, port_count + 1)
+    """Return free ports, and a listener that keeps other test processes from choosing them."""
+    assert port_count < LOCK_PORTS.step, f"port_count={port_count} exceeds one lock's range"
+    for lock_port in random.SystemRandom().sample(LOCK_PORTS, len(LOCK_PORTS)):
         ports = range(lock_port + 1, lock_port + 1 + port_count)
-        try:
+        with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+            # Without the lock, a probe could occupy the port of another test's starting replica.
+            lock = stack.enter_context(socket.create_server(("127.0.0.1", lock_port)))
             for port in ports:
                 socket.create_server(("127.0.0.1", port)).close()
-            return ports, socket.create_server(("127.0.0.1", lock_port))
-        except OSError:
-            continue
+                with socket.socket(type=socket.SOCK_DGRAM) as probe:
+                    probe.bind(("127.0.0.1", port))
+            stack.pop_all()
+            return ports, lock
+    raise OSError(f"no {port_count} consecutive ports are free after any of {LOCK_PORTS}")
 
 
 class LocalCluster:

@@ -8,7 +8,7 @@ import dataclasses
 import json
 import subprocess
 
-from local_cluster import build_targets
+from local_cluster import build_programs
 from mock_replicas import ManualClock, certify_input, create_context, derive_keys
 
 from vumara import Dispatcher, Sensor, Train, VumaraError
@@ -80,6 +80,5 @@ class RustDevice:
 
 
 def start_rust_process():
-    # With the whole workspace selected, this reuses what `cargo test --workspace` has built.
-    program = build_targets("--workspace", "--example=scripted_device")["scripted_device"]
+    program = build_programs()["scripted_device"]
     return subprocess.Popen([program], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)

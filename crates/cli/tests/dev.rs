@@ -1,11 +1,12 @@
 //! `vumara dev` on a small railway.
 
 use std::io::{BufRead, BufReader};
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
 use vumara_config::ClusterConfig;
+use vumara_launcher::PortReservations;
 
 /// Runs under a hard limit of 1,024 open files.
 fn build_command(directory: &Path, arguments: &str) -> Command {
@@ -56,14 +57,21 @@ fn creates_a_cluster_and_resumes_it_after_a_kill_on_other_ports() {
         .get_device_addresses();
     child.kill().unwrap();
     child.wait().unwrap();
-    while addresses
-        .iter()
-        .any(|address| TcpStream::connect(address).is_ok())
-    {
-        std::thread::sleep(std::time::Duration::from_millis(50));
+    // A port can be reserved once its replica has ended, unless a concurrent test has taken it.
+    let wait_for_reservation = |address| {
+        let mut ports = PortReservations::default();
+        while !ports.try_reserve(address) {
+            std::thread::sleep(std::time::Duration::from_millis(50));
+        }
+        ports
+    };
+    for &address in &addresses {
+        wait_for_reservation(address);
     }
 
+    let ports = wait_for_reservation(addresses[3]);
     let _listener = TcpListener::bind(addresses[3]).unwrap();
+    drop(ports);
     let output = collect_output(path, "--duration-s 2", true);
     assert!(output.contains("Resuming the cluster"), "{output}");
     assert!(

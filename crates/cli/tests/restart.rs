@@ -119,7 +119,7 @@ fn a_moved_replica_does_not_start_again_on_its_old_listen_address() {
     .unwrap();
     cluster.start_replicas(0..7);
     let mut ports = PortReservations::default();
-    let address = ports.reserve_peer_address().unwrap();
+    let address = support::reserve_base_address(&mut ports);
     apply_change(&cluster, &format!("--replica=6 --address={address}"));
     cluster.wait_for_exit(6);
     cluster.spawn_replica(6);
