@@ -6,7 +6,6 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::sync::{Condvar, Mutex, OnceLock};
-use std::time::SystemTime;
 
 use serde_json::Value;
 use tempfile::TempDir;
@@ -32,12 +31,11 @@ pub fn get_product_binary() -> &'static Path {
     static BINARY: OnceLock<PathBuf> = OnceLock::new();
     BINARY.get_or_init(|| {
         let binary = Path::new(HARNESS_BINARY).with_file_name("vumara");
-        let crates_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
-        if !binary.exists() || find_newest_change(&binary) < find_newest_change(&crates_directory) {
+        if !is_up_to_date(&binary).unwrap_or(false) {
             let mut command = Command::new(env!("CARGO"));
             command
                 .args(["build", "--package", "vumara-cli"])
-                .current_dir(crates_directory);
+                .current_dir(env!("CARGO_MANIFEST_DIR"));
             command.args((!cfg!(debug_assertions)).then_some("--release"));
             assert!(command.status().unwrap().success());
         }
@@ -45,25 +43,22 @@ pub fn get_product_binary() -> &'static Path {
     })
 }
 
-fn find_newest_change(path: &Path) -> Option<SystemTime> {
-    const UNLINKED_DIRECTORIES: [&str; 5] =
-        ["harness", "adversary", "simulator", "tests", "examples"];
-    if UNLINKED_DIRECTORIES.iter().any(|name| path.ends_with(name)) {
-        return None;
+/// Compares `binary` with exactly the sources in Cargo's dep-info file. A needless build has other
+/// features than the workspace's, so it would replace `binary` while concurrent tests start it.
+fn is_up_to_date(binary: &Path) -> std::io::Result<bool> {
+    let build_time = binary.metadata()?.modified()?;
+    // The format is `TARGET: SOURCE ...`, with a backslash before each space in a path.
+    let rule = fs::read_to_string(binary.with_extension("d"))?.replace("\\ ", "\0");
+    for source in rule.split_whitespace().skip(1) {
+        if fs::metadata(source.replace('\0', " "))?.modified()? > build_time {
+            return Ok(false);
+        }
     }
-    match fs::read_dir(path) {
-        Ok(entries) => entries
-            .flatten()
-            .filter_map(|entry| find_newest_change(&entry.path()))
-            .max(),
-        Err(_) => path
-            .metadata()
-            .and_then(|metadata| metadata.modified())
-            .ok(),
-    }
+    Ok(true)
 }
 
-/// Limits the concurrent clusters to one per 4 cores, while it exists.
+/// Limits one process to a cluster per 4 cores, for `cargo test`. Under nextest each test is a
+/// process, and `.config/nextest.toml` sets the same limit.
 pub struct ClusterPermit;
 
 static RUNNING_COUNT: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
