@@ -24,7 +24,7 @@ fn create_sets(data: &[u8]) -> Vec<Arc<InputSet>> {
             aged_height: 0,
             restart_nonces: Vec::new(),
             takes_share: false,
-            is_version_3: true,
+            version: Default::default(),
             predecessor: None,
             inputs: PackedInputs {
                 bytes: bytes.to_vec(),

@@ -9,13 +9,13 @@ use std::io;
 use std::sync::Arc;
 use vumara_protocol::frame::Acknowledgement;
 use vumara_protocol::{
-    Answer, Ballot, Batch, BatchId, Certificate, Checkpoint, CheckpointVote, Digest,
-    EquivocationProof, HashDomain, InputHeader, Outcome, PackedInputs, Priority, ReplicaId,
-    ReplicaMask, TickStatement, Vote,
+    Answer, Ballot, Batch, BatchId, BatchVersion, Certificate, Checkpoint, CheckpointVote, Digest,
+    EquivocationProof, HashDomain, InputHeader, LinkSignature, Outcome, PackedInputs, Priority,
+    ReplicaId, ReplicaMask, TickStatement, Vote,
 };
 
 /// The version of this encoding. Links refuse a peer that uses another.
-pub const PEER_PROTOCOL_VERSION: u16 = 4;
+pub const PEER_PROTOCOL_VERSION: u16 = 5;
 /// The most statements in one message. A tick normally has 14.
 pub const MAX_STATEMENTS_PER_MESSAGE: usize = 256;
 
@@ -124,9 +124,8 @@ pub struct InputSet {
     pub aged_height: u64,
     /// Whether the owner has caught up, and so can list a share of the unchanged reports.
     pub takes_share: bool,
-    /// False only in a set that a program of version 2 stored. See [`Batch::is_version_3`]. It shares
-    /// the byte of `takes_share`, so that such a set keeps its digest.
-    pub is_version_3: bool,
+    /// The format, with the fields that only it has.
+    pub version: SetVersion,
     /// The nonces of the peers that are starting.
     pub restart_nonces: Vec<u64>,
     /// Until the epoch has a batch, the owner's highest stored certificate of version 1.
@@ -135,9 +134,50 @@ pub struct InputSet {
     pub inputs: PackedInputs,
 }
 
+/// The format of an [`InputSet`]. A correct owner creates only the newest, but the ticks that were
+/// open at an upgrade are completed with their stored sets, which keep their digests.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SetVersion {
+    /// Forms batches of [`BatchVersion::V2`].
+    V2,
+    /// Forms batches of [`BatchVersion::V3`].
+    V3,
+    /// Forms batches of [`BatchVersion::V4`].
+    V4(OwnerStatement),
+}
+
+impl Default for SetVersion {
+    fn default() -> Self {
+        Self::V4(OwnerStatement::default())
+    }
+}
+
+impl SetVersion {
+    /// Returns the lowest version of a batch whose tick includes such a set.
+    pub fn to_batch_version(&self) -> BatchVersion {
+        match self {
+            Self::V2 => BatchVersion::V2,
+            Self::V3 => BatchVersion::V3,
+            Self::V4(_) => BatchVersion::V4,
+        }
+    }
+}
+
+/// One owner's part of [`vumara_protocol::OwnerStatements`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OwnerStatement {
+    /// See [`vumara_protocol::OwnerClocks`].
+    pub elapsed_clock_ms: u64,
+    /// Whether the ticks that the owner has applied lack recent readings of 5 such clocks.
+    pub is_stalled: bool,
+    /// Present from the activation of a change until its link has a certificate.
+    pub link_signature: Option<Arc<LinkSignature>>,
+}
+
 impl BorshSerialize for InputSet {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let flags = u8::from(self.takes_share) | u8::from(self.is_version_3) << 1;
+        let version_index = self.version.to_batch_version() as u8 - BatchVersion::V2 as u8;
+        let flags = u8::from(self.takes_share) | version_index << 1;
         (
             self.tick,
             self.owner,
@@ -146,6 +186,9 @@ impl BorshSerialize for InputSet {
             flags,
         )
             .serialize(writer)?;
+        if let Some(statement) = self.get_statement() {
+            statement.serialize(writer)?;
+        }
         (&self.restart_nonces, &self.predecessor, &self.inputs).serialize(writer)
     }
 }
@@ -155,10 +198,15 @@ impl BorshDeserialize for InputSet {
         let (tick, owner, wall_clock_ms, aged_height) =
             BorshDeserialize::deserialize_reader(reader)?;
         let flags = u8::deserialize_reader(reader)?;
-        if flags > 3 {
-            let message = format!("flags={flags} of an input set must be at most 3");
-            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
-        }
+        let version = match flags >> 1 {
+            0 => SetVersion::V2,
+            1 => SetVersion::V3,
+            2 => SetVersion::V4(OwnerStatement::deserialize_reader(reader)?),
+            _ => {
+                let message = format!("flags={flags} of an input set must be at most 5");
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+            }
+        };
         let (restart_nonces, predecessor, inputs) = BorshDeserialize::deserialize_reader(reader)?;
         Ok(Self {
             tick,
@@ -166,7 +214,7 @@ impl BorshDeserialize for InputSet {
             wall_clock_ms,
             aged_height,
             takes_share: flags & 1 != 0,
-            is_version_3: flags & 2 != 0,
+            version,
             restart_nonces,
             predecessor,
             inputs,
@@ -175,6 +223,14 @@ impl BorshDeserialize for InputSet {
 }
 
 impl InputSet {
+    /// Returns what the owner states about itself, unless the set is of an earlier version.
+    pub fn get_statement(&self) -> Option<&OwnerStatement> {
+        match &self.version {
+            SetVersion::V4(statement) => Some(statement),
+            _ => None,
+        }
+    }
+
     /// Returns the digest that echoes name.
     pub fn compute_digest(&self) -> Digest {
         let mut hasher = HashDomain::INPUT_SET.create_hasher();
@@ -227,6 +283,8 @@ pub struct Heartbeat {
     pub retained_height: u64,
     /// The sender's wall clock, in Unix time.
     pub wall_clock_ms: u64,
+    /// See [`OwnerStatement::elapsed_clock_ms`].
+    pub elapsed_clock_ms: u64,
     /// Present, and new on every start, until the sender has passed the start-up rule.
     pub restart_nonce: Option<u64>,
     /// Whether the sender still needs the recipient's [`Message::StartAnswer`].

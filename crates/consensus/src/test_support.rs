@@ -67,7 +67,7 @@ pub(crate) fn create_set(owner: usize, inputs: &[Input]) -> InputSet {
         wall_clock_ms: 0,
         aged_height: 0,
         takes_share: true,
-        is_version_3: true,
+        version: Default::default(),
         restart_nonces: Vec::new(),
         predecessor: None,
         inputs: PackedInputs::pack(inputs.iter().map(InputRef::from)),

@@ -170,7 +170,9 @@ impl RootCache {
 }
 
 /// An answer with the signatures of 3 replicas. Anyone can verify it from the public keys.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 pub struct AnswerCertificate {
     /// The signed contents.
     pub answer: Answer,

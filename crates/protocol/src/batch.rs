@@ -1,7 +1,8 @@
 //! The unit of agreement.
 
+use crate::frame::MAX_LINK_BYTES;
 use crate::input_codec::EncodedInputs;
-use crate::{Digest, HashDomain};
+use crate::{AnswerCertificate, Digest, HashDomain, OwnerClocks, OwnerStatements};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -9,10 +10,37 @@ use std::io;
 /// The real time for which a replica has seen a height final before it states that height as aged.
 pub const AGED_HEIGHT_INTERVAL_MS: u64 = 1_000;
 
-/// Set in the encoded count of restart nonces if an aged height follows them. Version 1 had none.
-const AGED_HEIGHT_FLAG: u32 = 1 << 31;
-/// Set in addition from version 3 on, which differs from version 2 only in the rules that execute it.
-const VERSION_3_FLAG: u32 = 1 << 30;
+/// The bits of the encoded count of restart nonces that state the version.
+const VERSION_BITS: u32 = 0xff << 24;
+
+/// The format of a batch. The first batch of a version switches the state to that version's rules,
+/// which then also execute every later batch of a lower one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum BatchVersion {
+    /// Its inputs carry timestamps instead of heights.
+    V1,
+    /// Adds the aged height.
+    V2,
+    /// Differs from version 2 only in the rules that execute it.
+    V3,
+    /// Adds the [`OwnerStatements`].
+    V4,
+}
+
+impl BatchVersion {
+    /// Each version after the first sets one more of the highest bits.
+    fn to_bits(self) -> u32 {
+        !(u32::MAX >> self as u32)
+    }
+
+    fn from_bits(bits: u32) -> io::Result<Self> {
+        let mut versions = [Self::V1, Self::V2, Self::V3, Self::V4].into_iter();
+        versions.find(|it| it.to_bits() == bits).ok_or_else(|| {
+            let message = format!("version_bits={bits:#x} of a batch name no known version");
+            io::Error::new(io::ErrorKind::InvalidData, message)
+        })
+    }
+}
 
 /// Names a batch. Votes sign all four fields, so a certificate proves the height and the time, and
 /// a replica can extend a notarized batch whose body it has not received.
@@ -49,9 +77,11 @@ pub struct Batch {
     id: BatchId,
     parent: BatchId,
     restart_nonces: Vec<u64>,
-    /// `None` in a batch of version 1.
-    aged_height: Option<u64>,
-    is_version_3: bool,
+    version: BatchVersion,
+    /// 0 in a batch of version 1.
+    aged_height: u64,
+    /// Empty below version 4.
+    statements: OwnerStatements,
     inputs: EncodedInputs,
 }
 
@@ -76,83 +106,93 @@ impl Batch {
         restart_nonces: Vec<u64>,
         inputs: EncodedInputs,
     ) -> Self {
-        let version_fields = (Some(aged_height), true);
-        Self::from_fields(
+        Self {
+            id: BatchId {
+                view,
+                time_ms,
+                ..BatchId::default()
+            },
             parent,
-            view,
-            time_ms,
             restart_nonces,
-            version_fields,
+            version: BatchVersion::V4,
+            aged_height,
+            statements: OwnerStatements::default(),
             inputs,
-        )
+        }
+        .complete_id()
+    }
+
+    /// Returns this batch without the fields that `version` lacks, and with that version's digest.
+    #[must_use]
+    pub fn into_version(mut self, version: BatchVersion) -> Self {
+        if version == self.version {
+            return self;
+        }
+        if version < BatchVersion::V4 {
+            self.statements = OwnerStatements::default();
+        }
+        if version < BatchVersion::V2 {
+            self.aged_height = 0;
+        }
+        Self { version, ..self }.complete_id()
     }
 
     /// Returns this batch as version 2 forms it, with another digest.
     #[must_use]
     pub fn into_version_2(self) -> Self {
-        let (id, version_fields) = (self.id, (Some(self.aged_height()), false));
-        Self::from_fields(
-            self.parent,
-            id.view,
-            id.time_ms,
-            self.restart_nonces,
-            version_fields,
-            self.inputs,
-        )
+        self.into_version(BatchVersion::V2)
+    }
+
+    /// Returns this batch in version 4 with `statements`.
+    #[must_use]
+    pub fn with_statements(self, statements: OwnerStatements) -> Self {
+        let batch = self.into_version(BatchVersion::V4);
+        match statements == batch.statements {
+            true => batch,
+            false => Self {
+                statements,
+                ..batch
+            }
+            .complete_id(),
+        }
     }
 
     /// Returns a batch of the same version and parent with other `inputs`, and so another digest.
     #[must_use]
     pub fn with_inputs(&self, inputs: EncodedInputs) -> Self {
-        Self::from_fields(
-            self.parent,
-            self.id.view,
-            self.id.time_ms,
-            self.restart_nonces.clone(),
-            (self.aged_height, self.is_version_3),
+        Self {
+            restart_nonces: self.restart_nonces.clone(),
+            statements: self.statements.clone(),
             inputs,
-        )
+            ..*self
+        }
+        .complete_id()
     }
 
-    fn from_fields(
-        parent: BatchId,
-        view: u64,
-        time_ms: u64,
-        restart_nonces: Vec<u64>,
-        (aged_height, is_version_3): (Option<u64>, bool),
-        inputs: EncodedInputs,
-    ) -> Self {
-        let mut batch = Self {
-            id: BatchId {
-                view,
-                height: parent.height.saturating_add(1),
-                time_ms,
-                digest: Digest::default(),
-            },
-            parent,
-            restart_nonces,
-            aged_height,
-            is_version_3,
-            inputs,
-        };
-        let inputs_digest = HashDomain::BATCH_INPUTS.hash_bytes(&batch.inputs.bytes);
+    /// Computes the height and the digest from the other fields.
+    fn complete_id(mut self) -> Self {
+        let inputs_digest = HashDomain::BATCH_INPUTS.hash_bytes(&self.inputs.bytes);
         let mut bytes = Vec::with_capacity(160);
-        (batch.write_header(&mut bytes))
-            .and_then(|()| borsh::to_writer(&mut bytes, &(batch.inputs.input_count, inputs_digest)))
+        (self.write_header(&mut bytes))
+            .and_then(|()| borsh::to_writer(&mut bytes, &(self.inputs.input_count, inputs_digest)))
             .expect("writing to a Vec cannot fail");
-        batch.id.digest = HashDomain::BATCH.hash_bytes(&bytes);
-        batch
+        self.id.height = self.parent.height.saturating_add(1);
+        self.id.digest = HashDomain::BATCH.hash_bytes(&bytes);
+        self
     }
 
     /// Writes everything before the inputs.
     fn write_header<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let flag = self.aged_height.map_or(0, |_| AGED_HEIGHT_FLAG);
-        let version_flag = if self.is_version_3 { VERSION_3_FLAG } else { 0 };
-        let nonce_count = self.restart_nonces.len() as u32 | flag | version_flag;
+        let nonce_count = self.restart_nonces.len() as u32 | self.version.to_bits();
         let fields = (self.parent, self.id.view, self.id.time_ms, nonce_count);
         BorshSerialize::serialize(&fields, writer)?;
-        (self.restart_nonces.iter().chain(&self.aged_height))
-            .try_for_each(|value| BorshSerialize::serialize(value, writer))
+        let aged_height = (self.version >= BatchVersion::V2).then_some(&self.aged_height);
+        (self.restart_nonces.iter().chain(aged_height))
+            .try_for_each(|value| BorshSerialize::serialize(value, writer))?;
+        if self.version >= BatchVersion::V4 {
+            BorshSerialize::serialize(&self.statements, writer)?;
+        }
+        Ok(())
     }
 
     /// The identifier that votes sign.
@@ -174,19 +214,33 @@ impl Batch {
     /// monotonic clock before this batch was decided, or 0. It is the third highest of the input
     /// sets' statements, and execution's only evidence that time has passed.
     pub fn aged_height(&self) -> u64 {
-        self.aged_height.unwrap_or(0)
+        self.aged_height
+    }
+
+    /// The highest version among the included sets that formed the batch.
+    pub fn version(&self) -> BatchVersion {
+        self.version
+    }
+
+    /// See [`OwnerStatements::clocks`].
+    pub fn owner_clocks(&self) -> Option<&OwnerClocks> {
+        self.statements.clocks.as_deref()
+    }
+
+    /// See [`OwnerStatements::link_signatures`].
+    pub fn link_signatures(&self) -> Option<&AnswerCertificate> {
+        self.statements.link_signatures.as_deref()
     }
 
     /// Whether this is a stored batch of version 1, whose inputs carry timestamps instead of
     /// heights. Only decoding creates one.
     pub fn is_version_1(&self) -> bool {
-        self.aged_height.is_none()
+        self.version == BatchVersion::V1
     }
 
-    /// Whether an included set of its tick was of version 3. The first such batch switches the state
-    /// to the rules of version 3, which then also execute every later batch of version 2.
+    /// Whether the version is at least 3.
     pub fn is_version_3(&self) -> bool {
-        self.is_version_3
+        self.version >= BatchVersion::V3
     }
 
     /// The accepted inputs, in ascending slot order with at most one per slot.
@@ -196,7 +250,11 @@ impl Batch {
 
     /// An upper estimate of the batch's size, encoded or in memory.
     pub fn byte_count(&self) -> usize {
-        size_of::<Self>() + self.restart_nonces.len() * 8 + self.inputs.bytes.len()
+        size_of::<Self>()
+            + self.restart_nonces.len() * 8
+            + self.inputs.bytes.len()
+            + self.owner_clocks().map_or(0, size_of_val)
+            + self.link_signatures().map_or(0, |_| MAX_LINK_BYTES)
     }
 }
 
@@ -211,25 +269,28 @@ impl BorshDeserialize for Batch {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (parent, view, time_ms, nonce_count): (BatchId, u64, u64, u32) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let restart_nonces = (0..nonce_count & !(AGED_HEIGHT_FLAG | VERSION_3_FLAG))
-            .map(|_| u64::deserialize_reader(reader))
-            .collect::<io::Result<_>>()?;
-        let aged_height = (nonce_count & AGED_HEIGHT_FLAG != 0)
-            .then(|| u64::deserialize_reader(reader))
-            .transpose()?;
-        let is_version_3 = nonce_count & VERSION_3_FLAG != 0;
-        if is_version_3 && aged_height.is_none() {
-            let message = format!("nonce_count={nonce_count:#x} has version 3 but no aged height");
-            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
-        }
-        let inputs = EncodedInputs::deserialize_reader(reader)?;
-        Ok(Self::from_fields(
+        let version = BatchVersion::from_bits(nonce_count & VERSION_BITS)?;
+        let batch = Self {
+            id: BatchId {
+                view,
+                time_ms,
+                ..BatchId::default()
+            },
             parent,
-            view,
-            time_ms,
-            restart_nonces,
-            (aged_height, is_version_3),
-            inputs,
-        ))
+            version,
+            restart_nonces: (0..nonce_count & !VERSION_BITS)
+                .map(|_| u64::deserialize_reader(reader))
+                .collect::<io::Result<_>>()?,
+            aged_height: match version >= BatchVersion::V2 {
+                true => u64::deserialize_reader(reader)?,
+                false => 0,
+            },
+            statements: match version >= BatchVersion::V4 {
+                true => OwnerStatements::deserialize_reader(reader)?,
+                false => OwnerStatements::default(),
+            },
+            inputs: EncodedInputs::deserialize_reader(reader)?,
+        };
+        Ok(batch.complete_id())
     }
 }

@@ -16,6 +16,7 @@ mod input;
 pub mod input_codec;
 mod input_list;
 mod mac;
+mod owner_statements;
 mod packed_inputs;
 pub mod prefetch;
 mod priority;
@@ -28,7 +29,7 @@ mod vote;
 pub use answer::{
     Answer, AnswerCertificate, AnswerProof, AnswerTree, MAX_MERKLE_PATH_LENGTH, Outcome, RootCache,
 };
-pub use batch::{AGED_HEIGHT_INTERVAL_MS, Batch, BatchId};
+pub use batch::{AGED_HEIGHT_INTERVAL_MS, Batch, BatchId, BatchVersion};
 pub use checkpoint::{CHUNK_BYTES, Checkpoint, SnapshotImage};
 pub use checkpoint_vote::CheckpointVote;
 pub use cluster::{CertificateError, Cluster, ClusterId, Identity};
@@ -48,6 +49,7 @@ pub use mac::{
     Challenge, DeviceKeys, DeviceSecrets, MacKey, MacTag, MasterSecret, SecretSource,
     TAG_BATCH_LENGTH,
 };
+pub use owner_statements::{LinkSignature, OwnerClocks, OwnerStatements};
 pub use packed_inputs::PackedInputs;
 pub use priority::Priority;
 pub use reader::DecodeError;

@@ -115,7 +115,7 @@ fn create_set(context: &Context<'_>, tick: u64, byte_count: usize) -> Message {
         wall_clock_ms: u64::MAX,
         aged_height: u64::MAX,
         takes_share: true,
-        is_version_3: true,
+        version: Default::default(),
         restart_nonces: vec![tick],
         predecessor: None,
         inputs: PackedInputs {

@@ -92,7 +92,7 @@ impl SetContents {
             wall_clock_ms: reading,
             aged_height: reading,
             takes_share: true,
-            is_version_3: true,
+            version: Default::default(),
             restart_nonces: vec![set.tick],
             predecessor: None,
             inputs,

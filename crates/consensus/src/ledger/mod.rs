@@ -15,8 +15,8 @@ use listings::{Listings, SHARD_COUNT, get_range_index};
 use std::sync::Arc;
 use vumara_protocol::input_codec::{EncodedInputs, InputEncoder};
 use vumara_protocol::{
-    AGREEMENT_QUORUM, Batch, BatchId, Cluster, InputHeader, InputRef, MATCH_QUORUM, ReplicaId,
-    ReplicaMask, Statement,
+    AGREEMENT_QUORUM, Batch, BatchId, BatchVersion, Cluster, InputHeader, InputRef, MATCH_QUORUM,
+    ReplicaId, ReplicaMask, Statement,
 };
 
 /// From this many listings on, a tick takes about a millisecond, which repays starting threads.
@@ -116,7 +116,7 @@ impl Ledger {
                 set.inputs.unpack(MAX_SET_INPUTS).unwrap_or_default(),
             )
         });
-        let is_version_3 = is_version_3(sets);
+        let is_version_3 = find_version(sets) >= BatchVersion::V3;
         let results = map_items(is_parallel, &mut self.shards, |shard| {
             shard.add_sets(&unpacked_sets, is_version_3)
         });
@@ -158,17 +158,14 @@ impl Ledger {
             Vec::new(),
             inputs,
         );
-        match is_version_3(sets) {
-            true => batch,
-            false => batch.into_version_2(),
-        }
+        batch.into_version(find_version(sets))
     }
 }
 
-/// A program of version 2 rejects a set of version 3. So it can have decided only ticks without
-/// one, and a replica that applies those after its upgrade forms the same batches.
-fn is_version_3(sets: &[&Arc<InputSet>]) -> bool {
-    sets.iter().any(|set| set.is_version_3)
+/// A program rejects a set of a later version than its own. So it can have decided only ticks
+/// without one, and a replica that applies those after its upgrade forms the same batches.
+fn find_version(sets: &[&Arc<InputSet>]) -> BatchVersion {
+    (sets.iter().map(|set| set.version.to_batch_version())).fold(BatchVersion::V2, Ord::max)
 }
 
 /// Encodes `runs`, which ascend by slot and share no slot, as one ascending list.

@@ -1,4 +1,5 @@
 use super::*;
+use crate::message::SetVersion;
 use crate::test_support::{
     create_identities, create_input, create_report, create_set, get_replica,
 };
@@ -170,23 +171,27 @@ fn large_tick_yields_the_inputs_with_three_listings_in_slot_order() {
 }
 
 #[test]
-fn batch_is_of_version_3_only_if_an_included_set_is() {
-    for new_set_count in [0, 1, 5] {
-        let sets = (0..5).map(|owner| {
-            let set = InputSet {
-                is_version_3: owner < new_set_count,
-                ..create_set(owner, &[create_report(1, 1)])
-            };
-            let bytes = borsh::to_vec(&set).unwrap();
-            // Version 2 decodes this byte as the `bool` of `takes_share`.
-            assert_eq!(
-                borsh::from_slice::<bool>(&bytes[25..26]).is_err(),
-                set.is_version_3
-            );
-            borsh::from_slice(&bytes).unwrap()
-        });
-        let batch = apply_sets(&mut create_ledger(1), sets).batch.unwrap();
-        assert_eq!(batch.is_version_3(), new_set_count > 0);
+fn batch_has_the_highest_version_of_the_included_sets() {
+    for (old, new, max_old_flags) in [
+        (SetVersion::V2, SetVersion::V3, 1),
+        (SetVersion::V2, SetVersion::default(), 1),
+        (SetVersion::V3, SetVersion::default(), 3),
+    ] {
+        for new_set_count in [0, 1, 5] {
+            let get_version = |owner| if owner < new_set_count { &new } else { &old };
+            let sets = (0..5).map(|owner| {
+                let set = InputSet {
+                    version: get_version(owner).clone(),
+                    ..create_set(owner, &[create_report(1, 1)])
+                };
+                let bytes = borsh::to_vec(&set).unwrap();
+                // The older program rejects a set with higher flags.
+                assert_eq!(bytes[25] > max_old_flags, set.version == new);
+                borsh::from_slice(&bytes).unwrap()
+            });
+            let batch = apply_sets(&mut create_ledger(1), sets).batch.unwrap();
+            assert_eq!(batch.version(), get_version(0).to_batch_version());
+        }
     }
 }
 
@@ -203,7 +208,11 @@ fn displaced_open_matches_again_in_its_period_unless_the_tick_is_of_version_2() 
     for is_version_3 in [true, false] {
         let mut ledger = create_ledger(1);
         let sets = (0..6).map(|owner| InputSet {
-            is_version_3,
+            version: if is_version_3 {
+                SetVersion::V3
+            } else {
+                SetVersion::V2
+            },
             ..create_set(owner, &opens[owner / 3])
         });
         let applied = apply_sets(&mut ledger, sets);

@@ -218,7 +218,7 @@ impl Node {
                 wall_clock_ms: self.wall_clock.read_ms(now),
                 aged_height: self.height_ages.get_aged_height(),
                 takes_share: self.history.is_current(),
-                is_version_3: true,
+                version: Default::default(),
                 restart_nonces: nonces.collect(),
                 predecessor: self
                     .predecessor

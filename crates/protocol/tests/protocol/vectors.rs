@@ -4,8 +4,8 @@
 use crate::fixtures::*;
 use vumara_protocol::input_codec::EncodedInputs;
 use vumara_protocol::{
-    Batch, DeviceClass, DeviceId, Digest, Input, InputHeader, InputKind, SignatureDomain,
-    SnapshotImage, Statement,
+    Batch, BatchVersion, DeviceClass, DeviceId, Digest, Input, InputHeader, InputKind, OwnerClocks,
+    OwnerStatements, ReplicaMask, SignatureDomain, SnapshotImage, Statement,
 };
 
 fn decode_fields(text: &str) -> Vec<u8> {
@@ -82,8 +82,25 @@ fn batch_encoding_and_digest() {
     };
     let batch = Batch::with_aged_height(BATCH_ID, 11, 1_002, 6, vec![5], inputs);
     assert_eq!(
-        decode_batch("010000c0 0500000000000000 0600000000000000"),
+        decode_batch("010000e0 0500000000000000 0600000000000000 00 00"),
         batch
+    );
+    let clocks = OwnerClocks {
+        readings_ms: [None, Some(9), None, None, None, None, None],
+        stalled_listers: ReplicaMask(2),
+    };
+    assert_eq!(
+        decode_batch(
+            "010000e0 0500000000000000 0600000000000000 01 00 010900000000000000 0000000000 02 00"
+        ),
+        batch.clone().with_statements(OwnerStatements {
+            clocks: Some(clocks.into()),
+            link_signatures: None,
+        })
+    );
+    assert_eq!(
+        decode_batch("010000c0 0500000000000000 0600000000000000"),
+        batch.clone().into_version(BatchVersion::V3)
     );
     assert_eq!(
         decode_batch("01000080 0500000000000000 0600000000000000"),

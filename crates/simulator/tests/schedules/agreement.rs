@@ -19,7 +19,7 @@ pub fn create_set(tick: u64, owner: ReplicaId) -> InputSet {
         restart_nonces: Vec::new(),
         predecessor: None,
         takes_share: false,
-        is_version_3: true,
+        version: Default::default(),
         inputs: PackedInputs::default(),
     }
 }
