@@ -1,21 +1,23 @@
 //! Joins pieces into blocks, and finds the links through each block.
 
-use std::collections::{HashMap, HashSet};
+use vumara_layout::{LayoutBuilder, LayoutError, MAX_LINKS_PER_BLOCK};
 
-use vumara_layout::{LayoutBuilder, LayoutError, MAX_LINKS_PER_BLOCK, sanitize_name};
-
+use crate::buffer_stops::check_buffer_stops;
+use crate::details::{Walk, derive_details};
+use crate::names::NameAllocator;
 use crate::network::{Network, add_warning};
-use crate::pieces::{PieceEnd, PieceGraph};
+use crate::pieces::PieceGraph;
 use crate::{Import, SourceFormat};
-
-/// A way through a block: its two ends and its length in metres.
-type Link = (PieceEnd, PieceEnd, f64);
 
 pub(crate) fn derive_layout(
     mut network: Network,
     source_format: SourceFormat,
 ) -> Result<Import, LayoutError> {
-    let mut graph = PieceGraph::new(&mut network);
+    for track in &mut network.tracks {
+        track.sort_points();
+    }
+    check_buffer_stops(&mut network, source_format)?;
+    let mut graph = PieceGraph::new(&network);
     let (blocks, piece_blocks) = group_pieces(&graph);
     let ignored_detectors = remove_inner_detectors(&mut graph, &piece_blocks);
 
@@ -55,19 +57,33 @@ pub(crate) fn derive_layout(
     };
     let mut names = NameAllocator::default();
     for pieces in &blocks {
-        let links = finder.find_links(pieces)?;
-        let length_m = links.iter().map(|link| link.2).fold(1.0, f64::max);
-        let links: Vec<_> = links
-            .iter()
-            .map(|&(from, to, _)| (boundary_numbers[from], boundary_numbers[to]))
-            .collect();
-        let name = names.allocate_name(&graph, &network, pieces);
-        let block = builder
-            .add_block(&name, length_m.round() as u32, &links)
-            .map_err(|mut error| {
-                error.reason += &format!(" (in the derived block {name:?})");
-                error
-            })?;
+        let walks = finder.find_links(pieces)?;
+        let length_m = (walks.iter())
+            .map(|walk| walk.iter().map(|end| graph.pieces[end / 2].length_m).sum())
+            .fold(1.0, f64::max);
+        let links = Vec::from_iter(walks.iter().map(|walk| {
+            let exit = walk[walk.len() - 1] ^ 1;
+            (boundary_numbers[walk[0]], boundary_numbers[exit])
+        }));
+        // A block is named after its first switch or crossing, or else after its first track.
+        let switch_index = (pieces.iter().flat_map(|&piece| graph.list_switches(piece)))
+            .filter(|&index| network.switches[index].ports.len() > 2)
+            .min();
+        let track = &network.tracks[graph.pieces[pieces[0]].track_index];
+        let name = match switch_index {
+            Some(index) => names.allocate_name(&network.switches[index].name),
+            None => names.allocate_numbered_name(&track.name),
+        };
+        let add_block_name = |mut error: LayoutError| {
+            error.reason += &format!(" (in the derived block {name:?})");
+            error
+        };
+        let block =
+            (builder.add_block(&name, length_m.round() as u32, &links)).map_err(add_block_name)?;
+        let details = derive_details(&graph, &network, &walks);
+        builder
+            .set_details(block, details)
+            .map_err(add_block_name)?;
         let points = pieces.iter().flat_map(|&index| {
             let piece = &graph.pieces[index];
             &network.tracks[piece.track_index].station_points[piece.station_points.clone()]
@@ -110,7 +126,7 @@ fn group_pieces(graph: &PieceGraph) -> (Vec<Vec<usize>>, Vec<Option<usize>>) {
             if piece_blocks[piece].is_none() {
                 piece_blocks[piece] = Some(blocks.len());
                 pieces.push(piece);
-                let switches = list_switches(graph, piece);
+                let switches = graph.list_switches(piece);
                 stack.extend(
                     switches
                         .flat_map(|index| &graph.switch_ports[index])
@@ -121,12 +137,6 @@ fn group_pieces(graph: &PieceGraph) -> (Vec<Vec<usize>>, Vec<Option<usize>>) {
         blocks.extend((!pieces.is_empty()).then_some(pieces));
     }
     (blocks, piece_blocks)
-}
-
-fn list_switches(graph: &PieceGraph, piece: usize) -> impl Iterator<Item = usize> {
-    graph.ends[2 * piece..2 * piece + 2]
-        .iter()
-        .filter_map(|end| end.switch_index)
 }
 
 /// Connects the two sides of each detector that separates nothing, and returns their names.
@@ -172,38 +182,35 @@ impl LinkFinder<'_> {
     }
 
     /// Walks from each boundary of a block to every next one.
-    fn find_links(&mut self, pieces: &[usize]) -> Result<Vec<Link>, LayoutError> {
+    fn find_links(&mut self, pieces: &[usize]) -> Result<Vec<Walk>, LayoutError> {
         let mut links = Vec::new();
         let ends = pieces.iter().flat_map(|piece| [2 * piece, 2 * piece + 1]);
         let mut walk_count = 0;
         for start in ends.filter(|&end| self.graph.ends[end].connections.is_empty()) {
-            // Each element is the end at which a piece is entered, and the distance up to it. An
-            // element without a distance takes its piece off the current walk.
-            let mut stack = vec![(start, Some(0.0))];
-            while let Some((entry, distance_m)) = stack.pop() {
-                let (piece, exit) = (entry / 2, entry ^ 1);
-                let Some(distance_m) = distance_m else {
-                    self.visits[piece] = Visit::Finished;
+            // Each element is the end at which a piece is entered. `None` takes the last piece off
+            // the current walk.
+            let mut stack = vec![Some(start)];
+            let mut walk = Walk::new();
+            while let Some(element) = stack.pop() {
+                let Some(entry) = element else {
+                    let entry = walk.pop().expect("each `None` follows an entry");
+                    self.visits[entry / 2] = Visit::Finished;
                     continue;
                 };
+                let (piece, exit) = (entry / 2, entry ^ 1);
                 self.visits[piece] = Visit::OnCurrentWalk;
-                let distance_m = distance_m + self.graph.pieces[piece].length_m;
+                walk.push(entry);
                 let connections = &self.graph.ends[exit].connections;
                 // The piece that closes a cycle is on it. The piece that it leads to may be only
                 // the approach to a reversing loop.
                 if (connections.iter()).any(|next| self.visits[next / 2] == Visit::OnCurrentWalk) {
                     return Err(self.create_cycle_error(piece));
                 }
-                stack.push((entry, None));
-                stack.extend(
-                    connections
-                        .iter()
-                        .rev()
-                        .map(|&next| (next, Some(distance_m))),
-                );
+                stack.push(None);
+                stack.extend(connections.iter().rev().copied().map(Some));
                 if connections.is_empty() {
                     // Each link is walked once in each direction.
-                    links.extend((start < exit).then_some((start, exit, distance_m)));
+                    links.extend((start < exit).then(|| walk.clone()));
                     walk_count += 1;
                 }
                 if walk_count > 2 * MAX_LINKS_PER_BLOCK {
@@ -220,38 +227,6 @@ impl LinkFinder<'_> {
         {
             Some(&piece) => Err(self.create_cycle_error(piece)),
             None => Ok(links),
-        }
-    }
-}
-
-#[derive(Default)]
-struct NameAllocator {
-    used_names: HashSet<String>,
-    last_suffixes: HashMap<String, u32>,
-}
-
-impl NameAllocator {
-    /// Names a block after its first switch or crossing, or after its track with a running number.
-    fn allocate_name(&mut self, graph: &PieceGraph, network: &Network, pieces: &[usize]) -> String {
-        let switches = pieces.iter().flat_map(|&piece| list_switches(graph, piece));
-        let switch = switches
-            .filter(|&index| network.switches[index].ports.len() > 2)
-            .min();
-        let source_name = match switch {
-            Some(index) => &network.switches[index].name,
-            None => &network.tracks[graph.pieces[pieces[0]].track_index].name,
-        };
-        let base = &*sanitize_name(source_name);
-        if switch.is_some() && !base.is_empty() && self.used_names.insert(base.to_owned()) {
-            return base.to_owned();
-        }
-        let suffix = self.last_suffixes.entry(base.to_owned()).or_default();
-        loop {
-            *suffix += 1;
-            let name = format!("{base}/{suffix}");
-            if self.used_names.insert(name.clone()) {
-                return name;
-            }
         }
     }
 }

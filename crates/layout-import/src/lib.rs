@@ -1,9 +1,13 @@
 //! Converts OSRD RailJSON and OpenStreetMap PBF files to layouts.
 //!
 //! Each reader produces a `Network` of tracks, switches and detectors. `pieces` cuts its tracks at
-//! the detectors, and `blocks` joins the pieces into blocks and enumerates their links.
+//! the detectors, and `blocks` joins the pieces into blocks and enumerates their links. `details`
+//! adds curves, line speeds and switches. The result does not depend on the order of the source.
 
 mod blocks;
+mod buffer_stops;
+mod details;
+mod names;
 mod network;
 mod osm;
 mod pieces;

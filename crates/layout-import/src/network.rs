@@ -1,9 +1,12 @@
 //! The format-independent description of a source network.
 
 pub(crate) use vumara_layout::Coordinate;
+use vumara_layout::MAX_LINE_SPEED_KMH;
 
 /// The most tracks that meet in one switch. A large turntable has about 50.
 pub(crate) const MAX_PORTS_PER_SWITCH: usize = 64;
+
+const MAX_NAMES_PER_WARNING: usize = 10;
 
 /// The distance along `geometry` of each of its points.
 pub(crate) fn accumulate_distances_m(geometry: &[Coordinate]) -> Vec<f64> {
@@ -30,6 +33,45 @@ pub(crate) struct Track {
     pub geometry: Vec<Coordinate>,
     pub cuts: Vec<Cut>,
     pub station_points: Vec<StationPoint>,
+    pub speed_limits: Vec<SpeedLimit>,
+}
+
+impl Track {
+    /// Sorts by position. Of the cuts at one position, it keeps a buffer stop, and the lowest name.
+    pub fn sort_points(&mut self) {
+        self.cuts.sort_by(|left, right| {
+            (left.position_m.total_cmp(&right.position_m))
+                .then(right.is_buffer_stop.cmp(&left.is_buffer_stop))
+                .then_with(|| left.name.cmp(&right.name))
+        });
+        (self.cuts).dedup_by(|later, earlier| later.position_m == earlier.position_m);
+        self.station_points.sort_by(|left, right| {
+            (left.position_m.total_cmp(&right.position_m)).then_with(|| left.name.cmp(&right.name))
+        });
+    }
+}
+
+/// Two optional speeds in km/h.
+pub(crate) type SpeedPair = [Option<u16>; 2];
+
+pub(crate) struct SpeedLimit {
+    pub range_m: std::ops::Range<f64>,
+    /// Along the track, and against it.
+    pub speeds_kmh: SpeedPair,
+}
+
+/// Rounds down, except for the error of a source's own rounding: 16.66 m/s is 60 km/h. Returns `None`
+/// below 1 km/h.
+pub(crate) fn round_line_speed(speed_kmh: f64) -> Option<u16> {
+    const ROUNDING_ERROR_KMH: f64 = 0.05;
+    let speed_kmh = (speed_kmh + ROUNDING_ERROR_KMH) as u16;
+    (speed_kmh > 0).then_some(speed_kmh.min(MAX_LINE_SPEED_KMH))
+}
+
+pub(crate) fn find_lowest_speeds(pairs: impl IntoIterator<Item = SpeedPair>) -> SpeedPair {
+    pairs.into_iter().fold([None; 2], |lowest, pair| {
+        [0, 1].map(|index| lowest[index].into_iter().chain(pair[index]).min())
+    })
 }
 
 /// A position on a track that belongs to a station.
@@ -48,8 +90,15 @@ pub(crate) type TrackEnd = usize;
 pub(crate) struct Switch {
     pub name: String,
     pub ports: Vec<TrackEnd>,
+    /// Only a movable switch has more than one.
+    pub positions: Vec<Position>,
+}
+
+pub(crate) struct Position {
+    pub name: String,
     /// The pairs of ports that a train can pass, in both directions.
     pub connections: Vec<(TrackEnd, TrackEnd)>,
+    pub speed_kmh: Option<u16>,
 }
 
 #[derive(Default)]
@@ -59,11 +108,24 @@ pub(crate) struct Network {
     pub warnings: Vec<String>,
 }
 
+impl Network {
+    /// Per track: whether its beginning and its end are ports.
+    pub fn list_connected_ends(&self) -> Vec<[bool; 2]> {
+        let mut is_connected = vec![[false; 2]; self.tracks.len()];
+        for &port in self.switches.iter().flat_map(|switch| &switch.ports) {
+            is_connected[port / 2][port % 2] = true;
+        }
+        is_connected
+    }
+}
+
 /// Adds one warning for all `names`, if there are any.
 pub(crate) fn add_warning(warnings: &mut Vec<String>, description: &str, names: &[String]) {
-    if let Some(first) = names.first() {
+    if !names.is_empty() {
+        let examples = names.iter().take(MAX_NAMES_PER_WARNING);
+        let examples = Vec::from_iter(examples.map(|name| format!("{name:?}"))).join(", ");
         warnings.push(format!(
-            "{description}: {}, for example {first:?}",
+            "{description}: {}, for example {examples}",
             names.len()
         ));
     }

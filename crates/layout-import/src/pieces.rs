@@ -1,8 +1,13 @@
 //! Cuts tracks at detectors and buffer stops, and connects the pieces through switches.
 
+use std::collections::HashMap;
+
 use vumara_layout::Point;
 
-use crate::network::{Coordinate, Cut, Network, Track, TrackEnd, accumulate_distances_m};
+use crate::network::{
+    Coordinate, Cut, Network, SpeedPair, Track, TrackEnd, accumulate_distances_m,
+    find_lowest_speeds,
+};
 
 /// A track whose geometry is shorter than this fraction of its length is drawn as a line to the east.
 const MIN_GEOMETRY_SCALE: f64 = 0.01;
@@ -22,6 +27,10 @@ pub(crate) struct Piece {
     pub length_m: f64,
     /// Indexes into the track's `station_points`.
     pub station_points: std::ops::Range<usize>,
+    /// The points of the track's geometry between the two ends. `None` without a usable geometry.
+    pub inner_points: Option<Vec<Point>>,
+    /// Along the track, and against it.
+    pub speeds_kmh: SpeedPair,
 }
 
 #[derive(Default)]
@@ -42,16 +51,16 @@ pub(crate) struct PieceGraph {
     pub ends: Vec<EndDetails>,
     /// Per switch.
     pub switch_ports: Vec<Vec<PieceEnd>>,
+    /// For two ends that a switch connects, in either order: its first position that does.
+    pub position_indexes: HashMap<(PieceEnd, PieceEnd), usize>,
     /// The coordinate of position (0, 0), if any track has a geometry.
     pub origin: Option<Coordinate>,
 }
 
 impl PieceGraph {
-    pub fn new(network: &mut Network) -> Self {
-        let mut is_connected = vec![false; 2 * network.tracks.len()];
-        for &port in network.switches.iter().flat_map(|switch| &switch.ports) {
-            is_connected[port] = true;
-        }
+    /// Call [`Track::sort_points`] first.
+    pub fn new(network: &Network) -> Self {
+        let is_connected = network.list_connected_ends();
         let mut starts: Vec<Coordinate> = network
             .tracks
             .iter()
@@ -63,15 +72,10 @@ impl PieceGraph {
             ..Self::default()
         };
         let origin = graph.origin.unwrap_or_default();
-        let mut outer_ends = Vec::with_capacity(is_connected.len());
-        for (index, track) in network.tracks.iter_mut().enumerate() {
+        let mut outer_ends = Vec::with_capacity(2 * is_connected.len());
+        for (index, track) in network.tracks.iter().enumerate() {
             let first_end = graph.ends.len();
-            graph.add_track(
-                index,
-                track,
-                [is_connected[2 * index], is_connected[2 * index + 1]],
-                origin,
-            );
+            graph.add_track(index, track, is_connected[index], origin);
             // A track with a connected end has a piece there. Other values are never read.
             outer_ends.extend([first_end, graph.ends.len().saturating_sub(1)]);
         }
@@ -83,11 +87,22 @@ impl PieceGraph {
             for &port in &switch.ports {
                 graph.ends[find_end(port)].switch_index = Some(index);
             }
-            for &(from, to) in &switch.connections {
-                graph.connect_ends(find_end(from), find_end(to));
+            for (position_index, position) in switch.positions.iter().enumerate() {
+                for &(from, to) in &position.connections {
+                    let (from, to) = (find_end(from), find_end(to));
+                    graph.connect_ends(from, to);
+                    for ends in [(from, to), (to, from)] {
+                        graph.position_indexes.entry(ends).or_insert(position_index);
+                    }
+                }
             }
         }
         graph
+    }
+
+    /// The indexes of the switches at the ends of `piece`.
+    pub fn list_switches(&self, piece: usize) -> impl Iterator<Item = usize> {
+        (self.ends[2 * piece..2 * piece + 2].iter()).filter_map(|end| end.switch_index)
     }
 
     pub fn connect_ends(&mut self, first: PieceEnd, second: PieceEnd) {
@@ -101,20 +116,10 @@ impl PieceGraph {
     fn add_track(
         &mut self,
         track_index: usize,
-        track: &mut Track,
+        track: &Track,
         is_connected: [bool; 2],
         origin: Coordinate,
     ) {
-        // At equal positions, the buffer stop comes first and is kept.
-        track.cuts.sort_by(|left, right| {
-            left.position_m
-                .total_cmp(&right.position_m)
-                .then(right.is_buffer_stop.cmp(&left.is_buffer_stop))
-        });
-        track
-            .cuts
-            .dedup_by(|later, earlier| later.position_m == earlier.position_m);
-        (track.station_points).sort_by(|left, right| left.position_m.total_cmp(&right.position_m));
         let distances_m = accumulate_distances_m(&track.geometry);
         let schematic_start = locate_schematic_start(track, &distances_m, origin);
         // A line beside a geometry is projected like one, so that it converts to another origin.
@@ -152,10 +157,25 @@ impl PieceGraph {
             let points = &track.station_points;
             let station_points = points.partition_point(|point| point.position_m < start_m)
                 ..points.partition_point(|point| point.position_m <= end_m);
+            let inner_points = schematic_start.is_none().then(|| {
+                let [first, last] = [start_m, end_m].map(|position_m| {
+                    let target_m = scale_position(track, &distances_m, position_m);
+                    distances_m.partition_point(|&distance_m| distance_m < target_m)
+                });
+                Vec::from_iter(
+                    track.geometry[first..last]
+                        .iter()
+                        .map(|it| it.project(origin)),
+                )
+            });
+            let speed_limits = (track.speed_limits.iter())
+                .filter(|limit| limit.range_m.start < end_m && start_m < limit.range_m.end);
             self.pieces.push(Piece {
                 track_index,
                 length_m: end_m - start_m,
                 station_points,
+                inner_points,
+                speeds_kmh: find_lowest_speeds(speed_limits.map(|limit| limit.speeds_kmh)),
             });
         }
     }
@@ -163,7 +183,10 @@ impl PieceGraph {
 
 /// The indexes of the pieces that are neither behind a terminal buffer stop, nor empty at an
 /// unconnected end.
-fn select_usable_pieces(track: &Track, is_connected: [bool; 2]) -> std::ops::Range<usize> {
+pub(crate) fn select_usable_pieces(
+    track: &Track,
+    is_connected: [bool; 2],
+) -> std::ops::Range<usize> {
     let cuts = &track.cuts;
     let mut first_stop = cuts
         .iter()
@@ -214,6 +237,11 @@ fn locate_schematic_start(track: &Track, distances_m: &[f64], origin: Coordinate
     })
 }
 
+/// Converts a position on `track` to a distance along its geometry.
+fn scale_position(track: &Track, distances_m: &[f64], position_m: f64) -> f64 {
+    distances_m[distances_m.len() - 1] * position_m / track.length_m.max(f64::EPSILON)
+}
+
 fn locate_position(
     track: &Track,
     distances_m: &[f64],
@@ -221,7 +249,7 @@ fn locate_position(
     origin: Coordinate,
 ) -> Point {
     let last_index = distances_m.len() - 1;
-    let target_m = distances_m[last_index] * position_m / track.length_m.max(f64::EPSILON);
+    let target_m = scale_position(track, distances_m, position_m);
     let index = distances_m
         .partition_point(|&distance_m| distance_m < target_m)
         .clamp(1, last_index);

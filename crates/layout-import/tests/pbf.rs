@@ -1,9 +1,12 @@
 //! Imports of small OpenStreetMap PBF files, which the tests encode.
 
+use rand::SeedableRng;
+use rand::rngs::ChaCha8Rng;
+use rand::seq::SliceRandom;
 use vumara_layout::{BlockId, Layout};
-use vumara_layout_import::{ImportOptions, import_layout};
+use vumara_layout_import::{Import, ImportOptions, import_layout};
 
-const STRINGS: [&[u8]; 7] = [
+const STRINGS: [&[u8]; 22] = [
     b"",
     b"railway",
     b"rail",
@@ -11,12 +14,37 @@ const STRINGS: [&[u8]; 7] = [
     b"K\xf6ln",
     b"stop",
     b"Bonn Hbf",
+    b"railway_crossing",
+    b"switch",
+    b"railway:switch",
+    b"single_slip",
+    b"double_slip",
+    b"buffer_stop",
+    b"maxspeed",
+    b"120",
+    b"maxspeed:backward",
+    b"50 mph",
+    b"railway:turnout_side",
+    b"left",
+    b"railway:maxspeed:diverging",
+    b"40",
+    b"signals",
 ];
 /// Tags, as indexes into `STRINGS`.
 const RAIL: (u64, u64) = (1, 2);
 const LATIN_1_NAME: (u64, u64) = (3, 4);
 const STOP: (u64, u64) = (1, 5);
 const STATION_NAME: (u64, u64) = (3, 6);
+const CROSSING: (u64, u64) = (1, 7);
+const SWITCH: (u64, u64) = (1, 8);
+const SINGLE_SLIP: (u64, u64) = (9, 10);
+const DOUBLE_SLIP: (u64, u64) = (9, 11);
+const BUFFER_STOP: (u64, u64) = (1, 12);
+const SPEED_120: (u64, u64) = (13, 14);
+const BACKWARD_50_MPH: (u64, u64) = (15, 16);
+const LEFT_TURNOUT: (u64, u64) = (17, 18);
+const DIVERGING_40: (u64, u64) = (19, 20);
+const SIGNALLED_SPEED: (u64, u64) = (13, 21);
 /// 0.001 degrees, or 111 m, in the file's unit of 100 nanodegrees.
 const STEP: i64 = 10_000;
 
@@ -105,11 +133,13 @@ fn encode_file(required_feature: &str, groups: &[Vec<u8>]) -> Vec<u8> {
 }
 
 fn import_bytes(bytes: &[u8]) -> Result<Layout, String> {
+    run_import(bytes).map(|import| import.layout)
+}
+
+fn run_import(bytes: &[u8]) -> Result<Import, String> {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, bytes).unwrap();
-    (import_layout(file.path(), &ImportOptions::default()))
-        .map(|import| import.layout)
-        .map_err(|error| error.to_string())
+    import_layout(file.path(), &ImportOptions::default()).map_err(|error| error.to_string())
 }
 
 fn import_groups(groups: &[Vec<u8>]) -> Result<Layout, String> {
@@ -245,4 +275,213 @@ fn a_file_that_ends_within_a_blob_is_refused() {
     let accepted_lengths =
         (last_offset + 1..bytes.len()).filter(|&length| import_bytes(&bytes[..length]).is_ok());
     assert_eq!(Vec::from_iter(accepted_lengths), [0; 0]);
+}
+
+/// The junction, a second node at its position, and two nodes that the file lacks.
+const CENTRE: i64 = 1000;
+const COINCIDENT: i64 = 1001;
+const ABSENT: [i64; 2] = [2000, 2001];
+
+/// Node `k`, below 360, is 222 m from the junction at a heading of `k` degrees.
+fn encode_junction_nodes(tags: &[(u64, u64)]) -> Vec<Vec<u8>> {
+    let outer_nodes = (0..360).map(|id| {
+        let (sine, cosine) = (id as f64).to_radians().sin_cos();
+        let [latitude, longitude] = [sine, cosine].map(|it| (it * 2.0 * STEP as f64) as i64);
+        encode_node(id, latitude, longitude, &[])
+    });
+    let inner_nodes = [
+        encode_node(CENTRE, 0, 0, tags),
+        encode_node(COINCIDENT, 0, 0, &[]),
+    ];
+    outer_nodes.chain(inner_nodes).collect()
+}
+
+/// Each of `ways` has the junction inserted after its first node.
+fn encode_junction(tags: &[(u64, u64)], ways: &[&[i64]]) -> Vec<Vec<u8>> {
+    let mut elements = encode_junction_nodes(tags);
+    for (id, way) in (1..).zip(ways) {
+        elements.push(encode_way(
+            id,
+            &[&[way[0], CENTRE], &way[1..]].concat(),
+            &[RAIL],
+            &[],
+        ));
+    }
+    elements
+}
+
+/// Lists the headings that the junction connects, and `?` if a warning names it.
+fn describe_turns(tags: &[(u64, u64)], ways: &[&[i64]]) -> String {
+    let bytes = encode_file("OsmSchema-V0.6", &[encode_junction(tags, ways).concat()]);
+    let Import {
+        layout, warnings, ..
+    } = run_import(&bytes).unwrap();
+    let compute_heading = |segment| {
+        let [from, to] = [layout.segment_entry(segment), layout.segment_exit(segment)]
+            .map(|id| layout.boundary_position(id));
+        ((to.y_m - from.y_m)
+            .atan2(to.x_m - from.x_m)
+            .to_degrees()
+            .round() as i64)
+            .rem_euclid(360)
+    };
+    let mut turns = Vec::new();
+    for first in layout.segments() {
+        for last in layout
+            .successors(first)
+            .flat_map(|id| layout.successors(id))
+        {
+            let [from, to] = [layout.segment_reverse(first), last].map(compute_heading);
+            turns.extend((from < to).then(|| format!("{from}-{to}")));
+        }
+    }
+    turns.sort();
+    turns.extend((layout.block_count() == 1).then(|| "plain".into()));
+    turns.extend(warnings.concat().contains("node/1000").then(|| "?".into()));
+    turns.join(" ")
+}
+
+#[test]
+fn a_crossing_has_no_turn() {
+    let cases: [(&[&[i64]], &str); 6] = [
+        (&[&[0, 186], &[6, 180]], "0-180 6-186"),
+        (&[&[0, 180], &[20, 200], &[40, 220]], "0-180 20-200 40-220"),
+        (&[&[0], &[180], &[20], &[200], &[40]], "0-180 20-200 ?"),
+        // The cut-off leg is straighter than the curved track.
+        (&[&[0, 184], &[181, ABSENT[0]]], "0-184 ?"),
+        (&[&[0, ABSENT[0]], &[184, ABSENT[1]]], "?"),
+        (&[&[0, 180], &[45]], "0-180 ?"),
+    ];
+    for tags in [&[CROSSING][..], &[]] {
+        assert_eq!(
+            cases.map(|case| describe_turns(tags, case.0)),
+            cases.map(|case| case.1)
+        );
+    }
+}
+
+#[test]
+fn a_crossing_with_unmapped_legs_has_no_turn() {
+    let cases: [(&[&[i64]], &str); 6] = [
+        (&[&[0, 184], &[181]], "0-184 ?"),
+        (&[&[0], &[179], &[182]], "?"),
+        (&[&[0], &[200]], "?"),
+        (&[&[0, COINCIDENT, 240]], "?"),
+        (&[&[0], &[184]], "plain"),
+        (&[&[0, 190]], "plain"),
+    ];
+    assert_eq!(
+        cases.map(|case| describe_turns(&[CROSSING], case.0)),
+        cases.map(|case| case.1)
+    );
+}
+
+#[test]
+fn a_switch_has_only_the_turns_that_the_map_determines() {
+    let straight_ways: &[&[i64]] = &[&[0, 180], &[6, 186]];
+    let cases: [(&[_], &[&[i64]], &str); 9] = [
+        (
+            &[SWITCH, DOUBLE_SLIP],
+            straight_ways,
+            "0-180 0-186 6-180 6-186",
+        ),
+        (&[SWITCH, SINGLE_SLIP], straight_ways, "0-180 6-186 ?"),
+        (&[SWITCH], straight_ways, "0-180 6-186 ?"),
+        (
+            &[SWITCH, SINGLE_SLIP],
+            &[&[0, 186], &[6], &[180]],
+            "0-180 0-186 6-186",
+        ),
+        (
+            &[SWITCH, SINGLE_SLIP],
+            &[&[6, 180], &[0], &[186]],
+            "0-180 6-180 6-186",
+        ),
+        (
+            &[SWITCH, SINGLE_SLIP],
+            &[&[6, 180], &[0, 186]],
+            "0-180 6-186 ?",
+        ),
+        (&[SWITCH, SINGLE_SLIP], &[&[0, 180], &[186]], "0-180 ?"),
+        (&[SWITCH], &[&[0, 180], &[174], &[186]], "0-174 0-180 0-186"),
+        (&[SWITCH], &[&[0, COINCIDENT, 6]], "?"),
+    ];
+    assert_eq!(
+        cases.map(|case| describe_turns(case.0, case.1)),
+        cases.map(|case| case.2)
+    );
+}
+
+#[test]
+fn every_permutation_of_the_elements_has_the_same_digest() {
+    let ways: [&[i64]; 4] = [&[0, 180, 150, 120], &[6], &[186, 180], &[0, 180]];
+    let mut elements = encode_junction(&[SWITCH, DOUBLE_SLIP], &ways);
+    let expected = import_groups(&elements).unwrap().digest();
+    for seed in 0..30 {
+        elements.shuffle(&mut ChaCha8Rng::seed_from_u64(seed));
+        assert_eq!(
+            import_groups(&elements).unwrap().digest(),
+            expected,
+            "seed={seed}"
+        );
+    }
+}
+
+#[test]
+fn buffer_stops_that_divide_or_discard_track_are_reported() {
+    let mut groups =
+        Vec::from_iter((1..=3).map(|id| encode_node(id, 0, id * STEP, &[BUFFER_STOP])));
+    groups.extend([
+        encode_node(4, 0, 9 * STEP, &[]),
+        encode_way(1, &[1, 2, 3, 4], &[RAIL], &[]),
+    ]);
+    let import = run_import(&encode_file("OsmSchema-V0.6", &groups)).unwrap();
+    let warnings = import.warnings.join("\n");
+    for expected in [
+        r#"divided there: 1, for example "node/2""#,
+        r#"discarded: 1, for example "node/3""#,
+    ] {
+        assert!(warnings.contains(expected), "{warnings}");
+    }
+}
+
+#[test]
+fn switches_line_speeds_and_curves_are_kept() {
+    let mut elements = encode_junction_nodes(&[SWITCH, LEFT_TURNOUT, DIVERGING_40]);
+    elements.extend([
+        encode_way(
+            1,
+            &[180, CENTRE, 0],
+            &[RAIL, SPEED_120, BACKWARD_50_MPH],
+            &[],
+        ),
+        encode_way(2, &[CENTRE, 10], &[RAIL, SIGNALLED_SPEED], &[]),
+    ]);
+    let layout = import_groups(&elements).unwrap();
+    let block = layout.find_block("node/1000").unwrap();
+    let switch = &layout.block_switches(block)[0];
+    let mut descriptions = Vec::from_iter(layout.block_segments(block).map(|segment| {
+        let points = layout.segment_polyline(segment);
+        let direction = if points[0].x_m < points[1].x_m {
+            "east"
+        } else {
+            "west"
+        };
+        let index = layout.segment_switch_positions(segment)[0].position_index;
+        let speed_kmh = layout.segment_line_speed_kmh(segment).unwrap();
+        (
+            &*switch.positions[usize::from(index)],
+            direction,
+            speed_kmh,
+            points.len(),
+        )
+    }));
+    descriptions.sort();
+    let expected = [
+        ("left", "east", 40, 3),
+        ("left", "west", 40, 3),
+        ("right", "east", 120, 2),
+        ("right", "west", 80, 2),
+    ];
+    assert_eq!(descriptions, expected);
 }

@@ -1,6 +1,10 @@
 //! Derivation of blocks from small RailJSON documents.
 
+use rand::rngs::ChaCha8Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
+use vumara_layout::{Coordinate, Point};
 use vumara_layout_import::{Import, ImportOptions, SourceFormat, import_layout};
 
 fn import_bytes(bytes: &[u8]) -> Result<Import, String> {
@@ -330,4 +334,279 @@ fn a_new_detector_retires_the_renumbered_blocks_of_a_track_without_geometry() {
         let retired_names = (change.retired_blocks.iter()).map(|&block| layout.block_name(block));
         assert_eq!(Vec::from_iter(retired_names), ["T/2", "T/3", "T/4", "T/5"]);
     }
+}
+
+/// Has ties wherever an order could decide: in latitudes, positions and identifiers.
+fn create_random_network(random: &mut ChaCha8Rng) -> Value {
+    let mut document = json!({
+        "version": "3.4.12", "track_sections": [], "switches": [], "detectors": [], "buffer_stops": [],
+        "operational_points": [], "speed_sections": [], "track_section_links": [],
+        "extended_switch_types": [{"id": "fan", "groups": {
+            "1": [{"src": "A", "dst": "B"}, {"src": "A", "dst": "C"}], "2": [{"src": "D", "dst": "A"}],
+        }}],
+    });
+    let mut ports = Vec::new();
+    for index in 0..14 {
+        let id = format!("T{index}");
+        let [x, y] = [9, 2].map(|count| f64::from(random.random_range(0..count)) / 100.0);
+        let geometry = json!({"coordinates": [[x, y], [x + 0.004, y + 0.001], [x + 0.009, y]]});
+        let track =
+            json!({"id": id, "length": 1000, "geo": random.random_bool(0.7).then_some(geometry)});
+        append_record(&mut document, "track_sections", track);
+        for _ in 0..random.random_range(0..6) {
+            let (name, position) = (
+                random.random_range('a'..='e'),
+                random.random_range(1..4) * 200,
+            );
+            let waypoint = json!({"id": name, "track": id, "position": position});
+            let range = json!({"track": id, "begin": position, "end": 900, "applicable_directions": "BOTH"});
+            let section =
+                json!({"speed_limit": random.random_range(10..50), "track_ranges": [range]});
+            append_record(&mut document, "speed_sections", section);
+            append_record(
+                &mut document,
+                "operational_points",
+                json!({"id": name, "parts": [waypoint]}),
+            );
+            append_record(&mut document, "detectors", waypoint);
+        }
+        ports.extend(["BEGIN", "END"].map(|endpoint| json!({"track": id, "endpoint": endpoint})));
+    }
+    ports.shuffle(random);
+    let link = json!({"src": ports.pop(), "dst": ports.pop()});
+    append_record(&mut document, "track_section_links", link);
+    while ports.len() > 8 {
+        let types = [
+            ("link", "A B"),
+            ("point_switch", "A B1 B2"),
+            ("single_slip_switch", "A1 A2 B1 B2"),
+            ("fan", "A B C D"),
+        ];
+        let (switch_type, names) = types.choose(random).unwrap();
+        let ports: Value = names.split(' ').map(|name| (name, ports.pop())).collect();
+        let switch = json!({"id": random.random_range('P'..='S'), "switch_type": switch_type, "ports": ports});
+        append_record(&mut document, "switches", switch);
+    }
+    for port in ports {
+        let position = if port["endpoint"] == "END" { 1000 } else { 0 };
+        for id in ["x", "y"] {
+            let buffer_stop = json!({"id": id, "track": port["track"], "position": position});
+            append_record(&mut document, "buffer_stops", buffer_stop);
+        }
+    }
+    document
+}
+
+/// Shuffles the members of every object, and every list of objects.
+fn format_shuffled(value: &Value, random: &mut ChaCha8Rng) -> String {
+    let (mut items, [open, close]): (Vec<_>, _) = match value {
+        Value::Object(members) => (
+            (members.iter())
+                .map(|(key, value)| format!("{key:?}:{}", format_shuffled(value, random)))
+                .collect(),
+            ['{', '}'],
+        ),
+        Value::Array(items) if items.iter().all(Value::is_object) => (
+            items
+                .iter()
+                .map(|item| format_shuffled(item, random))
+                .collect(),
+            ['[', ']'],
+        ),
+        _ => return value.to_string(),
+    };
+    items.shuffle(random);
+    format!("{open}{}{close}", items.join(","))
+}
+
+#[test]
+fn every_permutation_of_a_source_has_the_same_digest() {
+    let mut valid_count = 0;
+    for seed in 0..200 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let document = create_random_network(&mut random);
+        let get_digest = |import: Import| import.layout.digest();
+        let expected = import_document(&document).ok().map(get_digest);
+        valid_count += usize::from(expected.is_some());
+        for _ in 0..4 {
+            let text = format_shuffled(&document, &mut random);
+            assert_eq!(
+                import_bytes(text.as_bytes()).ok().map(get_digest),
+                expected,
+                "seed={seed}"
+            );
+        }
+    }
+    assert!(valid_count >= 100, "valid_count={valid_count}");
+}
+
+#[test]
+fn a_buffer_stop_that_divides_or_discards_a_line_is_refused() {
+    let mut through_line = create_star("link", &["A", "B"]);
+    append_record(
+        &mut through_line,
+        "track_sections",
+        json!({"id": "C", "length": 1000}),
+    );
+    append_record(
+        &mut through_line,
+        "switches",
+        create_link(("B", "END"), ("C", "BEGIN")),
+    );
+    for (track, positions, expected) in [
+        ("B", &[500][..], "has track on both sides"),
+        ("B", &[0], "has track on both sides"),
+        ("B", &[1000], "has track on both sides"),
+        ("C", &[500, 1000], "has track on both sides"),
+        ("C", &[0], "would discard 1000 m"),
+        ("A", &[400], "would discard 600 m"),
+    ] {
+        through_line["buffer_stops"] = (positions.iter())
+            .map(|position| json!({"id": format!("b{position}"), "track": track, "position": position}))
+            .collect();
+        let message = import_document(&through_line).unwrap_err();
+        let expected = format!(r#"buffer_stop="b{}": {expected}"#, positions[0]);
+        assert!(message.contains(&expected), "{message}");
+    }
+}
+
+#[test]
+fn discarded_track_is_reported_unless_it_is_a_short_overrun() {
+    let mut document = create_point_switch();
+    document["buffer_stops"][1]["position"] = json!(990);
+    document["buffer_stops"][2]["position"] = json!(990);
+    append_record(
+        &mut document,
+        "detectors",
+        json!({"id": "d", "track": "B2", "position": 995}),
+    );
+    let warnings = import_document(&document).unwrap().warnings.join("\n");
+    assert!(
+        warnings.ends_with(r#"discarded: 2, for example "bA", "bB2""#),
+        "{warnings}"
+    );
+}
+
+#[test]
+fn unknown_ports_and_repeated_switch_types_are_refused() {
+    let message = import_document(&create_star("link", &["A", "B", "C"])).unwrap_err();
+    assert!(message.contains(r#"has no port "C""#), "{message}");
+    let mut document = create_point_switch();
+    document["extended_switch_types"] =
+        json!([{"id": "x", "groups": {}}, {"id": "x", "groups": {"1": []}}]);
+    let message = import_document(&document).unwrap_err();
+    assert!(
+        message.contains(r#"extended_switch_types[1].id="x":"#),
+        "{message}"
+    );
+}
+
+#[test]
+fn a_curve_follows_its_tracks_within_the_tolerance() {
+    const RADIUS_DEGREES: f64 = 0.005;
+    // Both tracks leave the joint on one circle, in opposite directions.
+    let mut document = create_star("link", &["A", "B"]);
+    for (index, sign) in [1.0, -1.0].into_iter().enumerate() {
+        let angles = (0..=500).map(|step| sign * f64::from(step) / 300.0);
+        let points =
+            angles.map(|angle| [angle.sin(), 1.0 - angle.cos()].map(|it| it * RADIUS_DEGREES));
+        document["track_sections"][index]["geo"] = json!({"coordinates": Vec::from_iter(points)});
+    }
+    let layout = import_document(&document).unwrap().layout;
+    let centre = Coordinate {
+        longitude: 0.0,
+        latitude: RADIUS_DEGREES,
+    };
+    let radius_m = centre.project(Coordinate::default()).y_m;
+    for segment in layout.segments() {
+        let points = layout.segment_polyline(segment);
+        assert!((3..40).contains(&points.len()), "{points:?}");
+        for pair in points.windows(2) {
+            let Point { x_m, y_m } = pair[0].interpolate(pair[1], 0.5);
+            let error_m = (x_m.hypot(y_m - radius_m) - radius_m).abs();
+            assert!(error_m <= 0.5, "segment={segment}, error_m={error_m}");
+        }
+    }
+}
+
+#[test]
+fn links_name_the_positions_of_their_switches() {
+    let four_ports = ["A1", "A2", "B1", "B2"];
+    let connect = |port| json!({"src": "A", "dst": port});
+    for (switch_type, ports, expected) in [
+        ("crossing", &four_ports[..], ""),
+        (
+            "point_switch",
+            &["A", "B1", "B2"],
+            "dA-dB1=A_B1 dA-dB2=A_B2",
+        ),
+        (
+            "single_slip_switch",
+            &four_ports,
+            "dA1-dB1=STATIC dA1-dB2=A1_B2 dA2-dB2=STATIC",
+        ),
+        (
+            "double_slip_switch",
+            &four_ports,
+            "dA1-dB1=A1_B1 dA1-dB2=A1_B2 dA2-dB1=A2_B1 dA2-dB2=A2_B2",
+        ),
+        ("bridge", &["A", "B"], "dA-dB=lowered"),
+        ("one_group", &["A", "B", "C"], "dA-dB=A_B dA-dC=A_C"),
+    ] {
+        let mut document = create_star(switch_type, ports);
+        document["extended_switch_types"] = json!([
+            {"id": "bridge", "groups": {"lifted": [], "lowered": [connect("B")]}},
+            {"id": "one_group", "groups": {"all": [connect("B"), connect("C")]}},
+        ]);
+        let import = import_document(&document).unwrap();
+        let layout = &import.layout;
+        let mut descriptions = Vec::new();
+        for segment in layout.segments().step_by(2) {
+            let [from, to] = [layout.segment_entry(segment), layout.segment_exit(segment)]
+                .map(|id| &import.boundary_names[id.number() as usize]);
+            for position in layout.segment_switch_positions(segment) {
+                let switch = &layout.block_switches(layout.segment_block(segment))[0];
+                let name = &switch.positions[usize::from(position.position_index)];
+                assert_eq!(switch.name, "S");
+                descriptions.push(format!("{from}-{to}={name}"));
+            }
+        }
+        descriptions.sort();
+        assert_eq!(descriptions.join(" "), expected);
+    }
+}
+
+#[test]
+fn a_segment_has_the_lowest_speed_of_its_direction() {
+    let mut document = create_star("link", &["A", "B"]);
+    document["speed_sections"] = [
+        (json!(44.4444), "A", [0, 1000], "BOTH"),
+        (json!(16.6666), "A", [50, 100], "START_TO_STOP"),
+        (json!(25), "B", [99, 101], "START_TO_STOP"),
+        (json!(10), "B", [500, 600], "STOP_TO_START"),
+        (Value::Null, "B", [0, 1000], "BOTH"),
+        (json!(5), "X", [0, 1000], "BOTH"),
+    ]
+    .map(|(speed, track, [begin, end], directions)| {
+        let range = json!({"track": track, "begin": begin, "end": end, "applicable_directions": directions});
+        json!({"speed_limit": speed, "track_ranges": [range]})
+    })
+    .into();
+    let Import {
+        layout, warnings, ..
+    } = import_document(&document).unwrap();
+    // The first segment runs against track A, and then along track B.
+    let speeds_kmh = Vec::from_iter(
+        layout
+            .segments()
+            .map(|id| layout.segment_line_speed_kmh(id)),
+    );
+    assert_eq!(speeds_kmh, [90, 60, 160, 160, 90, 36].map(Some));
+    assert!(warnings[0].contains("speed_sections[5]"), "{warnings:?}");
+    document["speed_sections"][0]["speed_limit"] = json!(0);
+    let message = import_document(&document).unwrap_err();
+    assert!(
+        message.contains("speed_sections[0].speed_limit=0"),
+        "{message}"
+    );
 }

@@ -174,13 +174,21 @@ fn reopen_cluster(
     ensure!(
         layout.is_none_or(|layout| {
             let is_match = |layout: &Layout| Digest(layout.digest()) == config.layout_digest;
-            // A cluster may have been created from an import without an origin or station names.
-            is_match(&layout) || {
-                let layout = layout.without_origin();
-                is_match(&layout) || is_match(&layout.without_stations())
-            }
+            // A cluster may have been created from an import without details, origin or stations.
+            let mut layout = layout;
+            is_match(&layout)
+                || [
+                    Layout::without_details,
+                    Layout::without_origin,
+                    Layout::without_stations,
+                ]
+                .iter()
+                .any(|remove_data| {
+                    layout = remove_data(std::mem::take(&mut layout));
+                    is_match(&layout)
+                })
         }),
-        "--layout differs from the layout of the cluster in {path}: choose another --data-dir"
+        "--layout differs from the layout of the cluster in {path}: choose another --data-dir, or omit --layout"
     );
     let railway_path = directory.0.join(RAILWAY_FILE);
     let train_count = match railway_path.exists() {

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use super::junction::{MAX_PLAIN_TURN, compute_signed_turn};
 use super::reader::{Map, NodeKind};
 
 /// Returns, for each node of such a junction, the node that stands for it.
@@ -36,11 +37,23 @@ pub(super) fn find_junction_aliases(map: &Map) -> HashMap<i64, i64> {
             }
         }
         let rank_node = |&&node: &&i64| match map.nodes[&node].kind {
-            NodeKind::Switch | NodeKind::SingleSlip | NodeKind::Crossing => (0, node),
+            kind if kind.is_junction() => (0, node),
             NodeKind::Plain => (2, node),
             _ => (1, node),
         };
-        if let Some(&junction) = (members.iter().min_by_key(rank_node)).filter(|_| legs.len() > 2) {
+        let legs = Vec::from_iter(legs);
+        let is_junction = |&&node: &&i64| match legs[..] {
+            [first, second] => {
+                let [from, to] = [first, second].map(|leg| map.compute_heading([node, leg]));
+                compute_signed_turn(from, to).abs() > MAX_PLAIN_TURN
+                    || matches!(
+                        map.nodes[&node].kind,
+                        NodeKind::Crossing | NodeKind::SingleSlip
+                    )
+            }
+            _ => legs.len() > 2,
+        };
+        if let Some(&junction) = members.iter().min_by_key(rank_node).filter(is_junction) {
             aliases.extend(members.iter().map(|&node| (node, junction)));
         }
     }

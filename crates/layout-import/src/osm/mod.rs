@@ -1,7 +1,9 @@
 //! Reads OpenStreetMap PBF. The map has almost no detectors, so they are synthesized.
 
 mod coincident_nodes;
+mod junction;
 mod reader;
+mod speeds;
 mod topology;
 
 #[cfg(test)]

@@ -12,7 +12,8 @@ use rayon::ThreadPoolBuilder;
 use rayon::iter::{ParallelBridge, ParallelIterator};
 use vumara_layout::{FormatError, LayoutError, sanitize_name};
 
-use crate::network::Coordinate;
+use super::speeds::{parse_branch_speeds, parse_way_speeds};
+use crate::network::{Coordinate, SpeedPair};
 
 const SUPPORTED_FEATURES: [&str; 3] = ["OsmSchema-V0.6", "DenseNodes", "LocationsOnWays"];
 /// Each thread reserves address space, which `ulimit -v` counts.
@@ -23,7 +24,7 @@ const UNDEFINED_NANO_LATITUDE: i64 = 100 * i32::MAX as i64;
 /// The string table of a block, to which tags refer by index.
 type Strings = [Vec<u8>];
 /// Values stay bytes, because the library's text iterator ends at the first invalid UTF-8.
-type Tags<'a> = HashMap<&'a [u8], &'a [u8]>;
+pub(super) type Tags<'a> = HashMap<&'a [u8], &'a [u8]>;
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(super) enum NodeKind {
@@ -31,11 +32,22 @@ pub(super) enum NodeKind {
     Plain,
     Switch,
     SingleSlip,
+    DoubleSlip,
+    Turntable,
     Crossing,
     BufferStop,
     /// A main signal or a mapped detector.
     Detector,
     Station,
+}
+
+impl NodeKind {
+    pub fn is_junction(self) -> bool {
+        matches!(
+            self,
+            Self::Switch | Self::SingleSlip | Self::DoubleSlip | Self::Turntable | Self::Crossing
+        )
+    }
 }
 
 #[derive(PartialEq)]
@@ -44,16 +56,27 @@ pub(super) struct Node {
     pub kind: NodeKind,
     /// A valid name, or empty.
     pub station_name: String,
+    /// Over the left and the right branch of a turnout.
+    pub branch_speeds_kmh: SpeedPair,
 }
 
 pub(super) struct Map {
     /// Each way's id and node ids, sorted by way id.
     pub ways: Vec<(i64, Vec<i64>)>,
+    /// By way id: along the way, and against it.
+    pub way_speeds_kmh: HashMap<i64, SpeedPair>,
     /// An extract may lack nodes that its ways name.
     pub nodes: HashMap<i64, Node>,
 }
 
 impl Map {
+    /// Counterclockwise from the east, in radians.
+    pub fn compute_heading(&self, nodes: [i64; 2]) -> f64 {
+        let [from, to] = nodes.map(|node| self.nodes[&node].coordinate);
+        let offset = to.project(from);
+        offset.y_m.atan2(offset.x_m)
+    }
+
     pub fn compute_distance_m(&self, nodes: [i64; 2]) -> f64 {
         let [from, to] = nodes.map(|node| self.nodes[&node].coordinate);
         from.compute_distance_m(to)
@@ -63,6 +86,7 @@ impl Map {
 #[derive(PartialEq)]
 struct WayRecord {
     node_ids: Vec<i64>,
+    speeds_kmh: SpeedPair,
     /// The nodes whose coordinates the way itself stores.
     nodes: Vec<(i64, Node)>,
 }
@@ -85,7 +109,7 @@ pub(super) fn read_map(
     let ways = collect_elements(path, "way", |element, strings| match element {
         Element::Way(way) if way.info().visible() && is_track(&way, strings, railway_types) => {
             count_elements(way.raw_refs().len().max(1))?;
-            Ok(Some((way.id(), convert_way(&way)?)))
+            Ok(Some((way.id(), convert_way(&way, strings)?)))
         }
         _ => Ok(None),
     })?;
@@ -123,10 +147,12 @@ pub(super) fn read_map(
     })?;
     let mut map = Map {
         ways: Vec::new(),
+        way_speeds_kmh: HashMap::new(),
         nodes: HashMap::new(),
     };
     for (id, way) in ways {
         map.ways.push((id, way.node_ids));
+        map.way_speeds_kmh.insert(id, way.speeds_kmh);
         map.nodes.extend(way.nodes);
     }
     // A separate node has tags, so it replaces a way's copy.
@@ -231,12 +257,13 @@ fn is_track(way: &Way, strings: &Strings, railway_types: &[String]) -> bool {
     })
 }
 
-fn convert_way(way: &Way) -> Result<WayRecord, LayoutError> {
+fn convert_way(way: &Way, strings: &Strings) -> Result<WayRecord, LayoutError> {
     let nodes = (way.refs().zip(way.node_locations()))
         .filter(|(_, location)| location.nano_lat() != UNDEFINED_NANO_LATITUDE)
         .map(|(id, location)| create_node(id, location.lon(), location.lat(), &Tags::new()));
     Ok(WayRecord {
         node_ids: way.refs().collect(),
+        speeds_kmh: parse_way_speeds(&resolve_tags(way.raw_tags(), strings).collect()),
         nodes: nodes.collect::<Result<_, _>>()?,
     })
 }
@@ -252,6 +279,7 @@ fn create_node(
     let node = Node {
         coordinate: Coordinate::new(longitude, latitude, || format!("node/{id}"))?,
         kind,
+        branch_speeds_kmh: parse_branch_speeds(tags),
         station_name: name.map_or_else(String::new, |name| {
             sanitize_name(&String::from_utf8_lossy(name))
         }),
@@ -263,10 +291,12 @@ fn classify_node(tags: &Tags) -> NodeKind {
     let get_tag = |key: &str| tags.get(key.as_bytes()).copied();
     let has_signal = |key: &str| get_tag(key).is_some_and(|value| value != b"no");
     match get_tag("railway") {
-        Some(b"switch") if get_tag("railway:switch") == Some(b"single_slip") => {
-            NodeKind::SingleSlip
-        }
-        Some(b"switch") => NodeKind::Switch,
+        Some(b"switch") => match get_tag("railway:switch") {
+            Some(b"single_slip") => NodeKind::SingleSlip,
+            Some(b"double_slip") => NodeKind::DoubleSlip,
+            _ => NodeKind::Switch,
+        },
+        Some(b"turntable") => NodeKind::Turntable,
         Some(b"railway_crossing") => NodeKind::Crossing,
         Some(b"buffer_stop") => NodeKind::BufferStop,
         Some(b"vacancy_detection") => NodeKind::Detector,

@@ -17,9 +17,11 @@ fn import_map(nodes: &[(f64, f64, NodeKind)], ways: &[&[i64]]) -> Import {
         },
         kind,
         station_name: String::new(),
+        branch_speeds_kmh: [None; 2],
     };
     let map = Map {
         ways: (0..).zip(ways.iter().map(|way| way.to_vec())).collect(),
+        way_speeds_kmh: Default::default(),
         nodes: (0..).zip(nodes.iter().map(create_node)).collect(),
     };
     derive_layout(
@@ -43,7 +45,9 @@ fn junction_kind_determines_its_links() {
     for (kind, expected_link_count) in [
         (PLAIN, 2),
         (NodeKind::Crossing, 2),
-        (NodeKind::SingleSlip, 3),
+        // Both ways turn, so they do not show which slip exists.
+        (NodeKind::SingleSlip, 2),
+        (NodeKind::DoubleSlip, 4),
         (NodeKind::Switch, 4),
     ] {
         let nodes = [
@@ -118,6 +122,7 @@ fn any_map_gives_a_valid_layout() {
         PLAIN,
         NodeKind::Switch,
         NodeKind::SingleSlip,
+        NodeKind::DoubleSlip,
         NodeKind::Crossing,
         NodeKind::BufferStop,
         NodeKind::Detector,

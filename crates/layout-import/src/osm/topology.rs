@@ -1,24 +1,21 @@
-//! Turns ways into tracks between junctions, infers switch connections from angles, and places
-//! detectors.
+//! Turns ways into tracks and the switches between them, and places detectors.
 
-use std::collections::{BTreeMap, HashSet};
-use std::f64::consts::{FRAC_PI_2, FRAC_PI_3, PI, TAU};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use vumara_layout::LayoutError;
 
 use super::coincident_nodes::find_junction_aliases;
+use super::junction::{Junction, Leg, LegPair};
 use super::reader::{Map, NodeKind};
 use crate::network::{
-    Cut, MAX_PORTS_PER_SWITCH, Network, StationPoint, Switch, Track, TrackEnd,
-    accumulate_distances_m, add_warning,
+    Cut, MAX_PORTS_PER_SWITCH, Network, Position, SpeedLimit, SpeedPair, StationPoint, Switch,
+    Track, TrackEnd, accumulate_distances_m, add_warning, find_lowest_speeds,
 };
 
 /// The distance of a detector from its switch.
 const SWITCH_CLEARANCE_M: f64 = 25.0;
 /// A signal this close to another detector gets none of its own.
 const MIN_DETECTOR_SPACING_M: f64 = 40.0;
-/// The sharpest change of direction through a switch, in radians.
-const MAX_SWITCH_TURN: f64 = FRAC_PI_3;
 
 /// Consecutive nodes of a way that are further apart include one with wrong coordinates.
 const MAX_EDGE_LENGTH_M: f64 = 100_000.0;
@@ -28,17 +25,17 @@ const MAX_EDGE_LENGTH_M: f64 = 100_000.0;
 struct Edge {
     node: i64,
     way: i64,
-}
-
-/// A track that leaves a junction.
-struct Leg {
-    track_end: TrackEnd,
-    heading: f64,
+    /// Towards `node`, and back.
+    speeds_kmh: SpeedPair,
 }
 
 struct Graph<'a> {
     map: &'a Map,
     edges: BTreeMap<i64, Vec<Edge>>,
+    /// Every three consecutive nodes of a way, in both directions.
+    way_triples: BTreeSet<[i64; 3]>,
+    /// By node: its neighbours that the file lacks.
+    absent_neighbours: HashMap<i64, HashSet<i64>>,
 }
 
 pub(super) fn build_network(
@@ -55,7 +52,8 @@ pub(super) fn build_network(
         );
         return Err(LayoutError::new("total_length_m", length_m as u64, reason));
     }
-    let mut legs: BTreeMap<i64, Vec<Leg>> = BTreeMap::new();
+    // By the node at which a track ends, and by its next node.
+    let mut track_ends: BTreeMap<i64, HashMap<i64, TrackEnd>> = BTreeMap::new();
     let mut visited_edges = HashSet::new();
     // After the tracks between junctions, only rings remain. Each starts at any of its nodes.
     let (junctions, other_nodes): (Vec<i64>, Vec<i64>) = graph
@@ -78,24 +76,56 @@ pub(super) fn build_network(
                 .into_iter()
                 .enumerate()
             {
-                let leg = Leg {
-                    track_end: 2 * network.tracks.len() + side,
-                    heading: graph.compute_heading(from, to),
-                };
-                legs.entry(from).or_default().push(leg);
+                let track_end = 2 * network.tracks.len() + side;
+                track_ends.entry(from).or_default().insert(to, track_end);
             }
             network
                 .tracks
                 .push(graph.create_track(edge.way, &nodes, max_block_length_m));
         }
     }
-    for (node, mut legs) in legs.into_iter().filter(|(_, legs)| legs.len() > 1) {
+    let mut incomplete_junctions = Vec::new();
+    for (node, ends) in track_ends.into_iter().filter(|(_, ends)| ends.len() > 1) {
+        let name = format!("node/{node}");
+        let junction = graph.describe_junction(node);
+        let pairs = if graph.is_junction(node) {
+            let connections = junction.infer_connections();
+            incomplete_junctions.extend(connections.is_incomplete.then(|| name.clone()));
+            connections.pairs
+        } else {
+            // The two ends of a ring.
+            vec![[0, 1]]
+        };
+        let ports = Vec::from_iter(junction.legs.iter().map(|leg| ends[&leg.node]));
+        let left_index = junction.find_left_pair(&pairs);
+        let [left_kmh, right_kmh] = map.nodes[&node].branch_speeds_kmh;
+        let create_position = |(index, pair): (usize, LegPair)| {
+            let [from, to] = pair.map(|leg| ports[leg]);
+            let (name, speed_kmh) = match left_index {
+                Some(left_index) if left_index == index => ("left".into(), left_kmh),
+                Some(_) => ("right".into(), right_kmh),
+                None => (
+                    [from, to]
+                        .map(|port| &*network.tracks[port / 2].name)
+                        .join("-"),
+                    None,
+                ),
+            };
+            Position {
+                name,
+                connections: vec![(from, to)],
+                speed_kmh,
+            }
+        };
+        let positions = pairs.into_iter().enumerate().map(create_position).collect();
         network.switches.push(Switch {
-            name: format!("node/{node}"),
-            connections: infer_connections(&mut legs, map.nodes[&node].kind),
-            ports: legs.iter().map(|leg| leg.track_end).collect(),
+            name,
+            ports,
+            positions,
         });
     }
+    let description = "junctions with turns that the map does not determine, which were omitted";
+    add_warning(&mut network.warnings, description, &incomplete_junctions);
     Ok(network)
 }
 
@@ -103,23 +133,45 @@ impl<'a> Graph<'a> {
     fn new(map: &'a Map, warnings: &mut Vec<String>) -> Result<Self, LayoutError> {
         let mut edges: BTreeMap<i64, Vec<Edge>> = BTreeMap::new();
         let mut incomplete_ways = Vec::new();
+        let mut way_triples = Vec::new();
+        let mut absent_neighbours: HashMap<i64, HashSet<i64>> = HashMap::new();
         let aliases = find_junction_aliases(map);
         for (way, nodes) in &map.ways {
-            let nodes = Vec::from_iter(nodes.iter().map(|id| *aliases.get(id).unwrap_or(id)));
+            let mut nodes = Vec::from_iter(nodes.iter().map(|id| *aliases.get(id).unwrap_or(id)));
+            nodes.dedup();
+            way_triples.extend(
+                nodes
+                    .windows(3)
+                    .flat_map(|it| [[it[0], it[1], it[2]], [it[2], it[1], it[0]]]),
+            );
+            let way_speeds_kmh = map.way_speeds_kmh.get(way).copied().unwrap_or_default();
             let is_present = |node: &i64| map.nodes.contains_key(node);
             if !nodes.iter().all(is_present) {
                 incomplete_ways.push(format!("way/{way}"));
             }
-            for pair in nodes
-                .windows(2)
-                .filter(|pair| pair[0] != pair[1] && pair.iter().all(is_present))
-            {
+            for pair in nodes.windows(2) {
+                if let Some(index) = pair.iter().position(|node| !is_present(node)) {
+                    absent_neighbours
+                        .entry(pair[1 - index])
+                        .or_default()
+                        .insert(pair[index]);
+                    continue;
+                }
                 check_edge_length(map, *way, [pair[0], pair[1]])?;
-                for (from, node) in [(pair[0], pair[1]), (pair[1], pair[0])] {
+                for order in [[0, 1], [1, 0]] {
+                    let [from, node] = order.map(|index| pair[index]);
+                    let speeds_kmh = order.map(|index| way_speeds_kmh[index]);
                     // Overlapping ways describe one track.
                     let neighbours = edges.entry(from).or_default();
-                    if neighbours.iter().all(|edge| edge.node != node) {
-                        neighbours.push(Edge { node, way: *way });
+                    match neighbours.iter_mut().find(|edge| edge.node == node) {
+                        Some(edge) => {
+                            edge.speeds_kmh = find_lowest_speeds([edge.speeds_kmh, speeds_kmh])
+                        }
+                        None => neighbours.push(Edge {
+                            node,
+                            way: *way,
+                            speeds_kmh,
+                        }),
                     }
                     if neighbours.len() > MAX_PORTS_PER_SWITCH {
                         let reason = format!("joins more than {MAX_PORTS_PER_SWITCH} tracks");
@@ -133,7 +185,12 @@ impl<'a> Graph<'a> {
             "ways with nodes outside the file, which were cut there",
             &incomplete_ways,
         );
-        Ok(Self { map, edges })
+        Ok(Self {
+            map,
+            edges,
+            way_triples: way_triples.into_iter().collect(),
+            absent_neighbours,
+        })
     }
 
     fn compute_total_length_m(&self) -> f64 {
@@ -145,26 +202,36 @@ impl<'a> Graph<'a> {
             / 2.0
     }
 
-    fn compute_heading(&self, from: i64, to: i64) -> f64 {
-        let offset = self.map.nodes[&to]
-            .coordinate
-            .project(self.map.nodes[&from].coordinate);
-        offset.y_m.atan2(offset.x_m)
+    fn describe_junction(&self, node: i64) -> Junction {
+        let mut legs = Vec::from_iter(self.edges[&node].iter().map(|edge| {
+            let triples =
+                (self.way_triples).range([edge.node, node, i64::MIN]..=[edge.node, node, i64::MAX]);
+            Leg {
+                node: edge.node,
+                heading: self.map.compute_heading([node, edge.node]),
+                continuations: triples.map(|triple| triple[2]).collect(),
+            }
+        }));
+        legs.sort_by(|left, right| left.heading.total_cmp(&right.heading));
+        Junction {
+            kind: self.map.nodes[&node].kind,
+            legs,
+            absent_leg_count: self.absent_neighbours.get(&node).map_or(0, HashSet::len),
+        }
     }
 
-    /// Whether a track ends at `node`. Two branches of a switch whose third leg is missing from
-    /// the map are not one track.
+    /// Whether a track ends at `node`. Two legs of a switch or crossing whose other legs are missing
+    /// from the map need not be one track.
     fn is_junction(&self, node: i64) -> bool {
-        let [first, second] = self.edges[&node][..] else {
-            return true;
-        };
-        let has_length = |edge: Edge| self.map.compute_distance_m([node, edge.node]) > 0.0;
-        compute_turn(
-            self.compute_heading(node, first.node),
-            self.compute_heading(node, second.node),
-        ) > FRAC_PI_2
-            && has_length(first)
-            && has_length(second)
+        let edges = &self.edges[&node];
+        let has_length = |edge: &Edge| self.map.compute_distance_m([node, edge.node]) > 0.0;
+        edges.len() != 2
+            || (edges.iter().all(has_length)
+                && self
+                    .describe_junction(node)
+                    .infer_connections()
+                    .pairs
+                    .is_empty())
     }
 
     fn follow_track(&self, start: i64, second: i64) -> Vec<i64> {
@@ -213,7 +280,22 @@ impl<'a> Graph<'a> {
             position_m,
             is_buffer_stop: true,
         });
+        let mut speed_limits: Vec<SpeedLimit> = Vec::new();
+        for (pair, ends_m) in nodes.windows(2).zip(distances_m.windows(2)) {
+            let edge = self.edges[&pair[0]]
+                .iter()
+                .find(|edge| edge.node == pair[1]);
+            let speeds_kmh = edge.expect("a track follows edges").speeds_kmh;
+            match speed_limits.last_mut() {
+                Some(limit) if limit.speeds_kmh == speeds_kmh => limit.range_m.end = ends_m[1],
+                _ => speed_limits.push(SpeedLimit {
+                    range_m: ends_m[0]..ends_m[1],
+                    speeds_kmh,
+                }),
+            }
+        }
         Track {
+            speed_limits,
             cuts: detectors.chain(buffer_stops).collect(),
             station_points: list_nodes(NodeKind::Station)
                 .map(|(node, position_m)| StationPoint {
@@ -276,48 +358,4 @@ fn subdivide_gaps(positions_m: &mut Vec<f64>, length_m: f64, max_gap_m: f64) {
             (1..part_count as u32).map(|index| pair[0] + gap_m * f64::from(index) / part_count),
         );
     }
-}
-
-/// The change of direction between two legs that leave a node with these headings.
-fn compute_turn(first_heading: f64, second_heading: f64) -> f64 {
-    ((first_heading - second_heading).rem_euclid(TAU) - PI).abs()
-}
-
-/// The map does not say which legs connect, nor on which side a single slip is. Its slip is taken
-/// to be the straighter of the two possible ones.
-fn infer_connections(legs: &mut [Leg], kind: NodeKind) -> Vec<(TrackEnd, TrackEnd)> {
-    legs.sort_by(|left, right| left.heading.total_cmp(&right.heading));
-    let get_turn =
-        |(first, second): (usize, usize)| compute_turn(legs[first].heading, legs[second].heading);
-    let max_turn = if legs.len() == 2 {
-        FRAC_PI_2
-    } else {
-        MAX_SWITCH_TURN
-    };
-    let mut pairs: Vec<_> = (0..legs.len())
-        .flat_map(|second| (0..second).map(move |first| (first, second)))
-        .collect();
-    pairs.retain(|&pair| get_turn(pair) <= max_turn);
-    pairs.sort_by(|&left, &right| get_turn(left).total_cmp(&get_turn(right)));
-    // The straight ways through a crossing join opposite legs, however shallow its angle is.
-    let opposite_pairs = [(0, 2), (1, 3)];
-    if legs.len() == 4
-        && kind != NodeKind::Switch
-        && opposite_pairs.iter().all(|pair| pairs.contains(pair))
-    {
-        let slip = pairs
-            .iter()
-            .copied()
-            .find(|pair| !opposite_pairs.contains(pair));
-        pairs = opposite_pairs
-            .into_iter()
-            .chain(slip.filter(|_| kind == NodeKind::SingleSlip))
-            .collect();
-    } else if legs.len() == 3 && kind == NodeKind::Crossing {
-        pairs.truncate(1);
-    }
-    pairs
-        .into_iter()
-        .map(|(first, second)| (legs[first].track_end, legs[second].track_end))
-        .collect()
 }

@@ -1,32 +1,23 @@
-//! Reads OSRD RailJSON. Fields that do not affect the topology are ignored.
+//! Reads OSRD RailJSON. Unknown fields, signals and routes are ignored.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+mod speed_sections;
+mod switch_types;
+
+use std::collections::{BTreeMap, HashMap};
 
 use serde::Deserialize;
 use vumara_layout::{FormatError, LayoutError, parse_json, sanitize_name};
 
 use crate::network::{
-    Coordinate, Cut, MAX_PORTS_PER_SWITCH, Network, StationPoint, Switch, Track, TrackEnd,
-    add_warning,
+    Coordinate, Cut, MAX_PORTS_PER_SWITCH, Network, Position, StationPoint, Switch, Track,
+    TrackEnd, add_warning,
 };
+use speed_sections::SpeedSection;
+use switch_types::{STATIC_POSITION, SwitchType, convert_declared_types, list_built_in_types};
 
 const SUPPORTED_MAJOR_VERSION: u32 = 3;
 /// Exporters round positions and lengths separately.
 const POSITION_TOLERANCE_M: f64 = 0.5;
-
-const BUILT_IN_SWITCH_TYPES: [(&str, &[(&str, &str)]); 5] = [
-    ("link", &[("A", "B")]),
-    ("point_switch", &[("A", "B1"), ("A", "B2")]),
-    ("crossing", &[("A1", "B1"), ("A2", "B2")]),
-    (
-        "single_slip_switch",
-        &[("A1", "B1"), ("A2", "B2"), ("A1", "B2")],
-    ),
-    (
-        "double_slip_switch",
-        &[("A1", "B1"), ("A1", "B2"), ("A2", "B1"), ("A2", "B2")],
-    ),
-];
 
 #[derive(Deserialize)]
 struct Infrastructure {
@@ -36,6 +27,8 @@ struct Infrastructure {
     buffer_stops: Vec<Waypoint>,
     #[serde(default)]
     operational_points: Vec<OperationalPoint>,
+    #[serde(default)]
+    speed_sections: Vec<SpeedSection>,
     #[serde(default)]
     extended_switch_types: Vec<SwitchType>,
     /// Early 3.x versions declare every type here.
@@ -78,13 +71,7 @@ enum Endpoint {
     End = 1,
 }
 
-#[derive(Deserialize)]
-struct SwitchType {
-    id: String,
-    groups: BTreeMap<String, Vec<Connection<String>>>,
-}
-
-#[derive(Deserialize)]
+#[derive(Deserialize, PartialEq, Eq, PartialOrd, Ord)]
 struct Connection<T> {
     src: T,
     dst: T,
@@ -172,7 +159,11 @@ pub(crate) fn read_network(
     converter.add_stations(&infrastructure.operational_points);
     converter.add_switches(&infrastructure)?;
     converter.add_links(&infrastructure.track_section_links)?;
-    Ok(converter.network)
+    converter.add_speed_limits(&infrastructure.speed_sections)?;
+    let mut network = converter.network;
+    (network.switches)
+        .sort_by(|left, right| (&left.name, &left.ports).cmp(&(&right.name, &right.ports)));
+    Ok(network)
 }
 
 impl<'a> Converter<'a> {
@@ -220,6 +211,12 @@ impl<'a> Converter<'a> {
                 ..Track::default()
             });
         }
+        // The order of the tracks determines the names and identifiers of the blocks.
+        let tracks = &mut self.network.tracks;
+        tracks.sort_by(|left, right| left.name.cmp(&right.name));
+        for (id, index) in &mut self.track_indexes {
+            *index = tracks.partition_point(|track| track.name.as_str() < *id);
+        }
         Ok(())
     }
 
@@ -244,7 +241,8 @@ impl<'a> Converter<'a> {
             let field = format!("{list_name}[{index}]");
             let track_index = self.find_track(&waypoint.track, &field)?;
             let track = &mut self.network.tracks[track_index];
-            let position_m = waypoint.position.clamp(0.0, track.length_m);
+            // `abs` turns -0 into 0, which would otherwise sort after it.
+            let position_m = waypoint.position.clamp(0.0, track.length_m).abs();
             if (position_m - waypoint.position).abs() > POSITION_TOLERANCE_M {
                 let reason = format!(
                     "must be between 0 and length={} of track {:?}",
@@ -290,26 +288,18 @@ impl<'a> Converter<'a> {
     }
 
     fn add_switches(&mut self, infrastructure: &Infrastructure) -> Result<(), LayoutError> {
-        let mut port_pairs: HashMap<&str, Vec<(&str, &str)>> = BUILT_IN_SWITCH_TYPES
-            .map(|(id, pairs)| (id, pairs.to_vec()))
-            .into();
-        for switch_type in infrastructure
-            .switch_types
-            .iter()
-            .chain(&infrastructure.extended_switch_types)
-        {
-            let connections = switch_type.groups.values().flatten();
-            let mut seen_pairs = HashSet::new();
-            port_pairs.insert(
-                &switch_type.id,
-                connections
-                    .map(|pair| (&pair.src[..], &pair.dst[..]))
-                    .filter(|&pair| seen_pairs.insert(pair))
-                    .collect(),
-            );
+        let mut types = list_built_in_types();
+        for (list_name, records) in [
+            ("switch_types", &infrastructure.switch_types),
+            (
+                "extended_switch_types",
+                &infrastructure.extended_switch_types,
+            ),
+        ] {
+            types.extend(convert_declared_types(list_name, records)?);
         }
         for (index, record) in infrastructure.switches.iter().enumerate() {
-            let pairs = port_pairs.get(record.switch_type.as_str()).ok_or_else(|| {
+            let positions = types.get(record.switch_type.as_str()).ok_or_else(|| {
                 let reason = "is neither built in nor declared in extended_switch_types";
                 LayoutError::new(
                     format!("switches[{index}].switch_type"),
@@ -345,12 +335,28 @@ impl<'a> Converter<'a> {
                     LayoutError::new(format!("switches[{index}].ports"), ports.keys(), reason)
                 })
             };
-            let connections = pairs
-                .iter()
-                .map(|(from, to)| Ok((get_port(from)?, get_port(to)?)));
+            let converted_positions = positions.iter().map(|(name, pairs)| {
+                let connections =
+                    (pairs.iter()).map(|(from, to)| Ok((get_port(from)?, get_port(to)?)));
+                Ok(Position {
+                    name: name.clone(),
+                    connections: connections.collect::<Result<_, LayoutError>>()?,
+                    speed_kmh: None,
+                })
+            });
+            let converted_positions = converted_positions.collect::<Result<_, LayoutError>>()?;
+            for name in ports.keys() {
+                let mut pairs = positions.iter().flat_map(|(_, pairs)| pairs);
+                if !pairs.any(|(from, to)| from == name || to == name) {
+                    let reason =
+                        format!("switch_type={:?} has no port {name:?}", record.switch_type);
+                    let field = format!("switches[{index}].ports");
+                    return Err(LayoutError::new(field, ports.keys(), reason));
+                }
+            }
             self.network.switches.push(Switch {
                 name: record.id.clone(),
-                connections: connections.collect::<Result<_, LayoutError>>()?,
+                positions: converted_positions,
                 ports: ports.into_values().collect(),
             });
         }
@@ -370,7 +376,11 @@ impl<'a> Converter<'a> {
                     self.network.switches.push(Switch {
                         name: field,
                         ports: vec![from, to],
-                        connections: vec![(from, to)],
+                        positions: vec![Position {
+                            name: STATIC_POSITION.into(),
+                            connections: vec![(from, to)],
+                            speed_kmh: None,
+                        }],
                     });
                 }
                 // These versions also list each connection of a switch as a link.
