@@ -101,6 +101,17 @@ pub(crate) struct Position {
     pub speed_kmh: Option<u16>,
 }
 
+impl Position {
+    /// The only position of a crossing or joint. Layouts do not record it, so it has no name.
+    pub fn new_fixed(connections: Vec<(TrackEnd, TrackEnd)>) -> Self {
+        Self {
+            name: String::new(),
+            connections,
+            speed_kmh: None,
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Network {
     pub tracks: Vec<Track>,

@@ -485,3 +485,12 @@ fn switches_line_speeds_and_curves_are_kept() {
     ];
     assert_eq!(descriptions, expected);
 }
+
+#[test]
+fn a_slip_is_a_switch_and_a_crossing_is_not() {
+    for (tags, expected_count) in [(&[][..], 0), (&[CROSSING], 0), (&[SWITCH, SINGLE_SLIP], 1)] {
+        let layout = import_groups(&encode_junction(tags, &[&[0, 180], &[6, 186]])).unwrap();
+        let block = layout.find_block("node/1000").unwrap();
+        assert_eq!(layout.block_switches(block).len(), expected_count);
+    }
+}

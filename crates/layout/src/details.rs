@@ -164,7 +164,7 @@ impl BlockDetails {
             self.links = vec![LinkDetails::default(); boundary_pairs.len()];
         }
         let link_count = boundary_pairs.len();
-        check_count("links", self.links.len(), link_count..=link_count)?;
+        check_count("link_details", self.links.len(), link_count..=link_count)?;
         check_count("switches", self.switches.len(), 0..=MAX_SWITCHES_PER_BLOCK)?;
         let names = self.switches.iter_mut().map(|switch| &mut switch.name);
         normalize_unique_names(names, |index| format!("switches[{index}].name"))?;
@@ -175,7 +175,7 @@ impl BlockDetails {
         }
         for (index, link) in self.links.iter_mut().enumerate() {
             (link.normalize(&self.switches))
-                .map_err(|error| error.prefix_field(format_args!("links[{index}]")))?;
+                .map_err(|error| error.prefix_field(format_args!("link_details[{index}]")))?;
         }
         if !self.switches.is_empty() {
             self.check_exclusive_links(boundary_pairs)?;
@@ -255,7 +255,10 @@ fn check_count(
     if range.contains(&count) {
         return Ok(());
     }
-    let reason = format!("must be between {} and {}", range.start(), range.end());
+    let reason = match range.into_inner() {
+        (minimum, maximum) if minimum == maximum => format!("must be {minimum}"),
+        (minimum, maximum) => format!("must be between {minimum} and {maximum}"),
+    };
     let field = format!("{list_name}.length");
     Err(LayoutError::new(field, count, reason))
 }

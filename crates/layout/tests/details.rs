@@ -85,10 +85,18 @@ fn errors_name_the_field_and_value() {
     let position = r#"{"switch": "Süd", "position": "normal"}"#;
     let switch = r#"{"name": "Süd", "positions": ["normal", "reverse"]}"#;
     for (original, replacement, expected) in [
-        ("[160,", "[0.5,", "blocks[0].links[0].line_speeds_kmh=0.5:"),
+        (
+            "[160,",
+            "[0.5,",
+            "blocks[0].link_details[0].line_speeds_kmh=0.5:",
+        ),
         ("[160,", "[1001,", "line_speeds_kmh=1001"),
         ("[160, 120.9]", "[160]", "line_speeds_kmh: invalid length 1"),
-        ("[100, 8]", "[1e12, 8]", "blocks[0].links[0].curve[0].x_m="),
+        (
+            "[100, 8]",
+            "[1e12, 8]",
+            "blocks[0].link_details[0].curve[0].x_m=",
+        ),
         (
             "[100, 8],",
             &"[100, 8],".repeat(10_000),
@@ -97,18 +105,9 @@ fn errors_name_the_field_and_value() {
         (
             "curve",
             "curves",
-            "blocks[0].links[0].curves: unknown field",
+            "blocks[0].link_details[0].curves: unknown field",
         ),
-        (
-            r#"["main", "east"]"#,
-            "7",
-            "expected a pair of boundary names",
-        ),
-        (
-            r#"["main", "east"]"#,
-            r#"["main", "east", "toe"]"#,
-            "blocks[2].links[0]",
-        ),
+        ("9.5]]}", "9.5]]}, {}", "link_details.length=2: must be 1"),
         ("c1c1", "c1", "boundaries[0].border.cluster_id:"),
         ("Rhine", "Rhine ", r#"boundaries[0].border.name="Rhine ":"#),
         (

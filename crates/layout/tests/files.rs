@@ -263,7 +263,7 @@ fn binary_form_from_another_program_is_validated() {
         (encode_details(&[(2, "X", [1; 16])], &[]), "block_count=0"),
         (
             encode_details(&[], &[link(), link()]),
-            "blocks[0].links.length=2:",
+            "blocks[0].link_details.length=2:",
         ),
         (
             encode_details(
@@ -273,7 +273,7 @@ fn binary_form_from_another_program_is_validated() {
                     ..link()
                 }],
             ),
-            "links[0].line_speeds_kmh=0",
+            "link_details[0].line_speeds_kmh=0",
         ),
         (
             encode_details(
@@ -283,7 +283,7 @@ fn binary_form_from_another_program_is_validated() {
                     ..link()
                 }],
             ),
-            "links[0].curve[0].y_m=",
+            "link_details[0].curve[0].y_m=",
         ),
         (
             encode_details(

@@ -3,6 +3,7 @@
 use std::f64::consts::{FRAC_PI_2, PI, TAU};
 
 use super::reader::NodeKind;
+use crate::network::SpeedPair;
 
 /// The sharpest change of direction on plain track. Like all angles here, it is in radians.
 pub(super) const MAX_PLAIN_TURN: f64 = FRAC_PI_2;
@@ -31,6 +32,8 @@ pub(super) struct Leg {
 
 pub(super) struct Junction {
     pub kind: NodeKind,
+    /// Over the left and the right branch of a turnout.
+    pub branch_speeds_kmh: SpeedPair,
     /// In ascending order of heading.
     pub legs: Vec<Leg>,
     /// The number of further legs, whose first node the file lacks.
@@ -92,6 +95,13 @@ impl Junction {
             pairs,
             is_incomplete: has_unknown_slip || has_unconnected_leg,
         }
+    }
+
+    /// Whether the junction must be set for each of `pairs`, unlike a crossing.
+    pub fn is_movable(&self, pairs: &[LegPair]) -> bool {
+        let legs = pairs.as_flattened();
+        (self.kind.is_junction() && self.kind != NodeKind::Crossing)
+            || (1..legs.len()).any(|index| legs[..index].contains(&legs[index]))
     }
 
     /// If `pairs` are those of a simple turnout, returns the index of the one that leads further left.

@@ -97,27 +97,7 @@ pub(super) fn build_network(
             vec![[0, 1]]
         };
         let ports = Vec::from_iter(junction.legs.iter().map(|leg| ends[&leg.node]));
-        let left_index = junction.find_left_pair(&pairs);
-        let [left_kmh, right_kmh] = map.nodes[&node].branch_speeds_kmh;
-        let create_position = |(index, pair): (usize, LegPair)| {
-            let [from, to] = pair.map(|leg| ports[leg]);
-            let (name, speed_kmh) = match left_index {
-                Some(left_index) if left_index == index => ("left".into(), left_kmh),
-                Some(_) => ("right".into(), right_kmh),
-                None => (
-                    [from, to]
-                        .map(|port| &*network.tracks[port / 2].name)
-                        .join("-"),
-                    None,
-                ),
-            };
-            Position {
-                name,
-                connections: vec![(from, to)],
-                speed_kmh,
-            }
-        };
-        let positions = pairs.into_iter().enumerate().map(create_position).collect();
+        let positions = list_positions(&junction, &pairs, &ports, &network.tracks);
         network.switches.push(Switch {
             name,
             ports,
@@ -127,6 +107,36 @@ pub(super) fn build_network(
     let description = "junctions with turns that the map does not determine, which were omitted";
     add_warning(&mut network.warnings, description, &incomplete_junctions);
     Ok(network)
+}
+
+/// Gives a movable junction one position for each of `pairs`. `ports` has the track end of each leg.
+fn list_positions(
+    junction: &Junction,
+    pairs: &[LegPair],
+    ports: &[TrackEnd],
+    tracks: &[Track],
+) -> Vec<Position> {
+    let connections = pairs.iter().map(|&[from, to]| (ports[from], ports[to]));
+    if !junction.is_movable(pairs) {
+        return vec![Position::new_fixed(connections.collect())];
+    }
+    let left_index = junction.find_left_pair(pairs);
+    let [left_kmh, right_kmh] = junction.branch_speeds_kmh;
+    Vec::from_iter(connections.enumerate().map(|(index, (from, to))| {
+        let (name, speed_kmh) = match left_index {
+            Some(left_index) if left_index == index => ("left".into(), left_kmh),
+            Some(_) => ("right".into(), right_kmh),
+            None => (
+                [from, to].map(|port| &*tracks[port / 2].name).join("-"),
+                None,
+            ),
+        };
+        Position {
+            name,
+            connections: vec![(from, to)],
+            speed_kmh,
+        }
+    }))
 }
 
 impl<'a> Graph<'a> {
@@ -215,6 +225,7 @@ impl<'a> Graph<'a> {
         legs.sort_by(|left, right| left.heading.total_cmp(&right.heading));
         Junction {
             kind: self.map.nodes[&node].kind,
+            branch_speeds_kmh: self.map.nodes[&node].branch_speeds_kmh,
             legs,
             absent_leg_count: self.absent_neighbours.get(&node).map_or(0, HashSet::len),
         }

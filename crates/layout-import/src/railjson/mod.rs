@@ -13,7 +13,7 @@ use crate::network::{
     TrackEnd, add_warning,
 };
 use speed_sections::SpeedSection;
-use switch_types::{STATIC_POSITION, SwitchType, convert_declared_types, list_built_in_types};
+use switch_types::{SwitchType, convert_declared_types, list_built_in_types};
 
 const SUPPORTED_MAJOR_VERSION: u32 = 3;
 /// Exporters round positions and lengths separately.
@@ -376,11 +376,7 @@ impl<'a> Converter<'a> {
                     self.network.switches.push(Switch {
                         name: field,
                         ports: vec![from, to],
-                        positions: vec![Position {
-                            name: STATIC_POSITION.into(),
-                            connections: vec![(from, to)],
-                            speed_kmh: None,
-                        }],
+                        positions: vec![Position::new_fixed(vec![(from, to)])],
                     });
                 }
                 // These versions also list each connection of a switch as a link.

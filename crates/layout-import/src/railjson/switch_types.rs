@@ -12,7 +12,7 @@ type PortPair<'a> = (&'a str, &'a str);
 pub(super) type Positions<'a> = Vec<(String, Vec<PortPair<'a>>)>;
 
 /// The name of the position of a fixed element, and of the straight one of a single slip.
-pub(super) const STATIC_POSITION: &str = "STATIC";
+const STATIC_POSITION: &str = "STATIC";
 
 #[derive(Deserialize)]
 pub(super) struct SwitchType {

@@ -57,13 +57,9 @@ impl Converter {
     pub fn add_block(&mut self, record: BlockRecord) -> Result<(), LayoutError> {
         let block_index = self.builder.block_count();
         let mut links = Vec::with_capacity(record.links.len());
-        let mut link_details = Vec::with_capacity(record.links.len());
-        for (index, link) in record.links.iter().enumerate() {
-            let [from, to] = &link.boundaries;
+        for (index, [from, to]) in record.links.iter().enumerate() {
             let field = format_args!("blocks[{block_index}].links[{index}]");
             links.push((self.find_number(from, field)?, self.find_number(to, field)?));
-            let details = link.to_details(&record.switches);
-            link_details.push(details.map_err(|error| error.prefix_field(field))?);
         }
         let length_m = record.length_m.round() as u32;
         let block =
@@ -79,9 +75,13 @@ impl Converter {
         if let Some(station) = &record.station {
             self.builder.set_station(block, station)?;
         }
+        let links = record.link_details.iter().enumerate().map(|(index, link)| {
+            let field = format_args!("blocks[{block}].link_details[{index}]");
+            (link.to_details(&record.switches)).map_err(|error| error.prefix_field(field))
+        });
         let details = BlockDetails {
+            links: links.collect::<Result<_, _>>()?,
             switches: record.switches,
-            links: link_details,
         };
         self.builder.set_details(block, details)
     }

@@ -1,18 +1,14 @@
-//! A link in the JSON form: a pair of boundary names, or an object that also has optional data.
+//! The optional data of a link in the JSON form.
 
-use serde::de::value::{MapAccessDeserializer, SeqAccessDeserializer};
-use serde::de::{MapAccess, SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 use crate::builder::convert_position;
 use crate::details::convert_line_speed;
 use crate::{LayoutError, LinkDetails, Point, Switch, SwitchPosition, normalize_name};
 
-/// `remote` turns the derived code, which handles the object, into inherent functions.
-#[derive(Default, Deserialize, Serialize)]
-#[serde(remote = "Self", deny_unknown_fields)]
+#[derive(Deserialize, Serialize)]
+#[serde(deny_unknown_fields, expecting = "an object with a link's details")]
 pub(super) struct LinkRecord {
-    pub boundaries: [String; 2],
     #[serde(default, skip_serializing_if = "has_no_speed")]
     line_speeds_kmh: [Option<f64>; 2],
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -33,7 +29,7 @@ fn has_no_speed(speeds_kmh: &[Option<f64>; 2]) -> bool {
 }
 
 impl LinkRecord {
-    pub fn new(boundaries: [String; 2], details: &LinkDetails, switches: &[Switch]) -> Self {
+    pub fn new(details: &LinkDetails, switches: &[Switch]) -> Self {
         let positions = details.switch_positions.iter().map(|position| {
             let switch = &switches[usize::from(position.switch_index)];
             PositionRecord {
@@ -43,7 +39,6 @@ impl LinkRecord {
         });
         let points = details.curve_dm.iter().copied().map(Point::from_dm);
         Self {
-            boundaries,
             line_speeds_kmh: details.line_speeds_kmh.map(|speed| speed.map(f64::from)),
             switch_positions: positions.collect(),
             curve: points.map(|Point { x_m, y_m }| [x_m, y_m]).collect(),
@@ -89,44 +84,4 @@ fn find_name<'a>(names: impl Iterator<Item = &'a String>, name: &str) -> Option<
     let name = normalize_name(name);
     ((0..=u16::MAX).zip(names))
         .find_map(|(index, other)| (normalize_name(other) == name).then_some(index))
-}
-
-impl Serialize for LinkRecord {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if has_no_speed(&self.line_speeds_kmh)
-            && self.switch_positions.is_empty()
-            && self.curve.is_empty()
-        {
-            return self.boundaries.serialize(serializer);
-        }
-        Self::serialize(self, serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for LinkRecord {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_any(LinkVisitor)
-    }
-}
-
-/// Unlike an untagged enum, it keeps the field and the cause of an error.
-struct LinkVisitor;
-
-impl<'de> Visitor<'de> for LinkVisitor {
-    type Value = LinkRecord;
-
-    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        formatter.write_str("a pair of boundary names, or a link object")
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, list: A) -> Result<LinkRecord, A::Error> {
-        Ok(LinkRecord {
-            boundaries: Deserialize::deserialize(SeqAccessDeserializer::new(list))?,
-            ..LinkRecord::default()
-        })
-    }
-
-    fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<LinkRecord, A::Error> {
-        LinkRecord::deserialize(MapAccessDeserializer::new(map))
-    }
 }

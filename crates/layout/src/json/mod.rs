@@ -75,9 +75,11 @@ struct BlockRecord {
     platform: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     station: Option<String>,
+    links: Vec<[String; 2]>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     switches: Vec<Switch>,
-    links: Vec<LinkRecord>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    link_details: Vec<LinkRecord>,
 }
 
 #[derive(Deserialize, Serialize)]

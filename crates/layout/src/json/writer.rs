@@ -32,17 +32,17 @@ pub(crate) fn write_json(layout: &Layout, mut writer: impl Write) -> io::Result<
     write_array(&mut writer, "boundaries", boundaries)?;
     let blocks = layout.blocks().map(|block| {
         let details = layout.block_details(block);
-        let mut link_details = details.links.into_iter();
-        let links = layout.block_links(block).map(|(from, to)| {
-            let link = link_details.next().unwrap_or_default();
-            LinkRecord::new([from, to].map(format_name), &link, &details.switches)
-        });
+        let links = (details.links.iter()).map(|link| LinkRecord::new(link, &details.switches));
         BlockRecord {
             name: layout.block_name(block).to_owned(),
             length_m: layout.block_length_m(block).into(),
             platform: layout.is_platform(block),
             station: layout.block_station(block).map(str::to_owned),
-            links: links.collect(),
+            links: layout
+                .block_links(block)
+                .map(|(from, to)| [from, to].map(format_name))
+                .collect(),
+            link_details: links.collect(),
             switches: details.switches,
         }
     });
