@@ -1,15 +1,15 @@
 //! The file of published changes, and the configuration that they make of a cluster file.
 
+use std::fs;
 use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
-use std::{fs, process};
 
 use vumara_change::{Chain, ChainError, PublishedChange};
 use vumara_layout::Layout;
 
 use crate::ChangeHistory;
-use crate::{ClusterConfig, ConfigError, Visibility, create_file};
+use crate::{ClusterConfig, ConfigError, Visibility, replace_file};
 
 /// The magic and the format version. A Borsh list follows, with two byte strings per change: its
 /// encoded link and its layout's difference. So a reader can skip the latter.
@@ -140,24 +140,12 @@ impl ClusterConfig {
 
     /// Creates or atomically replaces the file of changes at `path`, and syncs it.
     pub fn write_changes(&self, path: &Path) -> Result<(), ConfigError> {
-        // A rename would replace a symbolic link, and leave its target stale.
-        // `canonicalize` fails if that target does not exist yet.
-        let path = &fs::canonicalize(path)
-            .or_else(|_| fs::read_link(path).map(|target| path.with_file_name(target)))
-            .unwrap_or_else(|_| path.to_owned());
-        let temporary_path = path.with_extension(format!("{}.new", process::id()));
-        // A process with the same identifier may have crashed here.
-        let _ = fs::remove_file(&temporary_path);
-        create_file(&temporary_path, Visibility::Public, |writer| {
+        replace_file(path, Visibility::Public, |writer| {
             writer.write_all(PREAMBLE)?;
             let entries = (self.published_changes().iter())
                 .map(|it| Ok((borsh::to_vec(&it.signed_link)?, borsh::to_vec(&it.layout)?)));
             borsh::to_writer(writer, &entries.collect::<io::Result<Vec<_>>>()?)
         })
-        .inspect_err(|_| _ = fs::remove_file(&temporary_path))?;
-        (fs::rename(&temporary_path, path))
-            .and_then(|()| fs::File::open(path.with_file_name("."))?.sync_all())
-            .map_err(|error| ConfigError::new(path, error))
     }
 
     /// Like [`Self::load_layout`], but stops before the first change whose difference is missing.

@@ -139,28 +139,62 @@ pub fn read_toml<T: DeserializeOwned>(
     })
 }
 
-/// Creates and syncs a file whose content `write_content` writes. Refuses to overwrite one.
+/// Creates a file whose content `write_content` writes, and syncs it and its directory. Refuses to
+/// overwrite one.
 pub fn create_file(
     path: &Path,
     visibility: Visibility,
     write_content: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>,
 ) -> Result<(), ConfigError> {
-    let mode = if visibility == Visibility::Secret {
-        0o600
-    } else {
-        0o644
-    };
+    open_new_file(path, visibility)
+        .and_then(|file| write_and_sync(file, write_content))
+        .and_then(|()| sync_parent_directory(path))
+        .map_err(|error| ConfigError::new(path, error))
+}
+
+/// Like [`create_file`], but atomically replaces an existing file, or the target of a symbolic link.
+pub fn replace_file(
+    path: &Path,
+    visibility: Visibility,
+    write_content: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>,
+) -> Result<(), ConfigError> {
+    // `canonicalize` fails if the target does not exist yet.
+    let path = &fs::canonicalize(path)
+        .or_else(|_| fs::read_link(path).map(|target| path.with_file_name(target)))
+        .unwrap_or_else(|_| path.to_owned());
     let write_file = || {
-        let file = OpenOptions::new()
-            .write(true)
-            .create_new(true)
-            .mode(mode)
-            .open(path)?;
-        let mut writer = BufWriter::with_capacity(1 << 18, file);
-        write_content(&mut writer)?;
-        writer.into_inner()?.sync_all()
+        let (file, temporary_path) = (tempfile::Builder::new())
+            .make_in(path.with_file_name("."), |it| open_new_file(it, visibility))?
+            .into_parts();
+        write_and_sync(file, write_content)?;
+        temporary_path.persist(path)?;
+        sync_parent_directory(path)
     };
-    write_file().map_err(|error: io::Error| ConfigError::new(path, error))
+    write_file().map_err(|error| ConfigError::new(path, error))
+}
+
+fn open_new_file(path: &Path, visibility: Visibility) -> io::Result<File> {
+    let mode = match visibility {
+        Visibility::Public => 0o644,
+        Visibility::Secret => 0o600,
+    };
+    (OpenOptions::new().write(true).create_new(true))
+        .mode(mode)
+        .open(path)
+}
+
+fn write_and_sync(
+    file: File,
+    write_content: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>,
+) -> io::Result<()> {
+    let mut writer = BufWriter::with_capacity(1 << 18, file);
+    write_content(&mut writer)?;
+    writer.into_inner()?.sync_all()
+}
+
+/// Makes the directory entry of `path` durable.
+pub fn sync_parent_directory(path: &Path) -> io::Result<()> {
+    File::open(path.with_file_name("."))?.sync_all()
 }
 
 /// Creates a TOML file. Refuses to overwrite one.

@@ -13,7 +13,8 @@ pub use changes::read_published_changes;
 pub use cluster::{ChangeHistory, ClusterConfig, ReplicaEntry};
 pub use directory::ClusterDirectory;
 pub use file::{
-    ConfigError, FORMAT_VERSION, FormatVersion, Visibility, create_file, read_toml, write_toml,
+    ConfigError, FORMAT_VERSION, FormatVersion, Visibility, create_file, read_toml, replace_file,
+    sync_parent_directory, write_toml,
 };
 pub use keys::{ProvisioningKeys, ReplicaKeys, read_device_keys, write_device_keys};
 pub use observer::{ObserverKeys, derive_observer_key};
