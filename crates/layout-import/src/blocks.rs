@@ -43,6 +43,9 @@ pub(crate) fn derive_layout(
         if track.geometry.is_empty() {
             builder.mark_schematic(boundary_numbers[end]);
         }
+        if graph.pieces[end / 2].inner_points.is_none() {
+            builder.mark_nominal(boundary_numbers[end]);
+        }
         boundary_names.push(details.cut_name.clone().unwrap_or_else(|| {
             let name = format!("{} of {}", ["beginning", "end"][end % 2], track.name);
             unprotected_ends.push(name.clone());

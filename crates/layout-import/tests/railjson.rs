@@ -4,7 +4,7 @@ use rand::rngs::ChaCha8Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
-use vumara_layout::{Coordinate, Point};
+use vumara_layout::{BoundaryId, Coordinate, Point};
 use vumara_layout_import::{Import, ImportOptions, SourceFormat, import_layout};
 
 fn import_bytes(bytes: &[u8]) -> Result<Import, String> {
@@ -609,4 +609,19 @@ fn a_segment_has_the_lowest_speed_of_its_direction() {
         message.contains("speed_sections[0].speed_limit=0"),
         "{message}"
     );
+}
+
+#[test]
+fn boundaries_of_tracks_without_a_usable_geometry_are_nominal() {
+    let mut document = create_point_switch();
+    document["track_sections"][0]["geo"] = json!({"coordinates": [[7, 50], [7, 50.009]]});
+    document["track_sections"][1]["geo"] = json!({"coordinates": [[7, 50], [7, 50]]});
+    let import = import_document(&document).unwrap();
+    let names = ((0..).zip(&import.boundary_names)).filter_map(|(number, name)| {
+        import
+            .layout
+            .is_nominal(BoundaryId(2 * number))
+            .then_some(name)
+    });
+    assert_eq!(Vec::from_iter(names), ["dB1", "bB1", "dB2", "bB2"]);
 }

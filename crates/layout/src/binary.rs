@@ -98,7 +98,7 @@ impl Layout {
             (origin, &self.schematic_boundaries).serialize(&mut writer)?;
         }
         if version >= 4 {
-            self.borders.serialize(&mut writer)?;
+            (&self.nominal_boundaries, &self.borders).serialize(&mut writer)?;
             for block in self.blocks() {
                 self.block_details(block).serialize(&mut writer)?;
             }
@@ -155,6 +155,10 @@ pub(crate) fn decode_binary(bytes: &[u8]) -> Result<Layout, FormatError> {
         }
     }
     if version >= 4 {
+        for number in read_value::<Vec<u32>>(reader)? {
+            builder.check_boundary_number("nominal_boundaries", number)?;
+            builder.mark_nominal(number);
+        }
         for (number, border) in read_value::<Vec<(u32, Border)>>(reader)? {
             builder.set_border(number, border)?;
         }

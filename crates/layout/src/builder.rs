@@ -118,6 +118,11 @@ impl LayoutBuilder {
         self.layout.schematic_boundaries.insert(number);
     }
 
+    /// Records that boundary `number`, which was added before, is [nominal](Layout::is_nominal).
+    pub fn mark_nominal(&mut self, number: u32) {
+        self.layout.nominal_boundaries.insert(number);
+    }
+
     /// Adds a route over segments that were added before.
     pub fn add_route(&mut self, route: Route) -> Result<(), LayoutError> {
         let layout = &mut self.layout;

@@ -104,13 +104,15 @@ impl Layout {
         }
     }
 
-    /// The same layout without curves, line speeds and switches, as earlier versions created it.
+    /// The same layout without curves, line speeds, switches and nominal boundaries, as earlier
+    /// versions imported it.
     pub fn without_details(self) -> Self {
         Self {
             curves_dm: Default::default(),
             line_speeds_kmh: Default::default(),
             switches: Default::default(),
             switch_positions: Default::default(),
+            nominal_boundaries: Default::default(),
             digest: Default::default(),
             ..self
         }
@@ -119,6 +121,7 @@ impl Layout {
     pub(crate) fn has_details(&self) -> bool {
         !self.curves_dm.is_empty()
             || !self.switches.is_empty()
+            || !self.nominal_boundaries.is_empty()
             || self.line_speeds_kmh.iter().any(Option::is_some)
     }
 }

@@ -76,6 +76,9 @@ pub struct Layout {
     pub(crate) origin: Option<Origin>,
     /// The numbers of the boundaries whose positions do not depend on `origin`. Empty without one.
     pub(crate) schematic_boundaries: BTreeSet<u32>,
+    /// The numbers of the boundaries whose positions are invented, because their track has no usable
+    /// geometry. Unlike `schematic_boundaries`, it is independent of `origin`.
+    pub(crate) nominal_boundaries: BTreeSet<u32>,
     /// By boundary number.
     pub(crate) borders: BTreeMap<u32, Border>,
     /// By a link's even segment. No value is empty, here and in the next two maps.
@@ -267,6 +270,11 @@ impl Layout {
     /// The map position of `boundary`.
     pub fn boundary_position(&self, boundary: BoundaryId) -> Point {
         Point::from_dm(self.positions_dm[boundary.index() / 2])
+    }
+
+    /// Whether the position of `boundary` serves only for drawing, and does not locate real track.
+    pub fn is_nominal(&self, boundary: BoundaryId) -> bool {
+        self.nominal_boundaries.contains(&boundary.number())
     }
 
     /// Finds the block with this name, which is case-sensitive. The first call builds an index.

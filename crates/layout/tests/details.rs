@@ -60,6 +60,10 @@ fn both_forms_preserve_the_details() {
             layout.save(&path).unwrap();
             let loaded = Layout::load(&path).unwrap();
             assert_eq!(loaded.digest(), layout.digest());
+            assert_eq!(
+                [0, 9].map(|id| loaded.is_nominal(BoundaryId(id))),
+                [false, true]
+            );
             assert!(loaded.borders().eq(layout.borders()));
             for block in layout.blocks() {
                 assert_eq!(loaded.block_details(block), layout.block_details(block));
@@ -74,7 +78,7 @@ fn version_4_keeps_its_digest() {
         let layout = Layout::from_bytes(text.as_bytes()).unwrap();
         assert_eq!(
             layout.summarize().digest,
-            "dcdd4613e3b9d99c26bcb2b54c30dbc8eb9ba77bc5b4681719c40c16faad9542"
+            "bc663e094fc175fde85309b875b583f484901d35636f24b3a57e59a765f3e383"
         );
     }
 }

@@ -239,7 +239,7 @@ fn binary_form_from_another_program_is_validated() {
     let encode_origin =
         |origin: [i32; 2], numbers: &[u32]| encode_binary(3, &["A", "B"], (0u32, origin, numbers));
     let encode_details = |borders: &[(u32, &str, [u8; 16])], links: &[LinkDetails]| {
-        encode_binary(4, &["A"], (0u32, false, borders, 0u32, links))
+        encode_binary(4, &["A"], (0u32, false, 0u32, borders, 0u32, links))
     };
     let link = LinkDetails::default;
     let unknown_position = SwitchPosition {
@@ -247,6 +247,10 @@ fn binary_form_from_another_program_is_validated() {
         position_index: 0,
     };
     for (bytes, expected) in [
+        (
+            encode_binary(4, &["A"], (0u32, false, vec![3u32])),
+            "nominal_boundaries=3:",
+        ),
         (encode_details(&[], &[]), "version=4:"),
         (
             encode_details(&[(0, "X", [1; 16])], &[link()]),

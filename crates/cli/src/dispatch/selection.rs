@@ -61,11 +61,9 @@ impl Selection {
                 min.x_m, min.y_m, max.x_m, max.y_m
             );
             filter_blocks(layout, selector, |block| {
-                layout.block_segments(block).any(|segment| {
-                    rectangle.intersects_line(
-                        layout.boundary_position(layout.segment_entry(segment)),
-                        layout.boundary_position(layout.segment_exit(segment)),
-                    )
+                layout.block_segments(block).step_by(2).any(|segment| {
+                    (layout.segment_polyline(segment).windows(2))
+                        .any(|pair| rectangle.intersects_line(pair[0], pair[1]))
                 })
             })
         });
@@ -146,6 +144,20 @@ impl FromStr for Rectangle {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_rectangle_selects_a_block_by_its_curve() {
+        let text = include_bytes!("../../../layout/tests/data/junction.json");
+        let layout = Layout::from_bytes(text).unwrap();
+        for (corners, expected) in [("190,5,210,15", &[BlockId(0)][..]), ("190,-2,210,2", &[])] {
+            let selection = Selection {
+                names: Vec::new(),
+                prefix: Vec::new(),
+                rectangle: vec![corners.parse().unwrap()],
+            };
+            assert_eq!(selection.list_matches(&layout), expected);
+        }
+    }
 
     #[test]
     fn a_line_is_selected_if_any_part_touches_the_rectangle() {

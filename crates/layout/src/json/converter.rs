@@ -36,11 +36,15 @@ impl Converter {
             x_m,
             y_m,
             schematic,
+            nominal,
             border,
         } = record;
         let number = self.builder.add_boundary(Point { x_m, y_m })?;
         if schematic {
             self.builder.mark_schematic(number);
+        }
+        if nominal {
+            self.builder.mark_nominal(number);
         }
         if let Some(border) = border {
             self.builder.set_border(number, border)?;

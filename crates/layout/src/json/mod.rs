@@ -62,6 +62,8 @@ struct BoundaryRecord {
     y_m: f64,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     schematic: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    nominal: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     border: Option<Border>,
 }

@@ -26,6 +26,7 @@ pub(crate) fn write_json(layout: &Layout, mut writer: impl Write) -> io::Result<
             x_m,
             y_m,
             schematic: layout.schematic_boundaries.contains(&number),
+            nominal: layout.nominal_boundaries.contains(&number),
             border: layout.borders.get(&number).cloned(),
         }
     });
