@@ -7,7 +7,7 @@ use vumara_fuzz::{
     create_directory, encode_step, encode_value, fixture, iter_steps, signed_cluster, write_file,
 };
 use vumara_protocol::Statement;
-use vumara_server::{RecoveryOptions, recover_cluster};
+use vumara_recovery::{RecoveryOptions, recover_cluster};
 
 const NAMES: [&str; 4] = [
     "log-0-0",

@@ -12,7 +12,7 @@ use vumara_execution::Implementation;
 use vumara_observer::audit::AuditLog;
 use vumara_observer::log::Gap;
 use vumara_protocol::{MATCH_QUORUM, ReplicaId};
-use vumara_server::{AuditTail, RecoveryOptions, RecoveryReport, recover_cluster};
+use vumara_recovery::{AuditTail, RecoveryOptions, RecoveryReport, recover_cluster};
 
 use crate::arguments::{ClusterArgument, parse_replica};
 use crate::init::{derive_addresses, resolve_address};

@@ -81,7 +81,7 @@ pub fn initialize_cluster(path: &Path, options: &InitOptions) -> Result<ClusterC
 }
 
 /// Lets `write_files` fill a staging directory, and moves the files to the missing or empty `path`.
-pub(crate) fn create_cluster_directory(
+pub fn create_cluster_directory(
     path: &Path,
     write_files: impl FnOnce(&ClusterDirectory) -> Result<()>,
 ) -> Result<ClusterConfig> {
@@ -202,7 +202,7 @@ fn write_cluster(
 
 /// Writes all that belongs to one epoch: the public files, and for each replica a copy of them
 /// beside a new data directory.
-pub(crate) fn write_epoch_files(
+pub fn write_epoch_files(
     directory: &ClusterDirectory,
     cluster: &ClusterConfig,
     layout: &Layout,

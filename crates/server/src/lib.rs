@@ -13,7 +13,6 @@
 mod archive;
 mod config;
 mod device;
-mod disaster_recovery;
 mod execution;
 mod follower;
 mod hooks;
@@ -34,7 +33,7 @@ mod socket;
 mod status;
 #[cfg(test)]
 mod summary_tests;
-#[cfg(test)]
+#[cfg(any(test, feature = "test-cluster"))]
 mod test_cluster;
 #[cfg(test)]
 mod test_support;
@@ -42,15 +41,19 @@ mod timer;
 
 pub use archive::ArchiveSettings;
 pub use config::{DeviceSettings, ListenAddresses, ReplicaConfig};
-pub use disaster_recovery::{
-    AuditTail, DataLoss, OnSightStop, RecoveryOptions, RecoveryReport, SurvivorReport,
-    recover_cluster,
-};
 pub use hooks::{DeviceContext, DeviceInterceptor, Hooks, PeerContext, PeerInterceptor};
-pub use init::{InitOptions, assign_implementations, initialize_cluster};
+pub use init::{
+    InitOptions, assign_implementations, create_cluster_directory, initialize_cluster,
+    write_epoch_files,
+};
 pub use peer::{LinkUpdate, PeerLinks};
-pub use persistence::{StoredState, get_storage_identity, read_data_directory};
+pub use persistence::{
+    StoredState, decode_snapshot, get_storage_identity, read_data_directory, save_snapshot,
+};
+pub use reconfiguration::find_later_change;
 pub use replica::run_replica;
+#[cfg(feature = "test-cluster")]
+pub use test_cluster::TestCluster;
 use vumara_service::lifecycle;
 pub use vumara_service::{
     Alarm, ClusterSummary, LogFormat, LogGuard, ReplicaStatus, Shutdown, fetch_status, framing,

@@ -88,7 +88,8 @@ pub(crate) fn replace_lost_log(
     Ok((log, vec![LogRecord::create_history_lost()]))
 }
 
-pub(crate) fn save_snapshot(store: &SnapshotStore, image: &SnapshotImage) -> Result<()> {
+/// Writes `image` as a snapshot file.
+pub fn save_snapshot(store: &SnapshotStore, image: &SnapshotImage) -> Result<()> {
     let batch = image.checkpoint.batch;
     // A replay of stored batches keeps the state's version. The file keeps it too, so that an
     // upgrade that never had a quorum can be undone.
@@ -97,7 +98,8 @@ pub(crate) fn save_snapshot(store: &SnapshotStore, image: &SnapshotImage) -> Res
     Ok(store.write_versioned_snapshot(batch.height, version, &parts)?)
 }
 
-pub(crate) fn decode_snapshot(
+/// Returns the image in a snapshot file.
+pub fn decode_snapshot(
     StoredSnapshot { height, mut bytes }: StoredSnapshot,
 ) -> Result<SnapshotImage> {
     let trailer = bytes.split_off(bytes.len().saturating_sub(BATCH_ID_BYTES));

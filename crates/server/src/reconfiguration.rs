@@ -22,7 +22,7 @@ use vumara_protocol::{PublicKey, REPLICA_COUNT, ReplicaId};
 use vumara_service::{Shutdown, fetch_links, fetch_links_from};
 
 use self::last_move::LastMove;
-pub(crate) use self::last_move::find_later_change;
+pub use self::last_move::find_later_change;
 pub(crate) use self::pending_link::load_chain;
 use self::pending_link::{get_pending_link_file, write_pending_link};
 use crate::ReplicaConfig;

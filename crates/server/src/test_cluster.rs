@@ -9,7 +9,8 @@ use vumara_protocol::ReplicaId;
 
 use crate::{InitOptions, initialize_cluster};
 
-pub(crate) struct TestCluster {
+#[doc(hidden)]
+pub struct TestCluster {
     pub directory: ClusterDirectory,
     pub config: ClusterConfig,
     _temporary: TempDir,

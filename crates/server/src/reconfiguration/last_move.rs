@@ -70,7 +70,7 @@ fn infer_last_start(cluster: &ClusterConfig, replica: ReplicaId, tick: u64) -> L
 ///
 /// Earlier releases did not record their starts. Only `signed_tick`, the last one that the replica
 /// signed there, then shows that it has started since a change.
-pub(crate) fn find_later_change(
+pub fn find_later_change(
     data_directory: &Path,
     cluster: &ClusterConfig,
     replica: ReplicaId,

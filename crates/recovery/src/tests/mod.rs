@@ -21,12 +21,10 @@ use vumara_protocol::{
     Batch, BatchId, Certificate, CheckpointVote, DeviceClass, Identity, Input, InputHeader,
     InputKind, ReplicaId, SnapshotImage, Statement, Vote,
 };
+use vumara_server::{TestCluster, get_storage_identity, save_snapshot};
 use vumara_storage::{DataDirectory, LogOptions, LogState, OsFileSystem};
 
 use super::{AuditTail, DataLoss, RecoveryOptions, RecoveryReport, genesis, recover_cluster};
-use crate::get_storage_identity;
-use crate::persistence::save_snapshot;
-use crate::test_cluster::TestCluster;
 
 /// A cluster whose batch of height 1 opens a dispatcher's session, and whose batch of each height
 /// `h` from 2 to 6 imposes closure `h`. A batch's view is 10 times its height.

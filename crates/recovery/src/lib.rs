@@ -20,13 +20,13 @@ use vumara_change::{Link, PublishedChange, ReplicaAddresses, ReplicaChange};
 use vumara_config::{ClusterConfig, ClusterDirectory};
 use vumara_execution::replace_snapshot_changes;
 use vumara_protocol::{BatchId, MATCH_QUORUM, ReplicaId};
+use vumara_server::{create_cluster_directory, write_epoch_files};
 
 pub use self::audit_log::AuditTail;
 pub use self::genesis::OnSightStop;
 pub use self::reconstruction::DataLoss;
 use self::reconstruction::{Inputs, Reconstruction};
 use self::survivor::Survivor;
-use crate::init::{create_cluster_directory, write_epoch_files};
 
 /// What to recover from.
 #[derive(Clone, Default)]

@@ -8,12 +8,10 @@ use vumara_config::{ClusterConfig, ClusterDirectory, read_published_changes};
 use vumara_consensus::LogRecord;
 use vumara_consensus::timing::FIRST_TICK;
 use vumara_protocol::{Certificate, Claim, ReplicaId, SnapshotImage, Statement, TickStatement};
+use vumara_server::{decode_snapshot, find_later_change, get_storage_identity};
 use vumara_storage::{Identity, Salvage};
 
 use super::AuditTail;
-use crate::get_storage_identity;
-use crate::persistence::decode_snapshot;
-use crate::reconfiguration::find_later_change;
 
 /// How many epochs after the old one are tried as that of a directory without metadata.
 const MAX_PROBED_EPOCH_COUNT: usize = 1024;
