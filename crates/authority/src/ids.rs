@@ -22,6 +22,11 @@ use crate::BlockId;
 )]
 pub struct TrainId(pub u32);
 
+impl TrainId {
+    /// The holder in the obstacle that asks a train to give a block back (rule 26). No train has it.
+    pub const RECALL: Self = Self(u32::MAX);
+}
+
 /// A dispatcher's index among the dispatchers.
 #[derive(
     Clone,

@@ -1,9 +1,11 @@
 //! What sensors, trains and dispatchers send.
 
+use borsh::de::EnumExt;
+use borsh::io::{self, ErrorKind, Read};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockId, Device, RestrictionId, SegmentId, TrainId};
+use crate::{BlockId, Device, RestrictionId, SegmentId, Serial, TrainId};
 
 /// What a sensor says about its block.
 #[derive(
@@ -161,4 +163,53 @@ pub enum Command {
     ListPassages { train: TrainId },
     /// Reads one page of the commands that wait for a second dispatcher.
     ListProposals { first_index: u32 },
+    /// Acts as `command`, but only on the restriction or removal with `serial`. `command` must be
+    /// `Lift`, `CompleteRemoval`, `ReinstateTrain` or `PermitPassage`.
+    WithSerial {
+        serial: Serial,
+        #[borsh(deserialize_with = "deserialize_wrapped_command")]
+        command: Box<Command>,
+    },
+    /// Reads the page of `ListRestrictions` with each restriction's serial and reason.
+    ListRestrictionDetails { first_id: RestrictionId },
+    /// Reads a train's state with its removal's serial, its yield order and its position in the queue.
+    ShowTrainDetails { train: TrainId },
+    /// Keeps a train out of `block`, or asks it to give that back, until `leader` has taken it.
+    Yield {
+        train: TrainId,
+        block: BlockId,
+        leader: Option<TrainId>,
+    },
+    /// Deletes a train's yield order.
+    WithdrawYield { train: TrainId },
+}
+
+impl Command {
+    /// Returns this command for only the restriction or removal with `serial`.
+    #[must_use]
+    pub fn with_serial(self, serial: Serial) -> Self {
+        Self::WithSerial {
+            serial,
+            command: Box::new(self),
+        }
+    }
+
+    /// Returns the command that takes effect, and the serial that it names, if any.
+    pub fn split_serial(&self) -> (&Self, Option<Serial>) {
+        match self {
+            Self::WithSerial { serial, command } => (command, Some(*serial)),
+            _ => (self, None),
+        }
+    }
+}
+
+/// The tag is checked first, so that no input can nest commands until the stack overflows.
+fn deserialize_wrapped_command<R: Read>(reader: &mut R) -> io::Result<Box<Command>> {
+    match u8::deserialize_reader(reader)? {
+        tag @ (1 | 5 | 6 | 12) => Command::deserialize_variant(reader, tag).map(Box::new),
+        tag => Err(io::Error::new(
+            ErrorKind::InvalidData,
+            format!("a command with tag={tag} cannot have a serial"),
+        )),
+    }
 }

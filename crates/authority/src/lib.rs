@@ -4,33 +4,46 @@
 //! The implementations share these types and no decision logic. The [`SafetyMonitor`] has its own
 //! logic, which can only veto, and which no implementation may call.
 
+mod claim;
 mod encoding;
+mod event;
 mod ids;
 mod input;
 mod monitor;
+mod page;
 mod parameters;
 mod reply;
+mod serial;
 mod snapshot;
-mod snapshot_format;
+mod texts;
 mod validation;
 
 use std::sync::Arc;
 
+pub use claim::{
+    CLAIM_DURATION_MS, ClaimKind, Holder, MAX_CLAIM_EXPIRY_COUNT, MAX_DEPENDENCY_COUNT,
+    TICKET_LIFETIME_MS, Ticket, TicketEntry, Withholding, YieldOrder,
+};
 pub use encoding::{DecodeError, Encoding};
+pub use event::{ChangeConflict, CommandHeader, Recovery};
 pub use ids::{Device, DispatcherId, RestrictionId, TrainId};
 pub use input::{Command, Report, Request, Restriction, SensorState};
 pub use monitor::{SafetyMonitor, Violation};
+pub use page::{PAGE_LENGTH, build_page};
 pub use parameters::{ParameterError, Parameters};
 pub use reply::{
     AuthorityEnd, CommandRefusal, CommandReply, Detection, HeldBlock, Obstacle, Outcome,
-    ReasonEntry, RequestRefusal, RestrictionKind, RestrictionSummary, TrainEntry, TrainReply,
+    ReasonEntry, RequestRefusal, RestrictionDetails, RestrictionKind, RestrictionSummary,
+    TrainDetails, TrainEntry, TrainReply,
 };
+pub use serial::{Creation, DispatcherSession, ParseSerialError, Removal, Serial};
 pub use snapshot::{
-    BlockRecord, Holder, NameRecord, Passage, Proposal, ReasonRecord, Release, RestrictionRecord,
-    Snapshot, TrainRecord, TrainStatus,
+    BlockRecord, NameRecord, Passage, Proposal, ReasonRecord, Release, RestrictionRecord, Snapshot,
+    TrainRecord, TrainStatus,
 };
+pub use texts::Texts;
 pub use validation::SnapshotError;
-pub use vumara_layout::{BlockId, Layout, SegmentId};
+pub use vumara_layout::{BlockId, Layout, SegmentId, Succession};
 
 /// The most segments in a path, and the most blocks in a command that permits on-sight movement or
 /// a passage.
@@ -39,8 +52,8 @@ pub const MAX_PATH_LENGTH: usize = 64;
 pub const MAX_RESTRICTION_BLOCK_COUNT: usize = 4096;
 /// The most blocks to which changes of the layout can extend a restriction. It must fit in a reply.
 pub const MAX_STORED_RESTRICTION_BLOCK_COUNT: usize = 4992;
-/// The most entries in a page of restrictions, trains or proposals.
-pub const PAGE_LENGTH: usize = 32;
+/// The most index entries of restrictions that one change may update (rule 27).
+pub const MAX_INHERITED_BLOCK_COUNT: usize = 1 << 20;
 /// The highest speed ceiling of a passage.
 pub const MAX_PASSAGE_SPEED_KMH: u16 = 40;
 /// The most UTF-8 bytes in a train's name.
@@ -48,18 +61,7 @@ pub const MAX_NAME_BYTE_COUNT: usize = 32;
 /// The most UTF-8 bytes in a restriction's reason.
 pub const MAX_REASON_BYTE_COUNT: usize = 200;
 
-/// The rules that execute a batch. A stored batch must replay to the answers that were signed for
-/// it, so the rules of every released version stay.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum RulesVersion {
-    /// For all batches before a cluster's first one of version 3.
-    V2,
-    /// For that batch and all later ones.
-    #[default]
-    V3,
-}
-
-/// Everything that is fixed for the life of a cluster.
+/// What only a change alters.
 #[derive(Clone)]
 pub struct Configuration {
     /// The track.
@@ -70,8 +72,6 @@ pub struct Configuration {
     pub train_count: u32,
     /// Dispatcher identifiers are `0..dispatcher_count`.
     pub dispatcher_count: u32,
-    /// Execution overrides it with the version that the replicated state has reached.
-    pub rules_version: RulesVersion,
 }
 
 impl Configuration {
@@ -96,7 +96,7 @@ pub type Constructor = fn(&Configuration, &Snapshot) -> Box<dyn Authority>;
 /// A deterministic movement-authority state machine.
 ///
 /// For each batch the caller calls [`begin_batch`](Self::begin_batch) and then the other methods:
-/// session descriptions, reports, commands, requests and again reports, in that order. Every time
+/// an expiry, session openings, reports, commands, requests, reports and changes. Every time
 /// is a logical time that execution derives from heights. The caller guarantees that
 /// the sender of every input (`Report::block`, `dispatcher`, `train`) exists. Everything else,
 /// including timestamps and the identifiers inside a request or command, is untrusted.
@@ -108,12 +108,11 @@ pub trait Authority: Send {
     fn apply_reports(&mut self, reports: &[Report]);
 
     /// Executes a dispatcher's command.
-    fn apply_command(
-        &mut self,
-        dispatcher: DispatcherId,
-        timestamp_ms: u64,
-        command: &Command,
-    ) -> CommandReply;
+    fn apply_command(&mut self, header: &CommandHeader, command: &Command) -> CommandReply;
+
+    /// Records that every date below `dated_before_ms`, which is at most the batch time plus 1, is
+    /// older than the confirmation window in real time (rule 19). It is called several times a second.
+    fn expire_commands(&mut self, dated_before_ms: u64);
 
     /// Deletes the proposals of `dispatcher`, whose session opening has revoked its earlier keys.
     fn withdraw_proposals(&mut self, dispatcher: DispatcherId);
@@ -126,24 +125,26 @@ pub trait Authority: Send {
     fn apply_request(&mut self, train: TrainId, timestamp_ms: u64, request: &Request)
     -> TrainReply;
 
-    /// Returns the reply to a session opening, whose outcome is [`Outcome::Described`].
-    fn describe_train(&self, train: TrainId) -> TrainReply;
+    /// Executes a train's session opening (rules 2.5 and 23).
+    fn open_session(&mut self, train: TrainId) -> TrainReply;
+
+    /// Continues under `next` (rule 27), or changes nothing. `next` has no fewer blocks, segments,
+    /// trains or dispatchers, and keeps every segment's block. `successions` ascend by `retired`, each
+    /// of which exists or is retired incompletely, and all successors are blocks that `next` adds.
+    ///
+    /// Execution pauses meanwhile, and the indexes of restrictions take seconds to build at the quotas,
+    /// so they must be updated in place.
+    fn apply_change(
+        &mut self,
+        next: &Configuration,
+        successions: &[Succession],
+    ) -> Result<(), ChangeConflict>;
+
+    /// Begins an epoch with all trains stopped (rule 28).
+    fn apply_recovery(&mut self, recovery: Recovery);
 
     /// Returns the canonical form of the current state.
     fn export_snapshot(&self) -> Snapshot;
-
-    /// Returns what the [`Constructor`] would, but reuses the indexes of the restrictions, which take
-    /// seconds to build at the quotas. `snapshot` is this state after a change: it has the same
-    /// restrictions except for their blocks, and no fewer blocks, trains or dispatchers.
-    ///
-    /// With `None`, the caller uses the constructor.
-    fn reconfigure(
-        &self,
-        _configuration: &Configuration,
-        _snapshot: &Snapshot,
-    ) -> Option<Box<dyn Authority>> {
-        None
-    }
 
     /// Copies the state, so that another thread can export it. Execution pauses meanwhile.
     fn clone_box(&self) -> Box<dyn Authority>;

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BlockId, Device, DispatcherId, Passage, Proposal, Restriction, RestrictionId, SegmentId,
-    TrainId, TrainRecord,
+    Serial, TrainId, TrainRecord, YieldOrder,
 };
 
 /// The state of a block at the time at which a request is judged.
@@ -44,6 +44,22 @@ pub struct TrainReply {
     pub stop_order: Option<RestrictionId>,
     /// Every block that the train holds, from its rear forward.
     pub authority: Vec<HeldBlock>,
+}
+
+impl TrainReply {
+    /// Returns the held block that a dispatcher asks the train to give back (rule 26), if any.
+    pub fn find_recalled_block(&self) -> Option<BlockId> {
+        match self.outcome {
+            Outcome::Accepted(AuthorityEnd::Obstructed {
+                block,
+                obstacle:
+                    Obstacle::Held {
+                        holder: TrainId::RECALL,
+                    },
+            }) => Some(block),
+            _ => None,
+        }
+    }
 }
 
 /// What happened to a request.
@@ -99,9 +115,10 @@ pub enum AuthorityEnd {
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "each variant documents its fields")]
 pub enum Obstacle {
-    /// Another train holds the block, or the block is reserved for it.
+    /// `holder` holds the block or has a claim on it, or a yield order names the block. In a recall,
+    /// `holder` is [`TrainId::RECALL`].
     Held { holder: TrainId },
-    /// The block is closed. The identifier is the lowest among its closures.
+    /// The block is closed, or the train is stopped, by the restriction `id`.
     Closed { id: RestrictionId },
     /// The block is reported occupied.
     Occupied,
@@ -213,11 +230,46 @@ pub enum CommandReply {
         next_index: Option<u32>,
     },
     /// The stop order was stored, but may not cover the track of `removed_blocks`: it named them,
-    /// and a change has retired them without complete successors. Only execution gives this reply.
+    /// and a change has retired them without complete successors.
     PartlyImposed {
         summary: RestrictionSummary,
         removed_blocks: Vec<BlockId>,
     },
+    /// One page of restrictions with their serials, and the first identifier of the next page.
+    RestrictionDetails {
+        entries: Vec<RestrictionDetails>,
+        next_id: Option<RestrictionId>,
+    },
+    /// A train's state, with what it waits for.
+    TrainDetails(TrainDetails),
+}
+
+/// A restriction in a [`CommandReply::RestrictionDetails`] page.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct RestrictionDetails {
+    /// The restriction.
+    pub summary: RestrictionSummary,
+    /// Its serial.
+    pub serial: Serial,
+    /// Its reason, which may be empty.
+    pub reason: String,
+}
+
+/// The reply to `ShowTrainDetails`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct TrainDetails {
+    /// The train's state.
+    pub record: TrainRecord,
+    /// The counted time left until its removal can be completed.
+    pub remaining_wait_ms: u64,
+    /// The serial of its removal, unless it is active.
+    pub removal_serial: Option<Serial>,
+    /// Its yield order.
+    pub yield_order: Option<YieldOrder>,
+    /// The blocks of its ticket, in the order of travel.
+    pub awaited_blocks: Vec<BlockId>,
+    /// 1 plus the number of trains that asked earlier for one of those, or 0 if it does not wait.
+    pub queue_position: u32,
 }
 
 /// A restriction in a [`CommandReply::Reasons`] page.
@@ -263,13 +315,13 @@ pub enum RestrictionKind {
 pub struct RestrictionSummary {
     /// Its identifier.
     pub id: RestrictionId,
-    /// The dispatcher that imposed it.
+    /// The dispatcher that imposed it, or [`crate::Recovery::OWNER`].
     pub owner: DispatcherId,
     /// What it does.
     pub kind: RestrictionKind,
     /// The length of its block list, or 0 if it has none.
     pub block_count: u16,
-    /// False only for a closure of which a block has a holder.
+    /// False only for a closure whose track has a holder, is not reported clear, or is all retired.
     pub is_in_force: bool,
 }
 
@@ -311,7 +363,9 @@ pub enum CommandRefusal {
     IdentifierInUse,
     #[error("the dispatcher has reached max_restrictions_per_dispatcher")]
     TooManyRestrictions,
-    #[error("no restriction has this identifier")]
+    #[error(
+        "no restriction has this identifier, or it has another serial or may be newer than the command"
+    )]
     UnknownRestriction,
     #[error("the removal of the train has already begun or is complete")]
     TrainRemoved,
@@ -319,7 +373,9 @@ pub enum CommandRefusal {
     NotRegistered,
     #[error("block={} is reported clear or occupied, so it cannot be in a permit", block.0)]
     BlockNotUnknown { block: BlockId },
-    #[error("no removal of the train is in progress")]
+    #[error(
+        "no removal of the train is in progress, or it has another serial or may be newer than the command"
+    )]
     NoRemoval,
     #[error("the removal cannot be completed for another remaining_wait_ms={remaining_wait_ms}")]
     RemovalTooEarly { remaining_wait_ms: u64 },
@@ -330,7 +386,9 @@ pub enum CommandRefusal {
         crate::MAX_PASSAGE_SPEED_KMH
     )]
     SpeedTooHigh,
-    #[error("no closure has this identifier")]
+    #[error(
+        "no closure has this identifier, or it has another serial or may be newer than the command"
+    )]
     UnknownClosure,
     #[error("the giver does not exist or is the receiving train")]
     InvalidGiver,
@@ -348,4 +406,6 @@ pub enum CommandRefusal {
     UnprintableText,
     #[error("train={} already has this name", train.0)]
     NameInUse { train: TrainId },
+    #[error("the leader is the yielding train, or already holds the block")]
+    InvalidLeader,
 }

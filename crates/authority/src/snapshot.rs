@@ -4,13 +4,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlockId, Command, Configuration, DispatcherId, Layout, Restriction, RestrictionId, SegmentId,
-    TrainId,
+    BlockId, ClaimKind, Command, Configuration, Creation, DispatcherId, Holder, Layout, Removal,
+    Restriction, RestrictionId, SegmentId, Serial, Succession, Ticket, TrainId, Withholding,
+    YieldOrder,
 };
 
 /// The whole state. Whatever can no longer affect a reply is omitted, so that equal states have
 /// equal bytes regardless of when an implementation discards expired data.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(
+    Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 pub struct Snapshot {
     /// The newest batch time.
     pub batch_time_ms: u64,
@@ -32,23 +35,48 @@ pub struct Snapshot {
     pub names: Vec<NameRecord>,
     /// The reasons that are not empty, by ascending identifier.
     pub reasons: Vec<ReasonRecord>,
+    /// The earliest timestamp of a command that may propose or confirm.
+    pub min_command_ms: u64,
+    /// The serial of the next restriction or removal.
+    pub next_serial: Serial,
+    /// The low 16 bits of every lifted identifier, ascending.
+    pub lifted_buckets: Vec<u16>,
+    /// The last removal of each train that has had one, by ascending train.
+    pub removals: Vec<Removal>,
+    /// The unexpired withholdings, by ascending block.
+    pub withholdings: Vec<Withholding>,
+    /// The number of the next ticket.
+    pub ticket_count: u64,
+    /// The unexpired tickets, by ascending train.
+    pub tickets: Vec<Ticket>,
+    /// All yield orders, by ascending train.
+    pub yield_orders: Vec<YieldOrder>,
+    /// One per retired block, ascending.
+    pub successions: Vec<Succession>,
 }
 
 impl Snapshot {
     /// Returns the state of a new cluster: time 0, no reports and no registered trains.
     pub fn genesis(configuration: &Configuration) -> Self {
         Self {
-            batch_time_ms: 0,
-            counted_time_ms: 0,
             blocks: vec![BlockRecord::Silent; configuration.layout.block_count() as usize],
-            releases: Vec::new(),
             trains: vec![TrainRecord::default(); configuration.train_count as usize],
-            restrictions: Vec::new(),
-            proposals: Vec::new(),
-            passages: Vec::new(),
-            names: Vec::new(),
-            reasons: Vec::new(),
+            ..Self::default()
         }
+    }
+
+    /// Returns whether a change has retired `block`.
+    pub fn is_retired(&self, block: BlockId) -> bool {
+        (self
+            .successions
+            .binary_search_by_key(&block, |it| it.retired))
+        .is_ok()
+    }
+
+    /// Returns the last removal of `train`, if it has had one.
+    pub fn find_removal(&self, train: TrainId) -> Option<&Removal> {
+        let index = self.removals.binary_search_by_key(&train, |it| it.train);
+        Some(&self.removals[index.ok()?])
     }
 
     /// Returns the name of `train`, if it has one.
@@ -65,34 +93,29 @@ impl Snapshot {
         Some(&self.reasons[index.ok()?].reason)
     }
 
-    /// Returns each block's holder: the train that holds it, or else for which it is reserved.
+    /// Returns each block's holder: the train that holds it, or else for which it is reserved or withheld.
     pub fn list_holders(&self, layout: &Layout) -> Vec<Option<Holder>> {
         let mut holders = vec![None; self.blocks.len()];
+        for withholding in &self.withholdings {
+            holders[withholding.block.index()] = Some(Holder {
+                train: withholding.train,
+                claim: Some(ClaimKind::Withheld),
+            });
+        }
         for passage in self.passages.iter().filter(|passage| passage.is_handover) {
             holders[passage.block.index()] = Some(Holder {
                 train: passage.train,
-                is_reserved: true,
+                claim: Some(ClaimKind::Reserved),
             });
         }
         for (train, record) in (0..).map(TrainId).zip(&self.trains) {
             for &segment in &record.path {
-                holders[layout.segment_block(segment).index()] = Some(Holder {
-                    train,
-                    is_reserved: false,
-                });
+                holders[layout.segment_block(segment).index()] =
+                    Some(Holder { train, claim: None });
             }
         }
         holders
     }
-}
-
-/// The holder of a block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Holder {
-    /// The train.
-    pub train: TrainId,
-    /// Whether the block is handed over to `train`, and not yet in its path.
-    pub is_reserved: bool,
 }
 
 /// A block's newest report.
@@ -166,10 +189,12 @@ pub enum TrainStatus {
 pub struct RestrictionRecord {
     /// Its identifier.
     pub id: RestrictionId,
-    /// The dispatcher that imposed it.
+    /// The dispatcher that imposed it, or [`crate::Recovery::OWNER`].
     pub owner: DispatcherId,
     /// What it restricts.
     pub restriction: Restriction,
+    /// Its serial, and when it was imposed.
+    pub creation: Creation,
 }
 
 impl RestrictionRecord {

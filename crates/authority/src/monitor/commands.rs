@@ -5,7 +5,7 @@ use std::collections::hash_map::Entry;
 use super::{NO_HOLDER, SafetyMonitor, Violation};
 use crate::{
     BlockId, Command, CommandReply, DispatcherId, MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH, Passage,
-    Restriction, RestrictionId, RulesVersion, TrainId, TrainStatus,
+    Restriction, RestrictionId, TrainId, TrainStatus,
 };
 
 impl SafetyMonitor {
@@ -16,10 +16,13 @@ impl SafetyMonitor {
         command: &Command,
         reply: &CommandReply,
     ) -> Result<(), Violation> {
-        if !matches!(reply, CommandReply::Applied | CommandReply::Imposed(_)) {
+        if !matches!(
+            reply,
+            CommandReply::Applied | CommandReply::Imposed(_) | CommandReply::PartlyImposed { .. }
+        ) {
             return Ok(());
         }
-        self.apply_command(command)
+        self.apply_command(command.split_serial().0)
             .ok_or(Violation::WrongCommandEffect {
                 dispatcher: dispatcher.0,
             })
@@ -37,7 +40,10 @@ impl SafetyMonitor {
                     self.add_closure(*id, blocks);
                 }
             }
-            Command::Lift { id } => self.remove_closure(*id),
+            Command::Lift { id } => {
+                self.passages.remove_exemptions(*id);
+                self.remove_closure(*id);
+            }
             Command::PermitOnSight { train, blocks } => {
                 let record = self.trains.get_mut(train.0 as usize)?;
                 require(record.status == TrainStatus::Active)?;
@@ -97,20 +103,19 @@ impl SafetyMonitor {
         Some(())
     }
 
-    fn withdraw_passages(&mut self, train: TrainId) {
+    pub(super) fn withdraw_passages(&mut self, train: TrainId) {
         self.passages
             .retain_passages(train, |block| self.blocks[block.index()].holder == train.0);
     }
 
-    fn withdraw_permit(&mut self, train: TrainId) -> Option<()> {
-        let keeps_held_blocks = self.configuration.rules_version >= RulesVersion::V3;
+    pub(super) fn withdraw_permit(&mut self, train: TrainId) -> Option<()> {
         let is_held = |block: &BlockId| {
             self.blocks
                 .get(block.index())
                 .is_some_and(|it| it.holder == train.0)
         };
         let permit = &mut self.trains.get_mut(train.0 as usize)?.permit;
-        permit.retain(|block| keeps_held_blocks && is_held(block));
+        permit.retain(is_held);
         Some(())
     }
 
@@ -126,7 +131,9 @@ impl SafetyMonitor {
         record.status = TrainStatus::Removed;
         record.permit.clear();
         for segment in std::mem::take(&mut record.path) {
-            self.release_block(train, self.configuration.layout.segment_block(segment));
+            let block = self.configuration.layout.segment_block(segment);
+            self.release_block(train, block);
+            self.withholdings.remove(&block);
         }
         Some(())
     }
@@ -139,7 +146,6 @@ impl SafetyMonitor {
     }
 
     fn remove_closure(&mut self, id: RestrictionId) {
-        self.passages.remove_exemptions(id);
         for &block in self.closures.remove(&id).as_deref().unwrap_or_default() {
             if let Entry::Occupied(mut count) = self.closure_counts.entry(block) {
                 *count.get_mut() -= 1;

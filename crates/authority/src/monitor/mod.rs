@@ -1,11 +1,13 @@
 //! A veto on unsafe replies, for mistakes that several implementations have in common.
 
+mod changes;
 mod commands;
 mod passages;
 mod requests;
 #[cfg(test)]
 mod tests;
 mod violation;
+mod withholdings;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -15,7 +17,7 @@ pub use violation::Violation;
 
 use crate::{
     BlockId, BlockRecord, Configuration, Detection, Report, Restriction, RestrictionId,
-    SensorState, Snapshot, TrainId, TrainRecord,
+    SensorState, Snapshot, TrainId, TrainRecord, Withholding,
 };
 
 const NO_HOLDER: u32 = u32::MAX;
@@ -25,12 +27,13 @@ struct Block {
     date_ms: u64,
     holder: u32,
     state: Option<SensorState>,
+    is_retired: bool,
 }
 
 /// Checks an implementation's replies against its own holder, detection, closure and passage tables.
 ///
 /// Give it every batch and input in the order in which the implementation executed them. It checks
-/// that no block has two holders, also by reservation, that no train loses a block that it still
+/// that no block has two holders, also by a claim, that no train loses a block that it still
 /// names, that each new grant is on an open block that is clear since its release (registration,
 /// permits and passages aside), and that replies state detection and the ceilings of passages. It
 /// does not check that a refusal was necessary, nor stops, other speed limits, texts or the
@@ -50,6 +53,7 @@ pub struct SafetyMonitor {
     closures: BTreeMap<RestrictionId, Arc<[BlockId]>>,
     closure_counts: HashMap<BlockId, u32>,
     passages: PassageTable,
+    withholdings: BTreeMap<BlockId, Withholding>,
 }
 
 impl SafetyMonitor {
@@ -66,6 +70,7 @@ impl SafetyMonitor {
                 date_ms: snapshot.batch_time_ms - u64::from(age_ms),
                 holder: NO_HOLDER,
                 state,
+                is_retired: false,
             }
         };
         let mut monitor = Self {
@@ -83,7 +88,15 @@ impl SafetyMonitor {
             closures: BTreeMap::new(),
             closure_counts: HashMap::new(),
             passages: PassageTable::default(),
+            withholdings: snapshot
+                .withholdings
+                .iter()
+                .map(|&it| (it.block, it))
+                .collect(),
         };
+        for succession in &snapshot.successions {
+            monitor.blocks[succession.retired.index()].is_retired = true;
+        }
         for (train, record) in (0..).zip(&snapshot.trains) {
             for &segment in &record.path {
                 monitor.blocks[configuration.layout.segment_block(segment).index()].holder = train;
@@ -116,6 +129,7 @@ impl SafetyMonitor {
             self.release_times_ms
                 .retain(|_, time_ms| *time_ms >= oldest_ms);
             self.releases_pruned_at_ms = self.batch_time_ms;
+            self.prune_withholdings();
         }
     }
 
@@ -135,10 +149,11 @@ impl SafetyMonitor {
             });
             block.date_ms = report.timestamp_ms.min(self.batch_time_ms);
         }
+        self.end_withholdings(reports);
     }
 
-    /// Validates `snapshot` and compares its clocks, reports, releases, trains, closures and passages
-    /// with the tables. It takes linear time, so call it on a clone, off the execution thread.
+    /// Validates `snapshot` and compares its clocks, reports, releases, trains, closures, passages and
+    /// withholdings with the tables. It takes linear time, so call it on a clone, on another thread.
     pub fn check_snapshot(&self, snapshot: &Snapshot) -> Result<(), Violation> {
         snapshot.validate(&self.configuration)?;
         let fail = |part: String| Err(Violation::SnapshotMismatch { part });
@@ -173,6 +188,13 @@ impl SafetyMonitor {
         }
         if !self.passages.iter_passages().eq(&snapshot.passages) {
             return fail("the passages".into());
+        }
+        if !self.iter_withholdings().eq(&snapshot.withholdings) {
+            return fail("the withholdings".into());
+        }
+        let retired_indexes = (0..self.blocks.len()).filter(|&index| self.blocks[index].is_retired);
+        if !retired_indexes.eq(snapshot.successions.iter().map(|it| it.retired.index())) {
+            return fail("the retired blocks".into());
         }
         Ok(())
     }

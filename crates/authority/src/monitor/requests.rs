@@ -4,8 +4,8 @@ use std::hint::black_box;
 
 use super::{NO_HOLDER, SafetyMonitor, Violation};
 use crate::{
-    BlockId, Detection, HeldBlock, MAX_PASSAGE_SPEED_KMH, Outcome, Request, RulesVersion,
-    SegmentId, TrainId, TrainReply, TrainStatus,
+    BlockId, Detection, HeldBlock, MAX_PASSAGE_SPEED_KMH, Outcome, Request, SegmentId, TrainId,
+    TrainReply, TrainStatus, Withholding,
 };
 
 /// The holder, during one request, of the train's blocks that the reply has not listed yet.
@@ -46,10 +46,22 @@ impl SafetyMonitor {
         self.check_reply_state(train, judged_at_ms, reply)
     }
 
-    /// Checks the reply to a session opening of `train`, which must exist.
-    pub fn check_description(&self, train: TrainId, reply: &TrainReply) -> Result<(), Violation> {
+    /// Checks the reply to a session opening of `train`, which must exist, and withholds its blocks.
+    pub fn check_opening(&mut self, train: TrainId, reply: &TrainReply) -> Result<(), Violation> {
         if reply.outcome != Outcome::Described {
             return Err(Violation::WrongOutcome { train });
+        }
+        for &segment in &self.trains[train.0 as usize].path {
+            let block = self.get_block(segment);
+            self.withholdings.insert(
+                block,
+                Withholding {
+                    block,
+                    train,
+                    segment,
+                    since_ms: self.batch_time_ms,
+                },
+            );
         }
         self.check_reply_state(train, self.batch_time_ms, reply)
     }
@@ -82,12 +94,15 @@ impl SafetyMonitor {
             let ceiling_kmh = passage.flatten().map(|passage| passage.speed_kmh);
             let is_on_sight = ceiling_kmh.is_some()
                 || (detection == Detection::Unknown && record.permit.contains(&block));
-            if (held.detection, held.is_on_sight) != (detection, is_on_sight) {
+            let stated_detection = match (reply.outcome, detection) {
+                (Outcome::Described, Detection::Clear) => Detection::Unknown,
+                _ => detection,
+            };
+            if (held.detection, held.is_on_sight) != (stated_detection, is_on_sight) {
                 return Err(Violation::WrongDetection { train, block });
             }
-            let has_permit_ceiling = detection == Detection::Occupied
-                && self.configuration.rules_version != RulesVersion::V2
-                && record.permit.contains(&block);
+            let has_permit_ceiling =
+                detection == Detection::Occupied && record.permit.contains(&block);
             if let Some(ceiling_kmh) =
                 ceiling_kmh.or(has_permit_ceiling.then_some(MAX_PASSAGE_SPEED_KMH))
                 && held.speed_limit_kmh.is_none_or(|limit| limit > ceiling_kmh)
@@ -143,7 +158,7 @@ impl SafetyMonitor {
             } else if index == 0 && !is_registration {
                 return Err(Violation::WrongAuthority { train });
             } else {
-                self.check_grant(train, block, judged_at_ms, is_registration)?;
+                self.check_grant(train, segment, judged_at_ms, is_registration)?;
                 self.passages.complete_handover(train, block);
             }
             self.blocks[block.index()].holder = train.0;
@@ -177,10 +192,14 @@ impl SafetyMonitor {
     fn check_grant(
         &self,
         train: TrainId,
-        block: BlockId,
+        segment: SegmentId,
         judged_at_ms: u64,
         is_registration: bool,
     ) -> Result<(), Violation> {
+        let block = self.get_block(segment);
+        if self.blocks[block.index()].is_retired {
+            return Err(Violation::RetiredGrant { train, block });
+        }
         let entry = &self.blocks[block.index()];
         let other_holder = match entry.holder {
             NO_HOLDER => self
@@ -189,7 +208,7 @@ impl SafetyMonitor {
                 .filter(|&receiver| receiver != train),
             holder => Some(TrainId(holder)),
         };
-        if let Some(holder) = other_holder {
+        if let Some(holder) = other_holder.or_else(|| self.find_withholding_rival(train, segment)) {
             return Err(Violation::DoubleGrant {
                 train,
                 block,

@@ -14,6 +14,8 @@ pub enum Violation {
     },
     #[error("closed block={block} was granted to train={}", train.0)]
     ClosedGrant { train: TrainId, block: BlockId },
+    #[error("retired block={block} was granted to train={}", train.0)]
+    RetiredGrant { train: TrainId, block: BlockId },
     #[error("block={block} was granted to train={} with detection={detection:?}", train.0)]
     UndetectedGrant {
         train: TrainId,
@@ -40,6 +42,8 @@ pub enum Violation {
         "a command of dispatcher={dispatcher} took effect although its preconditions do not hold"
     )]
     WrongCommandEffect { dispatcher: u32 },
+    #[error("block={block} was retired although it is open or has a holder")]
+    UnsafeRetirement { block: BlockId },
     #[error("the exported snapshot differs from the monitor's tables in {part}")]
     SnapshotMismatch { part: String },
     #[error(transparent)]

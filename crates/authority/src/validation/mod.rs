@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use crate::texts::check_text;
 use crate::{
     BlockId, BlockRecord, Command, Configuration, MAX_NAME_BYTE_COUNT, MAX_PASSAGE_SPEED_KMH,
-    MAX_PATH_LENGTH, MAX_REASON_BYTE_COUNT, MAX_STORED_RESTRICTION_BLOCK_COUNT, Restriction,
-    RestrictionId, Snapshot, TrainRecord, TrainStatus,
+    MAX_PATH_LENGTH, MAX_REASON_BYTE_COUNT, MAX_STORED_RESTRICTION_BLOCK_COUNT, Recovery,
+    Restriction, RestrictionId, Snapshot, TrainRecord, TrainStatus,
 };
 
 /// A snapshot that is not canonical or does not fit the configuration.
@@ -21,6 +22,9 @@ macro_rules! require {
     };
 }
 
+mod claims;
+mod identities;
+
 type Validation = Result<(), SnapshotError>;
 
 impl Snapshot {
@@ -33,10 +37,15 @@ impl Snapshot {
             "counted_time_ms={counted_ms} exceeds batch_time_ms={time_ms}"
         );
         self.validate_blocks(configuration)?;
+        self.validate_successions()?;
         self.validate_trains(configuration)?;
         self.validate_restrictions(configuration)?;
         self.validate_proposals(configuration)?;
         self.validate_passages(configuration)?;
+        self.validate_serials()?;
+        self.validate_withholdings(configuration)?;
+        self.validate_tickets(configuration)?;
+        self.validate_yield_orders()?;
         self.validate_texts()
     }
 
@@ -115,8 +124,8 @@ impl Snapshot {
                 previous_exit = Some(layout.segment_exit(id));
                 let was_held = std::mem::replace(&mut is_held[block.index()], true);
                 require!(
-                    !was_held,
-                    "train={train} holds block={}, which is already held",
+                    !was_held && !self.is_retired(block),
+                    "train={train} holds block={}, which is already held or retired",
                     block.0
                 );
             }
@@ -167,7 +176,9 @@ impl Snapshot {
                 record.id.0
             );
         }
-        let owners = self.restrictions.iter().map(|record| record.owner.0);
+        let owners = (self.restrictions.iter())
+            .filter(|record| record.owner != Recovery::OWNER)
+            .map(|record| record.owner.0);
         validate_quota(
             "restrictions",
             owners,
@@ -309,11 +320,7 @@ impl Snapshot {
 }
 
 fn is_stored_text(text: &str, max_byte_count: usize) -> bool {
-    let is_unprintable = |character: char| {
-        character.is_control()
-            || matches!(character, '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
-    };
-    (1..=max_byte_count).contains(&text.len()) && !text.contains(is_unprintable)
+    !text.is_empty() && check_text(text, max_byte_count).is_ok()
 }
 
 fn validate_quota(

@@ -1,0 +1,16 @@
+//! The pages of queries. They affect no grant, so all implementations share this code.
+
+/// The most entries in a page of restrictions, trains or proposals.
+pub const PAGE_LENGTH: usize = 32;
+
+/// Returns the entries that `describe_item` makes of the first `items`, and the next item's key.
+/// `items` ascend from the query's first key.
+pub fn build_page<Key, Item, Entry>(
+    items: impl IntoIterator<Item = (Key, Item)>,
+    mut describe_item: impl FnMut(Key, Item) -> Entry,
+) -> (Vec<Entry>, Option<Key>) {
+    let mut items = items.into_iter();
+    let page = items.by_ref().take(PAGE_LENGTH);
+    let entries = page.map(|(key, item)| describe_item(key, item)).collect();
+    (entries, items.next().map(|(key, _)| key))
+}
