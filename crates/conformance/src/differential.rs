@@ -3,8 +3,8 @@
 use std::fmt::Debug;
 
 use vumara_authority::{
-    Authority, AuthorityEnd, Constructor, DispatcherId, Encoding, Outcome, Request, SafetyMonitor,
-    Snapshot, TrainId, Violation,
+    Authority, AuthorityEnd, Constructor, DispatcherId, Encoding, Outcome, Recovery, Request,
+    SafetyMonitor, Snapshot, TrainId, Violation,
 };
 
 use crate::Coverage;
@@ -32,7 +32,7 @@ pub struct Disagreement {
     description: String,
 }
 
-/// Runs the history of `seed`, comparing the encoding of every reply, and of the snapshot at random
+/// Runs the history of `seed`, comparing every reply, and the snapshot at random
 /// points. At some of those points an implementation is replaced by its clone, or restored from a
 /// random implementation's snapshot.
 pub fn run_history(
@@ -40,19 +40,12 @@ pub fn run_history(
     implementations: &[Implementation],
     coverage: &mut Coverage,
 ) -> Result<(), Disagreement> {
-    run_history_with(seed, implementations, coverage, true)
-}
-
-pub(crate) fn run_history_with(
-    seed: u64,
-    implementations: &[Implementation],
-    coverage: &mut Coverage,
-    is_monitored: bool,
-) -> Result<(), Disagreement> {
     let mut generator = Generator::new(seed);
     let configuration = generator.generate_configuration();
     let genesis = Snapshot::genesis(&configuration);
     let mut run = Run {
+        opening_probability: generator.choose(&[0.0, 0.005, 0.02, 0.2]),
+        change_probability: generator.choose(&[0.0, 0.0, 0.005, 0.03]),
         generator,
         implementations,
         instances: implementations
@@ -65,7 +58,6 @@ pub(crate) fn run_history_with(
             state: genesis,
         },
         coverage,
-        is_monitored,
     };
     // Some histories never restore, because a restore discards stale derived data.
     let restore_probability = run.generator.choose(&[0.0, 0.05, 0.5]);
@@ -90,12 +82,15 @@ pub(crate) fn run_history_with(
 }
 
 struct Run<'a> {
+    /// The probability of a session opening in a batch, which withholds blocks for many batches.
+    opening_probability: f64,
+    /// The probability of a change in a batch. A recovery has a third of it.
+    change_probability: f64,
     generator: Generator,
     implementations: &'a [Implementation],
     instances: Vec<Box<dyn Authority>>,
     model: Model,
     monitor: SafetyMonitor,
-    is_monitored: bool,
     coverage: &'a mut Coverage,
 }
 
@@ -104,24 +99,20 @@ impl Run<'_> {
         &mut self,
         check: impl FnOnce(&mut SafetyMonitor) -> Result<(), Violation>,
     ) -> Result<(), String> {
-        if !self.is_monitored {
-            return Ok(());
-        }
         check(&mut self.monitor)
             .map_err(|violation| format!("the safety monitor vetoed the model: {violation}"))
     }
 
     /// Calls `operation` on the model and every instance, and returns the common result.
-    fn compare<T: Encoding + Debug>(
+    fn compare<T: PartialEq + Debug>(
         &mut self,
         input: &dyn Debug,
         operation: impl Fn(&mut dyn Authority) -> T,
     ) -> Result<T, String> {
         let expected = operation(&mut self.model);
-        let expected_bytes = expected.encode();
         for (implementation, instance) in self.implementations.iter().zip(&mut self.instances) {
             let actual = operation(instance.as_mut());
-            if actual.encode() != expected_bytes {
+            if actual != expected {
                 return Err(format!(
                     "{} differs from the model\n   input: {input:?}\n  actual: {actual:?}\nexpected: {expected:?}",
                     implementation.name
@@ -133,7 +124,14 @@ impl Run<'_> {
 
     fn run_batch(&mut self) -> Result<(), String> {
         let time_ms = self.generator.generate_batch_time(&self.model);
+        let count_entries = |state: &Snapshot| (state.withholdings.len(), state.tickets.len());
+        let (withholding_count, ticket_count) = count_entries(&self.model.state);
         self.model.begin_batch(time_ms);
+        let counts = count_entries(&self.model.state);
+        self.coverage
+            .count_if(counts.0 < withholding_count, "23: withholding expired");
+        self.coverage
+            .count_if(counts.1 < ticket_count, "25: ticket expired");
         self.monitor.begin_batch(time_ms);
         self.instances
             .iter_mut()
@@ -143,12 +141,15 @@ impl Run<'_> {
             self.model.configuration.dispatcher_count,
         );
         let offset = self.generator.draw_below(train_count);
-        if self.generator.draw_bool(0.2) {
+        if self.generator.draw_bool(0.03) {
+            self.run_expiry()?;
+        }
+        if self.generator.draw_bool(self.opening_probability) {
             let train = TrainId(offset);
             let reply = self.compare(&("session opening", train), |authority| {
-                authority.describe_train(train)
+                authority.open_session(train)
             })?;
-            self.run_monitor(|monitor| monitor.check_description(train, &reply))?;
+            self.run_monitor(|monitor| monitor.check_opening(train, &reply))?;
             self.coverage.record_train_reply(&reply);
         }
         self.run_reports();
@@ -162,12 +163,68 @@ impl Run<'_> {
                 self.run_request(TrainId((index + offset) % train_count))?;
             }
         }
+        if self.generator.draw_bool(self.change_probability) {
+            self.run_change()?;
+        }
+        if self.generator.draw_bool(self.change_probability / 3.0) {
+            self.run_recovery()?;
+        }
         Ok(())
+    }
+
+    fn run_expiry(&mut self) -> Result<(), String> {
+        let time_ms = self.model.state.batch_time_ms;
+        let dated_before_ms = (self.generator.generate_timestamp(&self.model).min(time_ms))
+            .saturating_add(self.generator.choose(&[0, 1]));
+        let proposal_count = self.model.state.proposals.len();
+        self.compare(&"expiry", |authority| {
+            authority.expire_commands(dated_before_ms)
+        })?;
+        self.coverage.count_if(
+            self.model.state.proposals.len() < proposal_count,
+            "19: proposal expired in real time",
+        );
+        Ok(())
+    }
+
+    fn run_change(&mut self) -> Result<(), String> {
+        let (next, successions) = self.generator.generate_change(&self.model);
+        let result = self.compare(&("change", next.parameters, &successions), |authority| {
+            authority.apply_change(&next, &successions)
+        })?;
+        self.coverage.record_change(!successions.is_empty(), result);
+        if result.is_ok() {
+            self.run_monitor(|monitor| monitor.check_change(&next, &successions))?;
+        }
+        self.exchange_snapshots(0.0)
+    }
+
+    fn run_recovery(&mut self) -> Result<(), String> {
+        let recovery = Recovery {
+            epoch: self.model.state.next_serial.epoch + self.generator.choose(&[1, 2]),
+            may_have_lost_answers: self.generator.draw_bool(0.7),
+        };
+        let restriction_count = self.model.state.restrictions.len();
+        self.compare(&recovery, |authority| authority.apply_recovery(recovery))?;
+        self.coverage.count_if(
+            self.model.state.restrictions.len() > restriction_count + 1,
+            "28: stop of blocks held on sight",
+        );
+        self.run_monitor(|monitor| {
+            monitor.apply_recovery(recovery);
+            Ok(())
+        })?;
+        self.exchange_snapshots(0.0)
     }
 
     fn run_reports(&mut self) {
         let reports = self.generator.generate_reports(&self.model);
+        let withholding_count = self.model.state.withholdings.len();
         self.model.apply_reports(&reports);
+        self.coverage.count_if(
+            self.model.state.withholdings.len() < withholding_count,
+            "23: withholding ended by a report",
+        );
         self.monitor.apply_reports(&reports);
         self.instances
             .iter_mut()
@@ -182,16 +239,17 @@ impl Run<'_> {
     }
 
     fn run_command(&mut self, dispatcher: DispatcherId) -> Result<(), String> {
-        let timestamp_ms = self.generator.generate_timestamp(&self.model);
+        let header = self.generator.generate_header(&self.model, dispatcher);
         let command = self.generator.generate_command(&self.model);
         let before = self.model.clone();
-        let reply = self.compare(&(dispatcher, timestamp_ms, &command), |authority| {
-            authority.apply_command(dispatcher, timestamp_ms, &command)
+        let reply = self.compare(&(header, &command), |authority| {
+            authority.apply_command(&header, &command)
         })?;
         self.coverage
             .record_command(&command, &reply, self.model.state.batch_time_ms);
         self.coverage
-            .record_passage_command(&before, &self.model, &command);
+            .record_passage_command(&before, &self.model, command.split_serial().0);
+        self.coverage.record_serial_check(&before, &command, &reply);
         self.run_monitor(|monitor| monitor.check_command(dispatcher, &command, &reply))
     }
 

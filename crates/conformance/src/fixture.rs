@@ -1,12 +1,12 @@
-//! The driver for scripted tests. The safety monitor can check every reply.
+//! The driver for scripted tests. The safety monitor checks every reply.
 
 use std::sync::Arc;
 
 use vumara_authority::{
-    Authority, AuthorityEnd, BlockId, BlockRecord, Command, CommandRefusal, CommandReply,
-    Configuration, Constructor, DispatcherId, Encoding, Layout, Outcome, Parameters, Report,
-    Request, RequestRefusal, Restriction, RestrictionId, RestrictionSummary, SafetyMonitor,
-    SegmentId, SensorState, Snapshot, TrainId, TrainReply, Violation,
+    Authority, AuthorityEnd, BlockId, ChangeConflict, Command, CommandHeader, CommandRefusal,
+    CommandReply, Configuration, Constructor, DispatcherId, Encoding, Layout, Outcome, Parameters,
+    Recovery, Report, Request, RequestRefusal, Restriction, RestrictionId, RestrictionSummary,
+    SafetyMonitor, SegmentId, SensorState, Snapshot, Succession, TrainId, TrainReply, Violation,
 };
 
 /// The batch time at which a fixture starts.
@@ -19,8 +19,6 @@ pub struct Subject {
     pub restore: Constructor,
     /// Whether to restore the implementation from its own snapshot before every input.
     pub restarts: bool,
-    /// Whether the safety monitor checks every reply and snapshot.
-    pub is_monitored: bool,
 }
 
 impl Subject {
@@ -41,7 +39,6 @@ impl Subject {
             parameters,
             train_count,
             dispatcher_count: 3,
-            rules_version: Default::default(),
         };
         let genesis = Snapshot::genesis(&configuration);
         Fixture {
@@ -84,6 +81,7 @@ enum Phase {
     Reports,
     Commands,
     Requests,
+    Changes,
 }
 
 /// A running implementation. Identifiers are plain numbers, and paths are segment numbers.
@@ -152,9 +150,7 @@ impl Fixture {
 
     #[track_caller]
     fn run_monitor(&mut self, check: impl FnOnce(&mut SafetyMonitor) -> Result<(), Violation>) {
-        if self.subject.is_monitored {
-            assert_eq!(check(&mut self.monitor), Ok(()));
-        }
+        assert_eq!(check(&mut self.monitor), Ok(()));
     }
 
     /// Begins another batch at the same time if the current one is already past `phase`.
@@ -176,18 +172,35 @@ impl Fixture {
         self.advance_time(0);
     }
 
-    /// Continues with `layout`, which has more blocks, after `edit` has adapted the restrictions.
-    pub fn reconfigure(&mut self, layout: Layout, edit: impl FnOnce(&mut Snapshot)) {
-        let mut snapshot = self.export_snapshot();
-        (snapshot.blocks).resize(layout.block_count() as usize, BlockRecord::Silent);
-        edit(&mut snapshot);
-        self.configuration.layout = Arc::new(layout);
-        self.configuration.dispatcher_count += 1;
-        self.authority = (self.authority.reconfigure(&self.configuration, &snapshot))
-            .unwrap_or_else(|| (self.subject.restore)(&self.configuration, &snapshot));
-        self.monitor = SafetyMonitor::restore(&self.configuration, &snapshot);
-        self.advance_time(0);
-        assert_eq!(self.export_snapshot(), snapshot);
+    /// Applies a change to `next`. A refused one must leave the state as it is.
+    #[track_caller]
+    pub fn apply_change(
+        &mut self,
+        next: Configuration,
+        successions: &[Succession],
+    ) -> Result<(), ChangeConflict> {
+        self.enter_phase(Phase::Changes);
+        let before = self.export_snapshot();
+        if let Err(conflict) = self.authority.apply_change(&next, successions) {
+            assert_eq!(self.export_snapshot(), before);
+            return Err(conflict);
+        }
+        assert_eq!(self.monitor.check_change(&next, successions), Ok(()));
+        self.configuration = next;
+        Ok(())
+    }
+
+    /// Begins an epoch.
+    pub fn apply_recovery(&mut self, recovery: Recovery) {
+        self.enter_phase(Phase::Changes);
+        self.authority.apply_recovery(recovery);
+        self.monitor.apply_recovery(recovery);
+    }
+
+    /// Expires the commands that are dated before `dated_before_ms`.
+    pub fn expire_commands(&mut self, dated_before_ms: u64) {
+        self.enter_phase(Phase::Sessions);
+        self.authority.expire_commands(dated_before_ms);
     }
 
     /// Exports a clone, as a checkpoint does, and compares the snapshot with the monitor.
@@ -195,9 +208,7 @@ impl Fixture {
     pub fn export_snapshot(&self) -> Snapshot {
         let snapshot = self.authority.clone_box().export_snapshot();
         assert_eq!(snapshot.validate(&self.configuration), Ok(()));
-        if self.subject.is_monitored {
-            assert_eq!(self.monitor.check_snapshot(&snapshot), Ok(()));
-        }
+        assert_eq!(self.monitor.check_snapshot(&snapshot), Ok(()));
         snapshot
     }
 
@@ -228,10 +239,10 @@ impl Fixture {
 
     /// Returns the reply to a session opening.
     #[track_caller]
-    pub fn describe_train(&mut self, train: u32) -> TrainReply {
+    pub fn open_session(&mut self, train: u32) -> TrainReply {
         self.enter_phase(Phase::Sessions);
-        let reply = self.authority.describe_train(TrainId(train));
-        self.run_monitor(|monitor| monitor.check_description(TrainId(train), &reply));
+        let reply = self.authority.open_session(TrainId(train));
+        self.run_monitor(|monitor| monitor.check_opening(TrainId(train), &reply));
         reply
     }
 
@@ -317,12 +328,19 @@ impl Fixture {
         timestamp_ms: u64,
         command: &Command,
     ) -> CommandReply {
+        self.send_command_with(
+            &CommandHeader::new(DispatcherId(dispatcher), timestamp_ms),
+            command,
+        )
+    }
+
+    /// Executes a command with any `header`.
+    #[track_caller]
+    pub fn send_command_with(&mut self, header: &CommandHeader, command: &Command) -> CommandReply {
         self.enter_phase(Phase::Commands);
-        let reply = self
-            .authority
-            .apply_command(DispatcherId(dispatcher), timestamp_ms, command);
+        let reply = self.authority.apply_command(header, command);
         self.run_monitor(|monitor| {
-            monitor.check_command(DispatcherId(dispatcher), command, &reply)
+            monitor.check_command(header.session.dispatcher, command, &reply)
         });
         reply
     }

@@ -16,15 +16,14 @@ pub use coverage::Coverage;
 pub use differential::{Disagreement, Implementation, run_history};
 use vumara_authority::Constructor;
 
-/// Runs every vector and 200 generated histories on one implementation. The safety monitor is off,
-/// so that a failure is the implementation's: this crate's own tests cover the monitor.
+/// Runs every vector and 200 generated histories on one implementation.
 ///
 /// # Panics
 /// On the first deviation from the specification.
 pub fn check_implementation(restore: Constructor) {
     for (name, vector) in vectors::ALL {
         println!("vector {name}");
-        vectors::run_vector_with(*vector, restore, false);
+        vectors::run_vector(*vector, restore);
     }
     let implementations = [Implementation {
         name: "the implementation",
@@ -32,9 +31,7 @@ pub fn check_implementation(restore: Constructor) {
     }];
     let mut coverage = Coverage::default();
     for seed in 0..200 {
-        if let Err(disagreement) =
-            differential::run_history_with(seed, &implementations, &mut coverage, false)
-        {
+        if let Err(disagreement) = run_history(seed, &implementations, &mut coverage) {
             panic!("{disagreement}");
         }
     }

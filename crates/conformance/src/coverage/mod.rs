@@ -1,5 +1,6 @@
 //! Counts the cases that generated histories reach.
 
+mod claims;
 mod passages;
 
 use std::collections::BTreeMap;
@@ -75,9 +76,13 @@ fn list_variants<T: BorshDeserialize + Debug>(
     group: &'static str,
 ) -> Vec<((&'static str, u8), String)> {
     let describe_tag = |tag| {
-        let mut bytes = [0; 64];
-        bytes[0] = tag;
-        let text = format!("{:?}", T::deserialize(&mut &bytes[..]).ok()?);
+        // A wrapped command cannot have the tag 0.
+        let value = [0, 1].into_iter().find_map(|filler| {
+            let mut bytes = [filler; 64];
+            bytes[0] = tag;
+            T::deserialize(&mut &bytes[..]).ok()
+        })?;
+        let text = format!("{value:?}");
         let name: String = text.chars().take_while(char::is_ascii_alphabetic).collect();
         Some(((group, tag), format!("{group}: {name}")))
     };
@@ -104,15 +109,13 @@ impl Coverage {
             list_variants::<CommandRefusal>("command refusal"),
             list_variants::<RestrictionKind>("imposed"),
             list_variants::<Device>("revoked"),
-            (SITUATIONS.iter())
+            (SITUATIONS.iter().chain(claims::SITUATIONS))
                 .map(|&name| ((name, 0), format!("rule {name}")))
                 .collect(),
         ];
         cases
             .into_iter()
             .flatten()
-            // Only execution knows retired blocks, so no implementation gives this reply.
-            .filter(|(_, name)| name != "command reply: PartlyImposed")
             .map(|(key, name)| (name, self.counts.get(&key).copied().unwrap_or(0)))
             .collect()
     }
@@ -146,7 +149,7 @@ impl Coverage {
         *self.counts.entry((group, tag)).or_default() += 1;
     }
 
-    fn count_if(&mut self, condition: bool, situation: &'static str) {
+    pub(crate) fn count_if(&mut self, condition: bool, situation: &'static str) {
         if condition {
             *self.counts.entry((situation, 0)).or_default() += 1;
         }
@@ -253,6 +256,10 @@ impl Coverage {
             CommandReply::Imposed(summary) => {
                 self.count_variant("imposed", &summary.kind);
                 self.count_if(!summary.is_in_force, "13: closure not in force");
+                self.count_if(
+                    summary.is_in_force && summary.kind == RestrictionKind::Closure,
+                    "13: closure in force",
+                );
             }
             CommandReply::KeysRevoked { device } => self.count_variant("revoked", device),
             CommandReply::Restrictions { next_id, .. } => {

@@ -1,15 +1,84 @@
 //! Dispatcher commands, which often repeat a pending proposal.
 
 use vumara_authority::{
-    BlockId, Command, Detection, Device, DispatcherId, MAX_NAME_BYTE_COUNT, MAX_REASON_BYTE_COUNT,
-    Restriction, RestrictionId, TrainId, TrainStatus,
+    BlockId, Command, CommandHeader, Detection, Device, DispatcherId, DispatcherSession,
+    MAX_NAME_BYTE_COUNT, MAX_REASON_BYTE_COUNT, Restriction, RestrictionId, TrainId, TrainStatus,
 };
 
 use super::Generator;
 use crate::model::Model;
 
 impl Generator {
+    pub fn generate_header(&mut self, model: &Model, dispatcher: DispatcherId) -> CommandHeader {
+        CommandHeader {
+            session: DispatcherSession {
+                dispatcher,
+                generation: self.choose(&[0, 0, 0, 1]),
+                number: self.choose(&[1, 1, 2]),
+            },
+            timestamp_ms: self.generate_timestamp(model),
+            detection_timestamp_ms: self.generate_timestamp(model),
+            wait_s: self.choose(&[0, 0, 0, 0, 0, 0, 1, 7]),
+            label_offset_ms: self.choose(&[0, 0, 0, -5_000, 1 << 40]),
+        }
+    }
+
     pub fn generate_command(&mut self, model: &Model) -> Command {
+        let command = self.generate_plain_command(model);
+        let is_wrappable = matches!(
+            command,
+            Command::Lift { .. }
+                | Command::PermitPassage { .. }
+                | Command::CompleteRemoval { .. }
+                | Command::ReinstateTrain { .. }
+        );
+        let creation = model.find_creation(&command);
+        if !is_wrappable || !self.draw_bool(if creation.is_some() { 0.3 } else { 0.03 }) {
+            return command;
+        }
+        let mut serial = creation.unwrap_or_default().serial;
+        serial.epoch += u32::from(self.draw_bool(0.1));
+        serial.number += u64::from(self.draw_bool(0.1));
+        command.with_serial(serial)
+    }
+
+    /// Usually names a block that `train` holds, or that any train waits for.
+    fn generate_yield(&mut self, model: &Model, train: TrainId, other_block: BlockId) -> Command {
+        let tickets = &model.state.tickets;
+        if !tickets.is_empty() && self.draw_bool(0.5) {
+            let ticket = self.choose(tickets);
+            return Command::Yield {
+                train,
+                block: self.choose(&model.list_awaited_blocks(&ticket)),
+                leader: Some(ticket.train),
+            };
+        }
+        let path = model
+            .state
+            .trains
+            .get(train.0 as usize)
+            .into_iter()
+            .flat_map(|it| &it.path);
+        let blocks = Vec::from_iter(path.map(|&it| model.get_block(it)).chain([other_block]));
+        let leader = TrainId(self.draw_id(model.configuration.train_count));
+        Command::Yield {
+            train,
+            block: self.choose(&blocks),
+            leader: self.draw_bool(0.5).then_some(leader),
+        }
+    }
+
+    fn generate_plain_command(&mut self, model: &Model) -> Command {
+        // A stop prevents extensions, so most are lifted soon.
+        for record in &model.state.restrictions {
+            let is_stop = !matches!(
+                record.restriction,
+                Restriction::Closure { .. } | Restriction::SpeedLimit { .. }
+            );
+            if is_stop && self.draw_bool(0.1) {
+                return Command::Lift { id: record.id };
+            }
+        }
         let (configuration, proposals) = (&model.configuration, &model.state.proposals);
         if !proposals.is_empty() && self.draw_bool(self.confirmation_probability) {
             return self.choose(proposals).command;
@@ -38,7 +107,7 @@ impl Generator {
             .trains
             .get(train.0 as usize)
             .is_some_and(|record| record.status == TrainStatus::Active);
-        match self.draw_below(29) {
+        match self.draw_below(34) {
             0..=2 => Command::ImposeWithReason {
                 id,
                 restriction: self.generate_restriction(model, train),
@@ -85,6 +154,12 @@ impl Generator {
             26 => Command::ListProposals {
                 first_index: self.draw_id(4),
             },
+            27 => Command::ListRestrictionDetails {
+                first_id: self.choose(&[RestrictionId(0), id]),
+            },
+            28 => Command::ShowTrainDetails { train },
+            29 => self.generate_yield(model, train, block),
+            30 | 31 => Command::WithdrawYield { train },
             _ => Command::ShowBlock { block },
         }
     }

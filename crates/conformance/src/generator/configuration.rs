@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rand::seq::SliceRandom;
-use vumara_authority::{Configuration, Layout, Parameters, RulesVersion};
+use vumara_authority::{Configuration, Layout, Parameters};
 
 use super::Generator;
 
@@ -14,6 +14,19 @@ impl Generator {
         } else {
             &[1, 3, 6, 12, 12, 24, 24, 40, 63, 64, 65, 129, 200, 600, 4200]
         });
+        Configuration {
+            layout: Arc::new(self.generate_layout(block_count)),
+            parameters: self.generate_parameters(),
+            train_count: self.choose(if self.is_sparse {
+                &[1, 2]
+            } else {
+                &[1, 2, 3, 3, 5, 5, 9, 70]
+            }),
+            dispatcher_count: self.choose(&[1, 2, 3, 3, 4]),
+        }
+    }
+
+    pub(super) fn generate_parameters(&mut self) -> Parameters {
         let mut parameters = self.choose(&[
             Parameters::default(),
             // With limits of a few milliseconds, random times often equal a limit.
@@ -39,17 +52,7 @@ impl Generator {
         parameters
             .validate()
             .expect("the generated parameters are in range");
-        Configuration {
-            layout: Arc::new(self.generate_layout(block_count)),
-            parameters,
-            train_count: self.choose(if self.is_sparse {
-                &[1, 2]
-            } else {
-                &[1, 2, 3, 3, 5, 5, 9, 70]
-            }),
-            dispatcher_count: self.choose(&[1, 2, 3, 3, 4]),
-            rules_version: self.choose(&[RulesVersion::V2, RulesVersion::V3, RulesVersion::V3]),
-        }
+        parameters
     }
 
     /// Returns a line or ring, with switches and crossings that connect random pairs of blocks.

@@ -1,6 +1,7 @@
 //! Seeded hostile inputs. The generator reads the model's state, so that most inputs are valid or
 //! nearly valid, and it prefers times and lengths at the limits of the rules.
 
+mod changes;
 mod commands;
 mod configuration;
 mod passages;
@@ -27,6 +28,8 @@ pub(crate) struct Generator {
     passage_probability: f64,
     /// The probability that a command repeats a pending proposal.
     confirmation_probability: f64,
+    /// The probability that a waiting train asks for the same track again.
+    repetition_probability: f64,
 }
 
 impl Generator {
@@ -38,6 +41,7 @@ impl Generator {
             is_sparse: false,
             passage_probability: 0.0,
             confirmation_probability: 0.0,
+            repetition_probability: 0.0,
         };
         generator.is_sparse = generator.draw_bool(0.06);
         generator.fault_probability = if generator.is_sparse {
@@ -48,6 +52,7 @@ impl Generator {
         generator.restriction_id_count = generator.choose(&[1, 3, 3, 8, 8, 200]);
         generator.passage_probability = generator.choose(&[0.0, 0.1, 0.5]);
         generator.confirmation_probability = generator.choose(&[0.02, 0.25, 0.25, 0.5]);
+        generator.repetition_probability = generator.choose(&[0.0, 0.5, 0.9, 0.97]);
         generator
     }
 

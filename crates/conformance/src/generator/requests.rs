@@ -10,6 +10,17 @@ impl Generator {
     pub fn generate_request(&mut self, model: &Model, train: TrainId) -> Request {
         let layout = &model.configuration.layout;
         let held_path = &model.get_train(train).path;
+        if let Some(ticket) = model.find_ticket(train)
+            && self.draw_bool(self.repetition_probability)
+        {
+            let awaited_segments = ticket.entries.iter().map(|entry| entry.segment);
+            let mut path = Vec::from_iter(held_path.iter().copied().chain(awaited_segments));
+            path.drain(..self.choose(&[0, held_path.len() - 1]));
+            let marks = u64::MAX << (path.len().min(64) - 1);
+            let length = path.len() + self.choose(&[0, 0, 2]);
+            self.extend_path(layout, &mut path, length);
+            return Request::Move { path, marks };
+        }
         let mut path = if held_path.is_empty() {
             self.generate_registration_path(model, train)
         } else {

@@ -1,10 +1,10 @@
 //! Rules 13 to 19, and the dispatch of every command.
 
 use vumara_authority::{
-    BlockId, Command, CommandRefusal as Refusal, CommandReply, Detection, Device, DispatcherId,
-    MAX_PATH_LENGTH, MAX_REASON_BYTE_COUNT, MAX_RESTRICTION_BLOCK_COUNT, Passage, Proposal,
-    Restriction, RestrictionId, RestrictionKind, RestrictionRecord, RestrictionSummary,
-    RulesVersion, TrainId, TrainRecord, TrainStatus,
+    BlockId, Command, CommandHeader, CommandRefusal as Refusal, CommandReply, Detection, Device,
+    DispatcherId, DispatcherSession, MAX_PATH_LENGTH, MAX_REASON_BYTE_COUNT,
+    MAX_RESTRICTION_BLOCK_COUNT, Passage, Proposal, Recovery, Removal, Restriction, RestrictionId,
+    RestrictionRecord, TrainId, TrainRecord, TrainStatus, YieldOrder,
 };
 
 use super::texts::check_text;
@@ -13,12 +13,20 @@ use super::{Model, get_blocks, refuse_if};
 impl Model {
     pub(super) fn execute_command(
         &mut self,
-        sender: DispatcherId,
-        timestamp_ms: u64,
+        header: &CommandHeader,
         command: &Command,
     ) -> Result<CommandReply, Refusal> {
+        let (sender, timestamp_ms) = (header.session.dispatcher, header.timestamp_ms);
+        let (command, serial) = command.split_serial();
         let needs_confirmation = self.check_command(sender, command)?;
+        self.check_object(header, command, serial)?;
+        let await_confirmation = |expires_at_ms| CommandReply::AwaitingConfirmation {
+            expires_at_ms: header.label_expiry(expires_at_ms),
+        };
         if needs_confirmation {
+            if timestamp_ms < self.state.min_command_ms {
+                return Ok(await_confirmation(0));
+            }
             let judged_at_ms = timestamp_ms.max(self.state.batch_time_ms);
             let is_confirmed = self.state.proposals.iter().any(|proposal| {
                 proposal.dispatcher != sender
@@ -26,16 +34,17 @@ impl Model {
                     && proposal.expires_at_ms >= judged_at_ms
             });
             let window_ms = self.configuration.parameters.confirmation_window_ms;
-            let is_delayed = self.configuration.rules_version == RulesVersion::V3
-                && timestamp_ms.saturating_add(window_ms) < self.state.batch_time_ms;
+            let is_delayed = timestamp_ms.saturating_add(window_ms) < self.state.batch_time_ms;
             if is_delayed || !is_confirmed {
-                return self.store_proposal(sender, timestamp_ms, command);
+                return self
+                    .store_proposal(sender, timestamp_ms, command)
+                    .map(await_confirmation);
             }
         }
         self.state
             .proposals
             .retain(|proposal| !is_deleted_by(proposal, command));
-        self.apply_effect(sender, timestamp_ms, command)
+        self.apply_effect(header, command)
     }
 
     /// Runs the command's own checks, and returns whether it needs two dispatchers.
@@ -46,7 +55,10 @@ impl Model {
                 self.check_restriction(sender, *id, restriction)?;
                 return Ok(false);
             }
-            Command::Lift { id } => return Ok(self.find_restriction(*id)?.owner != sender),
+            Command::Lift { id } => {
+                return Ok(self.find_restriction(*id)?.owner != sender
+                    && configuration.dispatcher_count > 1);
+            }
             Command::PermitOnSight { train, blocks } => {
                 let record = self.find_train(*train)?;
                 self.check_block_list(blocks, MAX_PATH_LENGTH)?;
@@ -115,7 +127,23 @@ impl Model {
                 self.check_restriction(sender, *id, restriction)?;
                 return Ok(false);
             }
+            &Command::Yield {
+                train,
+                block,
+                leader,
+            } => {
+                return self
+                    .check_yield_order(YieldOrder {
+                        train,
+                        block,
+                        leader,
+                    })
+                    .map(|()| false);
+            }
+            Command::WithSerial { .. } => unreachable!("a wrapped command has no serial"),
             Command::WithdrawOnSight { train }
+            | Command::WithdrawYield { train }
+            | Command::ShowTrainDetails { train }
             | Command::ShowTrain { train }
             | Command::ListPassages { train } => {
                 return self.find_train(*train).map(|_| false);
@@ -126,6 +154,7 @@ impl Model {
             Command::ListRestrictions { .. }
             | Command::ShowRestriction { .. }
             | Command::ListReasons { .. }
+            | Command::ListRestrictionDetails { .. }
             | Command::ListTrains { .. }
             | Command::ListProposals { .. } => return Ok(false),
         }
@@ -138,7 +167,13 @@ impl Model {
         id: RestrictionId,
         restriction: &Restriction,
     ) -> Result<(), Refusal> {
-        if let Some(blocks) = get_blocks(restriction) {
+        if let Restriction::StopBlocks { blocks } = restriction {
+            let layout = &self.configuration.layout;
+            check_blocks(blocks, MAX_RESTRICTION_BLOCK_COUNT, |block| {
+                layout.contains_block(block)
+            })?;
+            self.redirect_stop(restriction)?;
+        } else if let Some(blocks) = get_blocks(restriction) {
             self.check_block_list(blocks, MAX_RESTRICTION_BLOCK_COUNT)?;
         }
         if let Restriction::StopTrain { train } = restriction {
@@ -170,18 +205,7 @@ impl Model {
         blocks: &[BlockId],
         max_length: usize,
     ) -> Result<(), Refusal> {
-        refuse_if(blocks.is_empty(), Refusal::EmptyBlockList)?;
-        refuse_if(blocks.len() > max_length, Refusal::TooManyBlocks)?;
-        refuse_if(
-            blocks.windows(2).any(|pair| pair[1] <= pair[0]),
-            Refusal::UnsortedBlocks,
-        )?;
-        blocks.iter().try_for_each(|&block| {
-            refuse_if(
-                !self.configuration.layout.contains_block(block),
-                Refusal::UnknownBlock { block },
-            )
-        })
+        check_blocks(blocks, max_length, |block| self.block_exists(block))
     }
 
     fn store_proposal(
@@ -189,7 +213,7 @@ impl Model {
         sender: DispatcherId,
         timestamp_ms: u64,
         command: &Command,
-    ) -> Result<CommandReply, Refusal> {
+    ) -> Result<u64, Refusal> {
         let (parameters, time_ms) = (self.configuration.parameters, self.state.batch_time_ms);
         let proposals = &mut self.state.proposals;
         let other_count = proposals
@@ -214,31 +238,77 @@ impl Model {
                 (left.dispatcher, &left.command).cmp(&(right.dispatcher, &right.command))
             });
         }
-        Ok(CommandReply::AwaitingConfirmation { expires_at_ms })
+        Ok(expires_at_ms)
+    }
+
+    pub(super) fn store_restriction(
+        &mut self,
+        session: Option<DispatcherSession>,
+        id: RestrictionId,
+        restriction: Restriction,
+        reason: &str,
+    ) {
+        let creation =
+            self.issue_creation(session, self.state.lifted_buckets.contains(&(id.0 as u16)));
+        let owner = session.map_or(Recovery::OWNER, |it| it.dispatcher);
+        self.state.restrictions.push(RestrictionRecord {
+            id,
+            owner,
+            restriction,
+            creation,
+        });
+        self.state.restrictions.sort_by_key(|record| record.id);
+        self.store_reason(id, reason);
+    }
+
+    fn impose_restriction(
+        &mut self,
+        header: &CommandHeader,
+        id: RestrictionId,
+        restriction: &Restriction,
+        reason: &str,
+    ) -> Result<CommandReply, Refusal> {
+        self.store_restriction(
+            Some(header.session),
+            id,
+            self.redirect_stop(restriction)?,
+            reason,
+        );
+        let summary = self.summarize_restriction(header, self.find_restriction(id)?);
+        let removed_blocks = self.list_removed_blocks(restriction);
+        Ok(match removed_blocks.is_empty() {
+            true => CommandReply::Imposed(summary),
+            false => CommandReply::PartlyImposed {
+                summary,
+                removed_blocks,
+            },
+        })
+    }
+
+    pub(super) fn withdraw_on_sight(&mut self, train: TrainId) {
+        self.get_train_mut(train).permit = self.compute_permit(train, &[]);
+        self.withdraw_passages(train);
     }
 
     fn apply_effect(
         &mut self,
-        sender: DispatcherId,
-        timestamp_ms: u64,
+        header: &CommandHeader,
         command: &Command,
     ) -> Result<CommandReply, Refusal> {
         match *command {
             Command::Impose {
                 id,
                 ref restriction,
-            } => {
-                let record = RestrictionRecord {
-                    id,
-                    owner: sender,
-                    restriction: restriction.clone(),
-                };
-                let summary = self.summarize_restriction(&record);
-                self.state.restrictions.push(record);
-                self.state.restrictions.sort_by_key(|record| record.id);
-                return Ok(CommandReply::Imposed(summary));
-            }
+            } => return self.impose_restriction(header, id, restriction, ""),
+            Command::ImposeWithReason {
+                id,
+                ref restriction,
+                ref reason,
+            } => return self.impose_restriction(header, id, restriction, reason),
             Command::Lift { id } => {
+                if let Err(index) = self.state.lifted_buckets.binary_search(&(id.0 as u16)) {
+                    self.state.lifted_buckets.insert(index, id.0 as u16);
+                }
                 self.state.restrictions.retain(|record| record.id != id);
                 self.state.reasons.retain(|record| record.id != id);
                 for passage in &mut self.state.passages {
@@ -248,18 +318,25 @@ impl Model {
             Command::PermitOnSight { train, ref blocks } => {
                 self.get_train_mut(train).permit = self.compute_permit(train, blocks)
             }
-            Command::WithdrawOnSight { train } => {
-                self.get_train_mut(train).permit = self.compute_permit(train, &[]);
-                self.withdraw_passages(train);
-            }
+            Command::WithdrawOnSight { train } => self.withdraw_on_sight(train),
             Command::BeginRemoval { train } => {
                 self.get_train_mut(train).status = TrainStatus::Removing {
                     since_counted_ms: self.state.counted_time_ms,
                 };
-                self.get_train_mut(train).permit = self.compute_permit(train, &[]);
-                self.withdraw_passages(train);
+                self.withdraw_on_sight(train);
+                self.leave_queue(train);
+                let creation = self.issue_creation(
+                    Some(header.session),
+                    self.state.find_removal(train).is_some(),
+                );
+                self.state.removals.retain(|removal| removal.train != train);
+                self.state.removals.push(Removal { train, creation });
+                self.state.removals.sort_by_key(|removal| removal.train);
             }
             Command::CompleteRemoval { train } => {
+                let mut withholdings = std::mem::take(&mut self.state.withholdings);
+                withholdings.retain(|it| !self.is_in_path(train, it.block));
+                self.state.withholdings = withholdings;
                 self.replace_path(train, &[]);
                 self.get_train_mut(train).status = TrainStatus::Removed;
             }
@@ -286,93 +363,38 @@ impl Model {
                 }
             }
             Command::NameTrain { train, ref name } => self.store_name(train, name),
-            Command::ImposeWithReason {
-                id,
-                ref restriction,
-                ref reason,
+            Command::Yield {
+                train,
+                block,
+                leader,
             } => {
-                self.store_reason(id, reason);
-                let restriction = restriction.clone();
-                return self.apply_effect(
-                    sender,
-                    timestamp_ms,
-                    &Command::Impose { id, restriction },
-                );
-            }
-            Command::ListRestrictions { first_id } => return Ok(self.list_summaries(first_id)),
-            Command::ListReasons { first_id } => return Ok(self.list_reasons(first_id)),
-            Command::ListTrains { first_train } => return Ok(self.list_trains(first_train)),
-            Command::ListPassages { train } => {
-                return Ok(CommandReply::Passages {
-                    entries: self.list_passages(train),
+                self.state.yield_orders.retain(|order| order.train != train);
+                self.state.yield_orders.push(YieldOrder {
+                    train,
+                    block,
+                    leader,
                 });
+                self.state.yield_orders.sort_by_key(|order| order.train);
             }
-            Command::ListProposals { first_index } => return Ok(self.list_proposals(first_index)),
-            Command::ShowRestriction { id } => {
-                let record = self.find_restriction(id)?;
-                return Ok(CommandReply::Restriction {
-                    summary: self.summarize_restriction(record),
-                    restriction: record.restriction.clone(),
-                });
+            Command::WithdrawYield { train } => {
+                self.state.yield_orders.retain(|order| order.train != train)
             }
-            Command::ShowTrain { train } => {
-                let record = self.get_train(train).clone();
-                return Ok(CommandReply::Train {
-                    remaining_wait_ms: self.get_remaining_wait(record.status),
-                    record,
-                });
-            }
-            Command::ShowBlock { block } => {
-                return Ok(CommandReply::Block {
-                    holder: self.find_holder(block),
-                    detection: self.get_detection(
-                        block,
-                        timestamp_ms.saturating_sub(self.state.batch_time_ms),
-                    ),
-                    closure: self.find_closure(block, None),
-                    speed_limit_kmh: self.find_speed_limit(block),
-                    is_stopped: self.is_stopped(block),
-                });
-            }
+            _ => return self.answer_query(header, command),
         }
         Ok(CommandReply::Applied)
-    }
-
-    pub(super) fn summarize_restriction(&self, record: &RestrictionRecord) -> RestrictionSummary {
-        let kind = match record.restriction {
-            Restriction::Closure { .. } => RestrictionKind::Closure,
-            Restriction::StopBlocks { .. } => RestrictionKind::StopBlocks,
-            Restriction::StopTrain { train } => RestrictionKind::StopTrain { train },
-            Restriction::StopAll => RestrictionKind::StopAll,
-            Restriction::SpeedLimit { speed_kmh, .. } => RestrictionKind::SpeedLimit { speed_kmh },
-        };
-        let blocks = get_blocks(&record.restriction).unwrap_or_default();
-        let is_in_force = kind != RestrictionKind::Closure
-            || blocks
-                .iter()
-                .all(|&block| self.find_holder(block).is_none());
-        RestrictionSummary {
-            id: record.id,
-            owner: record.owner,
-            kind,
-            block_count: blocks.len() as u16,
-            is_in_force,
-        }
     }
 
     /// The permit of `train` after it is withdrawn and `blocks` are added.
     fn compute_permit(&self, train: TrainId, blocks: &[BlockId]) -> Vec<BlockId> {
         let is_kept = |block: &BlockId| {
-            self.configuration.rules_version == RulesVersion::V3
-                && self.get_train(train).permit.contains(block)
-                && self.is_in_path(train, *block)
+            self.get_train(train).permit.contains(block) && self.is_in_path(train, *block)
         };
         (self.configuration.layout.blocks())
             .filter(|block| is_kept(block) || blocks.contains(block))
             .collect()
     }
 
-    fn get_remaining_wait(&self, status: TrainStatus) -> u64 {
+    pub(super) fn get_remaining_wait(&self, status: TrainStatus) -> u64 {
         let TrainStatus::Removing { since_counted_ms } = status else {
             return 0;
         };
@@ -399,6 +421,23 @@ impl Model {
             .find(|record| record.id == id)
             .ok_or(Refusal::UnknownRestriction)
     }
+}
+
+/// The block list checks.
+fn check_blocks(
+    blocks: &[BlockId],
+    max_length: usize,
+    is_known: impl Fn(BlockId) -> bool,
+) -> Result<(), Refusal> {
+    refuse_if(blocks.is_empty(), Refusal::EmptyBlockList)?;
+    refuse_if(blocks.len() > max_length, Refusal::TooManyBlocks)?;
+    refuse_if(
+        blocks.windows(2).any(|pair| pair[1] <= pair[0]),
+        Refusal::UnsortedBlocks,
+    )?;
+    blocks
+        .iter()
+        .try_for_each(|&block| refuse_if(!is_known(block), Refusal::UnknownBlock { block }))
 }
 
 /// Whether `proposal` is deleted when `command` takes effect.

@@ -1,16 +1,21 @@
 //! The reference model. Its state is the canonical snapshot itself, and every lookup is a scan, so it
 //! is easy to compare with the specification and far too slow for a replica.
 
+mod changes;
+mod claims;
 mod commands;
 mod passages;
 mod queries;
+mod queue;
 mod requests;
+mod serials;
 pub(crate) mod texts;
 
 use vumara_authority::{
-    Authority, BlockId, BlockRecord, Command, CommandReply, Configuration, Detection, DispatcherId,
-    Outcome, Release, Report, Request, Restriction, RestrictionId, SegmentId, SensorState,
-    Snapshot, TrainId, TrainRecord, TrainReply,
+    Authority, BlockId, BlockRecord, ChangeConflict, Command, CommandHeader, CommandReply,
+    Configuration, Detection, DispatcherId, Outcome, Recovery, Release, Report, Request,
+    Restriction, RestrictionId, SegmentId, SensorState, Snapshot, Succession, TrainId, TrainRecord,
+    TrainReply,
 };
 
 /// Builds the reference model from a snapshot.
@@ -48,11 +53,14 @@ impl Authority for Model {
         state
             .proposals
             .retain(|proposal| proposal.expires_at_ms >= time_ms);
+        self.expire_withholdings();
+        self.expire_tickets();
     }
 
     fn apply_reports(&mut self, reports: &[Report]) {
         let (parameters, time_ms) = (self.configuration.parameters, self.state.batch_time_ms);
         for report in reports {
+            self.end_withholding(report);
             let lead_ms = report.timestamp_ms.saturating_sub(time_ms);
             let age_ms = time_ms.saturating_sub(report.timestamp_ms);
             self.state.blocks[report.block.index()] = match report.state {
@@ -65,14 +73,16 @@ impl Authority for Model {
         }
     }
 
-    fn apply_command(
-        &mut self,
-        dispatcher: DispatcherId,
-        timestamp_ms: u64,
-        command: &Command,
-    ) -> CommandReply {
-        self.execute_command(dispatcher, timestamp_ms, command)
+    fn apply_command(&mut self, header: &CommandHeader, command: &Command) -> CommandReply {
+        self.execute_command(header, command)
             .unwrap_or_else(CommandReply::Refused)
+    }
+
+    fn expire_commands(&mut self, dated_before_ms: u64) {
+        let window_ms = self.configuration.parameters.confirmation_window_ms;
+        self.state.min_command_ms = self.state.min_command_ms.max(dated_before_ms);
+        (self.state.proposals)
+            .retain(|it| it.expires_at_ms >= dated_before_ms.saturating_add(window_ms));
     }
 
     fn withdraw_proposals(&mut self, dispatcher: DispatcherId) {
@@ -92,8 +102,29 @@ impl Authority for Model {
         self.build_reply(train, lead_ms, outcome)
     }
 
-    fn describe_train(&self, train: TrainId) -> TrainReply {
-        self.build_reply(train, 0, Outcome::Described)
+    fn open_session(&mut self, train: TrainId) -> TrainReply {
+        self.withhold_path(train);
+        let mut reply = self.build_reply(train, 0, Outcome::Described);
+        for held in &mut reply.authority {
+            if held.detection == Detection::Clear {
+                held.detection = Detection::Unknown;
+            }
+        }
+        reply
+    }
+
+    fn apply_change(
+        &mut self,
+        next: &Configuration,
+        successions: &[Succession],
+    ) -> Result<(), ChangeConflict> {
+        self.check_change(next, successions)?;
+        self.execute_change(next, successions);
+        Ok(())
+    }
+
+    fn apply_recovery(&mut self, recovery: Recovery) {
+        self.execute_recovery(recovery);
     }
 
     fn export_snapshot(&self) -> Snapshot {
@@ -146,12 +177,17 @@ impl Model {
         (self.get_train(train).path.iter()).any(|&segment| self.get_block(segment) == block)
     }
 
-    /// The train that holds `block`, or for which it is reserved.
-    pub fn find_holder(&self, block: BlockId) -> Option<TrainId> {
+    fn find_path_holder(&self, block: BlockId) -> Option<TrainId> {
         (0..self.configuration.train_count)
             .map(TrainId)
             .find(|&train| self.is_in_path(train, block))
+    }
+
+    /// The train that holds `block`, or for which it is reserved or withheld.
+    pub fn find_holder(&self, block: BlockId) -> Option<TrainId> {
+        (self.find_path_holder(block))
             .or_else(|| self.find_receiver(block))
+            .or_else(|| self.find_withholding(block).map(|it| it.train))
     }
 
     /// The restrictions whose block list contains `block`, by ascending identifier.

@@ -1,10 +1,12 @@
-//! The queries that reply in pages.
+//! The queries.
 
 use vumara_authority::{
-    CommandReply, PAGE_LENGTH, ReasonEntry, RestrictionId, RestrictionSummary, TrainEntry, TrainId,
+    BlockId, Command, CommandHeader, CommandRefusal, CommandReply, Detection, PAGE_LENGTH,
+    Proposal, ReasonEntry, Restriction, RestrictionDetails, RestrictionId, RestrictionKind,
+    RestrictionRecord, RestrictionSummary, TrainDetails, TrainEntry, TrainId,
 };
 
-use super::Model;
+use super::{Model, get_blocks};
 
 /// Returns the page of the ascending `(key, entry)` pairs from `first_key` on, and the next key.
 fn build_page<Key: Ord, Entry>(
@@ -21,27 +23,141 @@ fn build_page<Key: Ord, Entry>(
 }
 
 impl Model {
-    fn iter_summaries(&self) -> impl Iterator<Item = (RestrictionId, RestrictionSummary)> {
-        (self.state.restrictions.iter())
-            .map(|record| (record.id, self.summarize_restriction(record)))
+    pub(super) fn answer_query(
+        &self,
+        header: &CommandHeader,
+        query: &Command,
+    ) -> Result<CommandReply, CommandRefusal> {
+        Ok(match *query {
+            Command::ListRestrictions { first_id } => {
+                let (entries, next_id) = self.list_details(header, first_id, |it| it.summary);
+                CommandReply::Restrictions { entries, next_id }
+            }
+            Command::ListReasons { first_id } => {
+                let (entries, next_id) = self.list_details(header, first_id, |it| ReasonEntry {
+                    summary: it.summary,
+                    reason: it.reason,
+                });
+                CommandReply::Reasons { entries, next_id }
+            }
+            Command::ListRestrictionDetails { first_id } => {
+                let (entries, next_id) = self.list_details(header, first_id, |it| it);
+                CommandReply::RestrictionDetails { entries, next_id }
+            }
+            Command::ListTrains { first_train } => self.list_trains(first_train),
+            Command::ListPassages { train } => CommandReply::Passages {
+                entries: self.list_passages(train),
+            },
+            Command::ListProposals { first_index } => self.list_proposals(header, first_index),
+            Command::ShowRestriction { id } => {
+                let record = self.find_restriction(id)?;
+                CommandReply::Restriction {
+                    summary: self.summarize_restriction(header, record),
+                    restriction: record.restriction.clone(),
+                }
+            }
+            Command::ShowTrain { train } => {
+                let TrainDetails {
+                    record,
+                    remaining_wait_ms,
+                    ..
+                } = self.describe_train(train);
+                CommandReply::Train {
+                    record,
+                    remaining_wait_ms,
+                }
+            }
+            Command::ShowTrainDetails { train } => {
+                CommandReply::TrainDetails(self.describe_train(train))
+            }
+            Command::ShowBlock { block } => CommandReply::Block {
+                holder: self.find_holder(block),
+                detection: self.get_queried_detection(header, block),
+                closure: self.find_closure(block, None),
+                speed_limit_kmh: self.find_speed_limit(block),
+                is_stopped: self.is_stopped(block),
+            },
+            _ => unreachable!("command={query:?} is no query"),
+        })
     }
 
-    pub(super) fn list_summaries(&self, first_id: RestrictionId) -> CommandReply {
-        let (entries, next_id) = build_page(self.iter_summaries(), first_id);
-        CommandReply::Restrictions { entries, next_id }
+    fn get_queried_detection(&self, header: &CommandHeader, block: BlockId) -> Detection {
+        self.get_detection(
+            block,
+            header
+                .detection_timestamp_ms
+                .saturating_sub(self.state.batch_time_ms),
+        )
     }
 
-    pub(super) fn list_reasons(&self, first_id: RestrictionId) -> CommandReply {
-        let pairs = self.iter_summaries().map(|(id, summary)| {
-            let record = self.state.reasons.iter().find(|record| record.id == id);
-            let reason = record.map_or("", |record| &record.reason).into();
-            (id, ReasonEntry { summary, reason })
+    pub(super) fn summarize_restriction(
+        &self,
+        header: &CommandHeader,
+        record: &RestrictionRecord,
+    ) -> RestrictionSummary {
+        let kind = match record.restriction {
+            Restriction::Closure { .. } => RestrictionKind::Closure,
+            Restriction::StopBlocks { .. } => RestrictionKind::StopBlocks,
+            Restriction::StopTrain { train } => RestrictionKind::StopTrain { train },
+            Restriction::StopAll => RestrictionKind::StopAll,
+            Restriction::SpeedLimit { speed_kmh, .. } => RestrictionKind::SpeedLimit { speed_kmh },
+        };
+        let blocks = get_blocks(&record.restriction).unwrap_or_default();
+        let mut live_blocks = blocks
+            .iter()
+            .filter(|&&block| self.block_exists(block))
+            .peekable();
+        let is_in_force = kind != RestrictionKind::Closure
+            || (live_blocks.peek().is_some()
+                && live_blocks.all(|&block| {
+                    self.get_queried_detection(header, block) == Detection::Clear
+                        && self.find_holder(block).is_none()
+                }));
+        RestrictionSummary {
+            id: record.id,
+            owner: record.owner,
+            kind,
+            block_count: blocks.len() as u16,
+            is_in_force,
+        }
+    }
+
+    fn list_details<Entry>(
+        &self,
+        header: &CommandHeader,
+        first_id: RestrictionId,
+        select_fields: impl Fn(RestrictionDetails) -> Entry,
+    ) -> (Vec<Entry>, Option<RestrictionId>) {
+        let pairs = self.state.restrictions.iter().map(|record| {
+            let details = RestrictionDetails {
+                summary: self.summarize_restriction(header, record),
+                serial: record.creation.serial,
+                reason: self.state.find_reason(record.id).unwrap_or_default().into(),
+            };
+            (record.id, select_fields(details))
         });
-        let (entries, next_id) = build_page(pairs, first_id);
-        CommandReply::Reasons { entries, next_id }
+        build_page(pairs, first_id)
     }
 
-    pub(super) fn list_trains(&self, first_train: TrainId) -> CommandReply {
+    fn describe_train(&self, train: TrainId) -> TrainDetails {
+        let (record, ticket) = (self.get_train(train), self.find_ticket(train));
+        let removal = self
+            .state
+            .find_removal(train)
+            .filter(|_| record.status != vumara_authority::TrainStatus::Active);
+        TrainDetails {
+            record: record.clone(),
+            remaining_wait_ms: self.get_remaining_wait(record.status),
+            removal_serial: removal.map(|it| it.creation.serial),
+            yield_order: self.find_yield_order(train),
+            awaited_blocks: ticket
+                .map(|it| self.list_awaited_blocks(it))
+                .unwrap_or_default(),
+            queue_position: ticket.map_or(0, |it| 1 + self.list_earlier_tickets(it).len() as u32),
+        }
+    }
+
+    fn list_trains(&self, first_train: TrainId) -> CommandReply {
         let pairs = (0..self.configuration.train_count)
             .map(TrainId)
             .map(|train| {
@@ -61,8 +177,11 @@ impl Model {
         }
     }
 
-    pub(super) fn list_proposals(&self, first_index: u32) -> CommandReply {
-        let pairs = (0..).zip(self.state.proposals.iter().cloned());
+    fn list_proposals(&self, header: &CommandHeader, first_index: u32) -> CommandReply {
+        let pairs = (0..).zip(self.state.proposals.iter().map(|it| Proposal {
+            expires_at_ms: header.label_expiry(it.expires_at_ms),
+            ..it.clone()
+        }));
         let (entries, next_index) = build_page(pairs, first_index);
         CommandReply::Proposals {
             entries,

@@ -5,9 +5,10 @@ use std::ops::Range;
 use vumara_authority::{
     AuthorityEnd, BlockId, BlockRecord, Detection, HeldBlock, MAX_PASSAGE_SPEED_KMH,
     MAX_PATH_LENGTH, Obstacle, Outcome, Request, RequestRefusal as Refusal, Restriction,
-    RulesVersion, SegmentId, TrainId, TrainReply, TrainStatus,
+    RestrictionId, SegmentId, TrainId, TrainReply, TrainStatus,
 };
 
+use super::queue::Wait;
 use super::{Model, refuse_if};
 
 /// Refuses with the lowest of `indexes` that fails.
@@ -44,7 +45,10 @@ impl Model {
         refuse_if(is_registration && path.is_empty(), Refusal::EmptyPath)?;
         refuse_any(
             0..path.len(),
-            |index| !layout.contains_segment(path[index]),
+            |index| {
+                !layout.contains_segment(path[index])
+                    || !self.block_exists(self.get_block(path[index]))
+            },
             |index| Refusal::UnknownSegment { index },
         )?;
         refuse_any(
@@ -63,15 +67,18 @@ impl Model {
         )?;
         match request {
             Request::Register { .. } => {
+                path.iter()
+                    .try_for_each(|&segment| self.check_registration(train, segment))?;
+                self.replace_path(train, path);
                 blocks
                     .iter()
-                    .try_for_each(|&block| self.check_registration(train, block))?;
-                self.replace_path(train, path);
+                    .for_each(|&block| self.record_grant(train, block, 0));
             }
             Request::Move { .. } if path.is_empty() => {
                 self.replace_path(train, &[]);
                 self.get_train_mut(train).permit.clear();
                 self.withdraw_passages(train);
+                self.leave_queue(train);
             }
             Request::Move { marks, .. } => {
                 return self.move_train(train, lead_ms, path, &blocks, *marks);
@@ -80,9 +87,10 @@ impl Model {
         Ok(AuthorityEnd::PathEnd)
     }
 
-    fn check_registration(&self, train: TrainId, block: BlockId) -> Result<(), Refusal> {
+    fn check_registration(&self, train: TrainId, segment: SegmentId) -> Result<(), Refusal> {
+        let block = self.get_block(segment);
         let passage = self.find_passage(train, block);
-        if let Some(holder) = self.find_holder(block).filter(|&holder| holder != train) {
+        if let Some(holder) = self.find_rival(train, segment) {
             return Err(Refusal::BlockHeld { block, holder });
         }
         if let Some(id) = self.find_closure(block, passage.and_then(|passage| passage.closure)) {
@@ -122,29 +130,136 @@ impl Model {
             },
             |index| Refusal::SegmentMismatch { index },
         )?;
-        let obstruction = (retained_count..path.len())
-            .find_map(|index| Some((index, self.find_obstacle(train, blocks[index], lead_ms)?)));
-        let free_end = obstruction.map_or(path.len(), |(index, _)| index);
-        let last_mark = (retained_count..free_end).rfind(|index| marks >> index & 1 == 1);
-        let granted_end = last_mark.map_or(retained_count, |index| index + 1);
+        self.replace_path(train, &path[..retained_count]);
+        self.state
+            .yield_orders
+            .retain(|order| (order.train, order.block) != (train, blocks[0]));
+        if let Some(order) = self.find_yield_order(train)
+            && self.is_in_path(train, order.block)
+        {
+            self.replace_ticket(train, None);
+            return Ok(AuthorityEnd::Obstructed {
+                block: order.block,
+                obstacle: Obstacle::Held {
+                    holder: TrainId::RECALL,
+                },
+            });
+        }
+        Ok(self.extend_path(train, lead_ms, path, blocks, marks))
+    }
+
+    /// Rule 7, once the train's path is the retained one.
+    fn extend_path(
+        &mut self,
+        train: TrainId,
+        lead_ms: u64,
+        path: &[SegmentId],
+        blocks: &[BlockId],
+        marks: u64,
+    ) -> AuthorityEnd {
+        let retained_count = self.get_train(train).path.len();
+        let is_marked = |index: &usize| marks >> index & 1 == 1;
+        let find_granted_end = |obstruction: Option<(usize, Obstacle)>| {
+            let free_end = obstruction.map_or(path.len(), |(index, _)| index);
+            (retained_count..free_end)
+                .rfind(is_marked)
+                .map_or(retained_count, |index| index + 1)
+        };
+        let continued = (self.find_ticket(train).cloned()).filter(|ticket| {
+            blocks.get(retained_count) == self.list_awaited_blocks(ticket).first()
+        });
+        let ticket_count = self.state.ticket_count;
+        let get_rank = |index: usize| match &continued {
+            Some(ticket) if !(retained_count..index).any(|it| is_marked(&it)) => ticket.number,
+            _ => ticket_count,
+        };
+        let mut obstruction = (retained_count..path.len())
+            .find_map(|index| Some((index, self.find_obstacle(train, path[index], lead_ms)?)));
+        if let Some((index, holder)) =
+            (retained_count..find_granted_end(obstruction)).find_map(|index| {
+                Some((
+                    index,
+                    self.find_claimant(train, blocks[index], get_rank(index))?,
+                ))
+            })
+        {
+            self.start_claim(holder);
+            obstruction = Some((index, Obstacle::Held { holder }));
+        }
+        let granted_end = find_granted_end(obstruction);
         self.replace_path(train, &path[..granted_end]);
-        Ok(match obstruction {
+        (retained_count..granted_end)
+            .for_each(|index| self.record_grant(train, blocks[index], get_rank(index)));
+        let ticket = obstruction.and_then(|(index, obstacle)| {
+            let segments = &path[granted_end..=(index..path.len()).find(is_marked)?];
+            let continued = continued.filter(|_| granted_end == retained_count);
+            self.update_ticket(
+                train,
+                continued,
+                Wait {
+                    segments,
+                    block: blocks[index],
+                    obstacle,
+                },
+            )
+        });
+        self.replace_ticket(train, ticket);
+        match obstruction {
             Some((index, obstacle)) => AuthorityEnd::Obstructed {
                 block: blocks[index],
                 obstacle,
             },
             None if granted_end == path.len() => AuthorityEnd::PathEnd,
             None => AuthorityEnd::Unmarked,
-        })
+        }
     }
 
-    fn find_obstacle(&self, train: TrainId, block: BlockId, lead_ms: u64) -> Option<Obstacle> {
+    fn find_stop(&self, train: TrainId) -> Option<RestrictionId> {
+        let held_blocks = || {
+            self.get_train(train)
+                .path
+                .iter()
+                .map(|&it| self.get_block(it))
+        };
+        let stop = self
+            .state
+            .restrictions
+            .iter()
+            .find(|record| match &record.restriction {
+                Restriction::StopAll => true,
+                Restriction::StopTrain { train: stopped } => *stopped == train,
+                Restriction::StopBlocks { blocks } => {
+                    held_blocks().any(|it| blocks.binary_search(&it).is_ok())
+                }
+                _ => false,
+            });
+        stop.map(|record| record.id)
+    }
+
+    pub(super) fn find_obstacle(
+        &self,
+        train: TrainId,
+        segment: SegmentId,
+        lead_ms: u64,
+    ) -> Option<Obstacle> {
+        let block = self.get_block(segment);
         let passage = self.find_passage(train, block);
-        if let Some(holder) = self.find_holder(block).filter(|&holder| holder != train) {
+        if let Some(holder) = self.find_rival(train, segment) {
             return Some(Obstacle::Held { holder });
         }
         if let Some(id) = self.find_closure(block, passage.and_then(|passage| passage.closure)) {
             return Some(Obstacle::Closed { id });
+        }
+        if let Some(id) = self.find_stop(train) {
+            return Some(Obstacle::Closed { id });
+        }
+        if let Some(order) = self
+            .find_yield_order(train)
+            .filter(|order| order.block == block)
+        {
+            return Some(Obstacle::Held {
+                holder: order.leader.unwrap_or(train),
+            });
         }
         match (
             self.get_detection(block, lead_ms),
@@ -172,9 +287,7 @@ impl Model {
                 .find_passage(train, block)
                 .map(|passage| passage.speed_kmh);
             let is_permitted = record.permit.contains(&block);
-            let has_permit_ceiling = is_permitted
-                && detection == Detection::Occupied
-                && self.configuration.rules_version == RulesVersion::V3;
+            let has_permit_ceiling = is_permitted && detection == Detection::Occupied;
             HeldBlock {
                 segment,
                 detection,

@@ -111,7 +111,7 @@ pub fn train_under_removal_gets_no_renewal(subject: Subject) {
 pub fn authority_from_before_a_release_cannot_be_renewed(subject: Subject) {
     let mut fixture = subject.start_line();
     fixture.expect_grant(0, &[0, 2, 4]);
-    assert_reply(&fixture.describe_train(0), Outcome::Described, &[0, 2, 4]);
+    assert_reply(&fixture.open_session(0), Outcome::Described, &[0, 2, 4]);
     fixture.expect_grant(0, &[2]);
     fixture.expect_request_refusal(
         0,
@@ -125,12 +125,12 @@ pub fn authority_from_before_a_release_cannot_be_renewed(subject: Subject) {
 pub fn session_opening_does_not_renew_a_removed_train(subject: Subject) {
     let mut fixture = subject.start_line();
     fixture.confirm_command(&BEGIN_REMOVAL);
-    let reply = fixture.describe_train(0);
+    let reply = fixture.open_session(0);
     assert_reply(&reply, Outcome::Described, &[0]);
     assert!(reply.is_removed);
     fixture.run_seconds(120);
     fixture.confirm_command(&COMPLETE_REMOVAL);
-    let reply = fixture.describe_train(0);
+    let reply = fixture.open_session(0);
     assert_reply(&reply, Outcome::Described, &[]);
     assert!(reply.is_removed);
     fixture.expect_request_refusal(0, &build_registration(&[0]), RequestRefusal::TrainRemoved);
@@ -163,7 +163,7 @@ pub fn future_clear_from_a_dead_sensor_never_matures(subject: Subject) {
     fixture.report_at([1], Clear, START_MS + 1000);
     fixture.report_at([2], Clear, START_MS + 6001);
     fixture.advance_time(6001);
-    let reply = fixture.describe_train(0);
+    let reply = fixture.open_session(0);
     assert_eq!(
         [reply.authority[1].detection, reply.authority[2].detection],
         [Detection::Unknown; 2]

@@ -120,10 +120,7 @@ pub fn reasons_last_as_long_as_their_restrictions(subject: Subject) {
     let mut fixture = subject.start_line();
     let reply = fixture.send_command(0, &impose_with_reason(40, Restriction::StopAll, "Flood"));
     assert!(matches!(reply, CommandReply::Imposed(summary) if summary.id.0 == 40));
-    assert_eq!(
-        fixture.describe_train(0).stop_order,
-        Some(RestrictionId(40))
-    );
+    assert_eq!(fixture.open_session(0).stop_order, Some(RestrictionId(40)));
     fixture.expect_command_refusal(
         1,
         &impose_with_reason(40, Restriction::StopAll, "Test"),

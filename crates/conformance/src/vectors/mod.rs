@@ -18,27 +18,19 @@ pub use restrictions::*;
 pub use sensors::*;
 pub use trains::*;
 use vumara_authority::{
-    AuthorityEnd, BlockId, Command, Constructor, Layout, Obstacle, Restriction, RestrictionId,
-    TrainId,
+    AuthorityEnd, BlockId, Command, Configuration, Constructor, Layout, Obstacle, Restriction,
+    RestrictionId, Succession, TrainId,
 };
 
-use crate::fixture::{Subject, build_blocks};
+use crate::fixture::{Fixture, Subject, build_blocks};
 
 /// A script that panics if its subject deviates from the specification.
 pub type Vector = fn(Subject);
 
 /// Runs `vector` twice: uninterrupted, and with a restore from the snapshot before every input.
 pub fn run_vector(vector: Vector, restore: Constructor) {
-    run_vector_with(vector, restore, true);
-}
-
-pub(crate) fn run_vector_with(vector: Vector, restore: Constructor, is_monitored: bool) {
     for restarts in [false, true] {
-        vector(Subject {
-            restore,
-            restarts,
-            is_monitored,
-        });
+        vector(Subject { restore, restarts });
     }
 }
 
@@ -148,6 +140,26 @@ fn build_junction() -> Layout {
         &[(11, 9)],
     ])
     .expect("the layout is valid")
+}
+
+/// Returns the configuration of `fixture` with a straight line of `block_count` blocks.
+fn extend_line(fixture: &Fixture, block_count: u32) -> Configuration {
+    Configuration {
+        layout: Layout::straight_line(block_count).into(),
+        ..fixture.configuration.clone()
+    }
+}
+
+fn build_succession(
+    retired: u32,
+    successors: impl IntoIterator<Item = u32>,
+    is_complete: bool,
+) -> Succession {
+    Succession {
+        retired: BlockId(retired),
+        successors: build_blocks(successors),
+        is_complete,
+    }
 }
 
 fn list_forward_segments(blocks: std::ops::Range<u32>) -> Vec<u32> {

@@ -158,7 +158,7 @@ pub fn stuck_sensor_is_passed_once(subject: Subject) {
         fixture.impose_restriction(id, limit_speed([1], limit_kmh));
         fixture.report([1], Clear);
         assert_eq!(
-            list_limits(&fixture.describe_train(0))[1],
+            list_limits(&fixture.open_session(0))[1],
             (Some(expected_kmh), true)
         );
     }
@@ -263,7 +263,7 @@ pub fn ceiling_outlasts_withdrawal_until_release(subject: Subject) {
     );
     fixture.expect_applied(2, &withdraw_passages(0));
     assert_eq!(
-        list_limits(&fixture.describe_train(0)),
+        list_limits(&fixture.open_session(0)),
         [(Some(25), true), (Some(5), true)]
     );
     assert_eq!(list_passages(&mut fixture, 0), [(1, false), (2, false)]);
@@ -295,7 +295,7 @@ pub fn split_reserves_blocks_for_the_receiver(subject: Subject) {
         [5, 6, 7].map(|block| get_holder(&mut fixture, block)),
         [Some(2), Some(2), Some(1)]
     );
-    assert!(fixture.describe_train(2).authority.is_empty());
+    assert!(fixture.open_session(2).authority.is_empty());
     fixture.expect_request_refusal(3, &registration, refuse_block(2));
     fixture.expect_move(1, &[15, 13], 1, obstruct_by_train(6, 2));
     assert!(!fixture.impose_restriction(1, close_blocks([5])).is_in_force);

@@ -149,7 +149,7 @@ pub fn stops_restrict_movement_only(subject: Subject) {
             build_summary(id, RestrictionKind::StopBlocks, 1, true)
         );
     }
-    assert_eq!(fixture.describe_train(1).stop_order, Some(RestrictionId(7)));
+    assert_eq!(fixture.open_session(1).stop_order, Some(RestrictionId(7)));
     for (stop_order, is_stopped, lifted_id) in [
         (Some(5), true, 5),
         (Some(7), true, 1),
@@ -165,7 +165,7 @@ pub fn stops_restrict_movement_only(subject: Subject) {
         );
         fixture.expect_applied(0, &lift_restriction(lifted_id));
     }
-    assert_eq!(fixture.describe_train(0).stop_order, None);
+    assert_eq!(fixture.open_session(0).stop_order, None);
 }
 
 /// Rule 15: equal limits count separately, and 65,535 is an ordinary limit.
@@ -181,7 +181,7 @@ pub fn lowest_speed_limit_applies(subject: Subject) {
     for (lifted_id, expected) in [(2, Some(40)), (3, Some(80)), (1, Some(u16::MAX)), (4, None)] {
         fixture.expect_applied(0, &lift_restriction(lifted_id));
         assert_eq!(
-            fixture.describe_train(0).authority[0].speed_limit_kmh,
+            fixture.open_session(0).authority[0].speed_limit_kmh,
             expected
         );
     }
@@ -306,16 +306,16 @@ pub fn restrictions_follow_a_reconfiguration(subject: Subject) {
     }
     fixture.impose_restriction(3, limit_speed([1, 3], 50));
     fixture.impose_restriction(4, Restriction::StopAll);
-    fixture.reconfigure(Layout::straight_line(700), |snapshot| {
-        for (record, next) in
-            (snapshot.restrictions.iter_mut()).zip(create_restrictions([2, 3, 699]))
-        {
-            record.restriction = next;
-        }
-    });
-    assert_eq!(fixture.describe_train(0).stop_order, Some(RestrictionId(4)));
-    for covered_blocks in [&[2, 3, 699][..], &[]] {
-        for block in [1, 2, 3, 70, 698, 699] {
+    let mut next = super::extend_line(&fixture, 700);
+    next.dispatcher_count += 1;
+    let successions = [
+        super::build_succession(1, [100], true),
+        super::build_succession(70, [699], true),
+    ];
+    assert_eq!(fixture.apply_change(next, &successions), Ok(()));
+    assert_eq!(fixture.open_session(0).stop_order, Some(RestrictionId(4)));
+    for covered_blocks in [&[2, 100, 699][..], &[]] {
+        for block in [2, 3, 100, 698, 699] {
             let reply = fixture.send_command(
                 3,
                 &Command::ShowBlock {

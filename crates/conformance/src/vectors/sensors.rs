@@ -50,7 +50,7 @@ pub fn request_is_judged_at_the_later_time(subject: Subject) {
     let refusal = fixture.send_request_at(0, START_MS + 6001, &build_move(&[4]));
     assert_eq!(refusal.authority[1].detection, Detection::Unknown);
     assert_eq!(
-        fixture.describe_train(0).authority[1].detection,
+        fixture.open_session(0).authority[1].detection,
         Detection::Clear
     );
     fixture.advance_time(6001);

@@ -247,7 +247,7 @@ pub fn reply_has_the_specified_bytes(subject: Subject) {
         stop_order: None,
         authority: Vec::new(),
     };
-    assert_eq!(fixture.describe_train(3), unregistered);
+    assert_eq!(fixture.open_session(3), unregistered);
 }
 
 /// Rule 10: no timeout frees a block.
@@ -258,5 +258,5 @@ pub fn silent_train_keeps_its_blocks(subject: Subject) {
     fixture.report(0..100, Clear);
     fixture.register(1, &[9]);
     fixture.expect_move(1, &[9, 7, 5], 2, obstruct_by_train(2, 0));
-    assert_reply(&fixture.describe_train(0), Outcome::Described, &[0, 2, 4]);
+    assert_reply(&fixture.open_session(0), Outcome::Described, &[0, 2, 4]);
 }
