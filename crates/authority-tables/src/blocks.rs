@@ -1,6 +1,8 @@
 //! Each block's newest report and last release (rules 1 to 3 and 8).
 
-use vumara_authority::{BlockId, BlockRecord, Detection, Parameters, Release, Report, SensorState};
+use vumara_authority::{
+    BlockId, BlockRecord, Configuration, Detection, Parameters, Release, Report, SensorState,
+};
 
 /// Parallel arrays, indexed by block.
 #[derive(Clone)]
@@ -43,6 +45,29 @@ impl BlockTable {
             };
         }
         table
+    }
+
+    /// Adopts the parameters and blocks of `next`. A higher age limit revives no expired report.
+    pub fn set_configuration(&mut self, next: &Configuration, batch_time_ms: u64) {
+        if next.parameters.report_max_age_ms > self.report_max_age_ms
+            && batch_time_ms > self.report_max_age_ms
+        {
+            let latest_expired_ms = batch_time_ms - self.report_max_age_ms - 1;
+            for index in 0..self.states.len() {
+                if self.build_record(index, batch_time_ms) == BlockRecord::Silent {
+                    self.states[index] = None;
+                }
+                self.has_release[index] = true;
+                self.release_times_ms[index] = self.release_times_ms[index].max(latest_expired_ms);
+            }
+        }
+        self.report_max_age_ms = next.parameters.report_max_age_ms;
+        self.report_max_lead_ms = next.parameters.report_max_lead_ms;
+        let block_count = next.layout.block_count() as usize;
+        self.states.resize(block_count, None);
+        self.dates_ms.resize(block_count, 0);
+        self.has_release.resize(block_count, false);
+        self.release_times_ms.resize(block_count, 0);
     }
 
     /// Replaces the block's report. A report for a block that does not exist is ignored.

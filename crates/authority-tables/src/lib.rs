@@ -1,38 +1,54 @@
 //! An implementation of `docs/authority-rules.md` with dense tables and imperative loops.
 //!
-//! Everything that is known about a block, including its holder, is in flat arrays indexed by
+//! Everything that is known about a block, including its holder, is in arrays indexed by
 //! block. Nothing expires eagerly: ages are computed on reading, so a batch scans no table.
 
 mod blocks;
+mod changes;
+mod checks;
 mod commands;
-mod names;
+mod extension;
+mod imposition;
+mod obstacles;
+mod paged;
 mod passages;
 mod proposals;
 mod queries;
+mod queue;
+mod recovery;
 mod requests;
 mod restrictions;
+mod serials;
 mod snapshot;
+mod successions;
+mod tickets;
 mod trains;
+mod withholdings;
+mod yield_orders;
 
 use std::hint::black_box;
 
 use vumara_authority::{
-    Authority, Command, CommandReply, Configuration, DispatcherId, Outcome, Report, Request,
-    Snapshot, TrainId, TrainReply,
+    Authority, BlockId, ChangeConflict, Command, CommandHeader, CommandReply, Configuration,
+    DispatcherId, Outcome, Recovery, Removal, Report, Request, SegmentId, Serial, Snapshot,
+    Succession, Texts, TrainId, TrainReply,
 };
 
 use blocks::BlockTable;
-use names::NameTable;
+use paged::PagedArray;
 use passages::PassageTable;
 use proposals::ProposalTable;
+use queue::QueueCache;
 use restrictions::RestrictionTable;
+use successions::SuccessionTable;
+use tickets::TicketTable;
 use trains::TrainTable;
+use withholdings::WithholdingTable;
+use yield_orders::YieldTable;
 
 /// Builds the implementation from a `snapshot` that passed [`Snapshot::validate`].
 pub fn restore(configuration: &Configuration, snapshot: &Snapshot) -> Box<dyn Authority> {
-    let restrictions =
-        RestrictionTable::from_records(configuration, &snapshot.restrictions, &snapshot.reasons);
-    Box::new(Tables::from_snapshot(configuration, snapshot, restrictions))
+    Box::new(Tables::from_snapshot(configuration, snapshot))
 }
 
 /// The whole state.
@@ -46,7 +62,29 @@ struct Tables {
     restrictions: RestrictionTable,
     proposals: ProposalTable,
     passages: PassageTable,
-    names: NameTable,
+    withholdings: WithholdingTable,
+    tickets: TicketTable,
+    queue_cache: QueueCache,
+    yield_orders: YieldTable,
+    successions: SuccessionTable,
+    texts: Texts,
+    min_command_ms: u64,
+    next_serial: Serial,
+    /// Each lifted bucket is stored at its own index.
+    lifted_buckets: PagedArray<u16>,
+    /// Indexed by train.
+    removals: PagedArray<Removal>,
+}
+
+impl Tables {
+    fn get_block(&self, segment: SegmentId) -> BlockId {
+        self.configuration.layout.segment_block(segment)
+    }
+
+    /// Whether `block` is in the layout and is not retired.
+    fn contains_block(&self, block: BlockId) -> bool {
+        self.configuration.layout.contains_block(block) && !self.successions.is_retired(block)
+    }
 }
 
 impl Authority for Tables {
@@ -59,18 +97,21 @@ impl Authority for Tables {
 
     fn apply_reports(&mut self, reports: &[Report]) {
         for report in reports {
+            self.withholdings.apply_report(report, self.batch_time_ms);
             self.blocks.store_report(report, self.batch_time_ms);
         }
     }
 
-    fn apply_command(
-        &mut self,
-        dispatcher: DispatcherId,
-        timestamp_ms: u64,
-        command: &Command,
-    ) -> CommandReply {
-        self.execute_command(dispatcher, timestamp_ms, command)
+    fn apply_command(&mut self, header: &CommandHeader, command: &Command) -> CommandReply {
+        self.execute_command(header, command)
             .unwrap_or_else(CommandReply::Refused)
+    }
+
+    fn expire_commands(&mut self, dated_before_ms: u64) {
+        let window_ms = self.configuration.parameters.confirmation_window_ms;
+        self.min_command_ms = self.min_command_ms.max(dated_before_ms);
+        self.proposals
+            .delete_expired(dated_before_ms.saturating_add(window_ms));
     }
 
     fn prefetch_requests(&self, requests: &[(TrainId, Request)]) {
@@ -101,26 +142,24 @@ impl Authority for Tables {
         self.build_train_reply(train, judged_at_ms, outcome)
     }
 
-    fn describe_train(&self, train: TrainId) -> TrainReply {
-        self.build_train_reply(train, self.batch_time_ms, Outcome::Described)
+    fn open_session(&mut self, train: TrainId) -> TrainReply {
+        self.execute_session_opening(train)
     }
 
     fn export_snapshot(&self) -> Snapshot {
         self.build_snapshot()
     }
 
-    fn reconfigure(
-        &self,
-        configuration: &Configuration,
-        snapshot: &Snapshot,
-    ) -> Option<Box<dyn Authority>> {
-        let mut restrictions = self.restrictions.clone();
-        restrictions.replace_records(configuration, &snapshot.restrictions);
-        Some(Box::new(Self::from_snapshot(
-            configuration,
-            snapshot,
-            restrictions,
-        )))
+    fn apply_change(
+        &mut self,
+        next: &Configuration,
+        successions: &[Succession],
+    ) -> Result<(), ChangeConflict> {
+        self.execute_change(next, successions)
+    }
+
+    fn apply_recovery(&mut self, recovery: Recovery) {
+        self.execute_recovery(recovery);
     }
 
     fn clone_box(&self) -> Box<dyn Authority> {

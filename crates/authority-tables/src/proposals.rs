@@ -74,6 +74,19 @@ impl ProposalTable {
         }
     }
 
+    /// Deletes the proposals that expire before `time_ms`.
+    pub fn delete_expired(&mut self, time_ms: u64) {
+        for row in &mut self.rows {
+            row.retain(|proposal| proposal.expires_at_ms >= time_ms);
+        }
+    }
+
+    pub fn count_live(&self, dispatcher: DispatcherId, batch_time_ms: u64) -> usize {
+        let row = self.rows[dispatcher.0 as usize].iter();
+        row.filter(|proposal| proposal.expires_at_ms >= batch_time_ms)
+            .count()
+    }
+
     pub fn delete_by_dispatcher(&mut self, dispatcher: DispatcherId) {
         self.rows[dispatcher.0 as usize].clear();
     }

@@ -1,12 +1,12 @@
 //! Train requests and their replies (rules 4 to 9), with the effects of passages (rules 20 and 21).
 
 use vumara_authority::{
-    AuthorityEnd, BlockId, Detection, HeldBlock, Layout, MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH,
-    Obstacle, Outcome, Passage, Request, RequestRefusal, RulesVersion, SegmentId, TrainId,
-    TrainReply, TrainStatus,
+    AuthorityEnd, BlockId, Detection, HeldBlock, MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH, Obstacle,
+    Outcome, Request, RequestRefusal, SegmentId, TrainId, TrainReply, TrainStatus, Withholding,
 };
 
 use crate::Tables;
+use crate::extension::Extension;
 use crate::passages::find_passage;
 use crate::trains::PathBuffer;
 
@@ -44,9 +44,9 @@ impl Tables {
         if path.is_empty() {
             return Err(RequestRefusal::EmptyPath);
         }
-        for block in validate_path(&self.configuration.layout, path)? {
+        for (&segment, block) in path.iter().zip(self.validate_path(path)?) {
             let passage = self.passages.get_passage(train, block);
-            if let Some(holder) = self.find_holder(block).filter(|&holder| holder != train) {
+            if let Some(holder) = self.find_rival(train, segment) {
                 return Err(RequestRefusal::BlockHeld { block, holder });
             }
             if let Some(id) = self.restrictions.find_closure(block, passage) {
@@ -58,7 +58,8 @@ impl Tables {
                 return Err(RequestRefusal::BlockNotOccupied { block });
             }
         }
-        self.replace_path(train, &[], path);
+        // No ticket number is below rank 0, so a registration overtakes no train.
+        self.grant_path(train, path, 0, |_| 0);
         Ok(AuthorityEnd::PathEnd)
     }
 
@@ -73,7 +74,7 @@ impl Tables {
             self.deregister_train(train);
             return Ok(AuthorityEnd::PathEnd);
         }
-        let blocks = validate_path(&self.configuration.layout, path)?;
+        let blocks = self.validate_path(path)?;
         let retained_count = self.count_retained_blocks(train, &blocks)?;
         let held_path = self.trains.read_path(train);
         for (index, &segment) in path[..retained_count].iter().enumerate() {
@@ -83,25 +84,33 @@ impl Tables {
             }
         }
 
-        // The train holds no block of the extension, so its releases cannot change an obstacle.
-        let passages = self.passages.get_row(train);
-        let mut granted_count = retained_count;
-        let mut end = AuthorityEnd::PathEnd;
-        for (index, &block) in blocks.iter().enumerate().skip(retained_count) {
-            let passage = find_passage(passages, block);
-            if let Some(obstacle) = self.find_obstacle(train, block, passage, judged_at_ms) {
-                end = AuthorityEnd::Obstructed { block, obstacle };
-                break;
-            }
-            if marks & (1 << index) == 0 {
-                end = AuthorityEnd::Unmarked;
-            } else {
-                end = AuthorityEnd::PathEnd;
-                granted_count = index + 1;
+        if held_path[..] != path[..retained_count] {
+            self.retain_path(train, &held_path, &path[..retained_count]);
+        }
+        if let Some(order) = self.yield_orders.get_order(train) {
+            if order.block == blocks[0] {
+                self.yield_orders.delete_order(train);
+            } else if self.trains.is_in_path(train, order.block) {
+                self.tickets.remove_ticket(train);
+                return Ok(AuthorityEnd::Obstructed {
+                    block: order.block,
+                    obstacle: Obstacle::Held {
+                        holder: TrainId::RECALL,
+                    },
+                });
             }
         }
-        self.replace_path(train, &held_path, &path[..granted_count]);
-        Ok(end)
+        if retained_count == path.len() {
+            self.tickets.remove_ticket(train);
+            return Ok(AuthorityEnd::PathEnd);
+        }
+        Ok(self.extend_path(&Extension {
+            train,
+            judged_at_ms,
+            path,
+            marks,
+            retained_count,
+        }))
     }
 
     /// Counts the leading `blocks` that `train` holds, and checks that it holds no later one.
@@ -124,45 +133,37 @@ impl Tables {
         Ok(retained_count)
     }
 
-    /// Returns the train that holds `block`, or else the train for which it is reserved.
-    pub(crate) fn find_holder(&self, block: BlockId) -> Option<TrainId> {
-        self.trains
-            .get_holder(block)
-            .or_else(|| self.passages.get_receiver(block))
-    }
-
-    /// `passage` is the passage of `train` on `block`.
-    fn find_obstacle(
-        &self,
+    /// Makes `train` hold `path`, of which it already holds the first `retained_count` segments.
+    /// `get_rank` maps an index of `path` to its rank (rule 25).
+    pub(crate) fn grant_path(
+        &mut self,
         train: TrainId,
-        block: BlockId,
-        passage: Option<&Passage>,
-        judged_at_ms: u64,
-    ) -> Option<Obstacle> {
-        if let Some(holder) = self.find_holder(block).filter(|&holder| holder != train) {
-            return Some(Obstacle::Held { holder });
+        path: &[SegmentId],
+        retained_count: usize,
+        get_rank: impl Fn(usize) -> u64,
+    ) {
+        self.trains.link_path(train, path);
+        for (index, &segment) in path.iter().enumerate().skip(retained_count) {
+            let block = self.get_block(segment);
+            self.tickets
+                .record_grant(block, get_rank(index), self.batch_time_ms);
+            self.yield_orders.delete_by_leader(train, block..=block);
         }
-        if let Some(id) = self.restrictions.find_closure(block, passage) {
-            return Some(Obstacle::Closed { id });
-        }
-        match self.blocks.get_detection(block, judged_at_ms) {
-            Detection::Occupied | Detection::Unknown if passage.is_some() => None,
-            Detection::Occupied => Some(Obstacle::Occupied),
-            Detection::Unknown if self.trains.is_in_permit(train, block) => None,
-            Detection::Unknown => Some(Obstacle::Unknown),
-            Detection::Clear if self.blocks.is_awaiting_clear(block) => {
-                Some(Obstacle::AwaitingClear)
-            }
-            Detection::Clear => None,
-        }
+        self.passages
+            .complete_handovers(train, |block| self.trains.is_in_path(train, block));
     }
 
-    /// Makes `train` hold `new_path`, and releases the other blocks of its `held_path`.
-    fn replace_path(&mut self, train: TrainId, held_path: &[SegmentId], new_path: &[SegmentId]) {
+    /// Makes `train` hold only `retained_path`, and releases the other blocks of its `held_path`.
+    fn retain_path(
+        &mut self,
+        train: TrainId,
+        held_path: &[SegmentId],
+        retained_path: &[SegmentId],
+    ) {
         self.trains.unlink_path(held_path);
-        self.trains.link_path(train, new_path);
+        self.trains.link_path(train, retained_path);
         for &segment in held_path {
-            let block = self.configuration.layout.segment_block(segment);
+            let block = self.get_block(segment);
             if self.trains.get_holder(block).is_none() {
                 self.blocks.store_release(block, self.batch_time_ms);
                 self.trains.remove_from_permit(train, block);
@@ -170,16 +171,33 @@ impl Tables {
                     .delete_passages(train, |passage_block| passage_block == block);
             }
         }
-        self.passages
-            .complete_handovers(train, |block| self.trains.is_in_path(train, block));
     }
 
-    /// Releases every block of `train`, empties its permit and deletes its passages.
+    /// Releases every block of `train`, and deletes its permit, passages, ticket and yield orders.
     pub(crate) fn deregister_train(&mut self, train: TrainId) {
+        self.tickets.remove_ticket(train);
+        self.yield_orders.delete_by_train(train);
         self.trains.set_permit(train, &[]);
         self.passages.delete_passages(train, |_| true);
         let held_path = self.trains.read_path(train);
-        self.replace_path(train, &held_path, &[]);
+        self.retain_path(train, &held_path, &[]);
+    }
+
+    /// Withholds the path of `train` (rule 23), and describes it without any `Clear` (rule 2.5).
+    pub(crate) fn execute_session_opening(&mut self, train: TrainId) -> TrainReply {
+        let mut reply = self.build_train_reply(train, self.batch_time_ms, Outcome::Described);
+        for held_block in &mut reply.authority {
+            self.withholdings.store_withholding(Withholding {
+                block: self.get_block(held_block.segment),
+                train,
+                segment: held_block.segment,
+                since_ms: self.batch_time_ms,
+            });
+            if held_block.detection == Detection::Clear {
+                held_block.detection = Detection::Unknown;
+            }
+        }
+        reply
     }
 
     pub(crate) fn build_train_reply(
@@ -192,7 +210,7 @@ impl Tables {
         let passages = self.passages.get_row(train);
         let mut authority = Vec::with_capacity(path.len());
         for &segment in &path {
-            let block = self.configuration.layout.segment_block(segment);
+            let block = self.get_block(segment);
             let detection = self.blocks.get_detection(block, judged_at_ms);
             let effect = self.restrictions.get_effect(block);
             let mut held_block = HeldBlock {
@@ -203,10 +221,7 @@ impl Tables {
                 is_on_sight: detection == Detection::Unknown
                     && self.trains.is_in_permit(train, block),
             };
-            if detection == Detection::Occupied
-                && self.trains.is_in_permit(train, block)
-                && self.configuration.rules_version != RulesVersion::V2
-            {
+            if detection == Detection::Occupied && self.trains.is_in_permit(train, block) {
                 let limit_kmh = effect.speed_limit_kmh.unwrap_or(u16::MAX);
                 held_block.speed_limit_kmh = Some(limit_kmh.min(MAX_PASSAGE_SPEED_KMH));
             }
@@ -224,29 +239,29 @@ impl Tables {
             authority,
         }
     }
-}
 
-/// Checks that `path`, of at most `MAX_PATH_LENGTH` segments, is a path, and returns its blocks.
-fn validate_path(
-    layout: &Layout,
-    path: &[SegmentId],
-) -> Result<PathBuffer<BlockId>, RequestRefusal> {
-    let mut blocks = PathBuffer::new();
-    for (index, &segment) in path.iter().enumerate() {
-        if !layout.contains_segment(segment) {
-            return Err(RequestRefusal::UnknownSegment { index: index as u8 });
+    /// Checks that `path`, of at most `MAX_PATH_LENGTH` segments, is a path, and returns its blocks.
+    fn validate_path(&self, path: &[SegmentId]) -> Result<PathBuffer<BlockId>, RequestRefusal> {
+        let layout = &self.configuration.layout;
+        let mut blocks = PathBuffer::new();
+        for (index, &segment) in path.iter().enumerate() {
+            if !layout.contains_segment(segment)
+                || self.successions.is_retired(layout.segment_block(segment))
+            {
+                return Err(RequestRefusal::UnknownSegment { index: index as u8 });
+            }
+            blocks.push(layout.segment_block(segment));
         }
-        blocks.push(layout.segment_block(segment));
-    }
-    for index in 1..path.len() {
-        if layout.segment_entry(path[index]) != layout.segment_exit(path[index - 1]) {
-            return Err(RequestRefusal::Disconnected { index: index as u8 });
+        for index in 1..path.len() {
+            if layout.segment_entry(path[index]) != layout.segment_exit(path[index - 1]) {
+                return Err(RequestRefusal::Disconnected { index: index as u8 });
+            }
         }
-    }
-    for index in 1..blocks.len() {
-        if blocks[..index].contains(&blocks[index]) {
-            return Err(RequestRefusal::RepeatedBlock { index: index as u8 });
+        for index in 1..blocks.len() {
+            if blocks[..index].contains(&blocks[index]) {
+                return Err(RequestRefusal::RepeatedBlock { index: index as u8 });
+            }
         }
+        Ok(blocks)
     }
-    Ok(blocks)
 }

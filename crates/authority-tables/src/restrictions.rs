@@ -4,11 +4,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use vumara_authority::{
-    BlockId, Configuration, DispatcherId, Passage, ReasonRecord, Restriction, RestrictionId,
-    RestrictionRecord, TrainId,
+    BlockId, Configuration, DispatcherId, Passage, Restriction, RestrictionId, RestrictionRecord,
+    TrainId,
 };
 
 const PAGE_BLOCK_COUNT: usize = 256;
+const LOWEST_ID: RestrictionId = RestrictionId(0);
+
+/// The effect of a change on one restriction (rule 27). Both lists ascend.
+#[derive(Default)]
+pub(crate) struct Inheritance {
+    /// New blocks of the layout, which are greater than all blocks of the restriction.
+    pub added_blocks: Vec<BlockId>,
+    pub removed_blocks: Vec<BlockId>,
+}
 
 /// The combined effect of all restrictions that cover one block.
 #[derive(Clone, Copy, Default)]
@@ -36,9 +45,7 @@ struct Page {
 #[derive(Clone)]
 pub(crate) struct RestrictionTable {
     records: BTreeMap<RestrictionId, Arc<RestrictionRecord>>,
-    /// The reasons that are not empty.
-    reasons: BTreeMap<RestrictionId, Arc<str>>,
-    /// Indexed by dispatcher.
+    /// Indexed by dispatcher. `Recovery::OWNER` has no element.
     owned_counts: Vec<u32>,
     pages: Vec<Arc<Page>>,
     train_stops: BTreeSet<(TrainId, RestrictionId)>,
@@ -46,14 +53,9 @@ pub(crate) struct RestrictionTable {
 }
 
 impl RestrictionTable {
-    pub fn from_records(
-        configuration: &Configuration,
-        records: &[RestrictionRecord],
-        reasons: &[ReasonRecord],
-    ) -> Self {
+    pub fn from_records(configuration: &Configuration, records: &[RestrictionRecord]) -> Self {
         let mut table = Self {
             records: BTreeMap::new(),
-            reasons: BTreeMap::new(),
             owned_counts: Vec::new(),
             pages: Vec::new(),
             train_stops: BTreeSet::new(),
@@ -63,13 +65,10 @@ impl RestrictionTable {
         for record in records {
             table.insert_record(record.clone());
         }
-        for record in reasons {
-            table.store_reason(record.id, &record.reason);
-        }
         table
     }
 
-    fn grow_to(&mut self, configuration: &Configuration) {
+    pub fn grow_to(&mut self, configuration: &Configuration) {
         let empty_page = Arc::new(Page {
             effects: [BlockEffect::default(); PAGE_BLOCK_COUNT],
             closures: BTreeSet::new(),
@@ -82,21 +81,48 @@ impl RestrictionTable {
             .resize(configuration.dispatcher_count as usize, 0);
     }
 
-    /// Adopts `records`, which differ from the stored ones at most in their blocks.
-    pub fn replace_records(
-        &mut self,
-        configuration: &Configuration,
-        records: &[RestrictionRecord],
-    ) {
-        self.grow_to(configuration);
-        for record in records {
-            let stored = Arc::clone(&self.records[&record.id]);
-            if *stored != *record {
-                self.update_indexes(&stored.subtract_blocks(record), false);
-                self.update_indexes(&record.subtract_blocks(&stored), true);
-                self.records.insert(record.id, Arc::new(record.clone()));
-            }
+    /// Applies `inheritance` to restriction `id`, and updates the indexes of only those blocks.
+    pub fn inherit_blocks(&mut self, id: RestrictionId, inheritance: &Inheritance) {
+        let Some(mut record) = self.records.remove(&id) else {
+            return;
+        };
+        self.update_indexes(&record, &inheritance.removed_blocks, false);
+        self.update_indexes(&record, &inheritance.added_blocks, true);
+        if let Restriction::Closure { blocks }
+        | Restriction::StopBlocks { blocks }
+        | Restriction::SpeedLimit { blocks, .. } = &mut Arc::make_mut(&mut record).restriction
+        {
+            let mut removed_blocks = inheritance.removed_blocks.iter().peekable();
+            blocks.retain(|block| {
+                removed_blocks
+                    .next_if(|&removed| removed == block)
+                    .is_none()
+            });
+            blocks.extend(&inheritance.added_blocks);
         }
+        self.records.insert(id, record);
+    }
+
+    /// Returns the identifiers of all restrictions that cover `block`.
+    pub fn list_covering_ids(&self, block: BlockId) -> impl Iterator<Item = RestrictionId> {
+        let page = &self.pages[block.index() / PAGE_BLOCK_COUNT];
+        list_values(&page.closures, block, LOWEST_ID)
+            .chain(list_values(&page.stops, block, LOWEST_ID))
+            .chain(list_values(&page.speed_limits, block, (0, LOWEST_ID)).map(|(_, id)| id))
+    }
+
+    pub fn count_blocks(&self, id: RestrictionId) -> usize {
+        self.get_record(id)
+            .map_or(0, |record| get_blocks(record).len())
+    }
+
+    /// Returns the lowest `StopBlocks` restriction that covers `block`.
+    pub fn find_block_stop(&self, block: BlockId) -> Option<RestrictionId> {
+        if !self.get_effect(block).is_stopped {
+            return None;
+        }
+        let page = &self.pages[block.index() / PAGE_BLOCK_COUNT];
+        find_lowest_value(&page.stops, block, LOWEST_ID)
     }
 
     pub fn get_effect(&self, block: BlockId) -> BlockEffect {
@@ -139,51 +165,32 @@ impl RestrictionTable {
 
     /// Stores `record`, which is valid and has an unused identifier.
     pub fn insert_record(&mut self, record: RestrictionRecord) {
-        self.owned_counts[record.owner.0 as usize] += 1;
-        self.update_indexes(&record, true);
+        if let Some(count) = self.owned_counts.get_mut(record.owner.0 as usize) {
+            *count += 1;
+        }
+        self.update_indexes(&record, get_blocks(&record), true);
         self.records.insert(record.id, Arc::new(record));
     }
 
-    pub fn get_reason(&self, id: RestrictionId) -> &str {
-        self.reasons.get(&id).map_or("", |reason| reason)
-    }
-
-    /// Stores the `reason` of restriction `id`, which has none yet.
-    pub fn store_reason(&mut self, id: RestrictionId, reason: &str) {
-        if !reason.is_empty() {
-            self.reasons.insert(id, reason.into());
-        }
-    }
-
-    pub fn export_reasons(&self) -> Vec<ReasonRecord> {
-        let mut records = Vec::with_capacity(self.reasons.len());
-        for (&id, reason) in &self.reasons {
-            records.push(ReasonRecord {
-                id,
-                reason: reason.to_string(),
-            });
-        }
-        records
-    }
-
     pub fn remove_record(&mut self, id: RestrictionId) {
-        self.reasons.remove(&id);
         if let Some(record) = self.records.remove(&id) {
-            self.owned_counts[record.owner.0 as usize] -= 1;
-            self.update_indexes(&record, false);
+            if let Some(count) = self.owned_counts.get_mut(record.owner.0 as usize) {
+                *count -= 1;
+            }
+            self.update_indexes(&record, get_blocks(&record), false);
         }
     }
 
     /// Adds `record` to the per-block and per-train indexes if `is_present`, or else removes it.
-    fn update_indexes(&mut self, record: &RestrictionRecord, is_present: bool) {
-        const LOWEST_ID: RestrictionId = RestrictionId(0);
+    /// The per-block indexes are updated only for `blocks`.
+    fn update_indexes(&mut self, record: &RestrictionRecord, blocks: &[BlockId], is_present: bool) {
         let id = record.id;
         match &record.restriction {
             Restriction::StopAll => set_membership(&mut self.global_stops, id, is_present),
             Restriction::StopTrain { train } => {
                 set_membership(&mut self.train_stops, (*train, id), is_present);
             }
-            Restriction::Closure { blocks } => {
+            Restriction::Closure { .. } => {
                 for &block in blocks {
                     let (page, offset) = self.get_writable_page(block);
                     set_membership(&mut page.closures, (block, id), is_present);
@@ -191,7 +198,7 @@ impl RestrictionTable {
                         find_lowest_value(&page.closures, block, LOWEST_ID);
                 }
             }
-            Restriction::StopBlocks { blocks } => {
+            Restriction::StopBlocks { .. } => {
                 for &block in blocks {
                     let (page, offset) = self.get_writable_page(block);
                     set_membership(&mut page.stops, (block, id), is_present);
@@ -199,7 +206,7 @@ impl RestrictionTable {
                         find_lowest_value(&page.stops, block, LOWEST_ID).is_some();
                 }
             }
-            Restriction::SpeedLimit { blocks, speed_kmh } => {
+            Restriction::SpeedLimit { speed_kmh, .. } => {
                 for &block in blocks {
                     let (page, offset) = self.get_writable_page(block);
                     let entry = (block, (*speed_kmh, id));
@@ -218,6 +225,15 @@ impl RestrictionTable {
     }
 }
 
+fn get_blocks(record: &RestrictionRecord) -> &[BlockId] {
+    match &record.restriction {
+        Restriction::Closure { blocks }
+        | Restriction::StopBlocks { blocks }
+        | Restriction::SpeedLimit { blocks, .. } => blocks,
+        Restriction::StopTrain { .. } | Restriction::StopAll => &[],
+    }
+}
+
 fn set_membership<T: Ord>(set: &mut BTreeSet<T>, entry: T, is_present: bool) {
     if is_present {
         set.insert(entry);
@@ -232,6 +248,15 @@ fn find_lowest_value<K: Ord + Copy, V: Ord + Copy>(
     key: K,
     minimum: V,
 ) -> Option<V> {
-    let &(found_key, value) = set.range((key, minimum)..).next()?;
-    (found_key == key).then_some(value)
+    list_values(set, key, minimum).next()
+}
+
+/// Returns the values that are paired with `key`, ascending from `minimum`.
+fn list_values<K: Ord + Copy, V: Ord + Copy>(
+    set: &BTreeSet<(K, V)>,
+    key: K,
+    minimum: V,
+) -> impl Iterator<Item = V> {
+    set.range((key, minimum)..)
+        .map_while(move |&(found_key, value)| (found_key == key).then_some(value))
 }

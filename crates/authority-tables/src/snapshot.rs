@@ -1,17 +1,14 @@
 //! Conversion between the tables and the canonical snapshot.
 
-use vumara_authority::{Configuration, RestrictionId, Snapshot, TrainId};
+use vumara_authority::{Configuration, RestrictionId, Snapshot, Texts, TrainId};
 
 use crate::{
-    BlockTable, NameTable, PassageTable, ProposalTable, RestrictionTable, Tables, TrainTable,
+    BlockTable, PagedArray, PassageTable, ProposalTable, QueueCache, RestrictionTable,
+    SuccessionTable, Tables, TicketTable, TrainTable, WithholdingTable, YieldTable,
 };
 
 impl Tables {
-    pub(crate) fn from_snapshot(
-        configuration: &Configuration,
-        snapshot: &Snapshot,
-        restrictions: RestrictionTable,
-    ) -> Self {
+    pub(crate) fn from_snapshot(configuration: &Configuration, snapshot: &Snapshot) -> Self {
         let mut blocks = BlockTable::from_records(
             &configuration.parameters,
             &snapshot.blocks,
@@ -20,16 +17,36 @@ impl Tables {
         for release in &snapshot.releases {
             blocks.store_release(release.block, release.released_at_ms);
         }
+        let mut lifted_buckets = PagedArray::default();
+        for &bucket in &snapshot.lifted_buckets {
+            lifted_buckets.insert(bucket.into(), bucket);
+        }
+        let mut removals = PagedArray::default();
+        for &removal in &snapshot.removals {
+            removals.insert(removal.train.0, removal);
+        }
         Self {
             configuration: configuration.clone(),
             batch_time_ms: snapshot.batch_time_ms,
             counted_time_ms: snapshot.counted_time_ms,
             blocks,
             trains: TrainTable::from_records(&configuration.layout, &snapshot.trains),
-            restrictions,
+            restrictions: RestrictionTable::from_records(configuration, &snapshot.restrictions),
             proposals: ProposalTable::from_records(configuration, &snapshot.proposals),
             passages: PassageTable::from_records(&snapshot.passages),
-            names: NameTable::from_records(configuration.train_count, &snapshot.names),
+            withholdings: WithholdingTable::from_records(
+                &configuration.parameters,
+                &snapshot.withholdings,
+            ),
+            tickets: TicketTable::from_snapshot(&configuration.layout, snapshot),
+            queue_cache: QueueCache::default(),
+            yield_orders: YieldTable::from_records(&snapshot.yield_orders),
+            successions: SuccessionTable::from_records(&snapshot.successions),
+            texts: Texts::restore(snapshot),
+            min_command_ms: snapshot.min_command_ms,
+            next_serial: snapshot.next_serial,
+            lifted_buckets,
+            removals,
         }
     }
 
@@ -48,8 +65,17 @@ impl Tables {
             restrictions: restrictions.cloned().collect(),
             proposals: self.proposals.export_records(self.batch_time_ms),
             passages: self.passages.export_records(),
-            names: self.names.export_records(),
-            reasons: self.restrictions.export_reasons(),
+            names: self.texts.export_names(),
+            reasons: self.texts.export_reasons(),
+            min_command_ms: self.min_command_ms,
+            next_serial: self.next_serial,
+            lifted_buckets: self.lifted_buckets.iter().copied().collect(),
+            removals: self.removals.iter().copied().collect(),
+            withholdings: self.withholdings.export_records(self.batch_time_ms),
+            ticket_count: self.tickets.get_issued_count(),
+            tickets: self.tickets.export_records(self.batch_time_ms),
+            yield_orders: self.yield_orders.export_records(),
+            successions: self.successions.export_records(),
         }
     }
 }

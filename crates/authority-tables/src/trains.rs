@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use arrayvec::ArrayVec;
 use vumara_authority::{
-    BlockId, Layout, MAX_PATH_LENGTH, SegmentId, TrainId, TrainRecord, TrainStatus,
+    BlockId, Configuration, Layout, MAX_PATH_LENGTH, SegmentId, TrainId, TrainRecord, TrainStatus,
 };
 
 /// One element per segment of a path, on the stack.
@@ -71,6 +71,18 @@ impl TrainTable {
         table
     }
 
+    /// Adopts the layout of `next`, and adds its new trains and blocks.
+    pub fn grow_to(&mut self, next: &Configuration) {
+        let new_row = TrainRow {
+            status: TrainStatus::Active,
+            rear_segment: NO_SEGMENT,
+        };
+        self.layout = Arc::clone(&next.layout);
+        self.rows.resize(next.train_count as usize, new_row);
+        self.holders
+            .resize(next.layout.block_count() as usize, FREE_BLOCK);
+    }
+
     fn get_row(&self, train: TrainId) -> &TrainRow {
         self.rows.get(train.0 as usize).unwrap_or(&UNKNOWN_TRAIN)
     }
@@ -115,7 +127,7 @@ impl TrainTable {
         }
     }
 
-    /// Makes `train` hold `path`, a valid path whose blocks have no holder.
+    /// Makes `train` hold `path`, a valid path whose blocks have no other holder.
     pub fn link_path(&mut self, train: TrainId, path: &[SegmentId]) {
         let mut next_segment = NO_SEGMENT;
         for &segment in path.iter().rev() {
@@ -151,6 +163,16 @@ impl TrainTable {
             remaining_blocks.remove(index);
             self.set_permit(train, &remaining_blocks);
         }
+    }
+
+    pub fn remove_from_all_permits(&mut self, should_remove: impl Fn(BlockId) -> bool) {
+        self.permits.retain(|_, permit| {
+            if permit.iter().any(|&block| should_remove(block)) {
+                let blocks = permit.iter().copied();
+                *permit = blocks.filter(|&block| !should_remove(block)).collect();
+            }
+            !permit.is_empty()
+        });
     }
 
     pub fn export_record(&self, train: TrainId) -> TrainRecord {

@@ -1,0 +1,108 @@
+//! Holders, rivals and obstacles (rule 7).
+
+use vumara_authority::{
+    BlockId, Detection, Obstacle, Passage, RestrictionId, SegmentId, TrainId, YieldOrder,
+};
+
+use crate::Tables;
+use crate::passages::find_passage;
+
+/// The inputs of [`Tables::find_obstacle`] that are the same for all segments of one train.
+pub(crate) struct ObstacleContext<'a> {
+    train: TrainId,
+    judged_at_ms: u64,
+    passages: &'a [Passage],
+    stop: Option<RestrictionId>,
+    yield_order: Option<YieldOrder>,
+}
+
+impl Tables {
+    /// Returns the train that holds `block`, or else for which it is reserved, or else withheld.
+    pub(crate) fn find_holder(&self, block: BlockId) -> Option<TrainId> {
+        self.trains
+            .get_holder(block)
+            .or_else(|| self.passages.get_receiver(block))
+            .or_else(|| {
+                Some(
+                    self.withholdings
+                        .get_withholding(block, self.batch_time_ms)?
+                        .train,
+                )
+            })
+    }
+
+    /// Returns the rival on `segment`, whose block `train` does not hold.
+    pub(crate) fn find_rival(&self, train: TrainId, segment: SegmentId) -> Option<TrainId> {
+        let block = self.get_block(segment);
+        if let Some(holder) = self.trains.get_holder(block) {
+            return Some(holder);
+        }
+        if let Some(receiver) = self.passages.get_receiver(block)
+            && receiver != train
+        {
+            return Some(receiver);
+        }
+        let withholding = self
+            .withholdings
+            .get_withholding(block, self.batch_time_ms)?;
+        let reverse = self.configuration.layout.segment_reverse(segment);
+        let is_same_position = [segment, reverse].contains(&withholding.segment);
+        (withholding.train != train || !is_same_position).then_some(withholding.train)
+    }
+
+    pub(crate) fn build_obstacle_context(
+        &self,
+        train: TrainId,
+        judged_at_ms: u64,
+    ) -> ObstacleContext<'_> {
+        let mut stop = self.restrictions.get_stop_order(train);
+        for segment in self.trains.read_path(train) {
+            if let Some(id) = self.restrictions.find_block_stop(self.get_block(segment)) {
+                stop = Some(stop.map_or(id, |lowest_id| lowest_id.min(id)));
+            }
+        }
+        ObstacleContext {
+            train,
+            judged_at_ms,
+            passages: self.passages.get_row(train),
+            stop,
+            yield_order: self.yield_orders.get_order(train),
+        }
+    }
+
+    pub(crate) fn find_obstacle(
+        &self,
+        context: &ObstacleContext,
+        segment: SegmentId,
+    ) -> Option<Obstacle> {
+        let train = context.train;
+        if let Some(holder) = self.find_rival(train, segment) {
+            return Some(Obstacle::Held { holder });
+        }
+        let block = self.get_block(segment);
+        let passage = find_passage(context.passages, block);
+        if let Some(id) = self
+            .restrictions
+            .find_closure(block, passage)
+            .or(context.stop)
+        {
+            return Some(Obstacle::Closed { id });
+        }
+        if let Some(order) = context.yield_order
+            && order.block == block
+        {
+            let holder = order.leader.unwrap_or(train);
+            return Some(Obstacle::Held { holder });
+        }
+        match self.blocks.get_detection(block, context.judged_at_ms) {
+            Detection::Occupied | Detection::Unknown if passage.is_some() => None,
+            Detection::Occupied => Some(Obstacle::Occupied),
+            Detection::Unknown if self.trains.is_in_permit(train, block) => None,
+            Detection::Unknown => Some(Obstacle::Unknown),
+            Detection::Clear if self.blocks.is_awaiting_clear(block) => {
+                Some(Obstacle::AwaitingClear)
+            }
+            Detection::Clear => None,
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Decides for which train a block is queued (rule 25).
+
+use std::collections::HashMap;
+
+use arrayvec::ArrayVec;
+use vumara_authority::{BlockId, MAX_DEPENDENCY_COUNT, Obstacle, SegmentId, Ticket, TrainId};
+
+use crate::Tables;
+use crate::tickets::is_claim_expired;
+
+/// Results by train that are valid for one request. Only the capacity is reused by the next one.
+#[derive(Clone, Default)]
+pub(crate) struct QueueCache {
+    due_masks: HashMap<TrainId, Option<u64>>,
+    may_delay: HashMap<TrainId, bool>,
+}
+
+/// Evaluates the tickets against one request of `requester`.
+pub(crate) struct QueueSearch<'a> {
+    tables: &'a Tables,
+    requester: TrainId,
+    cache: &'a mut QueueCache,
+}
+
+impl<'a> QueueSearch<'a> {
+    pub fn new(tables: &'a Tables, requester: TrainId, cache: &'a mut QueueCache) -> Self {
+        cache.due_masks.clear();
+        cache.may_delay.clear();
+        Self {
+            tables,
+            requester,
+            cache,
+        }
+    }
+
+    /// Returns the train for which `block` is queued, if it has `rank` in the request.
+    pub fn find_claimant(&mut self, block: BlockId, rank: u64) -> Option<TrainId> {
+        let tables = self.tables;
+        let mut oldest: Option<&Ticket> = None;
+        for ticket in tables
+            .tickets
+            .list_older_tickets(block, rank, tables.batch_time_ms)
+        {
+            if ticket.train != self.requester
+                && oldest.is_none_or(|oldest| ticket.number < oldest.number)
+                && let Some(mask) = self.find_due_mask(ticket)
+                && let Some(index) = tables
+                    .list_ticket_blocks(ticket)
+                    .position(|other| other == block)
+                && mask & (1 << index) != 0
+                && self.may_delay_requester(ticket)
+            {
+                oldest = Some(ticket);
+            }
+        }
+        oldest.map(|ticket| ticket.train)
+    }
+
+    fn find_due_mask(&mut self, ticket: &Ticket) -> Option<u64> {
+        let entry = self.cache.due_masks.entry(ticket.train);
+        *entry.or_insert_with(|| self.tables.compute_due_mask(ticket))
+    }
+
+    fn may_delay_requester(&mut self, ticket: &Ticket) -> bool {
+        if let Some(&may_delay) = self.cache.may_delay.get(&ticket.train) {
+            return may_delay;
+        }
+        let may_delay = self.collect_dependencies(ticket.train).is_some();
+        self.cache.may_delay.insert(ticket.train, may_delay);
+        may_delay
+    }
+
+    /// Searches breadth first from `root`. Returns `None` on reaching the requester, or more than
+    /// `MAX_DEPENDENCY_COUNT` trains.
+    fn collect_dependencies(&mut self, root: TrainId) -> Option<Dependencies> {
+        let tables = self.tables;
+        let mut dependencies = Dependencies::new();
+        let mut next_train = Some(root);
+        let mut visited_count = 0;
+        while let Some(train) = next_train {
+            if let Some(ticket) = tables.tickets.get_ticket(train, tables.batch_time_ms) {
+                for block in tables.list_ticket_blocks(ticket) {
+                    if let Some(holder) = tables.find_holder(block) {
+                        self.add_dependency(&mut dependencies, holder)?;
+                    }
+                }
+                for older in tables.list_preceding_tickets(ticket) {
+                    if self.find_due_mask(older).is_some() {
+                        self.add_dependency(&mut dependencies, older.train)?;
+                    }
+                }
+            }
+            next_train = dependencies.get(visited_count).copied();
+            visited_count += 1;
+        }
+        Some(dependencies)
+    }
+
+    fn add_dependency(&self, dependencies: &mut Dependencies, train: TrainId) -> Option<()> {
+        let is_listed = train != self.requester
+            && (dependencies.contains(&train) || dependencies.try_push(train).is_ok());
+        is_listed.then_some(())
+    }
+}
+
+type Dependencies = ArrayVec<TrainId, MAX_DEPENDENCY_COUNT>;
+
+impl Tables {
+    pub(crate) fn list_ticket_blocks(&self, ticket: &Ticket) -> impl Iterator<Item = BlockId> {
+        ticket
+            .entries
+            .iter()
+            .map(|entry| self.get_block(entry.segment))
+    }
+
+    /// Returns each ticket that is older than `ticket`, once per block that the two share.
+    pub(crate) fn list_preceding_tickets(&self, ticket: &Ticket) -> impl Iterator<Item = &Ticket> {
+        self.list_ticket_blocks(ticket).flat_map(|block| {
+            self.tickets
+                .list_older_tickets(block, ticket.number, self.batch_time_ms)
+        })
+    }
+
+    /// Returns `None` unless `ticket` is due. Bit `i` of the mask is set if entry `i` is available.
+    fn compute_due_mask(&self, ticket: &Ticket) -> Option<u64> {
+        let train = ticket.train;
+        let context = self.build_obstacle_context(train, self.batch_time_ms);
+        let is_expired = is_claim_expired(ticket, self.batch_time_ms);
+        let has_rival = |segment: SegmentId| self.find_rival(train, segment).is_some();
+        let mut mask = 0;
+        for (index, entry) in ticket.entries.iter().enumerate() {
+            let is_overtaken = entry.is_overtaken && !is_expired;
+            match self.find_obstacle(&context, entry.segment) {
+                None | Some(Obstacle::AwaitingClear) => mask |= 1 << index,
+                Some(Obstacle::Occupied) if is_overtaken => {}
+                // A yield order also gives `Held`, but without a rival.
+                Some(Obstacle::Held { .. }) if is_overtaken && has_rival(entry.segment) => {}
+                Some(_) => return None,
+            }
+        }
+        Some(mask)
+    }
+}
