@@ -286,6 +286,8 @@ impl Run<'_> {
         }
         self.coverage
             .record_passage_request(&before, &self.model, train, &reply);
+        self.coverage
+            .record_claim_request(&before, &self.model, train, &reply);
         self.run_monitor(|monitor| monitor.check_request(train, timestamp_ms, &request, &reply))
     }
 

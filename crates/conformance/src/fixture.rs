@@ -9,6 +9,8 @@ use vumara_authority::{
     SafetyMonitor, SegmentId, SensorState, Snapshot, Succession, TrainId, TrainReply, Violation,
 };
 
+use crate::model::serials::find_creation;
+
 /// The batch time at which a fixture starts.
 pub const START_MS: u64 = 1_000_000;
 
@@ -320,7 +322,7 @@ impl Fixture {
         assert_eq!(self.export_snapshot(), before);
     }
 
-    /// Executes a command.
+    /// Executes a command, with the serial of the restriction or removal that it names.
     #[track_caller]
     pub fn send_command_at(
         &mut self,
@@ -328,9 +330,13 @@ impl Fixture {
         timestamp_ms: u64,
         command: &Command,
     ) -> CommandReply {
+        let command = match find_creation(&self.authority.export_snapshot(), command) {
+            Some(creation) => command.clone().with_serial(creation.serial),
+            None => command.clone(),
+        };
         self.send_command_with(
             &CommandHeader::new(DispatcherId(dispatcher), timestamp_ms),
-            command,
+            &command,
         )
     }
 

@@ -97,7 +97,7 @@ impl SafetyMonitor {
                     });
                 }
             }
-            Command::NameTrain { .. } => {}
+            Command::NameTrain { .. } | Command::Yield { .. } | Command::WithdrawYield { .. } => {}
             _ => return None,
         }
         Some(())

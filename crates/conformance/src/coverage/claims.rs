@@ -7,6 +7,7 @@ use vumara_authority::{
 
 use super::Coverage;
 use crate::model::Model;
+use crate::model::serials::find_creation;
 
 pub(super) const SITUATIONS: &[&str] = &[
     "7: extension prevented by a stop",
@@ -104,7 +105,7 @@ impl Coverage {
     ) {
         let (command, serial) = command.split_serial();
         if *reply == CommandReply::Refused(CommandRefusal::UnknownRestriction)
-            && before.find_creation(command).is_some()
+            && find_creation(&before.state, command).is_some()
         {
             self.count_if(serial.is_some(), "24: command with another serial");
             self.count_if(serial.is_none(), "24: command older than its object");

@@ -7,6 +7,7 @@ use vumara_authority::{
 
 use super::Generator;
 use crate::model::Model;
+use crate::model::serials::find_creation;
 
 impl Generator {
     pub fn generate_header(&mut self, model: &Model, dispatcher: DispatcherId) -> CommandHeader {
@@ -32,7 +33,7 @@ impl Generator {
                 | Command::CompleteRemoval { .. }
                 | Command::ReinstateTrain { .. }
         );
-        let creation = model.find_creation(&command);
+        let creation = find_creation(&model.state, &command);
         if !is_wrappable || !self.draw_bool(if creation.is_some() { 0.3 } else { 0.03 }) {
             return command;
         }

@@ -8,7 +8,7 @@ mod passages;
 mod queries;
 mod queue;
 mod requests;
-mod serials;
+pub(crate) mod serials;
 pub(crate) mod texts;
 
 use vumara_authority::{

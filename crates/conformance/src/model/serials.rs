@@ -2,9 +2,24 @@
 
 use vumara_authority::{
     Command, CommandHeader, CommandRefusal as Refusal, Creation, DispatcherSession, Serial,
+    Snapshot,
 };
 
 use super::{Model, refuse_if};
+
+/// The creation of the object that `command` names in `state`.
+pub(crate) fn find_creation(state: &Snapshot, command: &Command) -> Option<Creation> {
+    match *command {
+        Command::Lift { id }
+        | Command::PermitPassage {
+            closure: Some(id), ..
+        } => Some(state.restrictions.iter().find(|it| it.id == id)?.creation),
+        Command::CompleteRemoval { train } | Command::ReinstateTrain { train } => {
+            Some(state.find_removal(train)?.creation)
+        }
+        _ => None,
+    }
+}
 
 impl Model {
     pub(super) fn issue_creation(
@@ -22,27 +37,13 @@ impl Model {
         }
     }
 
-    /// The creation of the object that `command` names.
-    pub fn find_creation(&self, command: &Command) -> Option<Creation> {
-        match *command {
-            Command::Lift { id }
-            | Command::PermitPassage {
-                closure: Some(id), ..
-            } => Some(self.find_restriction(id).ok()?.creation),
-            Command::CompleteRemoval { train } | Command::ReinstateTrain { train } => {
-                Some(self.state.find_removal(train)?.creation)
-            }
-            _ => None,
-        }
-    }
-
     pub(super) fn check_object(
         &self,
         header: &CommandHeader,
         command: &Command,
         serial: Option<Serial>,
     ) -> Result<(), Refusal> {
-        let creation = self.find_creation(command);
+        let creation = find_creation(&self.state, command);
         let is_newer = |creation: Creation| {
             let margin_ms = match creation.is_reused && header.wait_s > 0 {
                 true => 1000 * (u64::from(header.wait_s) + 2),

@@ -9,6 +9,7 @@ use crate::fixture::{START_MS, assert_reply, build_move, build_registration};
 /// Cambrian line, 2017: a restart lost speed restrictions while the display still showed them.
 pub fn cambrian_restart_keeps_restrictions(subject: Subject) {
     let mut fixture = subject.start_line();
+    fixture.expect_grant(0, &[0, 2]);
     fixture.impose_restriction(1, limit_speed([1], 30));
     fixture.impose_restriction(2, close_blocks([2]));
     fixture.impose_restriction(3, Restriction::StopAll);

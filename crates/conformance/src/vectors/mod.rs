@@ -60,7 +60,7 @@ macro_rules! for_all_vectors {
             imposition_checks_run_in_order
             closure_is_in_force_without_holders
             closures_overlap
-            stops_restrict_movement_only
+            stops_take_no_block_from_a_train
             lowest_speed_limit_applies
             lift_deletes_its_proposals
             restrictions_are_listed_in_pages

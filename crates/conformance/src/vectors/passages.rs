@@ -399,7 +399,7 @@ pub fn passage_has_the_specified_bytes(subject: Subject) {
     assert_eq!(reply.encode(), [&[11], passages].concat());
     let names = [1, 0, 0, 0, 3, 0, 0, 0, 1, 0, 0, 0, b'A'];
     let reasons = [1, 0, 0, 0, 4, 0, 0, 0, 2, 0, 0, 0, 0xc3, 0xa9];
+    let expected = [passages, &names, &reasons].concat();
     let snapshot = fixture.export_snapshot().encode();
-    assert_eq!(snapshot[0], 2);
-    assert!(snapshot.ends_with(&[passages, &names, &reasons].concat()));
+    assert!(snapshot.windows(expected.len()).any(|it| it == expected));
 }

@@ -38,7 +38,7 @@ pub fn imposition_checks_run_in_order(subject: Subject) {
     let mut fixture = subject.start_at_genesis(Layout::straight_line(4100), parameters);
     assert_eq!(
         fixture.impose_restriction(1, close_blocks(4..4100)),
-        build_summary(1, RestrictionKind::Closure, 4096, true)
+        build_summary(1, RestrictionKind::Closure, 4096, false)
     );
     fixture.impose_restriction(u32::MAX, Restriction::StopAll);
     for (id, restriction, reason) in [
@@ -128,8 +128,9 @@ pub fn closures_overlap(subject: Subject) {
 }
 
 /// Rules 12 and 14: stops appear in replies, and change no grant.
-pub fn stops_restrict_movement_only(subject: Subject) {
+pub fn stops_take_no_block_from_a_train(subject: Subject) {
     let mut fixture = subject.start_line();
+    fixture.expect_grant(0, &[0, 2]);
     let train = TrainId(0);
     assert_eq!(
         fixture.impose_restriction(5, Restriction::StopTrain { train }),
@@ -333,7 +334,7 @@ pub fn restrictions_follow_a_reconfiguration(subject: Subject) {
             };
             let expected = match covered_blocks.contains(&block) {
                 true => (Some(RestrictionId(0)), Some(30), true),
-                false => (None, [1, 3].contains(&block).then_some(50), false),
+                false => (None, [3, 100].contains(&block).then_some(50), false),
             };
             assert_eq!(
                 (closure, speed_limit_kmh, is_stopped),

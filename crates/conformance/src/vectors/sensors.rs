@@ -50,7 +50,7 @@ pub fn request_is_judged_at_the_later_time(subject: Subject) {
     let refusal = fixture.send_request_at(0, START_MS + 6001, &build_move(&[4]));
     assert_eq!(refusal.authority[1].detection, Detection::Unknown);
     assert_eq!(
-        fixture.open_session(0).authority[1].detection,
+        fixture.send_request_at(0, 0, &build_move(&[4])).authority[1].detection,
         Detection::Clear
     );
     fixture.advance_time(6001);
@@ -152,8 +152,8 @@ pub fn snapshot_has_the_specified_bytes(subject: Subject) {
     fixture.impose_restriction(9, limit_speed([3], 80));
     fixture.confirm_command(&permit_on_sight(0, [2]));
     fixture.expect_proposal(2, &lift_restriction(9));
-    let expected: [&[u8]; 9] = [
-        &[1, 0, 0x10, 0, 0, 0, 0, 0, 0, 0xe8, 3, 0, 0, 0, 0, 0, 0],
+    let expected: [&[u8]; 15] = [
+        &[0, 0x10, 0, 0, 0, 0, 0, 0, 0xe8, 3, 0, 0, 0, 0, 0, 0],
         &[4, 0, 0, 0, 1, 2, 0, 2, 3, 0],
         &[1, 0, 0, 0, 0, 0, 0, 0, 0, 0x10, 0, 0, 0, 0, 0, 0],
         &[8, 0, 0, 0],
@@ -162,8 +162,14 @@ pub fn snapshot_has_the_specified_bytes(subject: Subject) {
         &[
             1, 0, 0, 0, 9, 0, 0, 0, 0, 0, 0, 0, 4, 1, 0, 0, 0, 3, 0, 0, 0, 80, 0,
         ],
+        &[0; 12],
+        &[0, 0x10, 0, 0, 0, 0, 0, 0],
+        &[1, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 0],
         &[1, 0, 0, 0, 2, 0, 0, 0, 1, 9, 0, 0, 0],
         &[0x60, 0xfa, 0, 0, 0, 0, 0, 0],
+        &[0; 3 * 4 + 8],
+        &[0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0],
+        &[0; 6 * 4 + 8],
     ];
     assert_eq!(fixture.export_snapshot().encode(), expected.concat());
 }
