@@ -177,6 +177,7 @@ fn confirmation_needs_other_dispatcher_within_window() {
     );
     assert_eq!(fixture.send_command(1, &BEGIN_REMOVAL), Applied);
 
+    fixture.advance_time(1);
     fixture.assert_deferred(0, &REINSTATE_TRAIN);
     fixture.advance_time(60_001);
     let reply = fixture.send_command_at(1, 0, &REINSTATE_TRAIN);

@@ -40,7 +40,6 @@ impl Fixture {
             parameters,
             train_count: TRAIN_COUNT,
             dispatcher_count: DISPATCHER_COUNT,
-            rules_version: Default::default(),
         };
         let authority = restore(&configuration, &Snapshot::genesis(&configuration));
         Self {
@@ -141,7 +140,12 @@ impl Fixture {
         command: &Command,
     ) -> CommandReply {
         self.apply_input(
-            |authority| authority.apply_command(DispatcherId(sender), timestamp_ms, command),
+            |authority| {
+                authority.apply_command(
+                    &CommandHeader::new(DispatcherId(sender), timestamp_ms),
+                    command,
+                )
+            },
             |reply| matches!(reply, CommandReply::Refused(_)),
         )
     }

@@ -1,5 +1,7 @@
 //! Tests written from `docs/authority-rules.md`, independently of the conformance suite.
 
+mod changes;
+mod claims;
 mod dispatchers;
 mod fixture;
 mod names;

@@ -5,7 +5,7 @@ use vumara_authority::*;
 use crate::fixture::*;
 
 #[test]
-fn names_are_unique_across_pages_and_reusable_after_renaming() {
+fn names_are_unique_and_reusable_after_renaming() {
     let build_command = |train, name: &str| Command::NameTrain {
         train: TrainId(train),
         name: name.into(),

@@ -20,6 +20,7 @@ fn passage_exempts_only_its_closure_and_lasts_until_release() {
     fixture.register_train(0, 0..1);
     fixture.impose_restriction(4, build_closure([1]));
     fixture.impose_restriction(u32::MAX, build_closure([1]));
+    fixture.advance_time(1);
     fixture.confirm_command(&build_passage(0, 1, Some(4), None));
     let id = RestrictionId(u32::MAX);
     let outcome = fixture.send_move(0, build_path(0..2)).outcome;

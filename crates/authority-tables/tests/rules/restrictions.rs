@@ -74,6 +74,7 @@ fn restriction_quota_is_per_owner() {
     let lift = Command::Lift {
         id: RestrictionId(1),
     };
+    fixture.advance_time(1);
     fixture.assert_deferred(1, &lift);
     assert_eq!(fixture.send_command(2, &lift), CommandReply::Applied);
     fixture.impose_restriction(4, Restriction::StopAll);
@@ -115,7 +116,7 @@ fn overlapping_restrictions_combine_and_lift_separately() {
                 block: BlockId(block),
             };
             assert_eq!(fixture.send_command(0, &query), expected);
-            let held = fixture.authority.describe_train(TrainId(2)).authority[0];
+            let held = fixture.authority.open_session(TrainId(2)).authority[0];
             assert_eq!(
                 (held.speed_limit_kmh, held.is_stopped),
                 (speed_limit_kmh, is_stopped)
@@ -134,7 +135,7 @@ fn closure_covers_only_its_own_block() {
         };
         let reply = fixture
             .authority
-            .apply_command(DispatcherId(0), START_MS, &query);
+            .apply_command(&CommandHeader::new(DispatcherId(0), START_MS), &query);
         let is_closed = matches!(
             reply,
             CommandReply::Block {
@@ -149,30 +150,22 @@ fn closure_covers_only_its_own_block() {
 #[test]
 fn stop_order_is_lowest_applicable_identifier() {
     let mut fixture = Fixture::new();
-    let list_stop_orders = |fixture: &Fixture| {
-        [0, 1, 2].map(|train| {
-            Some(
-                fixture
-                    .authority
-                    .describe_train(TrainId(train))
-                    .stop_order?
-                    .0,
-            )
-        })
+    let list_stop_orders = |fixture: &mut Fixture| {
+        [0, 1, 2].map(|train| Some(fixture.authority.open_session(TrainId(train)).stop_order?.0))
     };
     fixture.impose_restriction(0, Restriction::StopTrain { train: TrainId(1) });
     fixture.impose_restriction(9, Restriction::StopTrain { train: TrainId(2) });
-    assert_eq!(list_stop_orders(&fixture), [None, Some(0), Some(9)]);
+    assert_eq!(list_stop_orders(&mut fixture), [None, Some(0), Some(9)]);
     fixture.impose_restriction(5, Restriction::StopAll);
     fixture.impose_restriction(6, Restriction::StopAll);
-    assert_eq!(list_stop_orders(&fixture), [Some(5), Some(0), Some(5)]);
+    assert_eq!(list_stop_orders(&mut fixture), [Some(5), Some(0), Some(5)]);
     fixture.lift_restriction(0);
     fixture.lift_restriction(5);
-    assert_eq!(list_stop_orders(&fixture), [Some(6); 3]);
+    assert_eq!(list_stop_orders(&mut fixture), [Some(6); 3]);
 }
 
 #[test]
-fn closure_comes_into_force_when_holder_leaves() {
+fn closure_comes_into_force_when_its_blocks_are_released_and_clear() {
     let mut fixture = Fixture::new();
     fixture.register_train(0, 0..2);
     assert!(
@@ -187,6 +180,12 @@ fn closure_comes_into_force_when_holder_leaves() {
     );
     assert_eq!(fixture.send_move(0, build_path(0..2)).outcome, PATH_END);
     fixture.send_move(0, build_path(0..1));
+    assert!(
+        !fixture
+            .impose_restriction(3, build_closure(1..3))
+            .is_in_force
+    );
+    fixture.send_reports(1..3, SensorState::Clear);
     let id = RestrictionId(1);
     let summary = RestrictionSummary {
         id,
@@ -235,8 +234,10 @@ fn lift_by_owner_deletes_proposals_to_lift() {
         id: RestrictionId(1),
     };
     fixture.impose_restriction(1, Restriction::StopAll);
+    fixture.advance_time(1);
     fixture.assert_deferred(1, &lift);
     fixture.lift_restriction(1);
     fixture.impose_restriction(1, Restriction::StopAll);
+    fixture.advance_time(1);
     fixture.assert_deferred(2, &lift);
 }

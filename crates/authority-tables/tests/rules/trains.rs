@@ -136,7 +136,7 @@ fn longest_path_uses_highest_mark_and_never_times_out() {
     };
     assert_eq!(fixture.send_request_at(0, 0, request).outcome, PATH_END);
     fixture.advance_time(1 << 60);
-    let reply = fixture.authority.describe_train(TrainId(0));
+    let reply = fixture.authority.open_session(TrainId(0));
     assert_eq!(
         (reply.outcome, reply.is_removed),
         (Outcome::Described, false)
