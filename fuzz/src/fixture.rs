@@ -31,7 +31,6 @@ pub static CONFIGURATION: LazyLock<Configuration> = LazyLock::new(|| Configurati
     parameters: Parameters::default(),
     train_count: ROSTER.train_count,
     dispatcher_count: ROSTER.dispatcher_count,
-    rules_version: Default::default(),
 });
 pub static GENESIS: LazyLock<Arc<SnapshotImage>> =
     LazyLock::new(|| create_genesis(&CONFIGURATION).into());

@@ -13,7 +13,7 @@ use vumara_authority::CommandRefusal as Refusal;
 use vumara_authority::{
     BlockId, Command, CommandReply, Device, DispatcherId, MAX_NAME_BYTE_COUNT, MAX_PATH_LENGTH,
     MAX_REASON_BYTE_COUNT, MAX_RESTRICTION_BLOCK_COUNT, Restriction, RestrictionId,
-    RestrictionKind, RestrictionRecord, RulesVersion, TrainId, TrainStatus,
+    RestrictionKind, RestrictionRecord, TrainId, TrainStatus,
 };
 
 impl BitsetAuthority {
@@ -266,9 +266,6 @@ impl BitsetAuthority {
 
     /// The bits of the `permit_mask` of `train` that no command clears: those of its held blocks.
     fn compute_kept_permit_mask(&self, train: TrainId) -> u64 {
-        if self.configuration.rules_version == RulesVersion::V2 {
-            return 0;
-        }
         let record = &self.trains[train.0 as usize];
         let held_blocks = self.list_blocks(&record.path);
         let permit_blocks = record.permit_blocks.as_deref().unwrap_or_default();
@@ -338,9 +335,7 @@ impl BitsetAuthority {
         let expires_at_ms = timestamp_ms
             .min(time_ms)
             .saturating_add(parameters.confirmation_window_ms);
-        if is_confirmed
-            && (expires_at_ms >= time_ms || self.configuration.rules_version == RulesVersion::V2)
-        {
+        if is_confirmed && expires_at_ms >= time_ms {
             self.delete_proposals(command);
             return Ok(None);
         }

@@ -5,7 +5,7 @@ use crate::mask::{build_mask, build_prefix, find_lowest, has_bit, iter_bits};
 use crate::planes::Plane;
 use vumara_authority::{
     AuthorityEnd, BlockId, HeldBlock, MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH, Obstacle, Outcome,
-    Request, RequestRefusal, RulesVersion, SegmentId, TrainId, TrainReply, TrainStatus,
+    Request, RequestRefusal, SegmentId, TrainId, TrainReply, TrainStatus,
 };
 
 /// Refuses with the lowest index in `failures`, if there is one.
@@ -174,10 +174,7 @@ impl BitsetAuthority {
         let passages = record.gather_passages(&blocks, |_| true);
         let permitted = record.gather_permitted(&blocks);
         let on_sight = (detection.unknown() & permitted) | passages;
-        let permit_ceilings = match self.configuration.rules_version {
-            RulesVersion::V2 => 0,
-            RulesVersion::V3 => permitted & !(detection.clear | detection.unknown()),
-        };
+        let permit_ceilings = permitted & !(detection.clear | detection.unknown());
         let describe_block = |(index, segment): (usize, &SegmentId)| HeldBlock {
             segment: *segment,
             detection: detection.get_detection(index),

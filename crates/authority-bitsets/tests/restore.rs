@@ -18,7 +18,6 @@ fn create_overlapping_restrictions() -> (Configuration, Snapshot) {
         },
         train_count: 0,
         dispatcher_count: 1,
-        rules_version: Default::default(),
     };
     let create_record = |id| RestrictionRecord {
         id: RestrictionId(id),

@@ -3,8 +3,7 @@
 use vumara_authority::{
     BlockId, Command, CommandRefusal, CommandReply, Device, DispatcherId, MAX_NAME_BYTE_COUNT,
     MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH, MAX_REASON_BYTE_COUNT, MAX_RESTRICTION_BLOCK_COUNT,
-    Passage, Proposal, Restriction, RestrictionId, RestrictionRecord, RulesVersion, TrainId,
-    TrainStatus,
+    Passage, Proposal, Restriction, RestrictionId, RestrictionRecord, TrainId, TrainStatus,
 };
 
 use crate::replies::{
@@ -49,10 +48,7 @@ pub fn plan_command(
         return Ok(transition);
     }
     let window_ms = state.configuration.parameters.confirmation_window_ms;
-    let can_confirm = match state.configuration.rules_version {
-        RulesVersion::V2 => true,
-        RulesVersion::V3 => timestamp_ms >= state.time_ms.saturating_sub(window_ms),
-    };
+    let can_confirm = timestamp_ms >= state.time_ms.saturating_sub(window_ms);
     if !can_confirm
         || !state
             .proposals

@@ -2,8 +2,8 @@
 
 use vumara_authority::{
     BlockId, CommandReply, Detection, HeldBlock, MAX_PASSAGE_SPEED_KMH, Outcome, PAGE_LENGTH,
-    ReasonEntry, RestrictionId, RestrictionKind, RestrictionRecord, RestrictionSummary,
-    RulesVersion, TrainEntry, TrainId, TrainReply,
+    ReasonEntry, RestrictionId, RestrictionKind, RestrictionRecord, RestrictionSummary, TrainEntry,
+    TrainId, TrainReply,
 };
 
 use crate::restrictions::split_restriction;
@@ -26,10 +26,7 @@ pub fn build_train_reply(
             is_stopped: state.restrictions.is_stopped(block),
             is_on_sight: detection == Detection::Unknown && record.has_permit(block),
         };
-        if detection == Detection::Occupied
-            && state.configuration.rules_version != RulesVersion::V2
-            && record.has_permit(block)
-        {
+        if detection == Detection::Occupied && record.has_permit(block) {
             let limit_kmh = held_block.speed_limit_kmh.unwrap_or(u16::MAX);
             held_block.speed_limit_kmh = Some(limit_kmh.min(MAX_PASSAGE_SPEED_KMH));
         }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use vumara_authority::{
-    BlockId, Configuration, Layout, Passage, Release, RestrictionId, RulesVersion, SegmentId,
-    Snapshot, TrainId, TrainRecord, TrainStatus,
+    BlockId, Configuration, Layout, Passage, Release, RestrictionId, SegmentId, Snapshot, TrainId,
+    TrainRecord, TrainStatus,
 };
 
 use crate::paged_vec::PagedVec;
@@ -44,10 +44,7 @@ impl Train {
 
     /// Deletes the blocks outside `path` from the permit (rule 16).
     pub fn withdraw_permit(&mut self, configuration: &Configuration) {
-        let kept_blocks = match configuration.rules_version {
-            RulesVersion::V2 => list_blocks(&configuration.layout, &[]),
-            RulesVersion::V3 => list_blocks(&configuration.layout, &self.path),
-        };
+        let kept_blocks = list_blocks(&configuration.layout, &self.path);
         self.permit.retain(|block| kept_blocks.contains(block));
     }
 

@@ -13,7 +13,6 @@ fn create_configuration(parameters: Parameters) -> Configuration {
         parameters,
         train_count: TRAIN_COUNT,
         dispatcher_count: 2,
-        rules_version: Default::default(),
     }
 }
 

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use vumara_authority::{
     BlockId, Command, CommandRefusal as Refusal, CommandReply, Detection, Device, DispatcherId,
     MAX_NAME_BYTE_COUNT, MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH, MAX_REASON_BYTE_COUNT,
-    MAX_RESTRICTION_BLOCK_COUNT, Passage, Restriction, RestrictionId, RestrictionRecord,
-    RulesVersion, TrainId, TrainStatus,
+    MAX_RESTRICTION_BLOCK_COUNT, Passage, Restriction, RestrictionId, RestrictionRecord, TrainId,
+    TrainStatus,
 };
 
 use crate::{
@@ -193,9 +193,8 @@ impl Database {
 
     /// The union of `blocks` with the join of `permits` and `held_by` for `train`.
     fn select_next_permit(&self, train: TrainId, blocks: &[BlockId]) -> Vec<BlockId> {
-        let keeps_held_blocks = self.configuration.rules_version >= RulesVersion::V3;
         let held = (self.permits.select(train).iter())
-            .filter(|&&block| keeps_held_blocks && self.held_by.get(block) == Some(&train));
+            .filter(|&&block| self.held_by.get(block) == Some(&train));
         Vec::from_iter(BTreeSet::from_iter(held.chain(blocks).copied()))
     }
 
@@ -341,8 +340,7 @@ impl Database {
     pub fn is_confirmed(&self, sender: DispatcherId, timestamp_ms: u64, command: &Command) -> bool {
         let judged_at_ms = timestamp_ms.max(self.time_ms);
         let window_ms = self.configuration.parameters.confirmation_window_ms;
-        let is_live = timestamp_ms.saturating_add(window_ms) >= self.time_ms
-            || self.configuration.rules_version == RulesVersion::V2;
+        let is_live = timestamp_ms.saturating_add(window_ms) >= self.time_ms;
         is_live
             && (self.proposes.select_command(command).into_iter()).any(
                 |(dispatcher, expires_at_ms)| dispatcher != sender && expires_at_ms >= judged_at_ms,

@@ -2,8 +2,8 @@
 
 use vumara_authority::{
     BlockId, Detection, HeldBlock, MAX_PASSAGE_SPEED_KMH, Obstacle, Outcome, Restriction,
-    RestrictionId, RestrictionKind, RestrictionRecord, RestrictionSummary, RulesVersion, SegmentId,
-    TrainId, TrainRecord, TrainReply, TrainStatus,
+    RestrictionId, RestrictionKind, RestrictionRecord, RestrictionSummary, SegmentId, TrainId,
+    TrainRecord, TrainReply, TrainStatus,
 };
 
 use crate::{
@@ -136,12 +136,10 @@ impl Database {
         outcome: Outcome,
     ) -> TrainReply {
         let held = self.holds.select(train);
-        let has_permit_ceilings = self.configuration.rules_version >= RulesVersion::V3;
         let join_block = |&PathTuple { segment, block, .. }| {
             let detection = self.select_detection(block, judged_at_ms);
-            let has_ceiling = has_permit_ceilings
-                && detection == Detection::Occupied
-                && self.permits.contains(train, &block);
+            let has_ceiling =
+                detection == Detection::Occupied && self.permits.contains(train, &block);
             let ceiling_kmh = has_ceiling.then_some(MAX_PASSAGE_SPEED_KMH);
             HeldBlock {
                 segment,

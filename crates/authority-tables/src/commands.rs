@@ -4,7 +4,7 @@ use vumara_authority::{
     BlockId, Command, CommandRefusal, CommandReply, Detection, Device, DispatcherId,
     MAX_NAME_BYTE_COUNT, MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH, MAX_REASON_BYTE_COUNT,
     MAX_RESTRICTION_BLOCK_COUNT, Passage, Proposal, Restriction, RestrictionId, RestrictionRecord,
-    RulesVersion, TrainId, TrainStatus,
+    TrainId, TrainStatus,
 };
 
 use crate::Tables;
@@ -28,8 +28,7 @@ impl Tables {
         if self.check_command(sender, command)? == Quorum::TwoDispatchers {
             let latest_ms = timestamp_ms.max(self.batch_time_ms);
             let age_ms = self.batch_time_ms.saturating_sub(timestamp_ms);
-            let is_expired = self.configuration.rules_version != RulesVersion::V2
-                && age_ms > self.configuration.parameters.confirmation_window_ms;
+            let is_expired = age_ms > self.configuration.parameters.confirmation_window_ms;
             if is_expired
                 || !self
                     .proposals
@@ -264,13 +263,11 @@ impl Tables {
     /// Returns `blocks` and the permitted blocks that `train` holds, in ascending order.
     fn build_permit(&self, train: TrainId, blocks: &[BlockId]) -> Vec<BlockId> {
         let mut permit = blocks.to_vec();
-        if self.configuration.rules_version != RulesVersion::V2 {
-            for &block in self.trains.get_permit(train) {
-                if self.trains.is_in_path(train, block)
-                    && let Err(index) = permit.binary_search(&block)
-                {
-                    permit.insert(index, block);
-                }
+        for &block in self.trains.get_permit(train) {
+            if self.trains.is_in_path(train, block)
+                && let Err(index) = permit.binary_search(&block)
+            {
+                permit.insert(index, block);
             }
         }
         permit

@@ -2,8 +2,8 @@
 
 use vumara_authority::{
     AuthorityEnd, BlockId, Detection, HeldBlock, Layout, MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH,
-    Obstacle, Outcome, Passage, Request, RequestRefusal, RulesVersion, SegmentId, TrainId,
-    TrainReply, TrainStatus,
+    Obstacle, Outcome, Passage, Request, RequestRefusal, SegmentId, TrainId, TrainReply,
+    TrainStatus,
 };
 
 use crate::Tables;
@@ -203,10 +203,7 @@ impl Tables {
                 is_on_sight: detection == Detection::Unknown
                     && self.trains.is_in_permit(train, block),
             };
-            if detection == Detection::Occupied
-                && self.trains.is_in_permit(train, block)
-                && self.configuration.rules_version != RulesVersion::V2
-            {
+            if detection == Detection::Occupied && self.trains.is_in_permit(train, block) {
                 let limit_kmh = effect.speed_limit_kmh.unwrap_or(u16::MAX);
                 held_block.speed_limit_kmh = Some(limit_kmh.min(MAX_PASSAGE_SPEED_KMH));
             }

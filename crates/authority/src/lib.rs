@@ -48,17 +48,6 @@ pub const MAX_NAME_BYTE_COUNT: usize = 32;
 /// The most UTF-8 bytes in a restriction's reason.
 pub const MAX_REASON_BYTE_COUNT: usize = 200;
 
-/// The rules that execute a batch. A stored batch must replay to the answers that were signed for
-/// it, so the rules of every released version stay.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum RulesVersion {
-    /// For all batches before a cluster's first one of version 3.
-    V2,
-    /// For that batch and all later ones.
-    #[default]
-    V3,
-}
-
 /// Everything that is fixed for the life of a cluster.
 #[derive(Clone)]
 pub struct Configuration {
@@ -70,8 +59,6 @@ pub struct Configuration {
     pub train_count: u32,
     /// Dispatcher identifiers are `0..dispatcher_count`.
     pub dispatcher_count: u32,
-    /// Execution overrides it with the version that the replicated state has reached.
-    pub rules_version: RulesVersion,
 }
 
 impl Configuration {

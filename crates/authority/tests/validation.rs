@@ -15,7 +15,6 @@ fn build_configuration() -> Configuration {
         },
         train_count: 2,
         dispatcher_count: 2,
-        rules_version: Default::default(),
     }
 }
 

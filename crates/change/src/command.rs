@@ -3,7 +3,7 @@
 use crate::{Change, Link, SignedLink, TrackState};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
-use vumara_authority::{BlockId, Encoding, RestrictionId, RulesVersion, TrainId};
+use vumara_authority::{BlockId, Encoding, RestrictionId, TrainId};
 use vumara_protocol::{AnswerCertificate, DeviceId, MAX_COMMAND_BYTES};
 
 /// The bytes of an encoded change in one command or reply.
@@ -47,14 +47,6 @@ pub enum ClusterCommand {
 }
 
 impl ClusterCommand {
-    /// Returns the first rules that execute this command. Earlier ones ignore it, also in a replay.
-    pub fn get_first_version(&self) -> RulesVersion {
-        match self {
-            Self::ReadAppliedChange { .. } | Self::CheckClosure { .. } => RulesVersion::V3,
-            _ => RulesVersion::V2,
-        }
-    }
-
     /// Returns the commands that propose `change`, in order.
     pub fn split_change(change: &Change) -> Vec<Self> {
         let bytes = change.encode();

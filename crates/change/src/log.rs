@@ -8,9 +8,7 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use vumara_authority::{
-    BlockId, Configuration, DispatcherId, Encoding, Parameters, RulesVersion, Snapshot,
-};
+use vumara_authority::{BlockId, Configuration, DispatcherId, Encoding, Parameters, Snapshot};
 use vumara_layout::{Layout, Replacement};
 use vumara_protocol::{
     AnswerCertificate, BatchId, Cluster, KEY_ACTIVATION_TICKS, LayoutTag, get_layout_tag,
@@ -78,7 +76,6 @@ impl ChangeLog {
             parameters: amendment.parameters,
             train_count,
             dispatcher_count,
-            rules_version: Default::default(),
         })
     }
 
@@ -138,6 +135,21 @@ impl ChangeLog {
         });
     }
 
+    /// Appends a change that the rules of an earlier release have applied.
+    pub fn append_converted(
+        &mut self,
+        change: &Change,
+        link: Link,
+        signed_link: Option<SignedLink>,
+    ) {
+        let bytes = Arc::new(change.encode());
+        self.changes.push(AppliedChange {
+            link,
+            signed_link,
+            bytes,
+        });
+    }
+
     /// Verifies the links from `initial` on.
     pub fn verify_chain(&self, initial: &Arc<Cluster>) -> Result<Chain, String> {
         let mut chain = Chain::new(initial.clone());
@@ -164,8 +176,6 @@ pub struct CommandContext {
     pub dispatcher: DispatcherId,
     /// The command's timestamp, on the scale of `time_ms`.
     pub timestamp_ms: u64,
-    /// The rules that execute `batch`.
-    pub rules_version: RulesVersion,
 }
 
 /// A confirmed and validated change, which the caller applies or refuses as a whole.
@@ -264,7 +274,7 @@ impl Configurations {
     ) -> Result<Transition, Box<ClusterReply>> {
         let refuse = |refusal| Box::new(ClusterReply::Refused(refusal));
         let is_whole = (offset, part.len()) == (0, byte_count as usize);
-        let window_ms = match is_whole && context.rules_version >= RulesVersion::V3 {
+        let window_ms = match is_whole {
             true => window_ms + self.compute_window_extension_ms(part),
             false => window_ms,
         };
@@ -274,19 +284,16 @@ impl Configurations {
             return Err(ClusterReply::PartStored.into());
         }
         let bytes = proposal.bytes.clone();
-        let change = self
-            .decode_change(&bytes, context.rules_version)
-            .map_err(|refusal| {
-                self.withdraw_proposal(context.dispatcher);
-                refuse(refusal)
-            })?;
+        let change = self.decode_change(&bytes).map_err(|refusal| {
+            self.withdraw_proposal(context.dispatcher);
+            refuse(refusal)
+        })?;
         let is_confirmation = self.log.proposals.iter().any(|(&dispatcher, other)| {
             dispatcher != context.dispatcher
                 && other.expires_at_ms >= context.timestamp_ms.max(context.time_ms)
                 && (other.byte_count, &other.bytes) == (byte_count, &bytes)
         });
-        let is_expired = context.rules_version >= RulesVersion::V3
-            && context.timestamp_ms.saturating_add(window_ms) < context.time_ms;
+        let is_expired = context.timestamp_ms.saturating_add(window_ms) < context.time_ms;
         if is_expired || !is_confirmation {
             return Err(ClusterReply::AwaitingConfirmation.into());
         }
@@ -339,11 +346,7 @@ impl Configurations {
         }))
     }
 
-    fn decode_change(
-        &self,
-        bytes: &[u8],
-        rules_version: RulesVersion,
-    ) -> Result<Change, ChangeRefusal> {
+    fn decode_change(&self, bytes: &[u8]) -> Result<Change, ChangeRefusal> {
         let change = Change::decode(bytes).or(Err(ChangeRefusal::Malformed))?;
         let (amendment, cluster, number) =
             (&change.amendment, self.chain.current(), self.chain.number());
@@ -354,8 +357,7 @@ impl Configurations {
         } else if self.chain.published_number() != number {
             Err(ChangeRefusal::Unpublished { number })
         } else if cluster.roster.grow_to(amendment.device_counts).is_none()
-            || (rules_version >= RulesVersion::V3
-                && amendment.adds_too_many_devices(cluster.roster.counts()))
+            || amendment.adds_too_many_devices(cluster.roster.counts())
         {
             Err(ChangeRefusal::InvalidRoster)
         } else {

@@ -4,8 +4,8 @@ use crate::restrictions::transform_restrictions;
 use crate::{Change, ChangeRefusal, Link};
 use std::sync::Arc;
 use vumara_authority::{
-    BlockId, BlockRecord, Configuration, Parameters, Passage, Release, Restriction, RulesVersion,
-    Snapshot, TrainId,
+    BlockId, BlockRecord, Configuration, Parameters, Passage, Release, Restriction, Snapshot,
+    TrainId,
 };
 use vumara_layout::Replacement;
 
@@ -45,7 +45,6 @@ pub fn derive_configuration<'a>(
         parameters,
         train_count,
         dispatcher_count,
-        rules_version: Default::default(),
     })
 }
 
@@ -59,10 +58,8 @@ pub(crate) fn transform_snapshot(
 ) -> Result<(Snapshot, Vec<Replacement>), ChangeRefusal> {
     check_retired_blocks(&snapshot, change, current)?;
     (snapshot.passages).retain(|passage| !change.layout.retired_blocks.contains(&passage.block));
-    if current.rules_version >= RulesVersion::V3 {
-        for record in &mut snapshot.trains {
-            (record.permit).retain(|block| !change.layout.retired_blocks.contains(block));
-        }
+    for record in &mut snapshot.trains {
+        (record.permit).retain(|block| !change.layout.retired_blocks.contains(block));
     }
     let held_blocks = (snapshot.trains.iter().flat_map(|record| &record.path))
         .map(|&segment| current.layout.segment_block(segment))
@@ -72,7 +69,6 @@ pub(crate) fn transform_snapshot(
         &mut snapshot.restrictions,
         (&current.layout, &change.layout),
         held_blocks.chain(handovers.map(|passage| passage.block)),
-        current.rules_version,
     )?;
     convert_report_ages(&mut snapshot, &current.parameters, &next.parameters);
     (snapshot.blocks).resize(next.layout.block_count() as usize, BlockRecord::Silent);
@@ -158,7 +154,6 @@ mod tests {
             },
             train_count: 0,
             dispatcher_count: 0,
-            rules_version: Default::default(),
         };
         let convert = |report_max_age_ms| {
             let mut snapshot = Snapshot::genesis(&current);

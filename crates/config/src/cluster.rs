@@ -260,7 +260,6 @@ impl ClusterConfig {
             parameters: self.parameters,
             train_count: self.roster.train_count,
             dispatcher_count: self.roster.dispatcher_count,
-            rules_version: Default::default(),
         }
     }
 

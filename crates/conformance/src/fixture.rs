@@ -41,7 +41,6 @@ impl Subject {
             parameters,
             train_count,
             dispatcher_count: 3,
-            rules_version: Default::default(),
         };
         let genesis = Snapshot::genesis(&configuration);
         Fixture {

@@ -7,8 +7,8 @@ use vumara_protocol::{BatchId, DecodeError};
 /// A failure after which the state must be restored from a snapshot.
 #[derive(Debug, thiserror::Error)]
 pub enum ExecutionError {
-    /// A batch of version 1 follows a state of version 2.
-    #[error("the batch at height={0} has version 1, but the state has version 2")]
+    /// A batch of version 1 follows one of a later version.
+    #[error("the batch at height={0} has version 1, but the state has a later one")]
     OutdatedBatch(u64),
     /// The implementation panicked.
     #[error("the implementation panicked: {0}")]

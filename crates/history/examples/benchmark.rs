@@ -96,7 +96,6 @@ fn record_history(
         parameters: header.parameters,
         train_count,
         dispatcher_count: 2,
-        rules_version: Default::default(),
     };
     let genesis = create_genesis(&configuration);
     let verifier =

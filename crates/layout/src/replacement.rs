@@ -278,12 +278,6 @@ impl ChangeGroups {
     pub fn list_replacements(&self, budget: &ComparisonBudget) -> Vec<Replacement> {
         pair_groups(&self.0, budget)
     }
-
-    /// Like [`Self::list_replacements`], but only by shared boundaries and names. Stored batches of
-    /// earlier rules replay with it.
-    pub fn list_connected_replacements(&self) -> Vec<Replacement> {
-        self.0.iter().filter_map(Group::to_replacement).collect()
-    }
 }
 
 impl Layout {

@@ -48,6 +48,7 @@ pub(super) fn execute_chain(
         for batch in &chain.batches {
             state.execute_batch(batch)?;
         }
+        state.upgrade_state()?;
         (state.begin_checkpoint()?.run()).with_context(|| format!("{:?}", state.get_failure()))
     };
     let (mut checkpoints, mut outcomes) = (Vec::new(), Vec::new());

@@ -128,7 +128,7 @@ mod tests {
 
     #[test]
     fn a_snapshot_of_any_state_version_is_saved_as_that_release_saved_it() {
-        for version in 1..=vumara_storage::FORMAT_VERSION {
+        for version in 1..vumara_storage::FORMAT_VERSION {
             let fixture = Path::new(env!("CARGO_MANIFEST_DIR"))
                 .join(format!("../cli/tests/fixtures/format-{version}"));
             let config = ClusterConfig::load(&fixture).unwrap();
@@ -171,9 +171,9 @@ mod tests {
             let directory = DataDirectory::open(Arc::new(OsFileSystem), path.path(), identity);
             save_snapshot(&directory.unwrap().get_snapshot_store(), &image).unwrap();
             let bytes = fs::read(path.path().join(format!("snapshot-{:020}", 0))).unwrap();
-            // A genesis is of version 2. The file's trailer starts with the magic and the version.
+            //  The file's trailer starts with the magic and the version.
             let trailer = &bytes[image.bytes.len() + BATCH_ID_BYTES..];
-            assert_eq!(trailer[..8], *b"VMRA\x02\0\0\0");
+            assert_eq!(trailer[..8], *b"VMRA\x04\0\0\0");
         }
     }
 }

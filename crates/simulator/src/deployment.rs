@@ -81,7 +81,6 @@ impl Deployment {
             },
             train_count: TRAIN_COUNT,
             dispatcher_count: DISPATCHER_COUNT,
-            rules_version: Default::default(),
         };
         let genesis = Arc::new(create_genesis(&configuration));
         let cost_ns = Arc::<AtomicU64>::default();

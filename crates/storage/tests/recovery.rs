@@ -237,7 +237,7 @@ fn assert_version_is_kept(old_version: u8) {
         *copy.0.lock() = disk.0.lock().clone();
         assert_eq!(open_intact_log(&copy).unwrap().1.last().unwrap().tick, tick);
     }
-    assert_eq!(read_version(), 3);
+    assert_eq!(read_version(), 4);
 }
 
 #[test]

@@ -40,7 +40,6 @@ impl Fixture {
             parameters,
             train_count: TRAIN_COUNT,
             dispatcher_count: DISPATCHER_COUNT,
-            rules_version: Default::default(),
         };
         let authority = restore(&configuration, &Snapshot::genesis(&configuration));
         Self {

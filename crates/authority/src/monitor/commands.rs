@@ -5,7 +5,7 @@ use std::collections::hash_map::Entry;
 use super::{NO_HOLDER, SafetyMonitor, Violation};
 use crate::{
     BlockId, Command, CommandReply, DispatcherId, MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH, Passage,
-    Restriction, RestrictionId, RulesVersion, TrainId, TrainStatus,
+    Restriction, RestrictionId, TrainId, TrainStatus,
 };
 
 impl SafetyMonitor {
@@ -103,14 +103,13 @@ impl SafetyMonitor {
     }
 
     fn withdraw_permit(&mut self, train: TrainId) -> Option<()> {
-        let keeps_held_blocks = self.configuration.rules_version >= RulesVersion::V3;
         let is_held = |block: &BlockId| {
             self.blocks
                 .get(block.index())
                 .is_some_and(|it| it.holder == train.0)
         };
         let permit = &mut self.trains.get_mut(train.0 as usize)?.permit;
-        permit.retain(|block| keeps_held_blocks && is_held(block));
+        permit.retain(is_held);
         Some(())
     }
 

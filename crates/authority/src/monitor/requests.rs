@@ -4,8 +4,8 @@ use std::hint::black_box;
 
 use super::{NO_HOLDER, SafetyMonitor, Violation};
 use crate::{
-    BlockId, Detection, HeldBlock, MAX_PASSAGE_SPEED_KMH, Outcome, Request, RulesVersion,
-    SegmentId, TrainId, TrainReply, TrainStatus,
+    BlockId, Detection, HeldBlock, MAX_PASSAGE_SPEED_KMH, Outcome, Request, SegmentId, TrainId,
+    TrainReply, TrainStatus,
 };
 
 /// The holder, during one request, of the train's blocks that the reply has not listed yet.
@@ -85,9 +85,8 @@ impl SafetyMonitor {
             if (held.detection, held.is_on_sight) != (detection, is_on_sight) {
                 return Err(Violation::WrongDetection { train, block });
             }
-            let has_permit_ceiling = detection == Detection::Occupied
-                && self.configuration.rules_version != RulesVersion::V2
-                && record.permit.contains(&block);
+            let has_permit_ceiling =
+                detection == Detection::Occupied && record.permit.contains(&block);
             if let Some(ceiling_kmh) =
                 ceiling_kmh.or(has_permit_ceiling.then_some(MAX_PASSAGE_SPEED_KMH))
                 && held.speed_limit_kmh.is_none_or(|limit| limit > ceiling_kmh)

@@ -7,8 +7,7 @@ mod tests;
 use crate::ChangeRefusal;
 use std::collections::BTreeSet;
 use vumara_authority::{
-    BlockId, MAX_RESTRICTION_BLOCK_COUNT, MAX_STORED_RESTRICTION_BLOCK_COUNT, Restriction,
-    RestrictionRecord, RulesVersion,
+    BlockId, MAX_STORED_RESTRICTION_BLOCK_COUNT, Restriction, RestrictionRecord,
 };
 use vumara_layout::{
     ChangeGroups, ComparisonBudget, Layout, LayoutChange, MAX_CHANGE_COMPARISON_COUNT, Replacement,
@@ -100,63 +99,39 @@ pub(crate) fn transform_restrictions(
     records: &mut [RestrictionRecord],
     (layout, change): (&Layout, &LayoutChange),
     held_blocks: impl IntoIterator<Item = BlockId>,
-    rules_version: RulesVersion,
 ) -> Result<Vec<Replacement>, ChangeRefusal> {
-    let is_checked = rules_version != RulesVersion::V2;
-    let max_block_count = match is_checked {
-        true => MAX_STORED_RESTRICTION_BLOCK_COUNT,
-        false => MAX_RESTRICTION_BLOCK_COUNT,
-    };
-    let budget = match is_checked {
-        true => ComparisonBudget::new(MAX_CHANGE_COMPARISON_COUNT),
-        false => ComparisonBudget::unlimited(),
-    };
+    let budget = ComparisonBudget::new(MAX_CHANGE_COMPARISON_COUNT);
     let groups = ChangeGroups::new(layout, change, &budget);
     let protected_blocks = (records.iter_mut().filter_map(get_blocks))
         .flat_map(|blocks| blocks.iter().copied())
         .chain(held_blocks);
     // The copy would have neither the restrictions nor the holders of the track. On restricted or
     // held track, a line that joins others counts too: a layout cannot tell which one is the original.
-    if is_checked
-        && let Some(block) = (layout.find_duplicated_block(change, &groups))
-            .or_else(|| layout.find_overlaid_block(change, protected_blocks, &budget))
+    if let Some(block) = (layout.find_duplicated_block(change, &groups))
+        .or_else(|| layout.find_overlaid_block(change, protected_blocks, &budget))
     {
         return Err(ChangeRefusal::DuplicateTrack { block });
     }
-    let replacements = if is_checked {
-        groups.list_replacements(&budget)
-    } else {
-        let mut replacements = groups.list_connected_replacements();
-        (replacements.iter_mut()).for_each(|replacement| replacement.is_complete = false);
-        replacements
-    };
+    let replacements = groups.list_replacements(&budget);
     if budget.is_exceeded() {
         return Err(ChangeRefusal::TooManyOverlappingLinks);
     }
-    let mut remaining_count = match is_checked {
-        true => MAX_INHERITED_BLOCK_COUNT,
-        false => usize::MAX,
-    };
+    let mut remaining_count = MAX_INHERITED_BLOCK_COUNT;
     let index = ReplacementIndex::new(&replacements);
     for record in records {
         let id = record.id;
         let Some(blocks) = get_blocks(record) else {
             continue;
         };
-        if is_checked
-            && !change.added_blocks.is_empty()
+        if !change.added_blocks.is_empty()
             && let Some(&block) = blocks.iter().find(|&&block| layout.is_retired(block))
         {
             return Err(ChangeRefusal::RemovedTrackRestricted { id, block });
         }
         replace_blocks(blocks, &index, &mut remaining_count)?;
-        if blocks.len() > max_block_count {
+        if blocks.len() > MAX_STORED_RESTRICTION_BLOCK_COUNT {
             return Err(ChangeRefusal::RestrictionTooLarge { id });
         }
     }
-    Ok(if is_checked {
-        replacements
-    } else {
-        groups.list_replacements(&budget)
-    })
+    Ok(replacements)
 }

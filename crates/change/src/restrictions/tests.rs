@@ -4,7 +4,7 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use std::collections::BTreeMap;
 use std::ops::Range;
-use vumara_authority::{DispatcherId, RestrictionId};
+use vumara_authority::{DispatcherId, MAX_RESTRICTION_BLOCK_COUNT, RestrictionId};
 use vumara_layout::{
     BlockDefinition, LayoutBuilder, LayoutMapping, Point, list_removed_blocks, list_successors,
 };
@@ -42,7 +42,6 @@ struct Network {
     layout: Layout,
     record: RestrictionRecord,
     held_block: Option<BlockId>,
-    rules_version: RulesVersion,
 }
 
 impl Network {
@@ -60,19 +59,13 @@ impl Network {
                 restriction: Restriction::StopBlocks { blocks },
             },
             held_block: None,
-            rules_version: RulesVersion::V3,
         }
     }
 
     fn change_layout(&mut self, target: &Layout) -> Result<(), ChangeRefusal> {
         let change = self.layout.compute_change(target);
         let mut records = [self.record.clone()];
-        transform_restrictions(
-            &mut records,
-            (&self.layout, &change),
-            self.held_block,
-            self.rules_version,
-        )?;
+        transform_restrictions(&mut records, (&self.layout, &change), self.held_block)?;
         [self.record] = records;
         self.layout = self.layout.apply_changes([&change]).unwrap();
         Ok(())
@@ -97,11 +90,6 @@ fn a_renamed_line_keeps_its_restrictions() {
     let mut network = Network::new(&track, "B1");
     network.change_track(&renamed).unwrap();
     assert_eq!(network.list_stopped_names(), ["#retired-1", "C1", "C2"]);
-
-    let mut network = Network::new(&track, "B1");
-    network.rules_version = RulesVersion::V2;
-    network.change_track(&renamed).unwrap();
-    assert_eq!(network.list_stopped_names(), ["#retired-1"]);
 }
 
 #[test]
@@ -122,17 +110,11 @@ fn a_change_that_moves_too_many_overlapping_links_is_refused() {
         builder.build().unwrap()
     };
     // The checks compare 3 x `block_count`^2 pairs.
-    for (block_count, rules_version, expected) in [
-        (800, RulesVersion::V3, Ok(())),
-        (
-            900,
-            RulesVersion::V3,
-            Err(ChangeRefusal::TooManyOverlappingLinks),
-        ),
-        (1_100, RulesVersion::V2, Ok(())),
+    for (block_count, expected) in [
+        (800, Ok(())),
+        (900, Err(ChangeRefusal::TooManyOverlappingLinks)),
     ] {
         let mut network = Network::from_layout(create_overlapping_layout(block_count, 100.0), "B0");
-        network.rules_version = rules_version;
         let target = create_overlapping_layout(block_count, 101.0);
         assert_eq!(network.change_layout(&target), expected);
     }
@@ -159,7 +141,6 @@ fn change_restricted_layout(
     [layout, target]: &[Layout; 2],
     blocks: &[BlockId],
     restriction_count: u32,
-    rules_version: RulesVersion,
 ) -> Result<(), ChangeRefusal> {
     let mut records = Vec::from_iter((0..restriction_count).map(|index| RestrictionRecord {
         id: RestrictionId(index),
@@ -169,7 +150,7 @@ fn change_restricted_layout(
         },
     }));
     let change = layout.compute_change(target);
-    transform_restrictions(&mut records, (layout, &change), None, rules_version).map(drop)
+    transform_restrictions(&mut records, (layout, &change), None).map(drop)
 }
 
 #[test]
@@ -189,7 +170,7 @@ fn a_change_that_reroutes_too_many_pairs_for_its_restrictions_is_refused() {
         (20, Ok(())),
         (200, Err(ChangeRefusal::TooManyInheritedBlocks)),
     ] {
-        let result = change_restricted_layout(&layouts, &blocks, count, RulesVersion::V3);
+        let result = change_restricted_layout(&layouts, &blocks, count);
         assert_eq!(result, expected, "restriction_count={count}");
     }
 }
@@ -205,12 +186,9 @@ fn a_change_that_extends_too_many_restrictions_is_refused() {
     let layouts = create_split_line(4_097);
     let refusal = Err(ChangeRefusal::TooManyInheritedBlocks);
     for (count, expected) in [(256, Ok(())), (257, refusal)] {
-        let result = change_restricted_layout(&layouts, &[BlockId(0)], count, RulesVersion::V3);
+        let result = change_restricted_layout(&layouts, &[BlockId(0)], count);
         assert_eq!(result, expected, "restriction_count={count}");
     }
-    let layouts = create_split_line(4_000);
-    let result = change_restricted_layout(&layouts, &[BlockId(0)], 300, RulesVersion::V2);
-    assert_eq!(result, Ok(()));
 }
 
 #[test]
@@ -227,7 +205,7 @@ fn a_change_that_replaces_too_many_blocks_of_large_restrictions_is_refused() {
         let layouts = [create_line("A", 1), create_line("B", section_count)];
         let blocks = Vec::from_iter(layouts[0].blocks());
         for (count, expected) in [(max_count, &Ok(())), (max_count + 1, &refusal)] {
-            let result = change_restricted_layout(&layouts, &blocks, count, RulesVersion::V3);
+            let result = change_restricted_layout(&layouts, &blocks, count);
             assert_eq!(&result, expected, "restriction_count={count}");
         }
     }
@@ -239,8 +217,7 @@ fn a_restriction_is_compared_only_with_its_own_retired_blocks() {
     let (sender, receiver) = std::sync::mpsc::channel();
     std::thread::spawn(move || {
         let [joined, split] = create_split_line(10_000);
-        let result =
-            change_restricted_layout(&[split, joined], &[BlockId(0)], 2_000_000, RulesVersion::V3);
+        let result = change_restricted_layout(&[split, joined], &[BlockId(0)], 2_000_000);
         sender.send(result)
     });
     let timeout = std::time::Duration::from_secs(60);
@@ -265,7 +242,7 @@ fn a_change_whose_searches_visit_too_many_branches_is_refused() {
         }))
     };
     let layouts = [true, false].map(create_links);
-    let result = change_restricted_layout(&layouts, &[], 0, RulesVersion::V3);
+    let result = change_restricted_layout(&layouts, &[], 0);
     assert_eq!(result, Err(ChangeRefusal::TooManyOverlappingLinks));
 }
 
@@ -447,7 +424,7 @@ fn a_restriction_is_compared_only_with_its_own_replacements() {
     }));
     let (sender, receiver) = std::sync::mpsc::channel();
     std::thread::spawn(move || {
-        transform_restrictions(&mut records, (&layout, &change), None, RulesVersion::V3).unwrap();
+        transform_restrictions(&mut records, (&layout, &change), None).unwrap();
         sender.send(records.swap_remove(2).restriction)
     });
     let blocks = vec![BlockId(60_001)];
@@ -502,12 +479,6 @@ fn a_line_cannot_be_added_under_new_names_before_it_is_removed() {
     let refusal = ChangeRefusal::DuplicateTrack { block: BlockId(1) };
     assert_eq!(network.change_layout(&add_line(0.0)), Err(refusal));
     assert_eq!(network.change_layout(&add_line(4.0)), Ok(()));
-
-    let mut network = Network::new(&track, "B");
-    network.rules_version = RulesVersion::V2;
-    network.change_layout(&add_line(0.0)).unwrap();
-    network.change_track(&[("C", 0..2)]).unwrap();
-    assert_eq!(network.list_stopped_names(), ["#retired-1"]);
 }
 
 #[test]
@@ -523,15 +494,10 @@ fn a_restriction_grows_to_its_stored_limit() {
     let refusal = Err(ChangeRefusal::RestrictionTooLarge {
         id: RestrictionId(1),
     });
-    for (rules_version, split_count, expected) in [
-        (RulesVersion::V3, 896, Ok(())),
-        (RulesVersion::V3, 897, refusal),
-        (RulesVersion::V2, 1, refusal),
-    ] {
+    for (split_count, expected) in [(896, Ok(())), (897, refusal)] {
         let mut network = Network::new(&create_line(0), "B0");
         let blocks = network.layout.blocks().collect();
         network.record.restriction = Restriction::StopBlocks { blocks };
-        network.rules_version = rules_version;
         let target = create_layout(&create_line(split_count), 0.0);
         assert_eq!(network.change_layout(&target), expected);
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rand::seq::SliceRandom;
-use vumara_authority::{Configuration, Layout, Parameters, RulesVersion};
+use vumara_authority::{Configuration, Layout, Parameters};
 
 use super::Generator;
 
@@ -48,7 +48,6 @@ impl Generator {
                 &[1, 2, 3, 3, 5, 5, 9, 70]
             }),
             dispatcher_count: self.choose(&[1, 2, 3, 3, 4]),
-            rules_version: self.choose(&[RulesVersion::V2, RulesVersion::V3, RulesVersion::V3]),
         }
     }
 

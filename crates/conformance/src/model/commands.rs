@@ -3,8 +3,8 @@
 use vumara_authority::{
     BlockId, Command, CommandRefusal as Refusal, CommandReply, Detection, Device, DispatcherId,
     MAX_PATH_LENGTH, MAX_REASON_BYTE_COUNT, MAX_RESTRICTION_BLOCK_COUNT, Passage, Proposal,
-    Restriction, RestrictionId, RestrictionKind, RestrictionRecord, RestrictionSummary,
-    RulesVersion, TrainId, TrainRecord, TrainStatus,
+    Restriction, RestrictionId, RestrictionKind, RestrictionRecord, RestrictionSummary, TrainId,
+    TrainRecord, TrainStatus,
 };
 
 use super::texts::check_text;
@@ -26,8 +26,7 @@ impl Model {
                     && proposal.expires_at_ms >= judged_at_ms
             });
             let window_ms = self.configuration.parameters.confirmation_window_ms;
-            let is_delayed = self.configuration.rules_version == RulesVersion::V3
-                && timestamp_ms.saturating_add(window_ms) < self.state.batch_time_ms;
+            let is_delayed = timestamp_ms.saturating_add(window_ms) < self.state.batch_time_ms;
             if is_delayed || !is_confirmed {
                 return self.store_proposal(sender, timestamp_ms, command);
             }
@@ -363,9 +362,7 @@ impl Model {
     /// The permit of `train` after it is withdrawn and `blocks` are added.
     fn compute_permit(&self, train: TrainId, blocks: &[BlockId]) -> Vec<BlockId> {
         let is_kept = |block: &BlockId| {
-            self.configuration.rules_version == RulesVersion::V3
-                && self.get_train(train).permit.contains(block)
-                && self.is_in_path(train, *block)
+            self.get_train(train).permit.contains(block) && self.is_in_path(train, *block)
         };
         (self.configuration.layout.blocks())
             .filter(|block| is_kept(block) || blocks.contains(block))

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use vumara_authority::{
     AuthorityEnd, BlockId, BlockRecord, Detection, HeldBlock, MAX_PASSAGE_SPEED_KMH,
-    MAX_PATH_LENGTH, Obstacle, Outcome, Request, RequestRefusal as Refusal, Restriction,
-    RulesVersion, SegmentId, TrainId, TrainReply, TrainStatus,
+    MAX_PATH_LENGTH, Obstacle, Outcome, Request, RequestRefusal as Refusal, Restriction, SegmentId,
+    TrainId, TrainReply, TrainStatus,
 };
 
 use super::{Model, refuse_if};
@@ -172,9 +172,7 @@ impl Model {
                 .find_passage(train, block)
                 .map(|passage| passage.speed_kmh);
             let is_permitted = record.permit.contains(&block);
-            let has_permit_ceiling = is_permitted
-                && detection == Detection::Occupied
-                && self.configuration.rules_version == RulesVersion::V3;
+            let has_permit_ceiling = is_permitted && detection == Detection::Occupied;
             HeldBlock {
                 segment,
                 detection,

@@ -3,7 +3,7 @@
 use vumara_authority::SensorState::{Clear, Disturbed, Occupied};
 use vumara_authority::{
     CommandRefusal as Refusal, CommandReply, Detection, Device, DispatcherId, RequestRefusal,
-    RulesVersion, TrainRecord, TrainStatus,
+    TrainRecord, TrainStatus,
 };
 
 use super::*;
@@ -126,7 +126,6 @@ pub fn permit_is_good_for_one_passage(subject: Subject) {
 }
 
 /// Rules 9 and 16: a held block of a permit stays on sight, or has a ceiling while it is `Occupied`.
-/// Under the rules of version 2, each of these triggers allowed line speed.
 pub fn held_block_stays_on_sight_until_its_release(subject: Subject) {
     let triggers: [fn(&mut Fixture); 4] = [
         |fixture| fixture.confirm_command(&permit_on_sight(0, [2])),
@@ -137,25 +136,20 @@ pub fn held_block_stays_on_sight_until_its_release(subject: Subject) {
             fixture.confirm_command(&REINSTATE_TRAIN);
         },
     ];
-    for rules_version in [RulesVersion::V2, RulesVersion::V3] {
-        for trigger in triggers {
-            let mut fixture = subject.start_line();
-            fixture.configuration.rules_version = rules_version;
-            fixture.restart();
-            fixture.report(1..3, Disturbed);
-            fixture.confirm_command(&permit_on_sight(0, [1]));
-            fixture.expect_grant(0, &[0, 2]);
-            trigger(&mut fixture);
-            let held = fixture.expect_grant(0, &[0, 2]).authority[1];
-            let expected = match (rules_version, held.detection) {
-                (RulesVersion::V2, _) => (false, None),
-                (RulesVersion::V3, Detection::Occupied) => (false, Some(40)),
-                (RulesVersion::V3, _) => (true, None),
-            };
-            assert_eq!((held.is_on_sight, held.speed_limit_kmh), expected);
-            fixture.expect_grant(0, &[0]);
-            assert!(!get_permit(&fixture).contains(&1));
-        }
+    for trigger in triggers {
+        let mut fixture = subject.start_line();
+        fixture.report(1..3, Disturbed);
+        fixture.confirm_command(&permit_on_sight(0, [1]));
+        fixture.expect_grant(0, &[0, 2]);
+        trigger(&mut fixture);
+        let held = fixture.expect_grant(0, &[0, 2]).authority[1];
+        let expected = match held.detection {
+            Detection::Occupied => (false, Some(40)),
+            _ => (true, None),
+        };
+        assert_eq!((held.is_on_sight, held.speed_limit_kmh), expected);
+        fixture.expect_grant(0, &[0]);
+        assert!(!get_permit(&fixture).contains(&1));
     }
 }
 
@@ -179,16 +173,10 @@ pub fn permit_limit_includes_held_blocks(subject: Subject) {
     assert_eq!(get_permit(&fixture), [0; 0]);
 }
 
-/// Rule 19: a command that is older than the window confirms nothing, except in version 2.
+/// Rule 19: a command that is older than the window confirms nothing.
 pub fn delayed_command_confirms_no_newer_proposal(subject: Subject) {
-    for (rules_version, age_ms, is_applied) in [
-        (RulesVersion::V3, 60_000, true),
-        (RulesVersion::V3, 60_001, false),
-        (RulesVersion::V2, 60_001, true),
-    ] {
+    for (age_ms, is_applied) in [(60_000, true), (60_001, false)] {
         let mut fixture = subject.start_line();
-        fixture.configuration.rules_version = rules_version;
-        fixture.restart();
         fixture.expect_proposal(0, &BEGIN_REMOVAL);
         let reply = fixture.send_command_at(1, START_MS - age_ms, &BEGIN_REMOVAL);
         assert_eq!(

@@ -8,12 +8,12 @@ use super::reuse::ReusedIdentifiers;
 use super::session::{Session, is_state_change};
 use super::table::{DeviceTable, TableWriter};
 use super::takeover::WithheldBlocks;
-use super::{LastAnswers, StateMachine};
+use super::{CurrentState, LastAnswers};
 use crate::ExecutionError;
 use std::sync::Arc;
 use vumara_authority::{
     Authority, BlockId, Command, CommandReply, Detection, Device, DispatcherId, Encoding, Report,
-    Request, RulesVersion, SafetyMonitor, SensorState, TrainId,
+    Request, SafetyMonitor, SensorState, TrainId,
 };
 use vumara_change::{ClusterCommand, CommandContext, Configurations};
 use vumara_protocol::frame::{Acknowledgement, MAX_DECISION_BYTES};
@@ -97,7 +97,7 @@ struct BatchRun<'a> {
 }
 
 pub(super) fn run_batch(
-    state: &mut StateMachine,
+    state: &mut CurrentState,
     batch: BatchId,
     inputs: Vec<Input>,
 ) -> Result<ExecutedBatch, ExecutionError> {
@@ -126,7 +126,6 @@ pub(super) fn run_batch(
             time_ms: run.timestamps.time_ms,
             timestamp_ms: (run.timestamps)
                 .date_command(input.header.reference_height, can_show_clear),
-            rules_version: run.timestamps.rules_version,
         };
         drop(run);
         let reply = state.execute_cluster_command(&context, command)?;
@@ -139,17 +138,16 @@ pub(super) fn run_batch(
 }
 
 impl<'a> BatchRun<'a> {
-    fn new(state: &'a mut StateMachine, executed: &'a mut ExecutedBatch) -> Self {
-        let (clock, batch) = (state.clock.as_ref(), executed.batch);
+    fn new(state: &'a mut CurrentState, executed: &'a mut ExecutedBatch) -> Self {
+        let (clock, batch) = (&state.clock, executed.batch);
         Self {
             roster: state.roster,
             layout_tags: &state.layout_tags,
             timestamps: Timestamps {
                 clock,
                 height: batch.height,
-                time_ms: clock.map_or(batch.time_ms, |clock| clock.get_time_ms(batch.height)),
+                time_ms: clock.get_time_ms(batch.height),
                 report_max_age_ms: state.configuration.parameters.report_max_age_ms,
-                rules_version: state.configuration.rules_version,
             },
             table: &state.table,
             writer: state.table.begin_writes(),
@@ -256,11 +254,6 @@ impl<'a> BatchRun<'a> {
         }
     }
 
-    #[inline]
-    fn has_version_3_rules(&self) -> bool {
-        self.timestamps.rules_version >= RulesVersion::V3
-    }
-
     /// Applies the session rules. Returns `None` if `input` is ignored.
     #[inline]
     fn admit_input(&mut self, input_index: u32, input: &Input) -> Option<Verdict> {
@@ -277,20 +270,18 @@ impl<'a> BatchRun<'a> {
     ) -> Option<Verdict> {
         let header = &input.header;
         let mut stored = self.table.load_session(header.device);
-        if self.timestamps.clock.is_some() && stored.is_rotation(header) {
+        if stored.is_rotation(header) {
             stored = stored.after_revocation();
         }
         let (mut outcome, mut session) = stored.judge_input(header)?;
-        if let Some(clock) = self.timestamps.clock {
-            match outcome {
-                // A session of version 1 has stated no layout.
-                Outcome::Executed if stored.height < clock.start_height => return None,
-                Outcome::Executed if is_retired_sensor => return None,
-                Outcome::Executed | Outcome::KeysRevoked => {}
-                _ if !is_retired_sensor
-                    && self.layout_tags.iter().any(|tag| tag == input.payload()) => {}
-                _ => (outcome, session) = (Outcome::LayoutMismatch, stored.number()),
-            }
+        match outcome {
+            // A session of version 1 has stated no layout.
+            Outcome::Executed if stored.height < self.timestamps.clock.start_height => return None,
+            Outcome::Executed if is_retired_sensor => return None,
+            Outcome::Executed | Outcome::KeysRevoked => {}
+            _ if !is_retired_sensor
+                && self.layout_tags.iter().any(|tag| tag == input.payload()) => {}
+            _ => (outcome, session) = (Outcome::LayoutMismatch, stored.number()),
         }
         if is_state_change(outcome) {
             (self.writer).store_session(&Session::after_input(header, &self.executed.batch));
@@ -310,7 +301,7 @@ impl<'a> BatchRun<'a> {
         block: BlockId,
     ) -> Option<Report> {
         use SensorState::{Clear, Disturbed, Occupied};
-        let is_retired = self.has_version_3_rules() && self.retired_track.is_retired(block);
+        let is_retired = self.retired_track.is_retired(block);
         let verdict = self.admit_device_input(input_index, input, is_retired)?;
         self.executed.sensor_verdicts.push(verdict);
         let state_index = usize::from(input.header.value & REPORT_STATE_MASK);
@@ -333,7 +324,6 @@ impl<'a> BatchRun<'a> {
         };
         if let (Outcome::SessionOpened, DeviceClass::Dispatcher(index)) = (verdict.outcome, class)
             && stored.is_rotation(&input.header)
-            && self.has_version_3_rules()
         {
             self.authority.withdraw_proposals(DispatcherId(index));
             self.configurations.withdraw_proposal(DispatcherId(index));
@@ -341,17 +331,16 @@ impl<'a> BatchRun<'a> {
         if let (Outcome::SessionOpened, DeviceClass::Train(train)) = (verdict.outcome, class) {
             let mut reply = self.authority.describe_train(TrainId(train));
             self.monitor.check_description(TrainId(train), &reply)?;
-            if let Some(clock) = self.timestamps.clock
-                && self.has_version_3_rules()
-            {
-                let layout = &self.configurations.current().layout;
-                let path = reply.authority.iter().map(|held| held.segment);
-                let start_ms = clock.round_up_to_step(self.timestamps.height);
-                (self.withheld_blocks).withhold_path(layout, TrainId(train), path, start_ms);
-            }
+            let layout = &self.configurations.current().layout;
+            let path = reply.authority.iter().map(|held| held.segment);
+            let start_ms = self
+                .timestamps
+                .clock
+                .round_up_to_step(self.timestamps.height);
+            (self.withheld_blocks).withhold_path(layout, TrainId(train), path, start_ms);
             // An open has no reference height, so no report is provably fresh.
             for held in &mut reply.authority {
-                if held.detection == Detection::Clear && self.timestamps.clock.is_some() {
+                if held.detection == Detection::Clear {
                     held.detection = Detection::Unknown;
                 }
             }
@@ -368,11 +357,7 @@ impl<'a> BatchRun<'a> {
         dispatcher: DispatcherId,
     ) -> Result<(), ExecutionError> {
         let Ok(mut command) = Command::decode(input.payload()) else {
-            if let (Some(_), Ok(command)) = (
-                self.timestamps.clock,
-                ClusterCommand::decode(input.payload()),
-            ) && command.get_first_version() <= self.timestamps.rules_version
-            {
+            if let Ok(command) = ClusterCommand::decode(input.payload()) {
                 self.cluster_commands
                     .push((input_index, dispatcher, command));
             }
@@ -381,15 +366,9 @@ impl<'a> BatchRun<'a> {
         let Some(verdict) = self.admit_input(input_index, input) else {
             return Ok(());
         };
-        let mut removed_blocks = Vec::new();
-        if self.has_version_3_rules() {
-            removed_blocks = (self.retired_track)
-                .redirect_stop_order(&mut command, self.configurations.replacements());
-        }
-        if let Some(refusal) = self
-            .retired_track
-            .find_refusal(&command, self.timestamps.rules_version)
-        {
+        let removed_blocks = (self.retired_track)
+            .redirect_stop_order(&mut command, self.configurations.replacements());
+        if let Some(refusal) = self.retired_track.find_refusal(&command) {
             self.encode_reply(&CommandReply::Refused(refusal))?;
             self.record_answer(input, verdict);
             return Ok(());
@@ -414,9 +393,7 @@ impl<'a> BatchRun<'a> {
         };
         let mut reply = (self.authority).apply_command(dispatcher, timestamp_ms, &command);
         self.monitor.check_command(dispatcher, &command, &reply)?;
-        if self.has_version_3_rules() {
-            (self.reused_identifiers).record_effect(&input.header, (&command, &reply), height);
-        }
+        (self.reused_identifiers).record_effect(&input.header, (&command, &reply), height);
         report_removed_blocks(&mut reply, removed_blocks);
         if reply == CommandReply::Applied {
             let layout = &self.configurations.current().layout;

@@ -5,7 +5,8 @@
 //! bound on elapsed time. `docs/authority-rules.md` has the safety argument.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vumara_authority::{CommandReply, Configuration, Parameters, RulesVersion};
+use vumara_authority::{CommandReply, Configuration, Parameters};
+use vumara_migration::ConvertedClock;
 use vumara_protocol::{AGED_HEIGHT_INTERVAL_MS, Batch, InputHeader};
 
 const STEP_MS: u64 = AGED_HEIGHT_INTERVAL_MS;
@@ -26,12 +27,9 @@ pub(super) fn convert_withholding_wait(real: &Parameters) -> u64 {
     (real.removal_wait_ms + MAX_LEAD_MS).next_multiple_of(STEP_MS)
 }
 
-/// Returns `configuration` as the rules of `rules_version` run with it: its durations are in logical
-/// time, so that none ends early.
-pub(super) fn convert_to_logical_time(
-    configuration: &Configuration,
-    rules_version: RulesVersion,
-) -> Configuration {
+/// Returns `configuration` as the rules run with it: its durations are in logical time, so that none
+/// ends early.
+pub(super) fn convert_to_logical_time(configuration: &Configuration) -> Configuration {
     let real = configuration.parameters;
     let parameters = Parameters {
         report_max_age_ms: convert_report_age(&real),
@@ -42,7 +40,7 @@ pub(super) fn convert_to_logical_time(
     };
     Configuration {
         parameters,
-        rules_version,
+
         ..configuration.clone()
     }
 }
@@ -56,9 +54,16 @@ pub(super) struct LogicalClock {
     step_time_ms: u64,
     /// Ascending, and never empty.
     step_heights: Vec<u64>,
-    /// An image states it as its format version.
-    #[borsh(skip)]
-    pub(super) rules_version: RulesVersion,
+}
+
+impl From<ConvertedClock> for LogicalClock {
+    fn from(clock: ConvertedClock) -> Self {
+        Self {
+            start_height: clock.start_height,
+            step_time_ms: clock.step_time_ms,
+            step_heights: clock.step_heights,
+        }
+    }
 }
 
 impl LogicalClock {
@@ -67,7 +72,6 @@ impl LogicalClock {
             start_height,
             step_time_ms: time_ms,
             step_heights: vec![start_height],
-            rules_version: RulesVersion::V2,
         }
     }
 
@@ -141,14 +145,12 @@ impl LogicalClock {
 /// Gives each input of one batch the timestamp that the rules judge it by.
 #[derive(Clone, Copy)]
 pub(super) struct Timestamps<'a> {
-    /// `None` in a batch of version 1, whose inputs carry their timestamps.
-    pub(super) clock: Option<&'a LogicalClock>,
+    pub(super) clock: &'a LogicalClock,
     pub(super) height: u64,
     /// The rules' time of this batch.
     pub(super) time_ms: u64,
     /// In logical time.
     pub(super) report_max_age_ms: u64,
-    pub(super) rules_version: RulesVersion,
 }
 
 impl Timestamps<'_> {
@@ -156,21 +158,19 @@ impl Timestamps<'_> {
     /// final gives a timestamp for which a clear report is stored as disturbed.
     #[inline]
     pub(super) fn date_report(&self, reference_height: u64) -> u64 {
-        match self.clock {
-            None => reference_height,
-            Some(_) if reference_height >= self.height => u64::MAX,
-            Some(clock) => clock.get_time_ms(reference_height + 1),
+        match reference_height < self.height {
+            false => u64::MAX,
+            true => self.clock.get_time_ms(reference_height + 1),
         }
     }
 
     /// Returns the time at which every report with a lower `reference_height` has expired.
     #[inline]
     pub(super) fn date_request(&self, reference_height: u64) -> u64 {
-        match self.clock {
-            None => reference_height,
-            Some(_) if reference_height >= self.height => u64::MAX,
-            Some(clock) => {
-                clock.get_min_distinct_time_ms(reference_height + 1) + self.report_max_age_ms
+        match reference_height < self.height {
+            false => u64::MAX,
+            true => {
+                self.clock.get_min_distinct_time_ms(reference_height + 1) + self.report_max_age_ms
             }
         }
     }
@@ -178,9 +178,12 @@ impl Timestamps<'_> {
     /// Returns a height that was final when the command with `header` was called, or 0.
     pub(super) fn find_call_height(&self, header: &InputHeader) -> u64 {
         let wait_ms = u64::from(header.value) * 1000;
-        (self.clock.filter(|_| header.reference_height < self.height)).map_or(0, |clock| {
-            clock.find_earlier_height(header.reference_height, wait_ms)
-        })
+        match header.reference_height < self.height {
+            false => 0,
+            true => self
+                .clock
+                .find_earlier_height(header.reference_height, wait_ms),
+        }
     }
 
     /// Logical time means nothing to a dispatcher, so `reply` gets each earliest expiry as a label.
@@ -190,7 +193,6 @@ impl Timestamps<'_> {
                 .saturating_sub(self.time_ms + MAX_LEAD_MS);
         };
         match reply {
-            _ if self.clock.is_none() => {}
             CommandReply::AwaitingConfirmation { expires_at_ms } => label_expiry(expires_at_ms),
             CommandReply::Proposals { entries, .. } => {
                 entries
@@ -204,16 +206,12 @@ impl Timestamps<'_> {
     /// A query that can show a block as clear is judged like a request. Any other command is dated
     /// like a report, or at 0 if its `reference_height` proves nothing, so that a delay always counts.
     pub(super) fn date_command(&self, reference_height: u64, can_show_clear: bool) -> u64 {
-        match (self.clock, can_show_clear) {
-            (None, true) => self.time_ms,
-            (Some(clock), false) if self.rules_version >= RulesVersion::V3 => {
-                match reference_height < self.height {
-                    true => clock.get_time_ms(reference_height + 1),
-                    false => 0,
-                }
-            }
-            (Some(_), false) => self.date_request(reference_height).min(self.time_ms),
-            _ => self.date_request(reference_height),
+        if can_show_clear {
+            self.date_request(reference_height)
+        } else if reference_height < self.height {
+            self.date_report(reference_height)
+        } else {
+            0
         }
     }
 }

@@ -1,11 +1,11 @@
 //! Judges all blocks of a closure at one height.
 
-use super::StateMachine;
+use super::CurrentState;
 use crate::ExecutionError;
 use vumara_authority::{Command, CommandReply, DispatcherId, Restriction, RestrictionId};
 use vumara_change::{ChangeRefusal, ClusterReply, TrackState};
 
-impl StateMachine {
+impl CurrentState {
     /// Executes [`vumara_change::ClusterCommand::CheckClosure`] through the queries of the rules.
     /// `timestamp_ms` is that of a `ShowBlock`.
     pub(super) fn check_closure(

@@ -2,11 +2,10 @@
 //!
 //! | Part | Encoding |
 //! |---|---|
-//! | Changes | Only if there is a change or a proposal: the byte 128, and the [`ChangeLog`] in Borsh |
 //! | Header | Borsh: the version, the roster, and the last batch's height and time |
-//! | Clock | Borsh: the [`LogicalClock`]. Version 1 has none. |
-//! | Withheld blocks | Only in version 3, and if there are any: the byte 128, and the [`WithheldBlocks`] in Borsh |
-//! | Reused identifiers | Only in version 3, and unless empty: the byte 129, and the [`ReusedIdentifiers`] in Borsh |
+//! | Changes | Borsh: the [`ChangeLog`] |
+//! | Clock | Borsh: the [`LogicalClock`] |
+//! | Rules of execution | Borsh: the [`WithheldBlocks`] and the [`ReusedIdentifiers`] |
 //! | Devices | One entry per device, in identifier order |
 //! | Authority | The [`Snapshot`], up to the end |
 //!
@@ -18,34 +17,28 @@
 //! | `generation` | only with bit 5 |
 //! | `session`, `sequence` | of the last input; these and all later fields only with bit 6 |
 //! | height, batch time | the zigzag differences from the header's |
-//! | `reference_height` | the zigzag difference from that height, or in version 1 from that batch time |
+//! | `reference_height` | the zigzag difference from that height |
 //! | answer | for trains and dispatchers only: the input digest, then the decision's length and bytes |
 //!
-//! A state keeps its version until it executes a batch of a later one, so that replaying stored
-//! batches reproduces their checkpoints. Version 3 selects
-//! [`RulesVersion::V3`]. A genesis is of version 2, and its first batch converts it.
+//! `vumara_migration` reads and writes the earlier versions.
 
 use super::clock::{LogicalClock, convert_to_logical_time};
 use super::reuse::ReusedIdentifiers;
 use super::session::Session;
 use super::takeover::WithheldBlocks;
-use super::{LastAnswers, get_roster};
+use super::{LastAnswers, get_roster, grow_roster};
 use crate::ExecutionError;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
-use vumara_authority::{CommandReply, Configuration, Encoding, RulesVersion, Snapshot, TrainReply};
+use vumara_authority::{CommandReply, Configuration, Encoding, Snapshot, TrainReply};
 use vumara_change::{Chain, ChangeLog, ClusterReply};
+use vumara_migration::{read_released_changes, read_released_version};
 use vumara_protocol::{
-    Answer, BatchId, Cluster, DeviceClass, DeviceId, DeviceRoster, Digest, Input, InputHeader,
-    InputKind, SnapshotImage,
+    Answer, BatchId, Cluster, DeviceClass, DeviceId, DeviceRoster, Input, InputHeader, InputKind,
+    SnapshotImage,
 };
 
-const FORMAT_VERSION: u8 = 3;
-const CHANGES_TAG: u8 = 128;
-/// No flag byte of a device has this value.
-const WITHHELD_BLOCKS_TAG: u8 = 128;
-/// No flag byte of a device has this value.
-const REUSED_IDENTIFIERS_TAG: u8 = 129;
+const FORMAT_VERSION: u8 = 4;
 const GENERATION_FLAG: u8 = 1 << 5;
 const OPEN_FLAG: u8 = 1 << 6;
 /// A little more than the size of a whole image, with one train per 15 sensors.
@@ -64,10 +57,11 @@ pub fn create_genesis(configuration: &Configuration) -> SnapshotImage {
     let roster = get_roster(configuration);
     let clock = LogicalClock::new(0, 0);
     let mut writer = ImageWriter::new(
-        &ChangeLog::default(),
         roster,
         BatchId::default(),
-        Some(&clock),
+        &ChangeLog::default(),
+        &clock,
+        &Default::default(),
     );
     for device in (0..roster.device_count()).map(DeviceId) {
         writer.write_device(&Session::unopened(device, 0), None);
@@ -77,18 +71,22 @@ pub fn create_genesis(configuration: &Configuration) -> SnapshotImage {
 
 /// Returns the state that a new epoch starts from: that of `image`, after `amend` has changed its
 /// authority part. Sessions, key generations, last answers, height and batch time continue.
+/// `image` is of the current version: see [`super::StateMachine::upgrade_state`].
 pub fn create_epoch_genesis(
     configuration: &Configuration,
     image: &SnapshotImage,
     amend: impl FnOnce(&mut Snapshot),
 ) -> Result<SnapshotImage, ExecutionError> {
-    let (_, configuration, roster, bytes) = split_changes(configuration, &image.bytes)?;
+    let decode_image = || {
+        let (reader, changes) = ImageReader::open(image)?;
+        let current = changes.compute_configuration(configuration)?;
+        reader.read_state(&current, grow_roster(configuration, &current)?, |_| {})
+    };
     let DecodedImage {
         configuration,
-        clock,
         mut snapshot,
         ..
-    } = decode_image(&configuration, roster, bytes, |_| {})?;
+    } = decode_image().map_err(ExecutionError::InvalidSnapshot)?;
     let authority_offset = image.bytes.len() - snapshot.encode().len();
     amend(&mut snapshot);
     (snapshot.validate(&configuration))
@@ -98,7 +96,7 @@ pub fn create_epoch_genesis(
             view: 0,
             ..image.checkpoint.batch
         },
-        has_clock: clock.is_some(),
+
         bytes: image.bytes[..authority_offset].to_vec(),
     };
     Ok(writer.finish_image(&snapshot))
@@ -106,23 +104,20 @@ pub fn create_epoch_genesis(
 
 pub(super) struct ImageWriter {
     batch: BatchId,
-    has_clock: bool,
+
     bytes: Vec<u8>,
 }
 
 impl ImageWriter {
     pub(super) fn new(
-        changes: &ChangeLog,
         roster: DeviceRoster,
         batch: BatchId,
-        clock: Option<&LogicalClock>,
+        changes: &ChangeLog,
+        clock: &LogicalClock,
+        rule_state: &(WithheldBlocks, ReusedIdentifiers),
     ) -> Self {
         let header = Header {
-            version: match clock.map(|clock| clock.rules_version) {
-                None => 1,
-                Some(RulesVersion::V2) => 2,
-                Some(RulesVersion::V3) => FORMAT_VERSION,
-            },
+            version: FORMAT_VERSION,
             roster,
             height: batch.height,
             batch_time_ms: batch.time_ms,
@@ -130,29 +125,9 @@ impl ImageWriter {
         // Growing by doubling would copy the image, and leave the allocator blocks of every size.
         let mut bytes =
             Vec::with_capacity(roster.device_count() as usize * TYPICAL_BYTES_PER_DEVICE);
-        write_changes(&mut bytes, changes);
-        borsh::to_writer(&mut bytes, &header)
-            .and_then(|()| clock.map_or(Ok(()), |clock| borsh::to_writer(&mut bytes, clock)))
+        borsh::to_writer(&mut bytes, &(header, changes, clock, rule_state))
             .expect("writing to a Vec cannot fail");
-        Self {
-            batch,
-            has_clock: clock.is_some(),
-            bytes,
-        }
-    }
-
-    pub(super) fn write_withheld_blocks(&mut self, blocks: &WithheldBlocks) {
-        if !blocks.is_empty() {
-            borsh::to_writer(&mut self.bytes, &(WITHHELD_BLOCKS_TAG, blocks))
-                .expect("writing to a Vec cannot fail");
-        }
-    }
-
-    pub(super) fn write_reused_identifiers(&mut self, identifiers: &ReusedIdentifiers) {
-        if !identifiers.is_empty() {
-            borsh::to_writer(&mut self.bytes, &(REUSED_IDENTIFIERS_TAG, identifiers))
-                .expect("writing to a Vec cannot fail");
-        }
+        Self { batch, bytes }
     }
 
     #[inline]
@@ -176,12 +151,7 @@ impl ImageWriter {
             self.write_integer(input.sequence.into());
             self.write_difference(session.height, self.batch.height);
             self.write_difference(session.batch_time_ms, self.batch.time_ms);
-            let reference = if self.has_clock {
-                session.height
-            } else {
-                session.batch_time_ms
-            };
-            self.write_difference(input.reference_height, reference);
+            self.write_difference(input.reference_height, session.height);
         }
         if let Some(answer) = answer {
             self.bytes.extend_from_slice(&answer.input_digest.0);
@@ -211,194 +181,112 @@ impl ImageWriter {
     }
 }
 
-/// The parts of an image besides its sessions.
+/// The parts of an image between its changes and its end, besides its sessions.
 pub(super) struct DecodedImage {
-    /// In logical time, unless `clock` is `None`.
+    /// In logical time.
     pub(super) configuration: Configuration,
-    pub(super) clock: Option<LogicalClock>,
+    pub(super) clock: LogicalClock,
     pub(super) withheld_blocks: WithheldBlocks,
     pub(super) reused_identifiers: ReusedIdentifiers,
     pub(super) last_answers: LastAnswers,
     pub(super) snapshot: Snapshot,
 }
 
-fn write_changes(bytes: &mut Vec<u8>, changes: &ChangeLog) {
-    if !changes.is_empty() {
-        borsh::to_writer(bytes, &(CHANGES_TAG, changes)).expect("writing to a Vec cannot fail");
-    }
-}
-
-/// Removes the changes from the start of `bytes`.
-fn read_changes(bytes: &mut &[u8]) -> Result<ChangeLog, String> {
-    if bytes.first() != Some(&CHANGES_TAG) {
-        return Ok(ChangeLog::default());
-    }
-    let (_, changes) = <(u8, ChangeLog)>::deserialize(bytes).map_err(|error| error.to_string())?;
-    match changes.is_empty() {
-        true => Err("the section is empty".into()),
-        false => Ok(changes),
-    }
-}
-
-/// Returns `image` with `changes`, which lead to the same layout, parameters and roster as its own.
+/// Returns `image`, which is of the current version, with `changes`. They lead to the same layout,
+/// parameters and roster as its own.
 pub fn replace_snapshot_changes(
     image: &SnapshotImage,
     changes: &ChangeLog,
 ) -> Result<SnapshotImage, ExecutionError> {
-    let (mut remainder, mut bytes) = (&image.bytes[..], Vec::new());
-    read_changes(&mut remainder).map_err(ExecutionError::InvalidSnapshot)?;
-    write_changes(&mut bytes, changes);
-    bytes.extend_from_slice(remainder);
+    let (reader, _) = ImageReader::open(image).map_err(ExecutionError::InvalidSnapshot)?;
+    let mut bytes = borsh::to_vec(&(reader.header, changes)).expect("writing to a Vec cannot fail");
+    bytes.extend_from_slice(reader.bytes);
     Ok(SnapshotImage::new(image.checkpoint.batch, bytes))
 }
 
 /// Returns the version of the state in `image`, or `None` if a restore will fail on it.
 pub fn read_snapshot_version(image: &SnapshotImage) -> Option<u8> {
-    let mut bytes = &image.bytes[..];
-    read_changes(&mut bytes).ok()?;
-    Some(Header::deserialize(&mut bytes).ok()?.version)
+    match image.bytes.first() {
+        Some(&FORMAT_VERSION) => Some(FORMAT_VERSION),
+        _ => read_released_version(image),
+    }
 }
 
 /// Returns the unverified changes in `image`, or `None` if they cannot be decoded.
 pub fn read_snapshot_changes(image: &SnapshotImage) -> Option<ChangeLog> {
-    read_changes(&mut &image.bytes[..]).ok()
+    match read_snapshot_version(image)? {
+        FORMAT_VERSION => Some(ImageReader::open(image).ok()?.1),
+        _ => read_released_changes(image),
+    }
 }
 
 /// Returns the chain in `image` without restoring it, or `None` if the restore will fail on it.
 pub fn read_snapshot_chain(image: &SnapshotImage, initial: &Arc<Cluster>) -> Option<Chain> {
-    let changes = read_changes(&mut &image.bytes[..]).ok()?;
-    changes.verify_chain(initial).ok()
+    read_snapshot_changes(image)?.verify_chain(initial).ok()
 }
 
-/// Returns the changes at the start of `bytes`, the configuration and roster that they make of
-/// `initial`, and the remaining bytes.
-pub(super) fn split_changes<'a>(
-    initial: &Configuration,
-    mut bytes: &'a [u8],
-) -> Result<(ChangeLog, Configuration, DeviceRoster, &'a [u8]), ExecutionError> {
-    let mut decode_changes = || {
-        let changes = read_changes(&mut bytes)?;
-        let current = changes.compute_configuration(initial)?;
-        let roster = get_roster(initial).grow_to(get_roster(&current).counts());
-        Ok((changes, current, roster.ok_or("the roster shrinks")?, bytes))
-    };
-    decode_changes()
-        .map_err(|error: String| ExecutionError::InvalidSnapshot(format!("changes: {error}")))
-}
-
-/// Decodes and validates `bytes`, and passes each session to `store_session`.
-pub(super) fn decode_image(
-    configuration: &Configuration,
-    roster: DeviceRoster,
-    bytes: &[u8],
-    mut store_session: impl FnMut(&Session),
-) -> Result<DecodedImage, ExecutionError> {
-    let mut reader = ImageReader::new(roster, bytes).map_err(ExecutionError::InvalidSnapshot)?;
-    let withheld_blocks =
-        (reader.read_withheld_blocks(configuration)).map_err(ExecutionError::InvalidSnapshot)?;
-    let reused_identifiers =
-        (reader.read_reused_identifiers()).map_err(ExecutionError::InvalidSnapshot)?;
-    let mut answers = LastAnswers::new();
-    for device in (0..roster.device_count()).map(DeviceId) {
-        let (session, answer) = (reader.read_device(device)).map_err(|error| {
-            ExecutionError::InvalidSnapshot(format!("device={device}: {error}"))
-        })?;
-        store_session(&session);
-        if device.0 >= roster.initial_counts()[0] {
-            answers.push(answer);
-        }
-    }
-    let configuration = match &reader.clock {
-        Some(clock) => convert_to_logical_time(configuration, clock.rules_version),
-        None => Configuration {
-            rules_version: RulesVersion::V2,
-            ..configuration.clone()
-        },
-    };
-    let snapshot = Snapshot::decode(reader.bytes)
-        .map_err(|error| ExecutionError::InvalidSnapshot(error.to_string()))?;
-    (snapshot.validate(&configuration))
-        .map_err(|error| ExecutionError::InvalidSnapshot(error.to_string()))?;
-    if let Some(clock) = &reader.clock {
-        (clock.validate(reader.header.height, snapshot.batch_time_ms))
-            .map_err(ExecutionError::InvalidSnapshot)?;
-    }
-    Ok(DecodedImage {
-        configuration,
-        clock: reader.clock,
-        withheld_blocks,
-        reused_identifiers,
-        last_answers: answers,
-        snapshot,
-    })
-}
-
-struct ImageReader<'a> {
+pub(super) struct ImageReader<'a> {
     header: Header,
-    clock: Option<LogicalClock>,
     bytes: &'a [u8],
 }
 
 impl<'a> ImageReader<'a> {
-    fn new(roster: DeviceRoster, mut bytes: &'a [u8]) -> Result<Self, String> {
-        if let Some(version) = bytes
-            .first()
-            .filter(|version| !(1..=FORMAT_VERSION).contains(version))
-        {
+    /// Reads the header and the changes.
+    pub(super) fn open(image: &'a SnapshotImage) -> Result<(Self, ChangeLog), String> {
+        let mut bytes = &image.bytes[..];
+        if let Some(version) = bytes.first().filter(|&&it| it != FORMAT_VERSION) {
             return Err(format!("version={version}, expected 1 to {FORMAT_VERSION}"));
         }
         let header = Header::deserialize(&mut bytes).map_err(|error| format!("header: {error}"))?;
-        if header.roster.counts() != roster.counts() {
-            return Err(format!("roster={:?}, expected {roster:?}", header.roster));
+        let mut reader = Self { header, bytes };
+        let changes = reader.read_part("changes")?;
+        Ok((reader, changes))
+    }
+
+    /// Decodes and validates the remaining parts, and passes each session to `store_session`.
+    /// The changes lead to `configuration` and `roster`.
+    pub(super) fn read_state(
+        mut self,
+        configuration: &Configuration,
+        roster: DeviceRoster,
+        mut store_session: impl FnMut(&Session),
+    ) -> Result<DecodedImage, String> {
+        if self.header.roster.counts() != roster.counts() {
+            return Err(format!(
+                "roster={:?}, expected {roster:?}",
+                self.header.roster
+            ));
         }
-        let header = Header { roster, ..header };
-        let clock = (header.version > 1).then(|| LogicalClock::deserialize(&mut bytes));
-        let mut clock = clock
-            .transpose()
-            .map_err(|error| format!("clock: {error}"))?;
-        if let Some(clock) = &mut clock {
-            clock.rules_version = match header.version {
-                2 => RulesVersion::V2,
-                _ => RulesVersion::V3,
-            };
+        self.header.roster = roster;
+        let clock: LogicalClock = self.read_part("clock")?;
+        let withheld_blocks: WithheldBlocks = self.read_part("withheld blocks")?;
+        withheld_blocks.validate(configuration)?;
+        let reused_identifiers = self.read_part("reused identifiers")?;
+        let mut last_answers = LastAnswers::new();
+        for device in (0..roster.device_count()).map(DeviceId) {
+            let (session, answer) =
+                (self.read_device(device)).map_err(|error| format!("device={device}: {error}"))?;
+            store_session(&session);
+            if device.0 >= roster.initial_counts()[0] {
+                last_answers.push(answer);
+            }
         }
-        Ok(Self {
-            header,
+        let configuration = convert_to_logical_time(configuration);
+        let snapshot = Snapshot::decode(self.bytes).map_err(|error| error.to_string())?;
+        (snapshot.validate(&configuration)).map_err(|error| error.to_string())?;
+        clock.validate(self.header.height, snapshot.batch_time_ms)?;
+        Ok(DecodedImage {
+            configuration,
             clock,
-            bytes,
+            withheld_blocks,
+            reused_identifiers,
+            last_answers,
+            snapshot,
         })
     }
 
-    fn read_withheld_blocks(
-        &mut self,
-        configuration: &Configuration,
-    ) -> Result<WithheldBlocks, String> {
-        if self.header.version < 3 || self.bytes.first() != Some(&WITHHELD_BLOCKS_TAG) {
-            return Ok(WithheldBlocks::default());
-        }
-        let start = self.bytes;
-        let section = <(u8, WithheldBlocks)>::deserialize(&mut self.bytes)
-            .map_err(|error| format!("withheld blocks: {error}"))?;
-        let is_canonical = borsh::to_vec(&section).is_ok_and(|bytes| start.starts_with(&bytes));
-        if section.1.is_empty() || !is_canonical {
-            return Err("the withheld blocks are empty, unsorted or repeated".into());
-        }
-        section.1.validate(configuration)?;
-        Ok(section.1)
-    }
-
-    fn read_reused_identifiers(&mut self) -> Result<ReusedIdentifiers, String> {
-        if self.header.version < 3 || self.bytes.first() != Some(&REUSED_IDENTIFIERS_TAG) {
-            return Ok(ReusedIdentifiers::default());
-        }
-        let start = self.bytes;
-        let section = <(u8, ReusedIdentifiers)>::deserialize(&mut self.bytes)
-            .map_err(|error| format!("reused identifiers: {error}"))?;
-        let is_canonical = borsh::to_vec(&section).is_ok_and(|bytes| start.starts_with(&bytes));
-        if section.1.is_empty() || !is_canonical {
-            return Err("the reused identifiers are empty, unsorted or repeated".into());
-        }
-        Ok(section.1)
+    fn read_part<T: BorshDeserialize>(&mut self, name: &str) -> Result<T, String> {
+        T::deserialize(&mut self.bytes).map_err(|error| format!("{name}: {error}"))
     }
 
     fn read_device(&mut self, device: DeviceId) -> Result<(Session, Option<Arc<Answer>>), String> {
@@ -429,11 +317,7 @@ impl<'a> ImageReader<'a> {
             value: flags >> 2 & 7,
             session: session_number,
             sequence,
-            reference_height: self.read_difference(if self.clock.is_some() {
-                height
-            } else {
-                batch_time_ms
-            })?,
+            reference_height: self.read_difference(height)?,
         };
         let class = (Input::new(last_input, &[]).validate(&self.header.roster))
             .map_err(|error| error.to_string())?;
@@ -461,8 +345,7 @@ impl<'a> ImageReader<'a> {
         session: &Session,
         class: DeviceClass,
     ) -> Result<Arc<Answer>, String> {
-        let input_digest = Digest::deserialize(&mut self.bytes)
-            .map_err(|error| format!("input_digest: {error}"))?;
+        let input_digest = self.read_part("input_digest")?;
         let byte_count = self.read_integer("decision_byte_count")?;
         let decision = self.read_slice(byte_count)?;
         let is_valid = match (class, session.last_input.kind) {

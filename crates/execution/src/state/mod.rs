@@ -4,8 +4,10 @@ mod batch;
 mod checkpoint;
 mod clock;
 mod closure;
+mod current;
 mod image;
 mod reconfiguration;
+mod replay;
 mod retired_track;
 mod reuse;
 pub(crate) mod session;
@@ -21,21 +23,18 @@ pub use image::{
 
 use crate::error::catch_panic;
 use crate::{ExecutionError, Implementation};
-use clock::{LogicalClock, convert_to_logical_time};
-use retired_track::RetiredTrack;
-use reuse::ReusedIdentifiers;
+use checkpoint::ImageEncoder;
+use clock::convert_report_age;
+use current::CurrentState;
+use replay::Replay;
 use std::sync::{Arc, OnceLock};
 use table::DeviceTable;
-use takeover::WithheldBlocks;
-use vumara_authority::{Authority, Configuration, RulesVersion, SafetyMonitor, Snapshot};
-use vumara_change::Configurations;
+use vumara_authority::{BlockId, Configuration, Snapshot, TrainId};
+use vumara_change::{Chain, ChangeLog, Configurations};
 use vumara_consensus::message::{InputResult, ResultContents};
 use vumara_protocol::{
-    Answer, Batch, BatchId, Cluster, DeviceId, DeviceRoster, LayoutTag, SnapshotImage,
+    Answer, Batch, BatchId, BatchVersion, Cluster, DeviceId, DeviceRoster, SnapshotImage,
 };
-
-/// From this size on, execution would pause for several milliseconds to copy the state by itself.
-const MIN_PARALLEL_COPY_DEVICE_COUNT: u32 = 1 << 18;
 
 /// By device identifier minus the initial sensor count. An entry is present exactly if the device
 /// is a train or a dispatcher with an open session.
@@ -48,6 +47,21 @@ pub(crate) fn get_roster(configuration: &Configuration) -> DeviceRoster {
         dispatcher_count: configuration.dispatcher_count,
         ..DeviceRoster::EMPTY
     }
+}
+
+fn grow_roster(initial: &Configuration, current: &Configuration) -> Result<DeviceRoster, String> {
+    (get_roster(initial).grow_to(get_roster(current).counts())).ok_or("the roster shrinks".into())
+}
+
+/// Verifies `changes`, and applies them to the initial `cluster` and configuration.
+fn apply_changes(
+    changes: ChangeLog,
+    cluster: &Arc<Cluster>,
+    initial: &Configuration,
+) -> Result<Configurations, ExecutionError> {
+    (changes.compute_configuration(initial))
+        .and_then(|current| Configurations::new(changes, cluster, (initial, current)))
+        .map_err(|error| ExecutionError::InvalidSnapshot(format!("changes: {error}")))
 }
 
 /// The height and cause of a state machine's first failure, shared with its checkpoint jobs.
@@ -69,11 +83,30 @@ impl Failure {
         })
     }
 
-    fn check_absent(&self) -> Result<(), ExecutionError> {
+    /// Runs `call` unless there has been a failure, and records its error or panic.
+    fn run_guarded<T>(
+        &self,
+        height: u64,
+        call: impl FnOnce() -> Result<T, ExecutionError>,
+    ) -> Result<T, ExecutionError> {
         match self.get().cloned() {
             Some((height, reason)) => Err(ExecutionError::AlreadyFailed { height, reason }),
-            None => Ok(()),
+            None => self.record_error(height, catch_panic(call)),
         }
+    }
+}
+
+enum State {
+    Released(Box<Replay>),
+    Current(Box<CurrentState>),
+}
+
+impl State {
+    fn upgrade_version(&mut self) -> Result<(), ExecutionError> {
+        if let Self::Released(replay) = self {
+            *self = Self::Current(replay.convert_state()?.into());
+        }
+        Ok(())
     }
 }
 
@@ -81,24 +114,8 @@ impl Failure {
 ///
 /// After an error it refuses all further work: restore a new one.
 pub struct StateMachine {
-    roster: DeviceRoster,
-    /// In logical time, unless `clock` is `None`.
-    configuration: Configuration,
-    implementation: Implementation,
-    /// The layouts that an open may state.
-    layout_tags: Vec<LayoutTag>,
-    last_batch: BatchId,
-    /// `None` until a state of version 1 meets its first batch of version 2.
-    clock: Option<LogicalClock>,
-    table: Arc<DeviceTable>,
-    last_answers: LastAnswers,
-    authority: Box<dyn Authority>,
-    monitor: SafetyMonitor,
+    state: State,
     failure: Failure,
-    configurations: Configurations,
-    retired_track: RetiredTrack,
-    withheld_blocks: WithheldBlocks,
-    reused_identifiers: ReusedIdentifiers,
 }
 
 impl StateMachine {
@@ -122,85 +139,80 @@ impl StateMachine {
         implementation: &Implementation,
         image: &SnapshotImage,
     ) -> Result<Self, ExecutionError> {
-        let (changes, current, roster, bytes) = image::split_changes(configuration, &image.bytes)?;
-        let configurations = Configurations::new(changes, cluster, (configuration, current))
-            .map_err(ExecutionError::InvalidSnapshot)?;
-        let (configuration, table) = (
-            configurations.current(),
-            table.resize(roster.device_count()),
-        );
-        let mut writer = table.begin_writes();
-        let state = image::decode_image(configuration, roster, bytes, move |session| {
-            writer.store_session(session);
+        let state = catch_panic(|| {
+            Ok(match vumara_migration::read_released_version(image) {
+                Some(_) => State::Released(
+                    Replay::restore(&table, cluster, configuration, implementation, image)?.into(),
+                ),
+                None => State::Current(
+                    CurrentState::restore(&table, cluster, configuration, implementation, image)?
+                        .into(),
+                ),
+            })
         })?;
-        let (configuration, snapshot) = (state.configuration, state.snapshot);
         Ok(Self {
-            roster,
-            implementation: implementation.clone(),
-            layout_tags: configurations.list_layout_tags(),
-            last_batch: image.checkpoint.batch,
-            clock: state.clock,
-            withheld_blocks: state.withheld_blocks,
-            reused_identifiers: state.reused_identifiers,
-            table,
-            last_answers: state.last_answers,
-            authority: catch_panic(|| Ok(implementation.restore(&configuration, &snapshot)))?,
-            monitor: SafetyMonitor::restore(&configuration, &snapshot),
-            retired_track: RetiredTrack::new(&configuration.layout),
-            configuration,
+            state,
             failure: Failure::default(),
-            configurations,
         })
     }
 
-    /// Advances the logical time to `batch`. The first batch of version 2 converts the state: time
-    /// continues from the last batch time, and reports stay but are older than any later request.
-    /// The first batch of version 3 selects its rules, for itself and all later batches.
-    fn advance_clock(&mut self, batch: &Batch) -> Result<(), ExecutionError> {
-        match (&mut self.clock, batch.is_version_1()) {
-            (Some(clock), false) => {
-                if let Some(step_time_ms) = clock.advance(batch) {
-                    let parameters = &self.configurations.current().parameters;
-                    (self.withheld_blocks).discard_expired(step_time_ms, parameters);
-                }
-            }
-            (None, false) => {
-                let snapshot = self.export_checked_snapshot()?;
-                self.configuration = convert_to_logical_time(&self.configuration, RulesVersion::V2);
-                self.import_snapshot(&snapshot);
-                let time_ms = snapshot.batch_time_ms.saturating_add(1);
-                self.clock = Some(LogicalClock::new(batch.id().height, time_ms));
-            }
-            (None, true) => {}
-            (Some(_), true) => return Err(ExecutionError::OutdatedBatch(batch.id().height)),
+    pub(crate) fn table(&self) -> &Arc<DeviceTable> {
+        match &self.state {
+            State::Released(replay) => &replay.table,
+            State::Current(state) => &state.table,
         }
-        if let Some(clock) = &mut self.clock
-            && batch.is_version_3()
-            && clock.rules_version < RulesVersion::V3
-        {
-            clock.rules_version = RulesVersion::V3;
-            let start_ms = clock.round_up_to_step(batch.id().height);
-            self.configuration.rules_version = RulesVersion::V3;
-            let snapshot = self.export_checked_snapshot()?;
-            self.reconfigure_rules(&snapshot);
-            self.withhold_after_upgrade(&snapshot, start_ms);
-            (self.reused_identifiers).record_upgrade(batch.parent().height);
-        }
-        Ok(())
     }
 
-    pub(crate) fn table(&self) -> &Arc<DeviceTable> {
-        &self.table
+    fn configurations(&self) -> &Configurations {
+        match &self.state {
+            State::Released(replay) => &replay.configurations,
+            State::Current(state) => &state.configurations,
+        }
     }
 
     /// The last executed or restored batch.
     pub fn last_batch(&self) -> BatchId {
-        self.last_batch
+        match &self.state {
+            State::Released(replay) => replay.released.last_batch(),
+            State::Current(state) => state.last_batch,
+        }
     }
 
-    /// The rules that executed the last batch.
-    pub fn rules_version(&self) -> RulesVersion {
-        self.configuration.rules_version
+    /// The current layout, parameters and device counts.
+    pub fn configuration(&self) -> &Configuration {
+        self.configurations().current()
+    }
+
+    /// The links of all applied changes.
+    pub fn chain(&self) -> &Chain {
+        self.configurations().chain()
+    }
+
+    /// The applied changes, with their layouts' differences.
+    pub fn change_log(&self) -> &ChangeLog {
+        self.configurations().log()
+    }
+
+    /// The blocks that have replaced retired ones, oldest change first.
+    pub fn replacements(&self) -> &[vumara_layout::Replacement] {
+        self.configurations().replacements()
+    }
+
+    /// Leaves in `snapshot` only the releases within the lowest report age of any configuration. A
+    /// change that raises the age gives every block an older release that no train has made.
+    pub fn retain_recent_releases(&self, snapshot: &mut Snapshot) {
+        let ages_ms = (self.configurations().iter_parameters()).map(convert_report_age);
+        let oldest_ms = (snapshot.batch_time_ms).saturating_sub(ages_ms.fold(u64::MAX, u64::min));
+        (snapshot.releases).retain(|release| release.released_at_ms >= oldest_ms);
+    }
+
+    /// Returns each block that rule 23 withholds, with its train, which may still hold it.
+    pub fn iter_withheld_blocks(&self) -> impl Iterator<Item = (BlockId, TrainId)> {
+        let blocks = match &self.state {
+            State::Released(replay) => replay.released.list_withheld_blocks(),
+            State::Current(state) => state.iter_withheld_blocks().collect(),
+        };
+        blocks.into_iter()
     }
 
     /// Returns the height and cause of the first failure, also of one in a checkpoint job.
@@ -208,74 +220,97 @@ impl StateMachine {
         (self.failure.get()).map(|(height, reason)| (*height, reason.as_str()))
     }
 
-    /// Executes the child of the last batch. Every returned answer has passed the safety monitor.
+    /// Executes the child of the last batch. A state of an earlier release keeps that release's rules
+    /// until its first batch of version 4, so every replica switches at the same height. From then on,
+    /// every returned answer has passed the safety monitor.
     pub fn execute_batch(&mut self, batch: &Batch) -> Result<ExecutedBatch, ExecutionError> {
-        self.failure.check_absent()?;
-        let result = catch_panic(|| {
-            if batch.parent() != self.last_batch {
+        let expected = self.last_batch();
+        self.failure.run_guarded(batch.id().height, || {
+            if batch.parent() != expected {
                 return Err(ExecutionError::WrongParent {
                     parent: batch.parent().into(),
-                    expected: self.last_batch.into(),
+                    expected: expected.into(),
                 });
             }
-            self.advance_clock(batch)?;
-            self.last_batch = batch.id();
-            batch::run_batch(self, batch.id(), batch.inputs().decode()?)
-        });
-        self.failure.record_error(batch.id().height, result)
+            if batch.version() >= BatchVersion::V4 {
+                self.state.upgrade_version()?;
+            }
+            match &mut self.state {
+                State::Released(replay) => replay.execute_batch(batch),
+                State::Current(state) => state.execute_batch(batch),
+            }
+        })
+    }
+
+    /// Converts a state of an earlier release as the next batch of version 4 would. That changes its
+    /// checkpoint, so it is only for a state that becomes the genesis of a new epoch.
+    pub fn upgrade_state(&mut self) -> Result<(), ExecutionError> {
+        (self.failure).run_guarded(self.last_batch().height, || self.state.upgrade_version())
+    }
+
+    /// Continues with `implementation`. It takes linear time.
+    pub(crate) fn replace_implementation(
+        &mut self,
+        implementation: Implementation,
+    ) -> Result<(), ExecutionError> {
+        self.failure.run_guarded(self.last_batch().height, || {
+            match &mut self.state {
+                State::Released(replay) => replay.implementation = implementation,
+                State::Current(state) => {
+                    state.implementation = implementation;
+                    state.import_snapshot(&state.export_checked_snapshot()?);
+                }
+            }
+            Ok(())
+        })
     }
 
     /// Freezes the current state, for another thread to encode.
     pub fn begin_checkpoint(&self) -> Result<CheckpointJob, ExecutionError> {
-        let (monitor, last_answers) = (&self.monitor, &self.last_answers);
-        let copy_authority = || self.call_authority(Authority::clone_box);
-        let (authority, monitor, last_answers) =
-            if self.roster.device_count() < MIN_PARALLEL_COPY_DEVICE_COUNT {
-                (copy_authority(), monitor.clone(), last_answers.clone())
-            } else {
-                std::thread::scope(|scope| {
-                    let monitor = scope.spawn(|| monitor.clone());
-                    let last_answers = scope.spawn(|| last_answers.clone());
-                    let message = "cloning cannot panic";
-                    (
-                        copy_authority(),
-                        monitor.join().expect(message),
-                        last_answers.join().expect(message),
-                    )
-                })
+        let batch = self.last_batch();
+        self.failure.run_guarded(batch.height, || {
+            let encode_image: ImageEncoder = match &self.state {
+                State::Released(replay) => {
+                    let released = replay.released.clone();
+                    Box::new(move || Ok(released.encode_image()))
+                }
+                State::Current(state) => state.copy_state(),
             };
-        Ok(CheckpointJob {
-            authority: authority?,
-            monitor,
-            batch: self.last_batch,
-            clock: self.clock.clone(),
-            withheld_blocks: self.withheld_blocks.clone(),
-            reused_identifiers: self.reused_identifiers.clone(),
-            roster: self.roster,
-            changes: self.configurations.log().clone(),
-            sessions: self.table.begin_capture(),
-            last_answers,
-            failure: self.failure.clone(),
+            Ok(CheckpointJob {
+                batch,
+                encode_image,
+                failure: self.failure.clone(),
+            })
         })
     }
 
     /// Returns the state of the movement-authority logic. Its times are logical, and no dates.
     /// It takes linear time.
     pub fn export_snapshot(&self) -> Result<Snapshot, ExecutionError> {
-        self.call_authority(Authority::export_snapshot)
+        self.failure.run_guarded(self.last_batch().height, || {
+            Ok(match &self.state {
+                State::Released(replay) => replay.released.convert_snapshot(),
+                State::Current(state) => state.authority.export_snapshot(),
+            })
+        })
     }
 
     /// Returns the current key generation and session of `device`, if it is in the roster.
     pub fn get_session(&self, device: DeviceId) -> Option<(u16, u32)> {
-        self.roster.classify_device(device)?;
-        let session = self.table.load_session(device);
+        self.chain().current().roster.classify_device(device)?;
+        let session = self.table().load_session(device);
         Some((session.last_input.generation, session.number()))
     }
 
     /// Returns the answer to the last executed input of a train or a dispatcher.
     pub fn get_last_answer(&self, device: DeviceId) -> Option<&Arc<Answer>> {
-        let index = device.0.checked_sub(self.roster.initial_counts()[0])?;
-        self.last_answers.get(index as usize)?.as_ref()
+        match &self.state {
+            State::Released(replay) => replay.released.get_last_answer(device),
+            State::Current(state) => {
+                let index = device.0.checked_sub(state.roster.initial_counts()[0])?;
+                state.last_answers.get(index as usize)?.as_ref()
+            }
+        }
     }
 
     /// Returns the result of the last input of `session`, which is open.
@@ -291,14 +326,5 @@ impl StateMachine {
             },
         };
         InputResult { input, contents }
-    }
-
-    fn call_authority<T>(
-        &self,
-        call: impl FnOnce(&(dyn Authority + 'static)) -> T,
-    ) -> Result<T, ExecutionError> {
-        self.failure.check_absent()?;
-        let result = catch_panic(|| Ok(call(&*self.authority)));
-        self.failure.record_error(self.last_batch.height, result)
     }
 }

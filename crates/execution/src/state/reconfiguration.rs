@@ -1,59 +1,17 @@
 //! Executes the commands about the cluster itself, and applies a confirmed change.
 
-use super::StateMachine;
-use super::clock::{convert_report_age, convert_to_logical_time};
+use super::CurrentState;
+use super::clock::convert_to_logical_time;
 use super::retired_track::RetiredTrack;
 use crate::{ExecutionError, Implementation};
-use vumara_authority::{Configuration, SafetyMonitor, Snapshot};
+use vumara_authority::{SafetyMonitor, Snapshot};
 use vumara_change::{
-    Chain, ChangeLog, ChangeRefusal, ClusterCommand, ClusterReply, CommandContext,
-    DEVICE_PAGE_LENGTH, DeviceSummary, Transition,
+    ChangeRefusal, ClusterCommand, ClusterReply, CommandContext, DEVICE_PAGE_LENGTH, DeviceSummary,
+    Transition,
 };
 use vumara_protocol::DeviceId;
 
-impl StateMachine {
-    /// The current layout, parameters and device counts.
-    pub fn configuration(&self) -> &Configuration {
-        self.configurations.current()
-    }
-
-    /// The links of all applied changes.
-    pub fn chain(&self) -> &Chain {
-        self.configurations.chain()
-    }
-
-    /// The applied changes, with their layouts' differences.
-    pub fn change_log(&self) -> &ChangeLog {
-        self.configurations.log()
-    }
-
-    /// The blocks that have replaced retired ones, oldest change first.
-    pub fn replacements(&self) -> &[vumara_layout::Replacement] {
-        self.configurations.replacements()
-    }
-
-    /// Leaves in `snapshot` only the releases within the lowest report age of any configuration. A
-    /// change that raises the age gives every block an older release that no train has made.
-    pub fn retain_recent_releases(&self, snapshot: &mut Snapshot) {
-        let ages_ms = (self.configurations.iter_parameters()).map(convert_report_age);
-        let oldest_ms = (snapshot.batch_time_ms).saturating_sub(ages_ms.fold(u64::MAX, u64::min));
-        (snapshot.releases).retain(|release| release.released_at_ms >= oldest_ms);
-    }
-
-    /// Continues with `implementation`. It takes linear time.
-    pub(crate) fn replace_implementation(
-        &mut self,
-        implementation: Implementation,
-    ) -> Result<(), ExecutionError> {
-        self.implementation = implementation;
-        let result = crate::error::catch_panic(|| {
-            let snapshot = self.export_checked_snapshot()?;
-            self.import_snapshot(&snapshot);
-            Ok(())
-        });
-        self.failure.record_error(self.last_batch.height, result)
-    }
-
+impl CurrentState {
     pub(super) fn execute_cluster_command(
         &mut self,
         context: &CommandContext,
@@ -104,22 +62,20 @@ impl StateMachine {
         }
         let snapshot = self.export_checked_snapshot()?;
         let withheld_blocks = Vec::from_iter(self.iter_withheld_blocks().map(|it| it.0));
-        let rules_version = self.rules_version();
-        let convert = |configuration: &_| convert_to_logical_time(configuration, rules_version);
         let snapshot = match self.configurations.apply_transition(
             transition,
             snapshot,
             &withheld_blocks,
-            convert,
+            convert_to_logical_time,
         ) {
             Ok(snapshot) => snapshot,
             Err(refusal) => return Ok(ClusterReply::Refused(refusal)),
         };
-        self.configuration = convert(self.configurations.current());
+        self.configuration = convert_to_logical_time(self.configurations.current());
         self.reconfigure_rules(&snapshot);
         self.layout_tags = self.configurations.list_layout_tags();
-        self.roster = self.chain().current().roster;
-        self.retired_track = RetiredTrack::new(&self.configuration().layout);
+        self.roster = self.configurations.chain().current().roster;
+        self.retired_track = RetiredTrack::new(&self.configuration.layout);
         self.table = self.table.resize(self.roster.device_count());
         let answer_count = self.roster.device_count() - self.roster.initial_counts()[0];
         self.last_answers.resize(answer_count as usize, None);
@@ -133,7 +89,7 @@ impl StateMachine {
     }
 
     /// Like [`Self::import_snapshot`], for the current state under a new configuration.
-    pub(super) fn reconfigure_rules(&mut self, snapshot: &Snapshot) {
+    fn reconfigure_rules(&mut self, snapshot: &Snapshot) {
         let Some(authority) = self.authority.reconfigure(&self.configuration, snapshot) else {
             return self.import_snapshot(snapshot);
         };

@@ -2,7 +2,7 @@
 
 use vumara_authority::{
     BlockId, Command, CommandRefusal, CommandReply, Device, Layout, MAX_RESTRICTION_BLOCK_COUNT,
-    Request, Restriction, RulesVersion, SegmentId,
+    Request, Restriction, SegmentId,
 };
 use vumara_layout::{Replacement, list_removed_blocks, list_successors};
 
@@ -81,11 +81,7 @@ impl RetiredTrack {
     }
 
     /// A console with an old layout must not believe that `command` applies to live track.
-    pub(super) fn find_refusal(
-        &self,
-        command: &Command,
-        rules_version: RulesVersion,
-    ) -> Option<CommandRefusal> {
+    pub(super) fn find_refusal(&self, command: &Command) -> Option<CommandRefusal> {
         let blocks = match command {
             Command::Impose { restriction, .. } | Command::ImposeWithReason { restriction, .. } => {
                 match restriction {
@@ -95,7 +91,6 @@ impl RetiredTrack {
                     Restriction::StopTrain { .. } | Restriction::StopAll => return None,
                 }
             }
-            _ if rules_version == RulesVersion::V2 => return None,
             Command::PermitOnSight { blocks, .. } | Command::PermitPassage { blocks, .. } => blocks,
             Command::ShowBlock { block } => std::slice::from_ref(block),
             &Command::RevokeKeys {

@@ -44,18 +44,6 @@ fn get_session_id(header: &InputHeader) -> (u32, u16, u32) {
 }
 
 impl ReusedIdentifiers {
-    pub(super) fn is_empty(&self) -> bool {
-        self.fences.is_empty()
-            && self.deletions.is_empty()
-            && self.evicted_height == 0
-            && self.upgrade_height == 0
-    }
-
-    /// Records that earlier rules executed the batches up to `upgrade_height`.
-    pub(super) fn record_upgrade(&mut self, upgrade_height: u64) {
-        self.upgrade_height = upgrade_height;
-    }
-
     /// Returns whether `command`, which was called after `call_height`, may be meant for an earlier object.
     pub(super) fn is_fenced(
         &self,

@@ -7,7 +7,7 @@
 //! braked: for as long as a removal waits. As after a release (rule 8), no `Clear` from before that
 //! time may then count.
 
-use super::StateMachine;
+use super::CurrentState;
 use super::clock::{convert_report_age, convert_withholding_wait};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
@@ -15,10 +15,9 @@ use std::collections::btree_map::Entry;
 use vumara_authority::{
     Authority, AuthorityEnd, BlockId, Command, CommandReply, Configuration, DispatcherId,
     HeldBlock, Layout, MAX_PATH_LENGTH, Obstacle, Outcome, Parameters, Report, Request,
-    RequestRefusal, Restriction, RestrictionKind, RestrictionSummary, SegmentId, Snapshot, TrainId,
+    RequestRefusal, Restriction, RestrictionKind, RestrictionSummary, SegmentId, TrainId,
     TrainReply,
 };
-use vumara_protocol::DeviceClass;
 
 /// The first block of a request that is withheld for another train, or in another position.
 #[derive(Clone, Copy)]
@@ -223,22 +222,10 @@ impl WithheldBlocks {
     }
 }
 
-impl StateMachine {
+impl CurrentState {
     /// Returns each block that rule 23 withholds, with its train, which may still hold it.
-    pub fn iter_withheld_blocks(&self) -> impl Iterator<Item = (BlockId, TrainId)> {
+    pub(super) fn iter_withheld_blocks(&self) -> impl Iterator<Item = (BlockId, TrainId)> {
         (self.withheld_blocks.entries.iter()).map(|(&block, it)| (BlockId(block), it.train))
-    }
-
-    /// Earlier rules recorded no open. So each train of `snapshot`, the current state, that has had
-    /// another session counts as having opened its present one just before the step at `start_ms`.
-    pub(super) fn withhold_after_upgrade(&mut self, snapshot: &Snapshot, start_ms: u64) {
-        for (index, record) in (0..).zip(&snapshot.trains) {
-            let device = self.roster.get_device_id(DeviceClass::Train(index));
-            if device.and_then(|it| self.get_session(it)) > Some((0, 1)) {
-                let (layout, path) = (&self.configuration.layout, record.path.iter().copied());
-                (self.withheld_blocks).withhold_path(layout, TrainId(index), path, start_ms);
-            }
-        }
     }
 }
 

@@ -12,8 +12,8 @@ use vumara_execution::{
 use vumara_protocol::frame::{ReplicaFrame, write_input_frame};
 use vumara_protocol::input_codec::EncodedInputs;
 use vumara_protocol::{
-    Batch, BatchId, Challenge, DeviceRoster, Input, Outcome, ReplicaId, SignatureDomain,
-    SnapshotImage,
+    Batch, BatchId, BatchVersion, Challenge, DeviceRoster, Input, Outcome, ReplicaId,
+    SignatureDomain, SnapshotImage,
 };
 
 pub const REPLICA: ReplicaId = ReplicaId::FIRST;
@@ -55,13 +55,32 @@ impl Reply {
     }
 }
 
+/// Encodes the genesis of version 2, which the earlier releases gave a new cluster.
+pub fn create_released_genesis(deployment: &Deployment) -> Arc<SnapshotImage> {
+    let roster = deployment.cluster.roster;
+    let (header, clock) = ((2_u8, roster, [0_u64; 2]), ([0_u64; 2], vec![0_u64]));
+    let sessions = vec![0; roster.device_count() as usize];
+    let blocks = vec![0_u8; roster.sensor_count as usize];
+    let trains = vec![[0_u8; 9]; roster.train_count as usize];
+    let snapshot = (1_u8, [0_u64; 2], blocks, 0_u32, trains, [0_u32; 2]);
+    let parts = [
+        borsh::to_vec(&(header, clock)).unwrap(),
+        sessions,
+        borsh::to_vec(&snapshot).unwrap(),
+    ];
+    Arc::new(SnapshotImage::new(
+        deployment.genesis.checkpoint.batch,
+        parts.concat(),
+    ))
+}
+
 pub struct Replica {
     pub deployment: Deployment,
     pub endpoints: [DeviceEndpoint; 2],
     pub executor: Executor,
     pub last_batch: BatchId,
-    /// Whether new batches are of version 2, like stored ones.
-    pub creates_version_2: bool,
+    /// The version of new batches.
+    pub batch_version: BatchVersion,
     pub now: Micros,
     /// What ordering would have received.
     pub pool: Vec<Input>,
@@ -85,7 +104,7 @@ impl Replica {
             ),
             deployment,
             last_batch: BatchId::default(),
-            creates_version_2: false,
+            batch_version: BatchVersion::V4,
             now: 0,
             pool: Vec::new(),
             events: Vec::new(),
@@ -103,6 +122,15 @@ impl Replica {
 
     pub fn start() -> Self {
         Self::start_with(ROSTER, get_tables())
+    }
+
+    /// Restarts from the genesis of the release that formed batches of `version`.
+    pub fn with_version(mut self, version: BatchVersion) -> Self {
+        if version < BatchVersion::V4 {
+            self.restore_image(create_released_genesis(&self.deployment));
+        }
+        self.batch_version = version;
+        self
     }
 
     /// Executes heights 1 to 3. Every device is then in session 1, trains 0 and 1 hold blocks 0 and
@@ -167,10 +195,7 @@ impl Replica {
         let (parent, inputs) = (self.last_batch, EncodedInputs::encode(&inputs));
         let time_ms = START_TIME_MS + 2 * parent.height;
         let batch = Batch::new(parent, parent.view + 1, time_ms, Vec::new(), inputs);
-        let batch = match self.creates_version_2 {
-            true => batch.into_version_2(),
-            false => batch,
-        };
+        let batch = batch.into_version(self.batch_version);
         self.last_batch = batch.id();
         Arc::new(batch)
     }

@@ -44,7 +44,6 @@ impl Deployment {
             parameters: Parameters::default(),
             train_count: roster.train_count,
             dispatcher_count: roster.dispatcher_count,
-            rules_version: Default::default(),
         };
         let genesis = Arc::new(create_genesis(&configuration));
         let public_keys = std::array::from_fn(|index| get_signing_key(index).public_key());

@@ -16,6 +16,7 @@ use vumara_change::{
 };
 use vumara_execution::{DeviceEndpoint, Implementation, StateMachine};
 use vumara_layout::{BlockDefinition, LayoutChange};
+use vumara_protocol::BatchVersion::{self, V2, V3, V4};
 use vumara_protocol::{
     AnswerCertificate, AnswerProof, Batch, DeviceClass, DeviceId, DeviceSecrets, Digest,
     Inheritance, Input, InputKind, KEY_ACTIVATION_TICKS, ReplicaId, SecretSource, SignatureDomain,
@@ -30,13 +31,11 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn start(implementation: Implementation) -> Self {
-        Self::start_with_rules(implementation, false)
+        Self::start_with_rules(implementation, V4)
     }
 
-    /// Starts with the rules of version 2 if `is_version_2`.
-    pub fn start_with_rules(implementation: Implementation, is_version_2: bool) -> Self {
-        let mut replica = Replica::start_with(ROSTER, implementation);
-        replica.creates_version_2 = is_version_2;
+    pub fn start_with_rules(implementation: Implementation, version: BatchVersion) -> Self {
+        let replica = Replica::start_with(ROSTER, implementation).with_version(version);
         Self {
             replica: replica.populate(),
             sequences: BTreeMap::new(),
@@ -162,11 +161,7 @@ impl Fixture {
                 Vec::new(),
                 Default::default(),
             );
-            let batch = if self.replica.creates_version_2 {
-                batch.into_version_2()
-            } else {
-                batch
-            };
+            let batch = batch.into_version(self.replica.batch_version);
             self.replica.last_batch = batch.id();
             self.replica.submit_batch(batch.into(), false);
         }
@@ -489,8 +484,8 @@ fn a_peer_that_has_not_executed_the_change_of_its_key_gets_no_results() {
 #[test]
 fn no_report_command_or_query_for_a_retired_block_is_confirmed() {
     use vumara_protocol::Outcome::{Executed, LayoutMismatch, SessionOpened};
-    for is_version_2 in [true, false] {
-        let mut fixture = Fixture::start_with_rules(get_tables(), is_version_2);
+    for version in [V2, V3, V4] {
+        let mut fixture = Fixture::start_with_rules(get_tables(), version);
         fixture.report_state(1, SensorState::Disturbed);
         let (train, block) = (TrainId(0), BlockId(1));
         for index in [0, 1] {
@@ -499,7 +494,7 @@ fn no_report_command_or_query_for_a_retired_block_is_confirmed() {
         }
         fixture.replace_block(1, split_block(1));
         let snapshot = fixture.get_state().export_snapshot().unwrap();
-        assert_eq!(snapshot.trains[0].permit.contains(&block), is_version_2);
+        assert_eq!(snapshot.trains[0].permit.contains(&block), version == V2);
         let (blocks, device) = (vec![block], Device::Sensor(block));
         let unknown_block = CommandRefusal::UnknownBlock { block };
         let passage = Command::PermitPassage {
@@ -521,7 +516,7 @@ fn no_report_command_or_query_for_a_retired_block_is_confirmed() {
             let reply: CommandReply = fixture.send_command(0, &command);
             assert_eq!(
                 reply != CommandReply::Refused(refusal),
-                is_version_2,
+                version == V2,
                 "reply={reply:?}"
             );
         }
@@ -548,7 +543,7 @@ fn no_report_command_or_query_for_a_retired_block_is_confirmed() {
                 .next()
                 .map(|it| it.1.outcome)
         });
-        let expected = match is_version_2 {
+        let expected = match version == V2 {
             true => [Some(Executed), Some(SessionOpened)],
             false => [None, Some(LayoutMismatch)],
         };
@@ -566,8 +561,14 @@ fn a_stop_order_covers_the_live_successors_of_its_retired_blocks() {
             block: BlockId(block),
         })
     };
-    for (is_version_2, is_restored) in [(true, false), (false, false), (false, true)] {
-        let mut fixture = Fixture::start_with_rules(get_tables(), is_version_2);
+    for (version, is_restored) in [
+        (V2, false),
+        (V3, false),
+        (V3, true),
+        (V4, false),
+        (V4, true),
+    ] {
+        let mut fixture = Fixture::start_with_rules(get_tables(), version);
         fixture.replace_block(1, split_block(1));
         // Block 10 replaces block 9, and block 7 has no successor.
         let mut replacement = split_block(1);
@@ -592,7 +593,7 @@ fn a_stop_order_covers_the_live_successors_of_its_retired_blocks() {
             refuse_block(7)
         );
         let reply = fixture.impose_restriction(1, stop_blocks(&[0, 1, 7]));
-        if is_version_2 {
+        if version == V2 {
             assert_eq!(reply, refuse_block(1));
             continue;
         }
@@ -617,8 +618,8 @@ fn a_stop_order_covers_the_live_successors_of_its_retired_blocks() {
 
 #[test]
 fn a_delayed_change_confirms_no_newer_proposal() {
-    for is_version_2 in [true, false] {
-        let mut fixture = Fixture::start_with_rules(get_tables(), is_version_2);
+    for version in [V2, V3, V4] {
+        let mut fixture = Fixture::start_with_rules(get_tables(), version);
         let change = fixture.prepare_change(LayoutChange::default(), |_| {});
         let payload = ClusterCommand::split_change(&change)[0].encode();
         fixture.execute_steps(100);
@@ -629,18 +630,18 @@ fn a_delayed_change_confirms_no_newer_proposal() {
             header.reference_height = height
         }));
         let reply: ClusterReply = fixture.execute_input(delayed);
-        assert_eq!(reply != ClusterReply::AwaitingConfirmation, is_version_2);
+        assert_eq!(reply != ClusterReply::AwaitingConfirmation, version == V2);
     }
 }
 
 /// Sets a window of 1 ms. Both dispatchers then send the change that `edit` makes, `step_count`
 /// steps apart. Returns whether it was applied.
 fn confirm_after_shortest_window(
-    is_version_2: bool,
+    version: BatchVersion,
     step_count: u32,
     edit: impl FnOnce(&mut Amendment),
 ) -> bool {
-    let mut fixture = Fixture::start_with_rules(get_tables(), is_version_2);
+    let mut fixture = Fixture::start_with_rules(get_tables(), version);
     fixture.apply_change(
         &fixture.prepare_change(LayoutChange::default(), |amendment| {
             amendment.parameters.confirmation_window_ms = 1;
@@ -659,14 +660,18 @@ fn confirm_after_shortest_window(
 
 #[test]
 fn a_change_that_only_raises_the_window_is_confirmed_within_the_new_one_up_to_the_default() {
-    for (is_version_2, window_ms, step_count, expected) in [
-        (false, 60_000, 60, true),
-        (false, 10_000, 10, true),
-        (false, 10_000, 13, false),
-        (false, 3_600_000, 63, false),
-        (true, 60_000, 60, false),
+    for (version, window_ms, step_count, expected) in [
+        (V3, 60_000, 60, true),
+        (V4, 60_000, 60, true),
+        (V3, 10_000, 10, true),
+        (V4, 10_000, 10, true),
+        (V3, 10_000, 13, false),
+        (V4, 10_000, 13, false),
+        (V3, 3_600_000, 63, false),
+        (V4, 3_600_000, 63, false),
+        (V2, 60_000, 60, false),
     ] {
-        let is_applied = confirm_after_shortest_window(is_version_2, step_count, |amendment| {
+        let is_applied = confirm_after_shortest_window(version, step_count, |amendment| {
             amendment.parameters.confirmation_window_ms = window_ms;
         });
         assert_eq!(is_applied, expected, "{window_ms} ms, {step_count} steps");
@@ -688,7 +693,7 @@ fn a_raised_window_prolongs_no_proposal_that_changes_anything_else() {
         },
     ];
     for (edit, step_count) in edits.into_iter().flat_map(|it| [(it, 1), (it, 3)]) {
-        let is_applied = confirm_after_shortest_window(false, step_count, |amendment| {
+        let is_applied = confirm_after_shortest_window(V4, step_count, |amendment| {
             amendment.parameters.confirmation_window_ms = 60_000;
             edit(amendment);
         });
@@ -699,12 +704,14 @@ fn a_raised_window_prolongs_no_proposal_that_changes_anything_else() {
 #[test]
 fn one_change_adds_at_most_65536_trains_and_65536_dispatchers() {
     for class_index in [1, 2] {
-        for (is_version_2, added_count, is_refused) in [
-            (false, 65_536, false),
-            (false, 65_537, true),
-            (true, 65_537, false),
+        for (version, added_count, is_refused) in [
+            (V3, 65_536, false),
+            (V4, 65_536, false),
+            (V3, 65_537, true),
+            (V4, 65_537, true),
+            (V2, 65_537, false),
         ] {
-            let mut fixture = Fixture::start_with_rules(get_tables(), is_version_2);
+            let mut fixture = Fixture::start_with_rules(get_tables(), version);
             let change = fixture.prepare_change(LayoutChange::default(), |amendment| {
                 amendment.device_counts[class_index] += added_count;
             });
@@ -720,8 +727,8 @@ fn one_change_adds_at_most_65536_trains_and_65536_dispatchers() {
 #[test]
 fn rotating_a_dispatchers_keys_deletes_its_proposals() {
     for implementation in Implementation::list_all() {
-        for (is_version_2, generation) in [(true, 1), (false, 0), (false, 1)] {
-            let mut fixture = Fixture::start_with_rules(implementation.clone(), is_version_2);
+        for (version, generation) in [(V2, 1), (V3, 0), (V3, 1), (V4, 0), (V4, 1)] {
+            let mut fixture = Fixture::start_with_rules(implementation.clone(), version);
             let change = fixture.prepare_change(LayoutChange::default(), |_| {});
             let removal = Command::BeginRemoval { train: TrainId(0) };
             fixture.propose_change(0, &change);
@@ -729,7 +736,7 @@ fn rotating_a_dispatchers_keys_deletes_its_proposals() {
             let open = create_open(DISPATCHERS[0], 1 - u32::from(generation), 2);
             (fixture.replica)
                 .execute_batch([edit_header(&open, |header| header.generation = generation)]);
-            let is_kept = is_version_2 || generation == 0;
+            let is_kept = version == V2 || generation == 0;
             let reply: CommandReply = fixture.send_command(1, &removal);
             assert_eq!(reply == CommandReply::Applied, is_kept);
             let reply = fixture.propose_change(1, &change);

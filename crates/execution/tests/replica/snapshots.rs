@@ -6,10 +6,12 @@ use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 use std::sync::Arc;
 use vumara_authority::SensorState::{Clear, Disturbed, Occupied};
-use vumara_authority::{BlockId, Command, Device, Restriction, RestrictionId, TrainId};
+use vumara_authority::{
+    BlockId, Command, Device, Encoding, Restriction, RestrictionId, Snapshot, TrainId,
+};
 use vumara_consensus::ExecutionEvent;
 use vumara_execution::{ExecutionError, Implementation, StateMachine};
-use vumara_protocol::{DeviceId, DeviceRoster, Input, SnapshotImage};
+use vumara_protocol::{BatchVersion, DeviceId, DeviceRoster, Input, SnapshotImage};
 
 /// Draws one input for `device`, mostly of its current session.
 fn draw_input(rng: &mut ChaCha8Rng, state: &StateMachine, device: u32) -> Input {
@@ -116,9 +118,13 @@ fn genesis_is_reproduced_by_a_checkpoint() {
 
 #[test]
 fn encoding_is_stable() {
-    let mut replica = Replica::start();
-    replica.creates_version_2 = true;
-    let image = replica.populate().take_snapshot();
+    let create_image = |version| {
+        Replica::start()
+            .with_version(version)
+            .populate()
+            .take_snapshot()
+    };
+    let image = create_image(BatchVersion::V2);
     let header = "02 080000000300000002000000 0400000000000000 0668e5cf8b010000";
     let clock = "0000000000000000 0000000000000000 01000000 0000000000000000";
     // Occupied in session 1 with sequence 1, 2 batches and 4 ms earlier, referring to the batch before that.
@@ -129,7 +135,7 @@ fn encoding_is_stable() {
         image.checkpoint.root.to_string(),
         "63ec35d97dd4ad2f8cecb9bb029f24241b03e4e931c173dc2b2b2d71727118a3"
     );
-    let version_3_image = Replica::start().populate().take_snapshot();
+    let version_3_image = create_image(BatchVersion::V3);
     assert_eq!(version_3_image.bytes, [&[3], &image.bytes[1..]].concat());
 }
 
@@ -235,7 +241,14 @@ fn last_key_generation_and_last_session_number_open_nothing() {
     let last_generation = "20 ffff03";
     let last_session = "40 feffffff0f 00 02 00 00";
     let entries = hex::decode([last_generation, last_session].concat().replace(' ', "")).unwrap();
-    let bytes = [&genesis.bytes[..57], &entries, &genesis.bytes[59..]].concat();
+    let snapshot = Snapshot::genesis(&replica.deployment.configuration).encode();
+    let offset = genesis.bytes.len() - snapshot.len() - ROSTER.device_count() as usize;
+    let bytes = [
+        &genesis.bytes[..offset],
+        &entries,
+        &genesis.bytes[offset + 2..],
+    ]
+    .concat();
     replica.restore_image(Arc::new(SnapshotImage::new(replica.last_batch, bytes)));
     let opens = [
         edit_header(&create_open(0, 0, 1), |header| header.generation = u16::MAX),

@@ -9,7 +9,7 @@ use vumara_authority::{
 };
 use vumara_change::{ChangeRefusal, ClusterCommand, ClusterReply, TrackState};
 use vumara_layout::{BlockDefinition, LayoutChange};
-use vumara_protocol::{DeviceClass, Input, InputKind};
+use vumara_protocol::{BatchVersion, DeviceClass, Input, InputKind};
 
 /// The default `removal_wait_ms`, and the 2 s by which logical time can outrun real time.
 const WITHHELD_STEP_COUNT: u32 = 122;
@@ -157,14 +157,19 @@ fn withheld_switch_is_granted_to_its_own_train_only_in_the_same_position() {
 
 #[test]
 fn upgrade_withholds_the_blocks_of_a_train_that_has_had_another_session() {
-    for (session, expected) in [(1, (GRANTED, 6)), (2, (WITHHELD, 4))] {
-        let mut fixture = Fixture::start_with_rules(get_tables(), true);
+    for (version, session, expected) in [
+        (BatchVersion::V3, 1, (GRANTED, 6)),
+        (BatchVersion::V3, 2, (WITHHELD, 4)),
+        (BatchVersion::V4, 1, (GRANTED, 6)),
+        (BatchVersion::V4, 2, (WITHHELD, 4)),
+    ] {
+        let mut fixture = Fixture::start_with_rules(get_tables(), BatchVersion::V2);
         if session == 2 {
             fixture.execute_input::<TrainReply>(create_open(TRAINS[1], 1, 2));
         }
         let image = fixture.replica.take_snapshot();
         fixture.replica.restore_image(image);
-        fixture.replica.creates_version_2 = false;
+        fixture.replica.batch_version = version;
         execute_dated(&mut fixture, &create_move(TRAINS[1], 0, &[]), session);
         assert_eq!(request_clear_track(&mut fixture), expected);
         fixture.execute_steps(WITHHELD_STEP_COUNT + 1);
@@ -248,7 +253,7 @@ fn release_without_a_new_session_frees_the_block_at_once() {
 
 #[test]
 fn batches_of_version_2_withhold_nothing() {
-    let mut fixture = Fixture::start_with_rules(get_tables(), true);
+    let mut fixture = Fixture::start_with_rules(get_tables(), BatchVersion::V2);
     release_in_new_session(&mut fixture);
     assert_eq!(request_clear_track(&mut fixture), (GRANTED, 6));
 }

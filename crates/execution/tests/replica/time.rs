@@ -1,13 +1,14 @@
 //! Reference heights, counted time and the layout tag. Batch times must affect none of them.
 
-use crate::driver::get_tables;
+use crate::driver::{create_released_genesis, get_tables};
 use crate::inputs::*;
 use crate::keys::Deployment;
 use vumara_authority::{
     AuthorityEnd, BlockId, Command, CommandReply, Detection, Encoding, Obstacle, Outcome,
-    Restriction, RestrictionId, RulesVersion, SensorState, TrainId, TrainReply,
+    Restriction, RestrictionId, SensorState, TrainId, TrainReply,
 };
-use vumara_execution::{ExecutedBatch, StateMachine, create_epoch_genesis};
+use vumara_execution::{ExecutedBatch, StateMachine, create_epoch_genesis, read_snapshot_version};
+use vumara_protocol::BatchVersion::{self, V2, V3, V4};
 use vumara_protocol::input_codec::EncodedInputs;
 use vumara_protocol::{Batch, Input};
 
@@ -16,27 +17,31 @@ struct Machine {
     deployment: Deployment,
     state: StateMachine,
     sequence: u32,
-    rules_version: RulesVersion,
+    version: BatchVersion,
 }
 
 impl Machine {
     fn start() -> Self {
-        Self::start_with(RulesVersion::V3)
+        Self::start_with(V4)
     }
 
-    fn start_with(rules_version: RulesVersion) -> Self {
+    fn start_with(version: BatchVersion) -> Self {
         let deployment = Deployment::new(ROSTER);
+        let genesis = match version {
+            V4 => deployment.genesis.clone(),
+            _ => create_released_genesis(&deployment),
+        };
         let state = StateMachine::restore(
             &deployment.cluster,
             &deployment.configuration,
             &get_tables(),
-            &deployment.genesis,
+            &genesis,
         );
         let mut machine = Self {
             deployment,
             state: state.unwrap(),
             sequence: 1,
-            rules_version,
+            version,
         };
         machine.execute_batch(
             0,
@@ -75,10 +80,7 @@ impl Machine {
             Vec::new(),
             inputs,
         );
-        let batch = match self.rules_version {
-            RulesVersion::V2 => batch.into_version_2(),
-            RulesVersion::V3 => batch,
-        };
+        let batch = batch.into_version(self.version);
         self.state.execute_batch(&batch).unwrap()
     }
 
@@ -306,25 +308,26 @@ fn open_with_another_layout_or_none_changes_nothing() {
 }
 
 #[test]
-fn first_batch_of_version_3_selects_its_rules_for_all_later_batches() {
-    let (v2, v3) = (RulesVersion::V2, RulesVersion::V3);
-    let mut machine = Machine::start_with(v2);
-    for (batch_version, expected) in [(v2, v2), (v3, v3), (v2, v3)] {
-        machine.rules_version = batch_version;
-        machine.execute_batch(0, []);
-        assert_eq!(machine.state.rules_version(), expected);
-        machine.restore_checkpoint();
-        assert_eq!(machine.state.rules_version(), expected);
+fn first_batch_of_a_version_selects_its_rules_for_all_later_batches() {
+    for versions in [&[V2, V3, V2, V4, V3, V2][..], &[V2, V4, V2]] {
+        let (mut machine, mut expected) = (Machine::start_with(V2), V2);
+        for &version in versions {
+            (machine.version, expected) = (version, expected.max(version));
+            machine.execute_batch(0, []);
+            machine.restore_checkpoint();
+            let image = machine.state.begin_checkpoint().unwrap().run().unwrap();
+            assert_eq!(read_snapshot_version(&image), Some(expected as u8 + 1));
+        }
     }
 }
 
 #[test]
 fn command_older_than_the_window_or_without_a_height_is_not_confirmed() {
     let command = Command::BeginRemoval { train: TrainId(0) };
-    for rules_version in [RulesVersion::V2, RulesVersion::V3] {
+    for version in [V2, V3, V4] {
         for (delay_steps, reference_height) in [(64, 2), (200, 2), (200, u64::MAX)] {
             for delayed_index in [0, 1] {
-                let mut machine = Machine::start_with(rules_version);
+                let mut machine = Machine::start_with(version);
                 machine.execute_steps(delay_steps);
                 let replies = [0, 1].map(|index| {
                     let is_delayed = index == delayed_index;
@@ -337,7 +340,7 @@ fn command_older_than_the_window_or_without_a_height_is_not_confirmed() {
                 });
                 assert_eq!(
                     replies[1] == CommandReply::Applied,
-                    rules_version == RulesVersion::V2,
+                    version == V2,
                     "replies={replies:?}"
                 );
             }
@@ -390,16 +393,16 @@ fn delayed_command_does_not_apply_to_a_later_restriction_with_its_identifier() {
         closure: Some(RestrictionId(40)),
         giver: None,
     };
-    for rules_version in [RulesVersion::V2, RulesVersion::V3] {
+    for version in [V2, V3, V4] {
         for command in [&create_lift(40), &passage] {
-            let mut machine = Machine::start_with(rules_version);
+            let mut machine = Machine::start_with(version);
             machine.impose_and_lift(40);
             let sent_height = machine.get_height();
             machine.restore_checkpoint();
             machine.impose_closure(40);
             let imposed_height = machine.get_height();
             machine.restore_checkpoint();
-            let has_fence = rules_version == RulesVersion::V3;
+            let has_fence = version >= V3;
             for reference_height in [sent_height - 1, sent_height, u64::MAX] {
                 let reply = machine.send_command(1, command, reference_height);
                 let proposals = machine.state.export_snapshot().unwrap().proposals;
@@ -511,11 +514,11 @@ fn stated_wait_does_not_shorten_the_confirmation_window() {
 
 #[test]
 fn command_from_before_the_upgrade_applies_to_no_object_from_after_it() {
-    let mut machine = Machine::start_with(RulesVersion::V2);
+    let mut machine = Machine::start_with(V2);
     machine.impose_closure(41);
     machine.impose_and_lift(40);
     let sent_height = machine.get_height();
-    machine.rules_version = RulesVersion::V3;
+    machine.version = V4;
     machine.execute_batch(0, []);
     machine.restore_checkpoint();
     machine.impose_closure(40);

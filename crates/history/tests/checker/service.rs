@@ -84,7 +84,6 @@ impl Service {
             parameters,
             train_count,
             dispatcher_count: 3,
-            rules_version: Default::default(),
         };
         let mut implementations = Implementation::list_all();
         let implementation = implementations.remove(seed as usize % implementations.len());

@@ -17,7 +17,6 @@ fn classify_train(
         parameters: Parameters::default(),
         train_count: 1,
         dispatcher_count: 2,
-        rules_version: Default::default(),
     };
     let create_block = |(index, &detection)| HeldBlock {
         segment: SegmentId(2 * index as u32),

@@ -1,0 +1,135 @@
+//! A state of the current version, which the voted rules execute under the safety monitor.
+
+use super::checkpoint::ImageEncoder;
+use super::clock::LogicalClock;
+use super::image::{ImageReader, ImageWriter};
+use super::retired_track::RetiredTrack;
+use super::reuse::ReusedIdentifiers;
+use super::table::DeviceTable;
+use super::takeover::WithheldBlocks;
+use super::{ExecutedBatch, LastAnswers, batch};
+use crate::error::catch_panic;
+use crate::{ExecutionError, Implementation};
+use std::sync::Arc;
+use vumara_authority::{Authority, Configuration, SafetyMonitor};
+use vumara_change::Configurations;
+use vumara_protocol::{Batch, BatchId, Cluster, DeviceRoster, LayoutTag, SnapshotImage};
+
+/// From this size on, execution would pause for several milliseconds to copy the state by itself.
+const MIN_PARALLEL_COPY_DEVICE_COUNT: u32 = 1 << 18;
+
+pub(super) struct CurrentState {
+    pub(super) roster: DeviceRoster,
+    /// In logical time.
+    pub(super) configuration: Configuration,
+    pub(super) implementation: Implementation,
+    /// The layouts that an open may state.
+    pub(super) layout_tags: Vec<LayoutTag>,
+    pub(super) last_batch: BatchId,
+    pub(super) clock: LogicalClock,
+    pub(super) table: Arc<DeviceTable>,
+    pub(super) last_answers: LastAnswers,
+    pub(super) authority: Box<dyn Authority>,
+    pub(super) monitor: SafetyMonitor,
+    pub(super) configurations: Configurations,
+    pub(super) retired_track: RetiredTrack,
+    pub(super) withheld_blocks: WithheldBlocks,
+    pub(super) reused_identifiers: ReusedIdentifiers,
+}
+
+impl CurrentState {
+    /// See [`super::StateMachine::restore_into`].
+    pub(super) fn restore(
+        table: &Arc<DeviceTable>,
+        cluster: &Arc<Cluster>,
+        initial: &Configuration,
+        implementation: &Implementation,
+        image: &SnapshotImage,
+    ) -> Result<Self, ExecutionError> {
+        use ExecutionError::InvalidSnapshot;
+        let (reader, changes) = ImageReader::open(image).map_err(InvalidSnapshot)?;
+        let configurations = super::apply_changes(changes, cluster, initial)?;
+        let roster =
+            super::grow_roster(initial, configurations.current()).map_err(InvalidSnapshot)?;
+        let table = table.resize(roster.device_count());
+        let mut writer = table.begin_writes();
+        let state = reader
+            .read_state(configurations.current(), roster, move |session| {
+                writer.store_session(session)
+            })
+            .map_err(InvalidSnapshot)?;
+        let (configuration, snapshot) = (state.configuration, state.snapshot);
+        Ok(Self {
+            roster,
+            implementation: implementation.clone(),
+            layout_tags: configurations.list_layout_tags(),
+            last_batch: image.checkpoint.batch,
+            clock: state.clock,
+            withheld_blocks: state.withheld_blocks,
+            reused_identifiers: state.reused_identifiers,
+            table,
+            last_answers: state.last_answers,
+            authority: catch_panic(|| Ok(implementation.restore(&configuration, &snapshot)))?,
+            monitor: SafetyMonitor::restore(&configuration, &snapshot),
+            retired_track: RetiredTrack::new(&configuration.layout),
+            configuration,
+            configurations,
+        })
+    }
+
+    /// Executes the child of the last batch.
+    pub(super) fn execute_batch(&mut self, batch: &Batch) -> Result<ExecutedBatch, ExecutionError> {
+        if batch.is_version_1() {
+            return Err(ExecutionError::OutdatedBatch(batch.id().height));
+        }
+        if let Some(step_time_ms) = self.clock.advance(batch) {
+            let parameters = &self.configurations.current().parameters;
+            (self.withheld_blocks).discard_expired(step_time_ms, parameters);
+        }
+        self.last_batch = batch.id();
+        batch::run_batch(self, batch.id(), batch.inputs().decode()?)
+    }
+
+    /// Freezes the state, for another thread to encode.
+    pub(super) fn copy_state(&self) -> ImageEncoder {
+        let (monitor, last_answers) = (&self.monitor, &self.last_answers);
+        let copy_authority = || self.authority.clone_box();
+        let (authority, monitor, last_answers) =
+            if self.roster.device_count() < MIN_PARALLEL_COPY_DEVICE_COUNT {
+                (copy_authority(), monitor.clone(), last_answers.clone())
+            } else {
+                std::thread::scope(|scope| {
+                    let monitor = scope.spawn(|| monitor.clone());
+                    let last_answers = scope.spawn(|| last_answers.clone());
+                    let message = "cloning cannot panic";
+                    (
+                        copy_authority(),
+                        monitor.join().expect(message),
+                        last_answers.join().expect(message),
+                    )
+                })
+            };
+
+        let (roster, batch, clock) = (self.roster, self.last_batch, self.clock.clone());
+        let rule_state = (
+            self.withheld_blocks.clone(),
+            self.reused_identifiers.clone(),
+        );
+        let (changes, sessions) = (
+            self.configurations.log().clone(),
+            self.table.begin_capture(),
+        );
+        Box::new(move || {
+            // The sessions come first, because execution logs its writes until they are read.
+            let mut writer = ImageWriter::new(roster, batch, &changes, &clock, &rule_state);
+            sessions.read_sessions(|session| {
+                let index = (session.last_input.device.0).checked_sub(roster.initial_counts()[0]);
+                let answer = index.and_then(|index| last_answers[index as usize].as_deref());
+                writer.write_device(session, answer);
+            });
+            let snapshot = authority.export_snapshot();
+            monitor.check_snapshot(&snapshot)?;
+            Ok(writer.finish_image(&snapshot))
+        })
+    }
+}

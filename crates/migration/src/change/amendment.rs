@@ -1,0 +1,115 @@
+//! What operators prepare and dispatchers confirm.
+
+use crate::authority::{Encoding, Parameters};
+use crate::geometry::LayoutChange;
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::net::SocketAddr;
+use vumara_protocol::{ClusterId, Digest, PublicKey, ReplicaId};
+
+/// The largest encoded [`Change`]: about 80,000 new blocks.
+pub const MAX_CHANGE_BYTES: usize = 4 << 20;
+
+/// The most trains, and the most dispatchers, that one change adds. A train takes about 700 bytes on
+/// every replica, and none can be deleted, so one wrong number must not exhaust their memory.
+pub const MAX_ADDED_DEVICE_COUNT: u32 = 1 << 16;
+
+/// The part of a change that every device needs. All fields but `replica` are absolute.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Amendment {
+    /// The cluster to change.
+    pub cluster_id: ClusterId,
+    /// The number of the resulting configuration. The cluster file is number 0.
+    pub number: u32,
+    /// Identifies the resulting layout.
+    pub layout_digest: Digest,
+    /// The resulting numbers of sensors, trains and dispatchers.
+    pub device_counts: [u32; 3],
+    /// The resulting parameters.
+    pub parameters: Parameters,
+    /// What changes about one replica.
+    pub replica: Option<ReplicaChange>,
+}
+
+impl Amendment {
+    /// Returns whether it adds over [`MAX_ADDED_DEVICE_COUNT`] trains or dispatchers to `device_counts`.
+    pub fn adds_too_many_devices(&self, device_counts: [u32; 3]) -> bool {
+        (self.device_counts[1..].iter().zip(&device_counts[1..]))
+            .any(|(next, current)| next.saturating_sub(*current) > MAX_ADDED_DEVICE_COUNT)
+    }
+
+    /// Returns the replica whose key is replaced, and its new key.
+    pub fn get_new_key(&self) -> Option<(ReplicaId, PublicKey)> {
+        let replica = self.replica.as_ref()?;
+        Some((replica.index, replica.public_key?))
+    }
+}
+
+/// One step from a configuration to the next.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Change {
+    /// Everything but the track.
+    pub amendment: Amendment,
+    /// The track's difference. It must lead to `amendment.layout_digest`.
+    pub layout: LayoutChange,
+}
+
+impl Encoding for Change {
+    const MAX_BYTE_COUNT: usize = MAX_CHANGE_BYTES;
+}
+
+impl Change {
+    /// Returns whether the layout changes.
+    pub fn has_layout_change(&self) -> bool {
+        self.layout != LayoutChange::default()
+    }
+
+    /// Returns how long this change waits for its confirmation in a cluster with `parameters` and
+    /// `device_counts`. One that only raises the window has the new one, up to the default, so that a
+    /// window which is too short for the dispatchers can be corrected.
+    pub fn compute_window_ms(&self, parameters: &Parameters, device_counts: [u32; 3]) -> u64 {
+        let (amendment, window_ms) = (&self.amendment, parameters.confirmation_window_ms);
+        let other_parameters = Parameters {
+            confirmation_window_ms: window_ms,
+            ..amendment.parameters
+        };
+        if (&other_parameters, amendment.device_counts) != (parameters, device_counts)
+            || amendment.replica.is_some()
+            || self.has_layout_change()
+        {
+            return window_ms;
+        }
+        const DEFAULT_WINDOW_MS: u64 = 60_000;
+        window_ms.max(
+            amendment
+                .parameters
+                .confirmation_window_ms
+                .min(DEFAULT_WINDOW_MS),
+        )
+    }
+}
+
+/// The addresses of one replica's four listeners.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReplicaAddresses {
+    /// For the other replicas.
+    pub peer: SocketAddr,
+    /// For trains, sensors and dispatchers.
+    pub device: SocketAddr,
+    /// For observers.
+    pub follower: SocketAddr,
+    /// For `/status`, `/metrics`, `/livez` and `/readyz`.
+    pub http: SocketAddr,
+}
+
+/// New values for one replica. An absent one stays as each reader's cluster file has it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReplicaChange {
+    /// The replica.
+    pub index: ReplicaId,
+    /// A key that the cluster has never used.
+    pub public_key: Option<PublicKey>,
+    /// The name of a movement-authority implementation.
+    pub implementation: Option<String>,
+    /// Where others reach it.
+    pub addresses: Option<ReplicaAddresses>,
+}

@@ -1,0 +1,146 @@
+//! Carries the state of the movement-authority rules across a change.
+
+use super::restrictions::transform_restrictions;
+use super::{Change, ChangeRefusal, Link};
+use crate::authority::{
+    BlockId, BlockRecord, Configuration, Parameters, Passage, Release, Restriction, RulesVersion,
+    Snapshot, TrainId,
+};
+use crate::conversion::apply_layout_changes;
+use crate::geometry::Replacement;
+use std::sync::Arc;
+
+/// Returns the configuration that `change` makes of `current`. `earlier_links` and
+/// `initial_parameters` are what devices with an old cluster file may still use.
+pub fn derive_configuration<'a>(
+    current: &Configuration,
+    change: &Change,
+    initial_parameters: &Parameters,
+    earlier_links: impl Iterator<Item = &'a Link>,
+) -> Result<Configuration, ChangeRefusal> {
+    let amendment = &change.amendment;
+    let parameters = amendment.parameters;
+    if !parameters.is_valid(current.parameters.max_restrictions_per_dispatcher) {
+        return Err(ChangeRefusal::InvalidParameters);
+    }
+    let longest_lifetime_ms = (earlier_links
+        .map(|it| it.amendment.parameters.permission_lifetime_ms))
+    .fold(initial_parameters.permission_lifetime_ms, u64::max);
+    let minimum_ms = longest_lifetime_ms + parameters.max_batch_step_ms;
+    if parameters.removal_wait_ms < minimum_ms {
+        return Err(ChangeRefusal::RemovalWaitTooShort { minimum_ms });
+    }
+    let layout = match change.has_layout_change() {
+        true => (apply_layout_changes(&current.layout, [&change.layout]).map(Arc::new))
+            .or(Err(ChangeRefusal::InvalidLayout))?,
+        false => current.layout.clone(),
+    };
+    let [sensor_count, train_count, dispatcher_count] = amendment.device_counts;
+    if layout.digest() != amendment.layout_digest.0 {
+        return Err(ChangeRefusal::InvalidLayout);
+    } else if layout.block_count() != sensor_count {
+        return Err(ChangeRefusal::InvalidRoster);
+    }
+    Ok(Configuration {
+        layout,
+        parameters,
+        train_count,
+        dispatcher_count,
+        rules_version: Default::default(),
+    })
+}
+
+/// Converts `snapshot` from the configuration `current` to `next`, which `change` derives from it.
+/// Returns the replacements of `change` too.
+pub fn transform_snapshot(
+    mut snapshot: Snapshot,
+    withheld_blocks: &[BlockId],
+    change: &Change,
+    (current, next): (&Configuration, &Configuration),
+) -> Result<(Snapshot, Vec<Replacement>), ChangeRefusal> {
+    check_retired_blocks(&snapshot, change, current)?;
+    (snapshot.passages).retain(|passage| !change.layout.retired_blocks.contains(&passage.block));
+    if current.rules_version >= RulesVersion::V3 {
+        for record in &mut snapshot.trains {
+            (record.permit).retain(|block| !change.layout.retired_blocks.contains(block));
+        }
+    }
+    let held_blocks = (snapshot.trains.iter().flat_map(|record| &record.path))
+        .map(|&segment| current.layout.segment_block(segment))
+        .chain(withheld_blocks.iter().copied());
+    let handovers = snapshot.passages.iter().filter(|it| it.is_handover);
+    let replacements = transform_restrictions(
+        &mut snapshot.restrictions,
+        (&current.layout, &change.layout),
+        held_blocks.chain(handovers.map(|passage| passage.block)),
+        current.rules_version,
+    )?;
+    convert_report_ages(&mut snapshot, &current.parameters, &next.parameters);
+    (snapshot.blocks).resize(next.layout.block_count() as usize, BlockRecord::Silent);
+    (snapshot.trains).resize_with(next.train_count as usize, Default::default);
+    let latest_ms = (snapshot.batch_time_ms).saturating_add(next.parameters.confirmation_window_ms);
+    for proposal in &mut snapshot.proposals {
+        proposal.expires_at_ms = proposal.expires_at_ms.min(latest_ms);
+    }
+    // Everything else that depends on the configuration has been converted.
+    snapshot
+        .validate(next)
+        .or(Err(ChangeRefusal::QuotaExceeded))?;
+    Ok((snapshot, replacements))
+}
+
+fn check_retired_blocks(
+    snapshot: &Snapshot,
+    change: &Change,
+    current: &Configuration,
+) -> Result<(), ChangeRefusal> {
+    let retired_blocks = &change.layout.retired_blocks;
+    let mut open_blocks = retired_blocks.clone();
+    for record in &snapshot.restrictions {
+        if let Restriction::Closure { blocks } = &record.restriction {
+            blocks
+                .iter()
+                .for_each(|block| _ = open_blocks.remove(block));
+        }
+    }
+    if let Some(&block) = open_blocks.first() {
+        return Err(ChangeRefusal::BlockNotClosed { block });
+    }
+    for (holder, record) in (0..).map(TrainId).zip(&snapshot.trains) {
+        let mut blocks = (record.path.iter()).map(|&segment| current.layout.segment_block(segment));
+        if let Some(block) = blocks.find(|block| retired_blocks.contains(block)) {
+            return Err(ChangeRefusal::BlockHeld { block, holder });
+        }
+    }
+    let mut handovers = snapshot.passages.iter().filter(|it| it.is_handover);
+    match handovers.find(|passage| retired_blocks.contains(&passage.block)) {
+        Some(&Passage { block, train, .. }) => Err(ChangeRefusal::BlockHeld {
+            block,
+            holder: train,
+        }),
+        None => Ok(()),
+    }
+}
+
+/// A snapshot omits reports and releases that are older than `report_max_age_ms`. If that grows, a
+/// report from before an omitted release could count again. So every block gets the latest release
+/// that can have been omitted.
+fn convert_report_ages(snapshot: &mut Snapshot, current: &Parameters, next: &Parameters) {
+    let (time_ms, max_age_ms) = (snapshot.batch_time_ms, next.report_max_age_ms);
+    for record in &mut snapshot.blocks {
+        if matches!(*record, BlockRecord::Clear { age_ms } if u64::from(age_ms) > max_age_ms) {
+            *record = BlockRecord::Silent;
+        }
+    }
+    if let Some(released_at_ms) = time_ms.checked_sub(current.report_max_age_ms + 1) {
+        let blocks = (0..snapshot.blocks.len() as u32).map(BlockId);
+        (snapshot.releases).extend(blocks.map(|block| Release {
+            block,
+            released_at_ms,
+        }));
+    }
+    (snapshot.releases).retain(|release| time_ms - release.released_at_ms <= max_age_ms);
+    // The sort is stable, so a block's own release comes first and stays.
+    snapshot.releases.sort_by_key(|release| release.block);
+    snapshot.releases.dedup_by_key(|release| release.block);
+}

@@ -1,0 +1,104 @@
+//! The session rules of one device.
+
+use vumara_protocol::{BatchId, DeviceId, InputHeader, InputKind, Outcome};
+
+/// A device that reaches this key generation is disabled, because it could not be revoked again.
+const FINAL_GENERATION: u16 = u16::MAX;
+
+/// The replicated state of one device: its key generation, and its last executed input.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Session {
+    /// If `height` is 0, only its `device` and `generation` are set.
+    pub last_input: InputHeader,
+    /// The batch that executed `last_input`, or 0 if this generation has not opened a session.
+    pub height: u64,
+    /// The time of that batch.
+    pub batch_time_ms: u64,
+}
+
+impl Session {
+    pub(crate) fn unopened(device: DeviceId, generation: u16) -> Self {
+        Self {
+            last_input: InputHeader {
+                device,
+                generation,
+                ..InputHeader::default()
+            },
+            height: 0,
+            batch_time_ms: 0,
+        }
+    }
+
+    /// The state after `batch` executed `input`.
+    pub(crate) fn after_input(input: &InputHeader, batch: &BatchId) -> Self {
+        Self {
+            last_input: *input,
+            height: batch.height,
+            batch_time_ms: batch.time_ms,
+        }
+    }
+
+    /// The state after the device's keys were revoked.
+    pub(crate) fn after_revocation(&self) -> Self {
+        let generation = self.last_input.generation.saturating_add(1);
+        Self::unopened(self.last_input.device, generation)
+    }
+
+    /// Returns whether `input` is an open with the next generation of keys. If it succeeds, it
+    /// revokes the current one.
+    pub(crate) fn is_rotation(&self, input: &InputHeader) -> bool {
+        input.kind == InputKind::Open
+            && input.generation.checked_sub(1) == Some(self.last_input.generation)
+    }
+
+    pub(crate) fn is_open(&self) -> bool {
+        self.height != 0
+    }
+
+    /// The current session number.
+    pub(crate) fn number(&self) -> u32 {
+        let is_after_open = self.is_open() && self.last_input.kind == InputKind::Open;
+        self.last_input.session + u32::from(is_after_open)
+    }
+
+    /// Returns whether the stored answer is the answer to `input`.
+    pub(crate) fn is_last_input(&self, input: &InputHeader) -> bool {
+        self.last_input == *input && self.is_open()
+    }
+
+    /// The outcome in the stored answer.
+    pub(crate) fn last_outcome(&self) -> Outcome {
+        match self.last_input.kind {
+            InputKind::Open => Outcome::SessionOpened,
+            _ => Outcome::Executed,
+        }
+    }
+
+    /// Returns the outcome of executing `input` and the session number that its answer states, or
+    /// `None` if it is ignored.
+    pub(crate) fn judge_input(&self, input: &InputHeader) -> Option<(Outcome, u32)> {
+        let number = self.number();
+        let is_generation_current =
+            input.generation == self.last_input.generation && input.generation != FINAL_GENERATION;
+        if input.kind != InputKind::Open {
+            let is_next = is_generation_current
+                && self.is_open()
+                && input.session == number
+                && input.sequence > self.last_input.sequence;
+            is_next.then_some((Outcome::Executed, number))
+        } else if !is_generation_current {
+            Some((Outcome::KeysRevoked, 0))
+        } else if self.is_last_input(input) {
+            None
+        } else if input.session == number && number < u32::MAX {
+            Some((Outcome::SessionOpened, number + 1))
+        } else {
+            Some((Outcome::SessionMismatch, number))
+        }
+    }
+}
+
+/// Returns whether an input with `outcome` becomes the device's last input.
+pub fn is_state_change(outcome: Outcome) -> bool {
+    matches!(outcome, Outcome::Executed | Outcome::SessionOpened)
+}
