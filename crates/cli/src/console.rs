@@ -1,5 +1,6 @@
 //! A dispatcher's session, for the subcommands that need one.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -100,14 +101,27 @@ impl ConsoleArguments {
                     )
                 })?;
         }
+        let get_index = |device| match config.roster.classify_device(device) {
+            Some(DeviceClass::Dispatcher(index)) => Some(index),
+            _ => None,
+        };
+        let indexes = BTreeSet::from_iter(devices.iter().copied().filter_map(get_index));
+        // Refusing such a file altogether would also refuse an emergency stop.
+        if let Some(&first) = indexes.first()
+            && indexes.len() > 1
+            && self.dispatcher != Some(first)
+        {
+            bail!(
+                "{path} has the keys of dispatchers {indexes:?}, so it works only with --dispatcher {first}: \
+                 give each dispatcher a separate file from `vumara keys issue --dispatcher INDEX`"
+            );
+        }
         candidates.retain(|keys| is_selected(&config, keys.device));
         match (candidates.len(), self.dispatcher) {
             (1, _) => Ok((candidates.remove(0), config)),
             (0, Some(index)) => bail!("{path} has no keys for --dispatcher {index}"),
             (0, None) => bail!("{path} has no keys for a dispatcher"),
-            (count, _) => {
-                bail!("{path} has keys for {count} dispatchers: choose with --dispatcher")
-            }
+            (count, _) => bail!("{path} has {count} entries for one dispatcher, expected 1"),
         }
     }
 

@@ -171,7 +171,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     )?;
     writeln!(
         output,
-        "\nCopy each replica's directory to its machine, and run:"
+        "\nMove each replica's directory to its machine, keep no copy of its data/, and run:"
     )?;
     for replica in ReplicaId::all() {
         let entry = cluster.get_replica(replica);
@@ -184,6 +184,27 @@ pub fn run(arguments: Arguments) -> Result<()> {
             entry.implementation
         )?;
     }
+    writeln!(
+        output,
+        "\nGive each dispatcher's key file to a different person, and keep no copy: \
+         whoever holds two can confirm their own commands."
+    )?;
+    for index in 0..cluster.roster.dispatcher_count {
+        if options.writes_device_keys {
+            let file = directory.get_dispatcher_key_file(index);
+            writeln!(output, "  Move {} to console {index}", file.display())?;
+        } else {
+            writeln!(
+                output,
+                "  vumara keys issue --cluster {} --dispatcher {index} --output dispatcher-{index}.keys",
+                directory.0.display()
+            )?;
+        }
+    }
+    writeln!(
+        output,
+        "On each console, set VUMARA_DISPATCHER_KEYS to the path of its file."
+    )?;
     let provisioning_file = directory.get_provisioning_file();
     writeln!(
         output,

@@ -51,6 +51,23 @@ fn init_protects_secrets_and_never_overwrites() {
 }
 
 #[test]
+fn init_sends_each_dispatcher_a_separate_key_file() {
+    let parent = tempfile::tempdir().unwrap();
+    let text = String::from_utf8(run_vumara(parent.path(), SMALL_INIT).stdout).unwrap();
+    assert!(text.contains("Move each replica's directory"), "{text}");
+    let config = ClusterConfig::load(&parent.path().join("vumara-data")).unwrap();
+    for index in 0..config.roster.dispatcher_count {
+        let name = format!("vumara-data/devices/dispatcher-{index}.keys");
+        assert!(
+            text.contains(&format!("Move {name} to console {index}")),
+            "{text}"
+        );
+        let keys = read_device_keys(&parent.path().join(name), config.cluster_id).unwrap();
+        assert_eq!(keys.len(), 1);
+    }
+}
+
+#[test]
 fn init_names_an_invalid_argument_and_leaves_no_files() {
     let parent = tempfile::tempdir().unwrap();
     fs::write(

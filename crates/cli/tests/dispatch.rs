@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use support::{LocalCluster, TIMEOUT, assert_refused, run_vumara, wait_until};
 use vumara_authority::{BlockId, Layout, Parameters, SensorState};
 use vumara_client::SensorClient;
-use vumara_config::read_device_keys;
+use vumara_config::{Visibility, create_file, read_device_keys, write_device_keys};
 use vumara_launcher::Signal;
 use vumara_protocol::{AnswerCertificate, REPLICA_COUNT};
 
@@ -501,4 +501,42 @@ fn only_clear_track_is_in_force_and_a_stop_states_its_delay() {
     );
     let text = assert_output(&cluster, "stop-all", 0, "may go on for 20 s");
     assert!(!text.contains("in force"), "{text}");
+}
+
+#[test]
+fn a_key_file_of_two_dispatchers_stops_trains_but_cannot_confirm_itself() {
+    let cluster = start_cluster(8, 8);
+    let cluster_id = cluster.config.cluster_id;
+    let keys = [3, 2].into_iter().flat_map(|index| {
+        read_device_keys(
+            &cluster.directory.get_dispatcher_key_file(index),
+            cluster_id,
+        )
+        .unwrap()
+    });
+    create_file(
+        &cluster.directory.0.join("two.keys"),
+        Visibility::Secret,
+        |writer| write_device_keys(writer, cluster_id, keys),
+    )
+    .unwrap();
+    let line = "revoke-keys train 0 --keys two.keys";
+    assert_output(
+        &cluster,
+        &format!("{line} --dispatcher 2"),
+        AWAITING_CONFIRMATION,
+        "revoke-keys",
+    );
+    for option in ["--dispatcher 3", ""] {
+        assert_refused(
+            &run_dispatch(&cluster, &format!("{line} {option}")),
+            &["only with --dispatcher 2", "vumara keys issue"],
+        );
+    }
+    assert_output(
+        &cluster,
+        "stop-all --keys two.keys --dispatcher 2",
+        0,
+        "by dispatcher 2",
+    );
 }
