@@ -10,6 +10,14 @@
 groups:
   - name: vumara-replicas
     rules:
+      # Each ready replica's input rate, relative to the third greatest, which 2 liars cannot raise.
+      # Rules select it with an empty `job`, which no scraped series has.
+      - record: vumara:input_share:ratio
+        expr: >-
+          (max by (cluster, instance) (rate(vumara_inputs_total{job="vumara"}[1m]))
+          and on (cluster, instance) vumara_ready{job="vumara"} == 1)
+          / on (cluster) group_left ()
+          (min by (cluster) (topk by (cluster) (3, max by (cluster, instance) (rate(vumara_inputs_total{job="vumara"}[1m])))) > 0)
       - alert: VumaraQuorumLost
         expr: >-
           (count by (cluster) (count by (cluster, instance) (vumara_ready{job="vumara"} == 1))
@@ -19,8 +27,9 @@ groups:
           summary: Only {{ $value }} replicas are ready. Trains may get no answers.
       - alert: VumaraNoFaultMargin
         expr: >-
-          max by (cluster) (vumara_observer_fault_margin{job="vumara-observer"}) <= 0
+          min by (cluster) (vumara_observer_fault_margin{job="vumara-observer"}) <= 0
           or count by (cluster) (count by (cluster, instance) (vumara_ready{job="vumara"} == 1)) == 5
+          or count by (cluster) (vumara:input_share:ratio{job=""} >= 2 / 3) <= 3
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -49,6 +58,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has no link to replica {{ $labels.peer }}."
+      - alert: VumaraInputsMissing
+        expr: vumara:input_share:ratio{job=""} < 0.9
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} receives only {{ $value | humanizePercentage }} of the devices' inputs."
       - alert: VumaraNoDeviceServed
         expr: >-
           (count by (cluster) (count by (cluster, instance) (rate(vumara_inputs_total{job="vumara"}[1m]) > 0))

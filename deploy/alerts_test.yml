@@ -16,6 +16,10 @@ tests:
       - {series: 'vumara_inputs_total{job="vumara", cluster="a", instance="r0"}', values: 0+100x40}
       - {series: 'vumara_inputs_total{job="vumara", cluster="a", instance="r1"}', values: 0+100x40}
       - {series: 'vumara_inputs_total{job="vumara", cluster="a", instance="r2"}', values: 0+100x40}
+      - {series: 'vumara_inputs_total{job="vumara", cluster="a", instance="r3"}', values: 0+100x40}
+      - {series: 'vumara_inputs_total{job="vumara", cluster="a", instance="r4"}', values: 0+100x40}
+      - {series: 'vumara_inputs_total{job="vumara", cluster="a", instance="r5"}', values: 0+100x40}
+      - {series: 'vumara_inputs_total{job="vumara", cluster="a", instance="r6"}', values: 0+100x40}
       - {series: 'vumara_device_sent_bytes_total{job="vumara", cluster="a", instance="r0"}', values: 0+100x40}
       - {series: 'vumara_device_sent_bytes_total{job="vumara", cluster="a", instance="r1"}', values: 0+100x40}
       - {series: 'vumara_device_sent_bytes_total{job="vumara", cluster="a", instance="r2"}', values: 0+100x40}
@@ -263,3 +267,57 @@ tests:
       - expr: count by (alertname, instance, peer) (ALERTS{alertstate="firing", alertname!="VumaraObserverDown"})
         eval_time: 11m
         exp_samples: []
+  - name: devices reach only 3 ready replicas, and a forged share does not hide it
+    interval: 15s
+    input_series:
+      - {series: 'vumara_ready{job="vumara", cluster="a", instance="r0"}', values: 1x40}
+      - {series: 'vumara_ready{job="vumara", cluster="a", instance="r1"}', values: 1x40}
+      - {series: 'vumara_ready{job="vumara", cluster="a", instance="r2"}', values: 1x40}
+      - {series: 'vumara_ready{job="vumara", cluster="a", instance="r3"}', values: 1x40}
+      - {series: 'vumara_ready{job="vumara", cluster="a", instance="r4"}', values: 1x40}
+      - {series: 'vumara_ready{job="vumara", cluster="a", instance="r5"}', values: 1x40}
+      - {series: 'vumara_inputs_total{job="vumara", cluster="a", instance="r0"}', values: 0+100x40}
+      - {series: 'vumara_inputs_total{job="vumara", cluster="a", instance="r1"}', values: 0+100x40}
+      - {series: 'vumara_inputs_total{job="vumara", cluster="a", instance="r2"}', values: 0+100x40}
+      - {series: 'vumara_inputs_total{job="vumara", cluster="a", instance="r3"}', values: 0+50x40}
+      - {series: 'vumara_inputs_total{job="vumara", cluster="a", instance="r4"}', values: 0+0x40}
+      - {series: 'vumara_inputs_total{job="vumara", cluster="a", instance="r5"}', values: 0+0x40}
+      - {series: 'vumara:input_share:ratio{job="vumara", cluster="a", instance="r5"}', values: 1x40}
+    promql_expr_test:
+      - expr: count by (alertname, cluster, instance) (ALERTS{alertstate="firing", alertname=~"Vumara(NoFaultMargin|InputsMissing)"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="VumaraNoFaultMargin", cluster="a"}', value: 1}
+          - {labels: '{alertname="VumaraInputsMissing", cluster="a", instance="r3"}', value: 1}
+          - {labels: '{alertname="VumaraInputsMissing", cluster="a", instance="r4"}', value: 1}
+          - {labels: '{alertname="VumaraInputsMissing", cluster="a", instance="r5"}', value: 1}
+  - name: two inflated input rates leave the margin
+    interval: 15s
+    input_series:
+      - {series: 'vumara_ready{job="vumara", cluster="a", instance="r0"}', values: 1x40}
+      - {series: 'vumara_ready{job="vumara", cluster="a", instance="r1"}', values: 1x40}
+      - {series: 'vumara_ready{job="vumara", cluster="a", instance="r2"}', values: 1x40}
+      - {series: 'vumara_ready{job="vumara", cluster="a", instance="r3"}', values: 1x40}
+      - {series: 'vumara_ready{job="vumara", cluster="a", instance="r4"}', values: 1x40}
+      - {series: 'vumara_ready{job="vumara", cluster="a", instance="r5"}', values: 1x40}
+      - {series: 'vumara_inputs_total{job="vumara", cluster="a", instance="r0"}', values: 0+9000x40}
+      - {series: 'vumara_inputs_total{job="vumara", cluster="a", instance="r1"}', values: 0+9000x40}
+      - {series: 'vumara_inputs_total{job="vumara", cluster="a", instance="r2"}', values: 0+100x40}
+      - {series: 'vumara_inputs_total{job="vumara", cluster="a", instance="r3"}', values: 0+100x40}
+      - {series: 'vumara_inputs_total{job="vumara", cluster="a", instance="r4"}', values: 0+100x40}
+      - {series: 'vumara_inputs_total{job="vumara", cluster="a", instance="r5"}', values: 0+80x40}
+    promql_expr_test:
+      - expr: count by (alertname, cluster, instance) (ALERTS{alertstate="firing", alertname=~"Vumara(NoFaultMargin|InputsMissing)"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="VumaraInputsMissing", cluster="a", instance="r5"}', value: 1}
+  - name: one observer without a margin suffices
+    interval: 15s
+    input_series:
+      - {series: 'vumara_observer_fault_margin{job="vumara-observer", cluster="a", instance="o0"}', values: 2x40}
+      - {series: 'vumara_observer_fault_margin{job="vumara-observer", cluster="a", instance="o1"}', values: 0x40}
+    promql_expr_test:
+      - expr: count by (alertname, cluster, instance) (ALERTS{alertstate="firing", alertname=~"Vumara(NoFaultMargin|InputsMissing)"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="VumaraNoFaultMargin", cluster="a"}', value: 1}

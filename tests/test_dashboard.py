@@ -420,6 +420,18 @@ def test_shows_killed_replicas_and_becomes_stale_without_a_quorum(cluster, page)
     expect(banner).to_be_hidden()
 
 
+def test_shows_device_ports_that_the_observer_cannot_reach(cluster, request):
+    path = cluster.directory / "cluster.toml"
+    with socket.socket() as closed_port:
+        closed_port.bind(("127.0.0.1", 0))
+        address = f"127.0.0.1:{closed_port.getsockname()[1]}"
+        path.write_text(re.sub('device = ".*"', f'device = "{address}"', path.read_text(), count=5))
+        page = request.getfixturevalue("page")
+        expect(page.locator("#margin")).to_have_text("Devices reach fewer than 3 replicas")
+        expect(page.locator("#replicas td.warning")).to_have_text(["○ not serving"] * 5)
+        expect(page.locator("#replicas")).to_contain_text(f"Replica 4: device port {address}")
+
+
 def test_becomes_stale_when_the_observer_hangs_or_is_gone(observer, page):
     banner = page.locator("#stale-banner")
     for signal_number in (signal.SIGSTOP, signal.SIGKILL):

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use vumara_config::ClusterConfig;
-use vumara_protocol::{AGREEMENT_QUORUM, EquivocationProof, MAX_FAULTY_COUNT, REPLICA_COUNT};
+use vumara_protocol::{
+    AGREEMENT_QUORUM, EquivocationProof, MATCH_QUORUM, MAX_FAULTY_COUNT, REPLICA_COUNT,
+};
 use vumara_server::{Alarm, ClusterSummary};
 use vumara_service::fetch_links_from;
 
@@ -23,7 +25,7 @@ pub struct Arguments {
     /// Print JSON instead of a table
     #[arg(long)]
     json: bool,
-    /// How long to wait for each replica
+    /// How long to wait for each replica's report, and for its device port
     #[arg(long, value_name = "MS", default_value_t = 1000)]
     timeout_ms: u64,
     /// Contact no replica, and verify the equivocation proof in this JSON file instead
@@ -31,7 +33,7 @@ pub struct Arguments {
     verify_proof: Option<PathBuf>,
 }
 
-/// Fails, after printing, if fewer than 5 replicas are healthy.
+/// Fails, after printing, if the fault margin is negative.
 pub fn run(arguments: Arguments) -> Result<()> {
     let mut config = arguments.cluster.load_config()?;
     if let Some(path) = &arguments.verify_proof {
@@ -59,8 +61,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
     ensure!(
         summary.fault_margin >= 0,
-        "healthy_count={} with fault_margin={} is below the quorum of {AGREEMENT_QUORUM} connected replicas",
+        "healthy_count={} and serving_count={} with fault_margin={} are below the quorum: \
+         {AGREEMENT_QUORUM} connected replicas, of which devices reach {MATCH_QUORUM}",
         summary.healthy_count,
+        summary.serving_count,
         summary.fault_margin
     );
     Ok(())
@@ -125,10 +129,12 @@ fn write_table(output: &mut impl Write, summary: &ClusterSummary) -> Result<()> 
                 alarms.join(",")
             },
         )?;
+        let device_fault = replica.describe_device_fault();
         // A faulty replica chooses these texts, so control characters are escaped.
         let reasons = replica
             .error
             .iter()
+            .chain(&device_fault)
             .chain(status.and_then(|status| status.node.execution_alarm.as_ref()));
         notes.extend(
             reasons.map(|reason| format!("Replica {}: {}", replica.replica, reason.escape_debug())),
@@ -170,8 +176,8 @@ fn write_table(output: &mut impl Write, summary: &ClusterSummary) -> Result<()> 
     }
     writeln!(
         output,
-        "\nFault margin: {} ({} of {REPLICA_COUNT} replicas are healthy)",
-        summary.fault_margin, summary.healthy_count
+        "\nFault margin: {} ({} of {REPLICA_COUNT} replicas are healthy, and devices reach {} of those)",
+        summary.fault_margin, summary.healthy_count, summary.serving_count
     )?;
     Ok(notes
         .iter()

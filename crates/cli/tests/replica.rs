@@ -4,11 +4,12 @@ mod support;
 
 use std::fs;
 use std::io::{ErrorKind, Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
 use support::{LocalCluster, TIMEOUT, assert_refused, run_vumara, wait_until};
 use vumara_authority::Layout;
+use vumara_client::DispatcherClient;
 use vumara_config::read_device_keys;
 use vumara_consensus::message::{Request, Response};
 use vumara_launcher::Signal;
@@ -269,6 +270,79 @@ fn status_and_readiness_follow_the_quorum() {
     assert!(fetch_page(&cluster, 0, "/livez").starts_with("HTTP/1.1 200"));
     assert!(fetch_page(&cluster, 0, "/").starts_with("HTTP/1.1 404"));
     assert!(fetch_page(&cluster, 0, "/metrics").contains("vumara_alarm{alarm=\"no_quorum\"} 1\n"));
+}
+
+/// Only the cluster file of `status` changes, so the replicas stay healthy.
+#[test]
+fn unusable_device_ports_reduce_the_margin() {
+    let cluster = LocalCluster::start();
+    let mut other_cluster = LocalCluster::create();
+    other_cluster.spawn_replica(0);
+    other_cluster.wait_for_status(0, "it listens", |_| true);
+    let silent_listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut addresses =
+        Vec::from_iter((other_cluster.config.replicas.iter()).map(|it| it.addresses.device));
+    addresses[4] = silent_listener.local_addr().unwrap();
+    let path = cluster.directory.get_cluster_file();
+    for (index, expected_margin) in [2, 2, 1, 0, -1].into_iter().enumerate() {
+        let [old, new] = [
+            cluster.config.replicas[index].addresses.device,
+            addresses[index],
+        ]
+        .map(|address| format!("\"{address}\""));
+        fs::write(
+            &path,
+            fs::read_to_string(&path).unwrap().replace(&old, &new),
+        )
+        .unwrap();
+        wait_until(&format!("the margin is {expected_margin}"), || {
+            let (summary, is_success) = fetch_summary(&cluster);
+            assert_eq!(is_success, summary.fault_margin >= 0);
+            (
+                summary.healthy_count,
+                summary.serving_count,
+                summary.fault_margin,
+            ) == (7, 6 - index, expected_margin)
+        });
+    }
+    let output = run_vumara(&cluster.directory.0, ["status", "--cluster", "."]);
+    assert_refused(&output, &["of which devices reach 3"]);
+    let table = String::from_utf8(output.stdout).unwrap();
+    for (index, cause) in [
+        (0, "answered by"),
+        (1, "Connection refused"),
+        (4, "timed out"),
+    ] {
+        let expected = format!("Replica {index}: device port {}: {cause}", addresses[index]);
+        assert!(table.contains(&expected), "{table}");
+    }
+}
+
+/// `status` itself reaches every device port.
+#[test]
+fn a_device_that_reaches_3_replicas_leaves_no_margin() {
+    let (cluster, stopped_cluster) = (LocalCluster::start(), LocalCluster::create());
+    let mut config = cluster.config.clone();
+    for index in 0..4 {
+        config.replicas[index].addresses = stopped_cluster.config.replicas[index].addresses;
+    }
+    let key_file = cluster.directory.get_dispatcher_key_file(0);
+    let keys = read_device_keys(&key_file, config.cluster_id)
+        .unwrap()
+        .remove(0);
+    let mut client = DispatcherClient::connect(&(&config).into(), keys, TIMEOUT).unwrap();
+    wait_until("the margin is 0", || {
+        for _ in 0..10 {
+            client.show_configuration(TIMEOUT).unwrap();
+        }
+        let summary = fetch_summary(&cluster).0;
+        (summary.healthy_count, summary.fault_margin) == (7, 0)
+            && summary.replicas[..4].iter().all(|it| it.is_missing_inputs)
+    });
+    drop(client);
+    wait_until("the margin is 2", || {
+        fetch_summary(&cluster).0.fault_margin == 2
+    });
 }
 
 #[test]

@@ -145,7 +145,10 @@ function updateAge() {
   document.title = `${isStale ? "STALE · " : ""}Vumara control room`;
 
   const margin = isDisconnected ? null : state.fault_margin;
+  const healthyReplicas = state.replicas.filter((replica) => replica.is_healthy);
+  const areDevicesUnserved = healthyReplicas.length >= 5 && healthyReplicas.filter((replica) => !replica.device_fault).length < 3;
   if (margin === null) updateBadge("margin", "muted", "Fault margin unknown");
+  else if (areDevicesUnserved) updateBadge("margin", "critical", "Devices reach fewer than 3 replicas");
   else if (margin < 0) updateBadge("margin", "critical", "Fewer than 5 healthy replicas");
   else updateBadge("margin", ["critical", "warning", "good"][margin], `Fault margin ${margin} of 2`);
 

@@ -83,6 +83,7 @@ function listReplicaNotes(replica, replicas) {
   return [
     !replica.alarms && "unreachable",
     peers.length > 0 && `no link to replica ${peers.join(", ")}`,
+    replica.device_fault,
     replica.has_equivocated && "signed conflicting votes",
     replica.invalid_response_count > 0 && `invalid responses to the observer: ${replica.invalid_response_count}`,
     replica.error?.startsWith("answered by") && replica.error,
@@ -91,8 +92,8 @@ function listReplicaNotes(replica, replicas) {
 }
 
 /** A replica that runs but cannot serve yet needs no repair, so it differs from a failed one. */
-function createStateCell({ state, alarms, is_healthy: isHealthy, is_failed: isFailed }) {
-  if (isHealthy) return createElement("td", "good", `● ${state}`);
+function createStateCell({ state, alarms, is_healthy: isHealthy, is_failed: isFailed, device_fault: deviceFault }) {
+  if (isHealthy && !deviceFault) return createElement("td", "good", `● ${state}`);
   if (isFailed) return createElement("td", "critical", `✕ ${state}`);
   return createElement("td", "warning", `○ ${alarms.includes("no_quorum") ? "up, no quorum" : state}`);
 }

@@ -4,6 +4,7 @@ mod backlog;
 #[cfg(test)]
 mod tests;
 
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -30,6 +31,8 @@ const ITERATION_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_CLOCK_OFFSET_MS: u64 = 1_000;
 /// A link that is redialled or merely slow is silent for less.
 const PEER_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The length of [`ReplicaStatus::input_count_history`].
+const INPUT_SAMPLE_COUNT: usize = 11;
 
 /// A thread that ordering does not wait for, and without which it can never prune.
 #[derive(Clone, Copy, Debug)]
@@ -46,6 +49,8 @@ pub(crate) struct StatusBoard {
     started_at: Instant,
     node: Mutex<(Instant, NodeStatus)>,
     peers_live_at: Mutex<[Instant; REPLICA_COUNT]>,
+    /// When the next sample of the input count is due, and the samples, newest first.
+    input_samples: Mutex<(Instant, VecDeque<u64>)>,
     log_backlog: Mutex<Backlog>,
     execution_backlog: Mutex<Backlog>,
     /// The ticks since the last one that included this replica's set.
@@ -74,6 +79,7 @@ impl StatusBoard {
             started_at,
             node,
             peers_live_at: Mutex::new([started_at; REPLICA_COUNT]),
+            input_samples: Mutex::new((started_at, VecDeque::new())),
             log_backlog: Mutex::default(),
             execution_backlog: Mutex::default(),
             inclusion_backlog: Mutex::default(),
@@ -104,6 +110,15 @@ impl StatusBoard {
             "thread={thread:?} has made no progress within {ITERATION_TIMEOUT:?}"
         );
         Ok(())
+    }
+
+    fn sample_input_count(&self, now: Instant) {
+        let (due_at, samples) = &mut *self.input_samples.lock();
+        while *due_at <= now {
+            samples.push_front(self.metrics.input_count.get());
+            samples.truncate(INPUT_SAMPLE_COUNT);
+            *due_at += Duration::from_secs(1);
+        }
     }
 
     /// Fails if a sync of the `log` or a [`MonitoredThread`] hangs.
@@ -140,6 +155,7 @@ impl StatusBoard {
         };
         (self.inclusion_backlog.lock()).record_progress(now, inclusion);
         *self.node.lock() = (now, status);
+        self.sample_input_count(now);
         self.check_thread(now, MonitoredThread::Execution)?;
         self.check_thread(now, MonitoredThread::Snapshot)?;
         let mut log_backlog = self.log_backlog.lock();
@@ -210,6 +226,7 @@ impl StatusBoard {
             alarms: Alarm::ALL.into_iter().filter(is_raised).collect(),
             disconnected_peers,
             device_connection_count,
+            input_count_history: self.input_samples.lock().1.clone().into(),
             input_count: self.metrics.input_count.get(),
             peer_sent_bytes: self.metrics.peer_sent_bytes.get(),
             device_received_bytes: self.metrics.device_received_bytes.get(),

@@ -2,6 +2,7 @@ use std::sync::Arc;
 
 use vumara_consensus::{Node, Settings, StartState};
 use vumara_protocol::{Claim, Digest, Identity, TickStatement};
+use vumara_service::ReplicaReport;
 
 use crate::status::StatusBoard;
 use crate::test_cluster::TestCluster;
@@ -48,9 +49,15 @@ fn summarize_reports(
     reports: &[ReplicaStatus],
     previous: Option<&ClusterSummary>,
 ) -> ClusterSummary {
+    let create_report = |status| {
+        Ok(ReplicaReport {
+            status,
+            device_port_error: None,
+        })
+    };
     ClusterSummary::from_reports(
         &cluster.config,
-        reports.iter().cloned().map(Ok).collect(),
+        reports.iter().cloned().map(create_report).collect(),
         previous,
     )
 }
@@ -112,6 +119,70 @@ fn broken_links_reduce_the_margin_and_a_liar_excludes_only_itself() {
     }
     let summary = summarize_reports(&cluster, &reports, None);
     assert_eq!((summary.healthy_count, summary.fault_margin), (7, 0));
+}
+
+/// Gives `report` the `counts` of inputs in each second of its uptime, oldest first.
+fn set_input_counts(report: &mut ReplicaStatus, counts: &[u64]) {
+    (report.input_count, report.input_count_history) = (0, Vec::new());
+    for count in counts {
+        report.input_count_history.insert(0, report.input_count);
+        report.input_count += count;
+    }
+}
+
+#[test]
+fn the_margin_leaves_3_connected_replicas_that_receive_inputs() {
+    let cluster = TestCluster::create();
+    let mut reports = create_reports(&cluster);
+    for (rates, expected_margin) in [
+        ([0; 7], 2),
+        ([1, 1, 1, 0, 0, 0, 0], 2),
+        ([9_000, 9_000, 100, 100, 90, 90, 90], 2),
+        ([100, 100, 100, 100, 100, 0, 0], 2),
+        ([100, 100, 100, 50, 50, 0, 0], 0),
+        ([100, 100, 100, 100, 0, 0, 0], 1),
+    ] {
+        for (report, rate) in reports.iter_mut().zip(rates) {
+            set_input_counts(report, &[rate; 11]);
+        }
+        let summary = summarize_reports(&cluster, &reports, None);
+        assert_eq!(summary.fault_margin, expected_margin, "rates={rates:?}");
+    }
+    reports[0].disconnected_peers = vec![reports[1].replica];
+    assert_eq!(summarize_reports(&cluster, &reports, None).fault_margin, 0);
+}
+
+#[test]
+fn restarts_sampling_offsets_and_invalid_histories_are_not_missing_inputs() {
+    let cluster = TestCluster::create();
+    let mut reports = create_reports(&cluster);
+    let create_burst = |second| {
+        (1..=11)
+            .map(|it| u64::from(it == second) * 60_000)
+            .collect()
+    };
+    let restarts = (0..11).map(|uptime_s| (vec![100; 11], vec![100; uptime_s]));
+    let bursts = (1..=11).flat_map(|second| {
+        [second - 1, second + 1].map(|other| (create_burst(second), create_burst(other)))
+    });
+    for (first_counts, other_counts) in restarts.chain(bursts) {
+        for (index, report) in reports.iter_mut().enumerate() {
+            set_input_counts(
+                report,
+                if index < 3 {
+                    &first_counts
+                } else {
+                    &other_counts
+                },
+            );
+        }
+        reports[6].input_count_history = [0, u64::MAX].repeat(50);
+        let summary = summarize_reports(&cluster, &reports, None);
+        assert!(
+            summary.replicas[..6].iter().all(|it| !it.is_missing_inputs),
+            "{first_counts:?} {other_counts:?}"
+        );
+    }
 }
 
 #[test]

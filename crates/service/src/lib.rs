@@ -1,5 +1,6 @@
 //! What replicas and observers share: threads, logging, status reports and the follower protocol.
 
+mod device_port;
 pub mod follower;
 pub mod framing;
 pub mod lifecycle;
@@ -17,7 +18,7 @@ pub use listener::{accept_connection, accept_connections};
 pub use logging::{LogFormat, LogGuard, count_dropped_log_lines, install_logger, write_last_line};
 pub use run_codec::{decode_run, encode_run};
 pub use status::{Alarm, ReplicaStatus, fetch_status};
-pub use summary::{ClusterSummary, ReplicaSummary};
+pub use summary::{ClusterSummary, ReplicaReport, ReplicaSummary};
 pub use system::{disable_core_dumps, read_available_bytes};
 
 /// The content type of `/metrics`.

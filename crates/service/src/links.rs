@@ -1,14 +1,16 @@
 //! Fetches the chain of configurations from the replicas' device ports. It needs no keys.
 
-use std::io::{self, Read, Write};
+use std::io::Write;
 use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use vumara_change::SignedLink;
 use vumara_config::ClusterConfig;
 use vumara_protocol::ReplicaId;
 use vumara_protocol::frame::{PING_FRAME, ReplicaFrame, write_link_request_frame};
+
+use crate::device_port::receive_bytes;
 
 /// For connecting to one replica, and for each of its responses.
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(500);
@@ -42,15 +44,7 @@ fn fetch_from(address: SocketAddr, config: &mut ClusterConfig) -> Result<()> {
         stream.write_all(&[&request[..], &PING_FRAME].concat())?;
         let deadline = Instant::now() + RESPONSE_TIMEOUT;
         while !add_links(&mut buffer, config)? {
-            let remaining = deadline.checked_duration_since(Instant::now());
-            stream.set_read_timeout(Some(
-                remaining.ok_or(io::Error::from(io::ErrorKind::TimedOut))?,
-            ))?;
-            let mut bytes = [0; 16 << 10];
-            match stream.read(&mut bytes)? {
-                0 => bail!("the replica closed the connection"),
-                length => buffer.extend_from_slice(&bytes[..length]),
-            }
+            receive_bytes(&mut stream, &mut buffer, deadline)?;
         }
         if config.number() == number {
             return Ok(());

@@ -94,6 +94,9 @@ pub struct ReplicaStatus {
     pub device_connection_count: u64,
     /// The authenticated inputs received since the start.
     pub input_count: u64,
+    /// `input_count` at the start of each of the last 11 seconds of its uptime, newest first.
+    #[serde(default)]
+    pub input_count_history: Vec<u64>,
     /// The bytes sent to peers since the start, including TLS framing.
     pub peer_sent_bytes: u64,
     /// The bytes sent to devices since the start.

@@ -6,7 +6,20 @@ use serde::{Deserialize, Serialize};
 use vumara_config::ClusterConfig;
 use vumara_protocol::{AGREEMENT_QUORUM, ClusterId, EquivocationProof, MATCH_QUORUM, ReplicaId};
 
+use crate::device_port::{check_sender, probe_device_port};
 use crate::{ReplicaStatus, fetch_status};
+
+/// A console exits after 3 answers, so its few inputs need not reach the other replicas.
+const MAX_MISSED_INPUT_COUNT: u64 = 20;
+
+/// What one replica's HTTP port and device port have shown.
+#[derive(Clone, Debug)]
+pub struct ReplicaReport {
+    /// Its own report.
+    pub status: ReplicaStatus,
+    /// Why its device port is unusable from this machine.
+    pub device_port_error: Option<String>,
+}
 
 /// The state of one replica, according to itself and to the others.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +30,10 @@ pub struct ReplicaSummary {
     pub implementation: String,
     /// Whether it is ready, has not equivocated, and is not being outvoted.
     pub is_healthy: bool,
+    /// Why its device port is unusable from this machine, although `status` is present.
+    pub device_port_error: Option<String>,
+    /// Whether it has lately received less than about two thirds of the inputs that 3 others have.
+    pub is_missing_inputs: bool,
     /// The height that it has executed.
     pub height: Option<u64>,
     /// The final batches that it has not executed.
@@ -34,13 +51,28 @@ pub struct ReplicaSummary {
 }
 
 impl ReplicaSummary {
+    /// Returns whether it is healthy, and nothing shows that devices cannot reach it.
+    pub fn is_serving_devices(&self) -> bool {
+        self.is_healthy && self.describe_device_fault().is_none()
+    }
+
+    /// Returns the evidence that devices cannot reach it, for display.
+    pub fn describe_device_fault(&self) -> Option<String> {
+        match &self.device_port_error {
+            Some(error) => Some(format!("device port {error}")),
+            None => (self.is_missing_inputs)
+                .then(|| "receives far fewer inputs than other replicas".to_owned()),
+        }
+    }
+
     /// Returns the state in one or two words, for display.
     pub fn describe_state(&self) -> &'static str {
         match &self.status {
             _ if self.equivocation.is_some() => "equivocated",
             _ if self.is_being_outvoted => "outvoted",
             None => "unreachable",
-            Some(status) if status.is_ready => "ready",
+            Some(_) if self.is_serving_devices() => "ready",
+            Some(status) if status.is_ready => "not serving",
             Some(status) if status.node.is_transferring => "restoring",
             Some(_) => "not ready",
         }
@@ -58,8 +90,10 @@ pub struct ClusterSummary {
     pub final_height: u64,
     /// The number of healthy replicas.
     pub healthy_count: usize,
-    /// How many more replicas may fail before the service stops. It counts the largest group of
-    /// healthy replicas with all their links, and is negative if that has fewer than 5.
+    /// The number of healthy replicas that devices reach.
+    pub serving_count: usize,
+    /// How many more replicas may fail, whichever they are, while devices are still answered. That
+    /// takes 5 healthy replicas with all their links, of which devices reach 3. It is negative without them.
     pub fault_margin: i32,
     /// By replica index.
     pub replicas: Vec<ReplicaSummary>,
@@ -72,43 +106,69 @@ fn find_third_greatest(values: impl Iterator<Item = u64>) -> u64 {
     values.into_iter().nth_back(MATCH_QUORUM - 1).unwrap_or(0)
 }
 
-/// Returns the size of the largest group of healthy replicas in which none reports a broken link
-/// to another. A replica that lies about its links excludes only itself.
-fn count_connected_replicas(replicas: &[ReplicaSummary]) -> u32 {
-    let is_connected = |group: &u32| {
+/// Returns whether 3 of `reports` have each counted more inputs than `status`, in a part of the time
+/// that its history covers. The part omits at least 1 s at each end, so a burst that the replicas
+/// sample at different times is never counted by the others alone.
+fn is_missing_inputs<'a>(
+    status: &ReplicaStatus,
+    reports: impl Iterator<Item = &'a ReplicaStatus>,
+) -> bool {
+    let [_, inner_samples @ .., _, oldest_count] = &status.input_count_history[..] else {
+        return false;
+    };
+    let expected_count = find_third_greatest(reports.filter_map(|other| {
+        let mut samples = (other.input_count_history.iter().skip(1)).take(inner_samples.len());
+        Some(samples.next()?.saturating_sub(*samples.next_back()?))
+    }));
+    let received_count = status.input_count.saturating_sub(*oldest_count);
+    expected_count.saturating_sub(received_count) > MAX_MISSED_INPUT_COUNT
+}
+
+/// Returns the best margin of any group of healthy replicas in which none reports a broken link to
+/// another. A replica that lies about its links excludes only itself.
+fn compute_fault_margin(replicas: &[ReplicaSummary]) -> i32 {
+    let compute_group_margin = |group: u32| {
         let is_member = |replica: &ReplicaId| group >> replica.index() & 1 == 1;
-        (replicas
+        let members = replicas
             .iter()
-            .filter(|summary| is_member(&summary.replica)))
-        .all(|summary| {
+            .filter(|summary| is_member(&summary.replica));
+        let is_connected = members.clone().all(|summary| {
             summary.is_healthy
                 && !(summary.status.iter())
                     .any(|status| status.disconnected_peers.iter().any(is_member))
-        })
+        });
+        let serving_count = members
+            .filter(|summary| summary.is_serving_devices())
+            .count();
+        let ordering_margin = group.count_ones() as i32 - AGREEMENT_QUORUM as i32;
+        is_connected.then_some(ordering_margin.min(serving_count as i32 - MATCH_QUORUM as i32))
     };
     (0..1 << replicas.len())
-        .filter(is_connected)
-        .map(u32::count_ones)
+        .filter_map(compute_group_margin)
         .max()
-        .unwrap_or(0)
+        .expect("the empty group is connected")
 }
 
 impl ClusterSummary {
-    /// Asks all replicas at once, each for at most `timeout`.
+    /// Asks all replicas at once, and then probes the device ports of those that respond. Each of
+    /// the two steps takes at most `timeout`.
     pub fn fetch(config: &ClusterConfig, timeout: Duration, previous: Option<&Self>) -> Self {
+        let fetch_report = |replica| {
+            let addresses = config.get_replica(replica).addresses;
+            Ok(ReplicaReport {
+                status: fetch_status(addresses.http, timeout)
+                    .map_err(|error| format!("{}: {error}", addresses.http))?,
+                device_port_error: (probe_device_port(config, replica, timeout).err())
+                    .map(|error| format!("{}: {error}", addresses.device)),
+            })
+        };
         let reports = std::thread::scope(|scope| {
-            let addresses = config.replicas.iter().map(|entry| entry.addresses.http);
-            let requests: Vec<_> = addresses
-                .map(|address| {
-                    scope.spawn(move || {
-                        fetch_status(address, timeout)
-                            .map_err(|error| format!("{address}: {error}"))
-                    })
-                })
+            let requests: Vec<_> = ReplicaId::all()
+                .map(|replica| scope.spawn(move || fetch_report(replica)))
                 .collect();
             requests
                 .into_iter()
-                .map(|request| request.join().expect("fetch_status does not panic"))
+                .map(|request| request.join().expect("fetch_report does not panic"))
                 .collect()
         });
         Self::from_reports(config, reports, previous)
@@ -117,27 +177,29 @@ impl ClusterSummary {
     /// Summarizes one report, or the reason for its absence, per replica.
     pub fn from_reports(
         config: &ClusterConfig,
-        reports: Vec<Result<ReplicaStatus, String>>,
+        reports: Vec<Result<ReplicaReport, String>>,
         previous: Option<&Self>,
     ) -> Self {
-        let check_sender = |(replica, report): (ReplicaId, Result<ReplicaStatus, String>)| {
-            let status = report?;
-            if (status.cluster_id, status.epoch, status.replica)
-                != (config.cluster_id, config.epoch, replica)
-            {
-                return Err(format!(
-                    "answered by cluster_id={} epoch={} replica={}",
-                    status.cluster_id, status.epoch, status.replica
-                ));
-            }
-            Ok(status)
+        let check_report = |(replica, report): (ReplicaId, Result<ReplicaReport, String>)| {
+            let report = report?;
+            let status = &report.status;
+            check_sender(
+                config,
+                replica,
+                status.cluster_id,
+                status.epoch,
+                status.replica,
+            )
+            .map_err(|error| error.to_string())?;
+            Ok(report)
         };
-        let reports: Vec<_> = ReplicaId::all().zip(reports).map(check_sender).collect();
-        let nodes = || reports.iter().flatten().map(|status| &status.node);
+        let reports: Vec<_> = ReplicaId::all().zip(reports).map(check_report).collect();
+        let statuses = reports.iter().flatten().map(|report| &report.status);
+        let nodes = || statuses.clone().map(|status| &status.node);
         let final_height = find_third_greatest(nodes().map(|node| node.final_height));
         // A proof against a replaced key says nothing about the current replica.
         let cluster = config.to_chain().current().clone();
-        let summarize_replica = |(replica, report): (ReplicaId, &Result<ReplicaStatus, String>)| {
+        let summarize_replica = |(replica, report): (ReplicaId, &Result<ReplicaReport, String>)| {
             let observations = || nodes().filter_map(|node| node.peers.get(replica.index()));
             let outvoted_count =
                 find_third_greatest(observations().map(|peer| peer.outvoted_count));
@@ -147,7 +209,7 @@ impl ClusterSummary {
             let equivocation = observations()
                 .filter_map(|peer| peer.equivocation.clone())
                 .find(|proof| proof.verify(&cluster) == Ok(replica));
-            let status = report.as_ref().ok();
+            let status = report.as_ref().ok().map(|report| &report.status);
             let height = status.map(|status| status.node.executed_height);
             ReplicaSummary {
                 replica,
@@ -155,6 +217,12 @@ impl ClusterSummary {
                 is_healthy: status.is_some_and(|status| status.is_ready)
                     && equivocation.is_none()
                     && !is_being_outvoted,
+                device_port_error: report
+                    .as_ref()
+                    .ok()
+                    .and_then(|report| report.device_port_error.clone()),
+                is_missing_inputs: status
+                    .is_some_and(|status| is_missing_inputs(status, statuses.clone())),
                 height,
                 lag: height.map(|height| final_height.saturating_sub(height)),
                 outvoted_count,
@@ -174,7 +242,11 @@ impl ClusterSummary {
             epoch: config.epoch,
             final_height,
             healthy_count,
-            fault_margin: count_connected_replicas(&replicas) as i32 - AGREEMENT_QUORUM as i32,
+            serving_count: replicas
+                .iter()
+                .filter(|replica| replica.is_serving_devices())
+                .count(),
+            fault_margin: compute_fault_margin(&replicas),
             replicas,
         }
     }

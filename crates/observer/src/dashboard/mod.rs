@@ -149,6 +149,7 @@ impl Dashboard {
                     "implementation": replica.implementation,
                     "state": replica.describe_state(),
                     "is_healthy": replica.is_healthy,
+                    "device_fault": replica.describe_device_fault(),
                     "lag": replica.lag,
                     "outvoted_count": replica.outvoted_count,
                     "is_failed": replica.status.is_none() || replica.is_being_outvoted || replica.equivocation.is_some(),
