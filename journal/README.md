@@ -43,6 +43,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 
 ## Operation and audit
 
+- [fault-margin](fault-margin.md): how the margin learns which replicas devices reach.
 - [observer](observer.md): an audit log that public keys alone can verify.
 - [audit-completeness](audit-completeness.md): how the audit log survives restarts and retention.
 
