@@ -16,6 +16,8 @@ and stopping one more replica ended the service. A device also needs 3 replicas 
 | Input counts in two requests, 250 ms apart | Rejected by argument: a gateway's burst can fall between the requests to two replicas. |
 | Input counts that each replica samples every second | Chosen. It shows the real devices' routes in one request. |
 
+The first probe required the Pong directly after the Hello. It failed on all 7 replicas after any change, because a link then comes between them.
+
 A replica serves devices if it passes both chosen checks. A group's margin is the smaller of its size minus 5 and its serving members minus 3.
 
 A replica's count over its last 10 to 11 s is compared with the third greatest count over the inner 7 s, which 2 liars cannot raise.

@@ -20,27 +20,29 @@ pub(crate) fn probe_device_port(
     let address = config.get_replica(replica).addresses.device;
     let mut stream = TcpStream::connect_timeout(&address, timeout)?;
     stream.write_all(&PING_FRAME)?;
-    let mut buffer = Vec::new();
+    let (mut buffer, mut has_hello) = (Vec::new(), false);
     loop {
         receive_bytes(&mut stream, &mut buffer, deadline)?;
         let mut remainder = &buffer[..];
-        let hello = match ReplicaFrame::parse(&mut remainder)? {
-            None => continue,
-            Some(ReplicaFrame::Hello(hello)) => hello,
-            Some(_) => bail!("the first frame is not a Hello"),
-        };
-        check_sender(
-            config,
-            replica,
-            hello.cluster_id,
-            hello.epoch,
-            hello.replica,
-        )?;
-        match ReplicaFrame::parse(&mut remainder)? {
-            None => {}
-            Some(ReplicaFrame::Pong) => return Ok(()),
-            Some(_) => bail!("the second frame is not a Pong"),
+        while let Some(frame) = ReplicaFrame::parse(&mut remainder)? {
+            match frame {
+                ReplicaFrame::Hello(hello) => {
+                    check_sender(
+                        config,
+                        replica,
+                        hello.cluster_id,
+                        hello.epoch,
+                        hello.replica,
+                    )?;
+                    has_hello = true;
+                }
+                _ if !has_hello => bail!("the first frame is not a Hello"),
+                ReplicaFrame::Pong => return Ok(()),
+                // After a change, a replica also sends a link without a request.
+                _ => {}
+            }
         }
+        buffer = remainder.to_vec();
     }
 }
 
