@@ -9,10 +9,8 @@
 mod support;
 
 use std::path::Path;
-use std::process::Command as Process;
 
-use support::{LocalCluster, TIMEOUT, run_vumara};
-use tempfile::TempDir;
+use support::{LocalCluster, TIMEOUT, extract_fixture, run_vumara};
 use vumara_authority::{
     BlockId, Command, CommandRefusal, CommandReply, RestrictionId, SegmentId, TrainId,
 };
@@ -22,18 +20,7 @@ use vumara_protocol::REPLICA_COUNT;
 
 const ANSWERS: &str = include_str!("fixtures/released-version-2/answers.jsonl");
 
-fn extract_fixture() -> TempDir {
-    let directory = tempfile::tempdir().unwrap();
-    let archive = concat!(
-        env!("CARGO_MANIFEST_DIR"),
-        "/tests/fixtures/released-version-2/cluster.tar.xz"
-    );
-    let status = (Process::new("tar").args(["xf", archive, "--strip-components=1"]))
-        .current_dir(&directory)
-        .status();
-    assert!(status.unwrap().success());
-    directory
-}
+const ARCHIVE: &str = "released-version-2/cluster.tar.xz";
 
 fn replay_audit_log(directory: &Path, implementation: &str) -> String {
     let output = run_vumara(
@@ -52,7 +39,7 @@ fn replay_audit_log(directory: &Path, implementation: &str) -> String {
 
 #[test]
 fn every_implementation_replays_the_audit_log_to_the_certified_answers() {
-    let directory = extract_fixture();
+    let directory = extract_fixture(ARCHIVE);
     for name in ["tables", "records", "bitsets", "relations"] {
         assert_eq!(
             replay_audit_log(directory.path(), name),
@@ -70,7 +57,7 @@ fn run_query(directory: &Path, line: &str) -> String {
 
 #[test]
 fn the_audit_log_verifies_and_answers_queries() {
-    let directory = extract_fixture();
+    let directory = extract_fixture(ARCHIVE);
     run_query(directory.path(), "verify");
     let text = run_query(directory.path(), "holder --block=B2");
     for expected in [
@@ -117,7 +104,7 @@ fn an_export_from_0_is_incomplete_without_the_first_segment() {
 
 #[test]
 fn replicas_with_different_last_batches_agree_where_the_new_rules_begin() {
-    let mut cluster = LocalCluster::open(extract_fixture());
+    let mut cluster = LocalCluster::open(extract_fixture(ARCHIVE));
     cluster.start_replicas(0..REPLICA_COUNT);
     let _observer = cluster.start_observer();
     let key_file = cluster.directory.0.join("devices/dispatcher-4.keys");

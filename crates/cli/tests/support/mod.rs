@@ -317,3 +317,17 @@ pub fn reserve_base_address(ports: &mut PortReservations) -> std::net::SocketAdd
         }
     }
 }
+
+/// Extracts the archive at `relative_path` in `tests/fixtures`, without its top directory.
+pub fn extract_fixture(relative_path: &str) -> TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    let archive = format!(
+        "{}/tests/fixtures/{relative_path}",
+        env!("CARGO_MANIFEST_DIR")
+    );
+    let status = (Command::new("tar").args(["xf", &archive, "--strip-components=1"]))
+        .current_dir(&directory)
+        .status();
+    assert!(status.unwrap().success());
+    directory
+}
