@@ -132,6 +132,14 @@ impl Run<'_> {
             .count_if(counts.0 < withholding_count, "23: withholding expired");
         self.coverage
             .count_if(counts.1 < ticket_count, "25: ticket expired");
+        self.coverage.count_if(
+            self.model
+                .state
+                .tickets
+                .iter()
+                .any(|it| it.expiry_count > 0),
+            "25: claim expired",
+        );
         self.monitor.begin_batch(time_ms);
         self.instances
             .iter_mut()

@@ -16,7 +16,7 @@ pub use coverage::Coverage;
 pub use differential::{Disagreement, Implementation, run_history};
 use vumara_authority::Constructor;
 
-/// Runs every vector and 200 generated histories on one implementation.
+/// Runs every vector and 400 generated histories on one implementation.
 ///
 /// # Panics
 /// On the first deviation from the specification.
@@ -30,7 +30,7 @@ pub fn check_implementation(restore: Constructor) {
         restore,
     }];
     let mut coverage = Coverage::default();
-    for seed in 0..200 {
+    for seed in 0..400 {
         if let Err(disagreement) = run_history(seed, &implementations, &mut coverage) {
             panic!("{disagreement}");
         }

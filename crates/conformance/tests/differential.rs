@@ -9,7 +9,7 @@ use vumara_conformance::{Coverage, Implementation, model, run_history};
 #[test]
 fn implementations_agree_on_histories_that_reach_every_case() {
     let mut coverage = Coverage::default();
-    for seed in 1000..1300 {
+    for seed in 1000..1400 {
         run_history(seed, IMPLEMENTATIONS, &mut coverage)
             .unwrap_or_else(|disagreement| panic!("{disagreement}"));
     }

@@ -282,6 +282,9 @@ impl Coverage {
                     "22: listing of trains with a second page",
                 );
             }
+            CommandReply::TrainDetails(details) => {
+                self.count_if(details.queue_position > 1, "25: second position in a queue")
+            }
             CommandReply::Proposals { next_index, .. } => {
                 self.count_if(next_index.is_some(), "19: listing with a second page")
             }

@@ -85,6 +85,12 @@ impl Generator {
             return self.choose(proposals).command;
         }
         let train = TrainId(self.draw_id(configuration.train_count));
+        if self.is_orderly && self.draw_bool(0.95) {
+            return self.choose(&[
+                Command::ShowTrainDetails { train },
+                Command::WithdrawYield { train },
+            ]);
+        }
         if self.draw_bool(self.passage_probability) {
             return self.generate_passage(model, train);
         }

@@ -9,6 +9,14 @@ use super::Generator;
 
 impl Generator {
     pub fn generate_configuration(&mut self) -> Configuration {
+        if self.is_orderly {
+            return Configuration {
+                layout: Arc::new(self.generate_crossing_rings()),
+                parameters: Parameters::default(),
+                train_count: self.choose(&[3, 4, 6]),
+                dispatcher_count: 2,
+            };
+        }
         let block_count = self.choose(if self.is_sparse {
             &[129, 200]
         } else {

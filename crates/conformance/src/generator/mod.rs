@@ -7,6 +7,7 @@ mod configuration;
 mod passages;
 mod requests;
 mod texts;
+mod traffic;
 
 use rand::rngs::ChaCha8Rng;
 use rand::seq::IndexedRandom;
@@ -24,6 +25,10 @@ pub(crate) struct Generator {
     /// Whether the history has few trains and faults on long plain track, so that authorities reach
     /// their greatest length.
     is_sparse: bool,
+    /// Whether the history has mostly orderly traffic over crossings, and few other inputs.
+    is_orderly: bool,
+    /// The probability that an orderly request releases a block.
+    release_probability: f64,
     /// The probability that a new command permits a passage.
     passage_probability: f64,
     /// The probability that a command repeats a pending proposal.
@@ -39,19 +44,23 @@ impl Generator {
             fault_probability: 0.0,
             restriction_id_count: 0,
             is_sparse: false,
+            is_orderly: false,
+            release_probability: 0.0,
             passage_probability: 0.0,
             confirmation_probability: 0.0,
             repetition_probability: 0.0,
         };
         generator.is_sparse = generator.draw_bool(0.06);
-        generator.fault_probability = if generator.is_sparse {
+        generator.is_orderly = !generator.is_sparse && generator.draw_bool(0.2);
+        generator.release_probability = generator.choose(&[0.01, 0.1, 0.5]);
+        generator.fault_probability = if generator.is_sparse || generator.is_orderly {
             0.002
         } else {
             generator.choose(&[0.005, 0.05, 0.15, 0.4])
         };
         generator.restriction_id_count = generator.choose(&[1, 3, 3, 8, 8, 200]);
         generator.passage_probability = generator.choose(&[0.0, 0.1, 0.5]);
-        generator.confirmation_probability = generator.choose(&[0.02, 0.25, 0.25, 0.5]);
+        generator.confirmation_probability = generator.choose(&[0.0, 0.02, 0.25, 0.25, 0.5]);
         generator.repetition_probability = generator.choose(&[0.0, 0.5, 0.9, 0.97]);
         generator
     }
@@ -166,7 +175,11 @@ impl Generator {
         let mut reports = Vec::new();
         for block in (first_block..block_count.min(first_block + run_length)).map(BlockId) {
             if self.draw_bool(probability) {
-                let state = if self.draw_bool(self.fault_probability) {
+                let state = if self.draw_bool(self.fault_probability.max(if self.is_orderly {
+                    0.02
+                } else {
+                    0.0
+                })) {
                     self.choose(&[
                         SensorState::Occupied,
                         SensorState::Occupied,

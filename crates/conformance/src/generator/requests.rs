@@ -10,6 +10,9 @@ impl Generator {
     pub fn generate_request(&mut self, model: &Model, train: TrainId) -> Request {
         let layout = &model.configuration.layout;
         let held_path = &model.get_train(train).path;
+        if self.is_orderly && !held_path.is_empty() && self.draw_bool(0.995) {
+            return self.generate_orderly_move(model, train);
+        }
         if let Some(ticket) = model.find_ticket(train)
             && self.draw_bool(self.repetition_probability)
         {

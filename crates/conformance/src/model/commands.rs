@@ -248,8 +248,10 @@ impl Model {
         restriction: Restriction,
         reason: &str,
     ) {
-        let creation =
-            self.issue_creation(session, self.state.lifted_buckets.contains(&(id.0 as u16)));
+        let creation = self.issue_creation(
+            session,
+            session.is_some() && self.state.lifted_buckets.contains(&(id.0 as u16)),
+        );
         let owner = session.map_or(Recovery::OWNER, |it| it.dispatcher);
         self.state.restrictions.push(RestrictionRecord {
             id,
