@@ -52,7 +52,7 @@ impl Generator {
         };
         generator.is_sparse = generator.draw_bool(0.06);
         generator.is_orderly = !generator.is_sparse && generator.draw_bool(0.2);
-        generator.release_probability = generator.choose(&[0.01, 0.1, 0.5]);
+        generator.release_probability = generator.choose(&[0.03, 0.2, 0.5]);
         generator.fault_probability = if generator.is_sparse || generator.is_orderly {
             0.002
         } else {
@@ -134,7 +134,8 @@ impl Generator {
                 time_ms.saturating_add(duration_ms)
             };
         }
-        let step_ms = model.configuration.parameters.max_batch_step_ms;
+        let step_ms =
+            model.configuration.parameters.max_batch_step_ms * if self.is_orderly { 3 } else { 1 };
         time_ms.saturating_add(self.choose(&[0, 1, step_ms / 2, step_ms, step_ms]))
     }
 

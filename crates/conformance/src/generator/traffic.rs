@@ -38,7 +38,13 @@ impl Generator {
     pub(super) fn generate_orderly_move(&mut self, model: &Model, train: TrainId) -> Request {
         let layout = &model.configuration.layout;
         let mut path = model.get_train(train).path.clone();
-        if path.len() > 1 && self.draw_bool(self.release_probability) {
+        // Train 0 stays on a crossing for long enough that claims expire.
+        let release_probability = if train.0 == 0 {
+            0.01
+        } else {
+            self.release_probability
+        };
+        if path.len() > 1 && self.draw_bool(release_probability) {
             path.remove(0);
         }
         let awaited_count = model.find_ticket(train).map(|ticket| ticket.entries.len());

@@ -3,19 +3,25 @@
 //! On a straight line, block `i` has the forward segment `2i` and the backward segment `2i + 1`.
 
 mod dispatchers;
+mod events;
 mod faults;
 mod listings;
 mod passages;
+mod queue;
 mod restrictions;
 mod sensors;
+mod serials;
 mod trains;
 
 pub use dispatchers::*;
+pub use events::*;
 pub use faults::*;
 pub use listings::*;
 pub use passages::*;
+pub use queue::*;
 pub use restrictions::*;
 pub use sensors::*;
+pub use serials::*;
 pub use trains::*;
 use vumara_authority::{
     AuthorityEnd, BlockId, Command, Configuration, Constructor, Layout, Obstacle, Restriction,
@@ -96,6 +102,24 @@ macro_rules! for_all_vectors {
             trains_are_listed_in_pages
             proposals_are_listed_in_pages
             passage_has_the_specified_bytes
+            serial_names_one_object
+            command_without_a_serial_needs_an_older_object
+            outage_expires_proposals
+            released_block_goes_to_the_oldest_ticket
+            ticket_lapses_unless_it_is_renewed
+            overtaken_train_claims_its_free_blocks
+            claim_expires_behind_a_parked_train
+            restricted_train_claims_nothing
+            claim_does_not_apply_to_an_awaited_train
+            stopped_train_gets_no_extension
+            yield_order_puts_the_leader_first
+            only_the_train_releases_a_recalled_block
+            session_opening_withholds_the_held_blocks
+            closure_on_occupied_track_is_not_in_force
+            change_retires_only_protected_blocks
+            change_limits_inherited_blocks
+            stop_order_follows_successions
+            recovery_stops_all_trains
             cambrian_restart_keeps_restrictions
             hong_kong_failover_keeps_crossing_conflicts
             wmata_false_clear_under_a_train_frees_nothing
