@@ -1,55 +1,79 @@
-//! Dispatcher commands (rules 13 to 22) and queries.
+//! Dispatcher commands (rules 13 to 26) and queries.
 
 use crate::mask::{build_mask, build_prefix, iter_bits};
 use crate::passages::PassageOrder;
 use crate::planes::Plane;
 use crate::refusals::{refuse_first_block, require};
 use crate::restrictions::{Entry, split_restriction};
-use crate::text::check_text;
+use crate::serials::matches_creation;
 use crate::{BitsetAuthority, Train};
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use vumara_authority::CommandRefusal as Refusal;
 use vumara_authority::{
-    BlockId, Command, CommandReply, Device, DispatcherId, MAX_NAME_BYTE_COUNT, MAX_PATH_LENGTH,
-    MAX_REASON_BYTE_COUNT, MAX_RESTRICTION_BLOCK_COUNT, Restriction, RestrictionId,
-    RestrictionKind, RestrictionRecord, RulesVersion, TrainId, TrainStatus,
+    BlockId, Command, CommandHeader, CommandReply, Creation, Device, MAX_PATH_LENGTH,
+    MAX_RESTRICTION_BLOCK_COUNT, Restriction, RestrictionId, RestrictionKind, RestrictionRecord,
+    Texts, TrainDetails, TrainId, TrainStatus, YieldOrder,
 };
+
+fn check_block_list(
+    blocks: &[BlockId],
+    max_length: usize,
+    is_known: impl Fn(BlockId) -> bool,
+) -> Result<(), Refusal> {
+    require(!blocks.is_empty(), Refusal::EmptyBlockList)?;
+    require(blocks.len() <= max_length, Refusal::TooManyBlocks)?;
+    require(
+        blocks.windows(2).all(|pair| pair[0] < pair[1]),
+        Refusal::UnsortedBlocks,
+    )?;
+    let unknown = blocks.iter().find(|block| !is_known(**block));
+    unknown.map_or(Ok(()), |&block| Err(Refusal::UnknownBlock { block }))
+}
 
 impl BitsetAuthority {
     /// Each arm runs its checks, returns the reply of rule 19 if that defers it, and takes effect.
     pub(crate) fn run_command(
         &mut self,
-        sender: DispatcherId,
-        timestamp_ms: u64,
+        header: &CommandHeader,
         command: &Command,
     ) -> Result<CommandReply, Refusal> {
+        let (command, serial) = command.split_serial();
+        let judged_ms = self.time_ms.max(header.detection_timestamp_ms);
+        let check_creation = |creation: &Creation, refusal| {
+            require(matches_creation(header, serial, creation), refusal)
+        };
         let confirm = |authority: &mut Self, apply: &dyn Fn(&mut Self) -> CommandReply| {
-            let deferral = authority.record_proposal(sender, timestamp_ms, command)?;
+            let deferral = authority.record_proposal(header, command)?;
             Ok(deferral.unwrap_or_else(|| apply(authority)))
         };
         match *command {
             Command::Impose {
                 id,
                 ref restriction,
-            } => self.impose_restriction(sender, id, restriction, ""),
+            } => self.impose_restriction(header, id, restriction, ""),
             Command::ImposeWithReason {
                 id,
                 ref restriction,
                 ref reason,
             } => {
-                check_text(reason, MAX_REASON_BYTE_COUNT)?;
-                self.impose_restriction(sender, id, restriction, reason)
+                Texts::check_reason(reason)?;
+                self.impose_restriction(header, id, restriction, reason)
             }
             Command::Lift { id } => {
                 let lift = |authority: &mut Self| {
                     authority.restrictions.remove(id, &mut authority.planes);
+                    authority.texts.set_reason(id, "");
+                    authority.add_lifted_bucket(id.0);
                     authority.delete_proposals(command);
                     authority.delete_passage_proposals(id);
                     authority.delete_exemptions(id);
                     CommandReply::Applied
                 };
-                if self.get_restriction(id)?.owner == sender {
+                let entry = self.get_restriction(id)?;
+                check_creation(&entry.creation, Refusal::UnknownRestriction)?;
+                if entry.owner == header.session.dispatcher
+                    || self.configuration.dispatcher_count == 1
+                {
                     return Ok(lift(self));
                 }
                 confirm(self, &lift)
@@ -79,6 +103,11 @@ impl BitsetAuthority {
                     giver,
                 };
                 self.check_passage(order)?;
+                if let Some(id) = closure {
+                    check_creation(&self.get_restriction(id)?.creation, Refusal::UnknownClosure)?;
+                } else {
+                    require(serial.is_none(), Refusal::UnknownClosure)?;
+                }
                 confirm(self, &|authority| {
                     authority.permit_passage(order);
                     CommandReply::Applied
@@ -86,17 +115,12 @@ impl BitsetAuthority {
             }
             Command::NameTrain { train, ref name } => {
                 self.get_train(train)?;
-                check_text(name, MAX_NAME_BYTE_COUNT)?;
-                if let Some(other) = self.names.find_train(name) {
-                    require(other == train, Refusal::NameInUse { train: other })?;
-                }
-                Arc::make_mut(&mut self.names).set_name(train, name);
+                self.texts.set_name(train, name)?;
                 Ok(CommandReply::Applied)
             }
             Command::WithdrawOnSight { train } => {
                 self.get_train(train)?;
-                self.trains[train.0 as usize].permit_mask = self.compute_kept_permit_mask(train);
-                self.withdraw_passages(train);
+                self.withdraw_on_sight(train);
                 Ok(CommandReply::Applied)
             }
             Command::BeginRemoval { train } => {
@@ -107,7 +131,14 @@ impl BitsetAuthority {
                 let status = TrainStatus::Removing {
                     since_counted_ms: self.counted_ms,
                 };
-                confirm(self, &|authority| authority.change_status(train, status))
+                confirm(self, &|authority| {
+                    let is_reused = authority.removals.contains_key(&train);
+                    let creation = authority.issue_creation(Some(header.session), is_reused);
+                    authority.removals.insert(train, creation);
+                    authority.withdraw_on_sight(train);
+                    authority.leave_queue(train);
+                    authority.change_status(train, status)
+                })
             }
             Command::CompleteRemoval { train } => {
                 let remaining_wait_ms = self
@@ -117,8 +148,12 @@ impl BitsetAuthority {
                     remaining_wait_ms == 0,
                     Refusal::RemovalTooEarly { remaining_wait_ms },
                 )?;
+                check_creation(&self.removals[&train], Refusal::NoRemoval)?;
                 confirm(self, &|authority| {
-                    authority.replace_path(train, &[], &[]);
+                    for block in authority.list_blocks(&authority.trains[train.0 as usize].path) {
+                        authority.delete_withholding(block);
+                    }
+                    authority.deregister_train(train);
                     authority.change_status(train, TrainStatus::Removed)
                 })
             }
@@ -127,17 +162,18 @@ impl BitsetAuthority {
                     self.get_train(train)?.status != TrainStatus::Active,
                     Refusal::NoRemoval,
                 )?;
+                check_creation(&self.removals[&train], Refusal::NoRemoval)?;
                 confirm(self, &|authority| {
                     authority.change_status(train, TrainStatus::Active)
                 })
             }
             Command::RevokeKeys { device } => {
-                let (index, count) = match device {
-                    Device::Sensor(block) => (block.0, self.configuration.layout.block_count()),
-                    Device::Train(train) => (train.0, self.configuration.train_count),
-                    Device::Dispatcher(id) => (id.0, self.configuration.dispatcher_count),
+                let is_known = match device {
+                    Device::Sensor(block) => self.has_block(block),
+                    Device::Train(train) => train.0 < self.configuration.train_count,
+                    Device::Dispatcher(id) => id.0 < self.configuration.dispatcher_count,
                 };
-                require(index < count, Refusal::UnknownDevice)?;
+                require(is_known, Refusal::UnknownDevice)?;
                 confirm(self, &|authority| {
                     if let Device::Dispatcher(dispatcher) = device {
                         authority.proposals[dispatcher.0 as usize].clear();
@@ -145,10 +181,39 @@ impl BitsetAuthority {
                     CommandReply::KeysRevoked { device }
                 })
             }
-            Command::ListRestrictions { first_id } => Ok(self.list_restrictions(first_id)),
-            Command::ListReasons { first_id } => Ok(self.list_reasons(first_id)),
+            Command::Yield {
+                train,
+                block,
+                leader,
+            } => {
+                let order = YieldOrder {
+                    train,
+                    block,
+                    leader,
+                };
+                self.check_yield(order)?;
+                self.yield_orders.insert(order);
+                Ok(CommandReply::Applied)
+            }
+            Command::WithdrawYield { train } => {
+                self.get_train(train)?;
+                self.yield_orders.remove(train);
+                Ok(CommandReply::Applied)
+            }
+            // A nested `WithSerial` cannot be decoded, and names no object.
+            Command::WithSerial { .. } => Err(Refusal::UnknownRestriction),
+            Command::ShowTrainDetails { train } => {
+                self.describe_train(train).map(CommandReply::TrainDetails)
+            }
+            Command::ListRestrictionDetails { first_id } => {
+                Ok(self.list_restriction_details(first_id, judged_ms))
+            }
+            Command::ListRestrictions { first_id } => {
+                Ok(self.list_restrictions(first_id, judged_ms))
+            }
+            Command::ListReasons { first_id } => Ok(self.list_reasons(first_id, judged_ms)),
             Command::ListTrains { first_train } => Ok(self.list_trains(first_train)),
-            Command::ListProposals { first_index } => Ok(self.list_proposals(first_index)),
+            Command::ListProposals { first_index } => Ok(self.list_proposals(header, first_index)),
             Command::ListPassages { train } => {
                 self.get_train(train).map(|record| CommandReply::Passages {
                     entries: record.list_passages().to_vec(),
@@ -157,7 +222,7 @@ impl BitsetAuthority {
             Command::ShowRestriction { id } => {
                 self.get_restriction(id)
                     .map(|entry| CommandReply::Restriction {
-                        summary: entry.summarize(id, &self.planes),
+                        summary: self.summarize_restriction(id, entry, judged_ms),
                         restriction: entry.expand_restriction(),
                     })
             }
@@ -171,15 +236,27 @@ impl BitsetAuthority {
                 self.check_blocks(&[block], 1)
                     .map(|()| CommandReply::Block {
                         holder: self.get_holder(block),
-                        detection: self
-                            .detect_blocks(&[block], self.time_ms.max(timestamp_ms))
-                            .get_detection(0),
+                        detection: self.detect_blocks(&[block], judged_ms).get_detection(0),
                         closure: self.restrictions.find_closure(block, None),
                         speed_limit_kmh: self.get_speed_limit(block),
                         is_stopped: self.planes.get_bit(Plane::Stopped, block),
                     })
             }
         }
+    }
+
+    fn describe_train(&self, train: TrainId) -> Result<TrainDetails, Refusal> {
+        let record = self.get_train(train)?;
+        let ticket = self.tickets.by_train.get(&train);
+        Ok(TrainDetails {
+            record: record.to_record(),
+            remaining_wait_ms: self.compute_wait(record).unwrap_or(0),
+            removal_serial: (record.status != TrainStatus::Active)
+                .then(|| self.removals[&train].serial),
+            yield_order: self.yield_orders.find_order(train),
+            awaited_blocks: ticket.map_or_else(Vec::new, |ticket| ticket.blocks.to_vec()),
+            queue_position: ticket.map_or(0, |ticket| self.tickets.compute_position(ticket)),
+        })
     }
 
     pub(crate) fn get_train(&self, train: TrainId) -> Result<&Train, Refusal> {
@@ -200,28 +277,39 @@ impl BitsetAuthority {
         blocks: &[BlockId],
         max_length: usize,
     ) -> Result<(), Refusal> {
-        require(!blocks.is_empty(), Refusal::EmptyBlockList)?;
-        require(blocks.len() <= max_length, Refusal::TooManyBlocks)?;
-        require(
-            blocks.windows(2).all(|pair| pair[0] < pair[1]),
-            Refusal::UnsortedBlocks,
-        )?;
-        let known_count =
-            blocks.partition_point(|block| self.configuration.layout.contains_block(*block));
-        (blocks.get(known_count)).map_or(Ok(()), |&block| Err(Refusal::UnknownBlock { block }))
+        check_block_list(blocks, max_length, |block| self.has_block(block))
     }
 
     fn impose_restriction(
         &mut self,
-        owner: DispatcherId,
+        header: &CommandHeader,
         id: RestrictionId,
         restriction: &Restriction,
         reason: &str,
     ) -> Result<CommandReply, Refusal> {
         let (kind, blocks) = split_restriction(restriction);
-        blocks.map_or(Ok(()), |blocks| {
-            self.check_blocks(blocks, MAX_RESTRICTION_BLOCK_COUNT)
-        })?;
+        let owner = header.session.dispatcher;
+        let (restriction, removed_blocks) = if let Restriction::StopBlocks { blocks } = restriction
+        {
+            let is_known = |block| self.configuration.layout.contains_block(block);
+            check_block_list(blocks, MAX_RESTRICTION_BLOCK_COUNT, is_known)?;
+            let (block, resolution) = (blocks[0], self.resolve_successions(blocks));
+            let blocks = resolution.blocks;
+            require(!blocks.is_empty(), Refusal::UnknownBlock { block })?;
+            require(
+                blocks.len() <= MAX_RESTRICTION_BLOCK_COUNT,
+                Refusal::TooManyBlocks,
+            )?;
+            (
+                Restriction::StopBlocks { blocks },
+                resolution.removed_blocks,
+            )
+        } else {
+            if let Some(blocks) = blocks {
+                self.check_blocks(blocks, MAX_RESTRICTION_BLOCK_COUNT)?;
+            }
+            (restriction.clone(), Vec::new())
+        };
         if let RestrictionKind::StopTrain { train } = kind {
             self.get_train(train)?;
         }
@@ -238,17 +326,24 @@ impl BitsetAuthority {
             self.restrictions.count_owned(owner) < quota,
             Refusal::TooManyRestrictions,
         )?;
-        let restriction = restriction.clone();
+        let creation = self.issue_creation(Some(header.session), self.has_lifted_bucket(id.0));
         let record = RestrictionRecord {
             id,
             owner,
             restriction,
+            creation,
         };
-        Ok(CommandReply::Imposed(self.restrictions.insert(
-            &record,
-            reason,
-            &mut self.planes,
-        )))
+        self.restrictions.insert(&record, &mut self.planes);
+        self.texts.set_reason(id, reason);
+        let judged_ms = self.time_ms.max(header.detection_timestamp_ms);
+        let summary = self.summarize_restriction(id, self.get_restriction(id)?, judged_ms);
+        if removed_blocks.is_empty() {
+            return Ok(CommandReply::Imposed(summary));
+        }
+        Ok(CommandReply::PartlyImposed {
+            summary,
+            removed_blocks,
+        })
     }
 
     fn check_permit(&self, train: TrainId, blocks: &[BlockId]) -> Result<(), Refusal> {
@@ -266,9 +361,6 @@ impl BitsetAuthority {
 
     /// The bits of the `permit_mask` of `train` that no command clears: those of its held blocks.
     fn compute_kept_permit_mask(&self, train: TrainId) -> u64 {
-        if self.configuration.rules_version == RulesVersion::V2 {
-            return 0;
-        }
         let record = &self.trains[train.0 as usize];
         let held_blocks = self.list_blocks(&record.path);
         let permit_blocks = record.permit_blocks.as_deref().unwrap_or_default();
@@ -298,60 +390,17 @@ impl BitsetAuthority {
         )
     }
 
-    /// A train whose status is not `Active` has no permit and no passage outside its path, so every
-    /// change can withdraw both.
-    fn change_status(&mut self, train: TrainId, status: TrainStatus) -> CommandReply {
-        let kept_mask = self.compute_kept_permit_mask(train);
-        let record = &mut self.trains[train.0 as usize];
-        (record.status, record.permit_mask) = (status, kept_mask);
+    /// Withdraws the permit and the passages of `train`.
+    pub(crate) fn withdraw_on_sight(&mut self, train: TrainId) {
+        self.trains[train.0 as usize].permit_mask = self.compute_kept_permit_mask(train);
         self.withdraw_passages(train);
+    }
+
+    fn change_status(&mut self, train: TrainId, status: TrainStatus) -> CommandReply {
+        self.trains[train.0 as usize].status = status;
         self.delete_proposals(&Command::BeginRemoval { train });
         self.delete_proposals(&Command::CompleteRemoval { train });
         self.delete_proposals(&Command::ReinstateTrain { train });
         CommandReply::Applied
-    }
-
-    fn delete_proposals(&mut self, command: &Command) {
-        for proposals in &mut self.proposals {
-            proposals.remove(command);
-        }
-    }
-
-    /// Deletes every proposal of `PermitPassage` whose `closure` is `id`.
-    fn delete_passage_proposals(&mut self, id: RestrictionId) {
-        for proposals in &mut self.proposals {
-            proposals.retain(|command, _| !matches!(command, Command::PermitPassage { closure, .. } if *closure == Some(id)));
-        }
-    }
-
-    /// Rule 19. Returns `None` if another dispatcher has confirmed `command`.
-    fn record_proposal(
-        &mut self,
-        sender: DispatcherId,
-        timestamp_ms: u64,
-        command: &Command,
-    ) -> Result<Option<CommandReply>, Refusal> {
-        let (time_ms, parameters) = (self.time_ms, self.configuration.parameters);
-        let is_confirmed = self.proposals.iter().zip(0..).any(|(proposals, index)| {
-            index != sender.0 && proposals.get(command) >= Some(&timestamp_ms.max(time_ms))
-        });
-        let expires_at_ms = timestamp_ms
-            .min(time_ms)
-            .saturating_add(parameters.confirmation_window_ms);
-        if is_confirmed
-            && (expires_at_ms >= time_ms || self.configuration.rules_version == RulesVersion::V2)
-        {
-            self.delete_proposals(command);
-            return Ok(None);
-        }
-        let own = &mut self.proposals[sender.0 as usize];
-        own.retain(|_, expires_at_ms| *expires_at_ms >= time_ms);
-        let has_capacity = own.len() < parameters.max_proposals_per_dispatcher as usize;
-        require(
-            has_capacity || own.contains_key(command),
-            Refusal::TooManyProposals,
-        )?;
-        own.insert(command.clone(), expires_at_ms);
-        Ok(Some(CommandReply::AwaitingConfirmation { expires_at_ms }))
     }
 }

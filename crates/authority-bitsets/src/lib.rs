@@ -1,31 +1,47 @@
 //! The movement-authority logic on bitsets: each property of the blocks is a bit plane, and each
 //! rule is arithmetic on 64-bit masks over a path.
 
+mod changes;
 mod commands;
+mod extension;
+mod holders;
 mod mask;
+mod obstacles;
 mod pages;
 mod passages;
 mod planes;
+mod proposals;
+mod queue;
+mod recovery;
 mod refusals;
 mod requests;
 mod restrictions;
+mod serials;
 mod snapshot;
-mod text;
+mod tickets;
+mod withholdings;
+mod yields;
 
+use arrayvec::ArrayVec;
 use mask::{build_mask, has_bit, iter_bits};
 use planes::{Plane, Planes};
 use restrictions::Restrictions;
 use std::collections::{BTreeMap, BTreeSet};
 use std::hint::black_box;
 use std::sync::Arc;
-use text::Names;
+use tickets::Tickets;
 use vumara_authority::{
-    Authority, BlockId, Command, CommandReply, Configuration, Detection, DispatcherId, Outcome,
-    Passage, Report, Request, SegmentId, SensorState, Snapshot, TrainId, TrainRecord, TrainReply,
-    TrainStatus,
+    Authority, BlockId, ChangeConflict, Command, CommandHeader, CommandReply, Configuration,
+    Creation, Detection, DispatcherId, MAX_PATH_LENGTH, Outcome, Passage, Recovery, Report,
+    Request, SegmentId, SensorState, Serial, Snapshot, Succession, Texts, TrainId, TrainRecord,
+    TrainReply, TrainStatus, Withholding,
 };
+use withholdings::Withholdings;
+use yields::YieldOrders;
 
 pub use snapshot::restore;
+
+type PathBlocks = ArrayVec<BlockId, MAX_PATH_LENGTH>;
 
 #[derive(Clone, Default)]
 struct Train {
@@ -93,21 +109,40 @@ struct BitsetAuthority {
     /// Meaningful where `Plane::Released` is set.
     release_times_ms: Vec<u64>,
     /// Meaningful where `Plane::Held` is set.
-    holders: Vec<u32>,
+    owners: Vec<u32>,
     trains: Vec<Train>,
     /// The trains that have a passage.
     passage_trains: BTreeSet<TrainId>,
     /// Per block, the train whose passage on it has `is_handover`.
     receivers: BTreeMap<BlockId, TrainId>,
-    /// Shared with clones, so that a checkpoint copies no name.
-    names: Arc<Names>,
+    texts: Texts,
     restrictions: Restrictions,
     /// Per dispatcher, the expiry of each proposal. Expired ones are dropped on its next proposal.
     proposals: Vec<BTreeMap<Command, u64>>,
+    min_command_ms: u64,
+    next_serial: Serial,
+    /// One bit per bucket.
+    lifted_buckets: Vec<u64>,
+    removals: BTreeMap<TrainId, Creation>,
+    /// Shared with clones until it changes.
+    withholdings: Arc<Withholdings>,
+    tickets: Tickets,
+    yield_orders: YieldOrders,
+    /// Shared with clones until it changes.
+    successions: Arc<BTreeMap<BlockId, Succession>>,
 }
 
 impl BitsetAuthority {
-    fn list_blocks(&self, path: &[SegmentId]) -> Vec<BlockId> {
+    fn has_block(&self, block: BlockId) -> bool {
+        self.configuration.layout.contains_block(block)
+            && !self.planes.get_bit(Plane::Retired, block)
+    }
+
+    fn compute_oldest_fresh_date(&self, judged_ms: u64) -> u64 {
+        judged_ms.saturating_sub(self.configuration.parameters.report_max_age_ms)
+    }
+
+    fn list_blocks(&self, path: &[SegmentId]) -> PathBlocks {
         (path
             .iter()
             .map(|segment| self.configuration.layout.segment_block(*segment)))
@@ -115,7 +150,7 @@ impl BitsetAuthority {
     }
 
     fn detect_blocks(&self, blocks: &[BlockId], judged_ms: u64) -> DetectionMasks {
-        let oldest_ms = judged_ms.saturating_sub(self.configuration.parameters.report_max_age_ms);
+        let oldest_ms = self.compute_oldest_fresh_date(judged_ms);
         let fresh = build_mask(blocks, |block| {
             self.clear_dates_ms[block.index()] >= oldest_ms
         });
@@ -145,47 +180,9 @@ impl BitsetAuthority {
         self.release_times_ms[block.index()] = time_ms;
     }
 
-    /// Gives `train` the `path` over `blocks`, and releases its other blocks.
-    fn replace_path(&mut self, train: TrainId, path: &[SegmentId], blocks: &[BlockId]) {
-        let index = train.0 as usize;
-        let previous = self.list_blocks(&self.trains[index].path);
-        self.advance_passages(train, &previous, blocks);
-        (previous.iter()).for_each(|block| self.planes.set_bit(Plane::Held, *block, false));
-        for block in blocks {
-            self.set_holder(*block, train);
-        }
-        let kept = self.planes.gather_mask(Plane::Held, &previous);
-        for position in iter_bits(!kept & mask::build_prefix(previous.len())) {
-            let block = previous[position];
-            self.store_release(block, self.time_ms);
-            if let Some(&receiver) = self.receivers.get(&block) {
-                self.set_holder(block, receiver);
-            }
-            let record = &mut self.trains[index];
-            let permit_blocks = record.permit_blocks.as_deref().unwrap_or_default();
-            record.permit_mask &= build_mask(permit_blocks, |other| *other != block);
-        }
-        let record = &mut self.trains[index];
-        if *record.path != *path {
-            record.path = path.into();
-        }
-        if path.is_empty() {
-            record.permit_mask = 0;
-        }
-    }
-
     fn get_speed_limit(&self, block: BlockId) -> Option<u16> {
         (self.planes.get_bit(Plane::Limited, block))
             .then(|| self.restrictions.find_speed_limit(block))?
-    }
-
-    fn set_holder(&mut self, block: BlockId, train: TrainId) {
-        self.planes.set_bit(Plane::Held, block, true);
-        self.holders[block.index()] = train.0;
-    }
-
-    fn get_holder(&self, block: BlockId) -> Option<TrainId> {
-        (self.planes.get_bit(Plane::Held, block)).then(|| TrainId(self.holders[block.index()]))
     }
 }
 
@@ -194,6 +191,8 @@ impl Authority for BitsetAuthority {
         let step_ms = batch_time_ms.saturating_sub(self.time_ms);
         self.time_ms += step_ms;
         self.counted_ms += step_ms.min(self.configuration.parameters.max_batch_step_ms);
+        self.expire_withholdings();
+        self.tickets.apply_expiry(self.time_ms, &mut self.planes);
     }
 
     fn apply_reports(&mut self, reports: &[Report]) {
@@ -205,16 +204,26 @@ impl Authority for BitsetAuthority {
                 state => state,
             };
             self.store_report(report.block, state, report.timestamp_ms.min(self.time_ms));
+            if let Some(withholding) = self.find_withholding(report.block)
+                && self.compute_withholding_end(withholding.since_ms) < report.timestamp_ms
+                && report.timestamp_ms <= self.time_ms
+            {
+                self.delete_withholding(report.block);
+            }
         }
     }
 
-    fn apply_command(
-        &mut self,
-        dispatcher: DispatcherId,
-        timestamp_ms: u64,
-        command: &Command,
-    ) -> CommandReply {
-        (self.run_command(dispatcher, timestamp_ms, command)).unwrap_or_else(CommandReply::Refused)
+    fn apply_command(&mut self, header: &CommandHeader, command: &Command) -> CommandReply {
+        (self.run_command(header, command)).unwrap_or_else(CommandReply::Refused)
+    }
+
+    fn expire_commands(&mut self, dated_before_ms: u64) {
+        self.min_command_ms = self.min_command_ms.max(dated_before_ms);
+        let window_ms = self.configuration.parameters.confirmation_window_ms;
+        let min_expiry_ms = dated_before_ms.saturating_add(window_ms);
+        for proposals in &mut self.proposals {
+            proposals.retain(|_, expires_at_ms| *expires_at_ms >= min_expiry_ms);
+        }
     }
 
     fn prefetch_requests(&self, requests: &[(TrainId, Request)]) {
@@ -225,7 +234,7 @@ impl Authority for BitsetAuthority {
             let block = self.configuration.layout.segment_block(segment);
             let is_held = self.planes.get_bit(Plane::Held, block);
             let index = block.index();
-            black_box((is_held, self.holders[index], self.clear_dates_ms[index]));
+            black_box((is_held, self.owners[index], self.clear_dates_ms[index]));
         }
     }
 
@@ -248,23 +257,36 @@ impl Authority for BitsetAuthority {
         )
     }
 
-    fn describe_train(&self, train: TrainId) -> TrainReply {
-        self.build_reply(train, self.time_ms, Outcome::Described)
+    fn open_session(&mut self, train: TrainId) -> TrainReply {
+        let mut reply = self.build_reply(train, self.time_ms, Outcome::Described);
+        for held in &mut reply.authority {
+            if held.detection == Detection::Clear {
+                held.detection = Detection::Unknown;
+            }
+            self.store_withholding(Withholding {
+                block: self.configuration.layout.segment_block(held.segment),
+                train,
+                segment: held.segment,
+                since_ms: self.time_ms,
+            });
+        }
+        reply
     }
 
     fn export_snapshot(&self) -> Snapshot {
         self.build_snapshot()
     }
 
-    fn reconfigure(
-        &self,
-        configuration: &Configuration,
-        snapshot: &Snapshot,
-    ) -> Option<Box<dyn Authority>> {
-        let mut authority = snapshot::restore_without_restrictions(configuration, snapshot);
-        authority.restrictions = self.restrictions.clone();
-        (authority.restrictions).replace_blocks(&snapshot.restrictions, &mut authority.planes);
-        Some(Box::new(authority))
+    fn apply_change(
+        &mut self,
+        next: &Configuration,
+        successions: &[Succession],
+    ) -> Result<(), ChangeConflict> {
+        self.run_change(next, successions)
+    }
+
+    fn apply_recovery(&mut self, recovery: Recovery) {
+        self.run_recovery(recovery);
     }
 
     fn clone_box(&self) -> Box<dyn Authority> {

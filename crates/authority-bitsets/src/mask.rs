@@ -28,3 +28,10 @@ pub(crate) fn iter_bits(mask: u64) -> impl Iterator<Item = usize> {
         .map_while(find_lowest)
         .map(usize::from)
 }
+
+/// The bits of `mask` whose indexes satisfy `predicate`.
+pub(crate) fn filter_bits(mask: u64, predicate: impl Fn(usize) -> bool) -> u64 {
+    iter_bits(mask)
+        .map(|index| u64::from(predicate(index)) << index)
+        .sum()
+}

@@ -1,7 +1,7 @@
-//! Passages and handovers (rules 20 and 21). A reservation is a bit in `Plane::Held` whose holder
+//! Passages and handovers (rules 20 and 21). A reservation is a bit in `Plane::Held` whose owner
 //! has a passage with `is_handover` on that block.
 
-use crate::mask::{build_mask, iter_bits};
+use crate::mask::build_mask;
 use crate::planes::Plane;
 use crate::refusals::{refuse_first_block, require};
 use crate::{BitsetAuthority, Train};
@@ -49,33 +49,11 @@ impl Train {
 }
 
 impl BitsetAuthority {
-    /// The holder of `block`, unless that is `train`.
-    pub(crate) fn find_other_holder(&self, train: TrainId, block: BlockId) -> Option<TrainId> {
-        self.get_holder(block).filter(|holder| *holder != train)
-    }
-
     /// The lowest closure of `block` that the passage of `train` does not exempt.
     pub(crate) fn find_closure_for(&self, train: TrainId, block: BlockId) -> Option<RestrictionId> {
         let passage = self.trains[train.0 as usize].find_passage(block);
         let exempt_id = passage.and_then(|passage| passage.closure);
         self.restrictions.find_closure(block, exempt_id)
-    }
-
-    /// The mask of the `blocks` that have another holder or are closed to `train`. None of them is
-    /// in the path of `train`, and `passage_mask` selects those on which it has a passage.
-    pub(crate) fn gather_excluded(
-        &self,
-        train: TrainId,
-        blocks: &[BlockId],
-        passage_mask: u64,
-    ) -> u64 {
-        let excluded = self.planes.gather_mask(Plane::Held, blocks)
-            | self.planes.gather_mask(Plane::Closed, blocks);
-        let exempt = iter_bits(excluded & passage_mask).filter(|&index| {
-            self.find_other_holder(train, blocks[index]).is_none()
-                && self.find_closure_for(train, blocks[index]).is_none()
-        });
-        exempt.fold(excluded, |mask, index| mask & !(1 << index))
     }
 
     pub(crate) fn check_passage(&self, order: PassageOrder) -> Result<(), Refusal> {
@@ -133,20 +111,6 @@ impl BitsetAuthority {
         self.edit_passages(train, |passage| blocks.contains(&passage.block));
     }
 
-    /// Updates the passages of `train`, whose path is about to change from `previous` to `blocks`.
-    pub(crate) fn advance_passages(
-        &mut self,
-        train: TrainId,
-        previous: &[BlockId],
-        blocks: &[BlockId],
-    ) {
-        self.edit_passages(train, |passage| {
-            let is_in_path = blocks.contains(&passage.block);
-            passage.is_handover &= !is_in_path;
-            is_in_path || !(blocks.is_empty() || previous.contains(&passage.block))
-        });
-    }
-
     /// Sets `closure` to none in every passage in which it is `id`.
     pub(crate) fn delete_exemptions(&mut self, id: RestrictionId) {
         for train in self.passage_trains.clone() {
@@ -158,7 +122,7 @@ impl BitsetAuthority {
     }
 
     /// Applies `edit` to each passage of `train`, and deletes those for which it returns false.
-    fn edit_passages(&mut self, train: TrainId, edit: impl FnMut(&mut Passage) -> bool) {
+    pub(crate) fn edit_passages(&mut self, train: TrainId, edit: impl FnMut(&mut Passage) -> bool) {
         let Some(previous) = self.trains[train.0 as usize].passages.as_deref() else {
             return;
         };
@@ -175,14 +139,14 @@ impl BitsetAuthority {
         let previous = self.trains[index].passages.take().unwrap_or_default();
         for passage in previous.iter().filter(|passage| passage.is_handover) {
             self.receivers.remove(&passage.block);
-            if self.get_holder(passage.block) == Some(train) {
+            if self.get_owner(passage.block) == Some(train) {
                 self.planes.set_bit(Plane::Held, passage.block, false);
             }
         }
         for passage in passages.iter().filter(|passage| passage.is_handover) {
             self.receivers.insert(passage.block, train);
-            if self.get_holder(passage.block).is_none() {
-                self.set_holder(passage.block, train);
+            if self.get_owner(passage.block).is_none() {
+                self.set_owner(passage.block, train);
             }
         }
         if passages.is_empty() {

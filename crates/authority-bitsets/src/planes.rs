@@ -1,4 +1,4 @@
-//! One bit per block and property. The eight words of 64 neighbouring blocks share a cache line.
+//! One bit per block and property. The words of 64 neighbouring blocks share two cache lines.
 
 use crate::mask::{build_mask, has_bit};
 use vumara_authority::BlockId;
@@ -8,17 +8,21 @@ pub(crate) enum Plane {
     ReportedClear,
     ReportedOccupied,
     ReportedDisturbed,
-    /// The block has a holder, also by reservation.
+    Withheld,
+    /// A train holds the block, or it is reserved.
     Held,
     Released,
     Closed,
     Stopped,
     Limited,
+    /// A ticket has an entry in the block.
+    Awaited,
+    Retired,
 }
 
 #[derive(Clone, Copy, Default)]
 #[repr(align(64))]
-struct Words([u64; 8]);
+struct Words([u64; Plane::Retired as usize + 1]);
 
 #[derive(Clone)]
 pub(crate) struct Planes(Vec<Words>);
@@ -31,6 +35,10 @@ pub(crate) fn locate_block(block: BlockId) -> (usize, usize) {
 impl Planes {
     pub(crate) fn new(block_count: usize) -> Self {
         Self(vec![Words::default(); block_count.div_ceil(64)])
+    }
+
+    pub(crate) fn resize(&mut self, block_count: usize) {
+        self.0.resize(block_count.div_ceil(64), Words::default());
     }
 
     pub(crate) fn get_word(&self, plane: Plane, word_index: usize) -> u64 {

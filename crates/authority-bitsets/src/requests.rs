@@ -1,11 +1,12 @@
 //! Train requests (rules 4 to 9).
 
-use crate::BitsetAuthority;
+use crate::extension::Extension;
 use crate::mask::{build_mask, build_prefix, find_lowest, has_bit, iter_bits};
 use crate::planes::Plane;
+use crate::{BitsetAuthority, PathBlocks};
 use vumara_authority::{
-    AuthorityEnd, BlockId, HeldBlock, MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH, Obstacle, Outcome,
-    Request, RequestRefusal, RulesVersion, SegmentId, TrainId, TrainReply, TrainStatus,
+    AuthorityEnd, BlockId, HeldBlock, MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH, Outcome, Request,
+    RequestRefusal, SegmentId, TrainId, TrainReply, TrainStatus,
 };
 
 /// Refuses with the lowest index in `failures`, if there is one.
@@ -36,23 +37,43 @@ impl BitsetAuthority {
             _ => Ok(()),
         }?;
         let blocks = self.validate_path(path)?;
-        let (length, end) = match marks {
-            Some(marks) if !path.is_empty() => {
-                let retained_count = self.count_retained(train, path, &blocks)?;
-                self.extend_authority(train, judged_ms, &blocks, retained_count, marks)
-            }
-            _ => {
-                self.check_registration(train, &blocks)?;
-                (path.len(), AuthorityEnd::PathEnd)
-            }
+        let Some(marks) = marks else {
+            self.check_registration(train, path, &blocks)?;
+            self.register_train(train, path);
+            return Ok(AuthorityEnd::PathEnd);
         };
-        self.replace_path(train, &path[..length], &blocks[..length]);
+        if path.is_empty() {
+            self.deregister_train(train);
+            return Ok(AuthorityEnd::PathEnd);
+        }
+        let retained_count = self.count_retained(train, path, &blocks)?;
+        let (retained, ahead) = blocks.split_at(retained_count);
+        self.release_blocks(train, retained);
+        let recall = self.apply_yield_order(train, retained);
+        let (granted_count, end) = if recall.is_some() || ahead.is_empty() {
+            self.tickets.remove(train, &mut self.planes);
+            (0, recall.unwrap_or(AuthorityEnd::PathEnd))
+        } else {
+            let extension = Extension {
+                train,
+                segments: &path[retained_count..],
+                blocks: ahead,
+                marks: (marks >> retained_count) & build_prefix(ahead.len()),
+            };
+            self.extend_authority(extension, judged_ms)
+        };
+        self.store_path(train, &path[..retained_count + granted_count]);
         Ok(end)
     }
 
-    fn validate_path(&self, path: &[SegmentId]) -> Result<Vec<BlockId>, RequestRefusal> {
+    fn validate_path(&self, path: &[SegmentId]) -> Result<PathBlocks, RequestRefusal> {
         let layout = &self.configuration.layout;
-        let unknown = build_mask(path, |segment| !layout.contains_segment(*segment));
+        let unknown = build_mask(path, |&segment| {
+            !layout.contains_segment(segment)
+                || self
+                    .planes
+                    .get_bit(Plane::Retired, layout.segment_block(segment))
+        });
         refuse_lowest(unknown, |index| RequestRefusal::UnknownSegment { index })?;
         let gaps = build_mask(path.windows(2), |pair| {
             layout.segment_exit(pair[0]) != layout.segment_entry(pair[1])
@@ -66,23 +87,23 @@ impl BitsetAuthority {
         Ok(blocks)
     }
 
-    fn check_registration(&self, train: TrainId, blocks: &[BlockId]) -> Result<(), RequestRefusal> {
+    fn check_registration(
+        &self,
+        train: TrainId,
+        path: &[SegmentId],
+        blocks: &[BlockId],
+    ) -> Result<(), RequestRefusal> {
         let passages = self.trains[train.0 as usize].gather_passages(blocks, |_| true);
-        let acceptable = (self.planes.gather_mask(Plane::ReportedOccupied, blocks) | passages)
-            & !self.gather_excluded(train, blocks, passages);
-        let Some(&block) = blocks.get(acceptable.trailing_ones() as usize) else {
-            return Ok(());
-        };
-        Err(
-            match (
-                self.find_other_holder(train, block),
-                self.find_closure_for(train, block),
-            ) {
-                (Some(holder), _) => RequestRefusal::BlockHeld { block, holder },
-                (None, Some(id)) => RequestRefusal::BlockClosed { block, id },
-                (None, None) => RequestRefusal::BlockNotOccupied { block },
-            },
-        )
+        let acceptable = self.planes.gather_mask(Plane::ReportedOccupied, blocks) | passages;
+        blocks.iter().enumerate().try_for_each(|(index, &block)| {
+            let rival = self.find_rival(train, path[index]);
+            match (rival, self.find_closure_for(train, block)) {
+                (Some(holder), _) => Err(RequestRefusal::BlockHeld { block, holder }),
+                (None, Some(id)) => Err(RequestRefusal::BlockClosed { block, id }),
+                _ if has_bit(acceptable, index) => Ok(()),
+                _ => Err(RequestRefusal::BlockNotOccupied { block }),
+            }
+        })
     }
 
     fn count_retained(
@@ -92,7 +113,7 @@ impl BitsetAuthority {
         blocks: &[BlockId],
     ) -> Result<usize, RequestRefusal> {
         let record = &self.trains[train.0 as usize];
-        let owned = build_mask(blocks, |block| self.get_holder(*block) == Some(train))
+        let owned = build_mask(blocks, |block| self.get_owner(*block) == Some(train))
             & !record.gather_passages(blocks, |passage| passage.is_handover);
         let retained_count = owned.trailing_ones() as usize;
         if retained_count == 0 {
@@ -112,55 +133,6 @@ impl BitsetAuthority {
         Ok(retained_count)
     }
 
-    /// Returns the length of the new authority, and why it ends there.
-    fn extend_authority(
-        &self,
-        train: TrainId,
-        judged_ms: u64,
-        blocks: &[BlockId],
-        retained_count: usize,
-        marks: u64,
-    ) -> (usize, AuthorityEnd) {
-        let ahead = &blocks[retained_count..];
-        let detection = self.detect_blocks(ahead, judged_ms);
-        let released = self.planes.gather_mask(Plane::Released, ahead);
-        let awaiting = build_mask(ahead.iter().enumerate(), |(index, block)| {
-            has_bit(released, index)
-                && self.clear_dates_ms[block.index()] <= self.release_times_ms[block.index()]
-        });
-        let record = &self.trains[train.0 as usize];
-        let passages = record.gather_passages(ahead, |_| true);
-        let on_sight =
-            (detection.unknown() & record.gather_permitted(ahead)) | (!detection.clear & passages);
-        let passable = ((detection.clear & !awaiting) + on_sight)
-            & !self.gather_excluded(train, ahead, passages);
-        let passable_count = passable.trailing_ones() as usize;
-        let reachable_marks = marks & build_prefix(retained_count + passable_count);
-        let length = retained_count.max((u64::BITS - reachable_marks.leading_zeros()) as usize);
-        let Some(&block) = ahead.get(passable_count) else {
-            let is_whole = length == blocks.len();
-            return (
-                length,
-                if is_whole {
-                    AuthorityEnd::PathEnd
-                } else {
-                    AuthorityEnd::Unmarked
-                },
-            );
-        };
-        let obstacle = match (
-            self.find_other_holder(train, block),
-            self.find_closure_for(train, block),
-        ) {
-            (Some(holder), _) => Obstacle::Held { holder },
-            (None, Some(id)) => Obstacle::Closed { id },
-            _ if has_bit(detection.occupied, passable_count) => Obstacle::Occupied,
-            _ if has_bit(detection.clear, passable_count) => Obstacle::AwaitingClear,
-            _ => Obstacle::Unknown,
-        };
-        (length, AuthorityEnd::Obstructed { block, obstacle })
-    }
-
     pub(crate) fn build_reply(
         &self,
         train: TrainId,
@@ -174,10 +146,7 @@ impl BitsetAuthority {
         let passages = record.gather_passages(&blocks, |_| true);
         let permitted = record.gather_permitted(&blocks);
         let on_sight = (detection.unknown() & permitted) | passages;
-        let permit_ceilings = match self.configuration.rules_version {
-            RulesVersion::V2 => 0,
-            RulesVersion::V3 => permitted & !(detection.clear | detection.unknown()),
-        };
+        let permit_ceilings = permitted & detection.occupied;
         let describe_block = |(index, segment): (usize, &SegmentId)| HeldBlock {
             segment: *segment,
             detection: detection.get_detection(index),

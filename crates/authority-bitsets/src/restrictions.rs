@@ -1,42 +1,33 @@
 //! Restrictions as sparse bitsets, whose unions are the closed, stopped and limited planes.
 
-use crate::mask::{has_bit, iter_bits};
+use crate::mask::{build_prefix, has_bit, iter_bits};
 use crate::planes::{Plane, Planes, locate_block};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use vumara_authority::{
-    BlockId, DispatcherId, Restriction, RestrictionId, RestrictionKind, RestrictionRecord,
-    RestrictionSummary, TrainId,
+    BlockId, ChangeConflict, Creation, DispatcherId, MAX_INHERITED_BLOCK_COUNT,
+    MAX_STORED_RESTRICTION_BLOCK_COUNT, Restriction, RestrictionId, RestrictionKind,
+    RestrictionRecord, Succession, TrainId,
 };
 
 const ALL_IDS: (RestrictionId, RestrictionId) = (RestrictionId(0), RestrictionId(u32::MAX));
+
+/// The non-zero words of a set of blocks, by ascending index.
+type SparseWords = Arc<[(usize, u64)]>;
+
+pub(crate) fn count_blocks(words: &[(usize, u64)]) -> usize {
+    words.iter().map(|it| it.1.count_ones() as usize).sum()
+}
 
 #[derive(Clone)]
 pub(crate) struct Entry {
     pub(crate) owner: DispatcherId,
     pub(crate) kind: RestrictionKind,
-    pub(crate) reason: Arc<str>,
-    /// The non-zero words, by ascending index.
-    words: Arc<[(usize, u64)]>,
+    pub(crate) creation: Creation,
+    pub(crate) words: SparseWords,
 }
 
 impl Entry {
-    pub(crate) fn summarize(&self, id: RestrictionId, planes: &Planes) -> RestrictionSummary {
-        let is_held =
-            |(index, word): &(usize, u64)| planes.get_word(Plane::Held, *index) & word != 0;
-        RestrictionSummary {
-            id,
-            owner: self.owner,
-            kind: self.kind,
-            block_count: self
-                .words
-                .iter()
-                .map(|(_, word)| word.count_ones() as u16)
-                .sum(),
-            is_in_force: self.kind != RestrictionKind::Closure || !self.words.iter().any(is_held),
-        }
-    }
-
     pub(crate) fn expand_restriction(&self) -> Restriction {
         let blocks = (self.words.iter())
             .flat_map(|&(index, word)| {
@@ -65,7 +56,7 @@ impl Entry {
 }
 
 /// Returns the non-zero words of the ascending `blocks`.
-fn pack_words(blocks: &[BlockId]) -> Arc<[(usize, u64)]> {
+fn pack_words(blocks: &[BlockId]) -> SparseWords {
     let pack_run = |run: &[BlockId]| {
         let word = run.iter().map(|block| 1u64 << locate_block(*block).1).sum();
         (locate_block(run[0]).0, word)
@@ -79,8 +70,21 @@ fn lower_limits(limits_kmh: &mut [u16; 64], word: u64, speed_kmh: u16) {
     iter_bits(word).for_each(|bit| limits_kmh[bit] = limits_kmh[bit].min(speed_kmh));
 }
 
-fn lower_closures(closures: &mut [Option<RestrictionId>; 64], word: u64, id: RestrictionId) {
-    iter_bits(word).for_each(|bit| closures[bit] = Some(closures[bit].map_or(id, |it| it.min(id))));
+fn lower_ids(ids: &mut [Option<RestrictionId>; 64], word: u64, id: RestrictionId) {
+    iter_bits(word).for_each(|bit| ids[bit] = Some(ids[bit].map_or(id, |it| it.min(id))));
+}
+
+/// Returns `words` after `successions`, whose retired blocks they all cover.
+fn inherit_successors(words: &[(usize, u64)], successions: &[&Succession]) -> SparseWords {
+    let mut words = BTreeMap::from_iter(words.iter().copied());
+    for succession in successions {
+        let (index, bit) = locate_block(succession.retired);
+        *words.entry(index).or_default() &= !(u64::from(succession.is_complete) << bit);
+        for (index, bit) in succession.successors.iter().copied().map(locate_block) {
+            *words.entry(index).or_default() |= 1 << bit;
+        }
+    }
+    words.into_iter().filter(|(_, word)| *word != 0).collect()
 }
 
 /// Splits `restriction` into its kind and its block list, if it has one.
@@ -111,6 +115,8 @@ pub(crate) struct Restrictions {
     speed_limits_kmh: BTreeMap<usize, [u16; 64]>,
     /// Per word with a closure, the lowest closure of each block.
     lowest_closures: BTreeMap<usize, [Option<RestrictionId>; 64]>,
+    /// Per word with a `StopBlocks`, the lowest one of each block.
+    lowest_stops: BTreeMap<usize, [Option<RestrictionId>; 64]>,
     stop_orders: BTreeSet<(Option<TrainId>, RestrictionId)>,
     owned_counts: BTreeMap<DispatcherId, u32>,
 }
@@ -120,18 +126,13 @@ impl Restrictions {
         self.owned_counts.get(&owner).copied().unwrap_or(0)
     }
 
-    pub(crate) fn insert(
-        &mut self,
-        record: &RestrictionRecord,
-        reason: &str,
-        planes: &mut Planes,
-    ) -> RestrictionSummary {
+    pub(crate) fn insert(&mut self, record: &RestrictionRecord, planes: &mut Planes) {
         let (kind, blocks) = split_restriction(&record.restriction);
         let words = pack_words(blocks.unwrap_or_default());
         let entry = Entry {
             owner: record.owner,
             kind,
-            reason: reason.into(),
+            creation: record.creation,
             words,
         };
         for &(index, word) in entry.words.iter() {
@@ -140,7 +141,7 @@ impl Restrictions {
             let plane = match kind {
                 RestrictionKind::Closure => {
                     let closures = self.lowest_closures.entry(index).or_insert([None; 64]);
-                    lower_closures(closures, word, record.id);
+                    lower_ids(closures, word, record.id);
                     Plane::Closed
                 }
                 RestrictionKind::SpeedLimit { speed_kmh } => {
@@ -148,17 +149,18 @@ impl Restrictions {
                     lower_limits(limits_kmh, word, speed_kmh);
                     Plane::Limited
                 }
-                _ => Plane::Stopped,
+                _ => {
+                    let stops = self.lowest_stops.entry(index).or_insert([None; 64]);
+                    lower_ids(stops, word, record.id);
+                    Plane::Stopped
+                }
             };
             planes.set_word(plane, index, planes.get_word(plane, index) | word);
         }
         self.stop_orders
             .extend(entry.get_stop_target().map(|target| (target, record.id)));
         *self.owned_counts.entry(record.owner).or_default() += 1;
-        self.entries
-            .entry(record.id)
-            .or_insert(entry)
-            .summarize(record.id, planes)
+        self.entries.insert(record.id, entry);
     }
 
     pub(crate) fn remove(&mut self, id: RestrictionId, planes: &mut Planes) {
@@ -177,33 +179,57 @@ impl Restrictions {
             .and_modify(|count| *count -= 1);
     }
 
-    /// Adopts the blocks of `records`, which are otherwise the stored ones, and sets the empty `planes`.
-    pub(crate) fn replace_blocks(&mut self, records: &[RestrictionRecord], planes: &mut Planes) {
-        for record in records {
-            let (kind, blocks) = split_restriction(&record.restriction);
-            let words = pack_words(blocks.unwrap_or_default());
-            let entry = self
-                .entries
-                .get_mut(&record.id)
-                .expect("a change keeps every restriction");
-            let previous = std::mem::replace(&mut entry.words, words.clone());
-            if previous != words {
-                for (index, _) in previous
-                    .iter()
-                    .filter(|it| words.binary_search(it).is_err())
-                {
-                    self.get_writable_words(*index).remove(&record.id);
+    /// Returns the new words of each restriction that inherits from `successions` (rule 27).
+    pub(crate) fn plan_inheritance(
+        &self,
+        successions: &[Succession],
+    ) -> Result<Vec<(RestrictionId, SparseWords)>, ChangeConflict> {
+        let locate = |succession: &Succession| locate_block(succession.retired);
+        let mut inherited = BTreeMap::<_, Vec<_>>::new();
+        let mut inherited_count = 0;
+        for run in successions.chunk_by(|left, right| locate(left).0 == locate(right).0) {
+            let retired: u64 = run.iter().map(|it| 1 << locate(it).1).sum();
+            for (id, _, word) in self.iter_word(locate(&run[0]).0) {
+                for bit in iter_bits(word & retired) {
+                    let succession = &run[(retired & build_prefix(bit)).count_ones() as usize];
+                    inherited.entry(id).or_default().push(succession);
+                    inherited_count += 1 + succession.successors.len();
                 }
-                for &(index, word) in words
-                    .iter()
-                    .filter(|it| previous.binary_search(it).is_err())
-                {
-                    self.get_writable_words(index)
-                        .insert(record.id, (kind, word));
+                if inherited_count > MAX_INHERITED_BLOCK_COUNT {
+                    return Err(ChangeConflict::TooManyInheritedBlocks);
                 }
             }
         }
-        for index in Vec::from_iter(self.by_word.keys().copied()) {
+        let plans = inherited.into_iter().map(|(id, successions)| {
+            let words = inherit_successors(&self.entries[&id].words, &successions);
+            (count_blocks(&words) <= MAX_STORED_RESTRICTION_BLOCK_COUNT)
+                .then_some((id, words))
+                .ok_or(ChangeConflict::RestrictionTooLarge { id })
+        });
+        plans.collect()
+    }
+
+    /// Applies the result of [`Self::plan_inheritance`], and rebuilds only the words that differ.
+    pub(crate) fn replace_words(
+        &mut self,
+        inheritance: Vec<(RestrictionId, SparseWords)>,
+        planes: &mut Planes,
+    ) {
+        let mut changed_indexes = BTreeSet::new();
+        for (id, words) in inheritance {
+            let entry = (self.entries.get_mut(&id)).expect("a change keeps every restriction");
+            let kind = entry.kind;
+            let previous = std::mem::replace(&mut entry.words, words.clone());
+            for &(index, _) in (previous.iter()).filter(|it| words.binary_search(it).is_err()) {
+                self.get_writable_words(index).remove(&id);
+                changed_indexes.insert(index);
+            }
+            for &(index, word) in (words.iter()).filter(|it| previous.binary_search(it).is_err()) {
+                self.get_writable_words(index).insert(id, (kind, word));
+                changed_indexes.insert(index);
+            }
+        }
+        for index in changed_indexes {
             self.rebuild_word(index, planes);
         }
     }
@@ -227,19 +253,22 @@ impl Restrictions {
     fn rebuild_word(&mut self, index: usize, planes: &mut Planes) {
         let (mut closed, mut stopped, mut limited) = (0, 0, 0);
         let mut limits_kmh = [u16::MAX; 64];
-        let mut closures = [None; 64];
+        let (mut closures, mut stops) = ([None; 64], [None; 64]);
         for (id, kind, word) in self.iter_word(index) {
             match kind {
                 RestrictionKind::Closure => {
                     // The identifiers ascend, so only a newly closed block gets this one.
-                    lower_closures(&mut closures, word & !closed, id);
+                    lower_ids(&mut closures, word & !closed, id);
                     closed |= word;
                 }
                 RestrictionKind::SpeedLimit { speed_kmh } => {
                     limited |= word;
                     lower_limits(&mut limits_kmh, word, speed_kmh);
                 }
-                _ => stopped |= word,
+                _ => {
+                    lower_ids(&mut stops, word & !stopped, id);
+                    stopped |= word;
+                }
             }
         }
         match limited {
@@ -249,6 +278,10 @@ impl Restrictions {
         match closed {
             0 => self.lowest_closures.remove(&index),
             _ => self.lowest_closures.insert(index, closures),
+        };
+        match stopped {
+            0 => self.lowest_stops.remove(&index),
+            _ => self.lowest_stops.insert(index, stops),
         };
         planes.set_word(Plane::Closed, index, closed);
         planes.set_word(Plane::Stopped, index, stopped);
@@ -278,6 +311,12 @@ impl Restrictions {
         (self.iter_covering(block)).find_map(|(id, kind)| {
             (kind == RestrictionKind::Closure && Some(id) != exempt_id).then_some(id)
         })
+    }
+
+    /// The lowest `StopBlocks` that covers `block`.
+    pub(crate) fn find_block_stop(&self, block: BlockId) -> Option<RestrictionId> {
+        let (index, bit) = locate_block(block);
+        self.lowest_stops.get(&index)?[bit]
     }
 
     /// `block` must be in `Plane::Limited`.

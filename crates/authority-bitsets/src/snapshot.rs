@@ -1,34 +1,19 @@
 //! Conversion to and from the canonical snapshot.
 
-use crate::mask::{build_prefix, iter_bits};
+use crate::mask::{build_mask, build_prefix, iter_bits};
 use crate::planes::{Plane, Planes};
 use crate::restrictions::Restrictions;
+use crate::serials::BUCKET_WORD_COUNT;
+use crate::tickets::PackedTicket;
 use crate::{BitsetAuthority, Train};
 use std::sync::Arc;
 use vumara_authority::{
-    Authority, BlockId, BlockRecord, Command, Configuration, DispatcherId, NameRecord, Proposal,
-    ReasonRecord, Release, RestrictionRecord, SensorState, Snapshot, TrainId,
+    Authority, BlockId, BlockRecord, Command, Configuration, DispatcherId, Proposal, Release,
+    Removal, RestrictionRecord, SensorState, Snapshot, Texts, TrainId,
 };
 
 /// Creates the implementation from `snapshot`, which passed [`Snapshot::validate`].
 pub fn restore(configuration: &Configuration, snapshot: &Snapshot) -> Box<dyn Authority> {
-    let mut authority = restore_without_restrictions(configuration, snapshot);
-    for record in &snapshot.restrictions {
-        let index = snapshot
-            .reasons
-            .binary_search_by_key(&record.id, |reason| reason.id);
-        let reason = index.map_or("", |index| &snapshot.reasons[index].reason);
-        authority
-            .restrictions
-            .insert(record, reason, &mut authority.planes);
-    }
-    Box::new(authority)
-}
-
-pub(crate) fn restore_without_restrictions(
-    configuration: &Configuration,
-    snapshot: &Snapshot,
-) -> BitsetAuthority {
     let block_count = snapshot.blocks.len();
     let mut authority = BitsetAuthority {
         configuration: configuration.clone(),
@@ -37,11 +22,23 @@ pub(crate) fn restore_without_restrictions(
         planes: Planes::new(block_count),
         clear_dates_ms: vec![0; block_count],
         release_times_ms: vec![0; block_count],
-        holders: vec![0; block_count],
+        owners: vec![0; block_count],
         trains: vec![Train::default(); snapshot.trains.len()],
         passage_trains: Default::default(),
         receivers: Default::default(),
-        names: Default::default(),
+        texts: Texts::restore(snapshot),
+        min_command_ms: snapshot.min_command_ms,
+        next_serial: snapshot.next_serial,
+        lifted_buckets: vec![0; BUCKET_WORD_COUNT],
+        removals: (snapshot.removals.iter().map(|it| (it.train, it.creation))).collect(),
+        withholdings: Default::default(),
+        tickets: Default::default(),
+        yield_orders: Default::default(),
+        successions: Arc::new(
+            (snapshot.successions.iter())
+                .map(|it| (it.retired, it.clone()))
+                .collect(),
+        ),
         restrictions: Restrictions::default(),
         proposals: vec![Default::default(); configuration.dispatcher_count as usize],
     };
@@ -58,8 +55,7 @@ pub(crate) fn restore_without_restrictions(
         authority.store_release(release.block, release.released_at_ms);
     }
     for (index, record) in snapshot.trains.iter().enumerate() {
-        let blocks = authority.list_blocks(&record.path);
-        authority.replace_path(TrainId(index as u32), &record.path, &blocks);
+        authority.register_train(TrainId(index as u32), &record.path);
         let train = &mut authority.trains[index];
         train.status = record.status;
         train.permit_mask = build_prefix(record.permit.len());
@@ -71,15 +67,38 @@ pub(crate) fn restore_without_restrictions(
     {
         authority.replace_passages(passages[0].train, passages.to_vec());
     }
-    let names = Arc::make_mut(&mut authority.names);
-    for record in &snapshot.names {
-        names.set_name(record.train, &record.name);
+    for record in &snapshot.restrictions {
+        authority.restrictions.insert(record, &mut authority.planes);
+    }
+    for &bucket in &snapshot.lifted_buckets {
+        authority.add_lifted_bucket(bucket.into());
+    }
+    for &withholding in &snapshot.withholdings {
+        authority.store_withholding(withholding);
+    }
+    for &order in &snapshot.yield_orders {
+        authority.yield_orders.insert(order);
+    }
+    authority.tickets.issued_count = snapshot.ticket_count;
+    for ticket in &snapshot.tickets {
+        let segments: Arc<[_]> = ticket.entries.iter().map(|entry| entry.segment).collect();
+        let packed = PackedTicket {
+            number: ticket.number,
+            renewed_at_ms: ticket.renewed_at_ms,
+            blocks: authority.list_blocks(&segments).as_slice().into(),
+            segments,
+            overtaken: build_mask(&ticket.entries, |entry| entry.is_overtaken),
+            claimed_at_ms: ticket.claimed_at_ms,
+            expiry_count: ticket.expiry_count,
+            deadline_ms: 0,
+        };
+        (authority.tickets).insert(ticket.train, packed, &mut authority.planes);
     }
     for proposal in &snapshot.proposals {
         let proposals = &mut authority.proposals[proposal.dispatcher.0 as usize];
         proposals.insert(proposal.command.clone(), proposal.expires_at_ms);
     }
-    authority
+    Box::new(authority)
 }
 
 /// A proposal's dispatcher, command and expiry.
@@ -105,15 +124,14 @@ impl BitsetAuthority {
     }
 
     fn iter_plane(&self, plane: Plane) -> impl Iterator<Item = usize> {
-        (0..self.holders.len().div_ceil(64)).flat_map(move |index| {
+        (0..self.owners.len().div_ceil(64)).flat_map(move |index| {
             iter_bits(self.planes.get_word(plane, index)).map(move |bit| index * 64 + bit)
         })
     }
 
     pub(crate) fn build_snapshot(&self) -> Snapshot {
-        let oldest_ms =
-            (self.time_ms).saturating_sub(self.configuration.parameters.report_max_age_ms);
-        let mut blocks = vec![BlockRecord::Silent; self.holders.len()];
+        let oldest_ms = self.compute_oldest_fresh_date(self.time_ms);
+        let mut blocks = vec![BlockRecord::Silent; self.owners.len()];
         for index in self.iter_plane(Plane::ReportedClear) {
             if self.clear_dates_ms[index] >= oldest_ms {
                 let age_ms = (self.time_ms - self.clear_dates_ms[index]) as u16;
@@ -136,19 +154,14 @@ impl BitsetAuthority {
                 id: *id,
                 owner: entry.owner,
                 restriction: entry.expand_restriction(),
+                creation: entry.creation,
             });
         let passages = (self.passage_trains.iter())
             .flat_map(|train| self.trains[train.0 as usize].list_passages());
-        let names = self.names.by_train.iter().map(|(train, name)| NameRecord {
-            train: *train,
-            name: name.to_string(),
-        });
-        let reasons = (self.restrictions.entries.iter())
-            .filter(|(_, entry)| !entry.reason.is_empty())
-            .map(|(id, entry)| ReasonRecord {
-                id: *id,
-                reason: entry.reason.to_string(),
-            });
+        let lifted_buckets = (self.lifted_buckets.iter().enumerate())
+            .flat_map(|(index, word)| iter_bits(*word).map(move |bit| (index * 64 + bit) as u16));
+        let removals =
+            (self.removals.iter()).map(|(&train, &creation)| Removal { train, creation });
         Snapshot {
             batch_time_ms: self.time_ms,
             counted_time_ms: self.counted_ms,
@@ -160,8 +173,17 @@ impl BitsetAuthority {
             restrictions: restrictions.collect(),
             proposals: self.iter_live_proposals().map(build_proposal).collect(),
             passages: passages.copied().collect(),
-            names: names.collect(),
-            reasons: reasons.collect(),
+            names: self.texts.export_names(),
+            reasons: self.texts.export_reasons(),
+            min_command_ms: self.min_command_ms,
+            next_serial: self.next_serial,
+            lifted_buckets: lifted_buckets.collect(),
+            removals: removals.collect(),
+            withholdings: self.withholdings.by_block.values().copied().collect(),
+            ticket_count: self.tickets.issued_count,
+            tickets: self.tickets.export_tickets(),
+            yield_orders: self.yield_orders.list_orders(),
+            successions: self.successions.values().cloned().collect(),
         }
     }
 }

@@ -4,8 +4,8 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use vumara_authority::{
-    BlockId, Command, Configuration, DispatcherId, Layout, Parameters, Restriction, RestrictionId,
-    RestrictionRecord, Snapshot,
+    BlockId, Command, CommandHeader, Configuration, Creation, DispatcherId, Layout, Parameters,
+    Restriction, RestrictionId, RestrictionRecord, Serial, Snapshot,
 };
 
 fn create_overlapping_restrictions() -> (Configuration, Snapshot) {
@@ -18,7 +18,10 @@ fn create_overlapping_restrictions() -> (Configuration, Snapshot) {
         },
         train_count: 0,
         dispatcher_count: 1,
-        rules_version: Default::default(),
+    };
+    let create_serial = |number: u32| Serial {
+        epoch: 0,
+        number: number.into(),
     };
     let create_record = |id| RestrictionRecord {
         id: RestrictionId(id),
@@ -27,9 +30,14 @@ fn create_overlapping_restrictions() -> (Configuration, Snapshot) {
             blocks: (0..64).map(|word| BlockId(64 * word + id % 64)).collect(),
             speed_kmh: 80,
         },
+        creation: Creation {
+            serial: create_serial(id),
+            ..Creation::default()
+        },
     };
     let snapshot = Snapshot {
         restrictions: (0..restriction_count).map(create_record).collect(),
+        next_serial: create_serial(restriction_count),
         ..Snapshot::genesis(&configuration)
     };
     (configuration, snapshot)
@@ -42,8 +50,9 @@ fn a_block_is_shown_without_scanning_its_restrictions() {
     let (sender, receiver) = mpsc::channel();
     std::thread::spawn(move || {
         let mut authority = vumara_authority_bitsets::restore(&configuration, &snapshot);
+        let header = CommandHeader::new(DispatcherId(0), 0);
         for block in (0..512).flat_map(|_| configuration.layout.blocks()) {
-            authority.apply_command(DispatcherId(0), 0, &Command::ShowBlock { block });
+            authority.apply_command(&header, &Command::ShowBlock { block });
         }
         sender.send(())
     });

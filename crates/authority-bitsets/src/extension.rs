@@ -1,0 +1,110 @@
+//! The extension of an authority (rule 7), and the ticket that results (rule 25).
+
+use crate::BitsetAuthority;
+use crate::mask::{build_mask, build_prefix, find_lowest};
+use crate::queue::QueueSearch;
+use crate::tickets::PackedTicket;
+use vumara_authority::{AuthorityEnd, BlockId, Obstacle, SegmentId, TrainId};
+
+/// The part of a `Move` after its retained blocks. It is not empty, and has no marks beyond its length.
+#[derive(Clone, Copy)]
+pub(crate) struct Extension<'a> {
+    pub(crate) train: TrainId,
+    pub(crate) segments: &'a [SegmentId],
+    pub(crate) blocks: &'a [BlockId],
+    pub(crate) marks: u64,
+}
+
+impl BitsetAuthority {
+    /// Returns the number of granted segments, and why the authority ends there.
+    pub(crate) fn extend_authority(
+        &mut self,
+        extension: Extension,
+        judged_ms: u64,
+    ) -> (usize, AuthorityEnd) {
+        let Extension {
+            train,
+            segments,
+            blocks,
+            marks,
+        } = extension;
+        let count_granted =
+            |free_count| (u64::BITS - (marks & build_prefix(free_count)).leading_zeros()) as usize;
+        let masks = self.gather_obstacles(train, segments, judged_ms);
+        let obstructed = masks.merge_unavailable() | masks.awaiting_clear;
+        let mut free_count = find_lowest(obstructed).map_or(blocks.len(), usize::from);
+        let mut obstacle = (segments.get(free_count))
+            .map(|segment| self.describe_obstacle(train, *segment, &masks, free_count));
+
+        let continued_number = (self.tickets.by_train.get(&train))
+            .and_then(|ticket| (ticket.blocks[0] == blocks[0]).then_some(ticket.number));
+        let issued_count = self.tickets.issued_count;
+        let get_rank = |index: usize| match continued_number {
+            Some(number) if marks & build_prefix(index) == 0 => number,
+            _ => issued_count,
+        };
+        let mut search = QueueSearch::new(self, train);
+        let claim = (0..count_granted(free_count))
+            .find_map(|index| Some((index, search.find_claimant(blocks[index], get_rank(index))?)));
+        if let Some((index, holder)) = claim {
+            (free_count, obstacle) = (index, Some(Obstacle::Held { holder }));
+            self.tickets.by_train.entry(holder).and_modify(|ticket| {
+                ticket.claimed_at_ms.get_or_insert(self.time_ms);
+            });
+        }
+
+        let granted_count = count_granted(free_count);
+        self.take_blocks(train, &blocks[..granted_count], get_rank);
+        let next_mark = find_lowest(marks & !build_prefix(free_count));
+        if granted_count > 0 || continued_number.is_none() || next_mark.is_none() {
+            self.tickets.remove(train, &mut self.planes);
+        }
+        if let Some(mark) = next_mark
+            && (obstacle != Some(Obstacle::Unknown)
+                || self
+                    .detect_blocks(&[blocks[free_count]], self.time_ms)
+                    .clear
+                    == 0)
+        {
+            self.store_ticket(train, &segments[granted_count..=usize::from(mark)]);
+        }
+        let end = match obstacle {
+            Some(obstacle) => AuthorityEnd::Obstructed {
+                block: blocks[free_count],
+                obstacle,
+            },
+            None if granted_count == blocks.len() => AuthorityEnd::PathEnd,
+            None => AuthorityEnd::Unmarked,
+        };
+        (granted_count, end)
+    }
+
+    /// Renews the ticket of `train` for `segments`, or issues one if it has none.
+    fn store_ticket(&mut self, train: TrainId, segments: &[SegmentId]) {
+        if let Some(ticket) = self.tickets.by_train.get_mut(&train)
+            && *ticket.segments == *segments
+        {
+            ticket.renewed_at_ms = self.time_ms;
+            return;
+        }
+        let previous = (self.tickets.remove(train, &mut self.planes)).unwrap_or_else(|| {
+            let number = self.tickets.issued_count;
+            self.tickets.issued_count = number.saturating_add(1);
+            PackedTicket {
+                number,
+                ..PackedTicket::default()
+            }
+        });
+        let blocks = self.list_blocks(segments);
+        let ticket = PackedTicket {
+            renewed_at_ms: self.time_ms,
+            overtaken: build_mask(&blocks, |block| {
+                previous.overtaken & previous.select_block(*block) != 0
+            }),
+            segments: segments.into(),
+            blocks: blocks.as_slice().into(),
+            ..previous
+        };
+        self.tickets.insert(train, ticket, &mut self.planes);
+    }
+}

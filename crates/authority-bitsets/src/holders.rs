@@ -1,0 +1,84 @@
+//! Grants and releases. A block's owner is the train that holds it, or else for which it is reserved.
+
+use crate::BitsetAuthority;
+use crate::mask::{build_mask, iter_bits};
+use crate::planes::Plane;
+use vumara_authority::{BlockId, SegmentId, TrainId};
+
+impl BitsetAuthority {
+    pub(crate) fn set_owner(&mut self, block: BlockId, train: TrainId) {
+        self.planes.set_bit(Plane::Held, block, true);
+        self.owners[block.index()] = train.0;
+    }
+
+    pub(crate) fn get_owner(&self, block: BlockId) -> Option<TrainId> {
+        (self.planes.get_bit(Plane::Held, block)).then(|| TrainId(self.owners[block.index()]))
+    }
+
+    pub(crate) fn get_holder(&self, block: BlockId) -> Option<TrainId> {
+        (self.get_owner(block)).or_else(|| Some(self.find_withholding(block)?.train))
+    }
+
+    /// Releases the blocks of `train` that are not `retained`. The caller then stores the path.
+    pub(crate) fn release_blocks(&mut self, train: TrainId, retained: &[BlockId]) {
+        let mut released = self.list_blocks(&self.trains[train.0 as usize].path);
+        if released.len() == retained.len() {
+            return;
+        }
+        released.retain(|block| !retained.contains(block));
+        self.edit_passages(train, |passage| !released.contains(&passage.block));
+        for &block in &released {
+            self.store_release(block, self.time_ms);
+            match self.receivers.get(&block) {
+                Some(&receiver) => self.set_owner(block, receiver),
+                None => self.planes.set_bit(Plane::Held, block, false),
+            }
+        }
+        let record = &mut self.trains[train.0 as usize];
+        let permit_blocks = record.permit_blocks.as_deref().unwrap_or_default();
+        record.permit_mask &= build_mask(permit_blocks, |block| !released.contains(block));
+    }
+
+    /// Grants `blocks` to `train`, with the rank of each index. The caller then stores the path.
+    pub(crate) fn take_blocks(
+        &mut self,
+        train: TrainId,
+        blocks: &[BlockId],
+        get_rank: impl Fn(usize) -> u64,
+    ) {
+        if self.trains[train.0 as usize].gather_passages(blocks, |passage| passage.is_handover) != 0
+        {
+            self.edit_passages(train, |passage| {
+                passage.is_handover &= !blocks.contains(&passage.block);
+                true
+            });
+        }
+        for &block in blocks {
+            self.set_owner(block, train);
+            self.yield_orders.remove_by_leader(train, block..=block);
+        }
+        for index in iter_bits(self.planes.gather_mask(Plane::Awaited, blocks)) {
+            self.tickets.record_grant(blocks[index], get_rank(index));
+        }
+    }
+
+    pub(crate) fn store_path(&mut self, train: TrainId, path: &[SegmentId]) {
+        let record = &mut self.trains[train.0 as usize];
+        if *record.path != *path {
+            record.path = path.into();
+        }
+    }
+
+    pub(crate) fn register_train(&mut self, train: TrainId, path: &[SegmentId]) {
+        // No ticket's number is below rank 0, so a registration overtakes none.
+        self.take_blocks(train, &self.list_blocks(path), |_| 0);
+        self.store_path(train, path);
+    }
+
+    pub(crate) fn deregister_train(&mut self, train: TrainId) {
+        self.release_blocks(train, &[]);
+        self.store_path(train, &[]);
+        self.withdraw_on_sight(train);
+        self.leave_queue(train);
+    }
+}

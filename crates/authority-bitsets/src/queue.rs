@@ -1,0 +1,112 @@
+//! Decides whether a block is queued against a request (rule 25).
+
+use crate::BitsetAuthority;
+use crate::planes::Plane;
+use arrayvec::ArrayVec;
+use std::collections::BTreeMap;
+use vumara_authority::{BlockId, MAX_DEPENDENCY_COUNT, TrainId};
+
+#[derive(Clone, Copy)]
+struct DueEntry {
+    number: u64,
+    train: TrainId,
+    is_available: bool,
+}
+
+/// The due tickets of one block whose numbers are below `next_number`, oldest first.
+#[derive(Default)]
+struct BlockScan {
+    entries: Vec<DueEntry>,
+    next_number: u64,
+}
+
+/// The search for one request. It evaluates a ticket at most once per block, and allocates only
+/// if a requested block has an older ticket.
+pub(crate) struct QueueSearch<'a> {
+    authority: &'a BitsetAuthority,
+    requester: TrainId,
+    scans: BTreeMap<BlockId, BlockScan>,
+}
+
+impl<'a> QueueSearch<'a> {
+    pub(crate) fn new(authority: &'a BitsetAuthority, requester: TrainId) -> Self {
+        Self {
+            authority,
+            requester,
+            scans: BTreeMap::new(),
+        }
+    }
+
+    /// The train for which `block` is queued against a request with `rank`.
+    pub(crate) fn find_claimant(&mut self, block: BlockId, rank: u64) -> Option<TrainId> {
+        if !self.authority.planes.get_bit(Plane::Awaited, block) {
+            return None;
+        }
+        // The due ticket at `index` has at least `index` dependencies.
+        for index in 0..=MAX_DEPENDENCY_COUNT {
+            let entry = self.find_due_entry(block, rank, index)?;
+            if entry.is_available
+                && entry.train != self.requester
+                && self.may_delay_requester(entry.train)
+            {
+                return Some(entry.train);
+            }
+        }
+        None
+    }
+
+    /// The due ticket at `index` among those of `block` whose numbers are below `rank`.
+    fn find_due_entry(&mut self, block: BlockId, rank: u64, index: usize) -> Option<DueEntry> {
+        let authority = self.authority;
+        let find_next = |first_number| {
+            let next = authority.tickets.iter_waiting(block, first_number).next();
+            next.filter(|(number, _)| *number < rank)
+        };
+        find_next(0)?;
+        let scan = self.scans.entry(block).or_default();
+        while scan.entries.len() <= index {
+            let (number, train) = find_next(scan.next_number)?;
+            scan.next_number = number + 1;
+            let ticket = &authority.tickets.by_train[&train];
+            let masks = authority.gather_obstacles(train, &ticket.segments, authority.time_ms);
+            let unavailable = masks.merge_unavailable();
+            let exempt = ticket.overtaken & (masks.rival | (masks.occupied & !masks.restricted));
+            if unavailable & !exempt == 0 {
+                let is_available = unavailable & ticket.select_block(block) == 0;
+                scan.entries.push(DueEntry {
+                    number,
+                    train,
+                    is_available,
+                });
+            }
+        }
+        Some(scan.entries[index]).filter(|entry| entry.number < rank)
+    }
+
+    /// Whether the dependencies of `train` are within the limit and exclude the requester.
+    fn may_delay_requester(&mut self, train: TrainId) -> bool {
+        let (authority, requester) = (self.authority, self.requester);
+        let mut dependencies = ArrayVec::<TrainId, MAX_DEPENDENCY_COUNT>::new();
+        let (mut next, mut visited_count) = (Some(train), 0);
+        while let Some(waiting) = next {
+            if let Some(ticket) = authority.tickets.by_train.get(&waiting) {
+                for &block in ticket.blocks.iter() {
+                    let older =
+                        (0..).map_while(|index| self.find_due_entry(block, ticket.number, index));
+                    let holder = authority.get_holder(block);
+                    for other in holder.into_iter().chain(older.map(|entry| entry.train)) {
+                        if other == requester
+                            || (!dependencies.contains(&other)
+                                && dependencies.try_push(other).is_err())
+                        {
+                            return false;
+                        }
+                    }
+                }
+            }
+            next = dependencies.get(visited_count).copied();
+            visited_count += 1;
+        }
+        true
+    }
+}

@@ -1,0 +1,95 @@
+//! Yield orders (rule 26).
+
+use crate::BitsetAuthority;
+use crate::refusals::require;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use vumara_authority::{
+    AuthorityEnd, BlockId, CommandRefusal as Refusal, Obstacle, TrainId, TrainStatus, YieldOrder,
+};
+
+#[derive(Clone, Default)]
+pub(crate) struct YieldOrders {
+    by_train: BTreeMap<TrainId, YieldOrder>,
+    /// The leader, block and train of each order that has a leader.
+    by_leader: BTreeSet<(TrainId, BlockId, TrainId)>,
+}
+
+impl YieldOrders {
+    pub(crate) fn find_order(&self, train: TrainId) -> Option<YieldOrder> {
+        self.by_train.get(&train).copied()
+    }
+
+    pub(crate) fn list_orders(&self) -> Vec<YieldOrder> {
+        self.by_train.values().copied().collect()
+    }
+
+    pub(crate) fn insert(&mut self, order: YieldOrder) {
+        self.remove(order.train);
+        self.by_train.insert(order.train, order);
+        (self.by_leader).extend(
+            order
+                .leader
+                .map(|leader| (leader, order.block, order.train)),
+        );
+    }
+
+    pub(crate) fn remove(&mut self, train: TrainId) {
+        if let Some(order) = self.by_train.remove(&train)
+            && let Some(leader) = order.leader
+        {
+            self.by_leader.remove(&(leader, order.block, train));
+        }
+    }
+
+    /// Deletes the orders with `leader` and one of `blocks`.
+    pub(crate) fn remove_by_leader(&mut self, leader: TrainId, blocks: RangeInclusive<BlockId>) {
+        let keys =
+            (leader, *blocks.start(), TrainId(0))..=(leader, *blocks.end(), TrainId(u32::MAX));
+        while let Some(&(.., train)) = self.by_leader.range(keys.clone()).next() {
+            self.remove(train);
+        }
+    }
+}
+
+impl BitsetAuthority {
+    pub(crate) fn check_yield(&self, order: YieldOrder) -> Result<(), Refusal> {
+        let leader = order.leader.unwrap_or(order.train);
+        let records = [self.get_train(order.train)?, self.get_train(leader)?];
+        self.check_blocks(&[order.block], 1)?;
+        let are_active = records.iter().all(|it| it.status == TrainStatus::Active);
+        require(are_active, Refusal::TrainRemoved)?;
+        let are_registered = records.iter().all(|it| !it.path.is_empty());
+        require(are_registered, Refusal::NotRegistered)?;
+        let is_valid_leader =
+            leader != order.train && !self.list_blocks(&records[1].path).contains(&order.block);
+        require(
+            order.leader.is_none() || is_valid_leader,
+            Refusal::InvalidLeader,
+        )
+    }
+
+    /// Returns the recall of a `Move` that keeps the blocks `retained`, if it gets one.
+    pub(crate) fn apply_yield_order(
+        &mut self,
+        train: TrainId,
+        retained: &[BlockId],
+    ) -> Option<AuthorityEnd> {
+        let block = self.yield_orders.find_order(train)?.block;
+        if retained.iter().position(|other| *other == block)? == 0 {
+            self.yield_orders.remove(train);
+            return None;
+        }
+        let obstacle = Obstacle::Held {
+            holder: TrainId::RECALL,
+        };
+        Some(AuthorityEnd::Obstructed { block, obstacle })
+    }
+
+    /// Deletes the ticket of `train`, and every yield order that names it.
+    pub(crate) fn leave_queue(&mut self, train: TrainId) {
+        self.tickets.remove(train, &mut self.planes);
+        self.yield_orders.remove(train);
+        (self.yield_orders).remove_by_leader(train, BlockId(0)..=BlockId(u32::MAX));
+    }
+}
