@@ -1,17 +1,18 @@
-//! Computes the transition of a dispatcher's command (rules 13 to 22 and the queries).
+//! Computes the transition of a dispatcher's command (rules 13 to 27 and the queries).
 
 use vumara_authority::{
-    BlockId, Command, CommandRefusal, CommandReply, Device, DispatcherId, MAX_NAME_BYTE_COUNT,
-    MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH, MAX_REASON_BYTE_COUNT, MAX_RESTRICTION_BLOCK_COUNT,
-    Passage, Proposal, Restriction, RestrictionId, RestrictionRecord, RulesVersion, TrainId,
-    TrainStatus,
+    BlockId, Command, CommandHeader, CommandRefusal, CommandReply, Device, DispatcherId,
+    MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH, MAX_RESTRICTION_BLOCK_COUNT, Passage, Proposal,
+    Removal, Restriction, RestrictionId, RestrictionRecord, Serial, Texts, TrainId, TrainStatus,
+    YieldOrder,
 };
 
 use crate::replies::{
-    describe_block, list_proposals, list_reasons, list_restrictions, list_trains,
-    summarize_restriction,
+    compute_remaining_wait, describe_block, describe_train, list_proposals, list_reasons,
+    list_restriction_details, list_restrictions, list_trains, summarize_restriction,
 };
 use crate::sensors::Reading;
+use crate::serials::{compute_bucket, matches_creation};
 use crate::state::{Change, State};
 use crate::trains::{Train, list_blocks};
 
@@ -37,28 +38,43 @@ fn plan_reply(reply: CommandReply) -> Plan {
     })
 }
 
-/// Computes the command's effect, and replaces it by a proposal if a confirmation is missing.
-pub fn plan_command(
-    state: &State,
-    sender: DispatcherId,
-    timestamp_ms: u64,
+pub fn execute_command(
+    state: &mut State,
+    header: &CommandHeader,
     command: &Command,
-) -> Plan {
-    let mut transition = plan_effect(state, sender, timestamp_ms, command)?;
+) -> Result<CommandReply, CommandRefusal> {
+    let transition = plan_command(state, header, command)?;
+    // `Texts` checks and stores a name in one call, so a name is not a `Change`.
+    if let Command::NameTrain { train, name } = command {
+        state.texts.set_name(*train, name)?;
+    }
+    for change in transition.changes {
+        state.commit_change(change);
+    }
+    Ok(transition.reply)
+}
+
+/// Computes the command's effect, and replaces it by a proposal if a confirmation is missing.
+fn plan_command(state: &State, header: &CommandHeader, command: &Command) -> Plan {
+    let (command, serial) = command.split_serial();
+    let (sender, timestamp_ms) = (header.session.dispatcher, header.timestamp_ms);
+    let mut transition = plan_effect(state, header, command)?;
+    validate_target(state, header, command, serial)?;
     if !needs_two_dispatchers(state, sender, command) {
         return Ok(transition);
     }
+    if timestamp_ms < state.min_command_ms {
+        return plan_reply(CommandReply::AwaitingConfirmation {
+            expires_at_ms: header.label_expiry(0),
+        });
+    }
     let window_ms = state.configuration.parameters.confirmation_window_ms;
-    let can_confirm = match state.configuration.rules_version {
-        RulesVersion::V2 => true,
-        RulesVersion::V3 => timestamp_ms >= state.time_ms.saturating_sub(window_ms),
-    };
-    if !can_confirm
+    if timestamp_ms.saturating_add(window_ms) < state.time_ms
         || !state
             .proposals
             .is_proposed_by_other(sender, command, timestamp_ms.max(state.time_ms))
     {
-        return plan_proposal(state, sender, timestamp_ms, command);
+        return plan_proposal(state, header, command);
     }
     transition
         .changes
@@ -66,16 +82,43 @@ pub fn plan_command(
     Ok(transition)
 }
 
+/// Checks that the restriction or removal which `command` names is the one that its sender saw.
+fn validate_target(
+    state: &State,
+    header: &CommandHeader,
+    command: &Command,
+    serial: Option<Serial>,
+) -> Result<(), CommandRefusal> {
+    let find_creation = |id| Some(state.restrictions.find_record(id)?.creation);
+    let (creation, refusal) = match *command {
+        Command::Lift { id } => (find_creation(id), CommandRefusal::UnknownRestriction),
+        Command::PermitPassage { closure, .. } if closure.is_some() || serial.is_some() => (
+            closure.and_then(find_creation),
+            CommandRefusal::UnknownClosure,
+        ),
+        Command::CompleteRemoval { train } | Command::ReinstateTrain { train } => {
+            (state.history.find_removal(train), CommandRefusal::NoRemoval)
+        }
+        _ => return Ok(()),
+    };
+    match creation {
+        Some(creation) if matches_creation(header, serial, creation) => Ok(()),
+        _ => Err(refusal),
+    }
+}
+
 fn needs_two_dispatchers(state: &State, sender: DispatcherId, command: &Command) -> bool {
     match command {
         Command::Lift { id } => {
-            find_restriction(state, *id).is_ok_and(|record| record.owner != sender)
+            state.configuration.dispatcher_count > 1
+                && find_restriction(state, *id).is_ok_and(|record| record.owner != sender)
         }
         Command::PermitOnSight { .. }
         | Command::PermitPassage { .. }
         | Command::BeginRemoval { .. }
         | Command::CompleteRemoval { .. }
         | Command::ReinstateTrain { .. }
+        | Command::WithSerial { .. }
         | Command::RevokeKeys { .. } => true,
         Command::Impose { .. }
         | Command::WithdrawOnSight { .. }
@@ -88,16 +131,16 @@ fn needs_two_dispatchers(state: &State, sender: DispatcherId, command: &Command)
         | Command::ListRestrictions { .. }
         | Command::ShowRestriction { .. }
         | Command::ShowTrain { .. }
+        | Command::ListRestrictionDetails { .. }
+        | Command::ShowTrainDetails { .. }
+        | Command::Yield { .. }
+        | Command::WithdrawYield { .. }
         | Command::ShowBlock { .. } => false,
     }
 }
 
-fn plan_proposal(
-    state: &State,
-    sender: DispatcherId,
-    timestamp_ms: u64,
-    command: &Command,
-) -> Plan {
+fn plan_proposal(state: &State, header: &CommandHeader, command: &Command) -> Plan {
+    let sender = header.session.dispatcher;
     let parameters = &state.configuration.parameters;
     let live_proposals = state.proposals.iter_live(sender, state.time_ms);
     let other_count = live_proposals
@@ -106,7 +149,8 @@ fn plan_proposal(
     if other_count >= parameters.max_proposals_per_dispatcher as usize {
         return Err(CommandRefusal::TooManyProposals);
     }
-    let expires_at_ms = timestamp_ms
+    let expires_at_ms = header
+        .timestamp_ms
         .min(state.time_ms)
         .saturating_add(parameters.confirmation_window_ms);
     Ok(Transition {
@@ -115,22 +159,24 @@ fn plan_proposal(
             command: command.clone(),
             expires_at_ms,
         })],
-        reply: CommandReply::AwaitingConfirmation { expires_at_ms },
+        reply: CommandReply::AwaitingConfirmation {
+            expires_at_ms: header.label_expiry(expires_at_ms),
+        },
     })
 }
 
 /// Runs the command's own checks, and computes what it does if it takes effect.
-fn plan_effect(state: &State, sender: DispatcherId, timestamp_ms: u64, command: &Command) -> Plan {
+fn plan_effect(state: &State, header: &CommandHeader, command: &Command) -> Plan {
     match *command {
         Command::Impose {
             id,
             ref restriction,
-        } => plan_imposition(state, sender, id, restriction, ""),
+        } => plan_imposition(state, header, id, restriction, ""),
         Command::ImposeWithReason {
             id,
             ref restriction,
             ref reason,
-        } => plan_imposition(state, sender, id, restriction, reason),
+        } => plan_imposition(state, header, id, restriction, reason),
         Command::Lift { id } => plan_lift(state, id),
         Command::PermitPassage {
             train,
@@ -139,29 +185,60 @@ fn plan_effect(state: &State, sender: DispatcherId, timestamp_ms: u64, command: 
             closure,
             giver,
         } => plan_passage(state, train, blocks, speed_kmh, closure, giver),
-        Command::NameTrain { train, ref name } => plan_name_change(state, train, name),
+        Command::NameTrain { train, .. } => {
+            find_train(state, train)?;
+            plan_changes(Vec::new())
+        }
+        // `plan_command` has removed one wrapper, and no decoder accepts a nested one.
+        Command::WithSerial { .. } => Err(CommandRefusal::UnknownRestriction),
+        Command::Yield {
+            train,
+            block,
+            leader,
+        } => plan_yield(
+            state,
+            YieldOrder {
+                train,
+                block,
+                leader,
+            },
+        ),
+        Command::WithdrawYield { train } => {
+            find_train(state, train)?;
+            plan_changes(vec![Change::ReplaceYieldOrder(train, None)])
+        }
         Command::PermitOnSight { train, ref blocks } => plan_permit(state, train, blocks),
         Command::WithdrawOnSight { train } => {
             let mut record = find_train(state, train)?.clone();
-            record.withdraw_permit(&state.configuration);
+            record.withdraw_permit(&state.configuration.layout);
             record.withdraw_passages(&state.configuration.layout);
             plan_changes(vec![Change::ReplaceTrain(train, record)])
         }
-        Command::BeginRemoval { train } => plan_status_change(state, train, begin_removal),
-        Command::CompleteRemoval { train } => plan_status_change(state, train, complete_removal),
-        Command::ReinstateTrain { train } => plan_status_change(state, train, reinstate_train),
+        Command::BeginRemoval { train } => plan_removal_start(state, header, train),
+        Command::CompleteRemoval { train } => plan_removal_completion(state, train),
+        Command::ReinstateTrain { train } => plan_reinstatement(state, train),
         Command::RevokeKeys { device } => plan_revocation(state, device),
-        Command::ListRestrictions { first_id } => plan_reply(list_restrictions(state, first_id)),
-        Command::ListReasons { first_id } => plan_reply(list_reasons(state, first_id)),
+        Command::ListRestrictions { first_id } => {
+            plan_reply(list_restrictions(state, header, first_id))
+        }
+        Command::ListReasons { first_id } => plan_reply(list_reasons(state, header, first_id)),
+        Command::ListRestrictionDetails { first_id } => {
+            plan_reply(list_restriction_details(state, header, first_id))
+        }
+        Command::ShowTrainDetails { train } => {
+            plan_reply(describe_train(state, train, find_train(state, train)?))
+        }
         Command::ListTrains { first_train } => plan_reply(list_trains(state, first_train)),
         Command::ListPassages { train } => plan_reply(CommandReply::Passages {
             entries: find_train(state, train)?.passages.clone(),
         }),
-        Command::ListProposals { first_index } => plan_reply(list_proposals(state, first_index)),
+        Command::ListProposals { first_index } => {
+            plan_reply(list_proposals(state, header, first_index))
+        }
         Command::ShowRestriction { id } => {
             let record = find_restriction(state, id)?;
             plan_reply(CommandReply::Restriction {
-                summary: summarize_restriction(state, record),
+                summary: summarize_restriction(state, header, record),
                 restriction: record.restriction.clone(),
             })
         }
@@ -174,11 +251,7 @@ fn plan_effect(state: &State, sender: DispatcherId, timestamp_ms: u64, command: 
         }
         Command::ShowBlock { block } => {
             validate_blocks(state, &[block], 1)?;
-            plan_reply(describe_block(
-                state,
-                block,
-                timestamp_ms.max(state.time_ms),
-            ))
+            plan_reply(describe_block(state, header, block))
         }
     }
 }
@@ -205,52 +278,82 @@ fn validate_blocks(
     blocks: &[BlockId],
     max_length: usize,
 ) -> Result<(), CommandRefusal> {
-    let layout = &state.configuration.layout;
+    validate_block_list(blocks, max_length, |block| state.contains_block(block))
+}
+
+fn validate_block_list(
+    blocks: &[BlockId],
+    max_length: usize,
+    is_known: impl Fn(BlockId) -> bool,
+) -> Result<(), CommandRefusal> {
     if blocks.is_empty() {
         Err(CommandRefusal::EmptyBlockList)
     } else if blocks.len() > max_length {
         Err(CommandRefusal::TooManyBlocks)
     } else if blocks.windows(2).any(|pair| pair[1] <= pair[0]) {
         Err(CommandRefusal::UnsortedBlocks)
-    } else if let Some(&block) = blocks.iter().find(|&&block| !layout.contains_block(block)) {
+    } else if let Some(&block) = blocks.iter().find(|&&block| !is_known(block)) {
         Err(CommandRefusal::UnknownBlock { block })
     } else {
         Ok(())
     }
 }
 
-fn validate_text(text: &str, max_byte_count: usize) -> Result<(), CommandRefusal> {
-    let is_unprintable = |character| matches!(character, '\u{0}'..='\u{1F}' | '\u{7F}'..='\u{9F}' | '\u{61C}' | '\u{200E}' | '\u{200F}' | '\u{2028}'..='\u{202E}' | '\u{2066}'..='\u{2069}');
-    if text.len() > max_byte_count {
-        Err(CommandRefusal::TextTooLong)
-    } else if text.chars().any(is_unprintable) {
-        Err(CommandRefusal::UnprintableText)
-    } else {
-        Ok(())
+fn plan_yield(state: &State, order: YieldOrder) -> Plan {
+    let YieldOrder {
+        train,
+        block,
+        leader,
+    } = order;
+    let records = [
+        find_train(state, train)?,
+        find_train(state, leader.unwrap_or(train))?,
+    ];
+    validate_blocks(state, &[block], 1)?;
+    if !records.into_iter().all(Train::is_active) {
+        return Err(CommandRefusal::TrainRemoved);
     }
+    if !records.into_iter().all(Train::is_registered) {
+        return Err(CommandRefusal::NotRegistered);
+    }
+    if leader.is_some_and(|leader| leader == train || state.trains.holds_block(leader, block)) {
+        return Err(CommandRefusal::InvalidLeader);
+    }
+    plan_changes(vec![Change::ReplaceYieldOrder(train, Some(order))])
 }
 
-fn plan_name_change(state: &State, train: TrainId, name: &str) -> Plan {
-    find_train(state, train)?;
-    validate_text(name, MAX_NAME_BYTE_COUNT)?;
-    match state.names.find_train(name) {
-        Some(other) if other != train => Err(CommandRefusal::NameInUse { train: other }),
-        _ => plan_changes(vec![Change::ReplaceName(train, name.to_owned())]),
+/// Replaces the retired `blocks` of a stop order by their successors, and returns `removed_blocks`.
+fn resolve_stop_blocks(
+    state: &State,
+    blocks: &mut Vec<BlockId>,
+) -> Result<Vec<BlockId>, CommandRefusal> {
+    let is_in_layout = |block| state.configuration.layout.contains_block(block);
+    validate_block_list(blocks, MAX_RESTRICTION_BLOCK_COUNT, is_in_layout)?;
+    let resolution = state.successions.resolve_blocks(blocks);
+    match resolution.existing_blocks.len() {
+        0 => Err(CommandRefusal::UnknownBlock { block: blocks[0] }),
+        1..=MAX_RESTRICTION_BLOCK_COUNT => {
+            *blocks = resolution.existing_blocks;
+            Ok(resolution.removed_blocks)
+        }
+        _ => Err(CommandRefusal::TooManyBlocks),
     }
 }
 
 fn plan_imposition(
     state: &State,
-    owner: DispatcherId,
+    header: &CommandHeader,
     id: RestrictionId,
     restriction: &Restriction,
     reason: &str,
 ) -> Plan {
-    validate_text(reason, MAX_REASON_BYTE_COUNT)?;
-    match restriction {
-        Restriction::Closure { blocks }
-        | Restriction::StopBlocks { blocks }
-        | Restriction::SpeedLimit { blocks, .. } => {
+    Texts::check_reason(reason)?;
+    let owner = header.session.dispatcher;
+    let mut restriction = restriction.clone();
+    let mut removed_blocks = Vec::new();
+    match &mut restriction {
+        Restriction::StopBlocks { blocks } => removed_blocks = resolve_stop_blocks(state, blocks)?,
+        Restriction::Closure { blocks } | Restriction::SpeedLimit { blocks, .. } => {
             validate_blocks(state, blocks, MAX_RESTRICTION_BLOCK_COUNT)?
         }
         Restriction::StopTrain { train } => {
@@ -271,13 +374,24 @@ fn plan_imposition(
     if state.restrictions.count_owned(owner) >= quota {
         return Err(CommandRefusal::TooManyRestrictions);
     }
+    let is_reused = state.history.lifted_buckets.contains(&compute_bucket(id));
     let record = RestrictionRecord {
         id,
         owner,
-        restriction: restriction.clone(),
+        restriction,
+        creation: state.build_creation(Some(header.session), is_reused),
+    };
+    let summary = summarize_restriction(state, header, &record);
+    let reply = if removed_blocks.is_empty() {
+        CommandReply::Imposed(summary)
+    } else {
+        CommandReply::PartlyImposed {
+            summary,
+            removed_blocks,
+        }
     };
     Ok(Transition {
-        reply: CommandReply::Imposed(summarize_restriction(state, &record)),
+        reply,
         changes: vec![Change::InsertRestriction(record, reason.to_owned())],
     })
 }
@@ -386,7 +500,7 @@ fn plan_permit(state: &State, train: TrainId, blocks: &[BlockId]) -> Plan {
         }
     }
     let mut after = before.clone();
-    after.withdraw_permit(&state.configuration);
+    after.withdraw_permit(&state.configuration.layout);
     after.permit.extend(blocks);
     after.permit.sort_unstable();
     after.permit.dedup();
@@ -396,84 +510,71 @@ fn plan_permit(state: &State, train: TrainId, blocks: &[BlockId]) -> Plan {
     plan_changes(vec![Change::ReplaceTrain(train, after)])
 }
 
-/// Plans one of the three commands of rule 17, whose own logic is `compute_record`.
-fn plan_status_change(
-    state: &State,
-    train: TrainId,
-    compute_record: fn(&State, &Train) -> Result<Train, CommandRefusal>,
-) -> Plan {
-    let after = compute_record(state, find_train(state, train)?)?;
-    plan_changes(vec![
+/// Returns the changes that the three commands of rule 17 have in common.
+fn list_status_changes(train: TrainId, after: Train) -> Vec<Change> {
+    vec![
         Change::ReplaceTrain(train, after),
         Change::DeleteProposalsByCommand(Command::BeginRemoval { train }),
         Change::DeleteProposalsByCommand(Command::CompleteRemoval { train }),
         Change::DeleteProposalsByCommand(Command::ReinstateTrain { train }),
-    ])
+    ]
 }
 
-fn begin_removal(state: &State, before: &Train) -> Result<Train, CommandRefusal> {
-    if !before.is_active() {
+fn plan_removal_start(state: &State, header: &CommandHeader, train: TrainId) -> Plan {
+    let mut record = find_train(state, train)?.clone();
+    if !record.is_active() {
         return Err(CommandRefusal::TrainRemoved);
     }
-    let mut after = Train {
-        status: TrainStatus::Removing {
-            since_counted_ms: state.counted_time_ms,
-        },
-        ..before.clone()
+    record.status = TrainStatus::Removing {
+        since_counted_ms: state.counted_time_ms,
     };
-    after.withdraw_permit(&state.configuration);
-    after.withdraw_passages(&state.configuration.layout);
-    Ok(after)
+    record.withdraw_permit(&state.configuration.layout);
+    record.withdraw_passages(&state.configuration.layout);
+    let is_reused = state.history.find_removal(train).is_some();
+    let creation = state.build_creation(Some(header.session), is_reused);
+    let mut changes = list_status_changes(train, record);
+    changes.push(Change::InsertRemoval(Removal { train, creation }));
+    changes.push(Change::DequeueTrain(train));
+    plan_changes(changes)
 }
 
-fn complete_removal(state: &State, before: &Train) -> Result<Train, CommandRefusal> {
-    match compute_remaining_wait(state, before) {
-        None => Err(CommandRefusal::NoRemoval),
-        Some(0) => Ok(Train {
-            status: TrainStatus::Removed,
-            ..Train::default()
-        }),
-        Some(remaining_wait_ms) => Err(CommandRefusal::RemovalTooEarly { remaining_wait_ms }),
+fn plan_removal_completion(state: &State, train: TrainId) -> Plan {
+    let before = find_train(state, train)?;
+    let remaining_wait_ms =
+        compute_remaining_wait(state, before).ok_or(CommandRefusal::NoRemoval)?;
+    if remaining_wait_ms > 0 {
+        return Err(CommandRefusal::RemovalTooEarly { remaining_wait_ms });
     }
+    let after = Train {
+        status: TrainStatus::Removed,
+        ..Train::default()
+    };
+    let held_blocks = list_blocks(&state.configuration.layout, &before.path);
+    let mut changes = list_status_changes(train, after);
+    changes.extend(held_blocks.into_iter().map(Change::DeleteWithholding));
+    plan_changes(changes)
 }
 
-fn reinstate_train(_: &State, before: &Train) -> Result<Train, CommandRefusal> {
-    if before.is_active() {
+fn plan_reinstatement(state: &State, train: TrainId) -> Plan {
+    let mut record = find_train(state, train)?.clone();
+    if record.is_active() {
         return Err(CommandRefusal::NoRemoval);
     }
-    Ok(Train {
-        status: TrainStatus::Active,
-        ..before.clone()
-    })
-}
-
-/// Returns `None` unless the status is `Removing`.
-fn compute_remaining_wait(state: &State, record: &Train) -> Option<u64> {
-    let TrainStatus::Removing { since_counted_ms } = record.status else {
-        return None;
-    };
-    let elapsed_ms = state.counted_time_ms.saturating_sub(since_counted_ms);
-    Some(
-        state
-            .configuration
-            .parameters
-            .removal_wait_ms
-            .saturating_sub(elapsed_ms),
-    )
+    record.status = TrainStatus::Active;
+    plan_changes(list_status_changes(train, record))
 }
 
 fn plan_revocation(state: &State, device: Device) -> Plan {
-    let configuration = &state.configuration;
-    let (index, device_count, changes) = match device {
-        Device::Sensor(block) => (block.0, configuration.layout.block_count(), Vec::new()),
-        Device::Train(train) => (train.0, configuration.train_count, Vec::new()),
-        Device::Dispatcher(dispatcher) => (
-            dispatcher.0,
-            configuration.dispatcher_count,
-            vec![Change::DeleteProposalsByDispatcher(dispatcher)],
-        ),
+    let mut changes = Vec::new();
+    let is_known = match device {
+        Device::Sensor(block) => state.contains_block(block),
+        Device::Train(train) => train.0 < state.configuration.train_count,
+        Device::Dispatcher(dispatcher) => {
+            changes.push(Change::DeleteProposalsByDispatcher(dispatcher));
+            dispatcher.0 < state.configuration.dispatcher_count
+        }
     };
-    if index >= device_count {
+    if !is_known {
         return Err(CommandRefusal::UnknownDevice);
     }
     Ok(Transition {

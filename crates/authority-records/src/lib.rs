@@ -1,60 +1,65 @@
 //! The `records` implementation of `docs/authority-rules.md`.
 //!
 //! Train and restriction records are the source of truth, and the per-block indexes are derived
-//! from them. Pure functions (`requests`, `commands`) compute a transition from `&State`, and
-//! `state` commits it. A refusal has no transition, so it cannot change anything.
+//! from them. Pure `plan_` functions compute a transition from `&State`, which is then
+//! committed. A refusal has no transition, so it cannot change anything.
 
 mod commands;
-mod names;
+mod extension;
+mod obstacles;
 mod paged_vec;
 mod passages;
 mod proposals;
+mod queue;
+mod reconfiguration;
+mod recovery;
 mod replies;
 mod requests;
 mod restrictions;
 mod sensors;
+mod serials;
 mod state;
+mod successions;
+mod tickets;
 mod trains;
+mod withholdings;
 
 use vumara_authority::{
-    Authority, Command, CommandReply, Configuration, DispatcherId, Outcome, Report, Request,
-    Snapshot, TrainId, TrainReply,
+    Authority, ChangeConflict, Command, CommandHeader, CommandReply, Configuration, Detection,
+    DispatcherId, Outcome, Recovery, Report, Request, Snapshot, Succession, TrainId, TrainReply,
+    Withholding,
 };
 
 use crate::state::State;
 
 /// Builds the implementation from a `snapshot` that passed [`Snapshot::validate`].
 pub fn restore(configuration: &Configuration, snapshot: &Snapshot) -> Box<dyn Authority> {
-    let restrictions = restrictions::RestrictionStore::import(configuration, snapshot);
-    Box::new(State::import(configuration, snapshot, restrictions))
+    Box::new(State::import(configuration, snapshot))
 }
 
 impl Authority for State {
     fn begin_batch(&mut self, batch_time_ms: u64) {
         self.advance_clocks(batch_time_ms);
+        self.tickets
+            .collect_garbage(&self.configuration, self.time_ms);
     }
 
     fn apply_reports(&mut self, reports: &[Report]) {
         for report in reports {
             self.sensors.store_report(report, self.time_ms);
+            self.withholdings.apply_report(report, self.time_ms);
         }
     }
 
-    fn apply_command(
-        &mut self,
-        dispatcher: DispatcherId,
-        timestamp_ms: u64,
-        command: &Command,
-    ) -> CommandReply {
-        match commands::plan_command(self, dispatcher, timestamp_ms, command) {
-            Ok(transition) => {
-                for change in transition.changes {
-                    self.commit_change(change);
-                }
-                transition.reply
-            }
-            Err(refusal) => CommandReply::Refused(refusal),
-        }
+    fn apply_command(&mut self, header: &CommandHeader, command: &Command) -> CommandReply {
+        commands::execute_command(self, header, command).unwrap_or_else(CommandReply::Refused)
+    }
+
+    fn expire_commands(&mut self, dated_before_ms: u64) {
+        let window_ms = self.configuration.parameters.confirmation_window_ms;
+        self.min_command_ms = self.min_command_ms.max(dated_before_ms);
+        self.proposals
+            .delete_expiring_before(dated_before_ms.saturating_add(window_ms));
     }
 
     fn withdraw_proposals(&mut self, dispatcher: DispatcherId) {
@@ -68,35 +73,52 @@ impl Authority for State {
         request: &Request,
     ) -> TrainReply {
         let judged_at_ms = timestamp_ms.max(self.time_ms);
-        let outcome = match requests::plan_request(self, train, judged_at_ms, request) {
-            Ok((record, end)) => {
-                self.trains.replace_record(train, record, self.time_ms);
-                Outcome::Accepted(end)
-            }
+        let outcome = match requests::plan_request(self, train, request) {
+            Ok(accepted) => Outcome::Accepted(requests::commit_request(
+                self,
+                train,
+                judged_at_ms,
+                accepted,
+            )),
             Err(refusal) => Outcome::Refused(refusal),
         };
         replies::build_train_reply(self, train, judged_at_ms, outcome)
     }
 
-    fn describe_train(&self, train: TrainId) -> TrainReply {
-        replies::build_train_reply(self, train, self.time_ms, Outcome::Described)
+    fn open_session(&mut self, train: TrainId) -> TrainReply {
+        for &segment in &self.trains.get_record(train).path {
+            self.withholdings.insert_record(Withholding {
+                block: self.configuration.layout.segment_block(segment),
+                train,
+                segment,
+                since_ms: self.time_ms,
+            });
+        }
+        let mut reply = replies::build_train_reply(self, train, self.time_ms, Outcome::Described);
+        for held_block in &mut reply.authority {
+            if held_block.detection == Detection::Clear {
+                held_block.detection = Detection::Unknown;
+            }
+        }
+        reply
+    }
+
+    fn apply_change(
+        &mut self,
+        next: &Configuration,
+        successions: &[Succession],
+    ) -> Result<(), ChangeConflict> {
+        let inheritances = reconfiguration::plan_reconfiguration(self, next, successions)?;
+        reconfiguration::commit_reconfiguration(self, next, successions, &inheritances);
+        Ok(())
+    }
+
+    fn apply_recovery(&mut self, recovery: Recovery) {
+        recovery::begin_epoch(self, recovery);
     }
 
     fn export_snapshot(&self) -> Snapshot {
         self.export()
-    }
-
-    fn reconfigure(
-        &self,
-        configuration: &Configuration,
-        snapshot: &Snapshot,
-    ) -> Option<Box<dyn Authority>> {
-        let restrictions = self.restrictions.reimport(configuration, snapshot);
-        Some(Box::new(Self::import(
-            configuration,
-            snapshot,
-            restrictions,
-        )))
     }
 
     fn clone_box(&self) -> Box<dyn Authority> {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use vumara_authority::{Command, DispatcherId, Proposal, RestrictionId};
+use vumara_authority::{Command, Configuration, DispatcherId, Proposal, RestrictionId};
 
 #[derive(Clone)]
 pub struct ProposalStore {
@@ -22,32 +22,32 @@ impl ProposalStore {
         store
     }
 
-    pub fn export(&self, time_ms: u64) -> Vec<Proposal> {
-        self.export_range(time_ms, 0, usize::MAX)
+    pub fn reconfigure(&mut self, next: &Configuration) {
+        self.expiry_times_ms
+            .resize_with(next.dispatcher_count as usize, BTreeMap::new);
     }
 
-    /// Returns at most `max_count` live proposals in snapshot order, from `first_index` on.
-    pub fn export_range(
-        &self,
-        time_ms: u64,
-        first_index: usize,
-        max_count: usize,
-    ) -> Vec<Proposal> {
-        let iter_dispatcher = |dispatcher| {
-            self.iter_live(dispatcher, time_ms)
-                .map(move |entry| (dispatcher, entry))
-        };
-        (0..self.expiry_times_ms.len() as u32)
-            .map(DispatcherId)
-            .flat_map(iter_dispatcher)
-            .skip(first_index)
-            .take(max_count)
+    pub fn export(&self, time_ms: u64) -> Vec<Proposal> {
+        self.iter_all_live(time_ms)
             .map(|(dispatcher, (command, &expires_at_ms))| Proposal {
                 dispatcher,
                 command: command.clone(),
                 expires_at_ms,
             })
             .collect()
+    }
+
+    /// Returns the items of [`Self::iter_live`] for each dispatcher, in snapshot order.
+    pub fn iter_all_live(
+        &self,
+        time_ms: u64,
+    ) -> impl Iterator<Item = (DispatcherId, (&Command, &u64))> {
+        (0..self.expiry_times_ms.len() as u32)
+            .map(DispatcherId)
+            .flat_map(move |dispatcher| {
+                self.iter_live(dispatcher, time_ms)
+                    .map(move |entry| (dispatcher, entry))
+            })
     }
 
     /// Returns the proposals of `dispatcher` that are live at `time_ms`, with their expiry times.
@@ -80,6 +80,16 @@ impl ProposalStore {
         let proposals = &mut self.expiry_times_ms[proposal.dispatcher.0 as usize];
         proposals.insert(proposal.command, proposal.expires_at_ms);
         proposals.retain(|_, expires_at_ms| *expires_at_ms >= time_ms);
+    }
+
+    pub fn delete_all(&mut self) {
+        self.expiry_times_ms.fill_with(BTreeMap::new);
+    }
+
+    pub fn delete_expiring_before(&mut self, time_ms: u64) {
+        for proposals in &mut self.expiry_times_ms {
+            proposals.retain(|_, expires_at_ms| *expires_at_ms >= time_ms);
+        }
     }
 
     pub fn delete_by_command(&mut self, command: &Command) {

@@ -1,19 +1,26 @@
-//! Computes a train's next record from its request (rules 4 to 8, 20 and 21).
+//! Checks a train's request, and commits it if it passes (rules 4 to 6).
 
 use smallvec::SmallVec;
 use vumara_authority::{
-    AuthorityEnd, BlockId, Layout, MAX_PATH_LENGTH, Obstacle, Request, RequestRefusal, SegmentId,
-    TrainId,
+    AuthorityEnd, BlockId, Layout, MAX_PATH_LENGTH, Request, RequestRefusal, SegmentId, TrainId,
 };
 
+use crate::extension::AcceptedMove;
+use crate::obstacles::TrainView;
 use crate::sensors::Reading;
-use crate::state::State;
-use crate::trains::{Train, list_blocks, subtract_paths};
+use crate::state::{Change, State};
+use crate::trains::{Train, list_blocks};
 
-/// The train's next record and the end of its authority, or a refusal.
-type Plan = Result<(Train, AuthorityEnd), RequestRefusal>;
+/// A request that has passed all checks.
+pub enum AcceptedRequest<'a> {
+    Registration(&'a [SegmentId]),
+    Deregistration,
+    Move(AcceptedMove<'a>),
+}
 
-pub fn plan_request(state: &State, train: TrainId, judged_at_ms: u64, request: &Request) -> Plan {
+type Plan<'a> = Result<AcceptedRequest<'a>, RequestRefusal>;
+
+pub fn plan_request<'a>(state: &State, train: TrainId, request: &'a Request) -> Plan<'a> {
     let record = state.trains.get_record(train);
     let (Request::Register { path } | Request::Move { path, .. }) = request;
     if !record.is_active() {
@@ -27,24 +34,76 @@ pub fn plan_request(state: &State, train: TrainId, judged_at_ms: u64, request: &
         (Request::Register { .. }, false, true) => Err(RequestRefusal::EmptyPath),
         (Request::Register { .. }, false, false) => plan_registration(state, train, record, path),
         (Request::Move { .. }, false, _) => Err(RequestRefusal::NotRegistered),
-        (Request::Move { .. }, true, true) => Ok((Train::default(), AuthorityEnd::PathEnd)),
-        (Request::Move { marks, .. }, true, false) => {
-            plan_move(state, train, record, judged_at_ms, path, *marks)
+        (Request::Move { .. }, true, true) => Ok(AcceptedRequest::Deregistration),
+        (&Request::Move { marks, .. }, true, false) => {
+            let blocks = validate_path(state, path)?;
+            let retained_count =
+                count_retained(&state.configuration.layout, record, path, &blocks)?;
+            Ok(AcceptedRequest::Move(AcceptedMove {
+                train,
+                path,
+                marks,
+                retained_count,
+            }))
+        }
+    }
+}
+
+pub fn commit_request(
+    state: &mut State,
+    train: TrainId,
+    judged_at_ms: u64,
+    request: AcceptedRequest,
+) -> AuthorityEnd {
+    let (layout, time_ms) = (&state.configuration.layout, state.time_ms);
+    match request {
+        AcceptedRequest::Registration(path) => {
+            state.trains.replace_path(train, path, time_ms);
+            for block in list_blocks(layout, path) {
+                // Rank 0 overtakes no ticket.
+                state.tickets.record_grant(layout, block, 0, time_ms);
+            }
+            AuthorityEnd::PathEnd
+        }
+        AcceptedRequest::Deregistration => {
+            state.commit_change(Change::ReplaceTrain(train, Train::default()));
+            state.commit_change(Change::DequeueTrain(train));
+            AuthorityEnd::PathEnd
+        }
+        AcceptedRequest::Move(request) => {
+            // The extension is computed from the state after the releases.
+            let retained_path = &request.path[..request.retained_count];
+            state.trains.replace_path(train, retained_path, time_ms);
+            if let Some(order) = state.trains.get_record(train).yield_order
+                && order.block == layout.segment_block(request.path[0])
+            {
+                state.trains.replace_yield_order(train, None);
+            }
+            let extension = request.plan_extension(state, judged_at_ms);
+            request.commit_extension(state, &extension);
+            extension.end
         }
     }
 }
 
 /// Returns the blocks of `path`, which has at most [`MAX_PATH_LENGTH`] segments, if it is valid.
 fn validate_path(
-    layout: &Layout,
+    state: &State,
     path: &[SegmentId],
 ) -> Result<SmallVec<[BlockId; 32]>, RequestRefusal> {
+    let layout = &state.configuration.layout;
     let find_index = |first_index: usize, is_invalid: &dyn Fn(usize) -> bool| {
         (first_index..path.len())
             .find(|&index| is_invalid(index))
             .map(|index| index as u8)
     };
-    if let Some(index) = find_index(0, &|index| !layout.contains_segment(path[index])) {
+    let is_unknown = |index: usize| {
+        !layout.contains_segment(path[index])
+            || state
+                .successions
+                .is_retired(layout.segment_block(path[index]))
+    };
+    if let Some(index) = find_index(0, &is_unknown) {
         return Err(RequestRefusal::UnknownSegment { index });
     }
     let is_disconnected =
@@ -59,86 +118,28 @@ fn validate_path(
     Ok(blocks)
 }
 
-fn plan_registration(state: &State, train: TrainId, before: &Train, path: &[SegmentId]) -> Plan {
-    let layout = &*state.configuration.layout;
-    for block in validate_path(layout, path)? {
-        if let Some(holder) = find_other_holder(state, train, block) {
+fn plan_registration<'a>(
+    state: &State,
+    train: TrainId,
+    record: &Train,
+    path: &'a [SegmentId],
+) -> Plan<'a> {
+    let view = TrainView::new(state, train);
+    for (&segment, block) in path.iter().zip(validate_path(state, path)?) {
+        if let Some(holder) = view.find_rival(segment) {
             return Err(RequestRefusal::BlockHeld { block, holder });
         }
-        let passage = before.find_passage(block);
-        let exemption = passage.and_then(|passage| passage.closure);
-        if let Some(id) = state.restrictions.find_closure(block, exemption) {
+        if let Some(id) = view.find_closure(block) {
             return Err(RequestRefusal::BlockClosed { block, id });
         }
         // `Occupied` does not depend on the time at which the request is judged.
-        if passage.is_none() && state.sensors.read_block(block, state.time_ms) != Reading::Occupied
+        if record.find_passage(block).is_none()
+            && state.sensors.read_block(block, state.time_ms) != Reading::Occupied
         {
             return Err(RequestRefusal::BlockNotOccupied { block });
         }
     }
-    Ok((
-        build_next_record(layout, before, path),
-        AuthorityEnd::PathEnd,
-    ))
-}
-
-fn plan_move(
-    state: &State,
-    train: TrainId,
-    before: &Train,
-    judged_at_ms: u64,
-    path: &[SegmentId],
-    marks: u64,
-) -> Plan {
-    let layout = &*state.configuration.layout;
-    let blocks = validate_path(layout, path)?;
-    let retained_count = count_retained(layout, before, path, &blocks)?;
-
-    let mut granted_count = retained_count;
-    let mut obstruction = None;
-    for (index, &block) in blocks.iter().enumerate().skip(retained_count) {
-        if let Some(obstacle) = find_obstacle(state, train, before, block, judged_at_ms) {
-            obstruction = Some(AuthorityEnd::Obstructed { block, obstacle });
-            break;
-        }
-        if marks & (1 << index) != 0 {
-            granted_count = index + 1;
-        }
-    }
-    let end = obstruction.unwrap_or(if granted_count == path.len() {
-        AuthorityEnd::PathEnd
-    } else {
-        AuthorityEnd::Unmarked
-    });
-
-    Ok((
-        build_next_record(layout, before, &path[..granted_count]),
-        end,
-    ))
-}
-
-/// Returns the record of a train whose path becomes `path`.
-#[inline]
-fn build_next_record(layout: &Layout, before: &Train, path: &[SegmentId]) -> Train {
-    let mut after = Train {
-        status: before.status,
-        path: SmallVec::from_slice(path),
-        ..Train::default()
-    };
-    if before.permit.is_empty() && before.passages.is_empty() {
-        return after;
-    }
-    after.permit.clone_from(&before.permit);
-    after.passages.clone_from(&before.passages);
-    for released in subtract_paths(layout, &before.path, path) {
-        after.permit.retain(|&block| block != released);
-        after.passages.retain(|passage| passage.block != released);
-    }
-    let held_blocks = list_blocks(layout, path);
-    for passage in &mut after.passages {
-        passage.is_handover &= !held_blocks.contains(&passage.block);
-    }
-    after
+    Ok(AcceptedRequest::Registration(path))
 }
 
 /// Returns `k` of rule 6. It reads the train's own record, not the holder index.
@@ -163,38 +164,5 @@ fn count_retained(
     match path[..retained_count].iter().position(is_mismatch) {
         Some(index) => Err(RequestRefusal::SegmentMismatch { index: index as u8 }),
         None => Ok(retained_count),
-    }
-}
-
-fn find_other_holder(state: &State, train: TrainId, block: BlockId) -> Option<TrainId> {
-    state
-        .trains
-        .get_holder(block)
-        .filter(|&holder| holder != train)
-}
-
-fn find_obstacle(
-    state: &State,
-    train: TrainId,
-    record: &Train,
-    block: BlockId,
-    judged_at_ms: u64,
-) -> Option<Obstacle> {
-    if let Some(holder) = find_other_holder(state, train, block) {
-        return Some(Obstacle::Held { holder });
-    }
-    let passage = record.find_passage(block);
-    let exemption = passage.and_then(|passage| passage.closure);
-    if let Some(id) = state.restrictions.find_closure(block, exemption) {
-        return Some(Obstacle::Closed { id });
-    }
-    match state.sensors.read_block(block, judged_at_ms) {
-        Reading::Occupied | Reading::Unknown if passage.is_some() => None,
-        Reading::Occupied => Some(Obstacle::Occupied),
-        Reading::Unknown => (!record.has_permit(block)).then_some(Obstacle::Unknown),
-        Reading::Clear { date_ms } => {
-            let released_at_ms = state.trains.get_release_time(block)?;
-            (date_ms <= released_at_ms).then_some(Obstacle::AwaitingClear)
-        }
     }
 }

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use vumara_authority::{
-    BlockId, Configuration, DispatcherId, ReasonRecord, Restriction, RestrictionId,
-    RestrictionKind, RestrictionRecord, Snapshot, TrainId,
+    BlockId, Configuration, DispatcherId, Recovery, Restriction, RestrictionId, RestrictionKind,
+    RestrictionRecord, Snapshot, TrainId,
 };
 
 /// The number of consecutive blocks that share a copy-on-write index shard.
@@ -23,14 +23,17 @@ enum Effect {
 
 type Shard = BTreeSet<(BlockId, Effect, RestrictionId)>;
 
-struct Entry {
-    record: RestrictionRecord,
-    reason: String,
+/// How a change alters the blocks of one restriction (rule 27). Both lists ascend.
+#[derive(Default)]
+pub struct Inheritance {
+    /// New blocks, which exceed all earlier ones.
+    pub added_blocks: Vec<BlockId>,
+    pub removed_blocks: Vec<BlockId>,
 }
 
 #[derive(Clone)]
 pub struct RestrictionStore {
-    entries: BTreeMap<RestrictionId, Arc<Entry>>,
+    records: BTreeMap<RestrictionId, Arc<RestrictionRecord>>,
     block_index: Vec<Arc<Shard>>,
     /// Stop orders by train. `None` addresses all trains.
     stop_index: BTreeSet<(Option<TrainId>, RestrictionId)>,
@@ -39,63 +42,31 @@ pub struct RestrictionStore {
 
 impl RestrictionStore {
     pub fn import(configuration: &Configuration, snapshot: &Snapshot) -> Self {
-        let shard_count = (configuration.layout.block_count() as usize).div_ceil(SHARD_LENGTH);
-        let empty_shard = Arc::new(Shard::new());
         let mut store = Self {
-            entries: BTreeMap::new(),
-            block_index: vec![empty_shard; shard_count],
+            records: BTreeMap::new(),
+            block_index: Vec::new(),
             stop_index: BTreeSet::new(),
-            owned_counts: vec![0; configuration.dispatcher_count as usize],
+            owned_counts: Vec::new(),
         };
-        let mut reasons = snapshot.reasons.iter().peekable();
+        store.reconfigure(configuration);
         for record in &snapshot.restrictions {
-            let reason = reasons.next_if(|reason| reason.id == record.id);
-            let reason = reason.map_or_else(String::new, |reason| reason.reason.clone());
-            store.insert_record(record.clone(), reason);
+            store.insert_record(record.clone());
         }
         store
     }
 
-    /// Like [`Self::import`], for a `snapshot` whose records differ from these at most in their blocks.
-    pub fn reimport(&self, configuration: &Configuration, snapshot: &Snapshot) -> Self {
-        let mut store = self.clone();
-        let shard_count = (configuration.layout.block_count() as usize).div_ceil(SHARD_LENGTH);
-        store.block_index.resize(shard_count, Arc::default());
-        (store.owned_counts).resize(configuration.dispatcher_count as usize, 0);
-        let pairs = self.entries.values().zip(&snapshot.restrictions);
-        for (before, after) in pairs.filter(|(before, after)| before.record != **after) {
-            store.update_indexes(&after.subtract_blocks(&before.record), true);
-            store.update_indexes(&before.record.subtract_blocks(after), false);
-            let (record, reason) = (after.clone(), before.reason.clone());
-            store
-                .entries
-                .insert(after.id, Arc::new(Entry { record, reason }));
-        }
-        store
+    pub fn reconfigure(&mut self, next: &Configuration) {
+        let shard_count = (next.layout.block_count() as usize).div_ceil(SHARD_LENGTH);
+        self.block_index.resize(shard_count, Arc::default());
+        self.owned_counts.resize(next.dispatcher_count as usize, 0);
     }
 
     pub fn export_records(&self) -> Vec<RestrictionRecord> {
         self.iter_records(MIN_ID).cloned().collect()
     }
 
-    pub fn export_reasons(&self) -> Vec<ReasonRecord> {
-        self.entries
-            .iter()
-            .filter(|(_, entry)| !entry.reason.is_empty())
-            .map(|(&id, entry)| ReasonRecord {
-                id,
-                reason: entry.reason.clone(),
-            })
-            .collect()
-    }
-
-    /// Returns the reason of the restriction `id`, which must exist.
-    pub fn get_reason(&self, id: RestrictionId) -> &str {
-        &self.entries[&id].reason
-    }
-
     pub fn find_record(&self, id: RestrictionId) -> Option<&RestrictionRecord> {
-        self.entries.get(&id).map(|entry| &entry.record)
+        self.records.get(&id).map(Arc::as_ref)
     }
 
     /// Returns the records from `first_id` on, by ascending identifier.
@@ -103,9 +74,7 @@ impl RestrictionStore {
         &self,
         first_id: RestrictionId,
     ) -> impl Iterator<Item = &RestrictionRecord> {
-        self.entries
-            .range(first_id..)
-            .map(|(_, entry)| &entry.record)
+        self.records.range(first_id..).map(|(_, record)| &**record)
     }
 
     pub fn count_owned(&self, owner: DispatcherId) -> u32 {
@@ -118,26 +87,27 @@ impl RestrictionStore {
         block: BlockId,
         exemption: Option<RestrictionId>,
     ) -> Option<RestrictionId> {
-        self.block_index[block.index() / SHARD_LENGTH]
-            .range((block, Effect::Closure, MIN_ID)..)
-            .take_while(|&&(found_block, effect, _)| {
-                (found_block, effect) == (block, Effect::Closure)
-            })
-            .map(|&(_, _, id)| id)
+        self.iter_effects(block, Effect::Closure)
+            .take_while(|&(effect, _)| effect == Effect::Closure)
+            .map(|(_, id)| id)
             .find(|&id| Some(id) != exemption)
     }
 
-    pub fn is_stopped(&self, block: BlockId) -> bool {
-        matches!(
-            self.find_first_effect(block, Effect::Stop),
-            Some(Effect::Stop)
-        )
+    /// Returns the lowest identifier among the `StopBlocks` restrictions that cover `block`.
+    pub fn find_block_stop(&self, block: BlockId) -> Option<RestrictionId> {
+        let (effect, id) = self.iter_effects(block, Effect::Stop).next()?;
+        (effect == Effect::Stop).then_some(id)
+    }
+
+    /// Returns the restrictions of any kind that cover `block`.
+    pub fn iter_covering(&self, block: BlockId) -> impl Iterator<Item = RestrictionId> {
+        self.iter_effects(block, Effect::Closure).map(|(_, id)| id)
     }
 
     /// Returns the lowest speed limit of `block`.
     pub fn find_speed_limit(&self, block: BlockId) -> Option<u16> {
-        match self.find_first_effect(block, Effect::SpeedLimit(0))? {
-            Effect::SpeedLimit(speed_kmh) => Some(speed_kmh),
+        match self.iter_effects(block, Effect::SpeedLimit(0)).next()? {
+            (Effect::SpeedLimit(speed_kmh), _) => Some(speed_kmh),
             _ => None,
         }
     }
@@ -155,44 +125,81 @@ impl RestrictionStore {
             .min()
     }
 
-    /// Returns the lowest effect on `block` that is at least `minimum`.
-    fn find_first_effect(&self, block: BlockId, minimum: Effect) -> Option<Effect> {
-        let shard = &self.block_index[block.index() / SHARD_LENGTH];
-        let &(found_block, effect, _) = shard.range((block, minimum, MIN_ID)..).next()?;
-        (found_block == block).then_some(effect)
+    /// Returns the effects on `block` from `minimum` on, ascending, each with its restriction.
+    fn iter_effects(
+        &self,
+        block: BlockId,
+        minimum: Effect,
+    ) -> impl Iterator<Item = (Effect, RestrictionId)> {
+        self.block_index[block.index() / SHARD_LENGTH]
+            .range((block, minimum, MIN_ID)..)
+            .take_while(move |&&(found_block, ..)| found_block == block)
+            .map(|&(_, effect, id)| (effect, id))
     }
 
     /// Stores `record`, whose identifier must be unused.
-    pub fn insert_record(&mut self, record: RestrictionRecord, reason: String) {
-        self.owned_counts[record.owner.0 as usize] += 1;
-        self.update_indexes(&record, true);
-        self.entries
-            .insert(record.id, Arc::new(Entry { record, reason }));
+    pub fn insert_record(&mut self, record: RestrictionRecord) {
+        if record.owner != Recovery::OWNER {
+            self.owned_counts[record.owner.0 as usize] += 1;
+        }
+        let (kind, blocks) = split_restriction(&record.restriction);
+        self.update_indexes(record.id, kind, blocks, true);
+        self.records.insert(record.id, Arc::new(record));
     }
 
     pub fn remove_record(&mut self, id: RestrictionId) {
-        if let Some(entry) = self.entries.remove(&id) {
-            self.owned_counts[entry.record.owner.0 as usize] -= 1;
-            self.update_indexes(&entry.record, false);
+        if let Some(record) = self.records.remove(&id) {
+            if record.owner != Recovery::OWNER {
+                self.owned_counts[record.owner.0 as usize] -= 1;
+            }
+            let (kind, blocks) = split_restriction(&record.restriction);
+            self.update_indexes(id, kind, blocks, false);
         }
     }
 
-    fn update_indexes(&mut self, record: &RestrictionRecord, is_present: bool) {
-        let (kind, blocks) = split_restriction(&record.restriction);
+    /// Alters the blocks of restriction `id`, and only the index entries that differ.
+    pub fn apply_inheritance(&mut self, id: RestrictionId, inheritance: &Inheritance) {
+        let Some(record) = self.records.get_mut(&id) else {
+            return;
+        };
+        let (kind, _) = split_restriction(&record.restriction);
+        if let Restriction::Closure { blocks }
+        | Restriction::StopBlocks { blocks }
+        | Restriction::SpeedLimit { blocks, .. } = &mut Arc::make_mut(record).restriction
+        {
+            let mut removed_blocks = inheritance.removed_blocks.iter().peekable();
+            blocks.retain(|block| {
+                removed_blocks
+                    .next_if(|&removed| removed == block)
+                    .is_none()
+            });
+            blocks.extend(&inheritance.added_blocks);
+        }
+        self.update_indexes(id, kind, &inheritance.removed_blocks, false);
+        self.update_indexes(id, kind, &inheritance.added_blocks, true);
+    }
+
+    fn update_indexes(
+        &mut self,
+        id: RestrictionId,
+        kind: RestrictionKind,
+        blocks: &[BlockId],
+        is_present: bool,
+    ) {
         let effect = match kind {
             RestrictionKind::Closure => Effect::Closure,
             RestrictionKind::StopBlocks => Effect::Stop,
             RestrictionKind::SpeedLimit { speed_kmh } => Effect::SpeedLimit(speed_kmh),
             RestrictionKind::StopTrain { train } => {
-                return set_membership(&mut self.stop_index, (Some(train), record.id), is_present);
+                return set_membership(&mut self.stop_index, (Some(train), id), is_present);
             }
             RestrictionKind::StopAll => {
-                return set_membership(&mut self.stop_index, (None, record.id), is_present);
+                return set_membership(&mut self.stop_index, (None, id), is_present);
             }
         };
         for &block in blocks {
             let shard = Arc::make_mut(&mut self.block_index[block.index() / SHARD_LENGTH]);
-            set_membership(shard, (block, effect, record.id), is_present);
+            set_membership(shard, (block, effect, id), is_present);
         }
     }
 }

@@ -2,7 +2,9 @@
 //!
 //! Reports rewrite every page within a few batches, so copy-on-write would gain nothing here.
 
-use vumara_authority::{BlockId, BlockRecord, Detection, Parameters, Report, SensorState};
+use vumara_authority::{
+    BlockId, BlockRecord, Configuration, Detection, Parameters, Report, SensorState,
+};
 
 /// The number of consecutive blocks that share a base time.
 const GROUP_LENGTH: usize = 256;
@@ -54,6 +56,19 @@ impl SensorStore {
             max_age_ms: parameters.report_max_age_ms,
             max_lead_ms: parameters.report_max_lead_ms,
         }
+    }
+
+    /// Continues under `next`. A report that has expired stays expired.
+    pub fn reconfigure(&mut self, next: &Configuration, time_ms: u64) {
+        if next.parameters.report_max_age_ms != self.max_age_ms {
+            *self = Self::import(&next.parameters, &self.export(time_ms), time_ms);
+        }
+        self.max_lead_ms = next.parameters.report_max_lead_ms;
+        let block_count = next.layout.block_count() as usize;
+        let base_ms = time_ms.saturating_sub(self.max_age_ms);
+        self.codes.resize(block_count, SILENT);
+        self.base_times_ms
+            .resize(block_count.div_ceil(GROUP_LENGTH), base_ms);
     }
 
     pub fn export(&self, time_ms: u64) -> Vec<BlockRecord> {

@@ -1,20 +1,29 @@
 //! The whole state, and the changes that can be committed to it.
 
+use std::sync::Arc;
+
 use vumara_authority::{
-    Command, Configuration, DispatcherId, Proposal, RestrictionId, RestrictionRecord, Snapshot,
-    TrainId,
+    BlockId, Command, Configuration, Creation, DispatcherId, DispatcherSession, Proposal, Removal,
+    RestrictionId, RestrictionRecord, Serial, Snapshot, Texts, TrainId, YieldOrder,
 };
 
-use crate::names::NameStore;
 use crate::proposals::ProposalStore;
 use crate::restrictions::RestrictionStore;
 use crate::sensors::SensorStore;
+use crate::serials::{IdentifierHistory, compute_bucket};
+use crate::successions::SuccessionStore;
+use crate::tickets::TicketStore;
 use crate::trains::{Train, TrainStore};
+use crate::withholdings::WithholdingStore;
 
 /// One write to a record. It has passed all checks, so committing it cannot fail.
 pub enum Change {
     ReplaceTrain(TrainId, Train),
-    ReplaceName(TrainId, String),
+    ReplaceYieldOrder(TrainId, Option<YieldOrder>),
+    /// Deletes the train's ticket, and every yield order that names it.
+    DequeueTrain(TrainId),
+    InsertRemoval(Removal),
+    DeleteWithholding(BlockId),
     /// A restriction and its reason.
     InsertRestriction(RestrictionRecord, String),
     RemoveRestriction(RestrictionId),
@@ -31,19 +40,21 @@ pub struct State {
     pub time_ms: u64,
     /// `C` in the rules. It never exceeds `time_ms`.
     pub counted_time_ms: u64,
+    pub min_command_ms: u64,
+    pub next_serial: Serial,
     pub sensors: SensorStore,
     pub trains: TrainStore,
-    pub names: NameStore,
+    pub texts: Texts,
+    pub tickets: TicketStore,
+    pub withholdings: WithholdingStore,
+    pub successions: SuccessionStore,
+    pub history: Arc<IdentifierHistory>,
     pub restrictions: RestrictionStore,
     pub proposals: ProposalStore,
 }
 
 impl State {
-    pub fn import(
-        configuration: &Configuration,
-        snapshot: &Snapshot,
-        restrictions: RestrictionStore,
-    ) -> Self {
+    pub fn import(configuration: &Configuration, snapshot: &Snapshot) -> Self {
         let time_ms = snapshot.batch_time_ms;
         Self {
             configuration: configuration.clone(),
@@ -51,8 +62,14 @@ impl State {
             counted_time_ms: snapshot.counted_time_ms,
             sensors: SensorStore::import(&configuration.parameters, &snapshot.blocks, time_ms),
             trains: TrainStore::import(&configuration.layout, snapshot),
-            names: NameStore::import(configuration.train_count, &snapshot.names),
-            restrictions,
+            min_command_ms: snapshot.min_command_ms,
+            next_serial: snapshot.next_serial,
+            texts: Texts::restore(snapshot),
+            tickets: TicketStore::import(configuration, snapshot),
+            withholdings: WithholdingStore::import(configuration, &snapshot.withholdings),
+            successions: SuccessionStore::import(configuration, &snapshot.successions),
+            history: Arc::new(IdentifierHistory::import(snapshot)),
+            restrictions: RestrictionStore::import(configuration, snapshot),
             proposals: ProposalStore::import(
                 configuration.dispatcher_count,
                 &snapshot.proposals,
@@ -74,8 +91,39 @@ impl State {
             restrictions: self.restrictions.export_records(),
             proposals: self.proposals.export(self.time_ms),
             passages: self.trains.export_passages(),
-            names: self.names.export(),
-            reasons: self.restrictions.export_reasons(),
+            names: self.texts.export_names(),
+            reasons: self.texts.export_reasons(),
+            min_command_ms: self.min_command_ms,
+            next_serial: self.next_serial,
+            lifted_buckets: self.history.lifted_buckets.iter().copied().collect(),
+            removals: self.history.removals.values().copied().collect(),
+            withholdings: self.withholdings.export(self.time_ms),
+            ticket_count: self.tickets.get_ticket_count(),
+            tickets: self.tickets.export(self.time_ms),
+            yield_orders: self.trains.export_yield_orders(),
+            successions: self.successions.export(),
+        }
+    }
+
+    /// Tests whether `block` is in the layout and not retired.
+    pub fn contains_block(&self, block: BlockId) -> bool {
+        self.configuration.layout.contains_block(block) && !self.successions.is_retired(block)
+    }
+
+    /// Returns the train that holds `block`, or else for which it is reserved, or else withheld.
+    pub fn find_holder(&self, block: BlockId) -> Option<TrainId> {
+        self.trains
+            .find_holder_or_receiver(block)
+            .or_else(|| Some(self.withholdings.find_record(block, self.time_ms)?.train))
+    }
+
+    /// Returns the creation of the next object. Committing that object consumes the serial.
+    pub fn build_creation(&self, session: Option<DispatcherSession>, is_reused: bool) -> Creation {
+        Creation {
+            serial: self.next_serial,
+            time_ms: self.time_ms,
+            session,
+            is_reused,
         }
     }
 
@@ -90,11 +138,35 @@ impl State {
             Change::ReplaceTrain(train, record) => {
                 self.trains.replace_record(train, record, self.time_ms)
             }
-            Change::ReplaceName(train, name) => self.names.replace_name(train, &name),
-            Change::InsertRestriction(record, reason) => {
-                self.restrictions.insert_record(record, reason)
+            Change::ReplaceYieldOrder(train, order) => {
+                self.trains.replace_yield_order(train, order)
             }
-            Change::RemoveRestriction(id) => self.restrictions.remove_record(id),
+            Change::DequeueTrain(train) => {
+                self.tickets
+                    .remove_ticket(&self.configuration.layout, train);
+                self.trains.replace_yield_order(train, None);
+                self.trains
+                    .delete_orders_by_leader(train, BlockId(u32::MIN)..=BlockId(u32::MAX));
+            }
+            Change::InsertRemoval(removal) => {
+                self.next_serial.number = self.next_serial.number.saturating_add(1);
+                Arc::make_mut(&mut self.history)
+                    .removals
+                    .insert(removal.train, removal);
+            }
+            Change::DeleteWithholding(block) => self.withholdings.delete_record(block),
+            Change::InsertRestriction(record, reason) => {
+                self.next_serial.number = self.next_serial.number.saturating_add(1);
+                self.texts.set_reason(record.id, &reason);
+                self.restrictions.insert_record(record);
+            }
+            Change::RemoveRestriction(id) => {
+                Arc::make_mut(&mut self.history)
+                    .lifted_buckets
+                    .insert(compute_bucket(id));
+                self.texts.set_reason(id, "");
+                self.restrictions.remove_record(id);
+            }
             Change::InsertProposal(proposal) => {
                 self.proposals.insert_proposal(proposal, self.time_ms)
             }

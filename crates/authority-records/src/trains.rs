@@ -1,17 +1,19 @@
 //! Train records, and the holders and releases that follow from replacing them.
 
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
 use vumara_authority::{
-    BlockId, Configuration, Layout, Passage, Release, RestrictionId, RulesVersion, SegmentId,
-    Snapshot, TrainId, TrainRecord, TrainStatus,
+    BlockId, Configuration, Layout, Passage, Release, RestrictionId, SegmentId, Snapshot, TrainId,
+    TrainRecord, TrainStatus, YieldOrder,
 };
 
 use crate::paged_vec::PagedVec;
 use crate::passages::PassageIndex;
 
-/// A [`TrainRecord`] with the train's passages. It needs no allocation for a typical path.
+/// A [`TrainRecord`] with the train's passages and yield order. A typical path needs no allocation.
 #[derive(Clone, Default, PartialEq)]
 pub struct Train {
     pub status: TrainStatus,
@@ -20,6 +22,7 @@ pub struct Train {
     pub permit: Vec<BlockId>,
     /// By ascending block.
     pub passages: Vec<Passage>,
+    pub yield_order: Option<YieldOrder>,
 }
 
 impl Train {
@@ -43,12 +46,9 @@ impl Train {
     }
 
     /// Deletes the blocks outside `path` from the permit (rule 16).
-    pub fn withdraw_permit(&mut self, configuration: &Configuration) {
-        let kept_blocks = match configuration.rules_version {
-            RulesVersion::V2 => list_blocks(&configuration.layout, &[]),
-            RulesVersion::V3 => list_blocks(&configuration.layout, &self.path),
-        };
-        self.permit.retain(|block| kept_blocks.contains(block));
+    pub fn withdraw_permit(&mut self, layout: &Layout) {
+        let held_blocks = list_blocks(layout, &self.path);
+        self.permit.retain(|block| held_blocks.contains(block));
     }
 
     /// Deletes the passages on blocks outside `path` (rule 20).
@@ -75,6 +75,8 @@ pub struct TrainStore {
     holders: PagedVec<Option<TrainId>, 128>,
     /// Derived from `records`.
     passage_index: Arc<PassageIndex>,
+    /// Derived from `records`: the leader, block and train of each yield order that has a leader.
+    leader_index: Arc<BTreeSet<(TrainId, BlockId, TrainId)>>,
     /// The last batch time at which each block left a path.
     release_times_ms: PagedVec<Option<u64>, 128>,
 }
@@ -86,6 +88,7 @@ impl TrainStore {
             records: PagedVec::new(snapshot.trains.len()),
             holders: PagedVec::new(snapshot.blocks.len()),
             passage_index: Arc::default(),
+            leader_index: Arc::default(),
             release_times_ms: PagedVec::new(snapshot.blocks.len()),
         };
         let mut remaining_passages = snapshot.passages.as_slice();
@@ -99,13 +102,40 @@ impl TrainStore {
                 path: SmallVec::from_slice(&record.path),
                 permit: record.permit.clone(),
                 passages: passages.to_vec(),
+                yield_order: None,
             };
             store.replace_record(TrainId(train), record, snapshot.batch_time_ms);
         }
         for release in &snapshot.releases {
             store.release_times_ms[release.block.index()] = Some(release.released_at_ms);
         }
+        for &order in &snapshot.yield_orders {
+            store.replace_yield_order(order.train, Some(order));
+        }
         store
+    }
+
+    pub fn reconfigure(&mut self, next: &Configuration) {
+        let block_count = next.layout.block_count() as usize;
+        self.layout = Arc::clone(&next.layout);
+        self.records.grow_to(next.train_count as usize);
+        self.holders.grow_to(block_count);
+        self.release_times_ms.grow_to(block_count);
+    }
+
+    /// Records a release at `time_ms` for each block that has no later one.
+    pub fn raise_release_times(&mut self, time_ms: u64) {
+        for index in 0..self.release_times_ms.len() {
+            let released_at_ms = &mut self.release_times_ms[index];
+            *released_at_ms = Some(time_ms).max(*released_at_ms);
+        }
+    }
+
+    pub fn export_yield_orders(&self) -> Vec<YieldOrder> {
+        self.records
+            .iter()
+            .filter_map(|record| record.yield_order)
+            .collect()
     }
 
     pub fn export_records(&self) -> Vec<TrainRecord> {
@@ -137,8 +167,12 @@ impl TrainStore {
         &self.records[train.0 as usize]
     }
 
+    pub fn holds_block(&self, train: TrainId, block: BlockId) -> bool {
+        self.holders[block.index()] == Some(train)
+    }
+
     /// Returns the train that holds `block`, or else the one for which it is reserved.
-    pub fn get_holder(&self, block: BlockId) -> Option<TrainId> {
+    pub fn find_holder_or_receiver(&self, block: BlockId) -> Option<TrainId> {
         self.holders[block.index()].or_else(|| self.find_receiver(block))
     }
 
@@ -156,11 +190,61 @@ impl TrainStore {
         self.release_times_ms[block.index()]
     }
 
+    pub fn replace_yield_order(&mut self, train: TrainId, after: Option<YieldOrder>) {
+        let before = self.get_record(train).yield_order;
+        if before == after {
+            return;
+        }
+        let build_key = |order: YieldOrder| Some((order.leader?, order.block, train));
+        if let Some(key) = before.and_then(build_key) {
+            Arc::make_mut(&mut self.leader_index).remove(&key);
+        }
+        if let Some(key) = after.and_then(build_key) {
+            Arc::make_mut(&mut self.leader_index).insert(key);
+        }
+        self.records[train.0 as usize].yield_order = after;
+    }
+
+    /// Deletes the yield orders that name `leader` and one of `blocks`.
+    pub fn delete_orders_by_leader(&mut self, leader: TrainId, blocks: RangeInclusive<BlockId>) {
+        let first_key = (leader, *blocks.start(), TrainId(u32::MIN));
+        let last_key = (leader, *blocks.end(), TrainId(u32::MAX));
+        while let Some(&(.., train)) = self.leader_index.range(first_key..=last_key).next() {
+            self.replace_yield_order(train, None);
+        }
+    }
+
+    /// Sets the path of `train`, and updates its permit and passages (rules 6 and 21).
+    pub fn replace_path(&mut self, train: TrainId, path: &[SegmentId], time_ms: u64) {
+        let before = self.get_record(train);
+        if *before.path == *path {
+            return;
+        }
+        let mut after = Train {
+            path: SmallVec::from_slice(path),
+            permit: before.permit.clone(),
+            passages: before.passages.clone(),
+            ..*before
+        };
+        if !after.permit.is_empty() || !after.passages.is_empty() {
+            for released in subtract_paths(&self.layout, &before.path, path) {
+                after.permit.retain(|&block| block != released);
+                after.passages.retain(|passage| passage.block != released);
+            }
+            let held_blocks = list_blocks(&self.layout, path);
+            for passage in &mut after.passages {
+                passage.is_handover &= !held_blocks.contains(&passage.block);
+            }
+        }
+        self.replace_record(train, after, time_ms);
+    }
+
     /// Stores `after`, and updates the per-block data from its difference to the previous record.
     pub fn replace_record(&mut self, train: TrainId, after: Train, time_ms: u64) {
         if *self.get_record(train) == after {
             return;
         }
+        self.replace_yield_order(train, after.yield_order);
         let record = &mut self.records[train.0 as usize];
         for block in subtract_paths(&self.layout, &record.path, &after.path) {
             self.holders[block.index()] = None;
@@ -178,7 +262,7 @@ impl TrainStore {
 }
 
 /// Returns the blocks of `path` that `other` does not contain.
-pub fn subtract_paths(
+fn subtract_paths(
     layout: &Layout,
     path: &[SegmentId],
     other: &[SegmentId],

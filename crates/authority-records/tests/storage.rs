@@ -13,7 +13,6 @@ fn create_configuration(parameters: Parameters) -> Configuration {
         parameters,
         train_count: TRAIN_COUNT,
         dispatcher_count: 2,
-        rules_version: Default::default(),
     }
 }
 
@@ -35,7 +34,7 @@ fn impose_restriction(authority: &mut dyn Authority, id: u32, restriction: Restr
         id: RestrictionId(id),
         restriction,
     };
-    let reply = authority.apply_command(DispatcherId(0), 0, &command);
+    let reply = authority.apply_command(&CommandHeader::new(DispatcherId(0), 0), &command);
     assert!(matches!(reply, CommandReply::Imposed(_)), "{reply:?}");
 }
 
@@ -124,7 +123,7 @@ fn restrictions_cover_exactly_their_blocks_across_shards() {
             is_stopped: block % 3 == 0,
         };
         assert_eq!(
-            authority.apply_command(DispatcherId(1), 0, &command),
+            authority.apply_command(&CommandHeader::new(DispatcherId(1), 0), &command),
             expected,
             "block={block}"
         );
@@ -167,7 +166,10 @@ fn clone_is_unaffected_by_later_inputs() {
             accepted
         );
         assert_eq!(
-            clone.apply_command(DispatcherId(0), 0, &Command::ShowBlock { block }),
+            clone.apply_command(
+                &CommandHeader::new(DispatcherId(0), 0),
+                &Command::ShowBlock { block }
+            ),
             CommandReply::Block {
                 holder: Some(train),
                 detection: Detection::Occupied,
@@ -182,7 +184,6 @@ fn clone_is_unaffected_by_later_inputs() {
     assert!(releases.iter().map(|release| release.block).eq(blocks));
 }
 
-/// There are more names than index shards, so some names share a shard.
 #[test]
 fn clone_keeps_its_name_index_after_renaming() {
     let configuration = Configuration {
@@ -193,7 +194,10 @@ fn clone_keeps_its_name_index_after_renaming() {
         vumara_authority_records::restore(&configuration, &Snapshot::genesis(&configuration));
     let set_name = |authority: &mut dyn Authority, train: u32, name: String| {
         let train = TrainId(train);
-        authority.apply_command(DispatcherId(0), 0, &Command::NameTrain { train, name })
+        authority.apply_command(
+            &CommandHeader::new(DispatcherId(0), 0),
+            &Command::NameTrain { train, name },
+        )
     };
     for train in 1..600 {
         let reply = set_name(&mut *authority, train, format!("old {train}"));
@@ -214,4 +218,82 @@ fn clone_keeps_its_name_index_after_renaming() {
         );
     }
     assert_eq!(clone.export_snapshot(), expected);
+}
+
+/// Registers `train` on `block`, withholds that, and obtains a ticket for the next two blocks.
+fn create_waiting_train(authority: &mut dyn Authority, train: TrainId, block: u32) {
+    send_report(authority, block, SensorState::Occupied, 0);
+    let path: Vec<_> = (block..block + 3)
+        .map(|block| SegmentId(2 * block))
+        .collect();
+    authority.apply_request(
+        train,
+        0,
+        &Request::Register {
+            path: vec![path[0]],
+        },
+    );
+    authority.open_session(train);
+    authority.apply_request(train, 0, &Request::Move { path, marks: 0b100 });
+}
+
+#[test]
+fn change_adds_pages_and_shards_without_affecting_a_clone() {
+    let mut authority = create_authority(Parameters::default());
+    impose_restriction(
+        &mut *authority,
+        0,
+        Restriction::Closure {
+            blocks: vec![BlockId(5)],
+        },
+    );
+    let expected = authority.export_snapshot();
+    let clone = authority.clone_box();
+    let next = Configuration {
+        layout: Arc::new(Layout::straight_line(3_000)),
+        train_count: 100,
+        ..create_configuration(Parameters::default())
+    };
+    let successions = [Succession {
+        retired: BlockId(5),
+        successors: vec![BlockId(2_999)],
+        is_complete: true,
+    }];
+    assert_eq!(authority.apply_change(&next, &successions), Ok(()));
+    create_waiting_train(&mut *authority, TrainId(99), 2_046);
+
+    let snapshot = authority.export_snapshot();
+    assert_eq!(snapshot.validate(&next), Ok(()));
+    assert_eq!(
+        snapshot.restrictions[0].restriction,
+        Restriction::Closure {
+            blocks: vec![BlockId(2_999)]
+        }
+    );
+    assert_eq!(snapshot.withholdings[0].block, BlockId(2_046));
+    assert_eq!(snapshot.tickets[0].entries.len(), 2);
+    assert_eq!(clone.export_snapshot(), expected);
+}
+
+#[test]
+fn expired_records_stay_expired_when_limits_rise() {
+    let mut authority = create_authority(Parameters::default());
+    create_waiting_train(&mut *authority, TrainId(30), 63);
+    authority.begin_batch(129_000);
+    send_report(&mut *authority, 0, SensorState::Clear, 121_000);
+    let snapshot = authority.export_snapshot();
+    assert_eq!(snapshot.withholdings.len(), 1);
+    assert_eq!(snapshot.blocks[0], BlockRecord::Clear { age_ms: 8_000 });
+
+    authority.begin_batch(129_001);
+    let next = create_configuration(Parameters {
+        report_max_age_ms: 60_000,
+        removal_wait_ms: 600_000,
+        ..Parameters::default()
+    });
+    assert_eq!(authority.apply_change(&next, &[]), Ok(()));
+    let snapshot = authority.export_snapshot();
+    assert_eq!(snapshot.withholdings, []);
+    assert_eq!(snapshot.tickets, []);
+    assert_eq!(snapshot.blocks[0], BlockRecord::Silent);
 }
