@@ -70,6 +70,9 @@ pub fn restore(configuration: &Configuration, snapshot: &Snapshot) -> Box<dyn Au
     for record in &snapshot.restrictions {
         authority.restrictions.insert(record, &mut authority.planes);
     }
+    for succession in &snapshot.successions {
+        (authority.planes).set_bit(Plane::Retired, succession.retired, true);
+    }
     for &bucket in &snapshot.lifted_buckets {
         authority.add_lifted_bucket(bucket.into());
     }
