@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use serde::Serialize;
-use vumara_authority::{CommandReply, DispatcherId};
+use vumara_authority::{CommandReply, DispatcherId, Recovery};
 use vumara_client::{DispatcherClient, ServiceConfig};
 use vumara_config::{ClusterConfig, ClusterDirectory, read_device_keys};
 use vumara_protocol::{DeviceClass, DeviceId, DeviceKeys, ReplicaId};
@@ -53,6 +53,13 @@ impl Status {
             Self::AwaitingConfirmation => 4,
             Self::Unknown => 5,
         })
+    }
+}
+
+pub fn describe_owner(owner: DispatcherId) -> String {
+    match owner {
+        Recovery::OWNER => "recovery".to_owned(),
+        DispatcherId(index) => format!("dispatcher {index}"),
     }
 }
 

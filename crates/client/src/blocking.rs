@@ -282,6 +282,12 @@ impl TrainClient {
         self.driver.client.get_train_reply(self.train)
     }
 
+    /// Returns the held block that the last reply asks the train to give back (rule 26). The permission
+    /// keeps it: end the path before the block once the train can stop there.
+    pub fn find_recalled_block(&self) -> Option<BlockId> {
+        self.get_reply()?.find_recalled_block()
+    }
+
     /// Calls [`Client::replace_keys`]. The next request completes it.
     pub fn replace_keys(&mut self, keys: DeviceKeys) -> Result<(), ClientError> {
         let device = DeviceHandle::Train(self.train);
@@ -301,14 +307,18 @@ impl TrainClient {
     }
 }
 
-fn is_unknown_block(reply: &CommandReply) -> bool {
-    matches!(
-        reply,
-        CommandReply::Block {
-            detection: Detection::Unknown,
-            ..
+/// Returns whether `reply` answers a query, and might differ if more reports were provably fresh.
+fn may_lack_reports(reply: &CommandReply) -> bool {
+    match reply {
+        CommandReply::Block { detection, .. } => *detection == Detection::Unknown,
+        CommandReply::Restriction { summary, .. } => !summary.is_in_force,
+        CommandReply::Restrictions { entries, .. } => entries.iter().any(|it| !it.is_in_force),
+        CommandReply::Reasons { entries, .. } => entries.iter().any(|it| !it.summary.is_in_force),
+        CommandReply::RestrictionDetails { entries, .. } => {
+            entries.iter().any(|it| !it.summary.is_in_force)
         }
-    )
+        _ => false,
+    }
 }
 
 /// One dispatcher on its own connections.
@@ -317,8 +327,8 @@ pub struct DispatcherClient {
     dispatcher: DispatcherHandle,
     /// The command whose call timed out.
     unanswered_ticket: Option<Ticket>,
-    /// The newest command and the time of its first call, if it is a `ShowBlock` that was sent
-    /// before a working sensor had to report.
+    /// The newest command and the time of its first call, if it was sent before a working sensor
+    /// had to report.
     early_query: Option<(Command, Micros)>,
 }
 
@@ -350,14 +360,27 @@ impl DispatcherClient {
     /// Sends `command` and waits for its reply. After a timeout the command may still take effect,
     /// and no other can be sent until [`Self::resume_command`] has returned its reply.
     ///
-    /// While the client [is warming up](Client::is_warming_up), a block that is shown as `Unknown`
-    /// is queried again until its sensor has had time to report. `timeout` applies to each query.
+    /// While the client [is warming up](Client::is_warming_up), a query that shows a block as
+    /// `Unknown`, or a closure as not in force, is repeated until the sensors have had time to report.
+    /// `timeout` applies to each query.
     pub fn send_command(
         &mut self,
         command: &Command,
         timeout: Duration,
     ) -> Result<Certified<CommandReply>, ClientError> {
         self.execute_command(command, read_monotonic_us(), timeout)
+    }
+
+    /// Like [`Self::send_command`], but never repeats a query, so it waits for no sensor.
+    pub fn send_command_once(
+        &mut self,
+        command: &Command,
+        timeout: Duration,
+    ) -> Result<Certified<CommandReply>, ClientError> {
+        let client = &mut self.driver.client;
+        let ticket = client.send_command(read_monotonic_us(), self.dispatcher, command)?;
+        self.early_query = None;
+        self.wait_for_reply(ticket, timeout)
     }
 
     fn execute_command(
@@ -369,13 +392,12 @@ impl DispatcherClient {
         let send = |console: &mut Self| {
             let (now, client) = (read_monotonic_us(), &mut console.driver.client);
             let ticket = client.send_command(now, console.dispatcher, command)?;
-            let is_early_query = matches!(command, Command::ShowBlock { .. })
-                && client.is_warming_up(now)
-                && now < called_us + client.get_heights().span_us;
+            let is_early_query =
+                client.is_warming_up(now) && now < called_us + client.get_heights().span_us;
             console.early_query = is_early_query.then(|| (command.clone(), called_us));
             console.wait_for_reply(ticket, timeout)
         };
-        self.repeat_while_warming_up(timeout, send, is_unknown_block)
+        self.repeat_while_warming_up(timeout, send, may_lack_reports)
     }
 
     /// Repeats the query `send` while its reply `is_unknown` only because the client may be too new.
@@ -427,8 +449,8 @@ impl DispatcherClient {
         self.driver.client.get_link()
     }
 
-    /// Continues to wait for the command that timed out. Returns `None` if there is none. A block
-    /// that is shown as `Unknown` is queried again, as by [`Self::send_command`].
+    /// Continues to wait for the command that timed out. Returns `None` if there is none. A query
+    /// is repeated as by [`Self::send_command`].
     pub fn resume_command(
         &mut self,
         timeout: Duration,
@@ -438,7 +460,7 @@ impl DispatcherClient {
         };
         let answer = self.wait_for_reply(ticket, timeout)?;
         match self.early_query.take() {
-            Some((query, called_us)) if is_unknown_block(&answer.reply) => {
+            Some((query, called_us)) if may_lack_reports(&answer.reply) => {
                 self.execute_command(&query, called_us, timeout)
             }
             _ => Ok(answer),

@@ -3,8 +3,9 @@
 //! The confirmation window starts at that height. An old one shortens the window, so the command
 //! waits for a probe. A height from long after the call would hide that wait.
 //!
-//! Rule 24 needs a height from before the call, which a new client lacks. The command therefore
-//! states how long it waited for its height, and execution subtracts that time.
+//! Under rule 24, a command without a serial needs a height at which its object existed, and the
+//! object may be only just older than the call. Such a command gets a height from after the call, and
+//! states how long it waited for it.
 
 use vumara_authority::{Command, Encoding};
 use vumara_change::ClusterCommand;
@@ -24,6 +25,8 @@ pub(crate) struct CommandDate {
     known_height: u64,
     /// The seconds from `called_us` to the certification of `known_height`, rounded up.
     known_wait_s: u8,
+    /// How long before `called_us` the input behind the reference height may have been sent.
+    max_age_us: Micros,
 }
 
 /// Returns the newest height, and the seconds from `called_us` to its certification, rounded up.
@@ -51,27 +54,35 @@ impl CommandDate {
             called_us,
             known_height,
             known_wait_s,
+            max_age_us: MAX_HEIGHT_AGE_US,
         }
     }
 
-    /// Returns whether the command in `payload` may need a second dispatcher.
-    pub(crate) fn is_needed(payload: &[u8]) -> bool {
-        match Command::decode(payload) {
-            Ok(command) => matches!(
-                command,
+    /// Returns the date of the command in `payload`, if it may need a second dispatcher.
+    pub(crate) fn adapt_to_command(self, payload: &[u8]) -> Option<Self> {
+        let max_age_us = match Command::decode(payload) {
+            Ok(
                 Command::Lift { .. }
-                    | Command::PermitOnSight { .. }
-                    | Command::PermitPassage { .. }
-                    | Command::BeginRemoval { .. }
-                    | Command::CompleteRemoval { .. }
-                    | Command::ReinstateTrain { .. }
-                    | Command::RevokeKeys { .. }
-            ),
-            Err(_) => matches!(
-                ClusterCommand::decode(payload),
-                Ok(ClusterCommand::ProposeChange { .. })
-            ),
-        }
+                | Command::CompleteRemoval { .. }
+                | Command::ReinstateTrain { .. }
+                | Command::PermitPassage {
+                    closure: Some(_), ..
+                },
+            ) => 0,
+            Ok(
+                Command::WithSerial { .. }
+                | Command::PermitOnSight { .. }
+                | Command::PermitPassage { .. }
+                | Command::BeginRemoval { .. }
+                | Command::RevokeKeys { .. },
+            ) => MAX_HEIGHT_AGE_US,
+            Ok(_) => return None,
+            Err(_) => match ClusterCommand::decode(payload) {
+                Ok(ClusterCommand::ProposeChange { .. }) => MAX_HEIGHT_AGE_US,
+                _ => return None,
+            },
+        };
+        Some(Self { max_age_us, ..self })
     }
 
     /// Returns the header's `reference_height` and `value` for a transmission at `now`, or `None` to
@@ -82,7 +93,7 @@ impl CommandDate {
         }
         // A delayed answer carries a height that can be as old as its input.
         let is_recent = now <= heights.get_newest_certified_time() + MAX_HEIGHT_AGE_US
-            && self.called_us <= heights.get_newest_sent_time() + MAX_HEIGHT_AGE_US;
+            && self.called_us <= heights.get_newest_sent_time() + self.max_age_us;
         is_recent.then(|| compute_height_and_wait(self.called_us, heights))
     }
 

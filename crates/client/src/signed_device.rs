@@ -92,7 +92,7 @@ impl SignedDevice {
     ) -> Ticket {
         if !self.is_train() {
             let date = (self.fixed_date).unwrap_or(CommandDate::new(now, now, &outbox.heights));
-            self.command_date = CommandDate::is_needed(&payload).then_some(date);
+            self.command_date = date.adapt_to_command(&payload);
         }
         self.deferred_payload = Some(payload);
         self.last_ticket.advance();

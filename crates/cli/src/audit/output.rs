@@ -9,6 +9,8 @@ use vumara_observer::audit::{Event, EventDetail, HolderReport, ReplaySummary};
 use vumara_observer::format_time;
 use vumara_protocol::BatchId;
 
+use crate::console::describe_owner;
+
 pub fn write_json(output: &mut impl Write, value: &impl Serialize) -> Result<()> {
     serde_json::to_writer(&mut *output, value).map_err(io::Error::from)?;
     Ok(writeln!(output)?)
@@ -108,15 +110,15 @@ fn describe_event(event: &Event) -> String {
         }
         EventDetail::Command {
             dispatcher,
-            command:
-                Command::PermitPassage {
-                    train,
-                    speed_kmh,
-                    giver,
-                    ..
-                },
+            command,
             ..
-        } => {
+        } if let Command::PermitPassage {
+            train,
+            speed_kmh,
+            giver,
+            ..
+        } = command.split_serial().0 =>
+        {
             let handover = giver.map_or_else(String::new, |giver| {
                 format!(", handed over by train {}", giver.0)
             });
@@ -188,8 +190,9 @@ pub fn write_holder(output: &mut impl Write, report: &HolderReport) -> io::Resul
             .map_or_else(String::new, |reason| format!(": {}", quote_text(reason)));
         writeln!(
             output,
-            "  Restriction:  {}, a {kind} by dispatcher {}{reason}",
-            record.id.0, record.owner.0
+            "  Restriction:  {}, a {kind} by {}{reason}",
+            record.id.0,
+            describe_owner(record.owner)
         )?;
     }
     let events = [

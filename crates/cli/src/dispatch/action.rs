@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use vumara_authority::{
     BlockId, Command, Device, DispatcherId, Layout, MAX_PASSAGE_SPEED_KMH,
-    MAX_RESTRICTION_BLOCK_COUNT, Restriction, RestrictionId, TrainId,
+    MAX_RESTRICTION_BLOCK_COUNT, Restriction, RestrictionId, Serial, TrainId,
 };
 use vumara_observer::audit::get_restricted_blocks;
 
@@ -38,6 +38,9 @@ pub enum Action {
         /// The restrictions' identifiers
         #[arg(value_name = "ID", required = true)]
         ids: Vec<u32>,
+        /// Lift them only if they have these serials: one per ID, separated by commas
+        #[arg(long = "serial", value_name = "SERIAL", value_delimiter = ',')]
+        serials: Vec<Serial>,
     },
     /// Let a train pass blocks with unknown detection once, on sight. Needs two dispatchers
     PermitOnSight {
@@ -57,6 +60,9 @@ pub enum Action {
         /// The closure that the train may enter
         #[arg(long, value_name = "ID")]
         closure: Option<u32>,
+        /// Act only if the closure has this serial
+        #[arg(long, requires = "closure")]
+        serial: Option<Serial>,
         /// The train that holds the blocks now. Each is reserved for TRAIN when it is released
         #[arg(long, value_name = "TRAIN")]
         giver: Option<u32>,
@@ -65,12 +71,24 @@ pub enum Action {
     },
     /// Withdraw a train's on-sight permit, and its passages on blocks that it does not hold
     WithdrawOnSight(TrainArgument),
+    /// Keep a train out of a block, and ask it to give the block back if it holds it
+    Yield {
+        #[command(flatten)]
+        train: TrainArgument,
+        /// The block's name
+        block: String,
+        /// The train that goes first. The order ends when that train has taken the block
+        #[arg(long = "to", value_name = "LEADER")]
+        leader: Option<u32>,
+    },
+    /// Withdraw a train's yield order
+    WithdrawYield(TrainArgument),
     /// Refuse all further requests of a failed train. Needs two dispatchers
     BeginRemoval(TrainArgument),
     /// Confirm that the train has stopped, and release its blocks. Needs two dispatchers
-    CompleteRemoval(TrainArgument),
+    CompleteRemoval(RemovalArguments),
     /// Cancel a removal, or admit a removed train again. Needs two dispatchers
-    Reinstate(TrainArgument),
+    Reinstate(RemovalArguments),
     /// Revoke a device's keys. Needs two dispatchers
     #[command(subcommand)]
     RevokeKeys(DeviceArgument),
@@ -98,7 +116,7 @@ pub enum Action {
         /// The restriction's identifier
         id: u32,
     },
-    /// Show a train's status, blocks and on-sight permit
+    /// Show a train's status, blocks, on-sight permit, position in the queue and yield order
     ShowTrain(TrainArgument),
     /// Show a block's holder, detection and restrictions
     ShowBlock {
@@ -129,6 +147,15 @@ pub struct RestrictionOptions {
 pub struct TrainArgument {
     /// The train's index
     train: u32,
+}
+
+#[derive(clap::Args)]
+pub struct RemovalArguments {
+    #[command(flatten)]
+    train: TrainArgument,
+    /// Act only if the removal has this serial
+    #[arg(long)]
+    serial: Option<Serial>,
 }
 
 #[derive(clap::Subcommand)]
@@ -162,6 +189,7 @@ impl Action {
                     | Self::PermitPassage { .. }
                     | Self::RevokeKeys(DeviceArgument::Sensor { .. })
                     | Self::ShowBlock { .. }
+                    | Self::Yield { .. }
             )
     }
 
@@ -185,7 +213,7 @@ impl Action {
     }
 
     /// `layout` must be present if [`Self::needs_layout`].
-    pub fn create_plan(&self, layout: Option<&Layout>, is_json: bool) -> Result<Plan> {
+    pub fn create_plan(&self, layout: Option<&Layout>) -> Result<Plan> {
         let get_layout = || layout.expect("needs_layout() is true for this action");
         let command = match self {
             Self::Stop(area) => {
@@ -208,16 +236,22 @@ impl Action {
                 return options.create_plan(Restriction::StopTrain { train });
             }
             Self::StopAll(options) => return options.create_plan(Restriction::StopAll),
-            Self::Lift { ids } => {
-                let ids = ids.iter().copied().map(RestrictionId);
-                return Ok(Plan::Send(ids.map(|id| Command::Lift { id }).collect()));
+            Self::Lift { ids, serials } => {
+                ensure!(
+                    serials.is_empty() || serials.len() == ids.len(),
+                    "--serial needs one value per identifier, but serial_count={} and id_count={}",
+                    serials.len(),
+                    ids.len()
+                );
+                let commands = (ids.iter().enumerate()).map(|(index, &id)| {
+                    let id = RestrictionId(id);
+                    add_serial(Command::Lift { id }, serials.get(index).copied())
+                });
+                return Ok(Plan::Send(commands.collect()));
             }
-            Self::List { reasons } => {
+            Self::List { .. } => {
                 let first_id = RestrictionId(0);
-                return Ok(Plan::List(match is_json && !reasons {
-                    true => Command::ListRestrictions { first_id },
-                    false => Command::ListReasons { first_id },
-                }));
+                return Ok(Plan::List(Command::ListRestrictionDetails { first_id }));
             }
             Self::ListTrains => {
                 return Ok(Plan::List(Command::ListTrains {
@@ -240,14 +274,30 @@ impl Action {
                 train,
                 speed_kmh,
                 closure,
+                serial,
                 giver,
                 selection,
-            } => Command::PermitPassage {
+            } => add_serial(
+                Command::PermitPassage {
+                    train: train.to_id(),
+                    blocks: find_permit_blocks(selection, get_layout())?,
+                    speed_kmh: *speed_kmh,
+                    closure: closure.map(RestrictionId),
+                    giver: giver.map(TrainId),
+                },
+                *serial,
+            ),
+            Self::Yield {
+                train,
+                block,
+                leader,
+            } => Command::Yield {
                 train: train.to_id(),
-                blocks: find_permit_blocks(selection, get_layout())?,
-                speed_kmh: *speed_kmh,
-                closure: closure.map(RestrictionId),
-                giver: giver.map(TrainId),
+                block: find_block(get_layout(), block)?,
+                leader: leader.map(TrainId),
+            },
+            Self::WithdrawYield(train) => Command::WithdrawYield {
+                train: train.to_id(),
             },
             Self::PermitOnSight { train, selection } => Command::PermitOnSight {
                 train: train.to_id(),
@@ -259,12 +309,14 @@ impl Action {
             Self::BeginRemoval(train) => Command::BeginRemoval {
                 train: train.to_id(),
             },
-            Self::CompleteRemoval(train) => Command::CompleteRemoval {
-                train: train.to_id(),
-            },
-            Self::Reinstate(train) => Command::ReinstateTrain {
-                train: train.to_id(),
-            },
+            Self::CompleteRemoval(removal) => {
+                let train = removal.train.to_id();
+                add_serial(Command::CompleteRemoval { train }, removal.serial)
+            }
+            Self::Reinstate(removal) => {
+                let train = removal.train.to_id();
+                add_serial(Command::ReinstateTrain { train }, removal.serial)
+            }
             Self::RevokeKeys(device) => Command::RevokeKeys {
                 device: match device {
                     DeviceArgument::Train { index } => Device::Train(TrainId(*index)),
@@ -279,7 +331,7 @@ impl Action {
             Self::ShowRestriction { id } => Command::ShowRestriction {
                 id: RestrictionId(*id),
             },
-            Self::ShowTrain(train) => Command::ShowTrain {
+            Self::ShowTrain(train) => Command::ShowTrainDetails {
                 train: train.to_id(),
             },
             Self::ShowBlock { block } => Command::ShowBlock {
@@ -287,6 +339,13 @@ impl Action {
             },
         };
         Ok(Plan::Send(vec![command]))
+    }
+}
+
+fn add_serial(command: Command, serial: Option<Serial>) -> Command {
+    match serial {
+        Some(serial) => command.with_serial(serial),
+        None => command,
     }
 }
 

@@ -16,7 +16,10 @@ impl Exchange {
                 get_restricted_blocks(restriction).to_vec()
             }
             CommandReply::Passages { entries } => entries.iter().map(|it| it.block).collect(),
-            CommandReply::Train { record, .. } => list_train_blocks(record),
+            CommandReply::TrainDetails(details) => (list_train_blocks(&details.record).into_iter())
+                .chain(details.awaited_blocks.iter().copied())
+                .chain(details.yield_order.map(|order| order.block))
+                .collect(),
             CommandReply::Trains { entries, .. } => (entries.iter())
                 .flat_map(|entry| list_train_blocks(&entry.record))
                 .collect(),
@@ -38,12 +41,13 @@ pub fn list_held_blocks(layout: &Layout, record: &TrainRecord) -> Vec<BlockId> {
 }
 
 fn get_command_blocks(command: &Command) -> &[BlockId] {
-    match command {
+    match command.split_serial().0 {
         Command::Impose { restriction, .. } | Command::ImposeWithReason { restriction, .. } => {
             get_restricted_blocks(restriction)
         }
         Command::PermitOnSight { blocks, .. } | Command::PermitPassage { blocks, .. } => blocks,
         Command::ShowBlock { block }
+        | Command::Yield { block, .. }
         | Command::RevokeKeys {
             device: Device::Sensor(block),
         } => std::slice::from_ref(block),

@@ -1,17 +1,46 @@
 //! Converts a command back to arguments that a second dispatcher can paste into a shell.
 
-use vumara_authority::{BlockId, Command, Device};
+use vumara_authority::{BlockId, Command, Device, Serial};
 
 use super::output::Report;
+use super::serials::SerialObject;
 
 impl Report<'_> {
     /// Returns the arguments that send `command`, for every command that needs two dispatchers.
     pub(super) fn describe_command(&self, command: &Command) -> String {
+        self.format_command(command, None)
+    }
+
+    /// Like [`Self::describe_command`], but adds the serial of the object that `command` names.
+    pub(super) fn describe_with_serial(&self, command: &Command) -> String {
+        let object = SerialObject::from_command(command);
+        self.format_command(
+            command,
+            object.and_then(|it| self.serials.get(&it).copied()),
+        )
+    }
+
+    fn format_command(&self, command: &Command, serial: Option<Serial>) -> String {
+        let serial = serial.map_or_else(String::new, |serial| format!(" --serial {serial}"));
         match command {
+            Command::WithSerial { serial, command } => self.format_command(command, Some(*serial)),
+            Command::Yield {
+                train,
+                block,
+                leader,
+            } => {
+                let leader = leader.map_or_else(String::new, |it| format!("--to {} ", it.0));
+                format!(
+                    "yield {} {leader}{}",
+                    train.0,
+                    self.format_arguments(&[*block])
+                )
+            }
+            Command::WithdrawYield { train } => format!("withdraw-yield {}", train.0),
             Command::Impose { id, .. } | Command::ImposeWithReason { id, .. } => {
                 format!("restriction {}", id.0)
             }
-            Command::Lift { id } => format!("lift {}", id.0),
+            Command::Lift { id } => format!("lift {}{serial}", id.0),
             Command::PermitOnSight { train, blocks } => {
                 format!(
                     "permit-on-sight {} {}",
@@ -21,8 +50,8 @@ impl Report<'_> {
             }
             Command::WithdrawOnSight { train } => format!("withdraw-on-sight {}", train.0),
             Command::BeginRemoval { train } => format!("begin-removal {}", train.0),
-            Command::CompleteRemoval { train } => format!("complete-removal {}", train.0),
-            Command::ReinstateTrain { train } => format!("reinstate {}", train.0),
+            Command::CompleteRemoval { train } => format!("complete-removal {}{serial}", train.0),
+            Command::ReinstateTrain { train } => format!("reinstate {}{serial}", train.0),
             Command::RevokeKeys { device } => match device {
                 Device::Sensor(block) => {
                     format!("revoke-keys sensor {}", self.format_arguments(&[*block]))
@@ -37,7 +66,8 @@ impl Report<'_> {
                 closure,
                 giver,
             } => {
-                let closure = closure.map_or_else(String::new, |id| format!("--closure {} ", id.0));
+                let closure =
+                    closure.map_or_else(String::new, |id| format!("--closure {}{serial} ", id.0));
                 let giver = giver.map_or_else(String::new, |giver| format!("--giver {} ", giver.0));
                 let blocks = self.format_arguments(blocks);
                 format!(
@@ -46,12 +76,16 @@ impl Report<'_> {
                 )
             }
             Command::NameTrain { train, name } => format!("name-train {} {name:?}", train.0),
-            Command::ListRestrictions { .. } | Command::ListReasons { .. } => "list".to_owned(),
+            Command::ListRestrictions { .. }
+            | Command::ListReasons { .. }
+            | Command::ListRestrictionDetails { .. } => "list".to_owned(),
             Command::ListTrains { .. } => "list-trains".to_owned(),
             Command::ListPassages { train } => format!("list-passages {}", train.0),
             Command::ListProposals { .. } => "list-proposals".to_owned(),
             Command::ShowRestriction { id } => format!("show-restriction {}", id.0),
-            Command::ShowTrain { train } => format!("show-train {}", train.0),
+            Command::ShowTrain { train } | Command::ShowTrainDetails { train } => {
+                format!("show-train {}", train.0)
+            }
             Command::ShowBlock { block } => {
                 format!("show-block {}", self.format_arguments(&[*block]))
             }

@@ -1,12 +1,19 @@
 //! Formats the entries of lists. Names and reasons are quoted, so they cannot imitate other output.
 
-use vumara_authority::{Passage, Proposal, ReasonEntry, TrainEntry, TrainStatus};
+use vumara_authority::{
+    Passage, Proposal, RestrictionDetails, RestrictionKind, TrainEntry, TrainStatus,
+};
 
-use super::output::Report;
+use super::output::{Report, format_summary};
 
 impl Report<'_> {
-    pub(super) fn describe_reason(&self, entry: &ReasonEntry) -> String {
-        let summary = self.describe_summary(&entry.summary, None);
+    pub(super) fn describe_restriction(&self, entry: &RestrictionDetails) -> String {
+        let state = match (entry.summary.kind, entry.summary.is_in_force) {
+            (RestrictionKind::Closure, true) => "in force".to_owned(),
+            (_, false) => "NOT IN FORCE: `show-restriction` tells why".to_owned(),
+            (kind, true) => self.describe_state(kind, None),
+        };
+        let summary = format_summary(&entry.summary, Some(entry.serial), &state);
         match entry.reason.as_str() {
             "" => summary,
             reason => format!("{summary}. Reason: {reason:?}"),
@@ -50,7 +57,7 @@ impl Report<'_> {
     }
 
     pub(super) fn describe_proposal(&self, proposal: &Proposal) -> String {
-        let command = self.describe_command(&proposal.command);
+        let command = self.describe_with_serial(&proposal.command);
         format!("By dispatcher {}: {command}", proposal.dispatcher.0)
     }
 }

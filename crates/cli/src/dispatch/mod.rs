@@ -5,10 +5,12 @@ mod blocks;
 mod closure;
 mod command_line;
 mod configuration;
+mod json;
 mod lists;
 mod order;
 mod output;
 mod selection;
+mod serials;
 mod session;
 
 use std::fs::File;
@@ -17,6 +19,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
+use vumara_authority::Command;
 use vumara_client::{Micros, read_monotonic_us};
 use vumara_protocol::AnswerCertificate;
 use vumara_storage::{FileSystem, OsFileSystem};
@@ -26,6 +29,7 @@ use crate::console::{Console, ConsoleArguments, EXIT_STATUS_HELP, Status};
 use action::{Action, Plan};
 use configuration::KnownConfiguration;
 use order::Progress;
+use serials::SerialObject;
 use session::Session;
 
 #[derive(clap::Args)]
@@ -61,9 +65,13 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let (mut session, mut progress) = (Session::new(console), Progress::default());
     let action = &arguments.action;
     let failure = execute_plan(&mut session, &mut progress, &mut known, action, &plan).err();
+    if failure.is_none() {
+        session.read_own_serials(&progress.ids);
+    }
     let Session {
         mut console,
         exchanges,
+        serials,
     } = session;
     let layout = known.get_layout().filter(|_| failure.is_none());
     let closure_checks = closure::check_closures(&mut console, &exchanges, layout);
@@ -81,12 +89,13 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         plan: &plan,
         exchanges: &exchanges,
         progress: &progress,
+        serials: &serials,
         closure_checks: &closure_checks,
         max_lifetime_ms,
         layout: known.get_layout(),
     };
     let text = match arguments.json {
-        true => report.format_json()?,
+        true => report.format_json(matches!(action, Action::List { reasons: true }))?,
         false => report.format_text(),
     };
     let print_result = io::stdout().write_all(text.as_bytes());
@@ -128,7 +137,7 @@ fn connect_and_plan(
     started_us: Micros,
 ) -> Result<(Console, Plan)> {
     let action = &arguments.action;
-    let local_plan = action.create_plan(known.get_layout(), arguments.json);
+    let local_plan = action.create_plan(known.get_layout());
     let console = (arguments.console).connect_backdated(known.get_config(), started_us);
     let mut console = match (console, &local_plan) {
         (Err(error), Err(cause)) => return Err(error.context(format!("{cause:#}"))),
@@ -140,7 +149,7 @@ fn connect_and_plan(
         && (known.update_layout(&mut console))
             .context("cannot read the current layout, so no command was sent")?;
     let plan = match has_changed {
-        true => action.create_plan(known.get_layout(), arguments.json)?,
+        true => action.create_plan(known.get_layout())?,
         false => local_plan?,
     };
     Ok((console, plan))
@@ -159,9 +168,11 @@ fn execute_plan(
         }
         (Plan::Impose(order), _) => order.impose(session, progress),
         (Plan::Send(commands), _) => {
-            (commands.iter().cloned()).try_for_each(|command| Ok(session.send_command(command)?))
+            (commands.iter().cloned()).try_for_each(|command| send_with_details(session, command))
         }
-        (Plan::List(first_query), _) => session.read_pages(first_query).map_err(Into::into),
+        (Plan::List(first_query), _) => (session.read_pages(first_query))
+            .and_then(|()| session.read_proposal_serials())
+            .map_err(Into::into),
     };
     if action.lists_blocks() {
         // A change may have been applied meanwhile. Without it the replies cannot be printed.
@@ -171,6 +182,22 @@ fn execute_plan(
         }
     }
     result
+}
+
+/// Sends `command` after the queries that its output needs.
+fn send_with_details(session: &mut Session, command: Command) -> Result<()> {
+    if let Some(object) = SerialObject::from_command(&command) {
+        session.read_serial(object)?;
+    }
+    if let Command::ShowRestriction { id } = command
+        && let Some(details) = session.read_restriction_details(id)?
+        && !details.summary.is_in_force
+    {
+        // Unlike a repetition of `command`, this waits for reports only if they can change the reply.
+        (session.console.client).check_closure(id, session.console.timeout)?;
+        return Ok(session.send_command_once(command)?);
+    }
+    Ok(session.send_command(command)?)
 }
 
 fn write_certificates(

@@ -1,11 +1,8 @@
-//! Formats certified replies as text or JSON.
+//! Formats certified replies as text.
 
-use std::collections::BTreeMap;
-
-use serde_json::json;
 use vumara_authority::{
-    BlockId, Command, CommandRefusal, CommandReply, Detection, Layout, RestrictionKind,
-    RestrictionSummary, TrainRecord, TrainStatus,
+    BlockId, Command, CommandRefusal, CommandReply, Detection, Layout, Recovery, RestrictionId,
+    RestrictionKind, RestrictionSummary, Serial, TrainDetails, TrainRecord, TrainStatus,
 };
 use vumara_change::TrackState;
 
@@ -14,7 +11,9 @@ use super::action::Plan;
 use super::blocks::list_held_blocks;
 use super::closure::ClosureCheck;
 use super::order::Progress;
+use super::serials::{SerialObject, Serials};
 use super::session::Exchange;
+use crate::console::describe_owner;
 
 /// A confirmation names this many blocks. `show-restriction` names all.
 const MAX_NAMED_BLOCK_COUNT: usize = 8;
@@ -24,6 +23,7 @@ pub struct Report<'a> {
     pub plan: &'a Plan,
     pub exchanges: &'a [Exchange],
     pub progress: &'a Progress,
+    pub serials: &'a Serials,
     /// One per exchange.
     pub closure_checks: &'a [Option<ClosureCheck>],
     /// The longest `permission_lifetime_ms` that a train may use, if it is known.
@@ -33,44 +33,6 @@ pub struct Report<'a> {
 }
 
 impl Report<'_> {
-    pub fn format_json(&self) -> serde_json::Result<String> {
-        let results =
-            self.exchanges
-                .iter()
-                .zip(self.closure_checks)
-                .map(|(exchange, closure_check)| {
-                    let block_names: BTreeMap<_, _> = (self.list_blocks(exchange).into_iter())
-                        .map(|block| (block.0, self.get_block_name(block)))
-                        .collect();
-                    let mut result = json!({
-                        "command": exchange.command,
-                        "reply": exchange.reply,
-                        "height": exchange.certificate.answer.height,
-                        "batch_time_ms": exchange.certificate.answer.batch_time_ms,
-                        "block_names": block_names,
-                    });
-                    match closure_check {
-                        Some(ClosureCheck::Checked(track)) => {
-                            result["track"] = json!(track.reply);
-                            result["track_height"] = json!(track.certificate.answer.height);
-                        }
-                        Some(ClosureCheck::Unchecked) => {
-                            result["track"] = json!({"state": "unchecked"})
-                        }
-                        None => {}
-                    }
-                    if let CommandReply::Train { record, .. } = &exchange.reply {
-                        result["held_blocks"] = json!(self.list_held_blocks(record));
-                    }
-                    result
-                });
-        let mut document = json!({"status": self.status, "results": results.collect::<Vec<_>>()});
-        if self.progress.is_incomplete() {
-            document["is_incomplete"] = json!(true);
-        }
-        Ok(serde_json::to_string_pretty(&document)? + "\n")
-    }
-
     pub fn format_text(&self) -> String {
         let tracks = self.closure_checks.iter().map(|check| match check {
             Some(ClosureCheck::Checked(track)) => Some(track),
@@ -131,9 +93,14 @@ impl Report<'_> {
         let part_count = ids.len() + missing_count;
         let mut lines = Vec::new();
         lines.extend(self.progress.foreign_restriction.map(|(id, owner)| {
+            let consequence = match owner {
+                Recovery::OWNER => "",
+                _ => ", who can lift it alone",
+            };
             format!(
-                "INCOMPLETE: restriction {} belongs to dispatcher {}, who can lift it alone. Choose another --id.",
-                id.0, owner.0
+                "INCOMPLETE: restriction {} belongs to {}{consequence}. Choose another --id.",
+                id.0,
+                describe_owner(owner)
             )
         }));
         match (self.progress.is_incomplete(), missing_count) {
@@ -156,8 +123,16 @@ impl Report<'_> {
             _ => {}
         }
         if !ids.is_empty() {
+            let serials: Option<Vec<_>> = (ids.iter())
+                .map(|&id| Some(self.find_restriction_serial(id)?.to_string()))
+                .collect();
+            let serials =
+                serials.map_or_else(String::new, |it| format!(" --serial {}", it.join(",")));
             let ids: Vec<_> = ids.iter().map(|id| id.0.to_string()).collect();
-            lines.push(format!("To lift: vumara dispatch lift {}", ids.join(" ")));
+            lines.push(format!(
+                "To lift: vumara dispatch lift {}{serials}",
+                ids.join(" ")
+            ));
         }
         lines
     }
@@ -184,13 +159,16 @@ impl Report<'_> {
                     receiver.0
                 )]
             }
-            CommandReply::Refused(reason) => vec![format!("Refused: {command}: {reason}.")],
-            CommandReply::AwaitingConfirmation { expires_at_ms: 0 } => vec![
-                format!(
-                    "NOT IN EFFECT: {command}: it may be older than the restriction or removal that it names."
-                ),
-                "Check the current state, and repeat the command if it still applies.".to_owned(),
-            ],
+            CommandReply::Refused(reason) => {
+                let mut lines = vec![format!("Refused: {command}: {reason}.")];
+                if let CommandRefusal::UnknownRestriction
+                | CommandRefusal::UnknownClosure
+                | CommandRefusal::NoRemoval = reason
+                {
+                    lines.extend(self.suggest_serial(&exchange.command).into_iter().flatten());
+                }
+                lines
+            }
             CommandReply::AwaitingConfirmation { expires_at_ms } => {
                 let batch_time_ms = exchange.certificate.answer.batch_time_ms;
                 let remaining_s = expires_at_ms.saturating_sub(batch_time_ms) / 1000;
@@ -198,7 +176,10 @@ impl Report<'_> {
                     format!(
                         "NOT IN EFFECT: this needs two dispatchers. Within {remaining_s} s, another one must run:"
                     ),
-                    format!("  vumara dispatch {command}"),
+                    format!(
+                        "  vumara dispatch {}",
+                        self.describe_with_serial(&exchange.command)
+                    ),
                 ]
             }
             CommandReply::Applied => vec![format!("Applied: {command}.")],
@@ -223,13 +204,14 @@ impl Report<'_> {
                 }
                 lines
             }
-            CommandReply::Restrictions { entries, .. } => entries
+            CommandReply::Restrictions { .. }
+            | CommandReply::Reasons { .. }
+            | CommandReply::Train { .. } => {
+                unreachable!("the console sends only the queries for details")
+            }
+            CommandReply::RestrictionDetails { entries, .. } => entries
                 .iter()
-                .map(|summary| self.describe_summary(summary, None))
-                .collect(),
-            CommandReply::Reasons { entries, .. } => entries
-                .iter()
-                .map(|entry| self.describe_reason(entry))
+                .map(|entry| self.describe_restriction(entry))
                 .collect(),
             CommandReply::Trains { entries, .. } => entries
                 .iter()
@@ -256,23 +238,7 @@ impl Report<'_> {
                     .chain(names)
                     .collect()
             }
-            CommandReply::Train {
-                record,
-                remaining_wait_ms,
-            } => {
-                let status = match (record.status, remaining_wait_ms.div_ceil(1000)) {
-                    (TrainStatus::Active, _) => "active".to_owned(),
-                    (TrainStatus::Removed, _) => "removed".to_owned(),
-                    (TrainStatus::Removing { .. }, remaining_s) => {
-                        format!("being removed; complete-removal is possible in {remaining_s} s")
-                    }
-                };
-                vec![
-                    format_field("Status", Some(status)),
-                    self.format_block_field("Holds, rear first", &self.list_held_blocks(record)),
-                    self.format_block_field("On-sight permit", &record.permit),
-                ]
-            }
+            CommandReply::TrainDetails(details) => self.describe_train_details(details),
             CommandReply::Block {
                 holder,
                 detection,
@@ -299,27 +265,75 @@ impl Report<'_> {
         }
     }
 
-    pub(super) fn describe_summary(
+    /// Tells how to repeat a refused `command` for the object that now has its identifier.
+    fn suggest_serial(&self, command: &Command) -> Option<[String; 2]> {
+        let (command, sent_serial) = command.split_serial();
+        let object = SerialObject::from_command(command)?;
+        let serial = (self.serials.get(&object)).filter(|&&serial| Some(serial) != sent_serial)?;
+        let (noun, query) = match object {
+            SerialObject::Restriction(id) => ("restriction", Command::ShowRestriction { id }),
+            SerialObject::Removal(train) => ("removal", Command::ShowTrain { train }),
+        };
+        let query = self.describe_command(&query);
+        Some([
+            format!(
+                "The current {noun} has serial {serial}. If `{query}` shows the one that you mean, run:"
+            ),
+            format!("  vumara dispatch {}", self.describe_with_serial(command)),
+        ])
+    }
+
+    fn describe_train_details(&self, details: &TrainDetails) -> Vec<String> {
+        let record = &details.record;
+        let status = match (record.status, details.remaining_wait_ms.div_ceil(1000)) {
+            (TrainStatus::Active, _) => "active".to_owned(),
+            (TrainStatus::Removed, _) => "removed".to_owned(),
+            (TrainStatus::Removing { .. }, remaining_s) => {
+                format!("being removed; complete-removal is possible in {remaining_s} s")
+            }
+        };
+        let position = (details.queue_position > 0).then(|| details.queue_position.to_string());
+        let yield_order = details.yield_order.map(|order| {
+            let block = self.quote_names(&[order.block]);
+            match order.leader {
+                Some(leader) => format!("{block}, until train {} has taken it", leader.0),
+                None => format!("{block}, until withdraw-yield"),
+            }
+        });
+        let mut lines = vec![format_field("Status", Some(status))];
+        if let Some(serial) = details.removal_serial {
+            lines.push(format_field("Removal serial", Some(serial.to_string())));
+        }
+        lines.extend([
+            self.format_block_field("Holds, rear first", &self.list_held_blocks(record)),
+            self.format_block_field("On-sight permit", &record.permit),
+            self.format_block_field("Waits for", &details.awaited_blocks),
+            format_field("Queue position", position),
+            format_field("Yield order", yield_order),
+        ]);
+        lines
+    }
+
+    pub(super) fn find_restriction_serial(&self, id: RestrictionId) -> Option<Serial> {
+        self.serials.get(&SerialObject::Restriction(id)).copied()
+    }
+
+    fn describe_summary(
         &self,
         summary: &RestrictionSummary,
         track_state: Option<TrackState>,
     ) -> String {
-        let blocks = match summary.block_count {
-            1 => "1 block".to_owned(),
-            count => format!("{count} blocks"),
-        };
-        let effect = match summary.kind {
-            RestrictionKind::Closure => format!("closure of {blocks}"),
-            RestrictionKind::StopBlocks => format!("stop on {blocks}"),
-            RestrictionKind::StopTrain { train } => format!("stop of train {}", train.0),
-            RestrictionKind::StopAll => "stop of all trains".to_owned(),
-            RestrictionKind::SpeedLimit { speed_kmh } => format!("{speed_kmh} km/h on {blocks}"),
-        };
-        let state = match (summary.kind, track_state) {
-            _ if track_state.map_or(!summary.is_in_force, |it| {
-                matches!(it, TrackState::Held { .. })
-            }) =>
-            {
+        let state = self.describe_state(summary.kind, track_state);
+        format_summary(summary, self.find_restriction_serial(summary.id), &state)
+    }
+
+    pub(super) fn describe_state(
+        &self,
+        kind: RestrictionKind,
+        track_state: Option<TrackState>,
+    ) -> String {
+        match (kind, track_state) {
+            (_, Some(TrackState::Held { .. })) => {
                 "NOT YET IN FORCE: a train still holds one of its blocks".to_owned()
             }
             (_, Some(TrackState::Clear)) => "in force".to_owned(),
@@ -345,14 +359,10 @@ impl Report<'_> {
                 None => "ordered: a train without contact may go on until its permission lapses"
                     .to_owned(),
             },
-        };
-        format!(
-            "{}: {effect}, by dispatcher {}, {state}",
-            summary.id.0, summary.owner.0
-        )
+        }
     }
 
-    fn list_blocks(&self, exchange: &Exchange) -> Vec<BlockId> {
+    pub(super) fn list_blocks(&self, exchange: &Exchange) -> Vec<BlockId> {
         (self.layout).map_or_else(Vec::new, |layout| exchange.list_blocks(layout))
     }
 
@@ -389,8 +399,25 @@ pub fn states_lifetime(exchange: &Exchange) -> bool {
         CommandReply::Imposed(summary)
         | CommandReply::PartlyImposed { summary, .. }
         | CommandReply::Restriction { summary, .. } => summary.kind != RestrictionKind::Closure,
-        reply => matches!(reply, CommandReply::Reasons { .. }),
+        reply => matches!(reply, CommandReply::RestrictionDetails { .. }),
     }
+}
+
+pub fn format_summary(summary: &RestrictionSummary, serial: Option<Serial>, state: &str) -> String {
+    let blocks = match summary.block_count {
+        1 => "1 block".to_owned(),
+        count => format!("{count} blocks"),
+    };
+    let effect = match summary.kind {
+        RestrictionKind::Closure => format!("closure of {blocks}"),
+        RestrictionKind::StopBlocks => format!("stop on {blocks}"),
+        RestrictionKind::StopTrain { train } => format!("stop of train {}", train.0),
+        RestrictionKind::StopAll => "stop of all trains".to_owned(),
+        RestrictionKind::SpeedLimit { speed_kmh } => format!("{speed_kmh} km/h on {blocks}"),
+    };
+    let serial = serial.map_or_else(String::new, |serial| format!(", serial {serial}"));
+    let owner = describe_owner(summary.owner);
+    format!("{}: {effect}, by {owner}{serial}, {state}", summary.id.0)
 }
 
 fn format_field(label: &str, value: Option<String>) -> String {

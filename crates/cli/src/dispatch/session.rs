@@ -4,6 +4,7 @@ use vumara_authority::{BlockId, Command, CommandReply, RestrictionSummary};
 use vumara_client::{Certified, ClientError};
 use vumara_protocol::AnswerCertificate;
 
+use super::serials::Serials;
 use crate::console::Console;
 
 pub struct Exchange {
@@ -20,6 +21,8 @@ pub struct Session {
     pub console: Console,
     /// The replies that were certified, also if a later command failed.
     pub exchanges: Vec<Exchange>,
+    /// The serials of what the exchanges name, as far as they were read.
+    pub serials: Serials,
 }
 
 impl Session {
@@ -27,19 +30,34 @@ impl Session {
         Self {
             console,
             exchanges: Vec::new(),
+            serials: Serials::new(),
         }
     }
 
-    /// Sends a command whose reply is not a result of the plan.
+    /// Sends a command whose reply is not a result of the plan. It waits for no sensor.
     pub fn send_query(&mut self, command: &Command) -> Result<CommandReply, ClientError> {
         let console = &mut self.console;
-        Ok(console.client.send_command(command, console.timeout)?.reply)
+        Ok(console
+            .client
+            .send_command_once(command, console.timeout)?
+            .reply)
     }
 
     pub fn send_command(&mut self, command: Command) -> Result<(), ClientError> {
-        let console = &mut self.console;
-        let Certified { reply, certificate } =
-            console.client.send_command(&command, console.timeout)?;
+        let answer = (self.console.client).send_command(&command, self.console.timeout)?;
+        self.add_exchange(command, answer);
+        Ok(())
+    }
+
+    /// Like [`Self::send_command`], but waits for no sensor.
+    pub fn send_command_once(&mut self, command: Command) -> Result<(), ClientError> {
+        let answer = (self.console.client).send_command_once(&command, self.console.timeout)?;
+        self.add_exchange(command, answer);
+        Ok(())
+    }
+
+    fn add_exchange(&mut self, command: Command, answer: Certified<CommandReply>) {
+        let Certified { reply, certificate } = answer;
         self.exchanges.push(Exchange {
             command,
             reply,
@@ -47,7 +65,6 @@ impl Session {
             stored_blocks: None,
             earlier_closure: None,
         });
-        Ok(())
     }
 
     /// [`Self::send_command`] must have succeeded.

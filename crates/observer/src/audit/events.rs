@@ -8,6 +8,7 @@ use std::sync::Arc;
 use vumara_authority::{
     AuthorityEnd, BlockId, Command, CommandReply, Device, DispatcherId, Encoding, Layout, Obstacle,
     Outcome, Request, RequestRefusal, Restriction, RestrictionId, SensorState, TrainId, TrainReply,
+    YieldOrder,
 };
 use vumara_change::{ClusterCommand, ClusterReply, is_cluster_payload};
 use vumara_layout::{Replacement, list_successors};
@@ -91,7 +92,7 @@ pub struct EventFilter {
     /// The train's own inputs, the requests that it obstructed, and the commands that address it.
     pub train: Option<TrainId>,
     /// The block's reports, and the inputs that ask for, hold, release or restrict it, or that give or
-    /// withdraw a permit or passage on it.
+    /// withdraw a permit, passage or yield order on it.
     pub block: Option<BlockId>,
     /// Whether to include the reports of all sensors if neither `train` nor `block` is present.
     pub has_all_reports: bool,
@@ -115,6 +116,7 @@ pub(super) struct EventDecoder<'a> {
     held_blocks: Vec<Vec<BlockId>>,
     on_sight_blocks: Vec<OnSightBlocks>,
     restrictions: BTreeMap<RestrictionId, Restriction>,
+    yield_orders: Vec<YieldOrder>,
 }
 
 impl<'a> EventDecoder<'a> {
@@ -129,6 +131,7 @@ impl<'a> EventDecoder<'a> {
             held_blocks: Vec::new(),
             on_sight_blocks: Vec::new(),
             restrictions: BTreeMap::new(),
+            yield_orders: Vec::new(),
         }
     }
 
@@ -161,6 +164,7 @@ impl<'a> EventDecoder<'a> {
                 for passage in &snapshot.passages {
                     (self.on_sight_blocks[passage.train.0 as usize].passages).push(passage.block);
                 }
+                self.yield_orders = snapshot.yield_orders;
                 self.restrictions = (snapshot.restrictions.into_iter())
                     .map(|record| (record.id, record.restriction))
                     .collect();
@@ -244,6 +248,30 @@ impl<'a> EventDecoder<'a> {
         withdrawn
     }
 
+    /// Follows rule 26 for a `command` that took effect, and adds the orders that it ended to `subjects`.
+    fn follow_yield_command(&mut self, command: &Command, subjects: &mut Subjects) {
+        let is_ended = |order: &mut YieldOrder| match *command {
+            Command::Yield { train, .. } | Command::WithdrawYield { train } => order.train == train,
+            Command::BeginRemoval { train } => order.train == train || order.leader == Some(train),
+            _ => false,
+        };
+        for order in self.yield_orders.extract_if(.., is_ended) {
+            subjects.add_yield_order(order);
+        }
+        if let &Command::Yield {
+            train,
+            block,
+            leader,
+        } = command
+        {
+            self.yield_orders.push(YieldOrder {
+                train,
+                block,
+                leader,
+            });
+        }
+    }
+
     fn decode_answer(
         &mut self,
         batch: BatchId,
@@ -267,6 +295,7 @@ impl<'a> EventDecoder<'a> {
                     ..
                 })
                 | Outcome::Refused(RequestRefusal::BlockHeld { holder, .. }) = reply.outcome
+                    && holder != TrainId::RECALL
                 {
                     subjects.trains.push(holder);
                 }
@@ -304,10 +333,12 @@ impl<'a> EventDecoder<'a> {
                 let command = Command::decode(input.payload())?;
                 let reply = CommandReply::decode(&answer.decision)?;
                 subjects.add_command(&command, &self.restrictions);
+                let (effective_command, _) = command.split_serial();
                 if reply == CommandReply::Applied {
-                    (subjects.blocks).extend(self.withdraw_on_sight_blocks(&command));
+                    (subjects.blocks).extend(self.withdraw_on_sight_blocks(effective_command));
+                    self.follow_yield_command(effective_command, &mut subjects);
                 }
-                match (&command, &reply) {
+                match (effective_command, &reply) {
                     (
                         Command::Impose { id, restriction }
                         | Command::ImposeWithReason {
@@ -350,6 +381,16 @@ impl<'a> EventDecoder<'a> {
             for blocks in [permit, passages] {
                 subjects.blocks.extend(blocks.extract_if(.., is_ended));
             }
+            let is_accepted = matches!(&detail, EventDetail::Request { reply, .. } if matches!(reply.outcome, Outcome::Accepted(_)));
+            self.yield_orders.retain(|order| match is_accepted {
+                true if order.train == train => {
+                    after.first().is_some_and(|&rear| rear != order.block)
+                }
+                true if order.leader == Some(train) => {
+                    !is_deregistered && !after.contains(&order.block)
+                }
+                _ => true,
+            });
         }
         subjects.blocks.extend(before.iter().chain(after));
         let list_difference = |first: &[BlockId], second: &[BlockId]| {
@@ -397,6 +438,16 @@ impl Subjects {
             Command::Impose { restriction, .. } | Command::ImposeWithReason { restriction, .. } => {
                 self.add_restriction(restriction)
             }
+            Command::WithSerial { command, .. } => self.add_command(command, restrictions),
+            &Command::Yield {
+                train,
+                block,
+                leader,
+            } => self.add_yield_order(YieldOrder {
+                train,
+                block,
+                leader,
+            }),
             Command::Lift { id } | Command::ShowRestriction { id } => {
                 if let Some(restriction) = restrictions.get(id) {
                     self.add_restriction(restriction);
@@ -423,6 +474,8 @@ impl Subjects {
             | Command::CompleteRemoval { train }
             | Command::ReinstateTrain { train }
             | Command::ShowTrain { train }
+            | Command::ShowTrainDetails { train }
+            | Command::WithdrawYield { train }
             | Command::RevokeKeys {
                 device: Device::Train(train),
             } => self.trains.push(*train),
@@ -437,9 +490,16 @@ impl Subjects {
             }
             | Command::ListRestrictions { .. }
             | Command::ListReasons { .. }
+            | Command::ListRestrictionDetails { .. }
             | Command::ListTrains { .. }
             | Command::ListProposals { .. } => {}
         }
+    }
+
+    fn add_yield_order(&mut self, order: YieldOrder) {
+        self.trains.push(order.train);
+        self.trains.extend(order.leader);
+        self.blocks.push(order.block);
     }
 
     fn add_restriction(&mut self, restriction: &Restriction) {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use anyhow::{Result, bail, ensure};
 use serde::Serialize;
 use vumara_authority::{
-    BlockId, BlockRecord, Command, CommandReply, DispatcherId, Encoding, HeldBlock, Layout,
-    Passage, RestrictionRecord, TrainId,
+    BlockId, BlockRecord, ClaimKind, Command, CommandReply, DispatcherId, Encoding, HeldBlock,
+    Layout, Passage, RestrictionRecord, TrainId,
 };
 use vumara_execution::StateMachine;
 use vumara_protocol::input_codec::EncodedInputs;
@@ -146,7 +146,9 @@ impl AuditLog {
         let Some(block) = self.find_namesake(block, layout) else {
             bail!("no block has this name at {position}");
         };
-        let holding = snapshot.list_holders(layout)[block.index()];
+        let holding = snapshot.list_holders(layout)[block.index()]
+            .filter(|holding| holding.claim != Some(ClaimKind::Withheld));
+        let is_reserved = holding.is_some_and(|holding| holding.claim == Some(ClaimKind::Reserved));
         let holder = holding.map(|holding| holding.train);
         let restrictions = || {
             (snapshot.restrictions.iter())
@@ -159,10 +161,10 @@ impl AuditLog {
             holder_name: holder
                 .and_then(|train| snapshot.find_name(train))
                 .map(str::to_owned),
-            is_reserved: holding.is_some_and(|holding| holding.is_reserved),
-            withheld_for: (state.iter_withheld_blocks())
-                .find(|&(withheld, train)| withheld == block && Some(train) != holder)
-                .map(|(_, train)| train),
+            is_reserved,
+            withheld_for: (snapshot.withholdings.iter())
+                .find(|it| it.block == block && Some(it.train) != holder)
+                .map(|it| it.train),
             passage: (snapshot.passages.iter().copied())
                 .find(|passage| (Some(passage.train), passage.block) == (holder, block)),
             sensor: snapshot.blocks[block.0 as usize],
@@ -175,7 +177,7 @@ impl AuditLog {
             grant: None,
             report: None,
             is_on_sight: false,
-            is_by_passage: holding.is_some_and(|holding| holding.is_reserved),
+            is_by_passage: is_reserved,
             permit: Vec::new(),
             is_time_disputed: self.labels.find_dispute(end.height).is_some(),
             release: None,
@@ -237,6 +239,7 @@ impl AuditLog {
         else {
             return Ok(Vec::new());
         };
+        let (command, _) = command.split_serial();
         let height = confirmation.height;
         let (_, mut state) = self.replay_from(index, |it| it.height < height, |_| Ok(()))?;
         let batch = self.read_batch(index, height)?;
@@ -325,12 +328,12 @@ impl HolderReport {
             }
             EventDetail::Report { .. } if !needs_permit => _ = self.report.get_or_insert(event),
             EventDetail::Command {
-                command:
-                    command @ (Command::PermitOnSight { train, blocks }
-                    | Command::PermitPassage { train, blocks, .. }),
+                command,
                 dispatcher,
                 reply,
             } if needs_permit
+                && let command @ (Command::PermitOnSight { train, blocks }
+                | Command::PermitPassage { train, blocks, .. }) = command.split_serial().0
                 && *train == holder
                 && blocks.contains(&block)
                 && self.is_by_passage == matches!(command, Command::PermitPassage { .. }) =>
@@ -346,11 +349,11 @@ impl HolderReport {
                             ..
                         },
                     ] => {
-                        // A fenced command has `expires_at_ms == 0`, and overwrites no proposal.
+                        // In a batch of version 3, a command with `expires_at_ms == 0` proposed nothing.
                         matches!(
                             reply,
                             CommandReply::AwaitingConfirmation { expires_at_ms: 1.. }
-                        ) && command == confirmed
+                        ) && command == confirmed.split_serial().0
                             && proposers.contains(dispatcher)
                     }
                     _ => false,

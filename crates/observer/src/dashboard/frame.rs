@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use vumara_authority::{
-    BlockId, BlockRecord, Configuration, Detection, Encoding, Holder, Layout, Outcome, Restriction,
-    RestrictionId, RestrictionRecord, SegmentId, Snapshot, TrainId, TrainReply,
+    BlockId, BlockRecord, ClaimKind, Configuration, Detection, Encoding, Holder, Layout, Outcome,
+    Restriction, RestrictionId, RestrictionRecord, SegmentId, Snapshot, TrainId, TrainReply,
 };
 use vumara_change::TrackState;
 use vumara_execution::StateMachine;
@@ -102,14 +102,12 @@ impl Frame {
                 blocks.retain(|&block| !layout.is_retired(block));
             }
         }
-        let mut holders = snapshot.list_holders(&layout);
-        let released_blocks: BTreeMap<_, _> = (state.iter_withheld_blocks())
-            .filter(|(block, _)| holders[block.index()].is_none())
+        let holders = snapshot.list_holders(&layout);
+        let is_withheld = |holder: Holder| holder.claim == Some(ClaimKind::Withheld);
+        let released_blocks: BTreeMap<_, _> = (snapshot.withholdings.iter())
+            .filter(|it| holders[it.block.index()].is_some_and(is_withheld))
+            .map(|it| (it.block, it.train))
             .collect();
-        for (block, &train) in &released_blocks {
-            let is_reserved = true;
-            holders[block.index()] = Some(Holder { train, is_reserved });
-        }
         let mut clock_samples = previous
             .map(|it| it.clock_samples.clone())
             .unwrap_or_default();
@@ -444,7 +442,7 @@ impl Frame {
             "sensor": sensor,
             "alarm": self.find_alarm(block),
             "holder": holder.map(|holder| holder.train),
-            "is_reserved": holder.is_some_and(|holder| holder.is_reserved),
+            "is_reserved": holder.is_some_and(|holder| holder.claim.is_some()),
             "restrictions": Vec::from_iter(restrictions.map(|record| self.describe_restriction(record))),
         }))
     }

@@ -1,0 +1,97 @@
+//! Reads the serials that the output prints (rule 24).
+//!
+//! A serial from after a reply could be that of a later object, which a pasted command would then
+//! affect. So it is read first: an outdated one only gets that command refused.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use vumara_authority::{Command, CommandReply, RestrictionDetails, RestrictionId, Serial, TrainId};
+use vumara_client::ClientError;
+
+use super::session::Session;
+
+pub type Serials = BTreeMap<SerialObject, Serial>;
+
+/// What has a serial.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SerialObject {
+    Restriction(RestrictionId),
+    Removal(TrainId),
+}
+
+impl SerialObject {
+    /// Returns the object whose serial `command` can state.
+    pub fn from_command(command: &Command) -> Option<Self> {
+        match *command.split_serial().0 {
+            Command::Lift { id } => Some(Self::Restriction(id)),
+            Command::PermitPassage { closure, .. } => closure.map(Self::Restriction),
+            Command::CompleteRemoval { train } | Command::ReinstateTrain { train } => {
+                Some(Self::Removal(train))
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Session {
+    /// Adds the serial of `object` to `serials`, if it exists.
+    pub fn read_serial(&mut self, object: SerialObject) -> Result<(), ClientError> {
+        match object {
+            SerialObject::Restriction(id) => _ = self.read_restriction_details(id)?,
+            SerialObject::Removal(train) => {
+                if let CommandReply::TrainDetails(details) =
+                    self.send_query(&Command::ShowTrainDetails { train })?
+                {
+                    (self.serials).extend(details.removal_serial.map(|serial| (object, serial)));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the restriction `id`, and adds its serial to `serials`.
+    pub fn read_restriction_details(
+        &mut self,
+        id: RestrictionId,
+    ) -> Result<Option<RestrictionDetails>, ClientError> {
+        let query = Command::ListRestrictionDetails { first_id: id };
+        let CommandReply::RestrictionDetails { entries, .. } = self.send_query(&query)? else {
+            return Ok(None);
+        };
+        let details = entries.into_iter().find(|it| it.summary.id == id);
+        if let Some(details) = &details {
+            (self.serials).insert(SerialObject::Restriction(id), details.serial);
+        }
+        Ok(details)
+    }
+
+    /// Reads the serials for the proposals in `exchanges`, and then the proposals again.
+    pub fn read_proposal_serials(&mut self) -> Result<(), ClientError> {
+        let mut objects = BTreeSet::new();
+        for exchange in &self.exchanges {
+            if let CommandReply::Proposals { entries, .. } = &exchange.reply {
+                let commands = entries.iter().map(|proposal| &proposal.command);
+                objects.extend(commands.filter_map(SerialObject::from_command));
+            }
+        }
+        if objects.is_empty() {
+            return Ok(());
+        }
+        self.exchanges.clear();
+        (objects.into_iter()).try_for_each(|object| self.read_serial(object))?;
+        self.read_pages(&Command::ListProposals { first_index: 0 })
+    }
+
+    /// Reads the serials of this dispatcher's restrictions `ids`, as far as the cluster answers. Here
+    /// the query can follow the order: only this session can give an identifier this owner again.
+    pub fn read_own_serials(&mut self, ids: &[RestrictionId]) {
+        for &id in ids {
+            let Ok(details) = self.read_restriction_details(id) else {
+                return;
+            };
+            if details.is_some_and(|it| it.summary.owner != self.console.dispatcher) {
+                self.serials.remove(&SerialObject::Restriction(id));
+            }
+        }
+    }
+}
