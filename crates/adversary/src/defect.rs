@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use vumara_authority::{
-    Authority, AuthorityEnd, Command, CommandReply, Detection, DispatcherId, HeldBlock, Obstacle,
-    Outcome, Report, Request, RequestRefusal, SegmentId, SensorState, Snapshot, TrainId,
-    TrainReply,
+    Authority, AuthorityEnd, ChangeConflict, Command, CommandHeader, CommandReply, Configuration,
+    Detection, DispatcherId, HeldBlock, Obstacle, Outcome, Recovery, Report, Request,
+    RequestRefusal, SegmentId, SensorState, Snapshot, Succession, TrainId, TrainReply,
 };
 
 use crate::FaultSwitch;
@@ -77,13 +77,12 @@ impl Authority for DefectiveAuthority {
         self.inner.apply_reports(&kept);
     }
 
-    fn apply_command(
-        &mut self,
-        dispatcher: DispatcherId,
-        timestamp_ms: u64,
-        command: &Command,
-    ) -> CommandReply {
-        self.inner.apply_command(dispatcher, timestamp_ms, command)
+    fn apply_command(&mut self, header: &CommandHeader, command: &Command) -> CommandReply {
+        self.inner.apply_command(header, command)
+    }
+
+    fn expire_commands(&mut self, dated_before_ms: u64) {
+        self.inner.expire_commands(dated_before_ms);
     }
 
     fn withdraw_proposals(&mut self, dispatcher: DispatcherId) {
@@ -100,9 +99,11 @@ impl Authority for DefectiveAuthority {
         if let Some(Defect::Panic | Defect::WrongRefusal) = defect {
             self.switch.record_effects(1);
             assert!(defect != Some(Defect::Panic), "seeded defect={defect:?}");
+            // The rules always refuse this request, so it changes nothing.
+            let empty_registration = Request::Register { path: Vec::new() };
             return TrainReply {
                 outcome: Outcome::Refused(RequestRefusal::FirstBlockNotHeld),
-                ..self.inner.describe_train(train)
+                ..(self.inner).apply_request(train, timestamp_ms, &empty_registration)
             };
         }
         let mut reply = self.inner.apply_request(train, timestamp_ms, request);
@@ -119,8 +120,20 @@ impl Authority for DefectiveAuthority {
         reply
     }
 
-    fn describe_train(&self, train: TrainId) -> TrainReply {
-        self.inner.describe_train(train)
+    fn open_session(&mut self, train: TrainId) -> TrainReply {
+        self.inner.open_session(train)
+    }
+
+    fn apply_change(
+        &mut self,
+        next: &Configuration,
+        successions: &[Succession],
+    ) -> Result<(), ChangeConflict> {
+        self.inner.apply_change(next, successions)
+    }
+
+    fn apply_recovery(&mut self, recovery: Recovery) {
+        self.inner.apply_recovery(recovery);
     }
 
     fn export_snapshot(&self) -> Snapshot {

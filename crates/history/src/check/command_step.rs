@@ -274,7 +274,25 @@ fn validate_command(
         | Command::BeginRemoval { train }
         | Command::CompleteRemoval { train }
         | Command::ReinstateTrain { train }
+        | Command::WithdrawYield { train }
+        | Command::ShowTrainDetails { train }
         | Command::ShowTrain { train } => validate_train(train),
+        Command::Yield {
+            train,
+            block,
+            leader,
+        } => {
+            [train]
+                .into_iter()
+                .chain(leader)
+                .try_for_each(validate_train)?;
+            validate_block(block)?;
+            require(
+                !is_retired(&block),
+                CommandRefusal::UnknownBlock { block: *block },
+            )
+        }
+        Command::WithSerial { command, .. } => validate_command(context, command, height),
         Command::RevokeKeys { device } => {
             let device = roster.get_device_id(sessions::classify_device(*device));
             require(device.is_some(), CommandRefusal::UnknownDevice)
@@ -283,6 +301,7 @@ fn validate_command(
         Command::Lift { .. }
         | Command::ListRestrictions { .. }
         | Command::ListReasons { .. }
+        | Command::ListRestrictionDetails { .. }
         | Command::ListTrains { .. }
         | Command::ListProposals { .. }
         | Command::ShowRestriction { .. } => Ok(()),
