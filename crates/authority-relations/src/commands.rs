@@ -1,45 +1,66 @@
-//! The checks and effects of commands: rules 13 to 18, 20 and 22.
+//! The checks and effects of commands: rules 13 to 20, 22 and 26.
 
 use std::collections::BTreeSet;
 
 use vumara_authority::{
-    BlockId, Command, CommandRefusal as Refusal, CommandReply, Detection, Device, DispatcherId,
-    MAX_NAME_BYTE_COUNT, MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH, MAX_REASON_BYTE_COUNT,
-    MAX_RESTRICTION_BLOCK_COUNT, Passage, Restriction, RestrictionId, RestrictionRecord,
-    RulesVersion, TrainId, TrainStatus,
+    BlockId, Command, CommandHeader, CommandRefusal as Refusal, CommandReply, Detection, Device,
+    DispatcherId, DispatcherSession, MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH,
+    MAX_RESTRICTION_BLOCK_COUNT, Passage, Restriction, RestrictionId, RestrictionRecord, Texts,
+    TrainId, TrainStatus, YieldOrder,
 };
 
 use crate::{
     relation::{refuse_first, refuse_minimum},
     schema::{Database, Effect, project_coverage},
-    text::check_text,
 };
-use vumara_authority::CommandRefusal;
 
 type Check = Result<(), Refusal>;
+
+/// The block list checks, in which `is_known` decides check 4.
+fn check_blocks(
+    blocks: &[BlockId],
+    max_length: usize,
+    is_known: impl Fn(BlockId) -> bool,
+) -> Check {
+    let is_unsorted = blocks.windows(2).any(|pair| pair[0] >= pair[1]);
+    refuse_first([
+        (blocks.is_empty(), Refusal::EmptyBlockList),
+        (blocks.len() > max_length, Refusal::TooManyBlocks),
+        (is_unsorted, Refusal::UnsortedBlocks),
+    ])?;
+    let unknown = (blocks.iter().copied())
+        .filter(|&block| !is_known(block))
+        .map(|block| (block, Refusal::UnknownBlock { block }));
+    refuse_minimum(unknown)
+}
 
 impl Database {
     pub fn execute_command(
         &mut self,
-        sender: DispatcherId,
-        timestamp_ms: u64,
+        header: &CommandHeader,
         command: &Command,
     ) -> Result<CommandReply, Refusal> {
+        let sender = header.session.dispatcher;
+        let (command, serial) = command.split_serial();
         self.check_command(sender, command)?;
+        self.check_creation(header, command, serial)?;
         if self.needs_confirmation(sender, command)
-            && !self.is_confirmed(sender, timestamp_ms, command)
+            && let Some(expires_at_ms) = self.defer_command(sender, header.timestamp_ms, command)?
         {
-            return self.propose_command(sender, timestamp_ms, command);
+            let expires_at_ms = header.label_expiry(expires_at_ms);
+            return Ok(CommandReply::AwaitingConfirmation { expires_at_ms });
         }
         // This also covers a `Lift` by the owner, which deletes the other dispatchers' proposals.
         self.proposes.delete_command(command);
-        self.apply_effect(sender, command);
-        self.select_command_reply(timestamp_ms, command)
+        self.apply_effect(header.session, command)?;
+        self.select_command_reply(header, command)
     }
 
     fn needs_confirmation(&self, sender: DispatcherId, command: &Command) -> bool {
         match command {
-            Command::Lift { id } => !self.owns.contains(sender, id),
+            Command::Lift { id } => {
+                self.configuration.dispatcher_count > 1 && !self.owns.contains(sender, id)
+            }
             Command::PermitOnSight { .. }
             | Command::PermitPassage { .. }
             | Command::BeginRemoval { .. }
@@ -57,6 +78,11 @@ impl Database {
             | Command::ListProposals { .. }
             | Command::ShowRestriction { .. }
             | Command::ShowTrain { .. }
+            | Command::WithSerial { .. }
+            | Command::ListRestrictionDetails { .. }
+            | Command::ShowTrainDetails { .. }
+            | Command::Yield { .. }
+            | Command::WithdrawYield { .. }
             | Command::ShowBlock { .. } => false,
         }
     }
@@ -72,10 +98,14 @@ impl Database {
                 ref restriction,
                 ref reason,
             } => {
-                check_text(reason, MAX_REASON_BYTE_COUNT)?;
+                Texts::check_reason(reason)?;
                 self.check_imposition(sender, id, restriction)
             }
-            Command::NameTrain { train, ref name } => self.check_name(train, name),
+            Command::Yield {
+                train,
+                block,
+                leader,
+            } => self.check_yield(train, block, leader),
             Command::PermitPassage {
                 train,
                 ref blocks,
@@ -91,6 +121,9 @@ impl Database {
             }
             Command::PermitOnSight { train, ref blocks } => self.check_permit(train, blocks),
             Command::WithdrawOnSight { train }
+            | Command::WithdrawYield { train }
+            | Command::NameTrain { train, .. }
+            | Command::ShowTrainDetails { train }
             | Command::ShowTrain { train }
             | Command::ListPassages { train } => self.check_train(train),
             Command::BeginRemoval { train } => {
@@ -115,6 +148,8 @@ impl Database {
             Command::ListRestrictions { .. }
             | Command::ListReasons { .. }
             | Command::ListTrains { .. }
+            | Command::ListRestrictionDetails { .. }
+            | Command::WithSerial { .. }
             | Command::ListProposals { .. } => Ok(()),
             Command::ShowBlock { block } => self.check_block_list(&[block], 1),
         }
@@ -123,7 +158,9 @@ impl Database {
     fn contains_device(&self, device: Device) -> bool {
         let configuration = &self.configuration;
         match device {
-            Device::Sensor(block) => configuration.layout.contains_block(block),
+            Device::Sensor(block) => {
+                configuration.layout.contains_block(block) && !self.is_retired(block)
+            }
             Device::Train(train) => train.0 < configuration.train_count,
             Device::Dispatcher(dispatcher) => dispatcher.0 < configuration.dispatcher_count,
         }
@@ -140,16 +177,23 @@ impl Database {
     }
 
     fn check_block_list(&self, blocks: &[BlockId], max_length: usize) -> Check {
-        let is_unsorted = blocks.windows(2).any(|pair| pair[0] >= pair[1]);
+        check_blocks(blocks, max_length, |block| {
+            self.contains_device(Device::Sensor(block))
+        })
+    }
+
+    /// The block list checks of `StopBlocks`, which may name retired blocks (rule 27).
+    fn check_stopped_blocks(&self, blocks: &[BlockId]) -> Check {
+        let is_known = |block| self.configuration.layout.contains_block(block);
+        check_blocks(blocks, MAX_RESTRICTION_BLOCK_COUNT, is_known)?;
+        let block_count = self.resolve_blocks(blocks).len();
         refuse_first([
-            (blocks.is_empty(), Refusal::EmptyBlockList),
-            (blocks.len() > max_length, Refusal::TooManyBlocks),
-            (is_unsorted, Refusal::UnsortedBlocks),
-        ])?;
-        let unknown = (blocks.iter().copied())
-            .filter(|&block| !self.contains_device(Device::Sensor(block)))
-            .map(|block| (block, Refusal::UnknownBlock { block }));
-        refuse_minimum(unknown)
+            (block_count == 0, Refusal::UnknownBlock { block: blocks[0] }),
+            (
+                block_count > MAX_RESTRICTION_BLOCK_COUNT,
+                Refusal::TooManyBlocks,
+            ),
+        ])
     }
 
     fn check_imposition(
@@ -159,7 +203,9 @@ impl Database {
         restriction: &Restriction,
     ) -> Check {
         let coverage = project_coverage(restriction);
-        if let Some((blocks, _)) = coverage {
+        if let Restriction::StopBlocks { blocks } = restriction {
+            self.check_stopped_blocks(blocks)?;
+        } else if let Some((blocks, _)) = coverage {
             self.check_block_list(blocks, MAX_RESTRICTION_BLOCK_COUNT)?;
         }
         if let Restriction::StopTrain { train } = *restriction {
@@ -193,9 +239,8 @@ impl Database {
 
     /// The union of `blocks` with the join of `permits` and `held_by` for `train`.
     fn select_next_permit(&self, train: TrainId, blocks: &[BlockId]) -> Vec<BlockId> {
-        let keeps_held_blocks = self.configuration.rules_version >= RulesVersion::V3;
         let held = (self.permits.select(train).iter())
-            .filter(|&&block| keeps_held_blocks && self.held_by.get(block) == Some(&train));
+            .filter(|&&block| self.held_by.get(block) == Some(&train));
         Vec::from_iter(BTreeSet::from_iter(held.chain(blocks).copied()))
     }
 
@@ -236,31 +281,52 @@ impl Database {
         refuse_minimum(not_held.chain(pending))
     }
 
-    fn check_name(&self, train: TrainId, name: &str) -> Check {
-        self.check_train(train)?;
-        check_text(name, MAX_NAME_BYTE_COUNT)?;
-        let other_train = self.names.get_train(name).filter(|&other| other != train);
-        other_train.map_or(Ok(()), |train| Err(Refusal::NameInUse { train }))
+    fn check_yield(&self, train: TrainId, block: BlockId, leader: Option<TrainId>) -> Check {
+        let trains = [train, leader.unwrap_or(train)];
+        trains
+            .iter()
+            .try_for_each(|&train| self.check_train(train))?;
+        self.check_block_list(&[block], 1)?;
+        let is_removed = trains.iter().any(|&train| self.is_removed(train));
+        let is_registered = trains.iter().all(|&train| self.is_registered(train));
+        let is_invalid_leader = leader
+            .is_some_and(|leader| leader == train || self.held_by.get(block) == Some(&leader));
+        refuse_first([
+            (is_removed, Refusal::TrainRemoved),
+            (!is_registered, Refusal::NotRegistered),
+            (is_invalid_leader, Refusal::InvalidLeader),
+        ])
     }
 
     /// Applies the inserts and deletes of a `command` that passed its checks and rule 19.
-    fn apply_effect(&mut self, sender: DispatcherId, command: &Command) {
+    /// Only `NameTrain` can fail, because [`Texts`] checks a name as it stores it.
+    fn apply_effect(&mut self, session: DispatcherSession, command: &Command) -> Check {
         match *command {
             Command::Impose {
                 id,
                 ref restriction,
-            } => self.apply_imposition(sender, id, restriction, ""),
+            } => self.apply_imposition(session, id, restriction, ""),
             Command::ImposeWithReason {
                 id,
                 ref restriction,
                 ref reason,
-            } => self.apply_imposition(sender, id, restriction, reason),
+            } => self.apply_imposition(session, id, restriction, reason),
             Command::Lift { id } => {
                 self.delete_restriction(id);
                 self.passages.clear_closure(id);
                 self.proposes.delete_closure_references(id);
             }
-            Command::NameTrain { train, ref name } => self.names.set_name(train, name),
+            Command::NameTrain { train, ref name } => self.texts.set_name(train, name)?,
+            Command::Yield {
+                train,
+                block,
+                leader,
+            } => self.yields.upsert(YieldOrder {
+                train,
+                block,
+                leader,
+            }),
+            Command::WithdrawYield { train } => self.yields.delete(train),
             Command::PermitPassage {
                 train,
                 ref blocks,
@@ -286,10 +352,17 @@ impl Database {
             Command::WithdrawOnSight { train } => self.withdraw_on_sight(train),
             Command::BeginRemoval { train } => {
                 let since_counted_ms = self.counted_time_ms;
+                let is_reused = self.removals.get(train).is_some();
+                let creation = self.allocate_creation(Some(session), is_reused);
+                self.removals.upsert(train, creation);
+                self.dequeue_train(train);
                 self.withdraw_on_sight(train);
                 self.apply_removal_step(train, TrainStatus::Removing { since_counted_ms });
             }
             Command::CompleteRemoval { train } => {
+                for tuple in self.holds.select(train) {
+                    self.withholdings.delete(tuple.block);
+                }
                 self.replace_holds(train, &[]);
                 self.apply_removal_step(train, TrainStatus::Removed);
             }
@@ -301,24 +374,34 @@ impl Database {
             } => self.proposes.delete_where(dispatcher, |_| true),
             _ => {}
         }
+        Ok(())
     }
 
     fn apply_imposition(
         &mut self,
-        owner: DispatcherId,
+        session: DispatcherSession,
         id: RestrictionId,
         restriction: &Restriction,
         reason: &str,
     ) {
+        let restriction = match restriction {
+            Restriction::StopBlocks { blocks } => Restriction::StopBlocks {
+                blocks: self.resolve_blocks(blocks),
+            },
+            _ => restriction.clone(),
+        };
+        let is_reused = self.lifted_buckets.contains(&(id.0 as u16));
+        let creation = self.allocate_creation(Some(session), is_reused);
         self.insert_restriction(RestrictionRecord {
             id,
-            owner,
-            restriction: restriction.clone(),
+            owner: session.dispatcher,
+            restriction,
+            creation,
         });
-        self.insert_reason(id, reason);
+        self.texts.set_reason(id, reason);
     }
 
-    fn withdraw_on_sight(&mut self, train: TrainId) {
+    pub fn withdraw_on_sight(&mut self, train: TrainId) {
         self.permits
             .replace_group(train, &self.select_next_permit(train, &[]));
         self.withdraw_passages(train);
@@ -337,25 +420,30 @@ impl Database {
 }
 
 impl Database {
-    /// Whether a dispatcher other than `sender` has a proposal that `command` confirms (row 1).
-    pub fn is_confirmed(&self, sender: DispatcherId, timestamp_ms: u64, command: &Command) -> bool {
+    /// Whether a dispatcher other than `sender` has a proposal that `command` confirms (row 2).
+    fn is_confirmed(&self, sender: DispatcherId, timestamp_ms: u64, command: &Command) -> bool {
         let judged_at_ms = timestamp_ms.max(self.time_ms);
         let window_ms = self.configuration.parameters.confirmation_window_ms;
-        let is_live = timestamp_ms.saturating_add(window_ms) >= self.time_ms
-            || self.configuration.rules_version == RulesVersion::V2;
+        let is_live = timestamp_ms.saturating_add(window_ms) >= self.time_ms;
         is_live
             && (self.proposes.select_command(command).into_iter()).any(
                 |(dispatcher, expires_at_ms)| dispatcher != sender && expires_at_ms >= judged_at_ms,
             )
     }
 
-    /// Rows 2 and 3.
-    pub fn propose_command(
+    /// Rule 19: returns the logical expiry of `command`, or `None` if it takes effect.
+    fn defer_command(
         &mut self,
         sender: DispatcherId,
         timestamp_ms: u64,
         command: &Command,
-    ) -> Result<CommandReply, CommandRefusal> {
+    ) -> Result<Option<u64>, Refusal> {
+        if timestamp_ms < self.min_command_ms {
+            return Ok(Some(0));
+        }
+        if self.is_confirmed(sender, timestamp_ms, command) {
+            return Ok(None);
+        }
         let (time_ms, parameters) = (self.time_ms, &self.configuration.parameters);
         self.proposes
             .delete_where(sender, |expires_at_ms| expires_at_ms < time_ms);
@@ -363,11 +451,11 @@ impl Database {
             .filter(|&proposed| **proposed != *command)
             .count();
         if other_count >= parameters.max_proposals_per_dispatcher as usize {
-            return Err(CommandRefusal::TooManyProposals);
+            return Err(Refusal::TooManyProposals);
         }
         let proposed_at_ms = timestamp_ms.min(time_ms);
         let expires_at_ms = proposed_at_ms.saturating_add(parameters.confirmation_window_ms);
         self.proposes.upsert(sender, command, expires_at_ms);
-        Ok(CommandReply::AwaitingConfirmation { expires_at_ms })
+        Ok(Some(expires_at_ms))
     }
 }

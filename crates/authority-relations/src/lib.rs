@@ -3,20 +3,28 @@
 //! The state is a set of keyed relations. Each check is a query that yields violation tuples, whose
 //! minimum is the refusal. Each effect is a set of inserts and deletes.
 
+mod changes;
 mod commands;
+mod extension;
 mod passages;
 mod proposals;
 mod queries;
+mod queue;
+mod recovery;
 mod relation;
 mod requests;
 mod schema;
+mod serials;
 mod snapshot;
-mod text;
+mod tickets;
 mod views;
+mod withholdings;
+mod yields;
 
 use vumara_authority::{
-    Authority, Command, CommandReply, Configuration, DispatcherId, Outcome, Report, Request,
-    SensorState, Snapshot, TrainId, TrainReply,
+    Authority, ChangeConflict, Command, CommandHeader, CommandReply, Configuration, Detection,
+    DispatcherId, Outcome, Recovery, Report, Request, SensorState, Snapshot, Succession, TrainId,
+    TrainReply, Withholding,
 };
 
 use schema::{Database, Observation};
@@ -33,6 +41,10 @@ impl Authority for Database {
         let counted_step_ms = max_step_ms.min(next_time_ms - self.time_ms);
         self.counted_time_ms = self.counted_time_ms.saturating_add(counted_step_ms);
         self.time_ms = next_time_ms;
+        self.withholdings
+            .delete_expired(next_time_ms, &self.configuration.parameters);
+        self.tickets
+            .delete_expired(next_time_ms, &self.configuration.layout);
     }
 
     fn apply_reports(&mut self, reports: &[Report]) {
@@ -49,16 +61,20 @@ impl Authority for Database {
             };
             (report.block, observation)
         }));
+        self.withholdings
+            .delete_reported(reports, time_ms, &self.configuration.parameters);
     }
 
-    fn apply_command(
-        &mut self,
-        dispatcher: DispatcherId,
-        timestamp_ms: u64,
-        command: &Command,
-    ) -> CommandReply {
-        self.execute_command(dispatcher, timestamp_ms, command)
+    fn apply_command(&mut self, header: &CommandHeader, command: &Command) -> CommandReply {
+        self.execute_command(header, command)
             .unwrap_or_else(CommandReply::Refused)
+    }
+
+    fn expire_commands(&mut self, dated_before_ms: u64) {
+        self.min_command_ms = self.min_command_ms.max(dated_before_ms);
+        let window_ms = self.configuration.parameters.confirmation_window_ms;
+        self.proposes
+            .delete_expired(dated_before_ms.saturating_add(window_ms));
     }
 
     fn withdraw_proposals(&mut self, dispatcher: DispatcherId) {
@@ -78,24 +94,36 @@ impl Authority for Database {
         self.select_train_reply(train, judged_at_ms, outcome)
     }
 
-    fn describe_train(&self, train: TrainId) -> TrainReply {
-        self.select_train_reply(train, self.time_ms, Outcome::Described)
+    fn open_session(&mut self, train: TrainId) -> TrainReply {
+        for tuple in self.holds.select(train) {
+            self.withholdings.upsert(Withholding {
+                block: tuple.block,
+                train,
+                segment: tuple.segment,
+                since_ms: self.time_ms,
+            });
+        }
+        let mut reply = self.select_train_reply(train, self.time_ms, Outcome::Described);
+        (reply.authority.iter_mut())
+            .filter(|held| held.detection == Detection::Clear)
+            .for_each(|held| held.detection = Detection::Unknown);
+        reply
+    }
+
+    fn apply_change(
+        &mut self,
+        next: &Configuration,
+        successions: &[Succession],
+    ) -> Result<(), ChangeConflict> {
+        self.execute_change(next, successions)
+    }
+
+    fn apply_recovery(&mut self, recovery: Recovery) {
+        self.execute_recovery(recovery);
     }
 
     fn export_snapshot(&self) -> Snapshot {
         snapshot::export_snapshot(self)
-    }
-
-    fn reconfigure(
-        &self,
-        configuration: &Configuration,
-        snapshot: &Snapshot,
-    ) -> Option<Box<dyn Authority>> {
-        Some(Box::new(snapshot::reimport_snapshot(
-            self,
-            configuration,
-            snapshot,
-        )))
     }
 
     fn clone_box(&self) -> Box<dyn Authority> {

@@ -44,6 +44,26 @@ impl Proposes {
         proposals
     }
 
+    /// Counts the proposals of `dispatcher` that are live at `time_ms`.
+    pub fn count_live(&self, dispatcher: DispatcherId, time_ms: u64) -> usize {
+        (self.by_dispatcher.select(dispatcher).iter())
+            .filter_map(|command| self.expiries.get(&(command.clone(), dispatcher)))
+            .filter(|&&expires_at_ms| expires_at_ms >= time_ms)
+            .count()
+    }
+
+    /// Deletes the proposals with `expires_at_ms < min_expiry_ms`.
+    pub fn delete_expired(&mut self, min_expiry_ms: u64) {
+        self.expiries
+            .retain(|(command, dispatcher), expires_at_ms| {
+                let is_expired = *expires_at_ms < min_expiry_ms;
+                if is_expired {
+                    self.by_dispatcher.delete(*dispatcher, command);
+                }
+                !is_expired
+            });
+    }
+
     /// Deletes every dispatcher's proposal of `command`.
     pub fn delete_command(&mut self, command: &Command) {
         for (dispatcher, _) in self.select_command(command) {

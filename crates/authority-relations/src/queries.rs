@@ -1,21 +1,14 @@
 //! The replies to commands, including the dispatchers' queries. Nothing here changes the state.
 
+use std::collections::BTreeSet;
+
 use vumara_authority::{
-    Command, CommandRefusal as Refusal, CommandReply, PAGE_LENGTH, ReasonEntry, RestrictionId,
-    RestrictionRecord, TrainEntry, TrainId,
+    Command, CommandHeader, CommandRefusal as Refusal, CommandReply, Proposal, ReasonEntry,
+    Restriction, RestrictionDetails, RestrictionId, RestrictionRecord, TrainDetails, TrainEntry,
+    TrainId, build_page,
 };
 
-use crate::schema::Database;
-
-/// Projects the first `PAGE_LENGTH` of the `(key, value)` `tuples`, and returns the next key.
-fn select_page<K, V, Entry>(
-    mut tuples: impl Iterator<Item = (K, V)>,
-    project: impl Fn(V) -> Entry,
-) -> (Vec<Entry>, Option<K>) {
-    let page = tuples.by_ref().take(PAGE_LENGTH);
-    let entries = page.map(|(_, value)| project(value)).collect();
-    (entries, tuples.next().map(|(key, _)| key))
-}
+use crate::{schema::Database, tickets::project_blocks};
 
 impl Database {
     fn select_restrictions_from(
@@ -25,21 +18,33 @@ impl Database {
         (self.restrictions.range(first_id..)).map(|(&id, record)| (id, record.as_ref()))
     }
 
-    fn select_reason_entry(&self, record: &RestrictionRecord) -> ReasonEntry {
-        ReasonEntry {
-            summary: self.select_summary(record),
-            reason: self
-                .reasons
-                .get(&record.id)
-                .map_or("", AsRef::as_ref)
-                .to_owned(),
+    fn select_train_details(&self, train: TrainId) -> TrainDetails {
+        let ticket = self.tickets.get(train);
+        let awaited_blocks: Vec<_> = ticket
+            .into_iter()
+            .flat_map(|ticket| project_blocks(ticket, &self.configuration.layout))
+            .collect();
+        let queue_position = ticket.map_or(0, |ticket| {
+            let older = awaited_blocks
+                .iter()
+                .flat_map(|&block| self.tickets.select_older(block, ticket.number));
+            1 + BTreeSet::from_iter(older).len() as u32
+        });
+        let removal = self.removals.get(train).filter(|_| self.is_removed(train));
+        TrainDetails {
+            record: self.select_train_record(train),
+            remaining_wait_ms: self.select_remaining_wait(train).unwrap_or(0),
+            removal_serial: removal.map(|creation| creation.serial),
+            yield_order: self.yields.get(train),
+            awaited_blocks,
+            queue_position,
         }
     }
 
     fn select_train_entry(&self, train: TrainId) -> TrainEntry {
         TrainEntry {
             train,
-            name: self.names.get_name(train).unwrap_or_default().to_owned(),
+            name: self.texts.get_name(train).to_owned(),
             record: self.select_train_record(train),
             // A train has at most 64 passages in its path and 64 outside it.
             passage_count: self.passages.select(train).len() as u8,
@@ -49,30 +54,63 @@ impl Database {
     /// Returns the reply to `command`, from the state after its effect.
     pub fn select_command_reply(
         &self,
-        timestamp_ms: u64,
+        header: &CommandHeader,
         command: &Command,
     ) -> Result<CommandReply, Refusal> {
+        let judged_at_ms = self.time_ms.max(header.detection_timestamp_ms);
+        let select_summary = |record| self.select_summary(record, judged_at_ms);
         Ok(match *command {
-            Command::Impose { id, .. } | Command::ImposeWithReason { id, .. } => {
-                CommandReply::Imposed(self.select_summary(self.get_restriction(id)?))
+            Command::Impose {
+                id,
+                ref restriction,
+            }
+            | Command::ImposeWithReason {
+                id,
+                ref restriction,
+                ..
+            } => {
+                let summary = select_summary(self.get_restriction(id)?);
+                let removed_blocks = match restriction {
+                    Restriction::StopBlocks { blocks } => self.select_removed_blocks(blocks),
+                    _ => Vec::new(),
+                };
+                if removed_blocks.is_empty() {
+                    CommandReply::Imposed(summary)
+                } else {
+                    CommandReply::PartlyImposed {
+                        summary,
+                        removed_blocks,
+                    }
+                }
             }
             Command::RevokeKeys { device } => CommandReply::KeysRevoked { device },
             Command::ListRestrictions { first_id } => {
                 let tuples = self.select_restrictions_from(first_id);
-                let (entries, next_id) = select_page(tuples, |record| self.select_summary(record));
+                let (entries, next_id) = build_page(tuples, |_, record| select_summary(record));
                 CommandReply::Restrictions { entries, next_id }
             }
             Command::ListReasons { first_id } => {
                 let tuples = self.select_restrictions_from(first_id);
-                let (entries, next_id) =
-                    select_page(tuples, |record| self.select_reason_entry(record));
+                let (entries, next_id) = build_page(tuples, |id, record| ReasonEntry {
+                    summary: select_summary(record),
+                    reason: self.texts.get_reason(id).to_owned(),
+                });
                 CommandReply::Reasons { entries, next_id }
+            }
+            Command::ListRestrictionDetails { first_id } => {
+                let tuples = self.select_restrictions_from(first_id);
+                let (entries, next_id) = build_page(tuples, |id, record| RestrictionDetails {
+                    summary: select_summary(record),
+                    serial: record.creation.serial,
+                    reason: self.texts.get_reason(id).to_owned(),
+                });
+                CommandReply::RestrictionDetails { entries, next_id }
             }
             Command::ListTrains { first_train } => {
                 let trains = (first_train.0..self.configuration.train_count).map(TrainId);
-                let tuples = trains.map(|train| (train, train));
+                let tuples = trains.map(|train| (train, ()));
                 let (entries, next_train) =
-                    select_page(tuples, |train| self.select_train_entry(train));
+                    build_page(tuples, |train, ()| self.select_train_entry(train));
                 CommandReply::Trains {
                     entries,
                     next_train,
@@ -84,7 +122,10 @@ impl Database {
             Command::ListProposals { first_index } => {
                 let tuples = (0..u32::MAX).zip(self.proposes.select_live(self.time_ms));
                 let (entries, next_index) =
-                    select_page(tuples.skip(first_index as usize), |proposal| proposal);
+                    build_page(tuples.skip(first_index as usize), |_, proposal| Proposal {
+                        expires_at_ms: header.label_expiry(proposal.expires_at_ms),
+                        ..proposal
+                    });
                 CommandReply::Proposals {
                     entries,
                     next_index,
@@ -93,7 +134,7 @@ impl Database {
             Command::ShowRestriction { id } => {
                 let record = self.get_restriction(id)?;
                 CommandReply::Restriction {
-                    summary: self.select_summary(record),
+                    summary: select_summary(record),
                     restriction: record.restriction.clone(),
                 }
             }
@@ -101,9 +142,12 @@ impl Database {
                 record: self.select_train_record(train),
                 remaining_wait_ms: self.select_remaining_wait(train).unwrap_or(0),
             },
+            Command::ShowTrainDetails { train } => {
+                CommandReply::TrainDetails(self.select_train_details(train))
+            }
             Command::ShowBlock { block } => CommandReply::Block {
                 holder: self.select_holder(block),
-                detection: self.select_detection(block, self.time_ms.max(timestamp_ms)),
+                detection: self.select_detection(block, judged_at_ms),
                 closure: self.select_closure(block, None),
                 speed_limit_kmh: self.select_speed_limit(block),
                 is_stopped: self.is_stopped(block),

@@ -3,7 +3,7 @@
 //! Tuples are stored in copy-on-write pages that are allocated on first insert. A clone copies one
 //! pointer per page. A lookup of any key is valid, and an absent key selects nothing.
 
-use std::{marker::PhantomData, sync::Arc};
+use std::{collections::BTreeMap, marker::PhantomData, sync::Arc};
 
 /// A dense identifier that can be the leading column of a relation.
 pub trait Key: Copy {
@@ -36,6 +36,11 @@ impl<K: Key, V: Clone, const KEYS_PER_PAGE: usize> UniqueRelation<K, V, KEYS_PER
     pub fn get(&self, key: K) -> Option<&V> {
         let (page_index, offset) = Self::locate_key(key);
         self.pages.get(page_index)?.as_ref()?[offset].as_ref()
+    }
+
+    pub fn get_mut(&mut self, key: K) -> Option<&mut V> {
+        self.get(key)?;
+        self.get_writable_slot(key).as_mut()
     }
 
     pub fn upsert(&mut self, key: K, value: V) {
@@ -138,6 +143,17 @@ impl<K: Key, V: Clone + Ord> GroupedRelation<K, V> {
     fn get_writable_group(&mut self, key: K) -> &mut Vec<V> {
         Arc::make_mut(self.groups.get_writable_slot(key).get_or_insert_default())
     }
+}
+
+/// Groups the `(key, value)` `tuples` by key, with each group's distinct values in ascending order.
+pub fn group_distinct<K: Ord, V: Ord>(tuples: impl Iterator<Item = (K, V)>) -> BTreeMap<K, Vec<V>> {
+    let mut groups = BTreeMap::<K, Vec<V>>::new();
+    tuples.for_each(|(key, value)| groups.entry(key).or_default().push(value));
+    for group in groups.values_mut() {
+        group.sort_unstable();
+        group.dedup();
+    }
+    groups
 }
 
 /// Returns the refusal of the `(rank, refusal)` tuple with the least rank, if there is one.

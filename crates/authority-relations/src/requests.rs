@@ -1,8 +1,8 @@
-//! Rules 4 to 8. A violation tuple is ranked by check number and path index.
+//! Rules 4 to 6. A violation tuple is ranked by check number and path index.
 
 use vumara_authority::{
-    AuthorityEnd, Detection, MAX_PATH_LENGTH, Request, RequestRefusal as Refusal, SegmentId,
-    TrainId,
+    AuthorityEnd, BlockId, Detection, MAX_PATH_LENGTH, Request, RequestRefusal as Refusal,
+    SegmentId, TrainId,
 };
 
 use crate::{
@@ -27,38 +27,57 @@ impl Database {
             (!is_registration && !is_registered, Refusal::NotRegistered),
             (is_registration && path.is_empty(), Refusal::EmptyPath),
         ])?;
-        let requested = self.validate_path(path)?;
-        let (granted_count, end) = match *request {
+        let mut buffer = [PathTuple {
+            index: 0,
+            segment: SegmentId(0),
+            block: BlockId(0),
+        }; MAX_PATH_LENGTH];
+        let requested = &mut buffer[..path.len()];
+        self.validate_path(path, requested)?;
+        match *request {
             Request::Register { .. } => {
-                self.check_registration(train, &requested, judged_at_ms)?;
-                (requested.len(), AuthorityEnd::PathEnd)
+                self.check_registration(train, requested, judged_at_ms)?;
+                self.replace_holds(train, requested);
+                for tuple in requested {
+                    // No ticket is below rank 0, so a registration overtakes none.
+                    self.record_grant(train, tuple.block, 0);
+                }
+                Ok(AuthorityEnd::PathEnd)
             }
             Request::Move { .. } if requested.is_empty() => {
-                self.permits.delete_group(train);
-                self.passages.delete_where(train, |_| true);
-                (0, AuthorityEnd::PathEnd)
+                self.replace_holds(train, &[]);
+                self.withdraw_on_sight(train);
+                self.dequeue_train(train);
+                Ok(AuthorityEnd::PathEnd)
             }
             Request::Move { marks, .. } => {
-                let retained_count = self.count_retained(train, &requested)?;
-                let extension = &requested[retained_count..];
-                let (added_count, end) = self.select_grant(train, extension, marks, judged_at_ms);
-                (retained_count + added_count, end)
+                let retained_count = self.count_retained(train, requested)?;
+                self.replace_holds(train, &requested[..retained_count]);
+                Ok(self.extend_path(train, requested, marks, judged_at_ms))
             }
-        };
-        self.replace_holds(train, &requested[..granted_count]);
-        Ok(end)
+        }
     }
 
+    /// Writes the join of `path` with the layout to `requested`, which has the same length.
+    ///
     /// Checks 6 to 8: an anti-join with the layout, and self-joins on adjacent index and on block.
-    fn validate_path(&self, path: &[SegmentId]) -> Result<Vec<PathTuple>, Refusal> {
+    fn validate_path(
+        &self,
+        path: &[SegmentId],
+        requested: &mut [PathTuple],
+    ) -> Result<(), Refusal> {
         let layout = &self.configuration.layout;
         let unknown = (0..u8::MAX)
             .zip(path)
-            .filter(|&(_, &segment)| !layout.contains_segment(segment))
+            .filter(|&(_, &segment)| {
+                !layout.contains_segment(segment) || self.is_retired(layout.segment_block(segment))
+            })
             .map(|(index, _)| (index, Refusal::UnknownSegment { index }));
         refuse_minimum(unknown)?;
 
-        let requested = self.join_layout(path);
+        for (slot, tuple) in requested.iter_mut().zip(self.join_layout(path)) {
+            *slot = tuple;
+        }
         let disconnected = (requested.iter().zip(requested.iter().skip(1)))
             .filter(|(rear, front)| {
                 layout.segment_exit(rear.segment) != layout.segment_entry(front.segment)
@@ -70,8 +89,7 @@ impl Database {
                 preceding.iter().any(|rear| rear.block == front.block)
             })
             .map(|&PathTuple { index, .. }| ((8, index), Refusal::RepeatedBlock { index }));
-        refuse_minimum(disconnected.chain(repeated))?;
-        Ok(requested)
+        refuse_minimum(disconnected.chain(repeated))
     }
 
     /// Rule 4, the one rule in which the path index ranks before the check number.
@@ -82,10 +100,16 @@ impl Database {
         judged_at_ms: u64,
     ) -> Result<(), Refusal> {
         let tuples = requested.iter().map(|tuple| (tuple.index, tuple.block));
-        let held = tuples.clone().filter_map(|(index, block)| {
-            let holder = self.select_other_holder(train, block)?;
-            Some(((index, 1), Refusal::BlockHeld { block, holder }))
-        });
+        let held = requested.iter().filter_map(
+            |&PathTuple {
+                 index,
+                 segment,
+                 block,
+             }| {
+                let holder = self.select_rival(train, segment, block)?;
+                Some(((index, 1), Refusal::BlockHeld { block, holder }))
+            },
+        );
         let closed = tuples.clone().filter_map(|(index, block)| {
             let id = self.select_closure(block, self.passages.get(train, block))?;
             Some(((index, 2), Refusal::BlockClosed { block, id }))
@@ -121,31 +145,5 @@ impl Database {
         let result = refuse_minimum(violations);
         refuse_first([(retained_count == 0, Refusal::FirstBlockNotHeld)])?;
         result.map(|()| retained_count)
-    }
-
-    /// Rule 7: returns how many leading tuples of `extension` are granted, and why no more.
-    fn select_grant(
-        &self,
-        train: TrainId,
-        extension: &[PathTuple],
-        marks: u64,
-        judged_at_ms: u64,
-    ) -> (usize, AuthorityEnd) {
-        let obstruction = extension.iter().enumerate().find_map(|(offset, tuple)| {
-            let block = tuple.block;
-            let obstacle = self.select_obstacle(train, block, judged_at_ms)?;
-            Some((offset, AuthorityEnd::Obstructed { block, obstacle }))
-        });
-        let unobstructed_count = obstruction.map_or(extension.len(), |(offset, _)| offset);
-        let granted_count = extension[..unobstructed_count]
-            .iter()
-            .rposition(|tuple| (marks >> tuple.index) & 1 == 1)
-            .map_or(0, |offset| offset + 1);
-        let end = match obstruction {
-            Some((_, end)) => end,
-            None if granted_count == extension.len() => AuthorityEnd::PathEnd,
-            None => AuthorityEnd::Unmarked,
-        };
-        (granted_count, end)
     }
 }

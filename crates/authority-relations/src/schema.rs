@@ -6,15 +6,17 @@ use std::{
 };
 
 use vumara_authority::{
-    BlockId, Configuration, DispatcherId, Restriction, RestrictionId, RestrictionRecord, SegmentId,
-    TrainId, TrainStatus,
+    BlockId, Configuration, Creation, DispatcherId, Recovery, Restriction, RestrictionId,
+    RestrictionRecord, SegmentId, Serial, Succession, Texts, TrainId, TrainStatus,
 };
 
 use crate::{
     passages::Passages,
     proposals::Proposes,
     relation::{GroupedRelation, Key, UniqueRelation},
-    text::Names,
+    tickets::Tickets,
+    withholdings::Withholdings,
+    yields::Yields,
 };
 
 macro_rules! implement_key {
@@ -75,6 +77,9 @@ pub struct Database {
     pub configuration: Configuration,
     pub time_ms: u64,
     pub counted_time_ms: u64,
+    pub min_command_ms: u64,
+    pub next_serial: Serial,
+    pub ticket_count: u64,
     /// Every batch writes keys from the whole range. Large pages amortize the atomic
     /// copy-on-write check, which would otherwise serialize the cache misses of the writes.
     pub observed: UniqueRelation<BlockId, Observation, 16_384>,
@@ -84,18 +89,24 @@ pub struct Database {
     pub held_by: UniqueRelation<BlockId, TrainId>,
     pub permits: GroupedRelation<TrainId, BlockId>,
     pub passages: Passages,
-    pub names: Names,
+    pub withholdings: Withholdings,
+    pub tickets: Tickets,
+    pub yields: Yields,
+    pub texts: Texts,
     /// The status of each train that is not active.
-    pub removals: UniqueRelation<TrainId, TrainStatus>,
+    pub statuses: UniqueRelation<TrainId, TrainStatus>,
+    /// The creation of each train's last removal.
+    pub removals: UniqueRelation<TrainId, Creation>,
     /// The base relation of `owns`, `covers`, `stops_train` and `stops_all`.
     pub restrictions: Arc<BTreeMap<RestrictionId, Arc<RestrictionRecord>>>,
-    /// The reasons that are not empty.
-    pub reasons: Arc<BTreeMap<RestrictionId, Arc<str>>>,
+    pub lifted_buckets: Arc<BTreeSet<u16>>,
+    /// Omits the restrictions of a recovery, whose owner is not a dense key.
     pub owns: GroupedRelation<DispatcherId, RestrictionId>,
     pub covers: GroupedRelation<BlockId, (Effect, RestrictionId)>,
     pub stops_train: GroupedRelation<TrainId, RestrictionId>,
     pub stops_all: BTreeSet<RestrictionId>,
     pub proposes: Proposes,
+    pub successions: UniqueRelation<BlockId, Arc<Succession>>,
 }
 
 /// Returns the blocks that `restriction` covers with its effect, unless it has no block list.
@@ -139,16 +150,31 @@ impl Database {
         self.holds.replace_group(train, path);
     }
 
+    /// Updates the tickets and yield orders after `block` has entered the path of `train` with `rank`.
+    pub fn record_grant(&mut self, train: TrainId, block: BlockId, rank: u64) {
+        self.tickets
+            .record_grant(block, rank, &self.configuration.layout);
+        self.yields.delete_fulfilled(train, block);
+    }
+
+    /// Deletes the ticket of `train`, and every yield order that names it.
+    pub fn dequeue_train(&mut self, train: TrainId) {
+        self.tickets.delete(train, &self.configuration.layout);
+        self.yields.delete_references(train);
+    }
+
     pub fn set_status(&mut self, train: TrainId, status: TrainStatus) {
         match status {
-            TrainStatus::Active => drop(self.removals.delete(train)),
-            _ => self.removals.upsert(train, status),
+            TrainStatus::Active => drop(self.statuses.delete(train)),
+            _ => self.statuses.upsert(train, status),
         }
     }
 
     pub fn insert_restriction(&mut self, record: RestrictionRecord) {
         let id = record.id;
-        self.owns.insert(record.owner, id);
+        if record.owner != Recovery::OWNER {
+            self.owns.insert(record.owner, id);
+        }
         if let Some((blocks, effect)) = project_coverage(&record.restriction) {
             for &block in blocks {
                 self.covers.insert(block, (effect, id));
@@ -161,36 +187,12 @@ impl Database {
         Arc::make_mut(&mut self.restrictions).insert(id, Arc::new(record));
     }
 
-    /// Gives the stored restriction with the identifier of `record` the blocks of `record`.
-    pub fn update_coverage(&mut self, record: &RestrictionRecord) {
-        let (id, stored) = (record.id, &self.restrictions[&record.id]);
-        if **stored == *record {
-            return;
-        }
-        if let Some((blocks, effect)) =
-            project_coverage(&stored.subtract_blocks(record).restriction)
-        {
-            (blocks.iter()).for_each(|&block| self.covers.delete(block, &(effect, id)));
-        }
-        if let Some((blocks, effect)) =
-            project_coverage(&record.subtract_blocks(stored).restriction)
-        {
-            (blocks.iter()).for_each(|&block| self.covers.insert(block, (effect, id)));
-        }
-        Arc::make_mut(&mut self.restrictions).insert(id, Arc::new(record.clone()));
-    }
-
-    pub fn insert_reason(&mut self, id: RestrictionId, reason: &str) {
-        if !reason.is_empty() {
-            Arc::make_mut(&mut self.reasons).insert(id, reason.into());
-        }
-    }
-
     pub fn delete_restriction(&mut self, id: RestrictionId) {
         let Some(record) = Arc::make_mut(&mut self.restrictions).remove(&id) else {
             return;
         };
-        Arc::make_mut(&mut self.reasons).remove(&id);
+        self.texts.set_reason(id, "");
+        Arc::make_mut(&mut self.lifted_buckets).insert(id.0 as u16);
         self.owns.delete(record.owner, &id);
         self.stops_all.remove(&id);
         if let Restriction::StopTrain { train } = record.restriction {
@@ -202,9 +204,7 @@ impl Database {
             }
         }
     }
-}
 
-impl Database {
     /// Deletes the passages of `train` on blocks outside its path (rule 20).
     pub fn withdraw_passages(&mut self, train: TrainId) {
         (self.passages).delete_where(train, |block| self.held_by.get(block) != Some(&train));

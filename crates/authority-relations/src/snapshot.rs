@@ -1,61 +1,43 @@
 //! Conversion between the relations and the canonical snapshot.
 
+use std::sync::Arc;
+
 use vumara_authority::{
-    BlockRecord, Configuration, NameRecord, ReasonRecord, Release, RestrictionRecord, Snapshot,
+    BlockRecord, Configuration, Release, Removal, RestrictionRecord, Snapshot, Succession, Texts,
     TrainId,
 };
 
 use crate::schema::{Database, Observation};
 
 pub fn import_snapshot(configuration: &Configuration, snapshot: &Snapshot) -> Database {
-    let mut database = import_without_restrictions(configuration, snapshot);
-    for record in &snapshot.restrictions {
-        database.insert_restriction(record.clone());
-    }
-    database
-}
-
-/// Takes the relations of the restrictions from `previous`, whose own differ at most in their blocks.
-pub fn reimport_snapshot(
-    previous: &Database,
-    configuration: &Configuration,
-    snapshot: &Snapshot,
-) -> Database {
-    let mut database = Database {
-        restrictions: previous.restrictions.clone(),
-        owns: previous.owns.clone(),
-        covers: previous.covers.clone(),
-        stops_train: previous.stops_train.clone(),
-        stops_all: previous.stops_all.clone(),
-        ..import_without_restrictions(configuration, snapshot)
-    };
-    for record in &snapshot.restrictions {
-        database.update_coverage(record);
-    }
-    database
-}
-
-fn import_without_restrictions(configuration: &Configuration, snapshot: &Snapshot) -> Database {
     let time_ms = snapshot.batch_time_ms;
     let mut database = Database {
         configuration: configuration.clone(),
         time_ms,
         counted_time_ms: snapshot.counted_time_ms,
+        min_command_ms: snapshot.min_command_ms,
+        next_serial: snapshot.next_serial,
+        ticket_count: snapshot.ticket_count,
         observed: Default::default(),
         released: Default::default(),
         holds: Default::default(),
         held_by: Default::default(),
         permits: Default::default(),
         passages: Default::default(),
-        names: Default::default(),
+        withholdings: Default::default(),
+        tickets: Default::default(),
+        yields: Default::default(),
+        texts: Texts::restore(snapshot),
+        statuses: Default::default(),
         removals: Default::default(),
         restrictions: Default::default(),
-        reasons: Default::default(),
+        lifted_buckets: Arc::new(snapshot.lifted_buckets.iter().copied().collect()),
         owns: Default::default(),
         covers: Default::default(),
         stops_train: Default::default(),
         stops_all: Default::default(),
         proposes: Default::default(),
+        successions: Default::default(),
     };
     let block_records = configuration.layout.blocks().zip(&snapshot.blocks);
     let observations = block_records.filter_map(|(block, record)| {
@@ -75,7 +57,8 @@ fn import_without_restrictions(configuration: &Configuration, snapshot: &Snapsho
     database.released.upsert_all(releases);
     for (train, record) in (0..).map(TrainId).zip(&snapshot.trains) {
         database.set_status(train, record.status);
-        database.replace_holds(train, &database.join_layout(&record.path));
+        let path = Vec::from_iter(database.join_layout(&record.path));
+        database.replace_holds(train, &path);
         database.permits.replace_group(train, &record.permit);
     }
     for tuple in &snapshot.proposals {
@@ -84,11 +67,27 @@ fn import_without_restrictions(configuration: &Configuration, snapshot: &Snapsho
     for &passage in &snapshot.passages {
         database.passages.upsert(passage);
     }
-    for record in &snapshot.names {
-        database.names.set_name(record.train, &record.name);
+    for record in &snapshot.restrictions {
+        database.insert_restriction(record.clone());
     }
-    for record in &snapshot.reasons {
-        database.insert_reason(record.id, &record.reason);
+    for removal in &snapshot.removals {
+        database.removals.upsert(removal.train, removal.creation);
+    }
+    for &withholding in &snapshot.withholdings {
+        database.withholdings.upsert(withholding);
+    }
+    for ticket in &snapshot.tickets {
+        database
+            .tickets
+            .upsert(ticket.clone(), &configuration.layout);
+    }
+    for &order in &snapshot.yield_orders {
+        database.yields.upsert(order);
+    }
+    for tuple in &snapshot.successions {
+        database
+            .successions
+            .upsert(tuple.retired, Arc::new(tuple.clone()));
     }
     database
 }
@@ -111,9 +110,9 @@ pub fn export_snapshot(database: &Database) -> Snapshot {
             released_at_ms: time.to_ms(),
         })
     };
-    let select_name = |train| {
-        let name = database.names.get_name(train)?.to_owned();
-        Some(NameRecord { train, name })
+    let select_removal = |train| {
+        let creation = *database.removals.get(train)?;
+        Some(Removal { train, creation })
     };
     let trains = (0..configuration.train_count).map(TrainId);
     let layout = &configuration.layout;
@@ -132,12 +131,28 @@ pub fn export_snapshot(database: &Database) -> Snapshot {
         passages: (trains.clone())
             .flat_map(|train| database.passages.select_records(train))
             .collect(),
-        names: trains.filter_map(select_name).collect(),
-        reasons: (database.reasons.iter())
-            .map(|(&id, reason)| ReasonRecord {
-                id,
-                reason: reason.to_string(),
-            })
+        names: database.texts.export_names(),
+        reasons: database.texts.export_reasons(),
+        min_command_ms: database.min_command_ms,
+        next_serial: database.next_serial,
+        lifted_buckets: database.lifted_buckets.iter().copied().collect(),
+        removals: trains.clone().filter_map(select_removal).collect(),
+        withholdings: layout
+            .blocks()
+            .filter_map(|block| database.withholdings.get(block).copied())
+            .collect(),
+        ticket_count: database.ticket_count,
+        tickets: trains
+            .clone()
+            .filter_map(|train| database.tickets.get(train).cloned())
+            .collect(),
+        yield_orders: trains
+            .filter_map(|train| database.yields.get(train))
+            .collect(),
+        successions: layout
+            .blocks()
+            .filter_map(|block| database.successions.get(block))
+            .map(|tuple| Succession::clone(tuple))
             .collect(),
     }
 }

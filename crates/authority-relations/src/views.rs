@@ -2,8 +2,8 @@
 
 use vumara_authority::{
     BlockId, Detection, HeldBlock, MAX_PASSAGE_SPEED_KMH, Obstacle, Outcome, Restriction,
-    RestrictionId, RestrictionKind, RestrictionRecord, RestrictionSummary, RulesVersion, SegmentId,
-    TrainId, TrainRecord, TrainReply, TrainStatus,
+    RestrictionId, RestrictionKind, RestrictionRecord, RestrictionSummary, SegmentId, TrainId,
+    TrainRecord, TrainReply, TrainStatus, YieldOrder,
 };
 
 use crate::{
@@ -11,15 +11,23 @@ use crate::{
     schema::{Database, Effect, Observation, PackedTime, PathTuple, project_coverage},
 };
 
+/// The columns of a train that all its obstacles depend on.
+pub struct Requester {
+    train: TrainId,
+    judged_at_ms: u64,
+    stop: Option<RestrictionId>,
+    yield_order: Option<YieldOrder>,
+}
+
 impl Database {
     /// Numbers `path`, which has at most 64 segments that all exist, and joins it with the layout.
-    pub fn join_layout(&self, path: &[SegmentId]) -> Vec<PathTuple> {
+    pub fn join_layout(&self, path: &[SegmentId]) -> impl Iterator<Item = PathTuple> {
         let create_tuple = |(index, &segment)| PathTuple {
             index,
             segment,
             block: self.configuration.layout.segment_block(segment),
         };
-        (0..u8::MAX).zip(path).map(create_tuple).collect()
+        (0..u8::MAX).zip(path).map(create_tuple)
     }
 
     /// Whether an event at `date` is at most `report_max_age_ms` old at `judged_at_ms`.
@@ -60,19 +68,56 @@ impl Database {
             .find(|&id| Some(id) != exempted_id)
     }
 
-    /// Returns the train that holds `block`, or else the train for which it is reserved (rule 21).
+    /// Returns the train that holds `block`, or else for which it is reserved or withheld.
     pub fn select_holder(&self, block: BlockId) -> Option<TrainId> {
-        (self.held_by.get(block).copied()).or_else(|| self.passages.get_receiver(block))
+        (self.held_by.get(block).copied())
+            .or_else(|| self.passages.get_receiver(block))
+            .or_else(|| self.withholdings.get(block).map(|tuple| tuple.train))
     }
 
-    /// Returns the holder of `block`, unless it is `train`.
-    pub fn select_other_holder(&self, train: TrainId, block: BlockId) -> Option<TrainId> {
-        self.select_holder(block).filter(|&holder| holder != train)
+    /// Returns the rival of `train` on `segment`, which is in `block`.
+    pub fn select_rival(
+        &self,
+        train: TrainId,
+        segment: SegmentId,
+        block: BlockId,
+    ) -> Option<TrainId> {
+        let segments = [segment, self.configuration.layout.segment_reverse(segment)];
+        let withholding = (self.withholdings.get(block))
+            .filter(|tuple| tuple.train != train || !segments.contains(&tuple.segment));
+        (self.held_by.get(block).copied())
+            .or_else(|| self.passages.get_receiver(block))
+            .filter(|&holder| holder != train)
+            .or(withholding.map(|tuple| tuple.train))
+    }
+
+    /// Returns the lowest `StopBlocks` restriction that covers `block`.
+    fn select_block_stop(&self, block: BlockId) -> Option<RestrictionId> {
+        let (effect, id) = self.select_cover_from(block, Effect::Stopped)?;
+        (effect == Effect::Stopped).then_some(id)
     }
 
     pub fn is_stopped(&self, block: BlockId) -> bool {
-        let cover = self.select_cover_from(block, Effect::Stopped);
-        matches!(cover, Some((Effect::Stopped, _)))
+        self.select_block_stop(block).is_some()
+    }
+
+    fn select_stop_order(&self, train: TrainId) -> Option<RestrictionId> {
+        let stop_orders = [
+            self.stops_all.first(),
+            self.stops_train.select(train).first(),
+        ];
+        stop_orders.into_iter().flatten().min().copied()
+    }
+
+    pub fn select_requester(&self, train: TrainId, judged_at_ms: u64) -> Requester {
+        let block_stops = (self.holds.select(train).iter())
+            .filter_map(|tuple| self.select_block_stop(tuple.block));
+        Requester {
+            train,
+            judged_at_ms,
+            stop: block_stops.chain(self.select_stop_order(train)).min(),
+            yield_order: self.yields.get(train),
+        }
     }
 
     pub fn select_speed_limit(&self, block: BlockId) -> Option<u16> {
@@ -82,13 +127,22 @@ impl Database {
         }
     }
 
-    /// Rule 7: the union of the five obstacle relations, of which the first tuple counts.
+    /// Rule 7: the union of the seven obstacle relations, of which the first tuple counts.
     pub fn select_obstacle(
         &self,
-        train: TrainId,
+        requester: &Requester,
+        segment: SegmentId,
         block: BlockId,
-        judged_at_ms: u64,
     ) -> Option<Obstacle> {
+        let Requester {
+            train,
+            judged_at_ms,
+            stop,
+            yield_order,
+        } = *requester;
+        let leader = yield_order
+            .filter(|order| order.block == block)
+            .map(|order| order.leader.unwrap_or(train));
         let detection = self.select_detection(block, judged_at_ms);
         let passage = self.passages.get(train, block);
         let is_occupied = detection == Detection::Occupied && passage.is_none();
@@ -101,8 +155,10 @@ impl Database {
                 if date.to_ms() <= release.to_ms()
         );
         let obstacles = [
-            (self.select_other_holder(train, block)).map(|holder| Obstacle::Held { holder }),
+            (self.select_rival(train, segment, block)).map(|holder| Obstacle::Held { holder }),
             (self.select_closure(block, passage)).map(|id| Obstacle::Closed { id }),
+            stop.map(|id| Obstacle::Closed { id }),
+            leader.map(|holder| Obstacle::Held { holder }),
             is_occupied.then_some(Obstacle::Occupied),
             is_unknown.then_some(Obstacle::Unknown),
             is_awaiting_clear.then_some(Obstacle::AwaitingClear),
@@ -111,7 +167,7 @@ impl Database {
     }
 
     pub fn is_removed(&self, train: TrainId) -> bool {
-        self.removals.get(train).is_some()
+        self.statuses.get(train).is_some()
     }
 
     pub fn is_registered(&self, train: TrainId) -> bool {
@@ -120,7 +176,7 @@ impl Database {
 
     /// Rule 17. The result is `None` unless `train` has the status `Removing`.
     pub fn select_remaining_wait(&self, train: TrainId) -> Option<u64> {
-        let &TrainStatus::Removing { since_counted_ms } = self.removals.get(train)? else {
+        let &TrainStatus::Removing { since_counted_ms } = self.statuses.get(train)? else {
             return None;
         };
         let elapsed_ms = self.counted_time_ms.saturating_sub(since_counted_ms);
@@ -136,12 +192,10 @@ impl Database {
         outcome: Outcome,
     ) -> TrainReply {
         let held = self.holds.select(train);
-        let has_permit_ceilings = self.configuration.rules_version >= RulesVersion::V3;
         let join_block = |&PathTuple { segment, block, .. }| {
             let detection = self.select_detection(block, judged_at_ms);
-            let has_ceiling = has_permit_ceilings
-                && detection == Detection::Occupied
-                && self.permits.contains(train, &block);
+            let has_ceiling =
+                detection == Detection::Occupied && self.permits.contains(train, &block);
             let ceiling_kmh = has_ceiling.then_some(MAX_PASSAGE_SPEED_KMH);
             HeldBlock {
                 segment,
@@ -166,14 +220,10 @@ impl Database {
                 }
             }
         }
-        let stop_orders = [
-            self.stops_all.first(),
-            self.stops_train.select(train).first(),
-        ];
         TrainReply {
             outcome,
             is_removed: self.is_removed(train),
-            stop_order: stop_orders.into_iter().flatten().min().copied(),
+            stop_order: self.select_stop_order(train),
             authority,
         }
     }
@@ -181,14 +231,18 @@ impl Database {
     pub fn select_train_record(&self, train: TrainId) -> TrainRecord {
         let held = self.holds.select(train);
         TrainRecord {
-            status: self.removals.get(train).copied().unwrap_or_default(),
+            status: self.statuses.get(train).copied().unwrap_or_default(),
             path: held.iter().map(|tuple| tuple.segment).collect(),
             permit: self.permits.select(train).to_vec(),
         }
     }
 
-    /// Rules 13 to 15. A closure is in force if none of its blocks has a holder.
-    pub fn select_summary(&self, record: &RestrictionRecord) -> RestrictionSummary {
+    /// Rules 13 to 15. A closure is in force if it has existing blocks, all clear and without a holder.
+    pub fn select_summary(
+        &self,
+        record: &RestrictionRecord,
+        judged_at_ms: u64,
+    ) -> RestrictionSummary {
         let kind = match record.restriction {
             Restriction::Closure { .. } => RestrictionKind::Closure,
             Restriction::StopBlocks { .. } => RestrictionKind::StopBlocks,
@@ -197,13 +251,22 @@ impl Database {
             Restriction::SpeedLimit { speed_kmh, .. } => RestrictionKind::SpeedLimit { speed_kmh },
         };
         let blocks = project_coverage(&record.restriction).map_or(&[][..], |(blocks, _)| blocks);
-        let mut holders = blocks.iter().filter_map(|&block| self.select_holder(block));
+        let mut existing = blocks
+            .iter()
+            .copied()
+            .filter(|&block| !self.is_retired(block))
+            .peekable();
+        let is_vacant = |block| {
+            self.select_holder(block).is_none()
+                && self.select_detection(block, judged_at_ms) == Detection::Clear
+        };
         RestrictionSummary {
             id: record.id,
             owner: record.owner,
             kind,
             block_count: blocks.len() as u16,
-            is_in_force: kind != RestrictionKind::Closure || holders.next().is_none(),
+            is_in_force: kind != RestrictionKind::Closure
+                || (existing.peek().is_some() && existing.all(is_vacant)),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use vumara_authority::BlockId;
 
-use super::{GroupedRelation, UniqueRelation};
+use super::{GroupedRelation, UniqueRelation, group_distinct};
 
 #[test]
 fn upsert_all_stores_each_tuple_under_its_own_key() {
@@ -42,4 +42,22 @@ fn deletes_leave_no_empty_group_and_allocate_no_page() {
     relation.delete_group(BlockId(100_000));
     assert!(relation.groups.get(BlockId(0)).is_none());
     assert_eq!(relation.groups.pages.len(), 1);
+}
+
+#[test]
+fn get_mut_copies_a_shared_page_and_allocates_none_for_an_absent_key() {
+    let mut relation = UniqueRelation::<_, _>::default();
+    relation.upsert(BlockId(600), 1);
+    let clone = relation.clone();
+    *relation.get_mut(BlockId(600)).unwrap() = 2;
+    assert_eq!(relation.get(BlockId(600)), Some(&2));
+    assert_eq!(clone.get(BlockId(600)), Some(&1));
+    assert_eq!(relation.get_mut(BlockId(100_000)), None);
+    assert_eq!(relation.pages.len(), 2);
+}
+
+#[test]
+fn group_distinct_sorts_and_deduplicates_each_group() {
+    let groups = group_distinct([(2, 9), (1, 9), (2, 4), (2, 9)].into_iter());
+    assert_eq!(Vec::from_iter(groups), [(1, vec![9]), (2, vec![4, 9])]);
 }
