@@ -131,6 +131,7 @@ pub trait Authority: Send {
     /// Continues under `next` (rule 27), or changes nothing. `next` has no fewer blocks, segments,
     /// trains or dispatchers, and keeps every segment's block. `successions` ascend by `retired`, each
     /// of which exists or is retired incompletely, and all successors are blocks that `next` adds.
+    /// A complete succession has at least one.
     ///
     /// Execution pauses meanwhile, and the indexes of restrictions take seconds to build at the quotas,
     /// so they must be updated in place.

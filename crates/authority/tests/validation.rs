@@ -15,7 +15,6 @@ fn build_configuration() -> Configuration {
         },
         train_count: 2,
         dispatcher_count: 2,
-        rules_version: Default::default(),
     }
 }
 
@@ -49,8 +48,43 @@ fn build_snapshot() -> Snapshot {
             id: RestrictionId(id),
             owner: DispatcherId(id / 2),
             restriction,
+            creation: build_creation(id.into()),
         });
     }
+    snapshot.removals.push(Removal {
+        train: TrainId(1),
+        creation: build_creation(3),
+    });
+    snapshot.next_serial.number = 4;
+    let (train, block, segment) = (TrainId(0), BlockId(70), SegmentId(140));
+    snapshot.withholdings.push(Withholding {
+        block,
+        train,
+        segment,
+        since_ms: 10_000,
+    });
+    snapshot.yield_orders.push(YieldOrder {
+        train,
+        block,
+        leader: None,
+    });
+    snapshot.ticket_count = 1;
+    snapshot.tickets.push(Ticket {
+        train,
+        number: 0,
+        renewed_at_ms: 2_000,
+        entries: vec![TicketEntry {
+            segment,
+            is_overtaken: true,
+        }],
+        claimed_at_ms: Some(0),
+        expiry_count: 4,
+    });
+    snapshot.successions.push(Succession {
+        retired: BlockId(80),
+        successors: vec![BlockId(99)],
+        is_complete: true,
+    });
     for (dispatcher, expires_at_ms) in [(0, 10_000), (1, 70_000)] {
         snapshot.proposals.push(Proposal {
             dispatcher: DispatcherId(dispatcher),
@@ -74,6 +108,13 @@ fn build_snapshot() -> Snapshot {
         })
         .into();
     snapshot
+}
+
+fn build_creation(number: u64) -> Creation {
+    Creation {
+        serial: Serial { epoch: 0, number },
+        ..Creation::default()
+    }
 }
 
 fn build_passage(train: u32, block: u32, is_handover: bool) -> Passage {
@@ -142,6 +183,19 @@ fn each_defect_is_rejected() {
         ("another receiver", |state| { state.trains[1].status = TrainStatus::Active; state.passages.push(build_passage(1, 64, true)) }),
         ("1 passages outside its path", |state| state.passages.push(build_passage(1, 64, false))),
         ("65 passages outside its path", |state| (state.trains[1].status, state.passages) = (TrainStatus::Active, (0..65).map(|block| build_passage(1, block, false)).collect())),
+        ("lifted buckets", |state| state.lifted_buckets = vec![1, 1]),
+        ("without a removal", |state| state.removals.clear()),
+        ("is repeated", |state| state.removals[0].creation.serial.number = 2),
+        ("next_serial=0.3", |state| state.next_serial.number = 3),
+        ("invalid train, segment", |state| state.withholdings[0].segment.0 = 142),
+        ("since_ms: 10001", |state| state.withholdings[0].since_ms += 1),
+        ("invalid train or number", |state| state.ticket_count = 0),
+        ("renewed_at_ms: 1999", |state| state.tickets[0].renewed_at_ms -= 1),
+        ("expiry_count: 200", |state| state.tickets[0].expiry_count = 200),
+        ("unknown or repeated block", |state| state.tickets[0].entries[0].segment.0 = 160),
+        ("block or leader", |state| state.yield_orders[0].leader = Some(TrainId(1))),
+        ("do not ascend", |state| state.successions[0].successors[0].0 = 80),
+        ("held or retired", |state| state.successions[0].retired.0 = 5),
         ("names are not", |state| state.names[1].train.0 = 0),
         ("unknown train, or", |state| state.names[1].train.0 = 2),
         ("repeated name", |state| state.names[0].name = "IC 7".into()),

@@ -67,7 +67,6 @@ impl Workload {
             parameters: Parameters::default(),
             train_count,
             dispatcher_count: 128,
-            rules_version: Default::default(),
         };
         let mut start = Snapshot::genesis(&configuration);
         for id in 0..block_count / 200 {

@@ -11,7 +11,6 @@ use vumara_conformance::model;
 const SUBJECT: Subject = Subject {
     restore: model::restore,
     restarts: false,
-    is_monitored: true,
 };
 const TRAIN: TrainId = TrainId(0);
 const BLOCK: BlockId = BlockId(1);
@@ -201,7 +200,7 @@ fn grant_of_a_closed_block_is_vetoed_until_its_last_closure_is_lifted() {
 
 #[test]
 fn withheld_wrong_grant_cannot_return_as_an_old_one() {
-    let fixture = SUBJECT.start_line();
+    let mut fixture = SUBJECT.start_line();
     let expected = Violation::WrongAuthority { train: TRAIN };
     let refusal = forge_reply(Outcome::Refused(RequestRefusal::PathTooLong), &[0, 2]);
     expect_veto(&fixture, 0, &build_move(&[0]), &refusal, &expected);
@@ -215,7 +214,7 @@ fn withheld_wrong_grant_cannot_return_as_an_old_one() {
     assert_eq!(
         fixture
             .monitor
-            .check_description(TRAIN, &forge_reply(Outcome::Described, &[0, 2])),
+            .check_opening(TRAIN, &forge_reply(Outcome::Described, &[0, 2])),
         Err(expected)
     );
     let mut snapshot = fixture.export_snapshot();
@@ -282,7 +281,7 @@ fn wrong_renewal_is_vetoed() {
     assert_eq!(
         fixture
             .monitor
-            .check_description(TRAIN, &forge_reply(ACCEPTED, &[0])),
+            .check_opening(TRAIN, &forge_reply(ACCEPTED, &[0])),
         Err(expected())
     );
     expect_veto(
@@ -308,7 +307,7 @@ fn wrong_renewal_is_vetoed() {
     assert_eq!(
         fixture
             .monitor
-            .check_description(TRAIN, &forge_reply(Outcome::Described, &[0])),
+            .check_opening(TRAIN, &forge_reply(Outcome::Described, &[0])),
         Err(expected())
     );
 }
@@ -496,4 +495,76 @@ fn grant_of_a_reserved_block_and_a_second_receiver_are_vetoed() {
         holder: TrainId(2),
     };
     expect_grant_veto(&fixture, &[0, 2], expected);
+}
+
+#[test]
+fn grant_or_retirement_of_a_withheld_block_is_vetoed() {
+    let mut fixture = SUBJECT.start_line();
+    fixture.register(1, &[5]);
+    fixture.expect_grant(1, &[5, 3]);
+    fixture.open_session(1);
+    fixture.expect_grant(1, &[5]);
+    fixture.advance_time(121_000);
+    fixture.report([1], Clear);
+    expect_grant_veto(
+        &fixture,
+        &[0, 2],
+        Violation::DoubleGrant {
+            train: TRAIN,
+            block: BLOCK,
+            holder: TrainId(1),
+        },
+    );
+    let snapshot = Snapshot {
+        withholdings: Vec::new(),
+        ..fixture.export_snapshot()
+    };
+    let part = "the withholdings".into();
+    assert_eq!(
+        fixture.monitor.check_snapshot(&snapshot),
+        Err(Violation::SnapshotMismatch { part })
+    );
+    fixture.impose_restriction(
+        1,
+        Restriction::Closure {
+            blocks: vec![BLOCK],
+        },
+    );
+    assert_eq!(
+        fixture
+            .monitor
+            .check_change(&fixture.configuration, &[REMOVAL_OF_BLOCK]),
+        Err(Violation::UnsafeRetirement { block: BLOCK })
+    );
+}
+
+const REMOVAL_OF_BLOCK: Succession = Succession {
+    retired: BLOCK,
+    successors: Vec::new(),
+    is_complete: false,
+};
+
+#[test]
+fn grant_of_a_retired_block_is_vetoed() {
+    let mut fixture = SUBJECT.start_line();
+    let id = fixture
+        .impose_restriction(
+            1,
+            Restriction::Closure {
+                blocks: vec![BLOCK],
+            },
+        )
+        .id;
+    fixture
+        .apply_change(fixture.configuration.clone(), &[REMOVAL_OF_BLOCK])
+        .unwrap();
+    fixture.expect_applied(0, &Command::Lift { id });
+    expect_grant_veto(
+        &fixture,
+        &[0, 2],
+        Violation::RetiredGrant {
+            train: TRAIN,
+            block: BLOCK,
+        },
+    );
 }

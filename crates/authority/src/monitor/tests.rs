@@ -11,7 +11,6 @@ fn expired_releases_are_discarded() {
         },
         train_count: 0,
         dispatcher_count: 0,
-        rules_version: Default::default(),
     };
     let mut monitor = SafetyMonitor::restore(&configuration, &Snapshot::genesis(&configuration));
     for second in 0..100 {

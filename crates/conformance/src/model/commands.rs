@@ -97,7 +97,7 @@ impl Model {
             )?,
             Command::RevokeKeys { device } => {
                 let exists = match *device {
-                    Device::Sensor(block) => configuration.layout.contains_block(block),
+                    Device::Sensor(block) => self.block_exists(block),
                     Device::Train(train) => train.0 < configuration.train_count,
                     Device::Dispatcher(dispatcher) => dispatcher.0 < configuration.dispatcher_count,
                 };
