@@ -567,7 +567,9 @@ fn plan_reinstatement(state: &State, train: TrainId) -> Plan {
 fn plan_revocation(state: &State, device: Device) -> Plan {
     let mut changes = Vec::new();
     let is_known = match device {
-        Device::Sensor(block) => state.configuration.layout.contains_block(block),
+        Device::Sensor(block) => {
+            state.configuration.layout.contains_block(block) && !state.successions.is_retired(block)
+        }
         Device::Train(train) => train.0 < state.configuration.train_count,
         Device::Dispatcher(dispatcher) => {
             changes.push(Change::DeleteProposalsByDispatcher(dispatcher));

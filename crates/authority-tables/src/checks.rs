@@ -213,7 +213,10 @@ impl Tables {
 
     pub(crate) fn check_device(&self, device: Device) -> Result<(), CommandRefusal> {
         let exists = match device {
-            Device::Sensor(block) => self.configuration.layout.contains_block(block),
+            Device::Sensor(block) => {
+                self.configuration.layout.contains_block(block)
+                    && !self.successions.is_retired(block)
+            }
             Device::Train(train) => train.0 < self.configuration.train_count,
             Device::Dispatcher(dispatcher) => dispatcher.0 < self.configuration.dispatcher_count,
         };

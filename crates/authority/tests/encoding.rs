@@ -6,8 +6,11 @@ use vumara_authority::*;
 /// Returns the names of the variants of `T`, by ascending tag.
 fn list_variant_names<T: BorshDeserialize + std::fmt::Debug>() -> Vec<String> {
     let decode_tag = |tag| {
-        let bytes = [[tag].as_slice(), &[0; 64]].concat();
-        let text = format!("{:?}", T::deserialize(&mut &bytes[..]).ok()?);
+        // A wrapped command cannot have the tag 0.
+        let value = [0, 1].into_iter().find_map(|filler| {
+            T::deserialize(&mut &[[tag].as_slice(), &[filler; 64]].concat()[..]).ok()
+        })?;
+        let text = format!("{value:?}");
         Some(text.chars().take_while(char::is_ascii_alphabetic).collect())
     };
     (0..).map_while(decode_tag).collect()

@@ -200,7 +200,7 @@ fn grant_of_a_closed_block_is_vetoed_until_its_last_closure_is_lifted() {
 
 #[test]
 fn withheld_wrong_grant_cannot_return_as_an_old_one() {
-    let mut fixture = SUBJECT.start_line();
+    let fixture = SUBJECT.start_line();
     let expected = Violation::WrongAuthority { train: TRAIN };
     let refusal = forge_reply(Outcome::Refused(RequestRefusal::PathTooLong), &[0, 2]);
     expect_veto(&fixture, 0, &build_move(&[0]), &refusal, &expected);
@@ -214,6 +214,7 @@ fn withheld_wrong_grant_cannot_return_as_an_old_one() {
     assert_eq!(
         fixture
             .monitor
+            .clone()
             .check_opening(TRAIN, &forge_reply(Outcome::Described, &[0, 2])),
         Err(expected)
     );
