@@ -39,6 +39,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [restart-time](restart-time.md): what delays a restarted replica's participation.
 - [repaired-replicas](repaired-replicas.md) †: the waits that followed a repair or a site's return.
 - [disaster-recovery](disaster-recovery.md) †: recovery after 3 or more logs are lost.
+- [recovery-manifest](recovery-manifest.md): why a recovered epoch has new keys and recorded ancestors.
 - [reconfiguration](reconfiguration.md): changes of layout, roster, parameters and keys in a running cluster.
 
 ## Operation and audit

@@ -78,6 +78,7 @@ fn list_seeds() -> Vec<Vec<u8>> {
                     .collect(),
             },
             previous_end: (index > 0).then(|| runs[0].finalization.clone()),
+            manifest: None,
         };
         let mut run = Vec::new();
         vumara_service::encode_run(&mut run, &runs[index].batches, &runs[index].finalization)

@@ -18,10 +18,40 @@ from vumara.errors import EncodingError
 def install_epoch(cluster):
     for path in (cluster.directory / "epoch-1").iterdir():
         if path.is_dir():
-            shutil.rmtree(cluster.directory / path.name / "data")
-            shutil.copytree(path, cluster.directory / path.name, dirs_exist_ok=True)
+            run_vumara(cluster, f"recover install --config {path.name}/replica.toml {path}")
         else:
             shutil.copy(path, cluster.directory)
+
+
+def lift_recovery_stop(cluster):
+    for owner in (0, 1):
+        run_vumara(cluster, f"dispatch --dispatcher {owner} lift {4000000002 + owner}")
+
+
+def test_client_with_only_the_manifest_follows_inherited_changes(tmp_path):
+    with LocalCluster(tmp_path, LAYOUT, PARAMETERS) as cluster:
+        apply_change(cluster, "kept", "--add-trains 1 --replica 6 --implementation relations")
+        cluster.kill_replicas()
+        stale_changes = (cluster.directory / "changes.bin").read_bytes()
+        for index in range(7):
+            options = f"--config replica-{index}/replica.toml --output evidence-{index}"
+            run_vumara(cluster, f"recover collect {options}")
+        evidence = " ".join(f"evidence-{index}" for index in range(7))
+        assert "No answer is lost" in run_vumara(cluster, f"recover --output epoch-1 {evidence}")
+        assert not list(cluster.directory.glob("e*/**/*.key"))
+        install_epoch(cluster)
+        (cluster.directory / "changes.bin").write_bytes(stale_changes)
+        cluster.start_replicas()
+        config = load_cluster(cluster.directory)
+        old_keys = {replica.public_key for replica in cluster.config.replicas}
+        assert not old_keys & {replica.public_key for replica in config.replicas}
+        assert config.configuration_number == 0
+        keys = load_device_keys(cluster.directory / "devices/trains.keys", config)
+        with Client(config, keys) as client:
+            client.wait_for_answers(client.add_train(0), timeout_s=TIMEOUT_S)
+            client.wait_until(lambda: client.cluster.configuration_number == 1, TIMEOUT_S)
+        assert run_vumara(cluster, "change sync") == "Configuration 1 is in force.\n"
+        lift_recovery_stop(cluster)
 
 
 def test_links_and_device_keys_of_a_lost_change_are_invalid(tmp_path):
@@ -44,16 +74,18 @@ def test_links_and_device_keys_of_a_lost_change_are_invalid(tmp_path):
         run_vumara(cluster, "recover --accept-data-loss --output epoch-1 old-0 old-1 old-2")
         install_epoch(cluster)
 
-        # The second link has no signatures, and repeats only the change of the replica.
+        # Of the second change, only the replica's implementation remains, in the cluster file.
         config = load_cluster(directory)
-        assert (config.configuration_number, config.train_count) == (2, added_train)
+        assert (config.configuration_number, config.train_count) == (1, added_train)
         (directory / "changes.bin").write_bytes(stale_changes)
         config = load_cluster(directory)
         assert (config.configuration_number, config.train_count) == (1, added_train)
 
         length = int.from_bytes(stale_changes[16:20], "little")
         first_link, initial = stale_changes[20 : 20 + length], load_initial_cluster(directory)
-        without_table = dataclasses.replace(initial, inherited_links=None)
+        without_table = dataclasses.replace(
+            initial, inherited_links=None, replicas=cluster.config.replicas
+        )
         assert follow_link(without_table, first_link).configuration_number == 1
         for other in (
             dataclasses.replace(initial, inherited_links=()),
@@ -63,7 +95,7 @@ def test_links_and_device_keys_of_a_lost_change_are_invalid(tmp_path):
                 follow_link(other, first_link)
 
         cluster.start_replicas()
-        assert run_vumara(cluster, "change sync") == "Configuration 2 is in force.\n"
+        assert run_vumara(cluster, "change sync") == "Configuration 1 is in force.\n"
         apply_change(cluster, "repeated", "--add-trains 1")
         # The offline machine issues no keys for the repeated change without the new cluster file.
         command = [build_programs()["vumara"], "keys", "issue", f"--train={added_train}"]
@@ -103,7 +135,8 @@ def test_stop_orders_raise_an_exhausted_quota(tmp_path):
         cluster.start_replicas()
         for owner in (0, 1):
             run_vumara(cluster, f"dispatch --dispatcher {owner} stop-train 0 --id {100 + owner}")
-        for owner, identifier in [(0, 4000000002), (1, 4000000003), (0, 1), (1, 2)]:
+        lift_recovery_stop(cluster)
+        for owner, identifier in [(0, 1), (1, 2)]:
             run_vumara(cluster, f"dispatch --dispatcher {owner} lift {identifier}")
         config = load_cluster(cluster.directory)
         keys = load_device_keys(cluster.directory / "devices/trains.keys", config)

@@ -153,7 +153,7 @@ def _parse_inherited_links(table: Any) -> tuple[bytes, ...] | None:
         return None
     _check_fields(table, ("first_epoch", "link_digests", "retired_keys", "ancestors"))
     for ancestor in table.get("ancestors", []):
-        _check_fields(ancestor, ("epoch", "height", "time_ms"))
+        _check_fields(ancestor, ("epoch", "height", "time_ms", "digest"))
     for key in table.get("retired_keys", []):
         _parse_hex("retired_keys", key, 32)
     return tuple(_parse_hex("link_digests", digest, 32) for digest in table["link_digests"])

@@ -7,8 +7,7 @@ and has train 1 deregister before or after that, in the manual's order. Needs `-
 """
 
 from devices_support import DISTURBED, OCCUPIED, SensorGateway, confirm_command, request_path
-from recovery_support import recover_from_audit_log, stop_observer_at_height
-from rules_support import apply_command
+from recovery_support import lift_recovery_stop, recover_from_audit_log, stop_observer_at_height
 from support import Cluster, require, run_case
 
 import vumara
@@ -57,8 +56,7 @@ def check_trains_stay_on_sight(arguments):
             follow_manual(cluster, manual, client, trains[1])
             trains[1].send_registration([8])
             client.wait_for_answers(trains[1], timeout_s=TIMEOUT_S)
-            for owner in (0, 1):
-                apply_command(cluster, "lift", 4_000_000_002 + owner, dispatcher=owner)
+            lift_recovery_stop(cluster)
             for train, segment in zip(trains, (4, 8, 12), strict=True):
                 request_path(client, train, [segment], TIMEOUT_S)
                 (block,) = train.get_permitted_path([segment])

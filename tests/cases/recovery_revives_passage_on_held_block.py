@@ -16,7 +16,7 @@ from devices_support import (
     list_permitted_segments,
     request_path,
 )
-from recovery_support import recover_from_audit_log, stop_observer_at_height
+from recovery_support import lift_recovery_stop, recover_from_audit_log, stop_observer_at_height
 from rules_support import apply_command
 from support import Cluster, require, run_case
 
@@ -56,8 +56,7 @@ def check_held_blocks_are_stopped(arguments):
         states = {1: OCCUPIED, 2: CLEAR, 3: OCCUPIED, 5: OCCUPIED, 6: DISTURBED}
         run_old_epoch(cluster, states)
         output = recover_from_audit_log(cluster)
-        for owner in (0, 1):
-            apply_command(cluster, "lift", 4_000_000_002 + owner, dispatcher=owner)
+        lift_recovery_stop(cluster)
 
         def lift_stop(train_index, owner):
             match = re.search(rf"Train {train_index} .* dispatcher {owner} lifts (\d+)", output)

@@ -59,12 +59,19 @@ def kill_replicas(cluster: Cluster, indexes=range(REPLICA_COUNT)) -> None:
         cluster.kill_replica(index)
 
 
+def run_machine_step(cluster: Cluster, index: int, *arguments: str) -> None:
+    result = cluster.run("recover", *arguments, f"--config=replica-{index}/replica.toml")
+    assert result.returncode == 0, result.stderr
+
+
 def recover_cluster(cluster: Cluster, survivor_indexes, *options) -> subprocess.CompletedProcess:
     """Perform steps 1 and 2 of "Recovering from 3 or more lost disks". The output is `epoch-1`."""
     kill_replicas(cluster)
     for index in set(range(REPLICA_COUNT)) - set(survivor_indexes):
         shutil.rmtree(get_data_directory(cluster, index), ignore_errors=True)
-    survivors = [f"replica-{index}/data" for index in survivor_indexes]
+    survivors = [f"evidence-{index}" for index in range(REPLICA_COUNT)]
+    for index, name in enumerate(survivors):
+        run_machine_step(cluster, index, "collect", f"--output={name}")
     return cluster.run(
         "recover", "--cluster=cluster.toml", "--output=epoch-1", *options, *survivors
     )
@@ -74,17 +81,20 @@ def install_epoch(cluster: Cluster) -> None:
     """Perform steps 3 and 4 of the recovery procedure, without starting any process."""
     directory, output_directory = cluster.directory, cluster.directory / "epoch-1"
     for index in range(REPLICA_COUNT):
-        replica_directory = directory / f"replica-{index}"
-        old_directory = directory / f"replica-{index}.epoch-0"
-        replica_directory.rename(old_directory)
-        (output_directory / f"replica-{index}").rename(replica_directory)
-        for name in ("replica.toml", "replica.key"):
-            shutil.copy2(old_directory / name, replica_directory)
+        run_machine_step(cluster, index, "install", f"epoch-1/replica-{index}")
     (directory / "epoch-0").mkdir()
     for name in ("cluster.toml", "layout.bin", "genesis.snapshot"):
         shutil.copy2(directory / name, directory / "epoch-0")
     for name in ("genesis.snapshot", "cluster.toml"):
         (output_directory / name).rename(directory / name)
+
+
+def lift_recovery_stop(cluster: Cluster) -> None:
+    """Let trains move after the first recovery."""
+    for owner in (0, 1):
+        identifier = str(4_000_000_002 + owner)
+        result = cluster.run("dispatch", f"--dispatcher={owner}", "lift", identifier)
+        assert result.returncode == 0, result.stderr
 
 
 def stop_observer_at_height(cluster: Cluster, height: int) -> None:

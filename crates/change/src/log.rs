@@ -121,7 +121,26 @@ impl ChangeLog {
         }
     }
 
-    /// Appends a change of only a replica, which the next epoch inherits.
+    /// Removes what each change says about a replica, for an epoch whose manifest lists all of them.
+    /// Such a link loses its signatures, and the manifest names it.
+    pub fn remove_replica_changes(&mut self) -> Result<(), String> {
+        let changes = self.decode_changes()?;
+        for (applied, mut change) in self.changes.iter_mut().zip(changes) {
+            if applied.link.amendment.replica.take().is_some() {
+                change.amendment.replica = None;
+                applied.bytes = Arc::new(change.encode());
+                let link = &applied.link;
+                applied.signed_link = Some(SignedLink::create_unsigned(
+                    link.clone(),
+                    link.epoch,
+                    link.height,
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Appends a change of only the parameters, which the next epoch inherits.
     pub fn append_inherited(&mut self, link: Link, signed_link: SignedLink) {
         let change = Change {
             amendment: link.amendment.clone(),

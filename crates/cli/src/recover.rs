@@ -11,25 +11,31 @@ use vumara_config::ClusterConfig;
 use vumara_execution::Implementation;
 use vumara_observer::audit::AuditLog;
 use vumara_observer::log::Gap;
-use vumara_protocol::{MATCH_QUORUM, ReplicaId};
-use vumara_recovery::{AuditTail, RecoveryOptions, RecoveryReport, recover_cluster};
+use vumara_protocol::ReplicaId;
+use vumara_recovery::{
+    AuditTail, COMPLETE_SURVIVOR_COUNT, RecoveryOptions, RecoveryReport, Stops, collect_evidence,
+    install_epoch, recover_cluster,
+};
 
 use crate::arguments::{ClusterArgument, parse_replica};
 use crate::init::{derive_addresses, resolve_address};
 
 #[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 pub struct Arguments {
+    #[command(subcommand)]
+    step: Option<MachineStep>,
     #[command(flatten)]
     cluster: ClusterArgument,
-    /// The data directories of stopped replicas, including damaged ones. They are only read
-    #[arg(value_name = "DATA_DIRECTORY", required_unless_present = "audit_log")]
+    /// The outputs of `vumara recover collect`, or data directories, including damaged ones. They are only read
+    #[arg(value_name = "DIRECTORY", required_unless_present = "audit_log")]
     survivors: Vec<PathBuf>,
     /// An observer's audit log, which may be newer than every survivor. It is only read
     #[arg(long, value_name = "PATH")]
     audit_log: Option<PathBuf>,
     /// The directory to create, with the new cluster file, genesis and data directories
-    #[arg(long, value_name = "DIRECTORY")]
-    output: PathBuf,
+    #[arg(long, value_name = "DIRECTORY", required = true)]
+    output: Option<PathBuf>,
     /// The new epoch, above every one that has run [default: the highest of any input plus 1]
     #[arg(long, value_name = "N")]
     epoch: Option<u32>,
@@ -44,12 +50,66 @@ pub struct Arguments {
     accept_data_loss: bool,
 }
 
+/// The steps on a replica's machine, before and after the new epoch is built.
+#[derive(clap::Subcommand)]
+enum MachineStep {
+    /// Copy a stopped replica's evidence, and create its new signing key
+    Collect {
+        /// The replica's configuration
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// The directory to create. It gets no secret
+        #[arg(long, value_name = "DIRECTORY")]
+        output: PathBuf,
+    },
+    /// Install the new epoch for a stopped replica, and keep its old files
+    Install {
+        /// The replica's configuration. A missing one is created
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// This replica's directory from the output of `vumara recover`
+        #[arg(value_name = "DIRECTORY")]
+        source: PathBuf,
+    },
+}
+
+fn run_machine_step(step: MachineStep) -> Result<()> {
+    let line = match step {
+        MachineStep::Collect { config, output } => {
+            let report = collect_evidence(&config, &output)?;
+            for error in &report.errors {
+                print_diagnostic!("warning: {error}");
+            }
+            let (replica, key) = (report.replica, hex::encode(report.public_key.0));
+            format!(
+                "Wrote {}: replica={replica} public_key={key}",
+                output.display()
+            )
+        }
+        MachineStep::Install { config, source } => {
+            let report = install_epoch(&config, &source)?;
+            format!(
+                "Replica {} can start epoch {}. Its old files are in {}, beside the cluster file and in the data directory. Delete {}.",
+                report.replica,
+                report.epoch,
+                report.backup_name,
+                source.display()
+            )
+        }
+    };
+    Ok(writeln!(io::stdout(), "{line}")?)
+}
+
 fn parse_move(text: &str) -> Result<(ReplicaId, SocketAddr)> {
     let (index, address) = text.split_once('=').context("expected INDEX=HOST:PORT")?;
     Ok((parse_replica(index)?, resolve_address(address)?))
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
+    if let Some(step) = arguments.step {
+        return run_machine_step(step);
+    }
+    let output_directory = arguments.output.context("--output is required")?;
     let mut addresses = BTreeMap::new();
     for (replica, base) in arguments.address {
         let previous = addresses.insert(replica, derive_addresses(base, arguments.expose_http));
@@ -70,7 +130,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         addresses,
         accepts_data_loss: arguments.accept_data_loss,
     };
-    let report = recover_cluster(&config, &options, &arguments.output)?;
+    let report = recover_cluster(&config, &options, &output_directory)?;
     let output = &mut io::stdout().lock();
     if let Some(tail) = &options.audit_tail {
         writeln!(
@@ -140,51 +200,26 @@ fn write_report(output: &mut impl Write, report: &RecoveryReport) -> io::Result<
         report.base_height,
         cluster.genesis.batch.height - report.base_height
     )?;
-    let mut later_changes = report.completed_changes.iter();
-    while let Some(change) = later_changes.next() {
-        let index = change.index;
-        if let Some(key) = change.public_key {
-            let key = hex::encode(key.0);
-            writeln!(
-                output,
-                "Replica {index} needs the key file of public_key={key}."
-            )?;
-        }
-        let is_moved_again =
-            (later_changes.clone()).any(|it| it.index == index && it.addresses.is_some());
-        if let Some(addresses) = change.addresses.filter(|_| !is_moved_again) {
-            writeln!(output, "Replica {index} must start at {}.", addresses.peer)?;
-        }
+    for entry in &cluster.replicas {
+        let (index, key) = (entry.index, hex::encode(entry.public_key.0));
+        writeln!(
+            output,
+            "Replica {index} must start at {}, with public_key={key}.",
+            entry.addresses.peer
+        )?;
+    }
+    for replica in &report.generated_keys {
+        writeln!(
+            output,
+            "Replica {replica} supplied no new key, so replica-{replica} contains a secret one."
+        )?;
     }
     writeln!(
         output,
         "A permission of the old epoch lasts up to {} ms.",
         report.longest_lifetime_ms
     )?;
-    if let Some(quota) = report.raised_quota {
-        writeln!(
-            output,
-            "The stop orders have raised max_restrictions_per_dispatcher to {quota}."
-        )?;
-    }
-    for record in &report.stop_orders {
-        let (id, owner) = (record.id.0, record.owner.0);
-        writeln!(
-            output,
-            "All trains are stopped by restriction {id} of dispatcher {owner}."
-        )?;
-    }
-    for stop in &report.on_sight_stops {
-        let lifts: Vec<_> = (stop.restrictions.iter())
-            .map(|record| format!("dispatcher {} lifts {}", record.owner.0, record.id.0))
-            .collect();
-        writeln!(
-            output,
-            "Train {} holds blocks on sight that another train may have entered. They are stopped until {}.",
-            stop.train.0,
-            lifts.join(" and ")
-        )?;
-    }
+    write_stops(output, &report.stops)?;
     for error in report
         .survivors
         .iter()
@@ -197,15 +232,50 @@ fn write_report(output: &mut impl Write, report: &RecoveryReport) -> io::Result<
     }
     for change in &report.unverified_changes {
         print_diagnostic!(
-            "warning: a discarded epoch has a change of replica={} without valid signatures, so the new epoch lacks it",
+            "warning: a discarded epoch may have changed the address or implementation of replica={}, which the new epoch lacks: check it, and use --address",
             change.index
         );
     }
     let survivor_count = report.intact_count;
-    if survivor_count < MATCH_QUORUM {
+    if survivor_count < COMPLETE_SURVIVOR_COUNT {
         print_diagnostic!(
-            "warning: survivor_count={survivor_count} with an intact log is below {MATCH_QUORUM}, so later batches may have been final without them"
+            "warning: survivor_count={survivor_count} with an intact log is below {COMPLETE_SURVIVOR_COUNT}, so later batches may have been final without a correct one"
         );
+    }
+    if report.may_have_lost_answers {
+        print_diagnostic!(
+            "warning: because answers may be lost, proposals, permits and passages were withdrawn: follow \"If answers may be lost\" in docs/operations.md"
+        );
+    } else {
+        writeln!(output, "No answer is lost, even if 2 replicas were faulty.")?;
+    }
+    Ok(())
+}
+
+fn write_stops(output: &mut impl Write, stops: &Stops) -> io::Result<()> {
+    if let Some(quota) = stops.raised_quota {
+        writeln!(
+            output,
+            "The stop orders have raised max_restrictions_per_dispatcher to {quota}."
+        )?;
+    }
+    for record in &stops.stop_orders {
+        let (id, owner) = (record.id.0, record.owner.0);
+        writeln!(
+            output,
+            "All trains are stopped by restriction {id} of dispatcher {owner}."
+        )?;
+    }
+    for stop in &stops.on_sight_stops {
+        let lifts: Vec<_> = (stop.restrictions.iter())
+            .map(|record| format!("dispatcher {} lifts {}", record.owner.0, record.id.0))
+            .collect();
+        writeln!(
+            output,
+            "Train {} holds blocks on sight that another train may have entered. They are stopped until {}.",
+            stop.train.0,
+            lifts.join(" and ")
+        )?;
     }
     Ok(())
 }

@@ -54,7 +54,8 @@ fn run_recover(cluster: &LocalCluster, survivors: &[usize], options: &[&str]) ->
     run_vumara(&cluster.directory.0, arguments)
 }
 
-/// Recovers, moves the old files to `epoch-N`, and installs the new ones with the old keys.
+/// Recovers, moves the old files to `epoch-N`, and runs each replica in its new directory, which has
+/// a generated signing key.
 fn install_next_epoch(cluster: &mut LocalCluster, survivors: &[usize]) -> Output {
     install_next_epoch_accepting(cluster, survivors, survivors.len() < 3)
 }
@@ -104,6 +105,15 @@ fn send_command(cluster: &LocalCluster, dispatcher: u32, command: &Command) -> C
         .remove(0);
     let mut client = DispatcherClient::connect(&(&cluster.config).into(), keys, TIMEOUT).unwrap();
     client.send_command(command, TIMEOUT).unwrap().reply
+}
+
+/// Lets trains move after the first recovery, through dispatchers that no load generator uses.
+fn lift_recovery_stop(cluster: &LocalCluster) {
+    for dispatcher in [6, 7] {
+        for id in STOP_ORDER_IDS {
+            send_command(cluster, dispatcher, &Command::Lift { id });
+        }
+    }
 }
 
 #[test]
@@ -286,7 +296,9 @@ fn status_names_the_cause_of_a_halt_by_3_emptied_disks_and_recover_loses_nothing
         !output.status.success() && text.contains("Replicas [0, 1, 2] lack their vote history")
     });
     kill_replicas(&mut cluster);
-    install_next_epoch(&mut cluster, &[3, 4, 5, 6]);
+    let output = install_next_epoch(&mut cluster, &[3, 4, 5, 6]);
+    // Two of these disks could have reverted to an earlier state.
+    assert!(String::from_utf8_lossy(&output.stderr).contains("because answers may be lost"));
     cluster.start_replicas(0..7);
     cluster.assert_path_is_held();
 }
@@ -402,12 +414,7 @@ fn the_history_of_a_railway_keeps_every_promise_across_a_recovery_under_load() {
         progress.is_ready && progress.request_count > 24
     });
     assert_eq!(generator.get_progress().unwrap().blocks_entered, 0);
-    for (dispatcher, id) in [6, 7]
-        .into_iter()
-        .flat_map(|index| STOP_ORDER_IDS.map(|id| (index, id)))
-    {
-        send_command(&cluster, dispatcher, &Command::Lift { id });
-    }
+    lift_recovery_stop(&cluster);
     wait_for_progress(&mut generator, |progress| progress.blocks_entered > 12);
     let result = generator.finish(TIMEOUT).unwrap();
     assert_eq!(
@@ -417,17 +424,18 @@ fn the_history_of_a_railway_keeps_every_promise_across_a_recovery_under_load() {
 
     header.save(&history_directory).unwrap();
     let history = History::load(&history_directory).unwrap();
-    let list_violations = |recovery_count| {
+    let list_violations = |recovered_keys| {
         let options = CheckOptions {
             deadline_us: None,
-            recovery_count,
+            recovered_keys,
             ..CheckOptions::default()
         };
         check_history(&history, &options).unwrap().violations
     };
-    let violations = list_violations(1);
+    let violations = list_violations(vec![cluster.config.get_public_keys()]);
     assert!(violations.is_empty(), "violations={violations:?}");
-    assert!(!list_violations(0).is_empty());
+    assert!(!list_violations(Vec::new()).is_empty());
+    assert!(!list_violations(vec![header.public_keys]).is_empty());
 }
 
 #[test]
@@ -463,7 +471,7 @@ fn run_documented_commands(cluster: &LocalCluster, text: &str, replica_index: us
         (manual.split("```sh\n").skip(1)).map(|rest| rest.split("```").next().unwrap());
     let script = blocks.find(|block| block.contains(text)).unwrap();
     // The procedure requires this for fewer than 3 intact survivors.
-    let script = script.replace("vumara recover", "vumara recover --accept-data-loss");
+    let script = script.replace("--audit-log", "--accept-data-loss --audit-log");
     let output = std::process::Command::new("sh")
         .args([
             "-ec",
@@ -507,8 +515,13 @@ fn an_audit_log_that_is_newer_than_every_disk_is_recovered_by_the_documented_com
     let output = run_recover(&cluster, &[], &options);
     assert!(output.status.success(), "{output:?}");
 
-    run_documented_commands(&cluster, "vumara recover", 0);
-    (0..7).for_each(|index| run_documented_commands(&cluster, "mv replica-$N", index));
+    // Replica 0 has lost its machine, with its key file.
+    fs::remove_dir_all(cluster.get_replica_path(0, "")).unwrap();
+    fs::create_dir(cluster.get_replica_path(0, "")).unwrap();
+    (1..7).for_each(|index| run_documented_commands(&cluster, "recover collect", index));
+    run_documented_commands(&cluster, "recover --cluster", 0);
+    run_documented_commands(&cluster, "renew-replica", 0);
+    (0..7).for_each(|index| run_documented_commands(&cluster, "recover install", index));
     run_documented_commands(&cluster, "mkdir epoch-0", 0);
     cluster.config = ClusterConfig::load(&cluster.directory.0).unwrap();
     cluster.start_replicas(0..7);
@@ -521,4 +534,29 @@ fn an_audit_log_that_is_newer_than_every_disk_is_recovered_by_the_documented_com
     assert_eq!(record.path, GRANTED_PATH);
     cluster.wait_for_audit_height(cluster.config.genesis.batch.height + 1);
     run_documented_commands(&cluster, "lift 4000000002", 0);
+}
+
+#[test]
+fn a_closure_that_2_reverted_disks_hide_is_reported_as_possibly_lost() {
+    let mut cluster = LocalCluster::start();
+    cluster.grant_path();
+    let root = cluster.directory.0.clone();
+    (0..4).for_each(|index| _ = cluster.stop_replica(index, Signal::KILL));
+    for index in [2, 3] {
+        let copy = root.join(format!("reverted-{index}"));
+        support::copy_directory(&cluster.get_replica_path(index, "data"), &copy);
+    }
+    cluster.start_replicas([2, 3]);
+    let blocks = vec![BlockId(5)];
+    let (id, restriction) = (RestrictionId(7), Restriction::Closure { blocks });
+    send_command(&cluster, 2, &Command::Impose { id, restriction });
+    (2..7).for_each(|index| _ = cluster.stop_replica(index, Signal::KILL));
+    let line =
+        "recover --cluster=. --output=new replica-0/data replica-1/data reverted-2 reverted-3";
+    let output = run_vumara(&root, line.split(' '));
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        output.status.success() && message.contains("because answers may be lost"),
+        "{output:?}"
+    );
 }

@@ -73,7 +73,7 @@ pub struct ClusterConfig {
     pub parameters: Parameters,
     /// The state that this epoch starts from.
     pub genesis: Checkpoint,
-    /// The changes that a recovered epoch starts with.
+    /// The ancestors and changes of a recovered epoch, whose cluster file is its manifest.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub inheritance: Option<Inheritance>,
     /// Exactly 7, in index order.

@@ -3,6 +3,7 @@
 mod changes;
 mod cluster;
 mod directory;
+mod epoch_key;
 mod file;
 mod keys;
 mod observer;
@@ -12,6 +13,7 @@ mod prepare;
 pub use changes::read_published_changes;
 pub use cluster::{ChangeHistory, ClusterConfig, ReplicaEntry};
 pub use directory::ClusterDirectory;
+pub use epoch_key::EpochKey;
 pub use file::{
     ConfigError, FORMAT_VERSION, FormatVersion, Visibility, create_file, read_toml, replace_file,
     sync_parent_directory, write_toml,

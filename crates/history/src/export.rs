@@ -124,7 +124,7 @@ fn encode_header(history: &History, options: &CheckOptions) -> Vec<u8> {
         "parameters": header.parameters,
         "starts_at_genesis": header.starts_at_genesis,
         "unrecorded_devices": header.unrecorded_devices,
-        "recovery_count": options.recovery_count,
+        "recovery_count": options.recovered_keys.len(),
         "deadline_us": options.deadline_us,
         "excluded_intervals": options.excluded_intervals,
         "stream_count": history.streams.len(),

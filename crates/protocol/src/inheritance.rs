@@ -1,7 +1,7 @@
 //! What an epoch has taken over from the history before its recovery.
 
 use crate::{Digest, PublicKey};
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 use serde::{Deserialize, Serialize};
 
 /// Names the changes that an epoch starts with. No other link of an earlier epoch is valid in it.
@@ -13,7 +13,7 @@ pub struct Inheritance {
     pub first_epoch: u32,
     /// The digests of the inherited links, from number 1.
     pub link_digests: Vec<Digest>,
-    /// The replica keys that only lost links have installed. No change may install them again.
+    /// The replica keys of earlier epochs. No change may install them again.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub retired_keys: Vec<PublicKey>,
     /// The epochs whose batches this one continues, oldest first. Any other epoch after the first of
@@ -23,9 +23,7 @@ pub struct Inheritance {
 }
 
 /// An earlier epoch, and its last batch that a recovery kept.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, BorshDeserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Ancestor {
     /// The epoch's number.
@@ -34,4 +32,8 @@ pub struct Ancestor {
     pub height: u64,
     /// The time of that batch.
     pub time_ms: u64,
+    /// The digest of that batch. Recoveries before version 0.4.0 did not record it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(skip)]
+    pub digest: Option<Digest>,
 }

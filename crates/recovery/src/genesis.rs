@@ -8,9 +8,12 @@ use vumara_authority::{
     BlockId, Configuration, DispatcherId, Restriction, RestrictionId, RestrictionRecord, SegmentId,
     Snapshot, TrainId,
 };
+use vumara_change::{Amendment, ChangeLog, Link, SignedLink};
 use vumara_consensus::BatchChain;
-use vumara_execution::{Implementation, StateMachine, create_epoch_genesis};
-use vumara_protocol::{Cluster, SnapshotImage};
+use vumara_execution::{
+    Implementation, StateMachine, create_epoch_genesis, replace_snapshot_changes,
+};
+use vumara_protocol::{Cluster, Digest, SnapshotImage};
 
 /// The identifiers of the stop orders start here, plus twice the epoch. Dispatchers rarely choose
 /// such numbers, so a delayed `Lift` of another restriction does not hit one.
@@ -33,6 +36,77 @@ pub struct OnSightStop {
     pub train: TrainId,
     /// One `StopBlocks` per owner of a stop order, since a new permit needs 2 dispatchers too.
     pub restrictions: Vec<RestrictionRecord>,
+}
+
+/// What stops the trains at the start of an epoch.
+#[derive(Clone, Debug)]
+pub struct Stops {
+    /// The restrictions that stop all trains until each of them is lifted.
+    pub stop_orders: Vec<RestrictionRecord>,
+    /// The stops of held blocks with a permit or passage, by ascending train. Empty if no answer can be lost.
+    pub on_sight_stops: Vec<OnSightStop>,
+    /// The new `max_restrictions_per_dispatcher`, if these restrictions need more than the old one.
+    pub raised_quota: Option<u32>,
+}
+
+/// The last state of the old epoch.
+pub(super) struct RecoveredState<'a> {
+    /// The track and parameters of the cluster file.
+    pub initial: &'a Configuration,
+    pub state: &'a StateMachine,
+    /// The encoding of `state`.
+    pub image: &'a SnapshotImage,
+}
+
+impl RecoveredState<'_> {
+    /// Returns the genesis of `epoch`: this state with `changes`, and with all trains stopped.
+    pub fn stop_trains(
+        &self,
+        changes: &mut ChangeLog,
+        epoch: u32,
+        may_have_lost_answers: bool,
+    ) -> Result<(SnapshotImage, Stops)> {
+        let (mut current, is_complete) =
+            (self.state.configuration().clone(), !may_have_lost_answers);
+        if may_have_lost_answers {
+            changes.withdraw_proposals();
+        }
+        let raised_quota =
+            choose_raised_quota(&current, &self.state.export_snapshot()?, is_complete);
+        if let Some(quota) = raised_quota {
+            current.parameters.max_restrictions_per_dispatcher = quota;
+            self.append_parameters(changes, &current);
+        }
+        let image = replace_snapshot_changes(self.image, changes)?;
+        let (genesis, stop_orders, on_sight_stops) =
+            create_genesis((self.initial, &current), &image, epoch, is_complete)?;
+        let stops = Stops {
+            stop_orders,
+            on_sight_stops,
+            raised_quota,
+        };
+        Ok((genesis, stops))
+    }
+
+    /// Appends the change to the parameters of `configuration`.
+    fn append_parameters(&self, changes: &mut ChangeLog, configuration: &Configuration) {
+        let (cluster, batch) = (self.state.chain().current(), self.state.last_batch());
+        let link = Link {
+            amendment: Amendment {
+                cluster_id: cluster.id,
+                number: cluster.configuration_number + 1,
+                layout_digest: Digest(configuration.layout.digest()),
+                device_counts: cluster.roster.counts(),
+                parameters: configuration.parameters,
+                replica: None,
+            },
+            epoch: cluster.epoch,
+            height: batch.height,
+            first_tick: batch.view,
+        };
+        let signed = SignedLink::create_unsigned(link.clone(), cluster.epoch, batch.height);
+        changes.append_inherited(link, signed);
+    }
 }
 
 /// Executes `chain` on `base` with every implementation, and returns the state that a majority of

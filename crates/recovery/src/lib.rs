@@ -2,9 +2,11 @@
 //! `docs/operations.md` has the procedure and its limits.
 
 mod audit_log;
+mod collect;
 mod conflicts;
 mod genesis;
-mod inheritance;
+mod install;
+mod manifest;
 mod reconstruction;
 mod survivor;
 #[cfg(test)]
@@ -15,23 +17,27 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow, ensure};
-use vumara_authority::RestrictionRecord;
-use vumara_change::{Link, PublishedChange, ReplicaAddresses, ReplicaChange};
-use vumara_config::{ClusterConfig, ClusterDirectory};
-use vumara_execution::replace_snapshot_changes;
-use vumara_protocol::{BatchId, MATCH_QUORUM, ReplicaId};
+use vumara_change::{PublishedChange, ReplicaAddresses, ReplicaChange};
+use vumara_config::{ClusterConfig, ClusterDirectory, EpochKey};
+use vumara_protocol::{BatchId, MATCH_QUORUM, MAX_FAULTY_COUNT, ReplicaId};
 use vumara_server::{create_cluster_directory, write_epoch_files};
 
 pub use self::audit_log::AuditTail;
-pub use self::genesis::OnSightStop;
+pub use self::collect::{CollectionReport, collect_evidence};
+pub use self::genesis::{OnSightStop, Stops};
+pub use self::install::{InstallationReport, install_epoch};
 pub use self::reconstruction::DataLoss;
 use self::reconstruction::{Inputs, Reconstruction};
 use self::survivor::Survivor;
 
+/// Any 3 intact logs include one of the 5 that voted for a batch. But 2 may be faulty and look intact,
+/// as a disk does that has reverted to an earlier state.
+pub const COMPLETE_SURVIVOR_COUNT: usize = MATCH_QUORUM + MAX_FAULTY_COUNT;
+
 /// What to recover from.
 #[derive(Clone, Default)]
 pub struct RecoveryOptions {
-    /// Data directories of the old epoch, intact or damaged. They are only read.
+    /// Outputs of [`collect_evidence`], or data directories, intact or damaged. They are only read.
     pub survivors: Vec<PathBuf>,
     /// The end of an audit log of the old epoch, which may be newer than every survivor.
     pub audit_tail: Option<AuditTail>,
@@ -72,22 +78,20 @@ pub struct RecoveryReport {
     pub intact_count: usize,
     /// Without [`RecoveryOptions::accepts_data_loss`], only what [`RecoveryOptions::epoch`] skips.
     pub losses: Vec<DataLoss>,
-    /// The changes of replicas that were unfinished, lost or requested, and that the new epoch starts with.
-    pub completed_changes: Vec<ReplicaChange>,
-    /// The changes of replicas that an input of a discarded epoch claims, and that the new epoch lacks.
+    /// Whether the inputs cannot rule out that an answer was saved after the last recovered batch.
+    pub may_have_lost_answers: bool,
+    /// The replicas that supplied no new key. Each one's output directory has a generated private key.
+    pub generated_keys: Vec<ReplicaId>,
+    /// The moves and implementations that an input of a discarded epoch claims, and that the new epoch lacks.
     pub unverified_changes: Vec<ReplicaChange>,
     /// The longest `permission_lifetime_ms` of any configuration that the inputs show.
     pub longest_lifetime_ms: u64,
-    /// The restrictions that stop all trains until each of them is lifted.
-    pub stop_orders: Vec<RestrictionRecord>,
-    /// The stops of held blocks with a permit or passage, by ascending train. Empty if no batch can be lost.
-    pub on_sight_stops: Vec<OnSightStop>,
-    /// The new `max_restrictions_per_dispatcher`, if these restrictions need more than the old one.
-    pub raised_quota: Option<u32>,
+    /// What stops the trains.
+    pub stops: Stops,
 }
 
 /// Writes the next epoch of `old_cluster` to `output_directory`, which must be missing or empty. It
-/// needs no secret, and writes none.
+/// needs no secret.
 pub fn recover_cluster(
     old_cluster: &ClusterConfig,
     options: &RecoveryOptions,
@@ -97,7 +101,8 @@ pub fn recover_cluster(
     let mut survivors: Vec<_> =
         (options.survivors.iter().map(read_survivor)).collect::<Result<_>>()?;
     // An outdated cluster file explains any other error, so it is reported first.
-    choose_epoch(old_cluster, options, &survivors, &[])?;
+    let epoch = choose_epoch(old_cluster, options, &survivors)?;
+    let collected_keys = collect::read_new_keys(&options.survivors, old_cluster.cluster_id)?;
     let initial = old_cluster.initial();
     let layout = initial.load_layout()?;
     let configuration = initial.to_authority_configuration(Arc::clone(&layout));
@@ -108,12 +113,19 @@ pub fn recover_cluster(
         audit_log::add_final_state(initial, tail, &mut trusted_snapshots)?;
     }
     (survivors.iter()).for_each(|survivor| survivor.add_links(&mut newest));
-    let candidates = inheritance::LinkCandidates::new(
+    let foreign_links = Vec::from_iter(
         (survivors.iter().filter(|it| it.replica_index.is_none()))
             .flat_map(Survivor::iter_links)
             .chain((options.audit_tail.iter()).flat_map(|tail| tail.later_links.clone())),
     );
-    candidates.extend_config(&mut newest);
+    let mut unverified_links = Vec::from_iter(
+        (foreign_links.into_iter()).filter_map(|signed| Some((signed.decode_link().ok()?, signed))),
+    );
+    unverified_links.sort_by_key(|(link, _)| (link.epoch, link.amendment.number));
+    // A later epoch may have inherited links that the old one signed.
+    unverified_links.retain(|(link, signed)| {
+        newest.add_change(signed.clone().into()).is_err() && link.epoch >= old_cluster.epoch
+    });
     survivor::mark_stale_survivors(&mut survivors, options.audit_tail.as_ref(), &newest);
     // Only survivors that never pruned their logs need the old genesis.
     if let Ok(image) = old_cluster.load_genesis() {
@@ -133,8 +145,6 @@ pub fn recover_cluster(
         survivors,
         mut losses,
     } = inputs.reconstruct_state()?;
-    let discarded_links = candidates.verify_later_links([&inputs.links, state.chain()]);
-    let epoch = choose_epoch(old_cluster, options, inputs.survivors, &discarded_links)?;
     let descriptions: Vec<_> = losses.iter().map(ToString::to_string).collect();
     ensure!(
         losses.is_empty() || options.accepts_data_loss,
@@ -160,61 +170,74 @@ pub fn recover_cluster(
     if epoch - 1 > old_cluster.epoch {
         losses.push(DataLoss::Epoch(epoch - 1));
     }
-    let is_complete = intact_count >= MATCH_QUORUM && has_batch && losses.is_empty();
-    let raised_quota = genesis::choose_raised_quota(
-        state.configuration(),
-        &state.export_snapshot()?,
-        is_complete,
-    );
-    let additions = (&options.addresses, raised_quota);
-    let links = (&inputs.links, &candidates, &discarded_links[..]);
-    let mut inherited = inheritance::inherit_changes(old_cluster, links, &state, epoch, additions);
-    if !is_complete {
-        inherited.log.withdraw_proposals();
+    let may_have_lost_answers =
+        intact_count < COMPLETE_SURVIVOR_COUNT || !has_batch || !losses.is_empty();
+    let mut changes = manifest::inherit_changes(&state, &inputs.links)?;
+    let recovered = genesis::RecoveredState {
+        initial: &configuration,
+        state: &state,
+        image: &image,
+    };
+    let (genesis, stops) = recovered.stop_trains(&mut changes, epoch, may_have_lost_answers)?;
+    let mut public_keys = initial.get_public_keys();
+    let mut generated_keys = BTreeMap::new();
+    for (replica, public_key) in ReplicaId::all().zip(&mut public_keys) {
+        *public_key = collected_keys.get(&replica).copied().unwrap_or_else(|| {
+            let key = EpochKey::new(rand::random());
+            generated_keys.entry(replica).or_insert(key).public_key()
+        });
     }
-    let image = replace_snapshot_changes(&image, &inherited.log)?;
-    let mut current = state.configuration().clone();
-    if let Some(quota) = raised_quota {
-        current.parameters.max_restrictions_per_dispatcher = quota;
-    }
-    let configurations = (&configuration, &current);
-    let (genesis, stop_orders, on_sight_stops) =
-        genesis::create_genesis(configurations, &image, epoch, is_complete)?;
-    let new_cluster = ClusterConfig {
+    let old_chain = std::cmp::max_by_key(&inputs.links, state.chain(), |chain| chain.number());
+    let new_epoch = manifest::NewEpoch {
         epoch,
         genesis: genesis.checkpoint,
-        inheritance: Some(inherited.inheritance),
-        ..initial.clone()
+        changes: &changes,
+        old_chain,
+        public_keys,
+        addresses: &options.addresses,
     };
-    let mut changed = new_cluster.clone();
-    (inherited.log.iter_published()).try_for_each(|change| changed.add_change(change))?;
-    if !options.addresses.is_empty() || !discarded_links.is_empty() {
-        (changed.validate()).map_err(|error| anyhow!("in the new epoch, {}", error.message))?;
-    }
+    let mut new_cluster = new_epoch.create_manifest(initial)?;
     let cluster = create_cluster_directory(output_directory, |staging| {
+        (new_cluster.validate()).map_err(|error| anyhow!("in the new epoch, {}", error.message))?;
         write_epoch_files(staging, &new_cluster, &layout, &genesis)?;
+        (changes.iter_published()).try_for_each(|change| new_cluster.add_change(change))?;
         let replica_paths = ReplicaId::all().map(|replica| staging.get_replica_directory(replica));
-        for path in (replica_paths.chain([staging.0.clone()])).filter(|_| changed.number() > 0) {
-            changed.write_changes(&path.join(ClusterDirectory::CHANGES_FILE))?;
+        for path in (replica_paths.chain([staging.0.clone()])).filter(|_| new_cluster.number() > 0)
+        {
+            new_cluster.write_changes(&path.join(ClusterDirectory::CHANGES_FILE))?;
+        }
+        for (replica, key) in &generated_keys {
+            key.save(&staging.get_replica_directory(*replica))?;
         }
         Ok(())
     })?;
-    let longest_lifetime_ms = (inputs.links.iter_links().chain(state.chain().iter_links()))
-        .chain(&discarded_links)
-        .map(|link| link.amendment.parameters.permission_lifetime_ms)
+    // A forged link can only lengthen the wait within the parameter's range, or cause a warning.
+    let unverified_links = unverified_links.iter().map(|(link, _)| link);
+    let longest_lifetime_ms = (old_chain.iter_links().chain(unverified_links.clone()))
+        .map(|link| link.amendment.parameters)
+        .filter(|parameters| parameters.validate_inherited(u32::MAX).is_ok())
+        .map(|parameters| parameters.permission_lifetime_ms)
         .fold(initial.parameters.permission_lifetime_ms, u64::max);
+    let mut unverified_changes = Vec::new();
+    for change in unverified_links.filter_map(|link| link.amendment.replica.clone()) {
+        let entry = cluster.get_replica(change.index);
+        let is_missing = change.addresses.is_some_and(|it| it != entry.addresses)
+            || (change.implementation.as_ref()).is_some_and(|it| *it != entry.implementation);
+        if is_missing && !unverified_changes.contains(&change) {
+            unverified_changes.push(change);
+        }
+    }
     Ok(RecoveryReport {
         cluster,
         survivors,
         base_height,
         intact_count,
         losses,
-        completed_changes: inherited.completed,
-        unverified_changes: inherited.unverified,
+        may_have_lost_answers,
+        generated_keys: generated_keys.into_keys().collect(),
+        unverified_changes,
         longest_lifetime_ms,
-        stop_orders,
-        on_sight_stops,
-        raised_quota,
+        stops,
     })
 }
 
@@ -223,12 +246,10 @@ fn choose_epoch(
     old_cluster: &ClusterConfig,
     options: &RecoveryOptions,
     survivors: &[Survivor],
-    discarded_links: &[Link],
 ) -> Result<u32> {
     let old_epoch = old_cluster.epoch;
     let highest_epoch = (survivors.iter().filter_map(|survivor| survivor.epoch))
         .chain(options.audit_tail.as_ref().map(|tail| tail.highest_epoch))
-        .chain(discarded_links.iter().map(|link| link.epoch))
         .fold(old_epoch, u32::max);
     ensure!(
         highest_epoch == old_epoch || options.accepts_data_loss,

@@ -38,14 +38,13 @@ fn decode_records(records: Vec<vumara_storage::LogRecord>) -> impl Iterator<Item
 }
 
 /// An empty log proves nothing: the replica may have run on a copy of the unused directory.
-fn has_every_vote(directory: &Salvage) -> bool {
+fn has_every_vote(log: Vec<vumara_storage::LogRecord>) -> bool {
     let is_history_lost = |record| match record {
         LogRecord::Reservation(reservation) => reservation.is_history_lost,
         LogRecord::Version1Horizon(_, is_history_lost) => is_history_lost,
         _ => false,
     };
-    (directory.read_intact_log())
-        .is_some_and(|log| !log.is_empty() && !decode_records(log).any(is_history_lost))
+    !log.is_empty() && !decode_records(log).any(is_history_lost)
 }
 
 /// Returns the epoch after that of `cluster` in which the files of `directory` were written.
@@ -82,11 +81,16 @@ impl Survivor {
             .inspect_err(|error| errors.push(error.to_string()));
         let replica_index = (identity.filter(|identity| identity.epoch == cluster.epoch))
             .map(|identity| identity.replica_index);
+        let intact_index = replica_index.filter(|_| {
+            (directory.read_intact_log())
+                .inspect_err(|cause| errors.push(format!("{}: {cause}", path.display())))
+                .is_ok_and(has_every_vote)
+        });
         Ok(Self {
             path: path.to_owned(),
             epoch,
             replica_index,
-            intact_index: replica_index.filter(|_| has_every_vote(&directory)),
+            intact_index,
             records: decode_records(records).collect(),
             snapshots,
             changes: changes.unwrap_or_default(),

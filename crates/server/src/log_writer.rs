@@ -95,6 +95,10 @@ impl LogWriter {
             for command in first.into_iter().chain(queued.into_iter().flatten()) {
                 match command {
                     LogCommand::Append(tick, record) => {
+                        // An earlier `recover` would skip these records, and count the log as intact.
+                        if matches!(record, LogRecord::Set(_) | LogRecord::Batch(_)) {
+                            self.log.raise_format_version()?;
+                        }
                         bytes.clear();
                         borsh::to_writer(&mut bytes, &record)?;
                         self.log.append(tick, &bytes);

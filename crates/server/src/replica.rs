@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use mio::Waker;
 use parking_lot::Mutex;
 use vumara_change::KeySchedule;
-use vumara_config::{ClusterConfig, ReplicaKeys};
+use vumara_config::{ClusterConfig, EpochKey, ReplicaKeys};
 use vumara_consensus::{Limits, Node, StartState};
 use vumara_execution::{DeviceEndpoint, Executor, Implementation, read_snapshot_chain};
 use vumara_protocol::{Identity, ReplicaId};
@@ -45,6 +45,13 @@ const RELAY_QUEUE_BYTES: usize = 8 << 20;
 /// Runs the replica that `config_path` configures, until `shutdown` is requested or a thread fails.
 pub fn run_replica(config_path: &Path, hooks: Hooks, shutdown: Shutdown) -> Result<()> {
     let config = ReplicaConfig::load(config_path)?.resolve_paths(config_path);
+    let initial = ClusterConfig::load_initial(&config.cluster_file)?;
+    let public_key = initial.get_replica(config.replica_index).public_key;
+    EpochKey::activate(
+        &initial.path.with_file_name("."),
+        public_key,
+        &config.key_file,
+    )?;
     let keys = ReplicaKeys::load(&config.key_file)?;
     let cluster = load_cluster(&config, &keys, &shutdown)?;
     cluster.check_diversity()?;

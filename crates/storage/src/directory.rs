@@ -140,10 +140,7 @@ impl DataDirectory {
     }
 
     fn write_metadata(&mut self) -> Result<(), StorageError> {
-        let payload =
-            borsh::to_vec(&self.volume.identity).expect("encoding into a vector cannot fail");
-        self.volume
-            .write_envelope(METADATA_NAME, METADATA_SEED, &[&payload])?;
+        write_metadata(&self.volume)?;
         self.metadata_loss = None;
         Ok(())
     }
@@ -164,6 +161,19 @@ pub(crate) fn lock_directory(
 fn is_storage_file(name: &str) -> bool {
     let name = name.strip_suffix(TEMPORARY_SUFFIX).unwrap_or(name);
     name == METADATA_NAME || log::is_log_file(name) || snapshot::parse_height(name).is_some()
+}
+
+fn write_metadata(volume: &Volume) -> Result<(), StorageError> {
+    let payload = borsh::to_vec(&volume.identity).expect("encoding into a vector cannot fail");
+    volume.write_envelope(METADATA_NAME, METADATA_SEED, &[&payload])
+}
+
+/// Gives the metadata the current format version, unless it has that.
+pub(crate) fn raise_metadata_version(volume: &Volume) -> Result<(), StorageError> {
+    match volume.read_envelope(METADATA_NAME, METADATA_SEED) {
+        Ok((_, crate::FORMAT_VERSION)) => Ok(()),
+        _ => write_metadata(volume),
+    }
 }
 
 /// Returns the owner of the directory, whatever `volume.identity` is.

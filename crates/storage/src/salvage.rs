@@ -92,10 +92,14 @@ impl Salvage {
         owner
     }
 
-    /// Returns the records of the log, oldest first, if a replica would find it intact.
-    pub fn read_intact_log(&self) -> Option<Vec<LogRecord>> {
-        self.identity
-            .and_then(|_| log::verify_log(&self.volume).ok())
+    /// Returns the records of the log, oldest first, or why some may be missing.
+    pub fn read_intact_log(&self) -> Result<Vec<LogRecord>, String> {
+        (read_metadata(&self.volume).and_then(|_| log::verify_log(&self.volume))).map_err(|error| {
+            match error {
+                ReadError::Corrupt(reason) => reason,
+                ReadError::Fatal(error) => error.to_string(),
+            }
+        })
     }
 
     /// Returns the records of all segments, including pruned and set-aside ones, in no particular

@@ -264,19 +264,6 @@ fn zeros_in_a_log_of_version_2_are_repaired_only_in_its_last_write() {
     }
 }
 
-/// Known issue: `journal/bugs/bug-zeroed-end-of-earlier-log.md`.
-#[test]
-#[should_panic(expected = "a log that lost a synced write must not count as intact")]
-fn a_zeroed_end_of_a_log_of_version_2_is_corruption() {
-    let disk = create_zero_filled_disk(2, 0);
-    assert_eq!(open_intact_log(&disk).unwrap().1.len(), 4);
-    edit_file(&disk, "log-0-1", |bytes| bytes[512..].fill(0));
-    assert!(
-        is_corrupt(&disk),
-        "a log that lost a synced write must not count as intact"
-    );
-}
-
 #[test]
 fn a_pruned_log_of_version_2_without_a_write_is_corrupt() {
     let disk = create_zero_filled_disk(2, 3);
@@ -504,4 +491,31 @@ fn a_log_without_spare_segments_does_not_wait_for_pacing() {
     log.append(1, &vec![1; 500_000]);
     log.sync().unwrap();
     assert!(start.elapsed() < Duration::from_secs(10));
+}
+
+#[test]
+fn an_older_directory_keeps_its_version_until_that_is_raised() {
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("../cli/tests/fixtures/format-3/data");
+    let copy = tempfile::tempdir().unwrap();
+    for entry in std::fs::read_dir(fixture).unwrap().map(Result::unwrap) {
+        std::fs::copy(entry.path(), copy.path().join(entry.file_name())).unwrap();
+    }
+    let read_version = || {
+        let bytes = std::fs::read(copy.path().join("metadata")).unwrap();
+        u32::from(bytes[bytes.len() - 20])
+    };
+    let identity = vumara_storage::Salvage::open(copy.path())
+        .unwrap()
+        .identity
+        .unwrap();
+    let file_system = std::sync::Arc::new(vumara_storage::OsFileSystem);
+    let directory =
+        vumara_storage::DataDirectory::open(file_system, copy.path(), identity).unwrap();
+    let vumara_storage::LogState::Intact { mut log, .. } = directory.open_log(OPTIONS).unwrap()
+    else {
+        panic!("the fixture must be intact");
+    };
+    assert_eq!(read_version(), 3);
+    log.raise_format_version().unwrap();
+    assert_eq!(read_version(), vumara_storage::FORMAT_VERSION);
 }

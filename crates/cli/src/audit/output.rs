@@ -53,7 +53,7 @@ pub fn write_summary(
     if let Some(epoch) = summary.unrecorded_epoch {
         writeln!(
             output,
-            "Not recorded: the start of epoch {epoch}, which may have kept later batches"
+            "Not recorded: the origin of epoch {epoch}, which may have kept later batches"
         )?;
     }
     for range in &summary.disputed_labels {

@@ -6,8 +6,8 @@ use rayon::prelude::*;
 use std::collections::HashSet;
 use std::sync::Arc;
 use vumara_protocol::{
-    AnswerCertificate, Digest, Ed25519Verifier, ReplicaId, RootCache, Signature, SignatureDomain,
-    SignedMessage, Verifier,
+    AnswerCertificate, Digest, Ed25519Verifier, PublicKey, REPLICA_COUNT, ReplicaId, RootCache,
+    Signature, SignatureDomain, SignedMessage, Verifier,
 };
 
 const REQUIRED_SIGNER_COUNT: usize = 3;
@@ -49,24 +49,25 @@ pub(super) fn check_certificate(
     }
 }
 
-/// Returns those of `signatures` that do not verify.
-pub(super) fn find_invalid_signatures(
+/// An epoch's initial verifier, and each later one with the replica whose key is new in it.
+type Verifiers = Vec<(Option<ReplicaId>, Arc<dyn Verifier>)>;
+
+fn list_verifiers(
     header: &Header,
     options: &CheckOptions,
-    signatures: &[RootSignature],
-) -> Result<HashSet<RootSignature>, HistoryError> {
+    epoch: u32,
+    initial_keys: &[PublicKey; REPLICA_COUNT],
+) -> Result<Verifiers, HistoryError> {
     let verifier: Arc<dyn Verifier> = match &options.verifier {
         Some(verifier) => verifier.clone(),
-        None => Arc::new(
-            Ed25519Verifier::new(&header.public_keys).map_err(|replica| {
-                let reason = format!("the public key of replica={replica} is not a curve point");
-                HistoryError::from_reason("header", reason)
-            })?,
-        ),
+        None => Arc::new(Ed25519Verifier::new(initial_keys).map_err(|replica| {
+            let reason = format!("the public key of replica={replica} is not a curve point");
+            HistoryError::from_reason("header", reason)
+        })?),
     };
-    // Each later verifier, with the replica whose key is new in it.
     let mut verifiers = vec![(None, verifier)];
-    for (replica, key) in (header.changes.iter()).filter_map(|it| it.link.amendment.get_new_key()) {
+    let changes = (header.changes.iter()).filter(|it| it.link.epoch.max(header.epoch) == epoch);
+    for (replica, key) in changes.filter_map(|it| it.link.amendment.get_new_key()) {
         let verifier = verifiers[verifiers.len() - 1].1.replace_key(replica, &key);
         let reason = format!("the new key of replica={replica} is invalid");
         verifiers.push((
@@ -74,7 +75,24 @@ pub(super) fn find_invalid_signatures(
             verifier.ok_or(HistoryError::from_reason("changes", reason))?,
         ));
     }
-    let are_valid = |epoch: u32, batch: &[RootSignature]| {
+    Ok(verifiers)
+}
+
+/// Returns those of `signatures` that do not verify.
+pub(super) fn find_invalid_signatures(
+    header: &Header,
+    options: &CheckOptions,
+    signatures: &[RootSignature],
+) -> Result<HashSet<RootSignature>, HistoryError> {
+    let epochs = (header.epoch..=u32::MAX)
+        .zip(
+            [&header.public_keys]
+                .into_iter()
+                .chain(&options.recovered_keys),
+        )
+        .map(|(epoch, keys)| Ok((epoch, list_verifiers(header, options, epoch, keys)?)))
+        .collect::<Result<Vec<_>, HistoryError>>()?;
+    let are_valid = |epoch: u32, verifiers: &Verifiers, batch: &[RootSignature]| {
         let prefix = (SignatureDomain::AnswerRoot as u8, header.cluster_id, epoch);
         let encode_message = |(root, ..): &RootSignature| {
             borsh::to_vec(&(prefix, root)).expect("writing to a Vec cannot fail")
@@ -93,8 +111,9 @@ pub(super) fn find_invalid_signatures(
         (verifiers.iter())
             .any(|(replica, verifier)| is_relevant(replica) && verifier.verify_signatures(&items))
     };
-    let epochs = header.epoch..=header.epoch.saturating_add(options.recovery_count);
-    let has_invalid = |batch: &[_]| !epochs.clone().any(|epoch| are_valid(epoch, batch));
+    let has_invalid = |batch: &[_]| {
+        !(epochs.iter()).any(|(epoch, verifiers)| are_valid(*epoch, verifiers, batch))
+    };
     Ok((signatures.par_chunks(VERIFICATION_BATCH_LENGTH))
         .filter(|batch| has_invalid(batch))
         .flatten_iter()

@@ -6,7 +6,7 @@ use crate::{Header, Micros};
 use std::ops::Range;
 use std::sync::Arc;
 use vumara_authority::Parameters;
-use vumara_protocol::Verifier;
+use vumara_protocol::{PublicKey, REPLICA_COUNT, Verifier};
 
 /// The most by which the logical time of the rules can outrun real time.
 pub(super) const MAX_LOGICAL_LEAD_MS: u64 = 2_000;
@@ -27,9 +27,9 @@ pub struct CheckOptions {
     /// The limit for [`Statistics::batch_time_drift_ms`]. `None` by default, because batch time
     /// follows the replicas' wall clocks. Set it if they are correct.
     pub max_batch_time_drift_ms: Option<u64>,
-    /// How many disaster recoveries the history spans. Each raises the epoch and imposes a
-    /// restriction that no stream records.
-    pub recovery_count: u32,
+    /// The replicas' new keys after each disaster recovery that the history spans. Each raises the
+    /// epoch by 1, and imposes a restriction that no stream records.
+    pub recovered_keys: Vec<[PublicKey; REPLICA_COUNT]>,
     /// Replaces Ed25519 under the header's public keys, for simulations with another scheme.
     pub verifier: Option<Arc<dyn Verifier>>,
     /// The most violations to list per promise: 20 by default.
@@ -42,7 +42,7 @@ impl Default for CheckOptions {
             deadline_us: Some(1_000_000),
             excluded_intervals: Vec::new(),
             max_batch_time_drift_ms: None,
-            recovery_count: 0,
+            recovered_keys: Vec::new(),
             verifier: None,
             max_violation_count: 20,
         }
@@ -60,7 +60,7 @@ pub(super) struct Context<'a> {
 impl Context<'_> {
     /// Whether restrictions may exist that no dispatcher imposed during the history.
     pub(super) fn has_unknown_restrictions(&self) -> bool {
-        !self.header.starts_at_genesis || self.options.recovery_count > 0
+        !self.header.starts_at_genesis || !self.options.recovered_keys.is_empty()
     }
 
     pub(super) fn report_violation(

@@ -133,7 +133,7 @@ fn grant_that_a_disaster_recovery_loses_breaks_durability() {
         let input = script.send_command(DISPATCHER, Command::Lift { id });
         script.execute_input(input);
         script.service.header.epoch -= 1;
-        script.service.options.recovery_count = 1;
+        script.service.options.recovered_keys = vec![script.service.header.public_keys];
     });
 }
 

@@ -3,6 +3,7 @@
 mod events;
 mod holder;
 mod interval;
+mod successors;
 mod tail;
 mod timeline;
 
@@ -20,10 +21,11 @@ pub use holder::HolderReport;
 pub use interval::Interval;
 pub use tail::LogTail;
 
+use self::successors::Successors;
 use crate::format_time;
 use crate::log::{
     DisputedRange, ForkEvidence, Gap, LABEL_TOLERANCE_MS, LabelRecord, SegmentFile, SegmentHeader,
-    SegmentReader, list_segments, read_ancestors,
+    SegmentReader, list_segments,
 };
 
 /// What a replay passes to its caller.
@@ -55,12 +57,13 @@ pub struct ReplaySummary {
     pub matched_checkpoint_count: usize,
     /// The batches that the observer missed.
     pub gaps: Vec<Gap>,
-    /// The batches after the log's end that a recovery carried into a later epoch, as far as that
-    /// epoch's first segment shows.
+    /// The batches after the log's end that a recovery carried into a later epoch.
     pub missing_end: Option<Gap>,
-    /// A later epoch whose start is not recorded, and through which recoveries may have carried
+    /// A later epoch whose origin is not recorded, and through which recoveries may have carried
     /// batches after the log's end, and after `missing_end`, into a recorded epoch.
     pub unrecorded_epoch: Option<u32>,
+    /// A height at which a later epoch has kept another batch than the log's.
+    pub diverged_height: Option<u64>,
     /// Whether the last segment had a successor that is not in the directory.
     pub lacks_newest_segment: bool,
     /// The batches whose labels cannot be trusted, in the whole epoch.
@@ -82,7 +85,7 @@ impl ReplaySummary {
             .map(|gap| format!("the log lacks {gap}, which precede a later epoch's first segment"));
         let epoch = self.unrecorded_epoch.map(|epoch| {
             format!(
-                "the log lacks the start of epoch={epoch}, which may have kept batches after height {}",
+                "the log lacks the origin of epoch={epoch}, which may have kept batches after height {}",
                 self.get_known_end_height()
             )
         });
@@ -110,10 +113,7 @@ pub struct AuditLog {
     /// The batches before the first segment, if a segment of an earlier epoch shows that they were
     /// missed instead of deleted.
     initial_gap: Option<Gap>,
-    /// See [`list_successor_starts`].
-    successor_starts: Vec<BatchId>,
-    /// The candidates for [`ReplaySummary::unrecorded_epoch`], each with its greatest possible genesis height.
-    unknown_starts: Vec<(u32, u64)>,
+    successors: Successors,
 }
 
 impl AuditLog {
@@ -141,7 +141,6 @@ impl AuditLog {
         let segments: Vec<_> = (files.into_iter().map(read_checkpoint)).collect::<Result<_>>()?;
         let initial_gap = Gap::find_between(config.genesis.batch, segments[0].1.batch)
             .filter(|_| other_files.iter().any(|file| file.epoch < config.epoch));
-        let (successor_starts, unknown_starts) = list_successor_starts(&other_files, config.epoch);
         Ok(Self {
             path: path.to_owned(),
             labels: LabelRecord::load(&directory, config.epoch)?,
@@ -151,8 +150,7 @@ impl AuditLog {
             implementation,
             segments,
             initial_gap,
-            successor_starts,
-            unknown_starts,
+            successors: Successors::read(&other_files, config.epoch),
             other_epoch_segment_count: other_files.len(),
         })
     }
@@ -239,6 +237,9 @@ impl AuditLog {
         let (mut summary, _) =
             self.replay_from(older_count.saturating_sub(1), is_included, visit)?;
         summary.omissions = self.list_omissions(interval, &selection, &summary);
+        (summary.omissions).extend(summary.diverged_height.map(|height| {
+            format!("a later epoch has kept another batch of height {height} than the log's")
+        }));
         Ok(summary)
     }
 
@@ -317,6 +318,9 @@ impl AuditLog {
                         break 'segments true;
                     }
                     self.check_label(batch)?;
+                    if self.successors.contradicts_batch(batch.id()) {
+                        summary.diverged_height = Some(batch.id().height);
+                    }
                     let configuration_number = state.chain().number();
                     let executed = state
                         .execute_batch(batch)
@@ -355,14 +359,11 @@ impl AuditLog {
         };
         self.check_stored_layouts(&state)?;
         summary.last_batch = state.last_batch();
-        summary.missing_end = (self.successor_starts.iter())
-            .max_by_key(|start| start.height)
-            .and_then(|start| Gap::find_between(summary.last_batch, *start))
-            .filter(|_| !summary.has_later_batch);
-        summary.unrecorded_epoch = (self.unknown_starts.iter())
-            .find(|(_, max_height)| *max_height > summary.get_known_end_height())
-            .map(|(epoch, _)| *epoch)
-            .filter(|_| !summary.has_later_batch);
+        if !summary.has_later_batch {
+            summary.missing_end = self.successors.find_missing_end(summary.last_batch);
+            summary.unrecorded_epoch =
+                (self.successors).find_unrecorded_epoch(summary.get_known_end_height());
+        }
         Ok((summary, state))
     }
 
@@ -387,71 +388,6 @@ impl AuditLog {
             batch.height
         )
     }
-}
-
-/// Returns the last batch of `epoch` that each later epoch in `files` has kept. One without recorded
-/// ancestors counts with the start of its first segment, unless a recorded epoch in between may lead to
-/// that. Also returns the epochs of unknown origin, each with its greatest possible genesis height.
-fn list_successor_starts(files: &[SegmentFile], epoch: u32) -> (Vec<BatchId>, Vec<(u32, u64)>) {
-    let mut first_files = Vec::from_iter(files.iter().filter(|file| file.epoch > epoch));
-    first_files.dedup_by_key(|file| file.epoch);
-    let find_parent_epoch = |header: &SegmentHeader| {
-        let parent = first_files.iter().rfind(|file| {
-            header.start.signatures.is_empty()
-                && file.epoch < header.epoch
-                && (file.read_first_decided_batch())
-                    .is_some_and(|first| first.time_ms <= header.start_batch().time_ms)
-        });
-        parent.map(|file| file.epoch)
-    };
-    let is_recorded = |epoch, genesis: BatchId| {
-        (files
-            .iter()
-            .rfind(|file| file.epoch == epoch && file.height <= genesis.height))
-        .is_some_and(|file| file.has_decided_batch(genesis).unwrap_or(false))
-    };
-    let lacks_segments = |epoch: u32| first_files.iter().all(|file| file.epoch != epoch);
-    let (mut starts, mut unknown_starts) = (Vec::new(), Vec::new());
-    for file in &first_files {
-        let ancestors = read_ancestors(&file.path.with_file_name("."), file.epoch);
-        if let Some(ancestor) = ancestors.iter().flatten().rfind(|it| it.epoch <= epoch) {
-            starts.extend((ancestor.epoch == epoch).then(|| BatchId {
-                height: ancestor.height,
-                time_ms: ancestor.time_ms,
-                ..BatchId::default()
-            }));
-            continue;
-        }
-        if let Some(oldest) = ancestors.iter().flatten().next() {
-            // This epoch has the same batches of `epoch` as `oldest`, which an earlier version began.
-            unknown_starts
-                .extend(lacks_segments(oldest.epoch).then_some((oldest.epoch, oldest.height)));
-            continue;
-        }
-        // The damage of another epoch's segment is for that epoch's queries to report.
-        let header = SegmentHeader::read(file).ok().map(|(header, _)| header);
-        let has_genesis = (header.as_ref()).is_some_and(|it| it.start.signatures.is_empty());
-        if !has_genesis && file.epoch > first_files[0].epoch {
-            unknown_starts.push((file.epoch, file.height));
-            continue;
-        }
-        let Some(header) = header else {
-            starts.push(BatchId {
-                height: file.height,
-                ..BatchId::default()
-            });
-            continue;
-        };
-        let Some(parent_epoch) = find_parent_epoch(&header) else {
-            starts.push(header.start_batch());
-            continue;
-        };
-        let unrecorded_epoch = (parent_epoch..file.epoch)
-            .find(|&epoch| lacks_segments(epoch))
-            .filter(|_| !is_recorded(parent_epoch, header.start_batch()));
-        unknown_starts.extend(unrecorded_epoch.map(|epoch| (epoch, file.height)));
-    }
-    (starts, unknown_starts)
 }
 
 /// Checks that `reader`, which was read to its end, had every record that was synced.

@@ -1,23 +1,21 @@
-//! The file `EPOCH.ancestors`, from which a query of an earlier epoch learns where that one ended.
-
-use std::path::{Path, PathBuf};
+//! Reads which epochs a later one continues.
 
 use vumara_protocol::{Ancestor, Digest, HashDomain};
 
-const CHECKSUM_DOMAIN: HashDomain = HashDomain::new("vumara ancestors");
+use super::{SegmentFile, SegmentHeader};
 
-pub(super) fn get_ancestors_path(directory: &Path, epoch: u32) -> PathBuf {
-    directory.join(format!("{epoch:010}.ancestors"))
-}
-
-pub(super) fn encode_ancestors(ancestors: &[Ancestor]) -> Vec<u8> {
-    let bytes = borsh::to_vec(ancestors).expect("writing to a Vec cannot fail");
-    [&bytes[..], &CHECKSUM_DOMAIN.hash_bytes(&bytes).0].concat()
-}
-
-/// Returns `None` if the file is missing or damaged.
-pub(crate) fn read_ancestors(directory: &Path, epoch: u32) -> Option<Vec<Ancestor>> {
-    let bytes = std::fs::read(get_ancestors_path(directory, epoch)).ok()?;
-    let (ancestors, _): (Vec<Ancestor>, Digest) = borsh::from_slice(&bytes).ok()?;
-    (encode_ancestors(&ancestors) == bytes).then_some(ancestors)
+impl SegmentFile {
+    /// Returns the ancestors in the segment's manifest. Version 3 wrote them to `EPOCH.ancestors`.
+    /// The result is `None` if they were not recorded, or are damaged.
+    pub(crate) fn read_ancestors(&self) -> Option<Vec<Ancestor>> {
+        let (header, records) = SegmentHeader::read(self).ok()?;
+        if records.version > 3 {
+            return Some(header.parse_manifest().ok()??.inheritance?.ancestors);
+        }
+        let path = (self.path).with_file_name(format!("{:010}.ancestors", self.epoch));
+        let bytes = std::fs::read(path).ok()?;
+        let (bytes, checksum) = bytes.split_last_chunk()?;
+        let is_intact = HashDomain::new("vumara ancestors").hash_bytes(bytes) == Digest(*checksum);
+        borsh::from_slice(bytes).ok().filter(|_| is_intact)
+    }
 }

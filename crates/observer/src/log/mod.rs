@@ -16,7 +16,6 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use vumara_protocol::BatchId;
 
-pub(crate) use ancestors::read_ancestors;
 pub use fork::{ForkEvidence, ForkProof};
 pub use labels::{DisputedRange, LABEL_TOLERANCE_MS, Label, LabelRecord, Receipt};
 pub use retention::Retention;

@@ -27,6 +27,8 @@ pub struct SegmentHeader {
     pub start: CertifiedCheckpoint,
     /// The last finalization in the previous segment, by which its truncation is detected.
     pub previous_end: Option<Certificate>,
+    /// The cluster file of a recovered epoch, in TOML. Absent before version 4.
+    pub manifest: Option<String>,
 }
 
 impl SegmentHeader {
@@ -34,10 +36,18 @@ impl SegmentHeader {
     pub fn read(file: &SegmentFile) -> Result<(Self, RecordReader)> {
         let read_header = || -> Result<_> {
             let mut records = RecordReader::open(&file.path)?;
-            let payload = records.read_record()?.context("it is truncated")?;
+            let mut payload = records.read_record()?.context("it is truncated")?;
+            if records.version < 4 {
+                borsh::to_writer(&mut payload, &None::<String>)?;
+            }
             Ok((borsh::from_slice(&payload)?, records))
         };
         read_header().with_context(|| format!("{}: invalid header", file.path.display()))
+    }
+
+    /// Returns the unverified manifest.
+    pub fn parse_manifest(&self) -> Result<Option<ClusterConfig>> {
+        Ok(self.manifest.as_deref().map(toml::from_str).transpose()?)
     }
 
     /// The last batch that the snapshot reflects.
@@ -74,6 +84,16 @@ impl SegmentHeader {
             "(epoch, layout_digest, rules_digest)={actual:?}, expected {expected:?} from {}",
             config.path.display()
         );
+        // Addresses and implementations may be edited in a cluster file.
+        if let Some(manifest) = self.parse_manifest()? {
+            let public_keys = manifest.replicas.iter().map(|entry| entry.public_key);
+            ensure!(
+                (manifest.genesis, &manifest.inheritance) == (config.genesis, &config.inheritance)
+                    && public_keys.eq(config.initial().get_public_keys()),
+                "the genesis, inheritance or public keys of its manifest differ from {}",
+                config.path.display()
+            );
+        }
         let height = self.start_batch().height;
         ensure!(
             (self.epoch, height) == (file.epoch, file.height),
@@ -158,35 +178,18 @@ impl SegmentFile {
         Ok(())
     }
 
-    /// Returns whether the segment names a batch with the height and time of `genesis` that its own
-    /// epoch decided. Nothing is verified.
-    pub(crate) fn has_decided_batch(&self, genesis: BatchId) -> Result<bool> {
-        let is_match = |id: BatchId| (id.height, id.time_ms) == (genesis.height, genesis.time_ms);
+    /// Returns whether the segment starts with `batch` or contains it. A genesis has no tick, so
+    /// that is not compared.
+    pub(crate) fn has_batch(&self, batch: BatchId) -> Result<bool> {
+        let is_match = |id: BatchId| (id.height, id.digest) == (batch.height, batch.digest);
         let (header, mut records) = SegmentHeader::read(self)?;
-        let mut is_found = !header.start.signatures.is_empty() && is_match(header.start_batch());
+        let mut is_found = is_match(header.start_batch());
         let _snapshot = records.read_record()?;
         while !is_found && let Some(payload) = records.read_record()? {
             is_found =
                 (decode_record(&records, &payload)?.batches.iter()).any(|it| is_match(it.id()));
         }
         Ok(is_found)
-    }
-
-    /// Returns the first batch that the segment names, and that its own epoch decided.
-    pub(crate) fn read_first_decided_batch(&self) -> Option<BatchId> {
-        let (header, mut records) = SegmentHeader::read(self).ok()?;
-        if !header.start.signatures.is_empty() {
-            return Some(header.start_batch());
-        }
-        let _snapshot = records.read_record().ok()??;
-        let payload = records.read_record().ok()??;
-        Some(
-            decode_record(&records, &payload)
-                .ok()?
-                .batches
-                .first()?
-                .id(),
-        )
     }
 }
 

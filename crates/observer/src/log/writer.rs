@@ -12,7 +12,6 @@ use vumara_config::ClusterConfig;
 use vumara_protocol::{BatchId, Certificate, SnapshotImage};
 use vumara_storage::{FileSystem, LockGuard, OsFileSystem};
 
-use super::ancestors::{encode_ancestors, get_ancestors_path, read_ancestors};
 use super::labels::LabelMonitor;
 use super::record::{Extent, FORMAT_VERSION, write_preamble, write_record};
 use super::retention::Pruner;
@@ -218,16 +217,11 @@ impl LogWriter {
             start,
             previous_end: (self.segment.as_ref())
                 .and_then(|segment| segment.last_finalization.clone()),
+            manifest: (self.config.inheritance.is_some())
+                .then(|| toml::to_string(self.config.initial()))
+                .transpose()?,
         };
         self.check_labels([start_batch.into()].into_iter(), None)?;
-        let epoch = self.config.epoch;
-        if let Some(inheritance) = &self.config.inheritance
-            && read_ancestors(&self.directory, epoch).unwrap_or_default() != inheritance.ancestors
-        {
-            let bytes = encode_ancestors(&inheritance.ancestors);
-            let path = get_ancestors_path(&self.directory, epoch);
-            self.replace_file(&path, |output| output.write_all(&bytes))?;
-        }
         let mut output = self.replace_file(&file.path, |output| {
             write_preamble(output)?;
             write_record(output, &borsh::to_vec(&header)?)?;

@@ -6,9 +6,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use vumara_observer::audit::ReplaySummary;
-use vumara_observer::log::list_segments;
+use vumara_observer::log::record::write_record;
+use vumara_observer::log::{SegmentHeader, list_segments};
 use vumara_observer::{CertifiedCheckpoint, FinalRun};
-use vumara_protocol::{Ancestor, Batch, BatchId, Inheritance, SnapshotImage, Statement};
+use vumara_protocol::{
+    Ancestor, Batch, BatchId, Digest, HashDomain, Inheritance, SnapshotImage, Statement,
+};
 
 use crate::chain::{Chain, get_time_ms};
 
@@ -129,10 +132,10 @@ fn a_discarded_epoch_hides_no_batches_that_its_successor_kept() {
         record_epoch(&mut chain, 2, if is_discarded { missed } else { continued });
         chain.config = config;
         let summary = chain.verify_log().unwrap();
-        let heights = summary
-            .missing_end
-            .map(|gap| (gap.first_height, gap.last_height));
-        assert_eq!(heights, is_discarded.then_some((5, 8)));
+        assert_eq!(
+            (summary.missing_end, summary.unrecorded_epoch),
+            (None, is_discarded.then_some(2))
+        );
         assert_eq!(summary.omissions.len(), usize::from(is_discarded));
     }
 }
@@ -151,13 +154,41 @@ fn a_skipped_or_discarded_epoch_adds_no_missing_batches_to_an_earlier_one() {
             }
             record_epoch(&mut chain, 3, [missed, continued][parent_epoch]);
             chain.config = config;
-            let missing_end = chain.verify_log().unwrap().missing_end;
+            let summary = chain.verify_log().unwrap();
             assert_eq!(
-                missing_end.map(|gap| (gap.first_height, gap.last_height)),
-                (parent_epoch == 0).then_some((5, 8)),
+                (summary.missing_end, summary.unrecorded_epoch),
+                (None, (parent_epoch == 0).then_some(3)),
                 "has_epoch_2={has_epoch_2} parent_epoch={parent_epoch}"
             );
         }
+    }
+}
+
+fn get_genesis_batch(end: &Ancestor) -> BatchId {
+    // A batch that the test does not create gets a digest of its own.
+    let digest = Digest([end.epoch as u8; 32]);
+    BatchId {
+        view: 0,
+        height: end.height,
+        time_ms: end.time_ms,
+        digest: end.digest.unwrap_or(digest),
+    }
+}
+
+/// Returns the batch that [`record_epoch_at`] records after `end`.
+fn compute_first_batch(epoch: u32, end: &Ancestor, time_ms: u64) -> Ancestor {
+    let batch = Batch::new(
+        get_genesis_batch(end),
+        1,
+        time_ms,
+        Vec::new(),
+        Default::default(),
+    );
+    Ancestor {
+        epoch,
+        height: end.height + 1,
+        time_ms,
+        digest: Some(batch.id().digest),
     }
 }
 
@@ -189,30 +220,29 @@ fn record_epoch_files(
     chain: &mut Chain,
     (epoch, time_ms): (u32, u64),
     ancestors: &[Ancestor],
-    has_ancestors_file: bool,
+    has_manifest: bool,
 ) -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
     chain.log_directory = directory.path().to_owned();
-    chain.config.inheritance = has_ancestors_file.then(|| Inheritance {
+    chain.config.inheritance = has_manifest.then(|| Inheritance {
         first_epoch: 1,
         link_digests: Vec::new(),
         retired_keys: Vec::new(),
         ancestors: ancestors.to_vec(),
     });
-    let end = ancestors.last().unwrap();
-    let parent = BatchId {
-        height: end.height,
-        time_ms: end.time_ms,
-        ..BatchId::default()
-    };
-    record_epoch_at(chain, epoch, parent, time_ms);
+    record_epoch_at(
+        chain,
+        epoch,
+        get_genesis_batch(ancestors.last().unwrap()),
+        time_ms,
+    );
     directory
 }
 
 /// Passes each history to `check`, with the last height of epoch 0 that a recorded epoch has kept,
 /// and the summary of epoch 0, whose log ends at height 4.
 fn check_histories(
-    has_ancestors_file: bool,
+    has_manifest: bool,
     get_epoch_time_ms: fn(u64) -> u64,
     check: impl Fn(&[Recovery], u64, ReplaySummary),
 ) {
@@ -233,6 +263,7 @@ fn check_histories(
             epoch: 0,
             height: 4,
             time_ms: get_time_ms(4),
+            digest: None,
         }]];
         let mut kept_height = 4;
         for (epoch, recovery) in (1..).zip(&history) {
@@ -241,26 +272,19 @@ fn check_histories(
             if recovery.has_unrecorded_end {
                 end.height += u64::from(epoch);
                 end.time_ms += 1;
+                end.digest = None;
             }
-            let (height, time_ms) = (end.height + 1, get_epoch_time_ms(epoch.into()));
+            let time_ms = get_epoch_time_ms(epoch.into());
+            let first_batch = compute_first_batch(epoch, end, time_ms);
             if recovery.is_recorded {
                 let files = (epoch_directories.entry(format!("{epoch} {lineage:?}")))
                     .or_insert_with(|| {
-                        record_epoch_files(
-                            &mut chain,
-                            (epoch, time_ms),
-                            &lineage,
-                            has_ancestors_file,
-                        )
+                        record_epoch_files(&mut chain, (epoch, time_ms), &lineage, has_manifest)
                     });
                 link_files(files.path());
                 kept_height = kept_height.max(lineage[0].height);
             }
-            lineage.push(Ancestor {
-                epoch,
-                height,
-                time_ms,
-            });
+            lineage.push(first_batch);
             lineages.push(lineage);
         }
         (chain.config, chain.log_directory) = (config.clone(), directory.path().to_owned());
@@ -294,13 +318,11 @@ fn no_history_of_epochs_without_recorded_ancestors_hides_kept_batches() {
         false,
         |epoch| get_time_ms(100 * epoch),
         |history, kept_height, summary| {
-            // The log lacks both the batch that an epoch continues, and an epoch that may have it.
-            let is_ambiguous = history.iter().enumerate().any(|(index, recovery)| {
-                let (earlier, between) = history[..index].split_at(recovery.parent_epoch);
+            // The log lacks the batch that an epoch continues, so only clocks could tell its epoch.
+            let is_ambiguous = history.iter().any(|recovery| {
+                let parent = history[..recovery.parent_epoch].last();
                 recovery.is_recorded
-                    && (earlier.last().is_some_and(|parent| !parent.is_recorded)
-                        || (recovery.has_unrecorded_end
-                            && between.iter().any(|it| !it.is_recorded)))
+                    && (recovery.has_unrecorded_end || parent.is_some_and(|it| !it.is_recorded))
             });
             if kept_height > 4 || !is_ambiguous {
                 assert_eq!(
@@ -323,6 +345,7 @@ fn a_discarded_epoch_lacks_no_batches_of_its_predecessor() {
         epoch: 0,
         height: 60,
         time_ms: get_time_ms(0),
+        digest: None,
     };
     let files = record_epoch_files(&mut chain, (2, get_time_ms(200)), &[ancestor], true);
     for entry in fs::read_dir(&files).unwrap().map(Result::unwrap) {
@@ -330,17 +353,54 @@ fn a_discarded_epoch_lacks_no_batches_of_its_predecessor() {
     }
     (chain.config, chain.log_directory) = (config, log_directory);
     assert_eq!(chain.verify_log().unwrap().omissions, [""; 0]);
-    // A damaged file is not trusted.
-    let path = chain.log_directory.join("0000000002.ancestors");
-    let mut bytes = fs::read(&path).unwrap();
-    bytes[8] ^= 1;
-    fs::write(path, bytes).unwrap();
+
+    // Version 3 has no manifest, and a file with the ancestors instead.
+    let file = list_segments(&chain.log_directory).unwrap().pop().unwrap();
+    let (mut header, _) = SegmentHeader::read(&file).unwrap();
+    header.manifest = None;
+    let mut bytes = [&b"VUMARAAL\x03\0\0\0"[..], &[0; 8], &(!1u64).to_le_bytes()].concat();
+    write_record(
+        &mut bytes,
+        borsh::to_vec(&header).unwrap().split_last().unwrap().1,
+    )
+    .unwrap();
+    fs::write(&file.path, bytes).unwrap();
     assert!(chain.verify_log().unwrap().missing_end.is_some());
+    let bytes = borsh::to_vec(&vec![(0u32, 60u64, get_time_ms(0))]).unwrap();
+    let checksum = HashDomain::new("vumara ancestors").hash_bytes(&bytes);
+    for (checksum, is_trusted) in [(checksum, true), (Digest::default(), false)] {
+        let path = chain.log_directory.join("0000000002.ancestors");
+        fs::write(path, [&bytes[..], &checksum.0].concat()).unwrap();
+        assert_eq!(chain.verify_log().unwrap().omissions.is_empty(), is_trusted);
+    }
 }
 
-/// Known issue: `journal/bugs/bug-slow-clocks-hide-missing-end.md`.
 #[test]
-#[should_panic(expected = "kept batches are not reported")]
+fn a_query_is_incomplete_if_the_next_epoch_kept_another_batch_of_the_same_height() {
+    for is_same in [true, false] {
+        let mut chain = Chain::create();
+        drop(chain.write_log(&[(0, 4)]));
+        let (config, log_directory) = (chain.config.clone(), chain.log_directory.clone());
+        let ancestor = Ancestor {
+            epoch: 0,
+            height: 4,
+            time_ms: get_time_ms(4),
+            digest: Some(chain.batches[if is_same { 3 } else { 0 }].id().digest),
+        };
+        let files = record_epoch_files(&mut chain, (1, get_time_ms(100)), &[ancestor], true);
+        for file in list_segments(files.path()).unwrap() {
+            fs::copy(
+                &file.path,
+                log_directory.join(file.path.file_name().unwrap()),
+            )
+            .unwrap();
+        }
+        (chain.config, chain.log_directory) = (config, log_directory);
+        assert_eq!(chain.verify_log().unwrap().omissions.is_empty(), is_same);
+    }
+}
+
+#[test]
 fn slow_clocks_hide_no_kept_batches_without_recorded_ancestors() {
     check_histories(
         false,
@@ -384,6 +444,7 @@ fn list_mixed_histories() -> Vec<Vec<EpochShape>> {
                 epoch: 0,
                 height: 4,
                 time_ms: get_time_ms(4),
+                digest: None,
             },
         }]
     }));
@@ -394,6 +455,7 @@ fn list_mixed_histories() -> Vec<Vec<EpochShape>> {
                 if parent.coverage == Early {
                     end.height += [3, 5, 1][epoch as usize - 1];
                     end.time_ms += 1;
+                    end.digest = None;
                 }
                 for known_count in [0, parent.known_count + 1] {
                     histories.extend([Full, Early, Late, Absent].map(|coverage| {
@@ -401,11 +463,11 @@ fn list_mixed_histories() -> Vec<Vec<EpochShape>> {
                             coverage,
                             ancestors: [&parent.ancestors[..], &[end]].concat(),
                             known_count,
-                            last_recorded: Ancestor {
+                            last_recorded: compute_first_batch(
                                 epoch,
-                                height: end.height + 1,
-                                time_ms: get_time_ms(100 * u64::from(epoch)),
-                            },
+                                &end,
+                                get_time_ms(100 * u64::from(epoch)),
+                            ),
                         };
                         [&history[..], &[shape]].concat()
                     }));
@@ -426,11 +488,7 @@ fn record_epoch_shape(chain: &mut Chain, shape: &EpochShape) -> tempfile::TempDi
         ancestors: shape.ancestors[shape.ancestors.len() - shape.known_count..].to_vec(),
     });
     let [genesis, last] =
-        [*shape.ancestors.last().unwrap(), shape.last_recorded].map(|it| BatchId {
-            height: it.height,
-            time_ms: it.time_ms,
-            ..BatchId::default()
-        });
+        [shape.ancestors.last().unwrap(), &shape.last_recorded].map(get_genesis_batch);
     if shape.coverage == Coverage::Late {
         chain.config.genesis = SnapshotImage::new(genesis, vec![0]).checkpoint;
         chain.set_epoch(shape.last_recorded.epoch);
@@ -474,9 +532,9 @@ fn check_missing_end(history: &[EpochShape], summary: &ReplaySummary) {
         "overstated: {history:?}"
     );
     let has_known_start = |shape: &EpochShape| match shape.coverage {
-        Coverage::Full | Coverage::Early => true,
+        Coverage::Full => true,
         Coverage::Late => shape.known_count > 0,
-        Coverage::Absent => false,
+        Coverage::Early | Coverage::Absent => false,
     };
     if history.iter().all(has_known_start) || history[1..].iter().all(|it| it.known_count > 0) {
         assert_eq!(

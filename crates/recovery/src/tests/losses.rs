@@ -111,7 +111,12 @@ impl Fixture {
 
     /// Writes the directories of replicas 0 to 2, each with `records`.
     pub(super) fn write_quorum(&self, name: &str, records: &[LogRecord]) -> [PathBuf; 3] {
-        [0, 1, 2].map(|index| {
+        self.write_survivors(name, records)
+    }
+
+    /// Writes the directories of the first `N` replicas, each with `records`.
+    fn write_survivors<const N: usize>(&self, name: &str, records: &[LogRecord]) -> [PathBuf; N] {
+        std::array::from_fn(|index| {
             let replica = ReplicaId::new(index).unwrap();
             let identity = get_storage_identity(&self.cluster.config, replica);
             self.write_survivor_as(identity, &format!("{name}-{index}"), records, &[])
@@ -291,10 +296,11 @@ fn a_proposed_change_is_withdrawn_if_batches_may_be_lost() {
     let mut records = fixture.list_records(1..=6);
     records.push(fixture.certify_statement(Statement::Finalize(second.id()), 5));
     records.extend([first, second].map(LogRecord::Batch));
-    let survivors = fixture.write_quorum("survivor", &records);
-    for (survivor_count, is_withdrawn) in [(3, false), (2, true)] {
+    let survivors = fixture.write_survivors::<5>("survivor", &records);
+    for (survivor_count, is_withdrawn) in [(5, false), (4, true), (3, true), (2, true)] {
         let inputs = &survivors.each_ref()[..survivor_count];
-        let report = fixture.recover_without_proven_loss(inputs);
+        let report = fixture.recover_from(inputs, survivor_count < 3).unwrap();
+        assert_eq!(report.may_have_lost_answers, is_withdrawn);
         let state = fixture.restore_genesis(&report.cluster);
         assert_eq!(state.change_log().is_empty(), is_withdrawn);
     }
@@ -307,7 +313,7 @@ fn a_recovery_that_discards_or_skips_an_epoch_may_have_lost_batches() {
     let mut records = fixture.list_records(1..=6);
     records.push(fixture.certify_statement(Statement::Finalize(second.id()), 5));
     records.extend([first, second].map(LogRecord::Batch));
-    let quorum = fixture.write_quorum("survivor", &records);
+    let quorum = fixture.write_survivors::<5>("survivor", &records);
     let identity = vumara_storage::Identity {
         epoch: 1,
         ..get_storage_identity(&fixture.cluster.config, ReplicaId::FIRST)
@@ -329,5 +335,29 @@ fn a_recovery_that_discards_or_skips_an_epoch_may_have_lost_batches() {
                 .is_empty()
         );
         assert_eq!(report.losses, [DataLoss::Epoch(1)]);
+    }
+}
+
+#[test]
+fn a_log_whose_zeroed_end_looks_unwritten_is_not_intact() {
+    for (version, expected) in [(1, false), (2, false), (3, true)] {
+        let fixture = PathBuf::from(env!("CARGO_MANIFEST_DIR"))
+            .join(format!("../cli/tests/fixtures/format-{version}"));
+        let directory = tempfile::tempdir().unwrap();
+        for entry in fs::read_dir(fixture.join("data"))
+            .unwrap()
+            .map(Result::unwrap)
+        {
+            fs::copy(entry.path(), directory.path().join(entry.file_name())).unwrap();
+        }
+        let config = ClusterConfig::load(&fixture).unwrap();
+        let survivor = crate::Survivor::read(directory.path(), &config).unwrap();
+        assert_eq!(
+            survivor.intact_index.is_some(),
+            expected,
+            "version={version}"
+        );
+        assert_eq!(survivor.errors.concat().contains("zeroed end"), !expected);
+        assert!(!survivor.records.is_empty());
     }
 }

@@ -1,8 +1,9 @@
 //! Recovery from constructed survivors, so that each test controls exactly what they hold.
 
 mod conflicts;
-mod inheritance;
 mod losses;
+mod machines;
+mod manifest;
 mod stale;
 
 use std::fs;
@@ -251,7 +252,7 @@ impl Fixture {
         let mut restrictions = state.export_snapshot().unwrap().restrictions;
         assert_eq!(
             restrictions.split_off(restrictions.len() - 2),
-            report.stop_orders
+            report.stops.stop_orders
         );
         let ids: Vec<_> = restrictions.iter().map(|record| record.id.0).collect();
         assert_eq!(ids, expected);
@@ -475,7 +476,7 @@ fn a_recovery_raises_the_highest_quota_and_later_changes_keep_it() {
     let survivor = fixture.write_survivor("survivor", &fixture.list_records([1]), &[]);
     let report = fixture.recover_without_proven_loss(&[&survivor]);
     assert_eq!(
-        (report.raised_quota, report.stop_orders.len()),
+        (report.stops.raised_quota, report.stops.stop_orders.len()),
         (Some(quota + 2), 2)
     );
 

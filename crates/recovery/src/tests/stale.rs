@@ -106,7 +106,9 @@ fn a_directory_is_not_intact_if_its_replica_has_moved_since_its_last_start() {
         let fixture = Fixture::create();
         let survivors = fixture.write_reserved_quorum(&[]);
         let mut addresses = fixture.cluster.config.replicas[0].addresses;
-        addresses.peer.set_port(addresses.peer.port() ^ port_offset);
+        addresses
+            .peer
+            .set_port(addresses.peer.port() + 1000 * port_offset);
         let mut amendment = fixture.create_amendment();
         amendment.replica = Some(ReplicaChange {
             index: ReplicaId::FIRST,

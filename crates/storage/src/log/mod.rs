@@ -85,6 +85,8 @@ impl SegmentIndex {
 
 /// An append-only log of opaque records.
 pub struct WriteAheadLog {
+    /// Present until [`Self::raise_format_version`].
+    unraised_volume: Option<Arc<Volume>>,
     seed: u64,
     sectors_per_segment: u64,
     buffer: WriteBuffer,
@@ -112,6 +114,7 @@ impl WriteAheadLog {
         let current_segment = recovered.end_position / manifest.sectors_per_segment;
         let full_count = (current_segment - manifest.get_first_segment()) as usize;
         let mut log = Self {
+            unraised_volume: Some(Arc::clone(volume)),
             seed: manifest.derive_sector_seed(volume),
             sectors_per_segment: manifest.sectors_per_segment,
             buffer: WriteBuffer::default(),
@@ -130,6 +133,16 @@ impl WriteAheadLog {
         };
         log.maintenance.submit_demand(log.demand);
         Ok((log, recovered.records))
+    }
+
+    /// Makes programs of earlier format versions refuse the directory. Call it before appending a
+    /// record that they cannot decode. Only the first call accesses the disk.
+    pub fn raise_format_version(&mut self) -> Result<(), StorageError> {
+        if let Some(volume) = &self.unraised_volume {
+            crate::directory::raise_metadata_version(volume)?;
+            self.unraised_volume = None;
+        }
+        Ok(())
     }
 
     /// Buffers a record. `tick` only decides when [`Self::prune`] may drop it.

@@ -20,9 +20,16 @@ pub(super) struct RecoveredLog {
     torn_positions: Vec<u64>,
 }
 
-/// Returns the records of the log if none is missing. It writes nothing.
+/// Returns the records of the log if provably none is missing. It writes nothing.
 pub(crate) fn verify_log(volume: &Volume) -> Result<Vec<LogRecord>, ReadError> {
-    Ok(scan_log(volume, &Manifest::read(volume)?)?.records)
+    let manifest = Manifest::read(volume)?;
+    if manifest.is_zero_filled() {
+        return Err(ReadError::Corrupt(format!(
+            "in a log of format_version={}, a zeroed end cannot be told from an unwritten one",
+            manifest.stored_version
+        )));
+    }
+    Ok(scan_log(volume, &manifest)?.records)
 }
 
 /// Verifies every sector.

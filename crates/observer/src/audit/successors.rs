@@ -1,0 +1,82 @@
+//! What the later epochs in a log state about the end of an epoch. Clocks decide nothing here.
+
+use vumara_protocol::{Ancestor, BatchId};
+
+use crate::log::{Gap, SegmentFile, SegmentHeader};
+
+#[derive(Default)]
+pub(super) struct Successors {
+    /// The last batches that later epochs have kept. For the next recorded epoch without ancestors,
+    /// the start of its first segment is an upper bound.
+    ends: Vec<Ancestor>,
+    /// The other epochs of unknown origin, each with its greatest possible genesis height.
+    unknown_starts: Vec<(u32, u64)>,
+}
+
+impl Successors {
+    /// Reads the epochs after `epoch` among the sorted `files`.
+    pub fn read(files: &[SegmentFile], epoch: u32) -> Self {
+        let later = &files[files.partition_point(|file| file.epoch <= epoch)..];
+        let mut successors = Self::default();
+        for segments in later.chunk_by(|first, second| first.epoch == second.epoch) {
+            let first = &segments[0];
+            let ancestors = segments.iter().rev().find_map(SegmentFile::read_ancestors);
+            match ancestors.as_deref() {
+                Some(ancestors @ [oldest, ..]) => {
+                    (successors.ends).extend(ancestors.iter().filter(|it| it.epoch == epoch));
+                    // An earlier version began `oldest`. If it has segments, they state its origin.
+                    if oldest.epoch > epoch && later.iter().all(|it| it.epoch != oldest.epoch) {
+                        successors
+                            .unknown_starts
+                            .push((oldest.epoch, oldest.height));
+                    }
+                }
+                _ if first.epoch == later[0].epoch => successors.ends.push(Ancestor {
+                    epoch,
+                    height: first.height,
+                    time_ms: SegmentHeader::read(first).map_or(0, |it| it.0.start_batch().time_ms),
+                    digest: None,
+                }),
+                _ if continues_recorded_batch(first, later) => {}
+                _ => successors.unknown_starts.push((first.epoch, first.height)),
+            }
+        }
+        successors
+    }
+
+    /// Returns the kept batches after `last_batch`.
+    pub fn find_missing_end(&self, last_batch: BatchId) -> Option<Gap> {
+        let end = self.ends.iter().max_by_key(|end| end.height)?;
+        let end = BatchId {
+            height: end.height,
+            time_ms: end.time_ms,
+            ..BatchId::default()
+        };
+        Gap::find_between(last_batch, end)
+    }
+
+    /// Returns an epoch of unknown origin that may have kept batches after `height`.
+    pub fn find_unrecorded_epoch(&self, height: u64) -> Option<u32> {
+        (self.unknown_starts.iter())
+            .find_map(|&(epoch, max_height)| (max_height > height).then_some(epoch))
+    }
+
+    /// Returns whether a later epoch continues another batch of the same height as `batch`.
+    pub fn contradicts_batch(&self, batch: BatchId) -> bool {
+        (self.ends.iter()).any(|end| {
+            end.height == batch.height && end.digest.is_some_and(|it| it != batch.digest)
+        })
+    }
+}
+
+/// Returns whether `first` starts with a batch that an earlier epoch among `files` has. Its epoch then
+/// has the same batches from before that one.
+fn continues_recorded_batch(first: &SegmentFile, files: &[SegmentFile]) -> bool {
+    let Ok((header, _)) = SegmentHeader::read(first) else {
+        return false;
+    };
+    (files.chunk_by(|first, second| first.epoch == second.epoch))
+        .filter_map(|segments| segments.iter().rfind(|it| it.height <= first.height))
+        .filter(|file| file.epoch < first.epoch)
+        .any(|file| file.has_batch(header.start_batch()).unwrap_or(false))
+}

@@ -1,0 +1,86 @@
+//! Builds the manifest, which is the new epoch's cluster file: its genesis, its ancestors, the changes
+//! that it inherits, and all 7 replicas with new signing keys. No I/O.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use vumara_change::{Chain, ChangeLog, ReplicaAddresses, SignedLink};
+use vumara_config::ClusterConfig;
+use vumara_execution::StateMachine;
+use vumara_protocol::{Ancestor, Checkpoint, Inheritance, PublicKey, REPLICA_COUNT, ReplicaId};
+
+/// Returns the changes of `state`, all published and without their changes of replicas, which the
+/// manifest lists itself. `known` has the old epoch's published links of every input.
+pub(super) fn inherit_changes(state: &StateMachine, known: &Chain) -> Result<ChangeLog> {
+    let (mut log, chain) = (state.change_log().clone(), state.chain());
+    if let Some(link) = chain.get_unpublished_link() {
+        // Devices may hold that certificate.
+        let signed = (known.get_signed_link(link.amendment.number))
+            .filter(|signed| signed.decode_link().as_ref() == Ok(link));
+        log.publish_inherited(signed.cloned().unwrap_or_else(|| {
+            SignedLink::create_unsigned(link.clone(), link.epoch, state.last_batch().height)
+        }));
+    }
+    log.remove_replica_changes().map_err(anyhow::Error::msg)?;
+    Ok(log)
+}
+
+/// What a manifest states beyond the old cluster file.
+pub(super) struct NewEpoch<'a> {
+    pub epoch: u32,
+    pub genesis: Checkpoint,
+    /// The changes in the genesis.
+    pub changes: &'a ChangeLog,
+    /// The old epoch's longest chain, including lost links. Replicas have already followed those.
+    pub old_chain: &'a Chain,
+    pub public_keys: [PublicKey; REPLICA_COUNT],
+    /// Overrides `old_chain`.
+    pub addresses: &'a BTreeMap<ReplicaId, ReplicaAddresses>,
+}
+
+impl NewEpoch<'_> {
+    /// `old` is the cluster file without its changes.
+    pub fn create_manifest(&self, old: &ClusterConfig) -> Result<ClusterConfig> {
+        let mut inheritance = old.inheritance.clone().unwrap_or(Inheritance {
+            first_epoch: self.epoch,
+            link_digests: Vec::new(),
+            retired_keys: Vec::new(),
+            ancestors: Vec::new(),
+        });
+        inheritance.link_digests = (self.changes.iter_published())
+            .map(|change| change.signed_link.compute_digest())
+            .collect();
+        inheritance.ancestors.push(Ancestor {
+            epoch: old.epoch,
+            height: self.genesis.batch.height,
+            time_ms: self.genesis.batch.time_ms,
+            digest: Some(self.genesis.batch.digest),
+        });
+        inheritance.retired_keys.extend(old.get_public_keys());
+        let mut replicas = old.replicas.clone();
+        for change in (self.old_chain.iter_links()).filter_map(|it| it.amendment.replica.clone()) {
+            let entry = &mut replicas[change.index.index()];
+            entry.addresses = change.addresses.unwrap_or(entry.addresses);
+            if let Some(implementation) = change.implementation {
+                entry.implementation = implementation;
+            }
+            inheritance.retired_keys.extend(change.public_key);
+        }
+        for (entry, public_key) in replicas.iter_mut().zip(self.public_keys) {
+            ensure!(
+                !inheritance.retired_keys.contains(&public_key),
+                "an earlier epoch has used the new key of replica={}: run `vumara recover collect` again",
+                entry.index
+            );
+            entry.public_key = public_key;
+            entry.addresses = *self.addresses.get(&entry.index).unwrap_or(&entry.addresses);
+        }
+        Ok(ClusterConfig {
+            epoch: self.epoch,
+            genesis: self.genesis,
+            inheritance: Some(inheritance),
+            replicas,
+            ..old.clone()
+        })
+    }
+}
