@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use vumara_protocol::{
-    Batch, BatchId, Certificate, CheckpointVote, ReplicaId, ReplicaMask, SnapshotImage,
-    TickStatement, Vote,
+    Batch, BatchId, Certificate, CheckpointVote, LinkSignature, ReplicaId, ReplicaMask,
+    SnapshotImage, TickStatement, Vote,
 };
 
 /// What a replica finds when it starts.
@@ -169,6 +169,9 @@ pub enum ExecutionEvent {
     },
     /// Send this message to this peer.
     Relay(ReplicaId, RelayMessage),
+    /// This replica's signature of the link that awaits its certificate, or `None` once no link
+    /// does. Every set repeats it until then.
+    LinkSigned(Option<Arc<LinkSignature>>),
     /// This snapshot is durable.
     SnapshotSynced(Arc<SnapshotImage>),
     /// The implementation panicked or the safety monitor vetoed. Execution signs nothing, and

@@ -6,6 +6,7 @@
 pub mod agreement;
 mod clocks;
 mod confirmation;
+mod elapsed_clock;
 mod finality;
 mod first_batch_budget;
 mod history;

@@ -63,6 +63,9 @@ pub struct NodeStatus {
     pub executed_height: u64,
     /// The height of the newest checkpoint that 5 replicas, including this one, have synced.
     pub stable_height: u64,
+    /// The height of the newest snapshot on this replica's disk.
+    #[serde(skip)]
+    pub snapshot_height: u64,
     /// Whether a snapshot is being fetched.
     pub is_transferring: bool,
     /// The snapshots restored from peers since the start.

@@ -1,7 +1,7 @@
 //! The identities and inputs of a small cluster, for unit tests.
 
 use crate::confirmation::TickReport;
-use crate::message::{Heartbeat, InputSet, Message};
+use crate::message::{Heartbeat, InputSet, Message, OwnerStatement, SetVersion};
 use crate::timing::FIRST_TICK;
 use crate::{Action, LogRecord, Micros, Node, Settings, StartState};
 use std::sync::Arc;
@@ -58,6 +58,22 @@ pub(crate) fn create_report(device: u32, sequence: u32) -> Input {
 
 pub(crate) fn get_replica(index: usize) -> ReplicaId {
     ReplicaId::new(index).unwrap()
+}
+
+pub(crate) fn create_set_with_clock(
+    owner: usize,
+    inputs: &[Input],
+    elapsed_clock_ms: u64,
+    is_stalled: bool,
+) -> InputSet {
+    InputSet {
+        version: SetVersion::V4(OwnerStatement {
+            elapsed_clock_ms,
+            is_stalled,
+            link_signature: None,
+        }),
+        ..create_set(owner, inputs)
+    }
 }
 
 pub(crate) fn create_set(owner: usize, inputs: &[Input]) -> InputSet {

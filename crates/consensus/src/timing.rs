@@ -1,6 +1,7 @@
 //! Every timing constant of ordering, with its derivation. None of them affects safety, except that
-//! `MAX_OPEN_TICKS`, `PERIOD_TICKS` and `FIRST_TICK` must be equal on all replicas, and that
-//! `VOTE_LIFETIME` bounds how long a repaired replica counts as faulty.
+//! `MAX_OPEN_TICKS`, `PERIOD_TICKS` and `FIRST_TICK` must be equal on all replicas, that
+//! `VOTE_LIFETIME` bounds how long a repaired replica counts as faulty, and that
+//! `MAX_ORDERED_READING_AGE` bounds how late a proposal expires.
 
 use crate::{MILLISECOND, Micros, SECOND};
 use vumara_protocol::{Ballot, KEY_ACTIVATION_TICKS};
@@ -52,6 +53,10 @@ pub const SILENCE_TIMEOUT: Micros = 150 * MILLISECOND;
 /// A peer's vote counts for at most this long, so a repaired replica counts as faulty for as long.
 /// It must cover a round trip, and is the deadline, which no slower link can meet.
 pub const VOTE_LIFETIME: Micros = SECOND;
+
+/// An owner states a stall unless it has applied clock readings of 5 replicas that are at most this
+/// old. It covers several ticks that each take the deadline, and can extend a confirmation window.
+pub const MAX_ORDERED_READING_AGE: Micros = 3 * SECOND;
 
 /// A new process resumes from its log without the answers of all peers only after this long, since
 /// a missing one may show that its disk is old. It leaves half of the deadline for the ticks.

@@ -71,6 +71,23 @@ pub struct BatchId {
     pub digest: Digest,
 }
 
+/// What ordering determines about a batch, besides its inputs.
+#[derive(Clone, Debug)]
+pub struct BatchHeader {
+    /// See [`Batch::parent`].
+    pub parent: BatchId,
+    /// See [`BatchId::view`].
+    pub view: u64,
+    /// See [`BatchId::time_ms`].
+    pub time_ms: u64,
+    /// The batch omits the fields that this version lacks.
+    pub version: BatchVersion,
+    /// See [`Batch::aged_height`].
+    pub aged_height: u64,
+    /// What the sets state about their owners.
+    pub statements: OwnerStatements,
+}
+
 /// A batch whose identifier was computed from its contents, also when it was decoded.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Batch {
@@ -122,18 +139,27 @@ impl Batch {
         .complete_id()
     }
 
+    /// Creates a batch without restart nonces.
+    pub fn from_header(header: BatchHeader, inputs: EncodedInputs) -> Self {
+        Self {
+            id: BatchId {
+                view: header.view,
+                time_ms: header.time_ms,
+                ..BatchId::default()
+            },
+            parent: header.parent,
+            restart_nonces: Vec::new(),
+            version: header.version,
+            aged_height: header.aged_height,
+            statements: header.statements,
+            inputs,
+        }
+        .complete_id()
+    }
+
     /// Returns this batch without the fields that `version` lacks, and with that version's digest.
     #[must_use]
-    pub fn into_version(mut self, version: BatchVersion) -> Self {
-        if version == self.version {
-            return self;
-        }
-        if version < BatchVersion::V4 {
-            self.statements = OwnerStatements::default();
-        }
-        if version < BatchVersion::V2 {
-            self.aged_height = 0;
-        }
+    pub fn into_version(self, version: BatchVersion) -> Self {
         Self { version, ..self }.complete_id()
     }
 
@@ -146,15 +172,7 @@ impl Batch {
     /// Returns this batch in version 4 with `statements`.
     #[must_use]
     pub fn with_statements(self, statements: OwnerStatements) -> Self {
-        let batch = self.into_version(BatchVersion::V4);
-        match statements == batch.statements {
-            true => batch,
-            false => Self {
-                statements,
-                ..batch
-            }
-            .complete_id(),
-        }
+        Self { statements, ..self }.into_version(BatchVersion::V4)
     }
 
     /// Returns a batch of the same version and parent with other `inputs`, and so another digest.
@@ -169,8 +187,14 @@ impl Batch {
         .complete_id()
     }
 
-    /// Computes the height and the digest from the other fields.
+    /// Clears the fields that the version lacks, and computes the height and the digest.
     fn complete_id(mut self) -> Self {
+        if self.version < BatchVersion::V4 {
+            self.statements = OwnerStatements::default();
+        }
+        if self.version < BatchVersion::V2 {
+            self.aged_height = 0;
+        }
         let inputs_digest = HashDomain::BATCH_INPUTS.hash_bytes(&self.inputs.bytes);
         let mut bytes = Vec::with_capacity(160);
         (self.write_header(&mut bytes))
@@ -212,7 +236,7 @@ impl Batch {
 
     /// A height that some correct replica had seen final for [`AGED_HEIGHT_INTERVAL_MS`] of its
     /// monotonic clock before this batch was decided, or 0. It is the third highest of the input
-    /// sets' statements, and execution's only evidence that time has passed.
+    /// sets' statements, and the only basis of logical time.
     pub fn aged_height(&self) -> u64 {
         self.aged_height
     }

@@ -29,7 +29,7 @@ mod vote;
 pub use answer::{
     Answer, AnswerCertificate, AnswerProof, AnswerTree, MAX_MERKLE_PATH_LENGTH, Outcome, RootCache,
 };
-pub use batch::{AGED_HEIGHT_INTERVAL_MS, Batch, BatchId, BatchVersion};
+pub use batch::{AGED_HEIGHT_INTERVAL_MS, Batch, BatchHeader, BatchId, BatchVersion};
 pub use checkpoint::{CHUNK_BYTES, Checkpoint, SnapshotImage};
 pub use checkpoint_vote::CheckpointVote;
 pub use cluster::{CertificateError, Cluster, ClusterId, Identity};

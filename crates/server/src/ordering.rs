@@ -20,7 +20,7 @@ use crate::node_requester::FollowerRequest;
 use crate::observer_transfer::ObserverTransfer;
 use crate::peer::{LinkEvent, PeerLinks};
 use crate::status::StatusBoard;
-use crate::timer::{Clock, PrecisePoll, WallClock};
+use crate::timer::{Clock, PrecisePoll, SuspensionDetector, WallClock};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(20);
 /// A peer with this many new violations in one status interval is penalized: each can cost a
@@ -62,11 +62,14 @@ impl OrderingThread {
         let mut inputs = InputList::default();
         let mut violation_counts = [0; REPLICA_COUNT];
         let mut observer_transfer = ObserverTransfer::default();
+        let mut suspensions = SuspensionDetector::start();
         let mut deadline = Instant::now();
         let mut next_status = deadline;
         self.release_archived_batches(deadline);
         while !shutdown.is_requested() {
             self.poll.wait_until(&mut socket_events, deadline)?;
+            // The clocks are read afterwards, so that no pause can date a set before its inputs.
+            self.inputs.swap_items(&mut inputs);
             let now = Instant::now();
             socket_events
                 .iter()
@@ -92,10 +95,12 @@ impl OrderingThread {
             context
                 .node
                 .handle_persisted(self.log.get_persisted_sequence());
-            self.inputs.swap_items(&mut inputs);
             context.node.add_inputs(&inputs);
             inputs.clear();
             let node_time = context.now;
+            if let Some(duration) = suspensions.take_suspension() {
+                (self.node).add_suspension(node_time, duration.as_micros() as Micros);
+            }
             for action in self.node.poll(node_time) {
                 self.perform_action(action, node_time, &mut *interceptor);
             }

@@ -7,7 +7,7 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use std::sync::Arc;
 use vumara_consensus::MAX_SET_INPUTS;
-use vumara_consensus::message::{Heartbeat, InputSet, Message, Request, Response};
+use vumara_consensus::message::{Heartbeat, InputSet, Message, Request, Response, SetVersion};
 use vumara_consensus::reservation::RecentStatements;
 use vumara_protocol::input_codec::EncodedInputs;
 use vumara_protocol::{
@@ -122,7 +122,16 @@ fn mutate_heartbeat(mut heartbeat: Heartbeat, random: &mut Random) -> Heartbeat 
 fn mutate_set(mut set: InputSet, random: &mut Random) -> InputSet {
     match random.random_range(0..9) {
         0 => set.inputs = PackedInputs::default(),
-        1 => set.wall_clock_ms = mutate_number(set.wall_clock_ms, random),
+        1 => {
+            set.wall_clock_ms = mutate_number(set.wall_clock_ms, random);
+            match &mut set.version {
+                SetVersion::V4(statement) if set.tick.is_multiple_of(2) => {
+                    statement.elapsed_clock_ms = set.wall_clock_ms;
+                    statement.is_stalled ^= true;
+                }
+                version => *version = SetVersion::V2,
+            }
+        }
         2 => set.aged_height = mutate_number(set.aged_height, random),
         3 => set.tick = mutate_number(set.tick, random),
         4 => set.inputs.bytes.push(random.random()),

@@ -6,7 +6,7 @@ use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 use vumara_consensus::MAX_SET_INPUTS;
-use vumara_consensus::message::InputSet;
+use vumara_consensus::message::{InputSet, OwnerStatement, SetVersion};
 use vumara_protocol::{DeviceId, InputHeader, InputKind, InputRef, PackedInputs};
 
 use super::knowledge::Knowledge;
@@ -52,6 +52,20 @@ fn forge_reports(
     PackedInputs::pack((first_device..first_device + count as u32).map(forge_report))
 }
 
+/// For 512 ticks each, the clock stands still to hide an outage, or restarts in every tick to expire
+/// all proposals. Every other tick states a stall. A link's signature is invalid.
+fn falsify_statement(set: &InputSet) -> OwnerStatement {
+    let mut link_signature = set.get_statement().and_then(|it| it.link_signature.clone());
+    if let Some(signed) = &mut link_signature {
+        Arc::make_mut(signed).signature.0[0] ^= 1;
+    }
+    OwnerStatement {
+        elapsed_clock_ms: (set.tick << 32) * (set.tick / 512 % 2),
+        is_stalled: set.tick.is_multiple_of(2),
+        link_signature,
+    }
+}
+
 impl SetContents {
     /// Returns `set` with these contents.
     pub(super) fn rewrite_set(
@@ -92,7 +106,7 @@ impl SetContents {
             wall_clock_ms: reading,
             aged_height: reading,
             takes_share: true,
-            version: Default::default(),
+            version: SetVersion::V4(falsify_statement(&set)),
             restart_nonces: vec![set.tick],
             predecessor: None,
             inputs,

@@ -58,6 +58,8 @@ pub(crate) struct History {
     /// The height of a transferred snapshot that is not yet synced.
     unsaved_height: Option<u64>,
     pub(crate) stable_height: u64,
+    /// See [`crate::NodeStatus::snapshot_height`].
+    pub(crate) snapshot_height: u64,
     /// See [`crate::Node::set_archived_height`].
     pub(crate) archived_height: u64,
     /// The last dispatched batch that ends a period, and the height of the last checkpoint.
@@ -97,6 +99,7 @@ impl History {
             transfer_count: 0,
             unsaved_height: None,
             stable_height: 0,
+            snapshot_height: base.batch.height,
             archived_height: u64::MAX,
             period_end: (None, 0),
             has_key_command: false,
@@ -194,8 +197,11 @@ impl History {
                     self.compare_result(now, own, Micros::MAX, (batch.height, result));
                 }
             }
-            ExecutionEvent::SnapshotSynced(image) => self.unsigned_images.push(image),
-            ExecutionEvent::Relay(..) => {}
+            ExecutionEvent::SnapshotSynced(image) => {
+                self.snapshot_height = self.snapshot_height.max(image.checkpoint.batch.height);
+                self.unsigned_images.push(image);
+            }
+            ExecutionEvent::Relay(..) | ExecutionEvent::LinkSigned(_) => {}
             ExecutionEvent::Failed { height, reason } => {
                 // A failure is reported before the restore that follows it, unless the restore failed.
                 let is_restore_failure = execution.pending_restore_count > 0

@@ -6,17 +6,19 @@
 //! has 3 listings on one side of that end.
 
 mod listings;
+mod statements;
 
 use crate::MAX_SET_INPUTS;
 use crate::message::InputSet;
 use crate::parallel::map_items;
 use crate::timing::{FIRST_TICK, LAST_PREDECESSOR_TICK, PERIOD_TICKS};
 use listings::{Listings, SHARD_COUNT, get_range_index};
+use statements::{collect_link_signatures, record_readings, screen_commands};
 use std::sync::Arc;
 use vumara_protocol::input_codec::{EncodedInputs, InputEncoder};
 use vumara_protocol::{
-    AGREEMENT_QUORUM, Batch, BatchId, BatchVersion, Cluster, InputHeader, InputRef, MATCH_QUORUM,
-    ReplicaId, ReplicaMask, Statement,
+    AGREEMENT_QUORUM, Batch, BatchHeader, BatchId, BatchVersion, Cluster, InputHeader, InputKind,
+    InputRef, MATCH_QUORUM, OwnerClocks, OwnerStatements, ReplicaId, ReplicaMask, Statement,
 };
 
 /// From this many listings on, a tick takes about a millisecond, which repays starting threads.
@@ -37,7 +39,8 @@ pub(crate) struct AppliedTick {
     pub(crate) batch: Option<Arc<Batch>>,
     /// At the end of a period, the inputs that this replica listed without 2 others.
     pub(crate) unmatched_inputs: Vec<InputHeader>,
-    /// The inputs that need 3 new listings, because another one of their slot matched in this tick.
+    /// The inputs that need 3 new listings, because another one of their slot matched in this tick,
+    /// and the commands whose listing by this replica did not count.
     pub(crate) displaced_inputs: Vec<InputHeader>,
 }
 
@@ -47,6 +50,8 @@ pub(crate) struct Ledger {
     /// The newest batch. Before the epoch's first one, it is not yet agreed.
     tip: BatchId,
     time_ms: u64,
+    /// Like the listings, they are forgotten at the end of each period.
+    clocks: OwnerClocks,
     shards: [Listings; SHARD_COUNT],
     /// Whether the last tick had enough listings for several threads.
     pub(crate) is_tick_large: bool,
@@ -59,6 +64,7 @@ impl Ledger {
             applied_tick: 0,
             tip,
             time_ms: 0,
+            clocks: OwnerClocks::default(),
             is_tick_large: false,
             shards: std::array::from_fn(|shard_index| Listings::new(seed, shard_index)),
         };
@@ -70,6 +76,7 @@ impl Ledger {
     pub(crate) fn skip_to(&mut self, tip: BatchId) {
         self.applied_tick = tip.view.max(FIRST_TICK - 1);
         (self.tip, self.time_ms) = (tip, tip.time_ms);
+        self.clocks = OwnerClocks::default();
         self.shards.iter_mut().for_each(Listings::clear);
     }
 
@@ -110,20 +117,24 @@ impl Ledger {
         let is_parallel = sets.iter().map(count_listings).sum::<usize>() >= MIN_PARALLEL_LISTINGS;
         self.is_tick_large = is_parallel;
         // Only a faulty owner's set is malformed, and all replicas then take it as empty.
-        let unpacked_sets = map_items(is_parallel, sets, |set| {
+        let mut unpacked_sets = map_items(is_parallel, sets, |set| {
             (
                 set.owner,
                 set.inputs.unpack(MAX_SET_INPUTS).unwrap_or_default(),
             )
         });
-        let is_version_3 = find_version(sets) >= BatchVersion::V3;
+        let stalled_owners = record_readings(&mut self.clocks, sets);
+        let mut displaced_inputs =
+            screen_commands(&mut self.clocks, stalled_owners, own, &mut unpacked_sets);
+        let version = self.find_version(sets);
         let results = map_items(is_parallel, &mut self.shards, |shard| {
-            shard.add_sets(&unpacked_sets, is_version_3)
+            shard.add_sets(&unpacked_sets, version >= BatchVersion::V3)
         });
         let (matches, displaced): (Vec<_>, Vec<_>) = results.into_iter().unzip();
-        let inputs = encode_matches(matches);
+        displaced_inputs.extend(displaced.into_iter().flatten());
+        let (inputs, has_command) = encode_matches(matches);
         let mut applied = AppliedTick {
-            displaced_inputs: displaced.concat(),
+            displaced_inputs,
             counted_owners: sets.iter().map(|set| set.owner).collect(),
             sharing_owners: (sets.iter().filter(|set| set.takes_share))
                 .map(|set| set.owner)
@@ -131,12 +142,26 @@ impl Ledger {
             ..AppliedTick::default()
         };
         let ends_period = is_period_end(self.applied_tick);
-        if ends_period || is_first_batch || inputs.input_count > 0 {
-            let batch = self.create_batch(sets, inputs);
+        let link_signatures = collect_link_signatures(sets);
+        if ends_period || is_first_batch || inputs.input_count > 0 || link_signatures.is_some() {
+            let has_clocks = ends_period || has_command || !stalled_owners.is_empty();
+            let header = BatchHeader {
+                parent: self.tip,
+                view: self.applied_tick,
+                time_ms: self.time_ms,
+                version,
+                aged_height: select_ranked(sets, MATCH_QUORUM - 1, |set| set.aged_height),
+                statements: OwnerStatements {
+                    clocks: has_clocks.then(|| self.clocks.into()),
+                    link_signatures,
+                },
+            };
+            let batch = Batch::from_header(header, inputs);
             self.tip = batch.id();
             applied.batch = Some(Arc::new(batch));
         }
         if ends_period {
+            self.clocks = OwnerClocks::default();
             let end_period = |shard: &mut Listings| {
                 let headers = own.map_or_else(Vec::new, |own| shard.list_unmatched(own));
                 shard.clear();
@@ -148,28 +173,21 @@ impl Ledger {
         applied
     }
 
-    fn create_batch(&self, sets: &[&Arc<InputSet>], inputs: EncodedInputs) -> Batch {
-        let aged_height = select_ranked(sets, MATCH_QUORUM - 1, |set| set.aged_height);
-        let batch = Batch::with_aged_height(
-            self.tip,
-            self.applied_tick,
-            self.time_ms,
-            aged_height,
-            Vec::new(),
-            inputs,
-        );
-        batch.into_version(find_version(sets))
+    /// A program rejects a set of a later version than its own. So it can have applied neither a tick
+    /// with one nor a later tick, and a replica that applies its ticks after the upgrade forms the
+    /// same batches. Version 4 lasts for the period, so that no batch omits the period's clocks.
+    fn find_version(&self, sets: &[&Arc<InputSet>]) -> BatchVersion {
+        if self.clocks.readings_ms.iter().any(Option::is_some) {
+            return BatchVersion::V4;
+        }
+        (sets.iter().map(|set| set.version.to_batch_version())).fold(BatchVersion::V2, Ord::max)
     }
 }
 
-/// A program rejects a set of a later version than its own. So it can have decided only ticks
-/// without one, and a replica that applies those after its upgrade forms the same batches.
-fn find_version(sets: &[&Arc<InputSet>]) -> BatchVersion {
-    (sets.iter().map(|set| set.version.to_batch_version())).fold(BatchVersion::V2, Ord::max)
-}
-
-/// Encodes `runs`, which ascend by slot and share no slot, as one ascending list.
-fn encode_matches(runs: Vec<Vec<InputRef<'_>>>) -> EncodedInputs {
+/// Encodes `runs`, which ascend by slot and share no slot, as one ascending list. Also returns
+/// whether it has a command.
+fn encode_matches(runs: Vec<Vec<InputRef<'_>>>) -> (EncodedInputs, bool) {
+    let mut has_command = false;
     let mut runs: Vec<_> = runs.iter().map(Vec::as_slice).collect();
     let mut encoder = InputEncoder::default();
     while let Some(run) =
@@ -179,11 +197,12 @@ fn encode_matches(runs: Vec<Vec<InputRef<'_>>>) -> EncodedInputs {
         while let Some((input, rest)) = run.split_first()
             && get_range_index(input.header.device) == range_index
         {
+            has_command |= input.header.kind == InputKind::Command;
             encoder.push(*input);
             *run = rest;
         }
     }
-    encoder.finish()
+    (encoder.finish(), has_command)
 }
 
 /// Returns the value of `sets` that has `rank` higher ones, or 0 if there are too few.

@@ -1,9 +1,11 @@
 use super::*;
-use crate::message::SetVersion;
+use crate::message::{OwnerStatement, SetVersion};
 use crate::test_support::{
-    create_identities, create_input, create_report, create_set, get_replica,
+    create_identities, create_input, create_report, create_set, create_set_with_clock, get_replica,
 };
-use vumara_protocol::{Certificate, Input, InputKind, Vote};
+use vumara_protocol::{
+    Answer, Certificate, DeviceId, Digest, Input, LinkSignature, Outcome, Signature, Vote,
+};
 
 fn apply_sets(ledger: &mut Ledger, sets: impl IntoIterator<Item = InputSet>) -> AppliedTick {
     let sets: Vec<_> = sets.into_iter().map(Arc::new).collect();
@@ -225,4 +227,103 @@ fn displaced_open_matches_again_in_its_period_unless_the_tick_is_of_version_2() 
             is_version_3.then(|| opens[1].to_vec())
         );
     }
+}
+
+fn create_command() -> Input {
+    Input::new(create_input(100, InputKind::Command, 1, 1).header, &[1])
+}
+
+/// Owner 0 lists after an outage. The set of owner 1 is from before it, and 5 and 6 deny it.
+#[test]
+fn command_of_a_single_stalled_owner_counts_only_when_it_is_listed_again() {
+    let (mut ledger, inputs) = (create_ledger(1), [create_report(1, 1), create_command()]);
+    let sets = [
+        create_set_with_clock(0, &inputs, 80_000, true),
+        create_set_with_clock(1, &[], 0, false),
+        create_set_with_clock(5, &inputs, 0, false),
+        create_set_with_clock(6, &inputs, 0, true),
+    ];
+    let applied = apply_sets(&mut ledger, sets);
+    assert_eq!(
+        applied.batch.unwrap().inputs().decode().unwrap(),
+        inputs[..1]
+    );
+    assert_eq!(applied.displaced_inputs, [inputs[1].header]);
+    let sets = [0, 1].map(|owner| create_set_with_clock(owner, &inputs, 80_100, false));
+    let batch = apply_sets(&mut ledger, sets).batch.unwrap();
+    assert_eq!(batch.inputs().decode().unwrap(), inputs[1..]);
+    let clocks = batch.owner_clocks().unwrap();
+    assert_eq!(clocks.readings_ms[..3], [Some(80_100), Some(80_100), None]);
+    assert!(clocks.stalled_listers.is_empty());
+}
+
+/// The faulty owners complete the command in a later tick, with sets of an earlier version.
+#[test]
+fn batch_names_the_stalled_listers_of_its_whole_period() {
+    let (mut ledger, inputs) = (create_ledger(1), [create_command()]);
+    let sets = [
+        create_set_with_clock(0, &inputs, 80_000, true),
+        create_set_with_clock(5, &[], 0, true),
+        create_set_with_clock(6, &[], 0, true),
+    ];
+    assert_eq!(apply_sets(&mut ledger, sets).batch, None);
+    let sets = [5, 6].map(|owner| InputSet {
+        version: SetVersion::V3,
+        ..create_set(owner, &inputs)
+    });
+    let batch = apply_sets(&mut ledger, sets).batch.unwrap();
+    let clocks = batch.owner_clocks().unwrap();
+    assert_eq!(clocks.readings_ms[0], Some(80_000));
+    assert_eq!(clocks.stalled_listers, ReplicaMask::of(get_replica(0)));
+}
+
+#[test]
+fn ledger_that_continues_from_a_period_end_states_the_same_clocks() {
+    let mut ledger = create_ledger(1);
+    let create_sets = |owners: std::ops::Range<usize>| {
+        owners.map(|owner| create_set_with_clock(owner, &[create_command()], 7, true))
+    };
+    (0..PERIOD_TICKS).for_each(|_| drop(apply_sets(&mut ledger, create_sets(0..3))));
+    let mut continued = Ledger::new(ledger.get_tip().unwrap(), 2);
+    assert_eq!(
+        apply_sets(&mut continued, create_sets(3..6)).batch.unwrap(),
+        apply_sets(&mut ledger, create_sets(3..6)).batch.unwrap()
+    );
+}
+
+#[test]
+fn link_signatures_form_a_batch_once_3_sets_have_the_same_answer() {
+    let create_signed_set = |(owner, height): (usize, u64)| {
+        let answer = Answer {
+            device: DeviceId(0),
+            input_digest: Digest::default(),
+            outcome: Outcome::Executed,
+            session: 0,
+            height,
+            batch_time_ms: 0,
+            decision: Vec::new(),
+        };
+        let signature = Signature([owner as u8; _]);
+        InputSet {
+            version: SetVersion::V4(OwnerStatement {
+                link_signature: Some(Arc::new(LinkSignature { answer, signature })),
+                ..OwnerStatement::default()
+            }),
+            ..create_set(owner, &[])
+        }
+    };
+    let sets = [9, 9, 4, 4, 4]
+        .into_iter()
+        .enumerate()
+        .map(create_signed_set);
+    let mut ledger = create_ledger(1);
+    assert_eq!(apply_sets(&mut ledger, sets.clone().take(4)).batch, None);
+    let batch = apply_sets(&mut ledger, sets).batch.unwrap();
+    let signatures = batch.link_signatures().unwrap();
+    let signers = Vec::from_iter(signatures.proofs.iter().map(|it| it.replica.index()));
+    assert_eq!((signatures.answer.height, signers), (4, vec![2, 3, 4]));
+    assert_eq!(
+        borsh::from_slice::<Batch>(&borsh::to_vec(&batch).unwrap()).unwrap(),
+        *batch
+    );
 }

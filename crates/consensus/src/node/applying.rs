@@ -82,6 +82,9 @@ impl Node {
             || self.lister.pool_arrivals(number - 1),
             || (self.ledger).apply_tick(&self.identity.cluster, Some(own), &sets),
         );
+        for set in (sets.iter()).filter(|set| applied.counted_owners.contains(set.owner)) {
+            self.elapsed_clock.record_applied_set(set);
+        }
         if let Some(started_at) = tick.started_at {
             self.clock.record_latency(now.saturating_sub(started_at));
         }

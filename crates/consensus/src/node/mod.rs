@@ -19,6 +19,7 @@ mod vote_lifetime_tests;
 
 use crate::clocks::{HeightAges, WallClock};
 use crate::confirmation::Confirmations;
+use crate::elapsed_clock::ElapsedClock;
 use crate::finality::FinalityVotes;
 use crate::first_batch_budget::FirstBatchBudget;
 use crate::history::History;
@@ -35,7 +36,10 @@ use crate::tick_clock::TickClock;
 use crate::tick_table::TickTable;
 use crate::timing::{FIRST_TICK, WINDOW_TICKS};
 use crate::{Action, ExecutionEvent, Limits, LogRecord, Micros, Reservation, Settings, StartState};
-use vumara_protocol::{BatchId, Certificate, Identity, InputList, REPLICA_COUNT, Statement};
+use std::sync::Arc;
+use vumara_protocol::{
+    BatchId, Certificate, Identity, InputList, LinkSignature, REPLICA_COUNT, Statement,
+};
 
 /// How far the replica has come with each of its recurring tasks.
 #[derive(Debug, Default)]
@@ -81,6 +85,9 @@ pub struct Node {
     clock: TickClock,
     wall_clock: WallClock,
     height_ages: HeightAges,
+    elapsed_clock: ElapsedClock,
+    /// See [`ExecutionEvent::LinkSigned`].
+    link_signature: Option<Arc<LinkSignature>>,
     lister: Lister,
     ticks: TickTable,
     participation: Participation,
@@ -143,6 +150,8 @@ impl Node {
             clock: TickClock::new(settings, now),
             wall_clock: WallClock::new(now, start.wall_clock_ms),
             height_ages: HeightAges::new(now),
+            elapsed_clock: ElapsedClock::new(own, start.restart_nonce),
+            link_signature: None,
             lister: Lister::new(own, roster, &settings),
             ticks: TickTable::new(own),
             participation: Participation::new(reservation, start.restart_nonce, own_statements),
@@ -235,6 +244,7 @@ impl Node {
             ExecutionEvent::Relay(peer, message) => {
                 (self.relay).send_message(now, peer, message, &mut self.outbox)
             }
+            ExecutionEvent::LinkSigned(signature) => self.link_signature = signature,
             event => {
                 let is_snapshot = matches!(event, ExecutionEvent::SnapshotSynced(_));
                 (self.history).handle_execution_event(now, event, &mut self.outbox);
@@ -248,6 +258,12 @@ impl Node {
     /// Records a reading of the wall clock, in Unix time. It only labels batches.
     pub fn set_wall_clock(&mut self, now: Micros, wall_clock_ms: u64) {
         self.wall_clock = WallClock::new(now, wall_clock_ms);
+    }
+
+    /// Reports that the machine was suspended for `duration`, which `now` has not counted. Call it
+    /// before the first poll after inputs that may have arrived since.
+    pub fn add_suspension(&mut self, now: Micros, duration: Micros) {
+        self.elapsed_clock.add_suspension(now, duration);
     }
 
     /// Does all the work that is possible at `now`, and returns the actions to perform in order.

@@ -14,8 +14,11 @@ use crate::message::{
 use crate::outbox::Outbox;
 use crate::reservation::RecentStatements;
 use crate::tick::Tick;
-use crate::timing::{FIRST_TICK, MAX_LEAD_TICKS, PERIOD_TICKS, SILENCE_TIMEOUT, WINDOW_TICKS};
+use crate::timing::{
+    FIRST_TICK, MAX_LEAD_TICKS, PERIOD_TICKS, SILENCE_TIMEOUT, VOTE_LIFETIME, WINDOW_TICKS,
+};
 use std::sync::Arc;
+use vumara_protocol::frame::MAX_LINK_BYTES;
 use vumara_protocol::{
     AGREEMENT_QUORUM, Certificate, CheckpointVote, EquivocationProof, MAX_BALLOT, REPLICA_COUNT,
     ReplicaId, ReplicaMask, Statement, TickStatement, Vote,
@@ -164,8 +167,12 @@ impl Node {
         set: Arc<InputSet>,
     ) -> Result<(), Violation> {
         let signature_count = (set.predecessor.as_ref()).map_or(0, |held| held.signatures.len());
+        let link_signature = set
+            .get_statement()
+            .and_then(|it| it.link_signature.as_ref());
         let is_within_limits = set.inputs.bytes.len() <= self.limits.max_set_bytes
             && set.restart_nonces.len() < REPLICA_COUNT
+            && link_signature.is_none_or(|it| it.answer.decision.len() <= MAX_LINK_BYTES / 2)
             && signature_count <= REPLICA_COUNT;
         require(is_within_limits, "an oversized set")?;
         let byte_count = set.inputs.bytes.len() as u64;
@@ -286,6 +293,8 @@ impl Node {
         )?;
         let expires_at = self.challenges.compute_expiry(heartbeat.returned_challenge);
         self.confirmations.record_report(sender, expires_at, report);
+        let challenged_at = expires_at.saturating_sub(VOTE_LIFETIME);
+        (self.elapsed_clock).record_heartbeat(sender, challenged_at, heartbeat.elapsed_clock_ms);
         // Votes also end when their sender falls silent.
         let expires_at = expires_at.min(now + SILENCE_TIMEOUT);
         for result in std::mem::take(&mut heartbeat.results) {

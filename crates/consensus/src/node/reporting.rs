@@ -63,6 +63,7 @@ impl Node {
             final_age_ms: now.saturating_sub(self.cursors.applied_at) / MILLISECOND,
             executed_height: execution.executed.height,
             stable_height: self.history.stable_height,
+            snapshot_height: self.history.snapshot_height,
             is_transferring: self.history.transfer.is_some(),
             transfer_count: self.history.transfer_count,
             tick_interval_us: self.clock.get_tick_duration(),

@@ -1,7 +1,7 @@
 //! Starts ticks, sends this replica's sets, and steps the agreements.
 
 use super::Node;
-use crate::message::{Heartbeat, InputSet, Message};
+use crate::message::{Heartbeat, InputSet, Message, OwnerStatement, SetVersion};
 use crate::outbox::Deferred;
 use crate::peers::{ReplicaList, find_third_highest};
 use crate::tick::{Context, Role};
@@ -172,6 +172,7 @@ impl Node {
             stale_age_us: self.lister.compute_stale_age(now),
             retained_height: self.history.chain.get_retained_height(),
             wall_clock_ms: self.wall_clock.read_ms(now),
+            elapsed_clock_ms: self.elapsed_clock.read_ms(now),
             restart_nonce: self.participation.get_nonce(),
             results: self.history.unsent_results.drain(..).collect(),
             vote_ids: (self.finality.iter_last_vote_ids(self.identity.replica))
@@ -218,7 +219,11 @@ impl Node {
                 wall_clock_ms: self.wall_clock.read_ms(now),
                 aged_height: self.height_ages.get_aged_height(),
                 takes_share: self.history.is_current(),
-                version: Default::default(),
+                version: SetVersion::V4(OwnerStatement {
+                    elapsed_clock_ms: self.elapsed_clock.read_ms(now),
+                    is_stalled: self.elapsed_clock.is_stalled(now),
+                    link_signature: self.link_signature.clone(),
+                }),
                 restart_nonces: nonces.collect(),
                 predecessor: self
                     .predecessor

@@ -1,11 +1,17 @@
 //! Systems without a timerfd poll with kqueue, whose timeout is precise.
 
 use std::io;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use mio::{Events, Poll};
 
 use crate::socket::wait_for_events;
+
+/// Reads a clock that counts suspended time. On macOS, `CLOCK_MONOTONIC` does.
+pub(super) fn read_boot_clock() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
+    Duration::try_from(time).expect("the time since boot is not negative")
+}
 
 pub(crate) struct PrecisePoll {
     pub poll: Poll,

@@ -12,6 +12,12 @@ use crate::socket::wait_for_events;
 
 const TIMER_TOKEN: Token = Token(usize::MAX - 1);
 
+/// Reads a clock that counts suspended time.
+pub(super) fn read_boot_clock() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
+    Duration::try_from(time).expect("the time since boot is not negative")
+}
+
 pub(crate) struct PrecisePoll {
     pub poll: Poll,
     timer: OwnedFd,

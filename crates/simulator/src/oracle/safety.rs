@@ -234,7 +234,9 @@ impl World {
                 let message = format!("replica={replica} failed at height={height}: {reason}");
                 self.add_violation(Check::Execution, message);
             }
-            ExecutionEvent::Restored(_) | ExecutionEvent::Relay(..) => {}
+            ExecutionEvent::Restored(_)
+            | ExecutionEvent::Relay(..)
+            | ExecutionEvent::LinkSigned(_) => {}
         }
     }
 

@@ -1,0 +1,78 @@
+//! Collects what the included sets state about their owners, for the batches of one period.
+
+use crate::message::InputSet;
+use std::sync::Arc;
+use vumara_protocol::{
+    AnswerCertificate, AnswerProof, InputHeader, InputKind, InputList, MATCH_QUORUM, OwnerClocks,
+    ReplicaId, ReplicaMask,
+};
+
+/// Adds the readings of `sets` to `clocks`, and returns the owners that state a stall.
+pub(super) fn record_readings(clocks: &mut OwnerClocks, sets: &[&Arc<InputSet>]) -> ReplicaMask {
+    let mut stalled_owners = ReplicaMask::default();
+    for set in sets {
+        if let Some(statement) = set.get_statement() {
+            clocks.readings_ms[set.owner.index()] = Some(statement.elapsed_clock_ms);
+            if statement.is_stalled {
+                stalled_owners.insert(set.owner);
+            }
+        }
+    }
+    stalled_owners
+}
+
+/// Ensures that execution judges each command by a clock reading from after a correct listing of it.
+///
+/// If 3 owners state a stall, it is real, and the clock of each that lists a command counts by
+/// itself. Fewer may all be faulty, so their commands are removed from `listings` instead. Returns
+/// those of `own`, which lists them again.
+pub(super) fn screen_commands(
+    clocks: &mut OwnerClocks,
+    stalled_owners: ReplicaMask,
+    own: Option<ReplicaId>,
+    listings: &mut [(ReplicaId, InputList)],
+) -> Vec<InputHeader> {
+    let mut own_commands = Vec::new();
+    for (owner, inputs) in listings {
+        if !stalled_owners.contains(*owner)
+            || inputs
+                .iter()
+                .all(|input| input.header.kind != InputKind::Command)
+        {
+            continue;
+        }
+        if stalled_owners.len() >= MATCH_QUORUM {
+            clocks.stalled_listers.insert(*owner);
+            continue;
+        }
+        for input in std::mem::take(inputs).iter() {
+            if input.header.kind != InputKind::Command {
+                inputs.push(input);
+            } else if own == Some(*owner) {
+                own_commands.push(input.header);
+            }
+        }
+    }
+    own_commands
+}
+
+/// Returns the signatures of the link that 3 of `sets` state. One of those owners is correct, so
+/// faulty ones can add nothing to a batch while no link awaits its certificate.
+pub(super) fn collect_link_signatures(sets: &[&Arc<InputSet>]) -> Option<Box<AnswerCertificate>> {
+    let signatures = (sets.iter())
+        .filter_map(|set| Some((set.owner, set.get_statement()?.link_signature.as_deref()?)));
+    signatures.clone().find_map(|(_, candidate)| {
+        let proofs: Vec<_> = (signatures.clone())
+            .filter(|(_, signed)| signed.answer == candidate.answer)
+            .map(|(replica, signed)| AnswerProof {
+                replica,
+                signature: signed.signature,
+                path: Vec::new(),
+            })
+            .collect();
+        (proofs.len() >= MATCH_QUORUM).then(|| {
+            let answer = candidate.answer.clone();
+            Box::new(AnswerCertificate { answer, proofs })
+        })
+    })
+}
