@@ -1,21 +1,18 @@
-//! Limits the ticks that a replica with batches of version 1 signs before the epoch's first batch.
+//! Limits the rate of ticks before the first batch of an epoch that began under version 1.
 //!
-//! That batch needs 5 sets by [`LAST_PREDECESSOR_TICK`]. A faulty replica that completes
-//! a quorum can keep the sets out of every tick. So each set of voters gets the ticks in attempts,
-//! with an exponential backoff, and most of them remain for 5 correct replicas. A restart resets the
-//! backoff, so the last ticks are only for all 7 voters, of which 5 are correct.
+//! That batch needs 5 sets, and a faulty replica that completes a quorum can keep them out of every
+//! tick. No tick is pruned until then, so each set of voters gets its ticks in attempts, with an
+//! exponential backoff.
 
-use crate::timing::{FIRST_TICK, LAST_PREDECESSOR_TICK, MAX_OPEN_TICKS, WINDOW_TICKS};
+use crate::timing::{FIRST_TICK, MAX_OPEN_TICKS, WINDOW_TICKS};
 use crate::{Micros, SECOND};
 use std::collections::BTreeMap;
-use vumara_protocol::{AGREEMENT_QUORUM, REPLICA_COUNT, ReplicaMask};
+use vumara_protocol::{AGREEMENT_QUORUM, ReplicaMask};
 
 /// The wait after the first attempt of a set of voters, in which its hop bound is measured.
 const INITIAL_BACKOFF: Micros = SECOND / 4;
-/// Three sets of voters have 4 correct replicas. In a year each of them uses 14 attempts, of 52 in all.
+/// In a year, a set of voters makes 14 attempts.
 const BACKOFF_FACTOR: Micros = 4;
-/// From this tick on, an attempt needs all 7 voters. That leaves them 8.
-const FIRST_RESERVED_TICK: u64 = LAST_PREDECESSOR_TICK - 8 * MAX_OPEN_TICKS;
 
 #[derive(Debug)]
 pub(crate) struct FirstBatchBudget {
@@ -45,11 +42,7 @@ impl FirstBatchBudget {
         voting_peers: ReplicaMask,
     ) {
         self.max_tick = self.max_tick.max(decided_tick);
-        let min_voter_count = match self.max_tick < FIRST_RESERVED_TICK {
-            true => AGREEMENT_QUORUM,
-            false => REPLICA_COUNT,
-        };
-        if self.max_tick == decided_tick && voting_peers.len() + 1 >= min_voter_count {
+        if self.max_tick == decided_tick && voting_peers.len() + 1 >= AGREEMENT_QUORUM {
             let (due_at, backoff) =
                 (self.attempts.entry(voting_peers.0)).or_insert((now, INITIAL_BACKOFF));
             if now >= *due_at {
@@ -65,7 +58,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_year_of_failed_attempts_leaves_ticks_for_other_voters() {
+    fn a_year_of_failed_attempts_takes_few_ticks_and_delays_no_other_voters() {
         let mut budget = FirstBatchBudget::new(0);
         let mut now = 1;
         while now < 365 * 24 * 3_600 * SECOND {
@@ -78,6 +71,6 @@ mod tests {
         let decided_tick = budget.get_max_tick();
         budget.advance_attempts(now, decided_tick, ReplicaMask(0b1_1110));
         assert_eq!(budget.get_max_tick(), decided_tick + MAX_OPEN_TICKS);
-        assert!(budget.get_max_tick() <= LAST_PREDECESSOR_TICK);
+        assert!(budget.get_max_tick() <= FIRST_TICK + 2_048);
     }
 }

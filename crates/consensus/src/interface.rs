@@ -2,6 +2,7 @@
 
 use crate::Micros;
 use crate::message::{InputSet, Message, RelayMessage};
+use crate::timing::FIRST_TICK;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -21,6 +22,9 @@ pub struct StartState {
     /// The write-ahead log, oldest first. A log that replaces a missing or corrupt one must be
     /// created with [`LogRecord::create_history_lost`] as its first record, and that record passed here.
     pub records: Vec<LogRecord>,
+    /// Whether the epoch began under version 1, whose batches its first tick must extend. It has no
+    /// effect if one of `records` [follows the first period](LogRecord::follows_first_period).
+    pub has_version_1_genesis: bool,
     /// Unpredictable, and new on every start.
     pub restart_nonce: u64,
     /// Unix time, until the first [`crate::Node::set_wall_clock`].
@@ -65,6 +69,11 @@ pub enum LogRecord {
 }
 
 impl LogRecord {
+    /// Returns whether a log with this record continues after the epoch's first batch.
+    pub fn follows_first_period(&self) -> bool {
+        matches!(self, Self::Reservation(reservation) if reservation.base.view >= FIRST_TICK)
+    }
+
     /// Returns the first record of a log that replaces a missing or corrupt one.
     pub fn create_history_lost() -> Self {
         Self::Reservation(Reservation {

@@ -272,6 +272,8 @@ pub struct Heartbeat {
     pub hop_bound_us: u32,
     /// The sender's last applied tick.
     pub applied_tick: u64,
+    /// Whether the epoch began under version 1, and no tick through `applied_tick` has a batch.
+    pub awaits_predecessor: bool,
     /// The last tick that the sender has applied and executed.
     pub executed_tick: u64,
     /// How long ago an unchanged report must have arrived for the sender to have room, or 0 for any.

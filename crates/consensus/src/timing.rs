@@ -9,8 +9,8 @@ use vumara_protocol::{Ballot, KEY_ACTIVATION_TICKS};
 /// The first tick of every epoch. It is above any view of a stored batch of version 1.
 pub const FIRST_TICK: u64 = 1_000_000_000_000;
 
-/// Up to this tick, the epoch's first batch needs 5 sets, which name its predecessor. A replica that
-/// holds batches of version 1 signs no later tick until then, so a later first batch extends the genesis.
+/// Up to this tick, the epoch's first batch needs 5 sets, which name its predecessor. A later one
+/// extends the genesis, unless that is of version 1, so that batches of version 1 may follow it.
 pub const LAST_PREDECESSOR_TICK: u64 = FIRST_TICK + KEY_ACTIVATION_TICKS;
 
 /// How far a replica may sign ahead of the last tick that it knows to be decided. It covers the 10

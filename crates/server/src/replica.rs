@@ -9,8 +9,10 @@ use mio::Waker;
 use parking_lot::Mutex;
 use vumara_change::KeySchedule;
 use vumara_config::{ClusterConfig, EpochKey, ReplicaKeys};
-use vumara_consensus::{Limits, Node, StartState};
-use vumara_execution::{DeviceEndpoint, Executor, Implementation, read_snapshot_chain};
+use vumara_consensus::{Limits, LogRecord, Node, StartState};
+use vumara_execution::{
+    DeviceEndpoint, Executor, Implementation, read_snapshot_chain, read_snapshot_version,
+};
 use vumara_protocol::{Identity, ReplicaId};
 use vumara_storage::{DataDirectory, FileSystem, OsFileSystem, SnapshotStore, WriteAheadLog};
 
@@ -84,6 +86,8 @@ fn recover_state(
     );
     let store = directory.get_snapshot_store();
     let start = StartState {
+        has_version_1_genesis: !records.iter().any(LogRecord::follows_first_period)
+            && read_snapshot_version(&cluster.load_genesis()?) == Some(1),
         older_snapshots: load_older_snapshots(&store, snapshot.checkpoint.batch.height)?,
         snapshot: Some(snapshot),
         records,

@@ -17,6 +17,8 @@ pub struct Config {
     pub faulty: ReplicaMask,
     /// Runs a second process with the key of each faulty replica.
     pub has_twins: bool,
+    /// See [`vumara_consensus::StartState::has_version_1_genesis`]. Faulty replicas ignore it.
+    pub has_version_1_genesis: bool,
     /// The settings of every replica.
     pub settings: Settings,
     /// The sites and their links.
@@ -47,6 +49,7 @@ impl Default for Config {
             seed: 0,
             faulty: ReplicaMask::default(),
             has_twins: false,
+            has_version_1_genesis: false,
             settings: Settings {
                 checkpoint_interval_ms: 400,
                 ..Settings::default()
@@ -72,6 +75,7 @@ impl Config {
         Self {
             seed,
             has_twins: faulty_count > 0 && choose(&[0, 0, 1]) == 1,
+            has_version_1_genesis: false,
             settings: Settings {
                 min_tick_interval_us: choose(&[2_000, 4_000, 8_000, 16_000]),
                 checkpoint_interval_ms: choose(&[50, 200, 200, 500, 2_000]),

@@ -103,14 +103,6 @@ impl Simulation {
         self.hosts.iter_mut().for_each(Host::copy_disk);
     }
 
-    /// Appends `record` to the log of every correct replica, as if an earlier version had written it.
-    pub fn append_to_logs(&mut self, record: &vumara_consensus::LogRecord) {
-        let faulty = self.world.config.faulty;
-        (self.hosts.iter_mut())
-            .filter(|host| !faulty.contains(host.id.replica))
-            .for_each(|host| host.append_to_log(record.clone()));
-    }
-
     /// The replicas that are faulty, had a defect, have not recovered from damage, or wait for a
     /// new key. Safety is promised while they are at most 2.
     pub fn find_unreliable_replicas(&self) -> ReplicaMask {

@@ -67,21 +67,28 @@ struct Scheduler {
 
 /// Runs the simulation that `seed` determines. A panic is reported as a violation.
 pub fn run_seed(seed: u64) -> Report {
-    catch_unwind(AssertUnwindSafe(|| Scheduler::new(seed).run())).unwrap_or_else(|payload| {
-        let message = (payload.downcast_ref::<String>().map(String::as_str))
-            .or(payload.downcast_ref::<&str>().copied());
-        let mut report = Report::new(seed);
-        report.add_violation(0, Check::Panic, message.unwrap_or("no message").into());
-        report
-    })
+    run_seed_variant(seed, 0)
+}
+
+/// Runs the faults of `seed` with other delays and keys, unless `variant` is 0.
+pub fn run_seed_variant(seed: u64, variant: u64) -> Report {
+    catch_unwind(AssertUnwindSafe(|| Scheduler::new(seed, variant).run())).unwrap_or_else(
+        |payload| {
+            let message = (payload.downcast_ref::<String>().map(String::as_str))
+                .or(payload.downcast_ref::<&str>().copied());
+            let mut report = Report::new(seed);
+            report.add_violation(0, Check::Panic, message.unwrap_or("no message").into());
+            report
+        },
+    )
 }
 
 impl Scheduler {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, variant: u64) -> Self {
         let mut random = Random::seed_from_u64(seed);
         // The simulation uses stream 0 of the same seed.
         random.set_stream(1);
-        let config = Config::draw(seed, &mut random);
+        let config = Config::draw(seed + variant, &mut random);
         Self {
             faulty: config.faulty,
             has_twins: config.has_twins,

@@ -68,7 +68,7 @@ pub(crate) struct History {
     has_key_command: bool,
     /// In the order of their ticks.
     pending_changes: VecDeque<PendingChange>,
-    /// No tick up to this one has had a batch, and the epoch has none of version 1.
+    /// No tick up to this one has had a batch. Those of version 1 change no key.
     pub(crate) empty_tick: u64,
     /// The synced snapshots that wait until this replica knows whether its key counts at their ticks.
     unsigned_images: Vec<Arc<SnapshotImage>>,

@@ -55,17 +55,20 @@ pub(crate) struct Ledger {
     shards: [Listings; SHARD_COUNT],
     /// Whether the last tick had enough listings for several threads.
     pub(crate) is_tick_large: bool,
+    /// See [`crate::StartState::has_version_1_genesis`].
+    has_version_1_genesis: bool,
 }
 
 impl Ledger {
     /// Continues after `tip`, which ends a period or precedes the first tick. `seed` is secret.
-    pub(crate) fn new(tip: BatchId, seed: u64) -> Self {
+    pub(crate) fn new(tip: BatchId, seed: u64, has_version_1_genesis: bool) -> Self {
         let mut ledger = Self {
             applied_tick: 0,
             tip,
             time_ms: 0,
             clocks: OwnerClocks::default(),
             is_tick_large: false,
+            has_version_1_genesis,
             shards: std::array::from_fn(|shard_index| Listings::new(seed, shard_index)),
         };
         ledger.skip_to(tip);
@@ -80,6 +83,11 @@ impl Ledger {
         self.shards.iter_mut().for_each(Listings::clear);
     }
 
+    /// Continues after `tick`, which precedes the epoch's first batch.
+    pub(crate) fn skip_empty_ticks(&mut self, tick: u64) {
+        self.applied_tick = tick;
+    }
+
     pub(crate) fn get_applied_tick(&self) -> u64 {
         self.applied_tick
     }
@@ -87,6 +95,11 @@ impl Ledger {
     /// Returns the newest batch, once the epoch has one.
     pub(crate) fn get_tip(&self) -> Option<BatchId> {
         (self.tip.view >= FIRST_TICK).then_some(self.tip)
+    }
+
+    /// Returns whether only a tick with 5 sets can form the next batch, however many pass.
+    pub(crate) fn awaits_predecessor(&self) -> bool {
+        self.has_version_1_genesis && self.get_tip().is_none()
     }
 
     /// Applies the next tick, whose included sets are `sets`.
@@ -103,7 +116,9 @@ impl Ledger {
                 self.tip = find_predecessor(cluster, sets);
             }
             self.time_ms = select_ranked(sets, sets.len() / 2, |set| set.wall_clock_ms);
-        } else if is_first_batch && self.applied_tick <= LAST_PREDECESSOR_TICK {
+        } else if self.awaits_predecessor()
+            || (is_first_batch && self.applied_tick <= LAST_PREDECESSOR_TICK)
+        {
             return AppliedTick::default();
         } else if is_first_batch {
             self.tip = cluster.genesis.batch;

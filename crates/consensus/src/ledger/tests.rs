@@ -27,7 +27,7 @@ fn create_ledger(seed: u64) -> Ledger {
         view: FIRST_TICK,
         ..BatchId::default()
     };
-    Ledger::new(tip, seed)
+    Ledger::new(tip, seed, false)
 }
 
 #[test]
@@ -79,7 +79,7 @@ fn period_ends_with_a_batch_from_which_another_ledger_continues_alike() {
     }
     let applied = apply_sets(&mut ledger, []);
     assert_eq!(applied.unmatched_inputs, [inputs[0].header]);
-    let mut other = Ledger::new(applied.batch.unwrap().id(), 2);
+    let mut other = Ledger::new(applied.batch.unwrap().id(), 2, false);
     for ledger in [&mut ledger, &mut other] {
         assert_eq!(list_inputs(ledger, &[2], &inputs), None);
         assert_eq!(list_inputs(ledger, &[3, 4], &inputs), Some(inputs.to_vec()));
@@ -137,7 +137,10 @@ fn first_batch_extends_the_highest_valid_certificate_of_version_1() {
             ..create_set(owner, &[])
         })
     };
-    let mut ledger = Ledger::new(BatchId::default(), 1);
+    let mut ledger = Ledger::new(BatchId::default(), 1, true);
+    while ledger.get_applied_tick() <= LAST_PREDECESSOR_TICK {
+        assert_eq!(apply_sets(&mut ledger, []).batch, None);
+    }
     assert_eq!(apply_sets(&mut ledger, create_sets(4)).batch, None);
     let batch = apply_sets(&mut ledger, create_sets(5)).batch.unwrap();
     assert_eq!((batch.parent(), batch.id().height), (create_id(9), 4));
@@ -284,7 +287,7 @@ fn ledger_that_continues_from_a_period_end_states_the_same_clocks() {
         owners.map(|owner| create_set_with_clock(owner, &[create_command()], 7, true))
     };
     (0..PERIOD_TICKS).for_each(|_| drop(apply_sets(&mut ledger, create_sets(0..3))));
-    let mut continued = Ledger::new(ledger.get_tip().unwrap(), 2);
+    let mut continued = Ledger::new(ledger.get_tip().unwrap(), 2, false);
     assert_eq!(
         apply_sets(&mut continued, create_sets(3..6)).batch.unwrap(),
         apply_sets(&mut ledger, create_sets(3..6)).batch.unwrap()

@@ -6,7 +6,7 @@ use crate::ledger::is_period_end;
 use crate::live_votes::compute_vote_id;
 use crate::outbox::Deferred;
 use crate::parallel::join_tasks;
-use crate::peers::ReplicaList;
+use crate::peers::{ReplicaList, find_third_highest};
 use crate::tick::Tick;
 use crate::timing::{PERIOD_TICKS, WINDOW_TICKS, compute_tick_timeout};
 use crate::{LogRecord, Micros};
@@ -29,6 +29,7 @@ impl Node {
             self.outbox.wake_at(now);
         }
         self.skip_to_proven_batch(now, !is_applied);
+        self.skip_empty_ticks(now);
         let base_tick = self.participation.get_base().view;
         // One more period stays, for peers that lag a little.
         (self.ticks).prune_through(
@@ -109,7 +110,7 @@ impl Node {
             self.history.add_batch(batch, &mut self.outbox);
             self.commit_batches();
         }
-        if !self.has_earlier_batches() {
+        if self.ledger.get_tip().is_none() {
             self.history.empty_tick = number;
         }
         let committed_height = self.history.chain.get_committed().height;
@@ -121,10 +122,18 @@ impl Node {
         true
     }
 
-    /// Returns whether this replica knows of any batch after the genesis.
-    pub(super) fn has_earlier_batches(&self) -> bool {
-        self.predecessor.is_some()
-            || self.history.chain.get_highest() != self.identity.cluster.genesis.batch
+    /// Skips the ticks that 3 peers state to precede the first batch. No certificate covers those.
+    fn skip_empty_ticks(&mut self, now: Micros) {
+        if self.ledger.awaits_predecessor()
+            && let Some(tick) = find_third_highest(self.empty_ticks.iter_live(now).map(|it| *it.1))
+            && tick > self.ledger.get_applied_tick() + WINDOW_TICKS
+        {
+            // Peers that lag a little need this replica to confirm the last ticks.
+            self.history.empty_tick = tick - WINDOW_TICKS;
+            self.ledger.skip_empty_ticks(self.history.empty_tick);
+            self.lister.window.discard_through(self.history.empty_tick);
+            self.outbox.wake_at(now);
+        }
     }
 
     /// Continues after the end of a later period, if the ticks before it are gone or overdue.

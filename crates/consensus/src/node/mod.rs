@@ -4,8 +4,6 @@ mod applying;
 #[cfg(test)]
 mod confirmation_tests;
 #[cfg(test)]
-mod first_batch_tests;
-#[cfg(test)]
 mod old_disk_tests;
 mod receiving;
 mod reporting;
@@ -97,6 +95,8 @@ pub struct Node {
     confirmations: Confirmations,
     /// By peer, the votes that its last heartbeat repeated.
     live_votes: LiveVotes<Vec<VoteId>>,
+    /// By peer, the tick through which it states that the epoch has no batch.
+    empty_ticks: LiveVotes<u64>,
     history: History,
     relay: RelayBudgets,
     /// See [`crate::message::InputSet::predecessor`].
@@ -155,11 +155,12 @@ impl Node {
             lister: Lister::new(own, roster, &settings),
             ticks: TickTable::new(own),
             participation: Participation::new(reservation, start.restart_nonce, own_statements),
-            ledger: Ledger::new(reservation.base, seed),
+            ledger: Ledger::new(reservation.base, seed, start.has_version_1_genesis),
             finality: FinalityVotes::default(),
             challenges: Challenges::new(seed),
             confirmations: Confirmations::default(),
             live_votes: LiveVotes::default(),
+            empty_ticks: LiveVotes::default(),
             history: History::new(
                 identity.clone(),
                 &settings,

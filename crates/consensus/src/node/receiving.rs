@@ -301,6 +301,9 @@ impl Node {
             self.history.compare_result(now, sender, expires_at, result);
         }
         (self.live_votes).record_vote(sender, expires_at, std::mem::take(&mut heartbeat.vote_ids));
+        if heartbeat.awaits_predecessor {
+            (self.empty_ticks).record_vote(sender, expires_at, heartbeat.applied_tick);
+        }
         self.count_finality_votes(now);
         self.history.checkpoints.count_votes(now, &self.live_votes);
         let peer = &mut self.peers[sender];

@@ -6,8 +6,8 @@ use crate::outbox::Deferred;
 use crate::peers::{ReplicaList, find_third_highest};
 use crate::tick::{Context, Role};
 use crate::timing::{
-    ANSWER_TIMEOUT, FIRST_TICK, HEARTBEAT_INTERVAL, MAX_EXECUTION_LAG, TICKS_IN_FLIGHT,
-    WINDOW_TICKS, compute_repair_interval, compute_stall_timeout,
+    ANSWER_TIMEOUT, HEARTBEAT_INTERVAL, MAX_EXECUTION_LAG, TICKS_IN_FLIGHT, WINDOW_TICKS,
+    compute_repair_interval, compute_stall_timeout,
 };
 use crate::{Action, LogRecord, Micros, RelayCommand};
 use std::sync::Arc;
@@ -79,7 +79,7 @@ impl Node {
         let decided_tick = (self.ledger.get_applied_tick()).max(self.get_peers_applied_tick(now));
         self.participation.record_decided_tick(decided_tick);
         (self.ticks).wake_ticks(first_tick..=self.participation.get_max_tick());
-        if self.ledger.get_tip().is_none() {
+        if self.ledger.awaits_predecessor() {
             let voting_peers = match self.participation.is_admitted() {
                 true => self.peers.find_voters(now),
                 false => ReplicaMask::default(),
@@ -90,7 +90,7 @@ impl Node {
 
     /// Returns the limit of [`crate::first_batch_budget`], while that applies.
     fn get_max_budgeted_tick(&self) -> u64 {
-        match self.ledger.get_tip().is_none() && self.has_earlier_batches() {
+        match self.ledger.awaits_predecessor() {
             true => self.first_batch_budget.get_max_tick(),
             false => u64::MAX,
         }
@@ -167,6 +167,7 @@ impl Node {
         }
         let heartbeat = Heartbeat {
             applied_tick: self.ledger.get_applied_tick(),
+            awaits_predecessor: self.ledger.awaits_predecessor(),
             executed_tick,
             admission_age_us: self.lister.compute_admission_age(now),
             stale_age_us: self.lister.compute_stale_age(now),
@@ -343,8 +344,8 @@ impl Node {
     /// Raises the horizon, with the next sync if there is one. A successor that resumes abstains up
     /// to it, so it is only a latency ahead of the clock, and the 2 syncs that the next one may take.
     pub(super) fn extend_reservation(&mut self, now: Micros) {
-        // The first certificate may be for the period after `LAST_PREDECESSOR_TICK`.
-        let base_tick = (self.participation.get_base().view).max(FIRST_TICK + WINDOW_TICKS);
+        // The first certificate is for the period of the first batch.
+        let base_tick = (self.participation.get_base().view).max(self.history.empty_tick);
         let lead_count = TICKS_IN_FLIGHT + 2 * self.syncs.duration / self.clock.interval;
         let provable_tick = (self.confirmations).get_provable_tick(
             self.ledger.get_applied_tick(),

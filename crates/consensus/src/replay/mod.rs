@@ -34,13 +34,21 @@ struct TickRecords<'a> {
 struct LoggedTicks<'a> {
     cluster: &'a Cluster,
     records: BTreeMap<u64, TickRecords<'a>>,
+    /// Whether a log has a verified certificate of version 1, which the first batch must extend.
+    has_predecessor: bool,
 }
 
 impl<'a> LoggedTicks<'a> {
     fn new(cluster: &'a Cluster, log: impl Iterator<Item = &'a LogRecord>) -> Self {
         let mut records = BTreeMap::<u64, TickRecords<'a>>::new();
+        let mut has_predecessor = false;
         for record in log {
             match record {
+                LogRecord::Certificate(held)
+                    if !has_predecessor && held.statement.view() < FIRST_TICK =>
+                {
+                    has_predecessor = held.verify(cluster).is_ok();
+                }
                 LogRecord::Set(set) => records.entry(set.tick).or_default().sets.push(set),
                 LogRecord::Statements(statements) => {
                     for statement in statements {
@@ -53,7 +61,11 @@ impl<'a> LoggedTicks<'a> {
                 _ => {}
             }
         }
-        Self { cluster, records }
+        Self {
+            cluster,
+            records,
+            has_predecessor,
+        }
     }
 
     fn iter_verified(&self, number: u64) -> impl Iterator<Item = &'a Arc<TickStatement>> {
@@ -100,7 +112,7 @@ impl<'a> LoggedTicks<'a> {
         if base.view >= FIRST_TICK && !is_period_end(base.view) {
             return Vec::new();
         }
-        let (mut ledger, mut batches) = (Ledger::new(base, 0), Vec::new());
+        let (mut ledger, mut batches) = (Ledger::new(base, 0, self.has_predecessor), Vec::new());
         for number in (self.find_signed_ticks(base)).take_while(|number| *number < end_tick) {
             let tick = self.restore_tick(number);
             let Some(sets) = tick.list_likely_sets() else {

@@ -125,6 +125,8 @@ impl Host {
         let mut snapshots = self.disk.snapshots.values();
         let snapshot = snapshots.next_back();
         let start = StartState {
+            has_version_1_genesis: world.config.has_version_1_genesis
+                && !world.config.faulty.contains(replica),
             snapshot: Some(snapshot.unwrap_or(&deployment.genesis).clone()),
             older_snapshots: snapshots.cloned().collect(),
             records: self.disk.list_records(),
@@ -214,10 +216,6 @@ impl Host {
 
     pub(crate) fn copy_disk(&mut self) {
         self.disk_copy = self.disk.clone();
-    }
-
-    pub(crate) fn append_to_log(&mut self, record: vumara_consensus::LogRecord) {
-        self.disk.append_records([(0, record)].into_iter());
     }
 
     pub(crate) fn damage_disk(&mut self, damage: Damage) -> Effect {

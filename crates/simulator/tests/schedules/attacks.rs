@@ -6,10 +6,9 @@ use vumara_adversary::peer::{
     self, FloodFault, HeartbeatLies, Lateness, OtherSets, PeerFault, SetContents, SetFault,
     Strategy, VoteMove,
 };
-use vumara_consensus::LogRecord;
 use vumara_consensus::message::{Heartbeat, Message};
 use vumara_consensus::timing::{FIRST_TICK, LAST_PREDECESSOR_TICK, MAX_OPEN_TICKS, WINDOW_TICKS};
-use vumara_protocol::{Certificate, Claim, ReplicaId, Statement, TickStatement};
+use vumara_protocol::{Claim, ReplicaId, TickStatement};
 use vumara_simulator::{
     Attack, Behaviour, CLIENT_COUNT, Config, Delivery, Fault, FaultId, Healing, LinkSet,
     MILLISECOND, Profile, SECOND, Simulation, Topology, climb_strategies,
@@ -276,25 +275,18 @@ fn late_sets_count_when_the_first_five_would_starve_an_input() {
     cluster.finish_within(200);
 }
 
-fn create_new_cluster() -> Cluster {
+fn create_new_cluster(config: Config) -> Cluster {
     Cluster {
-        simulation: Simulation::new(create_config()),
+        simulation: Simulation::new(config),
         log: MessageLog::default(),
     }
 }
 
-/// Every correct log holds a notarization of version 1, which names no later batch than the genesis.
-/// The faulty replicas lack it, so they sign any number of ticks.
 fn create_upgraded_cluster() -> Cluster {
-    let mut cluster = create_new_cluster();
-    let record = LogRecord::Certificate(Certificate {
-        statement: Statement::Notarize(cluster.simulation.get_final_batch()),
-        signatures: Vec::new(),
-    });
-    let outage = cluster.stop_replicas(&ALL);
-    cluster.simulation.append_to_logs(&record);
-    cluster.simulation.end_fault(outage);
-    cluster
+    create_new_cluster(Config {
+        has_version_1_genesis: true,
+        ..create_config()
+    })
 }
 
 fn is_serving(simulation: &Simulation) -> bool {
@@ -303,7 +295,7 @@ fn is_serving(simulation: &Simulation) -> bool {
 
 #[test]
 fn faulty_fifth_voter_does_not_halt_a_new_cluster_for_good() {
-    let mut cluster = create_new_cluster();
+    let mut cluster = create_new_cluster(create_config());
     let [absence, _] = exclude_first_sets(&mut cluster);
     cluster.wait_until(|cluster| cluster.get_status(A).tick >= LAST_PREDECESSOR_TICK);
     assert_eq!(cluster.simulation.get_final_batch().height, 0);
@@ -331,20 +323,19 @@ fn faulty_fifth_voter_does_not_halt_the_first_start_on_data_of_version_1() {
     }
 }
 
-/// Each new process makes new attempts. Together they leave only the ticks that need all 7 voters.
+/// Each new process makes new attempts, until they pass the tick at which a new cluster stops waiting.
 #[test]
-#[should_panic(expected = "5 correct replicas answer nothing")]
-fn faulty_fifth_voter_does_not_halt_the_15th_start_on_data_of_version_1() {
+fn faulty_fifth_voter_does_not_halt_the_16th_start_on_data_of_version_1() {
     let mut cluster = create_upgraded_cluster();
-    let [absence, last_absence] = exclude_first_sets(&mut cluster);
-    for _ in 0..14 {
+    let [absence, _] = exclude_first_sets(&mut cluster);
+    for _ in 0..15 {
         cluster.restart_replicas(&[A, B, C, D]);
         withhold_echoes(&mut cluster);
     }
+    assert!(cluster.get_status(A).tick > LAST_PREDECESSOR_TICK);
+    assert_eq!(cluster.simulation.get_final_batch().height, 0);
     cluster.simulation.end_fault(absence);
     let has_resumed = cluster.simulation.run_until(2 * SECOND, is_serving);
-    cluster.simulation.end_fault(last_absence);
-    cluster.wait_until(|cluster| is_serving(&cluster.simulation));
     assert!(has_resumed, "5 correct replicas answer nothing");
 }
 
@@ -362,11 +353,12 @@ fn exclude_first_sets(cluster: &mut Cluster) -> [FaultId; 2] {
     absences
 }
 
-/// Makes X echo the sets of A to D as absent, through `LAST_PREDECESSOR_TICK` or until no tick
+/// Makes X echo the sets of A to D as absent, for 2,048 ticks or until no tick
 /// is decided for 5 s.
 fn withhold_echoes(cluster: &mut Cluster) {
     let identity = cluster.simulation.get_faulty_identity(X);
-    for tick in FIRST_TICK..=LAST_PREDECESSOR_TICK {
+    let first_tick = cluster.get_status(X).tick.max(FIRST_TICK);
+    for tick in first_tick..=first_tick + (LAST_PREDECESSOR_TICK - FIRST_TICK) {
         let is_near = |it: &Simulation| it.get_status(X).unwrap().tick + MAX_OPEN_TICKS >= tick;
         if !cluster.simulation.run_until(5 * SECOND, is_near) {
             return;

@@ -7,7 +7,7 @@ use vumara_adversary::peer::{
 use vumara_consensus::Phase;
 use vumara_consensus::timing::PERIOD_TICKS;
 use vumara_simulator::{
-    Check, Config, Damage, Fault, Healing, LinkSet, Report, Topology, run_seed,
+    Check, Config, Damage, Fault, Healing, LinkSet, Report, Topology, run_seed, run_seed_variant,
 };
 
 /// Any violation other than a missed deadline fails with another message.
@@ -24,6 +24,14 @@ fn assert_no_deadline_is_missed(report: Report) {
         assert_eq!(violation.check, Check::Deadline, "{violation}");
     }
     assert_eq!(report.violations, [], "the deadline is missed");
+}
+
+/// Any change of a message's size alters the timing of a run, so one variant would not keep failing.
+#[track_caller]
+fn assert_variants_keep_the_deadline(seed: u64) {
+    for variant in 0..150 {
+        assert_no_deadline_is_missed(run_seed_variant(seed, variant));
+    }
 }
 
 /// C answers again, but may not vote in the 32 ticks that its lost disk may have signed.
@@ -178,19 +186,19 @@ fn probe_whose_answer_is_lost_on_an_open_connection_keeps_the_deadline() {
 }
 
 /// The client reaches only replicas 3, 5 and 6. The last two hear only the twins of the faulty
-/// replicas, and their sets are excluded repeatedly. A change of any schedule can make the seed pass.
+/// replicas, and their sets are excluded repeatedly.
 #[test]
 #[should_panic(expected = "the deadline is missed")]
 fn device_keeps_the_deadline_while_the_sets_of_its_3_replicas_are_excluded() {
-    assert_no_deadline_is_missed(run_seed(40_015_360));
+    assert_variants_keep_the_deadline(40_015_360);
 }
 
 /// The client reaches only 3 replicas, whose listings of a report fall into different periods, and
-/// it does not resend that report. A change of any schedule can make the seed pass.
+/// it does not resend that report.
 #[test]
 #[should_panic(expected = "the deadline is missed")]
 fn unmatched_report_keeps_the_deadline_after_an_outage_has_spent_the_resend_budget() {
-    assert_no_deadline_is_missed(run_seed(40_019_913));
+    assert_variants_keep_the_deadline(40_019_913);
 }
 
 /// After a power loss, each replica executes the batches since its snapshot again, at 20 ms each.
