@@ -19,6 +19,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 
 - [grant-validity](grant-validity.md): when a grant's validity starts and ends.
 - [real-time](real-time.md): why report age and the removal wait do not use batch time.
+- [elapsed-time](elapsed-time.md): how a confirmation window ends in real time, also in an outage.
 - [degraded-working](degraded-working.md): failed sensors, rescue, coupling and handover.
 - [rules-of-stored-batches](rules-of-stored-batches.md): how corrected rules begin while stored batches replay unchanged.
 - [diversity](diversity.md): why there are four implementations of the rules.
@@ -41,6 +42,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [disaster-recovery](disaster-recovery.md) †: recovery after 3 or more logs are lost.
 - [recovery-manifest](recovery-manifest.md): why a recovered epoch has new keys and recorded ancestors.
 - [reconfiguration](reconfiguration.md): changes of layout, roster, parameters and keys in a running cluster.
+- [link-publication](link-publication.md): why replicas order their own signatures of a change's link.
 
 ## Operation and audit
 

@@ -79,7 +79,7 @@ fn list_seeds() -> Vec<Vec<u8>> {
     let (number, offset) = (1, 0);
     let reads = [
         ClusterCommand::ShowConfiguration,
-        ClusterCommand::ReadAppliedChange { number, offset },
+        ClusterCommand::ReadChange { number, offset },
         ClusterCommand::CheckClosure { id },
     ]
     .map(|command| encode_step(0, &command.encode()));

@@ -1,11 +1,10 @@
 //! The signed chain of configurations.
 
-use crate::{ClusterCommand, ClusterReply, is_cluster_payload};
-use crate::{Link, SignedLink};
+use crate::{ClusterReply, Link, SignedLink};
 use std::sync::Arc;
 use vumara_authority::Encoding;
 use vumara_layout::LayoutChange;
-use vumara_protocol::{AnswerCertificate, Batch, CertificateError, Cluster, InputKind, InputRef};
+use vumara_protocol::{AnswerCertificate, CertificateError, Cluster};
 
 /// A link with its certificate, as files hold it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -60,24 +59,6 @@ impl SignedLink {
             Ok(ClusterReply::Current { link }) => Ok(link),
             _ => Err(ChainError::NoLink),
         }
-    }
-
-    /// Lists the unverified links that commands in `batch` publish, each in the epoch that applied it.
-    pub fn list_publications(batch: &Batch) -> Vec<Self> {
-        let mut links = Vec::new();
-        _ = batch.inputs().visit_inputs(|input: InputRef<'_>| {
-            if input.header.kind == InputKind::Command
-                && is_cluster_payload(input.payload)
-                && let Ok(ClusterCommand::PublishLink { certificate }) =
-                    ClusterCommand::decode(input.payload)
-                && let Ok(ClusterReply::Current { link }) =
-                    ClusterReply::decode(&certificate.answer.decision)
-            {
-                let epoch = link.epoch;
-                links.push(Self { epoch, certificate });
-            }
-        });
-        links
     }
 
     /// Checks that the link follows `previous`. Returns it, and the cluster after it.

@@ -34,14 +34,10 @@ pub enum ClusterCommand {
     } = 128,
     /// Reads the newest link.
     ShowConfiguration = 129,
-    /// Stores the certificate of a [`ClusterReply::Current`], which makes that link public.
-    PublishLink { certificate: AnswerCertificate } = 130,
-    /// Reads a part of the published change that led to configuration `number`.
+    /// Reads a part of the applied change that led to configuration `number`.
     ReadChange { number: u32, offset: u32 } = 131,
     /// Reads one page of the devices whose identifiers are at least `first_device`.
     ListDevices { first_device: DeviceId } = 132,
-    /// Like [`Self::ReadChange`], but also for a change that is applied and not yet published.
-    ReadAppliedChange { number: u32, offset: u32 } = 133,
     /// Judges every live block of closure `id` in one state, each like a `ShowBlock`.
     CheckClosure { id: RestrictionId } = 134,
 }
@@ -63,6 +59,23 @@ impl ClusterCommand {
     }
 }
 
+/// A command that only stored batches of versions 2 and 3 have.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[borsh(use_discriminant = true)]
+#[serde(rename_all = "snake_case")]
+#[repr(u8)]
+#[allow(missing_docs, reason = "each variant documents its fields")]
+pub enum StoredClusterCommand {
+    /// A console's publication of a link.
+    PublishLink { certificate: AnswerCertificate } = 130,
+    /// Now part of [`ClusterCommand::ReadChange`].
+    ReadAppliedChange { number: u32, offset: u32 } = 133,
+}
+
+impl Encoding for StoredClusterCommand {
+    const MAX_BYTE_COUNT: usize = MAX_COMMAND_BYTES;
+}
+
 /// The reply to a [`ClusterCommand`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 #[borsh(use_discriminant = true)]
@@ -78,7 +91,7 @@ pub enum ClusterReply {
     AwaitingConfirmation = 130,
     /// The change is applied, and the tick of `link` is still ahead.
     Pending { link: Link } = 131,
-    /// The change is in force, and this reply's certificate proves it.
+    /// The change is in force. A certificate of this reply proves it.
     Current { link: Link } = 132,
     /// Every link up to configuration `number` has a certificate, and there is no later one.
     Published { number: u32 } = 133,
@@ -95,7 +108,7 @@ pub enum ClusterReply {
         entries: Vec<DeviceSummary>,
         next_device: Option<DeviceId>,
     } = 135,
-    /// A part of an encoded change of `byte_count` bytes.
+    /// The same while the replicas have not yet signed the link, for which no stop may wait.
     AppliedChangePart {
         byte_count: u32,
         #[serde(skip)]
@@ -148,7 +161,7 @@ pub enum ChangeRefusal {
     WrongCluster,
     #[error("the change does not follow configuration_number={number}; prepare it again")]
     Outdated { number: u32 },
-    #[error("configuration_number={number} is not published yet")]
+    #[error("the replicas are still activating configuration_number={number}")]
     Unpublished { number: u32 },
     #[error("a parameter is outside its range")]
     InvalidParameters,
@@ -176,6 +189,7 @@ pub enum ChangeRefusal {
     RestrictionTooLarge { id: RestrictionId },
     #[error("a dispatcher has more restrictions or proposals than the new quota allows")]
     QuotaExceeded,
+    /// Only in stored answers of versions 2 and 3.
     #[error("the certificate does not prove the newest link under the previous keys")]
     InvalidCertificate,
     #[error("no published change has this number")]

@@ -1,10 +1,8 @@
 //! Which links, identifiers and keys of earlier epochs are valid after a recovery.
 
-use crate::{Chain, ChainError, ClusterReply, Link, SignedLink};
+use crate::{Chain, ChainError, Link, SignedLink};
 use vumara_authority::Encoding;
-use vumara_protocol::{
-    Answer, AnswerCertificate, Cluster, DeviceId, DeviceRoster, Digest, HashDomain, Outcome,
-};
+use vumara_protocol::{AnswerCertificate, Cluster, DeviceRoster, Digest, HashDomain};
 
 const LINK_DOMAIN: HashDomain = HashDomain::new("vumara link");
 
@@ -12,15 +10,7 @@ impl SignedLink {
     /// Returns `link` without signatures, as published at `height` of `epoch`. It is valid only in
     /// a later epoch whose cluster file names it.
     pub fn create_unsigned(link: Link, epoch: u32, height: u64) -> Self {
-        let answer = Answer {
-            device: DeviceId(0),
-            input_digest: Digest::default(),
-            outcome: Outcome::Executed,
-            session: 0,
-            height,
-            batch_time_ms: 0,
-            decision: ClusterReply::Current { link }.encode(),
-        };
+        let answer = link.into_answer(height);
         let proofs = Vec::new();
         let certificate = AnswerCertificate { answer, proofs };
         Self { epoch, certificate }

@@ -1,13 +1,14 @@
 //! Changes to a running cluster. `docs/reconfiguration.md` is the manual.
 //!
 //! A cluster's configuration is its initial cluster file and a list of [`Change`]s. Two dispatchers
-//! send a change as [`ClusterCommand`]s, and execution applies it at the end of a batch. Its
-//! [`Link`] then gets a certificate, so that anyone can follow a [`Chain`] of them from the file.
+//! send a change as [`ClusterCommand`]s, and execution applies it at the end of a batch. The
+//! replicas then sign its [`Link`], so that anyone can follow a [`Chain`] of them from the file.
 
 mod chain;
 mod change;
 mod closure;
 mod command;
+mod command_ages;
 mod inheritance;
 mod key_schedule;
 mod link;
@@ -21,7 +22,7 @@ pub use change::{Amendment, Change, MAX_ADDED_DEVICE_COUNT, MAX_CHANGE_BYTES};
 pub use closure::TrackState;
 pub use command::{
     CHANGE_PART_BYTES, ChangeRefusal, ClusterCommand, ClusterReply, DEVICE_PAGE_LENGTH,
-    DeviceSummary, is_cluster_payload,
+    DeviceSummary, StoredClusterCommand, is_cluster_payload,
 };
 pub use key_schedule::KeySchedule;
 pub use link::{Link, SignedLink};

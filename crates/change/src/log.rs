@@ -1,5 +1,8 @@
 //! The replicated part of reconfiguration: applied changes, and proposals of the next one.
 
+mod publication;
+
+use crate::command_ages::CommandAges;
 use crate::transform::transform_snapshot;
 use crate::{
     CHANGE_PART_BYTES, Chain, Change, ChangeRefusal, ClusterReply, Link, MAX_CHANGE_BYTES,
@@ -10,9 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use vumara_authority::{BlockId, Configuration, DispatcherId, Encoding, Parameters, Snapshot};
 use vumara_layout::{Layout, Replacement};
-use vumara_protocol::{
-    AnswerCertificate, BatchId, Cluster, KEY_ACTIVATION_TICKS, LayoutTag, get_layout_tag,
-};
+use vumara_protocol::{Batch, BatchId, Cluster, KEY_ACTIVATION_TICKS, LayoutTag, get_layout_tag};
 
 /// The most dispatchers that have a proposal at one time. It bounds their memory to 32 MiB.
 pub const MAX_PROPOSAL_COUNT: usize = 8;
@@ -20,6 +21,8 @@ pub const MAX_PROPOSAL_COUNT: usize = 8;
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 struct AppliedChange {
     link: Link,
+    /// The first batch of version 4 or later in which `link` was in force.
+    activation_height: Option<u64>,
     signed_link: Option<SignedLink>,
     /// The encoded [`Change`].
     bytes: Arc<Vec<u8>>,
@@ -37,6 +40,8 @@ struct Proposal {
     byte_count: u32,
     /// A prefix of the encoded [`Change`].
     bytes: Arc<Vec<u8>>,
+    /// The date of its last part.
+    date_ms: u64,
     expires_at_ms: u64,
 }
 
@@ -45,6 +50,7 @@ struct Proposal {
 pub struct ChangeLog {
     changes: Vec<AppliedChange>,
     proposals: BTreeMap<DispatcherId, Proposal>,
+    command_ages: CommandAges,
 }
 
 impl ChangeLog {
@@ -149,6 +155,7 @@ impl ChangeLog {
         self.proposals.clear();
         self.changes.push(AppliedChange {
             link,
+            activation_height: None,
             signed_link: Some(signed_link),
             bytes: Arc::new(change.encode()),
         });
@@ -164,6 +171,7 @@ impl ChangeLog {
         let bytes = Arc::new(change.encode());
         self.changes.push(AppliedChange {
             link,
+            activation_height: None,
             signed_link,
             bytes,
         });
@@ -280,6 +288,16 @@ impl Configurations {
         self.log.proposals.remove(&dispatcher);
     }
 
+    /// Records the owners' clocks in `batch`, whose logical time is `time_ms`. If it has any, returns
+    /// the lowest date that is not older than `window_ms` in real time. Call it before the batch's inputs.
+    pub fn begin_batch(&mut self, batch: &Batch, time_ms: u64, window_ms: u64) -> Option<u64> {
+        let max_extension_ms = (Parameters::default().confirmation_window_ms)
+            .saturating_sub(self.current.parameters.confirmation_window_ms);
+        let ages = &mut self.log.command_ages;
+        ages.record_clocks(batch.owner_clocks()?, time_ms, window_ms + max_extension_ms);
+        Some(ages.find_min_date_ms(window_ms))
+    }
+
     /// Executes [`crate::ClusterCommand::ProposeChange`]. `Err` is the final reply. A proposal
     /// waits `window_ms` of the rules' time for its confirmation.
     ///
@@ -307,12 +325,15 @@ impl Configurations {
             self.withdraw_proposal(context.dispatcher);
             refuse(refusal)
         })?;
+        let min_date_ms = self.log.command_ages.find_min_date_ms(window_ms);
         let is_confirmation = self.log.proposals.iter().any(|(&dispatcher, other)| {
             dispatcher != context.dispatcher
+                && other.date_ms >= min_date_ms
                 && other.expires_at_ms >= context.timestamp_ms.max(context.time_ms)
                 && (other.byte_count, &other.bytes) == (byte_count, &bytes)
         });
-        let is_expired = context.timestamp_ms.saturating_add(window_ms) < context.time_ms;
+        let is_expired = context.timestamp_ms < min_date_ms
+            || context.timestamp_ms.saturating_add(window_ms) < context.time_ms;
         if is_expired || !is_confirmation {
             return Err(ClusterReply::AwaitingConfirmation.into());
         }
@@ -358,10 +379,12 @@ impl Configurations {
             .filter(|_| offset != 0);
         let mut bytes = continued.map(|proposal| proposal.bytes).unwrap_or_default();
         Arc::make_mut(&mut bytes).extend_from_slice(part);
+        let date_ms = context.timestamp_ms.min(context.time_ms);
         Ok(proposals.entry(context.dispatcher).or_insert(Proposal {
             byte_count,
             bytes,
-            expires_at_ms: (context.timestamp_ms.min(context.time_ms)).saturating_add(window_ms),
+            date_ms,
+            expires_at_ms: date_ms.saturating_add(window_ms),
         }))
     }
 
@@ -436,68 +459,11 @@ impl Configurations {
         let link = self.chain.iter_links().next_back().cloned();
         self.log.changes.extend(link.map(|link| AppliedChange {
             link,
+            activation_height: None,
             signed_link: None,
             bytes: transition.bytes,
         }));
         self.log.proposals.clear();
         Ok(snapshot)
-    }
-
-    /// Executes [`crate::ClusterCommand::ShowConfiguration`] in `batch`.
-    pub fn show_configuration(&self, batch: BatchId) -> ClusterReply {
-        let number = self.chain.number();
-        match self
-            .log
-            .changes
-            .last()
-            .filter(|last| last.signed_link.is_none())
-        {
-            None => ClusterReply::Published { number },
-            Some(AppliedChange { link, .. }) => match link.clone() {
-                link if self.chain.find_number_at_tick(batch.view) < number => {
-                    ClusterReply::Pending { link }
-                }
-                link => ClusterReply::Current { link },
-            },
-        }
-    }
-
-    /// Executes [`crate::ClusterCommand::PublishLink`]. It has no effect once the newest link is published.
-    pub fn publish_link(&mut self, certificate: AnswerCertificate) -> ClusterReply {
-        let number = self.chain.number();
-        if let Some(last) = (self.log.changes.last_mut()).filter(|last| last.signed_link.is_none())
-        {
-            let epoch = self.chain.current().epoch;
-            let signed_link = SignedLink { epoch, certificate };
-            if self.chain.publish_link(signed_link.clone()).is_err() {
-                return ClusterReply::Refused(ChangeRefusal::InvalidCertificate);
-            }
-            last.signed_link = Some(signed_link);
-        }
-        ClusterReply::Published { number }
-    }
-
-    /// Executes [`crate::ClusterCommand::ReadChange`].
-    pub fn read_change(&self, number: u32, offset: u32) -> ClusterReply {
-        let Some(signed_link) = self.chain.get_signed_link(number).cloned() else {
-            return ClusterReply::Refused(ChangeRefusal::UnknownChange);
-        };
-        let change = &self.log.changes[number as usize - 1];
-        ClusterReply::ChangePart {
-            byte_count: change.bytes.len() as u32,
-            signed_link,
-            bytes: change.copy_part(offset),
-        }
-    }
-
-    /// Executes [`crate::ClusterCommand::ReadAppliedChange`].
-    pub fn read_applied_change(&self, number: u32, offset: u32) -> ClusterReply {
-        match self.log.changes.get((number as usize).wrapping_sub(1)) {
-            Some(change) => ClusterReply::AppliedChangePart {
-                byte_count: change.bytes.len() as u32,
-                bytes: change.copy_part(offset),
-            },
-            None => ClusterReply::Refused(ChangeRefusal::UnknownChange),
-        }
     }
 }

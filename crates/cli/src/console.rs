@@ -201,7 +201,7 @@ pub struct Console {
 }
 
 impl Console {
-    /// Gives `config` the current devices and layout. It publishes a pending change that alters them.
+    /// Gives `config` the current devices and layout. It waits for a pending change that alters them.
     pub fn follow_changes(&mut self, config: &mut ClusterConfig) -> Result<()> {
         let (published_number, unpublished_link) = self.client.show_configuration(self.timeout)?;
         self.fetch_changes(config, published_number)?;
@@ -209,7 +209,7 @@ impl Console {
             link.amendment.device_counts != config.roster.counts()
                 || link.amendment.layout_digest != config.layout_digest
         }) {
-            let number = self.client.publish_change(self.timeout)?;
+            let number = self.client.wait_for_change(self.timeout)?;
             self.fetch_changes(config, number)?;
         }
         Ok(())

@@ -1,4 +1,4 @@
-//! `vumara dispatch` with older files, and while a change is unpublished.
+//! `vumara dispatch` with older files, and while a change waits for its new key.
 
 mod support;
 
@@ -16,7 +16,8 @@ use vumara_client::DispatcherClient;
 use vumara_config::{ClusterDirectory, read_change_file, read_device_keys};
 use vumara_launcher::Signal;
 use vumara_layout::{LayoutBuilder, Point};
-use vumara_protocol::REPLICA_COUNT;
+use vumara_protocol::{REPLICA_COUNT, ReplicaId, SigningKey};
+use vumara_server::ReplicaConfig;
 
 /// The test's line, with `B5` in two halves and the new block `B8` at its end.
 fn create_next_layout() -> Layout {
@@ -61,7 +62,7 @@ fn connect_dispatcher(cluster: &LocalCluster, index: u32) -> DispatcherClient {
     DispatcherClient::connect(&cluster.create_service_config(), keys.remove(0), TIMEOUT).unwrap()
 }
 
-/// Applies a change with `options`, and leaves its link unpublished.
+/// Applies a change with `options`, without waiting for its link.
 fn apply_change(cluster: &LocalCluster, options: &str) {
     let path = cluster.directory.0.join("next.change");
     let line = format!("change prepare {options} --output next.change");
@@ -74,14 +75,31 @@ fn apply_change(cluster: &LocalCluster, options: &str) {
     }
 }
 
-fn publish_change(cluster: &LocalCluster) {
+fn wait_for_change(cluster: &LocalCluster) {
     let mut dispatcher = connect_dispatcher(cluster, 1);
-    dispatcher.publish_change(TIMEOUT).unwrap();
+    dispatcher.wait_for_change(TIMEOUT).unwrap();
 }
 
 /// Closure 7 covers `B5`, and then its halves.
-fn start_with_unpublished_layout(options: &str) -> LocalCluster {
-    let cluster = LocalCluster::start();
+fn start_with_changed_layout(options: &str) -> LocalCluster {
+    change_layout(LocalCluster::start(), options)
+}
+
+/// The change also replaces a key, so its link has no certificate for 2,048 ticks of 32 ms.
+fn start_with_unpublished_layout() -> LocalCluster {
+    let mut cluster = LocalCluster::create();
+    for replica in ReplicaId::all() {
+        ReplicaConfig::edit_file(&cluster.directory, replica, |config| {
+            config.consensus.min_tick_interval_us = 32_000;
+        })
+        .unwrap();
+    }
+    cluster.start_replicas(0..REPLICA_COUNT);
+    let public_key = hex::encode(SigningKey::from_seed([9; 32]).public_key().0);
+    change_layout(cluster, &format!(" --replica 6 --public-key {public_key}"))
+}
+
+fn change_layout(cluster: LocalCluster, options: &str) -> LocalCluster {
     let path = cluster.directory.0.join("network.json");
     create_next_layout().save(path).unwrap();
     expect_status(&cluster, "dispatch close B5 --id 7", 0);
@@ -109,7 +127,7 @@ fn list_lift_ids(text: &str) -> Vec<u32> {
 
 #[test]
 fn a_stop_covers_every_live_block_while_a_change_is_unpublished() {
-    let cluster = start_with_unpublished_layout("");
+    let cluster = start_with_unpublished_layout();
     for (selection, expected) in [
         ("--prefix B", "B0 B1 B2 B3 B4 B5a B5b B6 B7 B8"),
         ("--rectangle 2400,-1,3100,1", "B4 B5a B5b B6"),
@@ -120,14 +138,14 @@ fn a_stop_covers_every_live_block_while_a_change_is_unpublished() {
         let names = list_stopped_blocks(&cluster, &list_lift_ids(&text));
         assert_eq!(names.join(" "), expected);
     }
-    // No stop has waited for the link, or published it.
+    // No stop has waited for the link.
     let configuration = connect_dispatcher(&cluster, 1).show_configuration(TIMEOUT);
     assert!(matches!(configuration, Ok((0, Some(_)))));
 }
 
 #[test]
-fn keys_list_has_the_devices_of_an_unpublished_change() {
-    let cluster = start_with_unpublished_layout("");
+fn replicas_publish_a_change_whose_consoles_have_disconnected() {
+    let cluster = start_with_changed_layout("");
     let line = "keys list --class=sensor --json --timeout-s=60";
     let mut names: Vec<_> = (expect_status(&cluster, line, 0).lines())
         .map(|line| serde_json::from_str::<Value>(line).unwrap())
@@ -139,10 +157,10 @@ fn keys_list_has_the_devices_of_an_unpublished_change() {
 
 #[test]
 fn the_audit_log_lists_a_stop_of_a_retired_block_under_its_successors() {
-    let cluster = start_with_unpublished_layout("");
+    let cluster = start_with_changed_layout("");
     let _observer = cluster.start_observer();
     expect_status(&cluster, "dispatch stop B5 --id 4242", 0);
-    publish_change(&cluster);
+    wait_for_change(&cluster);
     let text = expect_status(&cluster, "dispatch lift 4242", 0);
     let (_, height) = text
         .trim_end()
@@ -168,7 +186,7 @@ fn the_audit_log_lists_a_stop_of_a_retired_block_under_its_successors() {
 
 #[test]
 fn queries_name_only_live_blocks_while_a_change_is_unpublished() {
-    let cluster = start_with_unpublished_layout("");
+    let cluster = start_with_unpublished_layout();
     let text = expect_status(&cluster, "dispatch show-restriction 7", 0);
     let expected = "7: closure of 2 blocks, by dispatcher 0, \
                     NOT PROTECTED: block B5a has no valid report\n  B5a\n  B5b\nCertified";
@@ -181,8 +199,8 @@ fn queries_name_only_live_blocks_while_a_change_is_unpublished() {
 
 #[test]
 fn a_console_with_the_first_files_stops_known_blocks_first_and_then_follows_the_chain() {
-    let cluster = start_with_unpublished_layout(" --add-dispatchers 1");
-    publish_change(&cluster);
+    let cluster = start_with_changed_layout(" --add-dispatchers 1");
+    wait_for_change(&cluster);
     let line = "dispatch --json stop --rectangle 3100,-1,9000,1 --id 20";
     let document: Value = serde_json::from_str(&expect_status(&cluster, line, 0)).unwrap();
     assert_eq!(document["results"].as_array().unwrap().len(), 2);
@@ -208,8 +226,8 @@ fn a_console_with_the_first_files_stops_known_blocks_first_and_then_follows_the_
 
 #[test]
 fn an_added_dispatcher_waits_for_the_replicas_like_any_other() {
-    let mut cluster = start_with_unpublished_layout(" --add-dispatchers 1");
-    publish_change(&cluster);
+    let mut cluster = start_with_changed_layout(" --add-dispatchers 1");
+    wait_for_change(&cluster);
     expect_status(&cluster, "change sync", 0);
     let index = cluster.config.roster.dispatcher_count;
     let line = format!("keys issue --dispatcher {index} --output added.keys");
@@ -234,8 +252,8 @@ fn an_added_dispatcher_waits_for_the_replicas_like_any_other() {
 
 #[test]
 fn a_stop_goes_out_despite_a_damaged_file_of_changes() {
-    let cluster = start_with_unpublished_layout("");
-    publish_change(&cluster);
+    let cluster = start_with_changed_layout("");
+    wait_for_change(&cluster);
     expect_status(&cluster, "dispatch show-block B8", 0);
     let path = get_changes_file(&cluster);
     let bytes = fs::read(&path).unwrap();
@@ -259,8 +277,8 @@ fn a_stop_goes_out_despite_a_damaged_file_of_changes() {
 
 #[test]
 fn a_stop_goes_out_although_its_warning_cannot_be_written() {
-    let cluster = start_with_unpublished_layout("");
-    publish_change(&cluster);
+    let cluster = start_with_changed_layout("");
+    wait_for_change(&cluster);
     fs::write(get_changes_file(&cluster), "damaged").unwrap();
     let output = Command::new(env!("CARGO_BIN_EXE_vumara"))
         .args("dispatch stop B5 B6 --timeout-s=60 --cluster=.".split(' '))
@@ -275,8 +293,8 @@ fn a_stop_goes_out_although_its_warning_cannot_be_written() {
 
 #[test]
 fn a_stop_goes_out_although_its_warning_blocks() {
-    let cluster = start_with_unpublished_layout("");
-    publish_change(&cluster);
+    let cluster = start_with_changed_layout("");
+    wait_for_change(&cluster);
     fs::write(get_changes_file(&cluster), "damaged").unwrap();
     let (mut writer, reader) = UnixStream::pair().unwrap();
     writer.set_nonblocking(true).unwrap();
@@ -313,7 +331,7 @@ fn a_stop_states_the_longest_lifetime_that_a_train_may_use() {
         apply_change(&cluster, "--parameters limits.toml");
         for is_published in [false, true] {
             if is_published {
-                publish_change(&cluster);
+                wait_for_change(&cluster);
             }
             for line in ["dispatch stop-all", "dispatch list"] {
                 let text = expect_status(&cluster, line, 0);
@@ -326,14 +344,14 @@ fn a_stop_states_the_longest_lifetime_that_a_train_may_use() {
 #[test]
 fn a_stop_states_the_lifetime_without_a_query_for_each_missed_link() {
     const LINK_COUNT: u64 = 10;
-    let cluster = start_with_unpublished_layout("");
-    publish_change(&cluster);
+    let cluster = start_with_changed_layout("");
+    wait_for_change(&cluster);
     expect_status(&cluster, "dispatch list-trains", 0);
     for number in 2..=LINK_COUNT {
         let text = format!("permission_lifetime_ms = {}", 62_000 - 1_000 * number);
         fs::write(cluster.directory.0.join("limits.toml"), text).unwrap();
         apply_change(&cluster, "--parameters limits.toml");
-        publish_change(&cluster);
+        wait_for_change(&cluster);
         expect_status(&cluster, "dispatch list-trains", 0);
     }
     let read_input_count = || {
@@ -356,8 +374,8 @@ fn a_stop_states_the_lifetime_without_a_query_for_each_missed_link() {
 
 #[test]
 fn a_repeated_stop_completes_its_area_after_a_change() {
-    let cluster = start_with_unpublished_layout("");
-    publish_change(&cluster);
+    let cluster = start_with_changed_layout("");
+    wait_for_change(&cluster);
     let line = "dispatch stop --prefix B --id 50";
     expect_status(&cluster, line, 0);
     for has_saved_layout in [true, false] {
@@ -416,7 +434,7 @@ fn a_stop_covers_track_that_one_change_removed_and_another_restored() {
             0,
         );
         apply_change(&cluster, "--layout network.json");
-        publish_change(&cluster);
+        wait_for_change(&cluster);
         expect_status(&cluster, &format!("dispatch lift {block_count}"), 0);
         expect_status(&cluster, "change sync", 0);
     }
@@ -436,8 +454,8 @@ fn a_stop_covers_track_that_one_change_removed_and_another_restored() {
 /// The links are what verifies a certificate after a key replacement.
 #[test]
 fn a_certificate_of_a_command_without_a_layout_saves_the_links_of_layout_changes() {
-    let cluster = start_with_unpublished_layout("");
-    publish_change(&cluster);
+    let cluster = start_with_changed_layout("");
+    wait_for_change(&cluster);
     let path = get_changes_file(&cluster);
     expect_status(&cluster, "change sync", 0);
     let expected = fs::read(&path).unwrap();
@@ -480,7 +498,7 @@ fn a_repeated_stop_completes_an_area_whose_part_was_divided() {
     create_line(&names).save(path).unwrap();
     expect_status(&cluster, "dispatch close B6 --id 7", 0);
     apply_change(&cluster, "--layout network.json");
-    publish_change(&cluster);
+    wait_for_change(&cluster);
     names.sort_unstable();
     for (first_id, kept_count, has_saved_layout) in
         [(10, 1, true), (20, 2, true), (30, 1, false), (40, 2, false)]

@@ -42,7 +42,7 @@ impl From<ClusterReply> for ConsoleError {
 /// `timeout` limits the wait for each reply.
 impl DispatcherClient {
     /// Proposes `change`. Returns whether that confirmed another dispatcher's proposal: the change
-    /// is then applied, and [`Self::publish_change`] must follow.
+    /// is then applied, and the replicas publish its link.
     ///
     /// [`Self::backdate_commands`] ends with the first part, or no long upload could be confirmed.
     /// The cluster refuses a part that does not follow the previous one within the window.
@@ -76,29 +76,21 @@ impl DispatcherClient {
         }
     }
 
-    /// Waits until the newest change is in force, and publishes its link unless that has been done.
-    /// Returns its number.
-    pub fn publish_change(&mut self, timeout: Duration) -> Result<u32, ConsoleError> {
+    /// Waits until the newest change is in force, and the replicas have published its link. Returns
+    /// its number.
+    pub fn wait_for_change(&mut self, timeout: Duration) -> Result<u32, ConsoleError> {
         let deadline = Instant::now() + ACTIVATION_TIMEOUT;
-        let mut command = ClusterCommand::ShowConfiguration;
         loop {
-            let answer = self.send_cluster_command(&command, timeout)?;
-            match answer.reply {
-                ClusterReply::Published { number } => return Ok(number),
-                ClusterReply::Pending { .. } if Instant::now() < deadline => {
-                    std::thread::sleep(ACTIVATION_POLL_INTERVAL);
-                }
-                ClusterReply::Current { .. } => {
-                    let certificate = answer.certificate;
-                    command = ClusterCommand::PublishLink { certificate };
-                }
-                reply => return Err(reply.into()),
+            match self.show_configuration(timeout)? {
+                (number, None) => return Ok(number),
+                _ if Instant::now() < deadline => std::thread::sleep(ACTIVATION_POLL_INTERVAL),
+                (_, Some(link)) => return Err(ClusterReply::Pending { link }.into()),
             }
         }
     }
 
     /// Returns the number of the newest published configuration, and the link of the next one if
-    /// that is already applied. It neither waits for that link nor publishes it.
+    /// that is already applied. It does not wait for that link.
     pub fn show_configuration(
         &mut self,
         timeout: Duration,
@@ -148,9 +140,12 @@ impl DispatcherClient {
         let mut encoding = Vec::new();
         loop {
             let offset = encoding.len() as u32;
-            let command = ClusterCommand::ReadAppliedChange { number, offset };
+            let command = ClusterCommand::ReadChange { number, offset };
             match self.send_cluster_command(&command, timeout)?.reply {
-                ClusterReply::AppliedChangePart { byte_count, bytes } => {
+                ClusterReply::ChangePart {
+                    byte_count, bytes, ..
+                }
+                | ClusterReply::AppliedChangePart { byte_count, bytes } => {
                     encoding.extend(bytes);
                     if encoding.len() >= byte_count as usize {
                         return Ok(Change::decode(&encoding).map_err(ClientError::from)?);

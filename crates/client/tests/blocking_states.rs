@@ -366,7 +366,7 @@ fn added_devices_start_from_the_original_cluster_file() {
     for dispatcher in &mut dispatchers {
         dispatcher.propose_change(&change, TIMEOUT).unwrap();
     }
-    dispatchers[1].publish_change(TIMEOUT).unwrap();
+    dispatchers[1].wait_for_change(TIMEOUT).unwrap();
 
     let roster = config
         .roster
@@ -409,7 +409,7 @@ fn gateway_with_a_retired_sensor_still_waits_for_its_other_sensors() {
     for dispatcher in &mut dispatchers {
         dispatcher.propose_change(&change, TIMEOUT).unwrap();
     }
-    dispatchers[1].publish_change(TIMEOUT).unwrap();
+    dispatchers[1].wait_for_change(TIMEOUT).unwrap();
 
     sensors.set_state(retired, Occupied).unwrap();
     let refusal = sensors.wait_until_acknowledged(TIMEOUT);

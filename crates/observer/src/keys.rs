@@ -6,19 +6,16 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Result;
-use vumara_authority::Encoding;
-use vumara_change::{Chain, ClusterCommand, KeySchedule, SignedLink, is_cluster_payload};
+use vumara_change::{Chain, KeySchedule, SignedLink};
 use vumara_config::ClusterConfig;
-use vumara_protocol::{
-    Batch, BatchId, Cluster, InputKind, InputRef, KEY_ACTIVATION_TICKS, SnapshotImage,
-};
+use vumara_protocol::{Batch, BatchId, Cluster, KEY_ACTIVATION_TICKS, SnapshotImage};
 
 use crate::FinalRun;
 use crate::log::{SegmentReader, list_segments};
 
 /// Limits the signature checks that batches without a valid finalization can cause.
 const MAX_UNPROVEN_INVALID_LINKS: usize = 64;
-/// The batches from a link's certificate to its publication, which is the dispatcher's next command.
+/// Far more than the batches from the height in a link's certificate to its publication.
 const MAX_PUBLICATION_BATCHES: u64 = KEY_ACTIVATION_TICKS;
 
 #[derive(Clone)]
@@ -88,23 +85,25 @@ impl ReplicaKeys {
             .flatten()
     }
 
-    /// Adds the links that `batches` publish, unless `max_invalid_count` invalid ones come first.
+    /// Adds the links that `batches` publish, unless `max_invalid_count` invalid publications come
+    /// first. The signatures of one batch count as one.
     pub fn follow_batches(&mut self, batches: &[Arc<Batch>], max_invalid_count: usize) {
-        let mut invalid_count = 0;
-        let mut visit = |input: InputRef<'_>| {
-            if input.header.kind == InputKind::Command
-                && is_cluster_payload(input.payload)
-                && invalid_count < max_invalid_count
-                && let Ok(ClusterCommand::PublishLink { certificate }) =
-                    ClusterCommand::decode(input.payload)
-            {
-                let epoch = self.cluster.epoch;
-                invalid_count += usize::from(!self.add_link(SignedLink { epoch, certificate }));
-            }
-        };
+        let (mut invalid_count, epoch) = (0, self.cluster.epoch);
         for batch in batches {
-            // Execution reports a batch that cannot be decoded.
-            _ = batch.inputs().visit_inputs(&mut visit);
+            let links = SignedLink::list_publications(batch);
+            let choice_count = batch.link_signatures().map_or(1, |_| usize::MAX);
+            for choices in links.chunks(choice_count) {
+                if invalid_count == max_invalid_count {
+                    return;
+                }
+                let add_link = |link: &SignedLink| {
+                    self.add_link(SignedLink {
+                        epoch,
+                        ..link.clone()
+                    })
+                };
+                invalid_count += usize::from(!choices.iter().any(add_link));
+            }
         }
     }
 

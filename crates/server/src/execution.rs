@@ -8,7 +8,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use vumara_change::KeySchedule;
 use vumara_consensus::{ExecutionCommand, ExecutionEvent, RelayCommand};
@@ -161,7 +161,6 @@ impl ExecutionThread {
         }
         if output.is_key_retired {
             self.is_key_retired.store(true, Ordering::SeqCst);
-            bail!("a change has replaced this replica's key: start it with the new key file");
         }
         for (outbox, mailbox) in output.outboxes.iter_mut().zip(&self.mailboxes) {
             if !outbox.is_empty() {

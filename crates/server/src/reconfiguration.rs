@@ -4,7 +4,6 @@
 //! peers' keys or addresses cannot get that far, so it also asks their device ports.
 
 mod last_move;
-mod pending_link;
 
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, UdpSocket};
@@ -15,18 +14,19 @@ use std::sync::mpsc::Sender;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
-use vumara_change::{KeySchedule, Link};
+use anyhow::{Result, bail, ensure};
+use vumara_change::{Chain, KeySchedule, Link};
 use vumara_config::{ClusterConfig, ClusterDirectory, ReplicaKeys};
+use vumara_execution::read_snapshot_chain;
 use vumara_protocol::{PublicKey, REPLICA_COUNT, ReplicaId};
 use vumara_service::{Shutdown, fetch_links, fetch_links_from};
+use vumara_storage::{DataDirectory, OsFileSystem};
 
 use self::last_move::LastMove;
 pub use self::last_move::find_later_change;
-pub(crate) use self::pending_link::load_chain;
-use self::pending_link::{get_pending_link_file, write_pending_link};
 use crate::ReplicaConfig;
 use crate::peer::LinkUpdate;
+use crate::persistence::{decode_snapshot, get_storage_identity};
 use crate::status::StatusBoard;
 
 const SCHEDULE_POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -63,6 +63,41 @@ pub(crate) fn load_cluster(
     );
     LastMove::find(config, &cluster, public_key).check_stored()?;
     Ok(cluster)
+}
+
+/// Returns the links of `cluster`, or those of the newest snapshot if its last one installs
+/// `public_key`. That link's certificate needs ordering, which may need the new key.
+pub(crate) fn load_chain(
+    config: &ReplicaConfig,
+    cluster: &ClusterConfig,
+    public_key: PublicKey,
+) -> Chain {
+    let (replica, chain) = (config.replica_index, cluster.to_chain());
+    if cluster.get_replica(replica).public_key == public_key {
+        return chain;
+    }
+    let installs_key = |stored: &Chain| {
+        let last_link = stored.iter_links().next_back();
+        stored.is_ahead_of(&chain)
+            && last_link.and_then(|link| link.amendment.get_new_key())
+                == Some((replica, public_key))
+    };
+    (load_snapshot_chain(config, cluster).filter(installs_key)).unwrap_or(chain)
+}
+
+/// Returns `None` also while the old key's process has locked the data directory.
+fn load_snapshot_chain(config: &ReplicaConfig, cluster: &ClusterConfig) -> Option<Chain> {
+    let identity = get_storage_identity(cluster, config.replica_index);
+    let directory =
+        DataDirectory::open(Arc::new(OsFileSystem), &config.data_directory, identity).ok()?;
+    let stored = directory
+        .get_snapshot_store()
+        .load_newest_snapshot()
+        .ok()??;
+    read_snapshot_chain(
+        &decode_snapshot(stored).ok()?,
+        &cluster.initial().to_cluster(),
+    )
 }
 
 /// Asks the peers for links until some configuration has `public_key`. Peers that are starting too
@@ -117,10 +152,9 @@ pub(crate) struct ConfigurationThread {
     public_key: PublicKey,
     cluster: ClusterConfig,
     changes_file: PathBuf,
-    pending_link_file: PathBuf,
     /// The number of the last unpublished link whose key the peer links have.
     pending_number: u32,
-    /// Set by execution before it fails, once a batch follows the last tick of `public_key`.
+    /// Set by execution once a batch follows the last tick of `public_key`.
     pub is_key_retired: Arc<AtomicBool>,
     last_move: LastMove,
     dial_addresses: BTreeMap<ReplicaId, SocketAddr>,
@@ -143,7 +177,6 @@ impl ConfigurationThread {
             cluster: cluster.clone(),
             public_key,
             changes_file: get_changes_file(config),
-            pending_link_file: get_pending_link_file(config),
             pending_number: 0,
             is_key_retired: Arc::default(),
             last_move: LastMove::find(config, cluster, public_key),
@@ -174,7 +207,9 @@ impl ConfigurationThread {
                 self.adopt_cluster(next)?;
             }
             if let Some(link) = chain.get_unpublished_link() {
-                self.follow_pending_link(link, is_key_expired)?;
+                // The new key's process finds the link in that snapshot.
+                let may_exit = is_key_expired && status.node.snapshot_height >= link.height;
+                self.follow_pending_link(link, may_exit)?;
             }
             if is_stopping {
                 return Ok(());
@@ -202,7 +237,7 @@ impl ConfigurationThread {
 
     /// Lets the new key of `link` order before the link is published. Fails once this process has
     /// yielded to that key.
-    fn follow_pending_link(&mut self, link: &Link, is_key_expired: bool) -> Result<()> {
+    fn follow_pending_link(&mut self, link: &Link, may_exit: bool) -> Result<()> {
         let number = link.amendment.number;
         match link.amendment.get_new_key() {
             Some((peer, key)) if peer != self.replica && self.pending_number < number => {
@@ -210,12 +245,7 @@ impl ConfigurationThread {
                 // The receiver is gone only during a shutdown.
                 let _ = self.link_updates.send(LinkUpdate::PendingKey(peer, key));
             }
-            Some((peer, key))
-                if peer == self.replica && is_key_expired && key != self.public_key =>
-            {
-                write_pending_link(&self.pending_link_file, link).with_context(|| {
-                    format!("cannot write {}", self.pending_link_file.display())
-                })?;
+            Some((peer, key)) if peer == self.replica && may_exit && key != self.public_key => {
                 bail!(
                     "configuration_number={number} has replaced this replica's key: start it with the new key file"
                 );

@@ -117,6 +117,9 @@ fn start_threads(
     }
     let authority_configuration = cluster.load_initial_configuration()?;
     let max_connection_count = reserve_connections(config.devices.max_connection_count);
+    let public_key = keys.to_signing_key().public_key();
+    // This reads the data directory, so it precedes the lock that `recover_state` keeps.
+    let schedule = KeySchedule::new(load_chain(config, cluster, public_key));
     let wall_clock = WallClock(hooks.adjust_wall_clock);
     let (log, snapshot_store, start) = recover_state(
         config,
@@ -145,8 +148,6 @@ fn start_threads(
     };
     let clock = Clock::start();
     let metrics = Arc::new(Metrics::default());
-    let public_key = keys.to_signing_key().public_key();
-    let schedule = KeySchedule::new(load_chain(config, cluster, public_key));
     let snapshot_chain =
         (start.snapshot.as_ref()).and_then(|image| read_snapshot_chain(image, &identity.cluster));
     let node = Node::new(

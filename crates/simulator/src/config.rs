@@ -19,6 +19,8 @@ pub struct Config {
     pub has_twins: bool,
     /// See [`vumara_consensus::StartState::has_version_1_genesis`]. Faulty replicas ignore it.
     pub has_version_1_genesis: bool,
+    /// The time within which two dispatchers confirm each other.
+    pub confirmation_window_ms: u64,
     /// The settings of every replica.
     pub settings: Settings,
     /// The sites and their links.
@@ -49,6 +51,7 @@ impl Default for Config {
             seed: 0,
             faulty: ReplicaMask::default(),
             has_twins: false,
+            confirmation_window_ms: 60_000,
             has_version_1_genesis: false,
             settings: Settings {
                 checkpoint_interval_ms: 400,
@@ -75,6 +78,8 @@ impl Config {
         Self {
             seed,
             has_twins: faulty_count > 0 && choose(&[0, 0, 1]) == 1,
+            // Outages outlast the short window.
+            confirmation_window_ms: [60_000, 60_000, 2_000, 2_000][seed as usize % 4],
             has_version_1_genesis: false,
             settings: Settings {
                 min_tick_interval_us: choose(&[2_000, 4_000, 8_000, 16_000]),

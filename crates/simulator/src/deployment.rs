@@ -77,6 +77,7 @@ impl Deployment {
                 permission_lifetime_ms: 2_000,
                 max_batch_step_ms: 1_000,
                 removal_wait_ms: 3_000,
+                confirmation_window_ms: config.confirmation_window_ms,
                 ..Parameters::default()
             },
             train_count: TRAIN_COUNT,

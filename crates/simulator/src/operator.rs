@@ -29,7 +29,6 @@ enum Step {
     Close,
     Propose,
     Show,
-    Publish,
     Lift,
 }
 
@@ -43,7 +42,6 @@ pub(crate) struct Operator {
     pub(crate) changes: Vec<Change>,
     /// After the last change.
     pub(crate) layout: Arc<Layout>,
-    certificate: Option<AnswerCertificate>,
     /// The longest chain that a reliable replica has executed.
     pub(crate) chain: Chain,
     /// The replica whose new key is prepared and not yet installed.
@@ -54,6 +52,8 @@ pub(crate) struct Operator {
     installed_number: u32,
     /// When the process of the replica in `replacing` exited.
     pub(crate) retired_at: Option<Micros>,
+    /// See [`Simulation::delay_link_signatures`].
+    pub(crate) are_signatures_delayed: bool,
     /// By host, the newest configuration that its process knows.
     pub(crate) known_numbers: [u32; HOST_COUNT],
 }
@@ -64,12 +64,12 @@ impl Operator {
             step: Step::None,
             changes: Vec::new(),
             layout: deployment.configuration.layout.clone(),
-            certificate: None,
             chain: Chain::new(deployment.cluster.clone()),
             replacing: ReplicaMask::default(),
             key_numbers: [0; REPLICA_COUNT],
             installed_number: 0,
             retired_at: None,
+            are_signatures_delayed: false,
             known_numbers: [0; HOST_COUNT],
         }
     }
@@ -121,11 +121,6 @@ impl Operator {
             Step::Show => {
                 client.send_cluster_command(now, handle, &ClusterCommand::ShowConfiguration)
             }
-            Step::Publish => {
-                let certificate = self.certificate.clone()?;
-                let command = ClusterCommand::PublishLink { certificate };
-                client.send_cluster_command(now, handle, &command)
-            }
         };
         Some(result.expect("no command is outstanding"))
     }
@@ -151,13 +146,14 @@ impl Operator {
             (Step::Close, _) => Step::Propose,
             (Step::Lift, _) if is_lifted => Step::None,
             (Step::Lift, _) => Step::Lift,
-            (_, Ok(ClusterReply::Pending { .. } | ClusterReply::Refused(Outdated { .. }))) => {
-                Step::Show
-            }
-            (_, Ok(ClusterReply::Current { .. })) => {
-                self.certificate = Some(certificate.clone());
-                Step::Publish
-            }
+            (
+                _,
+                Ok(
+                    ClusterReply::Pending { .. }
+                    | ClusterReply::Current { .. }
+                    | ClusterReply::Refused(Outdated { .. }),
+                ),
+            ) => Step::Show,
             _ if is_published => Step::Lift,
             (step, _) => step,
         };
@@ -185,9 +181,9 @@ impl World {
             replica,
         };
         tracing::info!(time_us = self.now, ?amendment, "change");
-        operator.step = match amendment.replica {
-            Some(_) => Step::Propose,
-            None => Step::Close,
+        operator.step = match layout.retired_blocks.is_empty() {
+            true => Step::Propose,
+            false => Step::Close,
         };
         operator.changes.push(Change { amendment, layout });
     }
@@ -224,6 +220,17 @@ impl Simulation {
             ..LayoutChange::default()
         };
         self.world.start_change(change, None);
+    }
+
+    /// Starts to add a train.
+    pub fn start_roster_change(&mut self) {
+        assert!(!self.is_changing(), "a change is unfinished");
+        self.world.start_change(LayoutChange::default(), None);
+    }
+
+    /// Keeps each replica's signature of a link from its ordering while `is_delayed`, as slow execution does.
+    pub fn delay_link_signatures(&mut self, is_delayed: bool) {
+        self.world.operator.are_signatures_delayed = is_delayed;
     }
 
     /// Starts to replace the key of `replica`, which is unreliable until it runs with the new one.

@@ -51,7 +51,7 @@ enum Action {
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
     },
-    /// Finish an interrupted change, and update changes.bin beside the cluster file
+    /// Update changes.bin beside the cluster file
     Sync {
         #[command(flatten)]
         console: ConsoleArguments,
@@ -66,13 +66,13 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
         Action::Confirm { file, console } => {
             let change = read_change_file(&file)?;
             let mut console = console.connect(&config)?;
-            finish_change(&mut console, &mut config)?;
+            download_changes(&mut console, &mut config)?;
             print_change(&config, &change, &file)?;
             return Ok(confirm_change(&mut console, &mut config, &change)?.to_exit_code());
         }
         Action::ExportLayout { output } => export_layout(&config, &output)?,
         Action::Sync { console } => {
-            finish_change(&mut console.connect(&config)?, &mut config)?;
+            download_changes(&mut console.connect(&config)?, &mut config)?;
             writeln!(
                 io::stdout(),
                 "Configuration {} is in force.",
@@ -116,8 +116,8 @@ fn describe_change(config: &ClusterConfig, change: &Change) -> Result<String> {
     ))
 }
 
-fn finish_change(console: &mut Console, config: &mut ClusterConfig) -> Result<()> {
-    let number = console.client.publish_change(console.timeout)?;
+fn download_changes(console: &mut Console, config: &mut ClusterConfig) -> Result<()> {
+    let number = console.client.wait_for_change(console.timeout)?;
     ensure!(
         number >= config.number(),
         "the cluster has configuration_number={number}, but changes.bin has {}: delete it, and run \
@@ -143,16 +143,17 @@ fn confirm_change(
             let text = describe_proposal(Duration::from_millis(window_ms), age);
             (Status::AwaitingConfirmation, text)
         }
-        Ok((true, _)) => match finish_change(console, config) {
+        Ok((true, _)) => match download_changes(console, config) {
             Ok(()) => (
                 Status::Applied,
                 format!("Configuration {number} is in force."),
             ),
             Err(error) => {
                 let text = format!(
-                    "The change is applied, but not finished: {error:#}. Run `vumara change sync`."
+                    "The change is applied, and the replicas finish it by themselves. \
+                     changes.bin is not updated: {error:#}."
                 );
-                (Status::Unknown, text)
+                (Status::Applied, text)
             }
         },
         Err(ConsoleError::Refused(refusal)) => {
@@ -161,7 +162,7 @@ fn confirm_change(
         }
         Err(error) => {
             let text = format!(
-                "The change may or may not take effect: {error}. Run `vumara change sync`."
+                "The change may or may not take effect: {error}. `vumara change sync` shows whether configuration {number} is in force."
             );
             (Status::Unknown, text)
         }

@@ -25,7 +25,7 @@ use std::sync::Arc;
 use vumara_authority::Configuration;
 use vumara_change::Chain;
 use vumara_consensus::{ExecutionCommand, ExecutionEvent, Micros};
-use vumara_protocol::{DeviceId, Identity, SnapshotImage};
+use vumara_protocol::{Answer, DeviceId, Identity, SnapshotImage};
 
 /// Work for the driver, which drains every field.
 #[derive(Debug, Default)]
@@ -84,6 +84,8 @@ pub struct Executor {
     /// The longest chain that any state has had.
     chain: Chain,
     retirement_tick: Option<u64>,
+    /// The answer of the last [`ExecutionEvent::LinkSigned`].
+    link_answer: Option<Answer>,
 }
 
 impl Executor {
@@ -112,6 +114,7 @@ impl Executor {
             is_reply_enabled: false,
             chain: Chain::new(identity.cluster.clone()),
             retirement_tick: None,
+            link_answer: None,
             replies: Replies::new(identity),
             requester: Requester::default(),
             responder: Responder::default(),

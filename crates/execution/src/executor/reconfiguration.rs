@@ -3,7 +3,8 @@
 use super::Executor;
 use std::sync::Arc;
 use vumara_change::Chain;
-use vumara_protocol::{Identity, SignedMessage};
+use vumara_consensus::ExecutionEvent;
+use vumara_protocol::{Identity, LinkSignature, SignatureDomain, SignedMessage};
 
 /// No signed message begins like this.
 const PROBE_MESSAGE: &[u8] = b"\0key probe";
@@ -57,6 +58,16 @@ impl Executor {
                 // The state reports a failure itself.
                 let _ = state.replace_implementation(other);
             }
+        }
+        let link_answer = state.change_log().create_link_answer();
+        if link_answer != self.link_answer {
+            self.link_answer.clone_from(&link_answer);
+            let signed = link_answer.map(|answer| {
+                let signature =
+                    identity.sign_payload(SignatureDomain::AnswerRoot, &answer.compute_leaf());
+                Arc::new(LinkSignature { answer, signature })
+            });
+            self.output.events.push(ExecutionEvent::LinkSigned(signed));
         }
         // A certificate with a later answer under the old key would fail an audit.
         if (self.retirement_tick).is_some_and(|tick| state.last_batch().view >= tick) {

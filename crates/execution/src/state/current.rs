@@ -87,7 +87,12 @@ impl CurrentState {
             (self.withheld_blocks).discard_expired(step_time_ms, parameters);
         }
         self.last_batch = batch.id();
-        batch::run_batch(self, batch.id(), batch.inputs().decode()?)
+        let time_ms = self.clock.get_time_ms(batch.id().height);
+        let window_ms = self.configuration.parameters.confirmation_window_ms;
+        self.configurations.begin_batch(batch, time_ms, window_ms);
+        let executed = batch::run_batch(self, batch.id(), batch.inputs().decode()?)?;
+        self.configurations.finish_batch(batch);
+        Ok(executed)
     }
 
     /// Freezes the state, for another thread to encode.

@@ -34,14 +34,10 @@ impl CurrentState {
                 }
             }
             ClusterCommand::ShowConfiguration => configurations.show_configuration(batch),
-            ClusterCommand::PublishLink { certificate } => configurations.publish_link(certificate),
             ClusterCommand::ReadChange { number, offset } => {
                 configurations.read_change(number, offset)
             }
             ClusterCommand::ListDevices { first_device } => self.list_devices(first_device),
-            ClusterCommand::ReadAppliedChange { number, offset } => {
-                configurations.read_applied_change(number, offset)
-            }
             ClusterCommand::CheckClosure { id } => {
                 self.check_closure(context.dispatcher, context.timestamp_ms, id)?
             }

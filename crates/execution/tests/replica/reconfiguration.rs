@@ -12,15 +12,17 @@ use vumara_authority::{
     TrainReply,
 };
 use vumara_change::{
-    Amendment, Change, ChangeRefusal, ClusterCommand, ClusterReply, ReplicaChange, TrackState,
+    Amendment, Change, ChangeRefusal, ClusterCommand, ClusterReply, ReplicaChange,
+    StoredClusterCommand, TrackState,
 };
+use vumara_consensus::ExecutionEvent;
 use vumara_execution::{DeviceEndpoint, Implementation, StateMachine};
 use vumara_layout::{BlockDefinition, LayoutChange};
 use vumara_protocol::BatchVersion::{self, V2, V3, V4};
 use vumara_protocol::{
-    AnswerCertificate, AnswerProof, Batch, DeviceClass, DeviceId, DeviceSecrets, Digest,
-    Inheritance, Input, InputKind, KEY_ACTIVATION_TICKS, ReplicaId, SecretSource, SignatureDomain,
-    SigningKey,
+    Answer, AnswerCertificate, AnswerProof, Batch, DeviceClass, DeviceId, DeviceSecrets, Digest,
+    Inheritance, Input, InputKind, KEY_ACTIVATION_TICKS, LinkSignature, OwnerClocks,
+    OwnerStatements, ReplicaId, SecretSource, SignatureDomain, SigningKey,
 };
 
 /// A populated replica: trains 0 and 1 hold blocks 0 and 4 of a line of 8.
@@ -121,10 +123,27 @@ impl Fixture {
         self.propose_change(1, change)
     }
 
-    /// Certifies the last answer to dispatcher 1 with the initial keys of `signers`.
-    fn publish_link(&mut self, signers: &[usize]) -> ClusterReply {
-        let answer = self.get_state().get_last_answer(DeviceId(DISPATCHERS[1]));
-        let answer = (**answer.unwrap()).clone();
+    /// Executes a batch without inputs that has `statements`.
+    fn execute_statements(&mut self, statements: OwnerStatements) {
+        let batch = Batch::clone(&self.replica.create_batch([])).with_statements(statements);
+        self.replica.last_batch = batch.id();
+        self.replica.submit_batch(batch.into(), false);
+    }
+
+    /// Returns the signature that the replica's sets now repeat.
+    fn get_link_signature(&self) -> Option<Arc<LinkSignature>> {
+        self.replica
+            .events
+            .iter()
+            .rev()
+            .find_map(|event| match event {
+                ExecutionEvent::LinkSigned(signed) => Some(signed.clone()),
+                _ => None,
+            })?
+    }
+
+    /// Signs `answer` with the initial keys of `signers`.
+    fn sign_answer(&self, answer: Answer, signers: &[usize]) -> AnswerCertificate {
         let sign_answer = |&index: &usize| {
             let identity = (self.replica.deployment).get_identity(ReplicaId::new(index).unwrap());
             AnswerProof {
@@ -135,8 +154,29 @@ impl Fixture {
             }
         };
         let proofs = signers.iter().map(sign_answer).collect();
-        let certificate = AnswerCertificate { answer, proofs };
-        self.send_command(0, &ClusterCommand::PublishLink { certificate })
+        AnswerCertificate { answer, proofs }
+    }
+
+    /// Orders the signatures of `signers` for the newest link, and invalid ones of replicas 1 and 2.
+    fn publish_link(&mut self, signers: &[usize]) -> ClusterReply {
+        if self.replica.batch_version < V4 {
+            return self.publish_link_by_command(signers);
+        }
+        let answer = self.get_link_signature().unwrap().answer.clone();
+        let mut signatures = self.sign_answer(answer, &[&[1, 2], signers].concat());
+        (signatures.proofs[..2].iter_mut()).for_each(|proof| proof.signature.0[0] ^= 1);
+        self.execute_statements(OwnerStatements {
+            clocks: None,
+            link_signatures: Some(signatures.into()),
+        });
+        self.send_command(0, &ClusterCommand::ShowConfiguration)
+    }
+
+    /// Up to version 3, a console sent the certificate of the confirmation's answer.
+    fn publish_link_by_command(&mut self, signers: &[usize]) -> ClusterReply {
+        let answer = self.get_state().get_last_answer(DeviceId(DISPATCHERS[1]));
+        let certificate = self.sign_answer((**answer.unwrap()).clone(), signers);
+        self.send_command(0, &StoredClusterCommand::PublishLink { certificate })
     }
 
     pub fn apply_change(&mut self, change: &Change) {
@@ -431,8 +471,7 @@ fn a_key_counts_from_a_later_tick_and_its_link_needs_the_previous_keys() {
     };
     let first_tick = fixture.replica.last_batch.view + KEY_ACTIVATION_TICKS + 1;
     assert_eq!(link.first_tick, first_tick);
-    let invalid = ClusterReply::Refused(ChangeRefusal::InvalidCertificate);
-    assert_eq!(fixture.publish_link(&[4, 5, 6]), invalid);
+    assert_eq!(fixture.get_link_signature(), None);
     let next = fixture.prepare_change(LayoutChange::default(), |_| {});
     let refusal = ChangeRefusal::Unpublished { number: 1 };
     assert_eq!(
@@ -448,7 +487,17 @@ fn a_key_counts_from_a_later_tick_and_its_link_needs_the_previous_keys() {
     assert_eq!(reply, ClusterReply::Current { link });
     fixture.replica.set_replying(true);
     assert!(!fixture.replica.executor.is_replying());
-    assert_eq!(fixture.publish_link(&[5, 6]), invalid);
+    let signed = fixture.get_link_signature().unwrap();
+    assert_eq!(signed.answer.height, fixture.replica.last_batch.height);
+    let expected = fixture.sign_answer(signed.answer.clone(), &[0]).proofs[0].signature;
+    assert_eq!(signed.signature, expected);
+    assert_eq!(fixture.publish_link(&[5, 6]), reply);
+    // A replica that restores a later snapshot signs the same height.
+    let mut restored = Fixture::start(get_tables());
+    restored
+        .replica
+        .restore_image(fixture.replica.take_snapshot());
+    assert_eq!(restored.get_link_signature(), Some(signed));
     assert_eq!(
         fixture.publish_link(&[4, 5, 6]),
         ClusterReply::Published { number: 1 }
@@ -456,6 +505,63 @@ fn a_key_counts_from_a_later_tick_and_its_link_needs_the_previous_keys() {
     let chain = fixture.get_state().chain();
     let numbers = [first_tick - 1, first_tick].map(|tick| chain.find_number_at_tick(tick));
     assert_eq!(numbers, [0, 1]);
+    assert_eq!(fixture.get_link_signature(), None);
+}
+
+#[test]
+fn a_change_that_a_release_left_unpublished_is_published_after_the_upgrade() {
+    for version in [V2, V3] {
+        let mut fixture = Fixture::start_with_rules(get_tables(), version);
+        let change = fixture.prepare_change(LayoutChange::default(), |it| it.device_counts[1] += 1);
+        let reply = fixture.confirm_change(&change);
+        assert!(matches!(reply, ClusterReply::Current { .. }), "{reply:?}");
+        let image = fixture.replica.take_snapshot();
+        fixture.replica.restore_image(image);
+        fixture.replica.batch_version = V4;
+        let read = ClusterCommand::ReadChange {
+            number: 1,
+            offset: 0,
+        };
+        let reply = fixture.send_command(1, &read);
+        assert!(
+            matches!(reply, ClusterReply::AppliedChangePart { bytes, .. } if bytes == change.encode())
+        );
+        assert_eq!(
+            fixture.publish_link(&[4, 5, 6]),
+            ClusterReply::Published { number: 1 }
+        );
+        assert!(matches!(
+            fixture.send_command(1, &read),
+            ClusterReply::ChangePart { .. }
+        ));
+    }
+}
+
+#[test]
+fn a_proposal_expires_by_the_owners_clocks_although_logical_time_stands_still() {
+    for (outage_ms, expected) in [(55_000, 1), (80_000, 0)] {
+        let mut fixture = Fixture::start(get_tables());
+        let change = fixture.prepare_change(LayoutChange::default(), |it| it.device_counts[1] += 1);
+        let payload = ClusterCommand::split_change(&change)[0].encode();
+        let mut propose_at = |device, reading_ms| {
+            let clocks = OwnerClocks {
+                readings_ms: [Some(reading_ms); _],
+                ..Default::default()
+            };
+            fixture.execute_statements(OwnerStatements {
+                clocks: Some(clocks.into()),
+                link_signatures: None,
+            });
+            let sequence = fixture.take_sequence(device);
+            let mut input = create_input(device, sequence, InputKind::Command, &payload);
+            input.header.reference_height = fixture.replica.last_batch.height;
+            fixture.execute_input::<ClusterReply>(input);
+            fixture.get_state().chain().number()
+        };
+        assert_eq!(propose_at(DISPATCHERS[0], 0), 0);
+        assert_eq!(propose_at(DISPATCHERS[1], outage_ms), expected);
+        assert_eq!(propose_at(DISPATCHERS[0], outage_ms), 1);
+    }
 }
 
 #[test]

@@ -9,7 +9,7 @@ use vumara_authority::{
     AuthorityEnd, BlockId, Command, CommandReply, Device, DispatcherId, Encoding, Layout, Obstacle,
     Outcome, Request, RequestRefusal, Restriction, RestrictionId, SensorState, TrainId, TrainReply,
 };
-use vumara_change::{ClusterCommand, ClusterReply, is_cluster_payload};
+use vumara_change::{ClusterCommand, ClusterReply, StoredClusterCommand, is_cluster_payload};
 use vumara_layout::{Replacement, list_successors};
 use vumara_protocol::{
     Answer, BatchId, DeviceClass, DeviceRoster, Digest, Input, InputKind, REPORT_STATE_MASK,
@@ -80,9 +80,19 @@ pub enum EventDetail {
     /// A dispatcher's command about the cluster itself, such as a configuration change.
     ClusterCommand {
         dispatcher: DispatcherId,
-        command: ClusterCommand,
+        command: LoggedClusterCommand,
         reply: Box<ClusterReply>,
     },
+}
+
+/// A command about the cluster, in a batch of any version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(untagged)]
+pub enum LoggedClusterCommand {
+    /// One that consoles can send.
+    Current(ClusterCommand),
+    /// One that only earlier versions executed.
+    Stored(StoredClusterCommand),
 }
 
 /// Selects events. All conditions that are present must hold.
@@ -296,7 +306,10 @@ impl<'a> EventDecoder<'a> {
             Some(DeviceClass::Dispatcher(index)) if is_cluster_payload(&answer.decision) => {
                 EventDetail::ClusterCommand {
                     dispatcher: DispatcherId(index),
-                    command: ClusterCommand::decode(input.payload())?,
+                    command: match Encoding::decode(input.payload()) {
+                        Ok(stored) => LoggedClusterCommand::Stored(stored),
+                        Err(_) => LoggedClusterCommand::Current(Encoding::decode(input.payload())?),
+                    },
                     reply: ClusterReply::decode(&answer.decision)?.into(),
                 }
             }

@@ -16,7 +16,9 @@ use vumara_config::ClusterConfig;
 use vumara_execution::{ExecutedBatch, Implementation, StateMachine};
 use vumara_protocol::{Batch, BatchId, Checkpoint, DeviceRoster};
 
-pub use events::{Event, EventDetail, EventFilter, describe_answer, get_restricted_blocks};
+pub use events::{
+    Event, EventDetail, EventFilter, LoggedClusterCommand, describe_answer, get_restricted_blocks,
+};
 pub use holder::HolderReport;
 pub use interval::Interval;
 pub use tail::LogTail;

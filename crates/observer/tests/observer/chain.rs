@@ -17,8 +17,8 @@ use vumara_observer::log::{LogWriter, Retention};
 use vumara_observer::{CertifiedCheckpoint, FinalRun};
 use vumara_protocol::input_codec::EncodedInputs;
 use vumara_protocol::{
-    Batch, Certificate, CheckpointVote, DeviceId, Identity, Input, InputHeader, InputKind,
-    ReplicaId, SigningKey, SnapshotImage, Statement, Vote,
+    AnswerCertificate, Batch, Certificate, CheckpointVote, DeviceId, Identity, Input, InputHeader,
+    InputKind, OwnerStatements, ReplicaId, SigningKey, SnapshotImage, Statement, Vote,
 };
 use vumara_server::{InitOptions, initialize_cluster};
 
@@ -186,6 +186,8 @@ pub struct Chain {
     pub log_directory: PathBuf,
     /// New batches up to this height are of version 2.
     pub last_version_2_height: u64,
+    /// The height of a batch, and the signatures of a link that it has.
+    pub publication: Option<(u64, AnswerCertificate)>,
     _directory: TempDir,
 }
 
@@ -218,6 +220,7 @@ impl Chain {
             images: BTreeMap::new(),
             log_directory: directory.path().join("audit"),
             last_version_2_height: 0,
+            publication: None,
             _directory: directory,
         };
         chain.set_epoch(0);
@@ -264,6 +267,12 @@ impl Chain {
             );
             if height <= self.last_version_2_height {
                 batch = batch.into_version_2();
+            }
+            if let Some((_, signatures)) = self.publication.clone().filter(|it| it.0 == height) {
+                batch = batch.with_statements(OwnerStatements {
+                    clocks: None,
+                    link_signatures: Some(signatures.into()),
+                });
             }
             state.execute_batch(&batch).unwrap();
             self.batches.push(Arc::new(batch));

@@ -5,13 +5,11 @@ use std::sync::atomic::Ordering;
 
 use parking_lot::RwLock;
 use vumara_authority::{Encoding, Layout};
-use vumara_change::{
-    Amendment, Change, ClusterCommand, ClusterReply, Link, ReplicaChange, SignedLink,
-};
+use vumara_change::{Amendment, Change, ClusterCommand, Link, ReplicaChange, SignedLink};
 use vumara_observer::log::list_segments;
 use vumara_protocol::{
-    Answer, AnswerCertificate, AnswerProof, Identity, InputKind, InputRef, KEY_ACTIVATION_TICKS,
-    Outcome, ReplicaId, SignatureDomain, SigningKey,
+    AnswerCertificate, AnswerProof, Identity, InputKind, KEY_ACTIVATION_TICKS, ReplicaId,
+    SignatureDomain, SigningKey,
 };
 
 use crate::chain::{
@@ -48,25 +46,18 @@ fn create_amendment(chain: &Chain) -> Amendment {
     }
 }
 
-/// Returns the command that publishes `link`, which is certified at `height`.
-fn encode_publication(chain: &Chain, link: Link, height: u64) -> Vec<u8> {
-    let answer = Answer {
-        device: Default::default(),
-        input_digest: Default::default(),
-        outcome: Outcome::Executed,
-        session: 1,
-        height,
-        batch_time_ms: 0,
-        decision: ClusterReply::Current { link }.encode(),
-    };
+/// Returns the signatures that publish `link`, which is in force from `height` on.
+fn sign_link(chain: &Chain, link: Link, height: u64) -> AnswerCertificate {
+    let answer = link.into_answer(height);
     let sign_answer = |identity: &Identity| AnswerProof {
         replica: identity.replica,
         signature: identity.sign_payload(SignatureDomain::AnswerRoot, &answer.compute_leaf()),
         path: Default::default(),
     };
-    let proofs = chain.identities[..3].iter().map(sign_answer).collect();
-    let certificate = AnswerCertificate { answer, proofs };
-    ClusterCommand::PublishLink { certificate }.encode()
+    let mut proofs: Vec<_> = chain.identities[..5].iter().map(sign_answer).collect();
+    // Two signers are faulty.
+    (proofs[..2].iter_mut()).for_each(|proof| proof.signature.0[0] ^= 1);
+    AnswerCertificate { answer, proofs }
 }
 
 /// Rebuilds `chain` up to `last_height`, so that height 10 publishes the link that replaces the key of replica 0.
@@ -82,14 +73,9 @@ fn publish_key_replacement_at(chain: &mut Chain, publication_height: u64, last_h
         height: LAST_OLD_HEIGHT - 1,
         first_tick: get_tick(LAST_OLD_HEIGHT),
     };
-    let payload = encode_publication(chain, link, LAST_OLD_HEIGHT);
+    chain.publication = Some((publication_height, sign_link(chain, link, LAST_OLD_HEIGHT)));
     let stamps = (1..=last_height).map(|height| (get_tick(height), get_time_ms(height)));
-    chain.build_stamped_batches(stamps, |height| {
-        let input = create_input(height, BLOCK_COUNT + 2, InputKind::Command, 0, &payload);
-        let mut inputs = list_inputs(height);
-        inputs.extend((height == publication_height).then_some(input));
-        inputs
-    });
+    chain.build_stamped_batches(stamps, list_inputs);
 }
 
 #[test]
@@ -155,19 +141,9 @@ fn a_stored_finalization_with_a_replaced_key_counts_until_a_late_publication() {
 
     // The observer stores the link, so a reader knows it from the first record on.
     let publication = chain.batches[publication_height as usize - 1].clone();
-    _ = publication
-        .inputs()
-        .visit_inputs(&mut |input: InputRef<'_>| {
-            if let Ok(ClusterCommand::PublishLink { certificate }) =
-                ClusterCommand::decode(input.payload)
-            {
-                let link = SignedLink {
-                    epoch: 0,
-                    certificate,
-                };
-                chain.config.add_change(link.into()).unwrap();
-            }
-        });
+    for link in SignedLink::list_publications(&publication) {
+        _ = chain.config.add_change(link.into());
+    }
     assert_eq!(chain.config.number(), 1);
     assert_eq!(chain.verify_log().unwrap().batch_count, publication_height);
 
@@ -274,18 +250,12 @@ fn start_replicas_with_new_key(publication_height: Option<u64>) -> Arc<RwLock<Sc
         apply_unpublished_change(chain, &change);
         let (image, cluster) = (&chain.images[&LAST_HEIGHT], chain.config.to_cluster());
         let links = vumara_execution::read_snapshot_chain(image, &cluster).unwrap();
-        let payload = encode_publication(chain, links.iter_links().next().unwrap().clone(), 4);
+        let signatures = sign_link(chain, links.iter_links().next().unwrap().clone(), 4);
+        chain.publication = publication_height.map(|height| (height, signatures));
         let batches = chain.batches.clone();
         let stamps = batches.iter().map(|it| (it.id().view, it.id().time_ms));
-        chain.build_stamped_batches(stamps, |height| match Some(height) == publication_height {
-            true => vec![create_input(
-                height,
-                BLOCK_COUNT + 2,
-                InputKind::Command,
-                0,
-                &payload,
-            )],
-            false => batches[height as usize - 1].inputs().decode().unwrap(),
+        chain.build_stamped_batches(stamps, |height| {
+            batches[height as usize - 1].inputs().decode().unwrap()
         });
         chain.write_log(&[(0, 4)]);
         chain.identities[0].signer = Arc::new(create_new_key());
@@ -327,16 +297,13 @@ fn the_tail_has_the_links_of_a_later_epoch_without_its_file_of_changes() {
         height: 5,
         first_tick: 100,
     };
-    let payload = encode_publication(&chain, link.clone(), 5);
-    chain.build_batches(get_time_ms, |height| {
-        let input = create_input(height, BLOCK_COUNT + 2, InputKind::Command, 0, &payload);
-        let mut inputs = list_inputs(height);
-        inputs.extend((height == 6).then_some(input));
-        inputs
-    });
+    chain.publication = Some((6, sign_link(&chain, link.clone(), 5)));
+    chain.build_batches(get_time_ms, list_inputs);
     drop(chain.write_log(&[(0, 8)]));
     chain.set_epoch(0);
     let links = chain.open_log().unwrap().read_tail().unwrap().later_links;
-    let links = Vec::from_iter(links.iter().map(|it| (it.epoch, it.decode_link())));
+    let mut links = Vec::from_iter(links.iter().map(|it| (it.epoch, it.decode_link())));
+    // Each choice of 3 signatures is a candidate.
+    links.dedup();
     assert_eq!(links, [(1, Ok(link))]);
 }

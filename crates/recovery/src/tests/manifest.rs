@@ -1,6 +1,6 @@
 //! Which links and keys of the old epoch are valid in the new one.
 
-use vumara_change::{Amendment, ChainError, ChangeLog, ClusterCommand, Link, SignedLink};
+use vumara_change::{Amendment, ChainError, ChangeLog, Link, SignedLink, StoredClusterCommand};
 use vumara_config::{ClusterConfig, ClusterDirectory};
 use vumara_protocol::{AnswerProof, PublicKey, SignatureDomain, SigningKey};
 
@@ -299,10 +299,10 @@ fn the_links_of_a_discarded_epoch_need_no_file_of_changes() {
             let certificate = link.certificate;
             let input = Input::new(
                 header,
-                &ClusterCommand::PublishLink { certificate }.encode(),
+                &StoredClusterCommand::PublishLink { certificate }.encode(),
             );
             let inputs = EncodedInputs::encode([&input]);
-            let batch = Batch::new(fixture.get_id(6), 70, 70, Vec::new(), inputs);
+            let batch = Batch::new(fixture.get_id(6), 70, 70, Vec::new(), inputs).into_version_2();
             fixture.write_later_survivor(&[LogRecord::Batch(Arc::new(batch))], &[])
         };
         let report = fixture.recover_beside(&later, true).unwrap();

@@ -126,6 +126,7 @@ impl Process {
                         world.send_to_client(host, socket, Segment::Bytes(false_answers));
                     }
                     if !world.config.faulty.contains(host.replica) {
+                        world.time.record_arrivals(world.now, &received.inputs);
                         (world.safety.received_inputs).extend(received.inputs.to_vec());
                     }
                     self.ordering.inputs.append(&mut received.inputs);

@@ -15,8 +15,6 @@ pub(crate) struct Disk {
     pub(crate) snapshots: BTreeMap<u64, Arc<SnapshotImage>>,
     /// The published links.
     pub(crate) chain: Option<Chain>,
-    /// The chain with which the replica's last key expired. Its last link may be unpublished.
-    pub(crate) retirement_chain: Option<Chain>,
 }
 
 impl Disk {

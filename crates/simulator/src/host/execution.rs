@@ -1,7 +1,7 @@
 //! The execution thread. A command takes virtual time, and has its effects at the end.
 
+use super::Process;
 use super::processor::EXECUTED_INPUT_NS;
-use super::{Halt, Process};
 use crate::world::{HostId, World};
 use crate::{Effect, Fault, MILLISECOND, Micros, NEVER};
 use std::collections::VecDeque;
@@ -22,6 +22,9 @@ pub(super) struct ExecutionThread {
     command_ends_at: Micros,
     idle_deadline: Micros,
     height: u64,
+    /// The last [`ExecutionEvent::LinkSigned`], until ordering gets it.
+    link_event: Option<ExecutionEvent>,
+    pub(super) is_key_retired: bool,
 }
 
 impl ExecutionThread {
@@ -35,6 +38,8 @@ impl ExecutionThread {
             command_ends_at: NEVER,
             idle_deadline: NEVER,
             height: 0,
+            link_event: None,
+            is_key_retired: false,
         }
     }
 
@@ -104,7 +109,7 @@ impl ExecutionThread {
 }
 
 impl Process {
-    pub(super) fn run_execution(&mut self, host: HostId, world: &mut World) -> Result<(), Halt> {
+    pub(super) fn run_execution(&mut self, host: HostId, world: &mut World) {
         let now = self.read_clock(world);
         let thread = &mut self.execution;
         let is_busy = thread.job.is_some() && world.now < thread.command_ends_at;
@@ -127,9 +132,7 @@ impl Process {
             self.schedule.advance_to(&chain);
             world.record_chain(host.replica, &chain);
         }
-        if output.is_key_retired {
-            return Err(Halt::KeyRetired);
-        }
+        thread.is_key_retired = output.is_key_retired;
         if !output.outboxes[0].is_empty() {
             self.devices
                 .send_answers(host, world, &mut output.outboxes[0], &mut self.byzantine);
@@ -143,6 +146,13 @@ impl Process {
                 thread.height = batch.height;
             }
             world.check_execution_event(host.replica, &event);
+            match event {
+                ExecutionEvent::LinkSigned(_) => thread.link_event = Some(event),
+                _ => self.ordering.post_event(world.now, event),
+            }
+        }
+        if let Some(event) = (thread.link_event).take_if(|_| !world.operator.are_signatures_delayed)
+        {
             self.ordering.post_event(world.now, event);
         }
         if has_finished {
@@ -150,6 +160,5 @@ impl Process {
         }
         let deadline = thread.executor.next_deadline().unwrap_or(NEVER);
         self.execution.idle_deadline = self.to_world_time(deadline).max(world.now + 1);
-        Ok(())
     }
 }

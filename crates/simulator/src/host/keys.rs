@@ -6,7 +6,8 @@ use crate::mailbox::Mailbox;
 use crate::world::World;
 use crate::{Effect, MILLISECOND, Micros, Simulation, Stop};
 use std::sync::Arc;
-use vumara_change::{Chain, KeySchedule};
+use vumara_change::{Chain, KeySchedule, Link};
+use vumara_execution::read_snapshot_chain;
 use vumara_protocol::{ReplicaId, ReplicaMask};
 
 const FETCH_INTERVAL_US: Micros = 500 * MILLISECOND;
@@ -34,7 +35,9 @@ impl Host {
     pub(super) fn load_schedule(&self, deployment: &Deployment) -> Arc<KeySchedule> {
         let schedule = KeySchedule::new(Chain::new(deployment.cluster.clone()));
         let own_key = Some((self.id.replica, deployment.get_key(self.id.replica)));
-        let pending = self.disk.retirement_chain.as_ref().filter(|chain| {
+        let snapshot_chain = (self.disk.snapshots.values().next_back())
+            .and_then(|image| read_snapshot_chain(image, &deployment.cluster));
+        let pending = snapshot_chain.as_ref().filter(|chain| {
             (chain.iter_links().next_back())
                 .is_some_and(|link| link.amendment.get_new_key() == own_key)
         });
@@ -51,10 +54,24 @@ impl Host {
             && self.load_schedule(&world.deployment).get_chain().number() >= key_number
     }
 
+    /// Returns whether the key of the process has expired, and its disk has the link to the next one.
+    fn may_retire_key(&self, world: &World) -> bool {
+        let (Some(status), Some(process)) = (self.get_status(world), &self.process) else {
+            return false;
+        };
+        let chain = process.schedule.get_chain();
+        let is_own = |link: &&Link| {
+            link.amendment
+                .get_new_key()
+                .is_some_and(|it| it.0 == self.id.replica)
+        };
+        (status.is_key_expired || process.execution.is_key_retired)
+            && (chain.get_unpublished_link().filter(is_own))
+                .is_none_or(|link| status.snapshot_height >= link.height)
+    }
+
     /// Ends the process, whose key has no tick left.
     pub(crate) fn retire_key(&mut self, world: &mut World) {
-        let chain = self.process.as_ref().map(|it| it.schedule.get_chain());
-        self.disk.retirement_chain = chain.as_deref().cloned();
         self.is_key_retired = true;
         world.operator.retired_at.get_or_insert(world.now);
         self.stop_process(world, Stop::Kill);
@@ -135,8 +152,7 @@ impl Simulation {
         }
         for index in 0..self.hosts.len() {
             let host = &self.hosts[index];
-            if !host.is_paused && (host.get_status(&self.world)).is_some_and(|it| it.is_key_expired)
-            {
+            if !host.is_paused && host.may_retire_key(&self.world) {
                 self.halt_host(index, Halt::KeyRetired);
             }
         }

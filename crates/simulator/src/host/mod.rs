@@ -264,7 +264,7 @@ impl Host {
         process.receive_segments(self.id, world);
         if process.execution.next_deadline() <= world.now {
             let effect_count = self.defects.count_effects();
-            process.run_execution(self.id, world)?;
+            process.run_execution(self.id, world);
             if self.defects.count_effects() > effect_count {
                 world.record_defect(self.id.replica);
             }

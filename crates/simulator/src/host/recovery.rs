@@ -17,7 +17,8 @@ impl Simulation {
     pub(crate) fn sample_recovery(&mut self) {
         let mut random = Random::seed_from_u64(self.world.config.seed);
         random.set_stream(self.world.now + 2);
-        if random.random_ratio(1, MEAN_CHECK_COUNT) {
+        // Before the first batch there is nothing to recover, and no tick is pruned.
+        if self.get_final_batch().height > 0 && random.random_ratio(1, MEAN_CHECK_COUNT) {
             let intact = ReplicaId::all().filter(|replica| self.is_disk_intact(*replica));
             let survivors = intact.sample(&mut random, MATCH_QUORUM);
             if survivors.len() == MATCH_QUORUM

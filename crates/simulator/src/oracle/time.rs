@@ -1,13 +1,18 @@
-//! The two promises about real time, judged by the virtual clock and by no height or batch time.
+//! The promises about real time, judged by the virtual clock and by no height or batch time.
 
 use crate::world::World;
-use crate::{Check, Effect, MILLISECOND, Micros};
+use crate::{Check, Effect, MILLISECOND, Micros, SECOND};
 use std::collections::HashMap;
 use vumara_authority::{BlockId, Command, CommandReply, Detection, Encoding, Outcome, TrainReply};
+use vumara_change::{ClusterCommand, ClusterReply};
 use vumara_protocol::{
-    Answer, DeviceClass, DeviceId, Digest, Input, InputKind, REPORT_CLEAR_AFTER_OCCUPIED,
-    REPORT_STATE_MASK,
+    Answer, DeviceClass, DeviceId, Digest, Input, InputKind, InputList,
+    REPORT_CLEAR_AFTER_OCCUPIED, REPORT_STATE_MASK,
 };
+
+/// What a window may be extended by: 2 s for the lead of logical time, 1 s between two samples of
+/// a clock, and 3 s until an owner states a stall.
+const MAX_WINDOW_EXTENSION_US: Micros = 6 * SECOND;
 
 #[derive(Default)]
 pub(crate) struct TimeOracle {
@@ -17,6 +22,10 @@ pub(crate) struct TimeOracle {
     clear_reports: HashMap<DeviceId, Vec<(u64, Micros)>>,
     /// When each height was first passed to execution.
     final_times: HashMap<u64, Micros>,
+    /// The height and the digest of each command in a final batch.
+    final_commands: Vec<(u64, Digest)>,
+    /// When each command first reached a correct replica.
+    arrival_times: HashMap<Digest, Micros>,
 }
 
 impl TimeOracle {
@@ -25,8 +34,22 @@ impl TimeOracle {
             .insert(input.compute_digest(), (input.clone(), time));
     }
 
+    pub(crate) fn record_arrivals(&mut self, now: Micros, inputs: &InputList) {
+        for input in inputs
+            .iter()
+            .filter(|it| it.header.kind == InputKind::Command)
+        {
+            let digest = Input::from(input).compute_digest();
+            self.arrival_times.entry(digest).or_insert(now);
+        }
+    }
+
     pub(crate) fn record_final_batch(&mut self, now: Micros, height: u64, inputs: &[Input]) {
         self.final_times.insert(height, now);
+        let commands = inputs
+            .iter()
+            .filter(|it| it.header.kind == InputKind::Command);
+        (self.final_commands).extend(commands.map(|input| (height, input.compute_digest())));
         for input in inputs
             .iter()
             .filter(|input| input.header.kind == InputKind::Report)
@@ -41,10 +64,60 @@ impl TimeOracle {
     }
 }
 
+/// Returns whether `answer` shows that `input` has completed a command of two dispatchers.
+fn is_confirmation(input: &Input, answer: &Answer) -> bool {
+    let (payload, decision) = (input.payload(), &answer.decision);
+    matches!(
+        (Command::decode(payload), CommandReply::decode(decision)),
+        (
+            Ok(Command::CompleteRemoval { .. }),
+            Ok(CommandReply::Applied)
+        )
+    ) || matches!(
+        (
+            ClusterCommand::decode(payload),
+            ClusterReply::decode(decision)
+        ),
+        (
+            Ok(ClusterCommand::ProposeChange { .. }),
+            Ok(ClusterReply::Pending { .. } | ClusterReply::Current { .. })
+        )
+    )
+}
+
 impl World {
+    fn check_confirmations(&mut self, oracle: &TimeOracle, answers: &[Answer]) {
+        let max_age_us = self.config.confirmation_window_ms * MILLISECOND + MAX_WINDOW_EXTENSION_US;
+        for answer in answers {
+            if let Some(&arrived_at) = oracle.arrival_times.get(&answer.input_digest)
+                && let Some((input, _)) = oracle.inputs.get(&answer.input_digest)
+                && is_confirmation(input, answer)
+            {
+                self.count_effect(Effect::Confirmation);
+                let proposed_at = (oracle.final_commands.iter())
+                    .filter(|(height, _)| *height <= answer.height)
+                    .filter_map(|(_, digest)| oracle.inputs.get(digest))
+                    .filter(|(other, _)| {
+                        other.header.device != input.header.device
+                            && other.payload() == input.payload()
+                    })
+                    .map(|(_, sent_at)| *sent_at)
+                    .max();
+                if proposed_at.is_none_or(|time| time + max_age_us < arrived_at) {
+                    let message = format!(
+                        "a command with arrived_at={arrived_at} confirms one with proposed_at={proposed_at:?} at height={}",
+                        answer.height
+                    );
+                    self.add_violation(Check::ConfirmationWindow, message);
+                }
+            }
+        }
+    }
+
     /// Checks the certified `answers` of the whole run.
     pub(crate) fn check_real_times(&mut self, answers: &[Answer]) {
         let oracle = std::mem::take(&mut self.time);
+        self.check_confirmations(&oracle, answers);
         let (roster, layout) = (
             self.operator.chain.current().roster,
             self.operator.layout.clone(),

@@ -117,16 +117,11 @@ fn a_replica_that_fetches_a_snapshot_past_its_key_change_signs_nothing_with_the_
     cluster.simulation.start_key_change(C);
     cluster.run_for_ms(500);
     // The link stays unpublished, so the peers keep their connections to the old key.
-    let isolations = [0, 1, 2].map(|client_index| {
-        cluster.simulation.begin_fault(Fault::DeviceIsolation {
-            client_index,
-            replicas: to_mask(&ALL),
-        })
-    });
+    cluster.simulation.delay_link_signatures(true);
     run_for_ticks(&mut cluster, KEY_ACTIVATION_TICKS + 500);
     cluster.simulation.end_fault(partition);
     cluster.wait_until(|cluster| cluster.simulation.get_status(C).is_none());
-    (isolations.into_iter()).for_each(|id| cluster.simulation.end_fault(id));
+    cluster.simulation.delay_link_signatures(false);
     finish_change(&mut cluster.simulation);
     cluster.finish();
 }
@@ -236,7 +231,7 @@ fn equivocation_ends_with_its_key_and_the_new_key_gets_its_own_proof() {
     cluster.finish();
 }
 
-/// Its commands include a proposal, a read of the configuration and a publication.
+/// Its commands include a proposal and a read of the configuration.
 #[test]
 fn layout_change_does_not_stop_a_slow_replica_in_a_quorum_of_five() {
     let mut cluster = Cluster::start_loaded(create_config_with_checkpoints(60_000));
@@ -287,16 +282,11 @@ fn a_replica_that_missed_an_unpublished_key_change_is_one_of_five() {
         let absence = cluster.stop_replicas(&[absent]);
         cluster.simulation.start_key_change(C);
         cluster.run_for_ms(500);
-        let isolations = [0, 1, 2].map(|client_index| {
-            cluster.simulation.begin_fault(Fault::DeviceIsolation {
-                client_index,
-                replicas: to_mask(&ALL),
-            })
-        });
+        cluster.simulation.delay_link_signatures(true);
         run_for_ticks(&mut cluster, KEY_ACTIVATION_TICKS + 100);
         cluster.stop_replicas(&[X, Y]);
         cluster.simulation.end_fault(absence);
-        (isolations.into_iter()).for_each(|id| cluster.simulation.end_fault(id));
+        cluster.simulation.delay_link_signatures(false);
         finish_change(&mut cluster.simulation);
         cluster.finish();
     }
@@ -310,19 +300,14 @@ fn two_replicas_that_missed_an_unpublished_key_change_are_among_five() {
         let absence = cluster.stop_replicas(&[D, E]);
         cluster.simulation.start_key_change(C);
         cluster.run_for_ms(500);
-        let isolations = [0, 1, 2].map(|client_index| {
-            cluster.simulation.begin_fault(Fault::DeviceIsolation {
-                client_index,
-                replicas: to_mask(&ALL),
-            })
-        });
+        cluster.simulation.delay_link_signatures(true);
         run_for_ticks(&mut cluster, 2 * KEY_ACTIVATION_TICKS);
         cluster.stop_replicas(&[X, Y]);
         if !restarted.is_empty() {
             cluster.restart_replicas(restarted);
         }
         cluster.simulation.end_fault(absence);
-        (isolations.into_iter()).for_each(|id| cluster.simulation.end_fault(id));
+        cluster.simulation.delay_link_signatures(false);
         cluster.wait_for_batches(20);
         finish_change(&mut cluster.simulation);
         cluster.finish();
@@ -339,22 +324,44 @@ fn recovery_check_learns_an_unpublished_key_from_the_surviving_disks() {
         let mut cluster = Cluster::start(config);
         cluster.simulation.start_key_change(C);
         cluster.run_for_ms(500);
-        // Only the dispatchers of clients 0 and 1 publish links.
-        let isolations = [0, 1].map(|client_index| {
-            cluster.simulation.begin_fault(Fault::DeviceIsolation {
-                client_index,
-                replicas: to_mask(&ALL),
-            })
-        });
+        cluster.simulation.delay_link_signatures(true);
         let absence = cluster.stop_replicas(&[X, Y]);
         run_for_ticks(&mut cluster, KEY_ACTIVATION_TICKS + 200);
         let outage = cluster.stop_replicas(&CORRECT);
         cluster.simulation.damage_disk(C, Damage::Wipe);
         cluster.run_for_ms(1_000);
         assert_eq!(cluster.simulation.report().violations, []);
-        for id in [absence, outage].into_iter().chain(isolations) {
+        cluster.simulation.delay_link_signatures(false);
+        for id in [absence, outage] {
             cluster.simulation.end_fault(id);
         }
+        finish_change(&mut cluster.simulation);
+        cluster.finish();
+    }
+}
+
+/// The consoles are cut off once the change is applied. Client 2 reaches only A, B and C, so it needs
+/// the link to the new key of C.
+#[test]
+fn device_keeps_the_deadline_when_one_of_its_3_replicas_gets_a_new_key() {
+    for (round_trip_ms, stopped) in [(2, &[][..]), (2, &[X, Y]), (20, &[]), (20, &[X, Y])] {
+        let mut cluster = Cluster::start(create_site_config(round_trip_ms, &[]));
+        cluster.simulation.start_key_change(C);
+        cluster.run_for_ms(1_000);
+        let isolations =
+            [(0, &ALL[..]), (1, &ALL), (2, &[D, E, X, Y])].map(|(client_index, replicas)| {
+                cluster.simulation.begin_fault(Fault::DeviceIsolation {
+                    client_index,
+                    replicas: to_mask(replicas),
+                })
+            });
+        cluster.stop_replicas(stopped);
+        assert!((cluster.simulation).run_until(60 * SECOND, |it| it.get_status(C).is_none()));
+        cluster.run_for_ms(500);
+        let answer_count = cluster.simulation.answers().len();
+        cluster.run_for_ms(3_000);
+        assert!(cluster.simulation.answers().len() > answer_count);
+        (isolations.into_iter()).for_each(|id| cluster.simulation.end_fault(id));
         finish_change(&mut cluster.simulation);
         cluster.finish();
     }

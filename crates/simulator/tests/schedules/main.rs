@@ -4,6 +4,7 @@ mod agreement;
 mod attacks;
 mod changes;
 mod collusion;
+mod confirmation_window;
 mod load;
 mod missed_deadlines;
 mod recovery;

@@ -220,9 +220,7 @@ fn slow_replay_after_a_restart_of_all_replicas_keeps_the_deadline() {
 }
 
 /// The client reaches only 3 replicas, and cannot verify one of them until its new key is published.
-/// A change of any schedule can make the seed pass.
 #[test]
-#[should_panic(expected = "the deadline is missed")]
 fn device_keeps_the_deadline_while_one_of_its_3_replicas_has_an_unpublished_key() {
     assert_no_deadline_is_missed(run_seed(1_040_019_677));
 }
