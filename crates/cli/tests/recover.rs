@@ -161,7 +161,7 @@ fn saved_grants_and_closures_survive_4_lost_disks_and_trains_stop_until_2_dispat
     );
     assert_refused(
         &run_recover(&cluster, &[4, 5, 6], &["--output=trial"]),
-        &["survivor_count=2", "--accept-data-loss"],
+        &["survivor_count=2", "--accept-data-loss", "log-manifest"],
     );
     assert_refused(
         &run_recover(

@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use vumara_config::{
-    ClusterConfig, ConfigError, EpochKey, FormatVersion, Visibility, read_toml, replace_file,
-    write_toml,
+    ClusterConfig, ClusterDirectory, ConfigError, EpochKey, FormatVersion, Visibility, read_toml,
+    replace_file, write_toml,
 };
 use vumara_protocol::{ClusterId, PublicKey, REPLICA_COUNT, ReplicaId};
 use vumara_server::ReplicaConfig;
@@ -52,7 +52,8 @@ pub fn collect_evidence(config_path: &Path, output_directory: &Path) -> Result<C
     fs::create_dir(output_directory)
         .with_context(|| format!("cannot create {}", output_directory.display()))?;
     let mut errors = Vec::new();
-    let paths = list_files(data_directory).inspect_err(|error| errors.push(format!("{error:#}")));
+    let paths = list_data_files(&config, config_path)
+        .inspect_err(|error| errors.push(format!("{error:#}")));
     for path in paths.unwrap_or_default() {
         // A failed read is damage, which a recovery tolerates. A failed write would lose evidence.
         match fs::read(&path) {
@@ -120,12 +121,25 @@ pub(super) fn read_new_keys(
     .collect())
 }
 
-/// Lists the entries of `directory` that are not directories.
-pub(super) fn list_files(directory: &Path) -> Result<Vec<PathBuf>> {
+/// Lists the files of the data directory, without the keys and configuration that may share it.
+pub(super) fn list_data_files(config: &ReplicaConfig, config_path: &Path) -> Result<Vec<PathBuf>> {
+    let directory = &config.data_directory;
+    let other_names = [
+        config_path,
+        &config.key_file,
+        &config.cluster_file,
+        Path::new(ClusterDirectory::LAYOUT_FILE),
+        Path::new(ClusterDirectory::GENESIS_FILE),
+    ]
+    .map(Path::file_name);
     let mut paths: Vec<_> = fs::read_dir(directory)
         .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())
         .with_context(|| format!("cannot list {}", directory.display()))?;
-    paths.retain(|path: &PathBuf| !path.is_dir());
+    paths.retain(|path: &PathBuf| {
+        !path.is_dir()
+            && !other_names.contains(&path.file_name())
+            && path.extension().is_none_or(|it| it != "key")
+    });
     Ok(paths)
 }
 

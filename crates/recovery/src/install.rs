@@ -15,7 +15,7 @@ use vumara_protocol::ReplicaId;
 use vumara_server::{ReplicaConfig, get_storage_identity};
 use vumara_storage::{DataDirectory, FileSystem, LogOptions, OsFileSystem, Salvage};
 
-use crate::collect::{copy_file, list_files, move_path};
+use crate::collect::{copy_file, list_data_files, move_path};
 
 /// The result of [`install_epoch`].
 pub struct InstallationReport {
@@ -64,7 +64,10 @@ pub fn install_epoch(config_path: &Path, source: &Path) -> Result<InstallationRe
     }
     let identity = get_storage_identity(&cluster, replica);
     if old_data.identity != Some(identity) {
-        move_files_aside(&config.data_directory, &backup_name)?;
+        move_files(
+            &list_data_files(&config, config_path)?,
+            &config.data_directory.join(&backup_name),
+        )?;
         drop(old_data);
         let (file_system, options) = (Arc::new(OsFileSystem), LogOptions::default());
         DataDirectory::initialize(file_system, &config.data_directory, identity, options)?;
@@ -147,19 +150,18 @@ fn replace_public_files(cluster_file: &Path, new: &ClusterConfig, backup_name: &
     Ok(())
 }
 
-/// Moves the files of `directory` to its subdirectory `name`. A file whose name is already there
-/// belongs to the new log of an interrupted run.
-fn move_files_aside(directory: &Path, name: &str) -> Result<()> {
-    let backup_directory = directory.join(name);
-    OsFileSystem.create_directory(&backup_directory)?;
-    for path in list_files(directory)? {
-        let backup = move_path(&path, &backup_directory);
+/// Moves `paths` to their sibling `backup_directory`. A file whose name is already there belongs to
+/// the new log of an interrupted run.
+fn move_files(paths: &[PathBuf], backup_directory: &Path) -> Result<()> {
+    OsFileSystem.create_directory(backup_directory)?;
+    for path in paths {
+        let backup = move_path(path, backup_directory);
         match backup.exists() {
-            true => fs::remove_file(&path),
-            false => fs::rename(&path, &backup),
+            true => fs::remove_file(path),
+            false => fs::rename(path, &backup),
         }
         .with_context(|| format!("cannot move {}", path.display()))?;
     }
-    OsFileSystem.sync_directory(&backup_directory)?;
-    Ok(sync_parent_directory(&backup_directory)?)
+    OsFileSystem.sync_directory(backup_directory)?;
+    Ok(sync_parent_directory(backup_directory)?)
 }

@@ -157,8 +157,9 @@ pub fn recover_cluster(
     ensure!(
         intact_count >= MATCH_QUORUM || options.accepts_data_loss,
         "survivor_count={intact_count} with an intact log is below {MATCH_QUORUM}, so answers after \
-         height={} may have been saved without them: add more survivors, or pass --accept-data-loss",
-        state.last_batch().height
+         height={} may have been saved without them: add more survivors, or pass --accept-data-loss{}",
+        state.last_batch().height,
+        String::from_iter((survivors.iter().flat_map(|it| &it.errors)).map(|it| format!("; {it}")))
     );
     let has_batch = state.last_batch() != old_cluster.genesis.batch;
     ensure!(

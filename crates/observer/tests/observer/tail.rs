@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use vumara_observer::audit::ReplaySummary;
 use vumara_observer::log::record::write_record;
-use vumara_observer::log::{SegmentHeader, list_segments};
+use vumara_observer::log::{SegmentHeader, SegmentReader, list_segments};
 use vumara_observer::{CertifiedCheckpoint, FinalRun};
 use vumara_protocol::{
     Ancestor, Batch, BatchId, Digest, HashDomain, Inheritance, SnapshotImage, Statement,
@@ -373,6 +373,24 @@ fn a_discarded_epoch_lacks_no_batches_of_its_predecessor() {
         fs::write(path, [&bytes[..], &checksum.0].concat()).unwrap();
         assert_eq!(chain.verify_log().unwrap().omissions.is_empty(), is_trusted);
     }
+}
+
+#[test]
+fn a_segment_is_refused_under_another_manifest_of_its_epoch() {
+    let mut chain = Chain::create();
+    chain.config.inheritance = Some(Inheritance {
+        first_epoch: 1,
+        link_digests: Vec::new(),
+        retired_keys: Vec::new(),
+        ancestors: Vec::new(),
+    });
+    record_epoch(&mut chain, 2, BatchId::default());
+    let file = list_segments(&chain.log_directory).unwrap().remove(0);
+    chain.config.replicas[0].addresses.peer.set_port(9);
+    SegmentReader::open(&file, &chain.config).unwrap();
+    chain.config.inheritance.as_mut().unwrap().first_epoch = 2;
+    let error = SegmentReader::open(&file, &chain.config).err().unwrap();
+    assert!(format!("{error:#}").contains("its manifest"), "{error:#}");
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! The steps on the replicas' machines.
 
+use std::os::unix::fs::MetadataExt;
+
 use vumara_config::{EpochKey, ReplicaKeys};
 use vumara_storage::Salvage;
 
@@ -162,4 +164,33 @@ fn evidence_cannot_give_a_key_to_a_second_epoch_or_two_keys_to_a_replica() {
             .contains("has used the new key of replica=0"),
         "{error}"
     );
+}
+
+#[test]
+fn a_replica_whose_files_share_one_mount_point_keeps_its_directory_and_its_secrets() {
+    let fixture = Fixture::create();
+    let directory = &fixture.cluster.directory;
+    let machine = directory.get_replica_directory(ReplicaId::FIRST);
+    for entry in fs::read_dir(machine.join("data"))
+        .unwrap()
+        .map(Result::unwrap)
+    {
+        fs::rename(entry.path(), machine.join(entry.file_name())).unwrap();
+    }
+    vumara_server::ReplicaConfig::edit_file(directory, ReplicaId::FIRST, |config| {
+        config.data_directory = ".".into();
+    })
+    .unwrap();
+    let inode = fs::metadata(&machine).unwrap().ino();
+    let survivor = fixture.write_survivor("survivor", &fixture.list_records(1..=4), &[]);
+    let evidence = fixture.collect_as(0, "evidence");
+    assert!(evidence.join("metadata").exists() && !evidence.join("replica.key").exists());
+    fixture.recover_without_proven_loss(&[&survivor, &evidence]);
+    fixture.install_output(0, 0).unwrap();
+    assert_eq!(Salvage::open(&machine).unwrap().identity.unwrap().epoch, 1);
+    ClusterConfig::load(&machine)
+        .unwrap()
+        .load_genesis()
+        .unwrap();
+    assert_eq!(fs::metadata(&machine).unwrap().ino(), inode);
 }
