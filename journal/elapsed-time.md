@@ -36,3 +36,6 @@ A window ends at most 6 s late: 2 s as before, 1 s between samples, and 3 s unti
 64 in a batch that has a command or ends a period, and about 7 KB of state.
 
 A hypervisor that hides a pause from every clock of 5 guests also hides it from this rule.
+
+With this rule and [link publication](link-publication.md), 2,000 seeds from 70,000,000 pass. Of 300 with changes from 1,070,000,000, two miss the deadline
+while an emptied replica rejoins (154 and 200). Without the rule, the simulator's check reports all 4 schedules with a long outage.

@@ -8,3 +8,6 @@ The backoff stays, because those ticks are not pruned.
 
 That alone was too slow: the fifth correct replica fetched the empty ticks at 650 a second. It now skips those that 3 live peers have applied.
 Dropping the fallback for new clusters too was rejected, because they would then wait for the backoff after a faulty replica's repair.
+
+The statement that no tick has a batch was first a field of every heartbeat. That one byte made both schedules of overloaded links miss the deadline, so it is now
+a vote identifier that only such an epoch sends. Those schedules have no margin: without the byte, 2 of 10 runs with seeds 1 to 5 still fail. That is open.

@@ -19,6 +19,10 @@ pub const PEER_PROTOCOL_VERSION: u16 = 5;
 /// The most statements in one message. A tick normally has 14.
 pub const MAX_STATEMENTS_PER_MESSAGE: usize = 256;
 
+/// In [`Heartbeat::vote_ids`], states that the epoch began under version 1, and that no applied tick
+/// has a batch. Unlike a field, it adds nothing to later heartbeats.
+pub(crate) const NO_BATCH_VOTE_ID: VoteId = [0; _];
+
 /// Names a statement by a part of its signature.
 pub type StatementId = [u8; 16];
 
@@ -272,8 +276,6 @@ pub struct Heartbeat {
     pub hop_bound_us: u32,
     /// The sender's last applied tick.
     pub applied_tick: u64,
-    /// Whether the epoch began under version 1, and no tick through `applied_tick` has a batch.
-    pub awaits_predecessor: bool,
     /// The last tick that the sender has applied and executed.
     pub executed_tick: u64,
     /// How long ago an unchanged report must have arrived for the sender to have room, or 0 for any.

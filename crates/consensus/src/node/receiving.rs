@@ -8,8 +8,8 @@ use crate::finality::REPEATED_VOTE_COUNT;
 use crate::history::serving::MAX_CERTIFICATES_PER_RESPONSE;
 use crate::history::{MAX_IMAGE_COUNT, MAX_RESULTS_PER_HEARTBEAT};
 use crate::message::{
-    Heartbeat, InputSet, MAX_STATEMENTS_PER_MESSAGE, Message, RelayMessage, RepairRequest, Request,
-    Response,
+    Heartbeat, InputSet, MAX_STATEMENTS_PER_MESSAGE, Message, NO_BATCH_VOTE_ID, RelayMessage,
+    RepairRequest, Request, Response,
 };
 use crate::outbox::Outbox;
 use crate::reservation::RecentStatements;
@@ -300,10 +300,10 @@ impl Node {
         for result in std::mem::take(&mut heartbeat.results) {
             self.history.compare_result(now, sender, expires_at, result);
         }
-        (self.live_votes).record_vote(sender, expires_at, std::mem::take(&mut heartbeat.vote_ids));
-        if heartbeat.awaits_predecessor {
+        if heartbeat.vote_ids.contains(&NO_BATCH_VOTE_ID) {
             (self.empty_ticks).record_vote(sender, expires_at, heartbeat.applied_tick);
         }
+        (self.live_votes).record_vote(sender, expires_at, std::mem::take(&mut heartbeat.vote_ids));
         self.count_finality_votes(now);
         self.history.checkpoints.count_votes(now, &self.live_votes);
         let peer = &mut self.peers[sender];

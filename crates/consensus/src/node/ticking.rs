@@ -1,7 +1,7 @@
 //! Starts ticks, sends this replica's sets, and steps the agreements.
 
 use super::Node;
-use crate::message::{Heartbeat, InputSet, Message, OwnerStatement, SetVersion};
+use crate::message::{Heartbeat, InputSet, Message, NO_BATCH_VOTE_ID, OwnerStatement, SetVersion};
 use crate::outbox::Deferred;
 use crate::peers::{ReplicaList, find_third_highest};
 use crate::tick::{Context, Role};
@@ -167,7 +167,6 @@ impl Node {
         }
         let heartbeat = Heartbeat {
             applied_tick: self.ledger.get_applied_tick(),
-            awaits_predecessor: self.ledger.awaits_predecessor(),
             executed_tick,
             admission_age_us: self.lister.compute_admission_age(now),
             stale_age_us: self.lister.compute_stale_age(now),
@@ -178,6 +177,7 @@ impl Node {
             results: self.history.unsent_results.drain(..).collect(),
             vote_ids: (self.finality.iter_last_vote_ids(self.identity.replica))
                 .chain(self.history.checkpoints.iter_own_vote_ids())
+                .chain(self.ledger.awaits_predecessor().then_some(NO_BATCH_VOTE_ID))
                 .collect(),
             awaits_decisions: self.confirmations.awaits_decisions(now),
             challenge: self.challenges.create_challenge(now),
