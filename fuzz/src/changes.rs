@@ -1,7 +1,7 @@
 //! Valid changes of the fixture's cluster.
 
 use vumara_change::{Amendment, Change, ReplicaChange};
-use vumara_layout::{BlockDefinition, BlockId, LayoutChange};
+use vumara_layout::{BlockDefinition, BlockId, LayoutChange, Succession};
 use vumara_protocol::{Digest, ReplicaId, SigningKey};
 
 use crate::fixture::{CLUSTER, CONFIGURATION};
@@ -24,6 +24,7 @@ pub fn list_changes() -> [Change; 2] {
     };
     let layout = LayoutChange {
         retired_blocks: [BlockId(3)].into(),
+successions: vec![Succession { retired: BlockId(3), successors: vec![BlockId(CONFIGURATION.layout.block_count())], is_complete: true }],
         added_blocks: vec![BlockDefinition {
             name: "added".into(),
             length_m: 400,

@@ -13,7 +13,8 @@ from .errors import ConfigError, EncodingError
 from .voter import QUORUM_SIZE
 from .wire import MAX_LINK_SIZE, Proof
 
-CHANGES_PREAMBLE = b"VUMARACH\x01\0\0\0"
+CHANGES_PREAMBLE = b"VUMARACH\x02\0\0\0"
+RELEASED_CHANGES_PREAMBLE = b"VUMARACH\x01\0\0\0"
 CURRENT_LINK_TAG = 132
 
 # Byte arrays, as little-endian integers.
@@ -150,8 +151,8 @@ def load_cluster(path: str | os.PathLike[str]) -> Cluster:
     file = Path(path, "changes.bin") if Path(path).is_dir() else Path(path).with_name("changes.bin")
     try:
         data = file.read_bytes() if file.exists() else CHANGES_PREAMBLE
-        if not data.startswith(CHANGES_PREAMBLE):
-            raise EncodingError("expected a file of changes in format version 1")
+        if not data.startswith((CHANGES_PREAMBLE, RELEASED_CHANGES_PREAMBLE)):
+            raise EncodingError("expected a file of changes in format version 1 or 2")
         offset, strings = len(CHANGES_PREAMBLE) + 4, []
         while offset < len(data):
             start = offset + 4

@@ -7,8 +7,8 @@ use vumara_authority::{Encoding, Parameters};
 use vumara_layout::LayoutChange;
 use vumara_protocol::{ClusterId, Digest, HashDomain, PublicKey, ReplicaId};
 
-/// The largest encoded [`Change`]: about 80,000 new blocks.
-pub const MAX_CHANGE_BYTES: usize = 4 << 20;
+/// The largest encoded [`Change`]: about 200,000 new blocks, or 100,000 with curves and switches.
+pub const MAX_CHANGE_BYTES: usize = 16 << 20;
 
 /// The most trains, and the most dispatchers, that one change adds. A train takes about 700 bytes on
 /// every replica, and none can be deleted, so one wrong number must not exhaust their memory.

@@ -181,8 +181,7 @@ pub enum ChangeRefusal {
     #[error("block={} would be retired, but train={} holds it", block.0, holder.0)]
     BlockHeld { block: BlockId, holder: TrainId },
     #[error(
-        "restriction={} would cover more than {} blocks; lift it, after imposing it again in parts, \
-         or divide the change if it adds that many connected blocks",
+        "restriction={} would cover more than {} blocks; lift it, after imposing it again in parts",
         id.0,
         vumara_authority::MAX_STORED_RESTRICTION_BLOCK_COUNT
     )]
@@ -196,24 +195,12 @@ pub enum ChangeRefusal {
     UnknownChange,
     #[error("no closure has this identifier")]
     UnknownClosure,
-    #[error(
-        "restriction={} covers the removed block={}, whose track a new block may be; lift it, after \
-         imposing it again on its remaining blocks",
-        id.0,
-        block.0
-    )]
+    // These three occur only in audit logs and certificates of earlier versions.
+    #[error("restriction={} covers the removed block={}", id.0, block.0)]
     RemovedTrackRestricted { id: RestrictionId, block: BlockId },
-    #[error(
-        "new track would lie on the track of block={}; remove the old blocks in the same change, or \
-         give separate track other positions",
-        block.0
-    )]
+    #[error("new track would lie on the track of block={}", block.0)]
     DuplicateTrack { block: BlockId },
-    #[error(
-        "checking the change needs over max_comparison_count={} comparisons of links whose bounding \
-         boxes overlap; divide it",
-        vumara_layout::MAX_CHANGE_COMPARISON_COUNT
-    )]
+    #[error("too many links overlap")]
     TooManyOverlappingLinks,
     #[error(
         "the restrictions of the retired blocks would inherit or lose over max_inherited_block_count={} \

@@ -11,11 +11,11 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use vumara_authority::{BlockId, Configuration, DispatcherId, Encoding, Parameters, Snapshot};
-use vumara_layout::{Layout, Replacement};
+use vumara_authority::{Configuration, DispatcherId, Encoding, Parameters, Snapshot};
+use vumara_layout::Succession;
 use vumara_protocol::{Batch, BatchId, Cluster, KEY_ACTIVATION_TICKS, LayoutTag, get_layout_tag};
 
-/// The most dispatchers that have a proposal at one time. It bounds their memory to 32 MiB.
+/// The most dispatchers that have a proposal at one time. It bounds their memory to 128 MiB.
 pub const MAX_PROPOSAL_COUNT: usize = 8;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -85,11 +85,10 @@ impl ChangeLog {
         })
     }
 
-    /// Returns the replacements of all applied changes, oldest first.
-    fn list_replacements(&self, initial: &Layout) -> Result<Vec<Replacement>, String> {
-        let changes = self.decode_changes()?;
-        (initial.list_successive_replacements(changes.iter().map(|it| &it.layout)))
-            .map_err(|error| format!("changed layout: {error}"))
+    /// Returns the successions of all applied changes, oldest first.
+    fn list_successions(&self) -> Result<Vec<Succession>, String> {
+        let changes = self.decode_changes()?.into_iter();
+        Ok(changes.flat_map(|it| it.layout.successions).collect())
     }
 
     fn decode_changes(&self) -> Result<Vec<Change>, String> {
@@ -227,7 +226,7 @@ pub struct Configurations {
     initial_parameters: Parameters,
     initial_layout_tag: LayoutTag,
     current: Configuration,
-    replacements: Vec<Replacement>,
+    successions: Vec<Succession>,
 }
 
 impl Configurations {
@@ -239,7 +238,7 @@ impl Configurations {
     ) -> Result<Self, String> {
         Ok(Self {
             chain: log.verify_chain(cluster)?,
-            replacements: log.list_replacements(&initial.layout)?,
+            successions: log.list_successions()?,
             log,
             initial_parameters: initial.parameters,
             initial_layout_tag: get_layout_tag(&initial.layout.digest()),
@@ -262,9 +261,9 @@ impl Configurations {
         &self.current
     }
 
-    /// The blocks that the applied changes have replaced, oldest first.
-    pub fn replacements(&self) -> &[Replacement] {
-        &self.replacements
+    /// The successions of all applied changes, oldest first.
+    pub fn successions(&self) -> &[Succession] {
+        &self.successions
     }
 
     /// Iterates over the parameters of every configuration, oldest first.
@@ -439,22 +438,17 @@ impl Configurations {
     }
 
     /// Applies `transition` if `snapshot`, the current state, allows it. Returns the new state.
-    /// `withheld_blocks` count as held. `convert` gives the configuration that the rules run with.
+    /// `convert` gives the configuration that the rules run with.
     pub fn apply_transition(
         &mut self,
         transition: Transition,
         snapshot: Snapshot,
-        withheld_blocks: &[BlockId],
         convert: impl Fn(&Configuration) -> Configuration,
     ) -> Result<Snapshot, ChangeRefusal> {
         let configurations = (&convert(&self.current), &convert(&transition.configuration));
-        let (snapshot, replacements) = transform_snapshot(
-            snapshot,
-            withheld_blocks,
-            &transition.change,
-            configurations,
-        )?;
-        self.replacements.extend(replacements);
+        let snapshot = transform_snapshot(snapshot, &transition.change, configurations)?;
+        self.successions
+            .extend(transition.change.layout.successions);
         (self.chain, self.current) = (transition.chain, transition.configuration);
         let link = self.chain.iter_links().next_back().cloned();
         self.log.changes.extend(link.map(|link| AppliedChange {

@@ -7,7 +7,6 @@ use vumara_authority::{
     BlockId, BlockRecord, Configuration, Parameters, Passage, Release, Restriction, Snapshot,
     TrainId,
 };
-use vumara_layout::Replacement;
 
 /// Returns the configuration that `change` makes of `current`. `earlier_links` and
 /// `initial_parameters` are what devices with an old cluster file may still use.
@@ -30,8 +29,11 @@ pub fn derive_configuration<'a>(
         return Err(ChangeRefusal::RemovalWaitTooShort { minimum_ms });
     }
     let layout = match change.has_layout_change() {
-        true => (current.layout.apply_changes([&change.layout]).map(Arc::new))
-            .or(Err(ChangeRefusal::InvalidLayout))?,
+        true => (current
+            .layout
+            .apply_checked_change(&change.layout)
+            .map(Arc::new))
+        .or(Err(ChangeRefusal::InvalidLayout))?,
         false => current.layout.clone(),
     };
     let [sensor_count, train_count, dispatcher_count] = amendment.device_counts;
@@ -49,27 +51,17 @@ pub fn derive_configuration<'a>(
 }
 
 /// Converts `snapshot` from the configuration `current` to `next`, which `change` derives from it.
-/// Returns the replacements of `change` too.
 pub(crate) fn transform_snapshot(
     mut snapshot: Snapshot,
-    withheld_blocks: &[BlockId],
     change: &Change,
     (current, next): (&Configuration, &Configuration),
-) -> Result<(Snapshot, Vec<Replacement>), ChangeRefusal> {
+) -> Result<Snapshot, ChangeRefusal> {
     check_retired_blocks(&snapshot, change, current)?;
     (snapshot.passages).retain(|passage| !change.layout.retired_blocks.contains(&passage.block));
     for record in &mut snapshot.trains {
         (record.permit).retain(|block| !change.layout.retired_blocks.contains(block));
     }
-    let held_blocks = (snapshot.trains.iter().flat_map(|record| &record.path))
-        .map(|&segment| current.layout.segment_block(segment))
-        .chain(withheld_blocks.iter().copied());
-    let handovers = snapshot.passages.iter().filter(|it| it.is_handover);
-    let replacements = transform_restrictions(
-        &mut snapshot.restrictions,
-        (&current.layout, &change.layout),
-        held_blocks.chain(handovers.map(|passage| passage.block)),
-    )?;
+    transform_restrictions(&mut snapshot.restrictions, &change.layout.successions)?;
     convert_report_ages(&mut snapshot, &current.parameters, &next.parameters);
     (snapshot.blocks).resize(next.layout.block_count() as usize, BlockRecord::Silent);
     (snapshot.trains).resize_with(next.train_count as usize, Default::default);
@@ -81,7 +73,7 @@ pub(crate) fn transform_snapshot(
     snapshot
         .validate(next)
         .or(Err(ChangeRefusal::QuotaExceeded))?;
-    Ok((snapshot, replacements))
+    Ok(snapshot)
 }
 
 fn check_retired_blocks(

@@ -380,6 +380,33 @@ fn prepare_refuses_the_origin_of_an_edited_source() {
         &run_line(&format!("{prepare} edited.bin")),
         &["the unedited source"],
     );
-    let output = run_line(&format!("{prepare} original.bin"));
+    let output = run_line("change prepare --layout edited.bin --output next.change");
+    assert_refused(&output, &["records no origin", "--origin-from"]);
+    assert_refused(
+        &run_line(&format!("{prepare} original.bin")),
+        &[r#""T4/1" may have moved to "T4/1""#],
+    );
+    for (statement, expected) in [
+        (r#"replaced.T9 = []"#, r#"the cluster has no block "T9""#),
+        (
+            r#"replaced."T4/1" = ["T9"]"#,
+            r#"the new layout has no block "T9""#,
+        ),
+        (r#"replaced."T4/1" = ["T3/1"]"#, "must be added blocks"),
+        (r#"replaced."T4/1" = []"#, "has no successor"),
+        (r#"moved."T4/1" = []"#, "unknown field"),
+    ] {
+        fs::write(parent.path().join("track.toml"), statement).unwrap();
+        assert_refused(
+            &run_line(&format!("{prepare} original.bin --successors track.toml")),
+            &[expected],
+        );
+    }
+    fs::write(
+        parent.path().join("track.toml"),
+        r#"replaced."T4/1" = ["T4/1"]"#,
+    )
+    .unwrap();
+    let output = run_line(&format!("{prepare} original.bin --successors track.toml"));
     assert!(output.status.success(), "{output:?}");
 }

@@ -439,8 +439,8 @@ fn a_stop_covers_track_that_one_change_removed_and_another_restored() {
         expect_status(&cluster, "change sync", 0);
     }
     for (selection, expected) in [
-        ("B5", "B5 X5 X6"),
-        ("B0 B6", "B0 B5 X5 X6"),
+        ("B5", "B5 X5"),
+        ("B0 B6", "B0 X6"),
         ("--prefix B", "B0 B1 B2 B3 B4 B5 B7 X5 X6"),
         ("B4", "B4"),
     ] {
@@ -477,7 +477,12 @@ fn a_stop_that_names_diverted_track_is_incomplete() {
     )
     .unwrap();
     expect_status(&cluster, "dispatch close B5 --id 7", 0);
-    apply_change(&cluster, "--layout network.json");
+    fs::write(
+        path.with_file_name("track.toml"),
+        r#"removed.B5 = ["X5a", "X5b"]"#,
+    )
+    .unwrap();
+    apply_change(&cluster, "--layout network.json --successors track.toml");
     let text = expect_status(&cluster, "dispatch stop B5", 3);
     assert!(text.contains("INCOMPLETE: \"B5\" is not"), "{text}");
     assert_eq!(

@@ -16,6 +16,7 @@ use support::{LocalCluster, extract_fixture, run_vumara};
 use vumara_authority::{BlockId, SegmentId, Snapshot, TrainId, TrainStatus};
 use vumara_config::ClusterConfig;
 use vumara_execution::{Implementation, StateMachine, read_snapshot_version};
+use vumara_layout::Succession;
 use vumara_observer::log::{SegmentReader, list_segments};
 use vumara_protocol::{REPLICA_COUNT, ReplicaId, SnapshotImage};
 use vumara_server::ReplicaConfig;
@@ -70,6 +71,33 @@ fn both_epochs_replay_to_the_certified_answers() {
     }
 }
 
+/// Returns each retired block with its successors, and whether they are complete.
+fn list_entries(successions: &[Succession]) -> Vec<(u32, Vec<u32>, bool)> {
+    let list_successors = |it: &Succession| it.successors.iter().map(|block| block.0).collect();
+    Vec::from_iter(
+        successions
+            .iter()
+            .map(|it| (it.retired.0, list_successors(it), it.is_complete)),
+    )
+}
+
+#[test]
+fn the_file_of_changes_gets_its_successions_also_after_it_is_written_again() {
+    let directory = extract_fixture(ARCHIVE);
+    let path = directory.path().join("changes.bin");
+    for version in [1, 2] {
+        assert_eq!(fs::read(&path).unwrap()[8], version);
+        let config = ClusterConfig::load(directory.path()).unwrap();
+        let differences = config.load_differences().unwrap().into_iter();
+        let successions = Vec::from_iter(differences.flat_map(|it| it.successions));
+        assert_eq!(
+            list_entries(&successions),
+            [(11, vec![16, 17], true), (15, vec![], false)]
+        );
+        config.write_changes(&path).unwrap();
+    }
+}
+
 #[test]
 fn the_replay_reproduces_each_stored_snapshot_and_every_implementation_converts_it_alike() {
     let directory = extract_fixture(ARCHIVE);
@@ -106,6 +134,12 @@ fn the_replay_reproduces_each_stored_snapshot_and_every_implementation_converts_
             (state.chain().number(), state.chain().published_number()),
             (4, 3)
         );
+        let expected = [
+            (11, vec![16, 17], true),
+            (15, vec![], false),
+            (14, vec![18, 19], true),
+        ];
+        assert_eq!(list_entries(state.successions()), expected);
         images.push(create_image(&state));
     }
     images.dedup();

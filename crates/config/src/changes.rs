@@ -6,14 +6,52 @@ use std::path::Path;
 use std::sync::Arc;
 
 use vumara_change::{Chain, ChainError, PublishedChange};
-use vumara_layout::Layout;
+use vumara_layout::{Layout, LayoutChange, LayoutError};
+use vumara_migration::{add_released_successions, decode_released_difference};
+use vumara_protocol::{Digest, HashDomain};
 
 use crate::ChangeHistory;
 use crate::{ClusterConfig, ConfigError, Visibility, replace_file};
 
 /// The magic and the format version. A Borsh list follows, with two byte strings per change: its
 /// encoded link and its layout's difference. So a reader can skip the latter.
-const PREAMBLE: &[u8] = b"VUMARACH\x01\0\0\0";
+const PREAMBLE: &[u8] = b"VUMARACH\x02\0\0\0";
+const RELEASED_PREAMBLE: &[u8] = b"VUMARACH\x01\0\0\0";
+
+const DIFFERENCE_DOMAIN: HashDomain = HashDomain::new("vumara layout difference");
+
+/// Prepends a checksum, because a link's `layout_digest` does not cover the successions.
+fn encode_difference(difference: &Option<LayoutChange>) -> io::Result<Vec<u8>> {
+    let Some(bytes) = difference.as_ref().map(borsh::to_vec).transpose()? else {
+        return Ok(Vec::new());
+    };
+    Ok([&DIFFERENCE_DOMAIN.hash_bytes(&bytes).0[..], &bytes].concat())
+}
+
+fn decode_difference(bytes: &[u8]) -> io::Result<Option<LayoutChange>> {
+    if bytes.is_empty() {
+        return Ok(None);
+    }
+    let (_, bytes) = (bytes.split_first_chunk())
+        .filter(|(checksum, bytes)| Digest(**checksum) == DIFFERENCE_DOMAIN.hash_bytes(bytes))
+        .ok_or_else(|| {
+            io::Error::other(
+                "the layout's difference is damaged; delete the file and run `vumara change sync`",
+            )
+        })?;
+    borsh::from_slice(bytes).map(Some)
+}
+
+/// Returns the differences of a cluster's `changes`, up to the first that is missing. Unlike
+/// [`PublishedChange::layout`], those from a file of version 1 have their successions too.
+pub fn list_differences<'a>(
+    initial_layout: &Layout,
+    changes: impl IntoIterator<Item = &'a PublishedChange>,
+) -> Result<Vec<LayoutChange>, LayoutError> {
+    let mut differences = Vec::from_iter(changes.into_iter().map_while(|it| it.layout.clone()));
+    add_released_successions(initial_layout, &mut differences)?;
+    Ok(differences)
+}
 
 /// Reads a file of changes without verifying them. A missing file has none.
 pub fn read_published_changes(path: &Path) -> Result<Vec<PublishedChange>, ConfigError> {
@@ -21,16 +59,24 @@ pub fn read_published_changes(path: &Path) -> Result<Vec<PublishedChange>, Confi
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
         result => result.map_err(|error| ConfigError::new(path, error))?,
     };
-    let body = (bytes.strip_prefix(PREAMBLE))
-        .ok_or_else(|| ConfigError::new(path, "expected a file of changes in format version 1"))?;
-    let decode_change = |(link, layout): (Vec<u8>, Vec<u8>)| {
+    let (decode_layout, body): (fn(&[u8]) -> _, _) = match bytes.split_at_checked(PREAMBLE.len()) {
+        Some((PREAMBLE, body)) => (decode_difference, body),
+        Some((RELEASED_PREAMBLE, body)) => (decode_released_difference, body),
+        _ => {
+            let message = "expected a file of changes in format version 1 or 2";
+            return Err(ConfigError::new(path, message));
+        }
+    };
+    let decode_change = |(number, (link, layout)): (u32, (Vec<u8>, Vec<u8>))| {
         Ok(PublishedChange {
             signed_link: borsh::from_slice(&link)?,
-            layout: borsh::from_slice(&layout)?,
+            layout: decode_layout(&layout).map_err(|error| {
+                io::Error::other(format!("configuration_number={number}: {error}"))
+            })?,
         })
     };
     (borsh::from_slice::<Vec<_>>(body))
-        .and_then(|entries| entries.into_iter().map(decode_change).collect())
+        .and_then(|entries| (1..).zip(entries).map(decode_change).collect())
         .map_err(|error| ConfigError::new(path, error))
 }
 
@@ -142,10 +188,21 @@ impl ClusterConfig {
     pub fn write_changes(&self, path: &Path) -> Result<(), ConfigError> {
         replace_file(path, Visibility::Public, |writer| {
             writer.write_all(PREAMBLE)?;
-            let entries = (self.published_changes().iter())
-                .map(|it| Ok((borsh::to_vec(&it.signed_link)?, borsh::to_vec(&it.layout)?)));
+            let entries = (self.published_changes().iter()).map(|it| {
+                Ok((
+                    borsh::to_vec(&it.signed_link)?,
+                    encode_difference(&it.layout)?,
+                ))
+            });
             borsh::to_writer(writer, &entries.collect::<io::Result<Vec<_>>>()?)
         })
+    }
+
+    /// Returns [`list_differences`] of this configuration's changes.
+    pub fn load_differences(&self) -> Result<Vec<LayoutChange>, ConfigError> {
+        let changes = self.published_changes().iter().map(|it| &**it);
+        list_differences(&*self.initial().load_layout()?, changes)
+            .map_err(|error| ConfigError::new(&self.path, error))
     }
 
     /// Like [`Self::load_layout`], but stops before the first change whose difference is missing.

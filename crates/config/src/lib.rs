@@ -10,7 +10,7 @@ mod observer;
 mod pinned_keys;
 mod prepare;
 
-pub use changes::read_published_changes;
+pub use changes::{list_differences, read_published_changes};
 pub use cluster::{ChangeHistory, ClusterConfig, ReplicaEntry};
 pub use directory::ClusterDirectory;
 pub use epoch_key::EpochKey;

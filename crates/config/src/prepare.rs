@@ -10,13 +10,13 @@ use vumara_change::{
     Amendment, Change, ChangeRefusal, MAX_ADDED_DEVICE_COUNT, MAX_CHANGE_BYTES,
     derive_configuration,
 };
-use vumara_layout::Layout;
+use vumara_layout::{Layout, LayoutChange, RemovedTrack, TrackComparison};
 use vumara_protocol::Digest;
 
 use crate::{ClusterConfig, ConfigError, Visibility, create_file};
 
 /// The magic and the format version. The encoded [`Change`] follows.
-const PREAMBLE: &[u8] = b"VUMARAPC\x01\0\0\0";
+const PREAMBLE: &[u8] = b"VUMARAPC\x02\0\0\0";
 
 /// Creates the file of a prepared change. Refuses to overwrite one.
 pub fn write_change_file(path: &Path, change: &Change) -> Result<(), ConfigError> {
@@ -28,16 +28,39 @@ pub fn write_change_file(path: &Path, change: &Change) -> Result<(), ConfigError
 /// Reads the file of a prepared change.
 pub fn read_change_file(path: &Path) -> Result<Change, ConfigError> {
     let bytes = fs::read(path).map_err(|error| ConfigError::new(path, error))?;
-    let body = (bytes.strip_prefix(PREAMBLE))
-        .ok_or_else(|| ConfigError::new(path, "expected the output of `vumara change prepare`"))?;
+    let body = (bytes.strip_prefix(PREAMBLE)).ok_or_else(|| {
+        ConfigError::new(
+            path,
+            "expected the output of `vumara change prepare` of this version",
+        )
+    })?;
     Change::decode(body).map_err(|error| ConfigError::new(path, error))
 }
 
 impl ClusterConfig {
-    /// Returns the change from `layout`, this configuration's, to the track of `target`. The caller
-    /// edits the rest of its amendment, and then calls [`Self::check_change`].
+    /// Returns the retired blocks whose track can return.
+    pub fn load_removed_track(&self) -> Result<RemovedTrack, ConfigError> {
+        RemovedTrack::new(&*self.initial().load_layout()?, &self.load_differences()?)
+            .map_err(|error| ConfigError::new(&self.path, error))
+    }
+
+    /// Like [`Self::create_change`], for the track of `target` and the successions that its
+    /// positions determine.
     pub fn prepare_change(&self, layout: &Layout, target: &Layout) -> Result<Change, ConfigError> {
-        let difference = layout.compute_change(target);
+        let mut difference = layout.compute_change(target);
+        let comparison = TrackComparison::new(layout, &difference, &self.load_removed_track()?)
+            .map_err(|error| ConfigError::new(&self.path, error))?;
+        difference.successions = comparison.successions.into_values().flatten().collect();
+        self.create_change(layout, difference)
+    }
+
+    /// Returns the change that applies `difference` to `layout`, this configuration's. The caller
+    /// edits the rest of its amendment, and then calls [`Self::check_change`].
+    pub fn create_change(
+        &self,
+        layout: &Layout,
+        difference: LayoutChange,
+    ) -> Result<Change, ConfigError> {
         let next = (layout.apply_changes([&difference]))
             .map_err(|error| ConfigError::new(&self.path, error))?;
         let [_, train_count, dispatcher_count] = self.roster.counts();
@@ -54,15 +77,9 @@ impl ClusterConfig {
         })
     }
 
-    /// Checks that `change` can follow this configuration, whose layout is `layout`. Returns the
-    /// next configuration, for display only, and the next layout.
-    pub fn check_change(
-        &self,
-        layout: &Arc<Layout>,
-        change: &Change,
-    ) -> Result<(Self, Arc<Layout>), String> {
-        let (amendment, chain, number) = (&change.amendment, self.to_chain(), self.number());
-        let byte_count = change.encode().len();
+    /// Checks that `change` was prepared for this configuration.
+    pub fn check_number(&self, change: &Change) -> Result<(), String> {
+        let (amendment, number) = (&change.amendment, self.number());
         if amendment.cluster_id != self.cluster_id {
             return Err(ChangeRefusal::WrongCluster.to_string());
         } else if amendment.number != number + 1 {
@@ -70,7 +87,21 @@ impl ClusterConfig {
                 "the change leads to configuration_number={}, but the cluster has {number}; prepare it again",
                 amendment.number
             ));
-        } else if byte_count > MAX_CHANGE_BYTES {
+        }
+        Ok(())
+    }
+
+    /// Checks that `change` can follow this configuration, whose layout is `layout`. Returns the
+    /// next configuration, for display only, and the next layout.
+    pub fn check_change(
+        &self,
+        layout: &Arc<Layout>,
+        change: &Change,
+    ) -> Result<(Self, Arc<Layout>), String> {
+        self.check_number(change)?;
+        let (amendment, chain) = (&change.amendment, self.to_chain());
+        let byte_count = change.encode().len();
+        if byte_count > MAX_CHANGE_BYTES {
             return Err(format!(
                 "byte_count={byte_count} exceeds {MAX_CHANGE_BYTES}; divide the change"
             ));
@@ -104,6 +135,8 @@ impl ClusterConfig {
                 hex::encode(key.0)
             ));
         }
+        // A replica's refusal has no room for the cause.
+        (layout.apply_checked_change(&change.layout)).map_err(|error| error.to_string())?;
         let current = self.to_authority_configuration(layout.clone());
         let configuration = derive_configuration(
             &current,

@@ -2,12 +2,31 @@
 
 use crate::RecordedChange;
 use crate::{Header, HistoryError};
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use vumara_authority::Parameters;
 use vumara_change::{Link, PublishedChange};
-use vumara_layout::{Layout, LayoutChange};
+use vumara_layout::{BlockId, Layout, LayoutChange};
 use vumara_protocol::DeviceRoster;
+
+impl RecordedChange {
+    /// Returns the ascending blocks that a restriction of `blocks` has after this change.
+    pub(crate) fn follow_track(&self, blocks: &[BlockId]) -> Vec<BlockId> {
+        let before = BTreeSet::from_iter(blocks.iter().copied());
+        let mut after = before.clone();
+        for succession in &self.successions {
+            if after.contains(&succession.retired) {
+                after.extend(&succession.successors);
+                // A change of an earlier version can lead through another block that it retires.
+                if succession.is_complete || !before.contains(&succession.retired) {
+                    after.remove(&succession.retired);
+                }
+            }
+        }
+        Vec::from_iter(after)
+    }
+}
 
 impl Header {
     /// Adds the next change.
@@ -30,24 +49,31 @@ impl Header {
             })?;
         self.changes.push(RecordedChange {
             link,
-            replacements: self.layout.list_replacements(difference),
+            successions: difference.successions.clone(),
             roster: std::mem::replace(&mut self.roster, roster),
             layout: std::mem::replace(&mut self.layout, Arc::new(layout)),
         });
         Ok(())
     }
 
-    pub(crate) fn add_published_change(
+    pub(crate) fn add_published_changes(
         &mut self,
-        change: &PublishedChange,
+        changes: &[PublishedChange],
     ) -> Result<(), HistoryError> {
-        match (change.signed_link.decode_link(), &change.layout) {
-            (Ok(link), Some(difference)) => self.add_change(link, difference),
-            _ => Err(HistoryError::from_reason(
-                "changes",
-                "a link or a layout is missing",
-            )),
+        let differences = vumara_config::list_differences(&self.layout, changes)
+            .map_err(|error| HistoryError::from_reason("changes", error))?;
+        for (index, change) in changes.iter().enumerate() {
+            let (Ok(link), Some(difference)) =
+                (change.signed_link.decode_link(), differences.get(index))
+            else {
+                return Err(HistoryError::from_reason(
+                    "changes",
+                    "a link or a layout is missing",
+                ));
+            };
+            self.add_change(link, difference)?;
         }
+        Ok(())
     }
 
     /// Iterates over the rosters and layouts, from those of the batch at `height` on.

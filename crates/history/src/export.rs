@@ -105,9 +105,8 @@ fn encode_header(history: &History, options: &CheckOptions) -> Vec<u8> {
     let header = &history.header;
     let mut text = Vec::new();
     let describe_change = |change: &RecordedChange| {
-        let replacements = (change.replacements.iter()).map(
-            |it| json!({"retired_blocks": it.retired_blocks, "added_blocks": it.added_blocks}),
-        );
+        let replacements = (change.successions.iter())
+            .map(|it| json!({"retired_blocks": [it.retired], "added_blocks": it.successors}));
         let mut description = json!(change.link);
         description["replacements"] = replacements.collect();
         description

@@ -10,7 +10,7 @@ use vumara_authority::Parameters;
 use vumara_change::Link;
 use vumara_config::ClusterConfig;
 use vumara_layout::Layout;
-use vumara_layout::Replacement;
+use vumara_layout::Succession;
 use vumara_protocol::{
     BatchId, Cluster, ClusterId, DeviceClass, DeviceId, DeviceRoster, PublicKey, REPLICA_COUNT,
     SnapshotImage, Verifier,
@@ -163,7 +163,7 @@ impl Header {
 #[derive(Clone, Debug)]
 pub struct RecordedChange {
     pub(crate) link: Link,
-    pub(crate) replacements: Vec<Replacement>,
+    pub(crate) successions: Vec<Succession>,
     pub(crate) roster: DeviceRoster,
     pub(crate) layout: Arc<Layout>,
 }

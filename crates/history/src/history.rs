@@ -81,7 +81,7 @@ impl History {
         let mut header = Header::load(directory)?;
         let changes = read_published_changes(&directory.join(ClusterDirectory::CHANGES_FILE))
             .map_err(|error| HistoryError::from_reason(error.path.display(), error.message))?;
-        (changes.iter()).try_for_each(|change| header.add_published_change(change))?;
+        header.add_published_changes(&changes)?;
         let mut paths: Vec<_> = fs::read_dir(directory)
             .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())
             .map_err(HistoryError::from_io(directory))?;

@@ -6,7 +6,7 @@ use std::ops::Range;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
-use vumara_layout::Layout;
+use vumara_layout::{Layout, RemovedTrack, TrackComparison};
 use vumara_layout_import::{ImportOptions, import_layout};
 
 const TRACK_LENGTH_M: u32 = 1000;
@@ -59,17 +59,18 @@ fn import_tracks(tracks: Value, detectors: Value) -> Layout {
     import.unwrap().layout
 }
 
-/// Returns each block's name, with the track's start and the block's ends on it.
-fn list_blocks(source: &Source) -> BTreeSet<(String, String)> {
-    let mut blocks = BTreeSet::new();
-    for (number, Track { start, detectors_m }) in source {
+/// Returns each block's track, with the track's start and the block's ends on it.
+fn list_blocks(source: &Source) -> Vec<String> {
+    let mut tracks = Vec::from_iter(source);
+    tracks.sort_by_key(|it| it.0.to_string());
+    let mut blocks = Vec::new();
+    for (number, Track { start, detectors_m }) in tracks {
         let ends_m = Vec::from_iter([0].iter().chain(detectors_m).chain(&[TRACK_LENGTH_M]));
-        for (index, ends_m) in (1..).zip(ends_m.windows(2)) {
-            blocks.insert((
-                format!("T{number}/{index}"),
-                format!("{start:?} {ends_m:?}"),
-            ));
-        }
+        blocks.extend(
+            ends_m
+                .windows(2)
+                .map(|it| format!("T{number} {start:?} {it:?}")),
+        );
     }
     blocks
 }
@@ -82,22 +83,30 @@ fn assert_only_changed_blocks_retire(sources: &[Source], context: &str) {
 
 #[track_caller]
 fn assert_changes_are_exact(mut layout: Layout, sources: &[Source], context: &str) {
-    for (step, pair) in sources.windows(2).enumerate() {
-        let current = match layout.has_origin() {
-            true => layout.clone(),
-            false => layout
+    // By name in the cluster.
+    let names = layout.blocks().map(|it| layout.block_name(it).to_owned());
+    let mut tracks = BTreeMap::from_iter(names.zip(list_blocks(&sources[0])));
+    for (step, source) in sources[1..].iter().enumerate() {
+        if !layout.has_origin() {
+            layout = layout
                 .with_origin_of(&import_source(&sources[0]))
-                .expect(context),
-        };
-        let change =
-            layout.compute_change(&current.align_import(&import_source(&pair[1])).unwrap());
-        let [before, after] = [&pair[0], &pair[1]].map(list_blocks);
-        assert_eq!(
-            BTreeSet::from_iter((change.retired_blocks.iter()).map(|&it| layout.block_name(it))),
-            BTreeSet::from_iter(before.difference(&after).map(|it| &*it.0)),
-            "{context}, step={step}"
-        );
-        layout = layout.apply_changes([&change]).unwrap();
+                .expect(context);
+        }
+        let target = layout.align_import(&import_source(source)).unwrap();
+        let (change, blocks) = layout.compute_change_retiring(&target, &BTreeSet::new());
+        let next = layout.apply_changes([&change]).unwrap();
+        let names = blocks.values().map(|&it| next.block_name(it).to_owned());
+        let next_tracks = BTreeMap::from_iter(names.zip(list_blocks(source)));
+        for (name, track) in &tracks {
+            let is_kept = !change
+                .retired_blocks
+                .contains(&layout.find_block(name).unwrap());
+            let expected = next_tracks.iter().find(|it| it.1 == track).map(|it| it.0);
+            // Without a geometry, only an equal name or a kept neighbour identifies a block.
+            let expected = expected.filter(|&it| is_kept || it == name || !track.contains("None"));
+            assert_eq!(is_kept.then_some(name), expected, "{context}, step={step}");
+        }
+        (layout, tracks) = (next, next_tracks);
     }
 }
 
@@ -183,7 +192,7 @@ fn list_kept_names(layout: &Layout, target: &Layout) -> Vec<String> {
 }
 
 #[test]
-fn a_track_that_begins_elsewhere_keeps_no_block() {
+fn a_track_that_begins_elsewhere_keeps_only_the_blocks_that_its_geometry_identifies() {
     for y_m in [None, Some(0.0)] {
         for other_count in 0..3 {
             // They lie on both sides, so that `T0` gives the origin.
@@ -195,11 +204,14 @@ fn a_track_that_begins_elsewhere_keeps_no_block() {
             for sections in [-1..6, 1..6, 1..7, -1..5, 7..13] {
                 let context =
                     format!("y_m={y_m:?} other_count={other_count} sections={sections:?}");
-                let target = import(sections);
-                let names = list_kept_names(&layout, &target);
-                assert_eq!(names, ["T1/1", "T2/1"][..other_count], "{context}");
-                let names = list_kept_names(&layout.clone().without_origin(), &target);
-                assert!(!names.iter().any(|it| it.starts_with("T0")), "{context}");
+                let kept_indexes = (0..6).filter(|it| y_m.is_some() && sections.contains(it));
+                let mut expected = Vec::from_iter(kept_indexes.map(|it| format!("T0/{}", it + 1)));
+                expected.extend((1..=other_count).map(|it| format!("T{it}/1")));
+                assert_eq!(
+                    list_kept_names(&layout, &import(sections)),
+                    expected,
+                    "{context}"
+                );
             }
             // Without a geometry, this source also results from -1..6 and renumbered detectors.
             assert_eq!(
@@ -210,36 +222,43 @@ fn a_track_that_begins_elsewhere_keeps_no_block() {
     }
 }
 
-/// Moves both ends of parallel tracks by one block.
-fn assert_moved_tracks_retire(convert_layout: fn(Layout) -> Layout) {
+#[test]
+fn parallel_tracks_keep_their_names_if_their_ends_move_by_one_block() {
     let import = |sections: Range<i32>| {
         import_lines(&[-4.0, 0.0, 4.0].map(|y_m| create_line(sections.clone(), Some(y_m))))
     };
-    let names = list_kept_names(&convert_layout(import(0..6)), &import(1..7));
-    assert!(names.is_empty(), "a kept block is other track: {names:?}");
+    let layout = import(0..6);
+    for layout in [
+        layout
+            .clone()
+            .without_origin()
+            .with_origin_of(&layout)
+            .unwrap(),
+        layout,
+    ] {
+        let change = layout.compute_change(&layout.align_import(&import(1..7)).unwrap());
+        let retired_names = change
+            .retired_blocks
+            .iter()
+            .map(|&it| layout.block_name(it));
+        assert_eq!(Vec::from_iter(retired_names), ["T0/1", "T1/1", "T2/1"]);
+        let added_names = change.added_blocks.iter().map(|it| &*it.name);
+        assert_eq!(Vec::from_iter(added_names), ["T0/6-2", "T1/6-2", "T2/6-2"]);
+    }
 }
 
 #[test]
-fn parallel_tracks_keep_no_block_if_their_ends_move_by_one_block() {
-    assert_moved_tracks_retire(|layout| layout);
-}
-
-/// The earlier layouts of both sources are equal.
-#[test]
-fn parallel_tracks_without_an_origin_keep_no_block_if_their_ends_move_by_one_block() {
-    assert_moved_tracks_retire(Layout::without_origin);
-}
-
-#[test]
-fn a_track_keeps_no_block_if_all_its_detectors_move_by_one_block() {
+fn a_track_keeps_no_name_on_other_track_if_all_its_detectors_move_by_one_block() {
     for y_m in [None, Some(0.0)] {
         let [layout, target] = [8, 1].map(|index| {
             let mut line = create_line(0..9, y_m);
             line.omitted_detectors.push(index);
             import_lines(&[line])
         });
-        assert_eq!(list_kept_names(&layout, &target), [""; 0]);
-        assert_eq!(list_kept_names(&layout.without_origin(), &target), [""; 0]);
+        let expected = (3..=7)
+            .filter(|_| y_m.is_some())
+            .map(|it| format!("T0/{it}"));
+        assert_eq!(list_kept_names(&layout, &target), Vec::from_iter(expected));
     }
     // The detectors keep their names.
     let [layout, target] = [100, 200].map(|first_m| {
@@ -257,28 +276,13 @@ fn only_its_own_source_determines_the_origin_of_a_layout_without_one() {
         let original = import_source(&create_row(track_count));
         let layout = original.clone().without_origin();
         let target = import_source(&create_row(track_count + 2));
-        assert!(!layout.can_align_import(&target));
-        assert_eq!(list_kept_names(&layout, &target), [""; 0]);
-        assert!(layout.with_origin_of(&target).is_none());
-        assert!(layout.with_origin_of(&layout).is_none());
+        assert!(layout.with_origin_of(&target).is_err());
+        assert!(layout.with_origin_of(&layout).is_err());
         let layout = layout.with_origin_of(&original).unwrap();
         assert_eq!(
             list_kept_names(&layout, &target).len(),
             layout.blocks().len()
         );
-    }
-    assert_moved_tracks_retire(|it| it.clone().without_origin().with_origin_of(&it).unwrap());
-}
-
-#[test]
-fn an_import_that_has_retired_every_block_gives_the_origin_for_the_next() {
-    for counts in [[2, 4, 6], [2, 2, 6]] {
-        let [layout, first, second] = counts.map(|it| import_source(&create_row(it)));
-        let layout = layout.without_origin();
-        let change = layout.compute_change(&layout.align_import(&first).unwrap());
-        let layout = layout.apply_changes([&change]).unwrap();
-        let names = list_kept_names(&layout.with_origin_of(&first).unwrap(), &second);
-        assert_eq!(names.len(), layout.blocks().len(), "counts={counts:?}");
     }
 }
 
@@ -299,24 +303,15 @@ fn a_track_whose_geometry_is_a_point_stays_if_the_origin_moves() {
 
 /// Such tracks are drawn on 101 lines.
 #[test]
-#[should_panic(expected = "separate track counts as a duplicate")]
 fn a_new_track_without_a_usable_geometry_overlays_no_other() {
     let names = Vec::from_iter((0..200).map(|index| format!("T{index}")));
     let [layout, target] = [100, 200].map(|count| import_points(&names[..count], |_| 0.0));
     let change = layout.compute_change(&layout.align_import(&target).unwrap());
-    let budget = vumara_layout::ComparisonBudget::unlimited();
-    let block = layout.find_overlaid_block(&change, layout.blocks(), &budget);
-    assert_eq!(block, None, "separate track counts as a duplicate");
-}
-
-/// Returns the number and the start of the median track.
-fn find_origin(source: &Source) -> (u32, [f64; 2]) {
-    let starts = source
-        .iter()
-        .filter_map(|(&number, track)| Some((number, track.start?)));
-    let mut starts = Vec::from_iter(starts);
-    starts.sort_by(|left, right| left.1[1].total_cmp(&right.1[1]));
-    starts[starts.len() / 2]
+    let comparison = TrackComparison::new(&layout, &change, &RemovedTrack::default()).unwrap();
+    assert_eq!(
+        (change.added_blocks.len(), comparison.duplicates),
+        (100, BTreeSet::new())
+    );
 }
 
 #[test]
@@ -338,9 +333,7 @@ fn random_edits_retire_exactly_the_changed_blocks() {
                 (_, 1) => _ = source.remove(&number),
                 (Some(track), _) => _ = track.detectors_m.insert(50 * random.random_range(1..20)),
             }
-            // Without a recorded origin, a moved track that remains the origin is ambiguous.
-            let [before, after] = [sources.last().unwrap(), &source].map(find_origin);
-            if random.random_bool(0.7) && (has_origin || before.0 != after.0 || before == after) {
+            if random.random_bool(0.7) {
                 sources.push(source.clone());
             }
         }
@@ -358,9 +351,7 @@ fn random_edits_retire_exactly_the_changed_blocks() {
     }
 }
 
-/// Known issue: `journal/bugs/bug-outdated-origin-moves-stop.md`.
 #[test]
-#[should_panic(expected = "an edited source must not supply the origin")]
 fn an_edited_source_supplies_no_origin_if_the_moved_track_has_most_blocks() {
     let mut source = create_row(3);
     source.get_mut(&1).unwrap().detectors_m = (10..TRACK_LENGTH_M).step_by(10).collect();
@@ -368,7 +359,46 @@ fn an_edited_source_supplies_no_origin_if_the_moved_track_has_most_blocks() {
     let [x, y] = source[&1].start.unwrap();
     source.get_mut(&1).unwrap().start = Some([x + 0.001, y + 0.0006]);
     assert!(
-        !layout.matches_import(&import_source(&source)),
+        layout.with_origin_of(&import_source(&source)).is_err(),
         "an edited source must not supply the origin"
     );
+}
+
+#[test]
+fn only_the_source_of_the_current_layout_supplies_the_origin() {
+    // The track begins one block earlier, so that all old names agree under a wrong origin.
+    let [first, second] = [0..6, -1..6].map(|it| import_lines(&[create_line(it, Some(0.0))]));
+    for (layout, other) in [(&first, &second), (&second, &first)] {
+        assert!(
+            layout
+                .clone()
+                .without_origin()
+                .with_origin_of(other)
+                .is_err()
+        );
+    }
+    // An earlier version has converted the second source to the first one's origin, without recording it.
+    let layout = first.align_import(&second).unwrap().without_origin();
+    let layout = layout.with_origin_of(&second).unwrap();
+    assert_eq!(list_kept_names(&layout, &second).len(), 7);
+}
+
+/// Earlier importers took names, and the order and direction of links, from the order of the source.
+#[test]
+fn a_layout_in_any_order_takes_a_new_import_without_retiring_or_renaming_a_block() {
+    for y_m in [None, Some(0.0)] {
+        let target = import_lines(&[create_line(0..9, y_m)]);
+        let file = tempfile::NamedTempFile::with_suffix(".json").unwrap();
+        target.save(&file).unwrap();
+        let mut document: Value = serde_json::from_slice(&std::fs::read(&file).unwrap()).unwrap();
+        let blocks = document["blocks"].as_array_mut().unwrap();
+        for (index, block) in blocks.iter_mut().enumerate().skip(1) {
+            block["name"] = json!(format!("T0/{}", 2 + index % 8));
+            block["links"][0].as_array_mut().unwrap().reverse();
+        }
+        blocks.reverse();
+        let layout = Layout::from_bytes(document.to_string().as_bytes()).unwrap();
+        let change = layout.compute_change(&layout.align_import(&target).unwrap());
+        assert_eq!(change, Default::default(), "y_m={y_m:?}");
+    }
 }

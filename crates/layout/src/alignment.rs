@@ -1,77 +1,15 @@
 //! Converts a new import of a source to the map projection of an earlier one.
 //!
-//! The importer takes its origin from the data. Another origin shifts both axes and scales the x
-//! axis, so the two recorded origins determine the conversion. Layouts before version 3 record none.
-//! It cannot be fitted to their positions, because tracks that move alike look like another origin.
-//! So it is taken from a new import of their own source.
+//! The importer takes its origin from the data, so an edit can move all positions. Layouts before
+//! version 3 record no origin. They get it from an import that has exactly their boundaries.
 
 use std::collections::BTreeSet;
 
 use crate::change::Draft;
-use crate::drawing::TOLERANCE_DM;
-use crate::origin::Origin;
-use crate::{Layout, LayoutError};
+use crate::{BlockId, BoundaryId, Layout, LayoutError, Origin, Point};
 
-/// One projected boundary of a block whose name and number of links are equal in both layouts.
-#[derive(Clone, Copy)]
-struct BoundaryPair {
-    target_number: u32,
-    target_dm: [i32; 2],
-    current_dm: [i32; 2],
-}
-
-/// Maps a position of the target to one of the current layout.
-#[derive(Clone, Copy)]
-struct Transform {
-    x_scale: f64,
-    offset_dm: [f64; 2],
-}
-
-impl Transform {
-    fn from_origins(current: Origin, target: Origin) -> Self {
-        let [current, target] = [current, target].map(Origin::to_coordinate);
-        let offset = target.project(current);
-        Self {
-            x_scale: current.latitude.to_radians().cos() / target.latitude.to_radians().cos(),
-            offset_dm: [offset.x_m, offset.y_m].map(|it| 10.0 * it),
-        }
-    }
-
-    fn convert_position(self, [x_dm, y_dm]: [i32; 2]) -> [i32; 2] {
-        let scaled_dm = [self.x_scale * f64::from(x_dm), f64::from(y_dm)];
-        [0, 1].map(|axis| (scaled_dm[axis] + self.offset_dm[axis]).round() as i32)
-    }
-
-    fn matches_pair(self, pair: &BoundaryPair) -> bool {
-        is_near(self.convert_position(pair.target_dm), pair.current_dm)
-    }
-}
-
-fn is_near(first: [i32; 2], second: [i32; 2]) -> bool {
-    (0..2).all(|axis| first[axis].abs_diff(second[axis]) <= TOLERANCE_DM.unsigned_abs())
-}
-
-fn list_boundary_pairs(current: &Layout, target: &Layout) -> Vec<BoundaryPair> {
-    let block_pairs = Vec::from_iter(target.blocks().filter_map(|block| {
-        let own = current.find_block(target.block_name(block))?;
-        let has_equal_links = current.block_links(own).len() == target.block_links(block).len();
-        (has_equal_links && !current.is_retired(own)).then_some((own, block))
-    }));
-    let mut pairs = Vec::new();
-    for &(own, block) in &block_pairs {
-        for (own_link, link) in current.block_links(own).zip(target.block_links(block)) {
-            for (number, target_number) in [(own_link.0, link.0), (own_link.1, link.1)] {
-                pairs.push(BoundaryPair {
-                    target_number,
-                    target_dm: target.positions_dm[target_number as usize],
-                    current_dm: current.positions_dm[number as usize],
-                });
-            }
-        }
-    }
-    pairs.retain(|pair| !target.schematic_boundaries.contains(&pair.target_number));
-    pairs
-}
+/// Covers the rounding of two layouts and the conversion between them. No block is shorter than 10 dm.
+const TOLERANCE_DM: i32 = 4;
 
 fn find_near_position(positions: &BTreeSet<[i32; 2]>, [x_dm, y_dm]: [i32; 2]) -> Option<[i32; 2]> {
     let [min_y_dm, max_y_dm] = [-TOLERANCE_DM, TOLERANCE_DM].map(|it| y_dm.saturating_add(it));
@@ -88,65 +26,113 @@ impl Layout {
         self.origin.is_some()
     }
 
-    /// Returns whether [`Self::align_import`] can tell which boundaries of `target` have moved.
-    pub fn can_align_import(&self, target: &Self) -> bool {
-        self.origin.is_some()
-            || target.origin.is_none()
-            || list_boundary_pairs(self, target).is_empty()
+    /// The coordinate of position (0, 0), if the layout records it.
+    pub fn origin(&self) -> Option<Origin> {
+        self.origin
     }
 
-    /// Returns whether most boundaries of the blocks that `import` shares with this layout have equal
-    /// positions in both. Those of a track that has moved with the origin always do.
-    pub fn matches_import(&self, import: &Self) -> bool {
-        let pairs = list_boundary_pairs(self, import);
-        let matches = (pairs.iter()).filter(|it| is_near(it.target_dm, it.current_dm));
-        2 * matches.count() > pairs.len()
+    pub(crate) fn list_positions(
+        &self,
+        blocks: impl IntoIterator<Item = BlockId>,
+    ) -> BTreeSet<[i32; 2]> {
+        let numbers = blocks.into_iter().flat_map(|it| self.list_boundaries(it));
+        numbers.map(|it| self.positions_dm[it as usize]).collect()
     }
 
-    /// Returns this layout with the origin of `original`, a new import of the source that gave it its
-    /// positions. Returns `None` if that has no origin, or if no block has a position in both.
-    pub fn with_origin_of(&self, original: &Self) -> Option<Self> {
-        // Any import has a boundary at its own origin.
-        let has_common_position = (list_boundary_pairs(self, original).iter())
-            .any(|it| it.target_dm != [0, 0] && is_near(it.target_dm, it.current_dm));
+    fn has_nominal_boundary(&self, block: BlockId) -> bool {
+        let numbers = self.list_boundaries(block);
+        !(numbers.is_disjoint(&self.nominal_boundaries)
+            && numbers.is_disjoint(&self.schematic_boundaries))
+    }
+
+    /// Returns this layout with the origin at which it has the track of `source`, an import. Fails
+    /// unless every block with a geometry then lies in both, and equally named blocks lie on each other.
+    /// A majority would not do: it can be the part that has moved.
+    pub fn with_origin_of(&self, source: &Self) -> Result<Self, LayoutError> {
+        let source_blocks = Vec::from_iter(
+            source
+                .iter_live_blocks()
+                .filter(|&it| !source.has_nominal_boundary(it)),
+        );
+        let pairs = Vec::from_iter(
+            (source_blocks.iter())
+                .filter_map(|&it| Some((self.find_block(source.block_name(it))?, it))),
+        );
+        let (Some(source_origin), Some(&(own, block))) = (source.origin, pairs.first()) else {
+            let reason = "expected an import with a geometry that shares a block with the cluster";
+            return Err(LayoutError::new("shared_block_count", 0, reason));
+        };
+        let [own_center, center] = [(self, own), (source, block)].map(|(layout, block)| {
+            let positions = (1..).zip(layout.list_positions([block]));
+            positions.fold(Point::default(), |mean, (count, position_dm)| {
+                mean.interpolate(Point::from_dm(position_dm), 1.0 / f64::from(count))
+            })
+        });
+        let coordinate = source_origin.to_coordinate().locate_position(center);
         let mut draft = Draft::new(self);
-        draft.origin = Some(original.origin.filter(|_| has_common_position)?);
-        draft.build_layout().ok()
+        draft.origin = Some(Origin::new(coordinate.locate_origin(own_center))?);
+        let located = draft.build_layout()?;
+        let source = &located.align_import(source)?;
+
+        let has_geometry = |&it: &BlockId| {
+            (source.find_block(self.block_name(it)))
+                .is_none_or(|it| !source.has_nominal_boundary(it))
+        };
+        let own_blocks = Vec::from_iter(self.iter_live_blocks().filter(has_geometry));
+        let refuse = |name: &str| {
+            let reason = "has other positions in the source than in the cluster";
+            Err(LayoutError::new("block", name, reason))
+        };
+        // Versions of the importer differ in the further boundaries of a junction.
+        let is_located = |own: BTreeSet<_>, others: &BTreeSet<_>| {
+            own.intersection(others).count() >= own.len().min(2)
+        };
+        for (layout, blocks, other) in [(self, own_blocks, source), (source, source_blocks, self)] {
+            let positions = other.list_positions(other.iter_live_blocks());
+            let is_missing = |&it: &BlockId| !is_located(layout.list_positions([it]), &positions);
+            if let Some(block) = blocks.into_iter().find(is_missing) {
+                return refuse(layout.block_name(block));
+            }
+        }
+        match (pairs.iter())
+            .find(|it| !is_located(self.list_positions([it.0]), &source.list_positions([it.1])))
+        {
+            Some(&(own, _)) => refuse(self.block_name(own)),
+            None => Ok(located),
+        }
     }
 
     /// Returns `target` in this layout's projection, so that boundaries which have not moved have
-    /// equal positions. Without an origin, `target` stays as it is.
+    /// equal positions. Unless both have an origin, `target` stays as it is.
     pub fn align_import(&self, target: &Self) -> Result<Self, LayoutError> {
-        let Some(target_origin) = target.origin else {
+        let [Some(origin), Some(target_origin)] =
+            [self, target].map(|it| it.origin.map(Origin::to_coordinate))
+        else {
             return Ok(target.clone());
         };
-        let pairs = list_boundary_pairs(self, target);
+        let convert_position = |position_dm| {
+            let coordinate = target_origin.locate_position(Point::from_dm(position_dm));
+            coordinate.project(origin).to_dm()
+        };
         let mut draft = Draft::new(target);
         draft.origin = self.origin;
-        let transform = (self.origin).map(|origin| Transform::from_origins(origin, target_origin));
-        let Some(transform) = transform else {
-            // The origin may have moved with a track. Equal positions then prove nothing, so they
-            // are made to differ by 1 dm.
-            for pair in pairs.iter().filter(|it| it.target_dm == it.current_dm) {
-                draft.positions_dm[pair.target_number as usize][1] = pair.current_dm[1] - 1;
-            }
-            return draft.build_layout();
-        };
-        let links = (self.blocks().filter(|&block| !self.is_retired(block)))
-            .flat_map(|block| self.block_links(block));
-        let numbers = links.flat_map(|(from, to)| [from, to]);
-        let positions = BTreeSet::from_iter(numbers.map(|it| self.positions_dm[it as usize]));
-        let boundaries = (0..).zip(&mut draft.positions_dm);
-        for (_, position_dm) in boundaries.filter(|it| !target.schematic_boundaries.contains(&it.0))
-        {
-            let converted_dm = transform.convert_position(*position_dm);
-            *position_dm = find_near_position(&positions, converted_dm).unwrap_or(converted_dm);
+        let links = (draft.blocks.iter_mut()).flat_map(|block| &mut block.labels.details.links);
+        for point_dm in links.flat_map(|link| &mut link.curve_dm) {
+            *point_dm = convert_position(*point_dm);
         }
-        // Of two boundaries within the tolerance, the nearer may be another block's.
-        for pair in &pairs {
-            if transform.matches_pair(pair) {
-                draft.positions_dm[pair.target_number as usize] = pair.current_dm;
-            }
+        let positions = self.list_positions(self.iter_live_blocks());
+        let boundaries = (0..).zip(&mut draft.positions_dm);
+        for (number, position_dm) in
+            boundaries.filter(|it| !target.schematic_boundaries.contains(&it.0))
+        {
+            let converted_dm = convert_position(*position_dm);
+            // After a conversion, the nearer of two boundaries within the tolerance may be another block's.
+            let namesakes = ([0, 1].into_iter().filter(|_| origin != target_origin))
+                .filter_map(|direction| target.entered_block(BoundaryId(2 * number + direction)))
+                .filter_map(|block| self.find_block(target.block_name(block)));
+            *position_dm = find_near_position(&self.list_positions(namesakes), converted_dm)
+                .or_else(|| find_near_position(&positions, converted_dm))
+                .unwrap_or(converted_dm);
         }
         draft.build_layout()
     }

@@ -4,23 +4,28 @@
 //! retired block keeps its identifier and its number of segments, but touches no other block. So a
 //! segment means the same track in every layout of a cluster, or no track at all.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::origin::Origin;
-use crate::{BlockId, Layout, LayoutBuilder, LayoutError, Point, Route, SegmentId};
+use crate::{
+    BlockDetails, BlockId, Border, Layout, LayoutBuilder, LayoutError, Point, Route, SegmentId,
+    Succession,
+};
 
 /// With the block's identifier, the name of a retired block.
 const RETIRED_PREFIX: &str = "#retired-";
 
-/// What the authority rules ignore about a block. It changes without retiring the block.
+/// The data of a block that can change without retiring it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BlockLabels {
     /// See [`Layout::is_platform`].
     pub is_platform: bool,
     /// See [`Layout::block_station`].
     pub station: Option<String>,
+    /// Its curves, line speeds and switches.
+    pub details: BlockDetails,
 }
 
 /// One block, with links between boundary numbers.
@@ -32,7 +37,7 @@ pub struct BlockDefinition {
     pub length_m: u32,
     /// See [`Layout::block_links`].
     pub links: Vec<(u32, u32)>,
-    /// Its platform flag and station.
+    /// All its other data.
     pub labels: BlockLabels,
 }
 
@@ -51,6 +56,18 @@ pub struct LayoutChange {
     pub removed_routes: BTreeSet<u32>,
     /// The names and segments of the new routes.
     pub added_routes: Vec<(String, Vec<SegmentId>)>,
+    /// One for each of `retired_blocks`, and for earlier retired blocks whose track returns.
+    pub successions: Vec<Succession>,
+    /// Pairs of an added block and a lower one that are drawn on each other, but are separate track.
+    pub separate_blocks: BTreeSet<(BlockId, BlockId)>,
+    /// By boundary number: its new border, or `None` if it ceases to be one.
+    pub borders: BTreeMap<u32, Option<Border>>,
+    /// The boundaries that become schematic: their positions do not depend on the origin.
+    pub schematic_boundaries: BTreeSet<u32>,
+    /// The boundaries that become nominal: their positions are not those of the real track.
+    pub nominal_boundaries: BTreeSet<u32>,
+    /// The origin of a layout that had none.
+    pub origin: Option<Origin>,
 }
 
 /// A layout as lists that can be edited.
@@ -60,12 +77,24 @@ pub(crate) struct Draft {
     routes: Vec<Route>,
     pub(crate) origin: Option<Origin>,
     schematic_boundaries: BTreeSet<u32>,
+    pub(crate) nominal_boundaries: BTreeSet<u32>,
+    borders: BTreeMap<u32, Border>,
 }
 
 impl Layout {
     /// Whether a change has retired `block`, which must be in range.
     pub fn is_retired(&self, block: BlockId) -> bool {
         is_retired_name(self.block_name(block), block)
+    }
+
+    /// Iterates over the blocks that are not retired.
+    pub fn iter_live_blocks(&self) -> impl Iterator<Item = BlockId> {
+        self.blocks().filter(|&block| !self.is_retired(block))
+    }
+
+    /// Returns the numbers of the boundaries of `block`.
+    pub(crate) fn list_boundaries(&self, block: BlockId) -> BTreeSet<u32> {
+        BTreeSet::from_iter(self.block_links(block).flat_map(|(from, to)| [from, to]))
     }
 
     /// Returns the layout after all `changes`. The time is linear in the sizes of both.
@@ -80,73 +109,11 @@ impl Layout {
         draft.build_layout()
     }
 
-    /// Returns the change that gives this layout the track of `target`, whose own numbering is
-    /// irrelevant. A block stays if it has the same name, length, links and boundary positions.
-    pub fn compute_change(&self, target: &Self) -> LayoutChange {
-        let mut change = LayoutChange::default();
-        let mut boundaries = BoundaryMap::default();
-        let target_blocks = || target.blocks().filter(|&block| !target.is_retired(block));
-        let kept_blocks: BTreeMap<BlockId, BlockId> = target_blocks()
-            .filter_map(|block| {
-                let own = self.find_block(target.block_name(block))?;
-                let is_kept = self.block_length_m(own) == target.block_length_m(block)
-                    && boundaries.match_links((self, own), (target, block));
-                is_kept.then_some((block, own))
-            })
-            .collect();
-        let is_kept: BTreeSet<BlockId> = kept_blocks.values().copied().collect();
-        change.retired_blocks = (self.blocks())
-            .filter(|block| !is_kept.contains(block) && !self.is_retired(*block))
-            .collect();
-
-        // By block of `target`: its first segment in the changed layout.
-        let mut first_segments = vec![None; target.block_count() as usize];
-        let mut next_segment = self.segment_count();
-        for block in target_blocks() {
-            let mut definition = target.define_block(block);
-            if let Some(&own) = kept_blocks.get(&block) {
-                first_segments[block.index()] = self.block_segments(own).next();
-                if definition.labels != self.get_labels(own) {
-                    change.relabeled_blocks.insert(own, definition.labels);
-                }
-                continue;
-            }
-            first_segments[block.index()] = Some(SegmentId(next_segment));
-            next_segment += 2 * definition.links.len() as u32;
-            for number in (definition.links.iter_mut()).flat_map(|(from, to)| [from, to]) {
-                *number = *boundaries.own_numbers.entry(*number).or_insert_with(|| {
-                    let added = &mut change.added_boundaries_dm;
-                    added.push(target.positions_dm[*number as usize]);
-                    self.boundary_count() + added.len() as u32 - 1
-                });
-            }
-            change.added_blocks.push(definition);
-        }
-
-        let convert_segment = |&segment: &SegmentId| {
-            let block = target.segment_block(segment);
-            let offset = segment.0 - target.block_segments(block).next()?.0;
-            Some(SegmentId(first_segments[block.index()]?.0 + offset))
-        };
-        let mut routes: BTreeSet<(String, Vec<SegmentId>)> = (target.routes.iter())
-            .filter_map(|route| {
-                let segments = route.segments.iter().map(convert_segment);
-                Some((route.name.clone(), segments.collect::<Option<_>>()?))
-            })
-            .collect();
-        for (index, route) in (0..).zip(&self.routes) {
-            if !routes.remove(&(route.name.clone(), route.segments.clone())) {
-                change.removed_routes.insert(index);
-            }
-        }
-        change.added_routes = routes.into_iter().collect();
-        change
-    }
-
-    fn get_labels(&self, block: BlockId) -> BlockLabels {
+    pub(crate) fn get_labels(&self, block: BlockId) -> BlockLabels {
         BlockLabels {
             is_platform: self.is_platform(block),
             station: self.block_station(block).map(String::from),
+            details: self.block_details(block),
         }
     }
 
@@ -164,44 +131,6 @@ fn is_retired_name(name: &str, block: BlockId) -> bool {
     (name.strip_prefix(RETIRED_PREFIX)).is_some_and(|number| number == block.to_string())
 }
 
-/// A one-to-one map between the boundary numbers of two layouts.
-#[derive(Default)]
-struct BoundaryMap {
-    /// By number in the target.
-    own_numbers: HashMap<u32, u32>,
-    target_numbers: HashMap<u32, u32>,
-}
-
-impl BoundaryMap {
-    /// Extends the map so that the links of both blocks correspond, if that is possible.
-    fn match_links(&mut self, own: (&Layout, BlockId), target: (&Layout, BlockId)) -> bool {
-        let list_numbers = |(layout, block): (&Layout, BlockId)| -> Vec<u32> {
-            (layout.block_links(block).flat_map(|(from, to)| [from, to])).collect()
-        };
-        let (own_numbers, target_numbers) = (list_numbers(own), list_numbers(target));
-        let mut inserted = Vec::new();
-        let is_match = own_numbers.len() == target_numbers.len()
-            && (own_numbers.into_iter().zip(target_numbers)).all(|(number, other)| {
-                if let Some(&mapped) = self.own_numbers.get(&other) {
-                    return mapped == number;
-                }
-                let is_free = !self.target_numbers.contains_key(&number)
-                    && own.0.positions_dm[number as usize] == target.0.positions_dm[other as usize];
-                if is_free {
-                    self.own_numbers.insert(other, number);
-                    self.target_numbers.insert(number, other);
-                    inserted.push((number, other));
-                }
-                is_free
-            });
-        for (number, other) in inserted.into_iter().filter(|_| !is_match) {
-            self.own_numbers.remove(&other);
-            self.target_numbers.remove(&number);
-        }
-        is_match
-    }
-}
-
 impl Draft {
     pub(crate) fn new(layout: &Layout) -> Self {
         Self {
@@ -210,6 +139,8 @@ impl Draft {
             routes: layout.routes.clone(),
             origin: layout.origin,
             schematic_boundaries: layout.schematic_boundaries.clone(),
+            nominal_boundaries: layout.nominal_boundaries.clone(),
+            borders: layout.borders.clone(),
         }
     }
 
@@ -253,6 +184,28 @@ impl Draft {
             }
             self.blocks.push(block.clone());
         }
+        let mut numbers = (change.schematic_boundaries.iter()).chain(&change.nominal_boundaries);
+        if let Some(number) = numbers.find(|&&number| number >= boundary_count) {
+            let reason = format!("must be less than boundary_count={boundary_count}");
+            return Err(LayoutError::new("boundary", number, reason));
+        }
+        (self.schematic_boundaries).extend(&change.schematic_boundaries);
+        self.nominal_boundaries.extend(&change.nominal_boundaries);
+        for (&number, border) in &change.borders {
+            match border {
+                Some(border) => self.borders.insert(number, border.clone()),
+                None => self.borders.remove(&number),
+            };
+        }
+        if let Some(coordinate) = change.origin.map(Origin::to_coordinate)
+            && self.origin.replace(Origin::new(coordinate)?).is_some()
+        {
+            return Err(LayoutError::new(
+                "origin",
+                coordinate,
+                "the layout already has one",
+            ));
+        }
         let mut indexes = 0..;
         self.routes.retain(|_| {
             indexes
@@ -268,8 +221,7 @@ impl Draft {
     pub(crate) fn build_layout(self) -> Result<Layout, LayoutError> {
         let mut builder = LayoutBuilder::with_capacity(self.blocks.len() as u64);
         for position_dm in self.positions_dm {
-            let [x_m, y_m] = position_dm.map(|value_dm| f64::from(value_dm) / 10.0);
-            builder.add_boundary(Point { x_m, y_m })?;
+            builder.add_boundary(Point::from_dm(position_dm))?;
         }
         for definition in self.blocks {
             let block =
@@ -280,12 +232,17 @@ impl Draft {
             if let Some(station) = &definition.labels.station {
                 builder.set_station(block, station)?;
             }
+            builder.set_details(block, definition.labels.details)?;
+        }
+        for (number, border) in self.borders {
+            builder.set_border(number, border)?;
         }
         for route in self.routes {
             builder.add_route(route)?;
         }
         builder.layout.origin = self.origin;
         builder.layout.schematic_boundaries = self.schematic_boundaries;
+        builder.layout.nominal_boundaries = self.nominal_boundaries;
         builder.build_stored()
     }
 }

@@ -1,280 +1,200 @@
-//! Compares track by the straight lines between its boundaries, which is all that a layout records.
+//! Compares the courses of blocks. Only offline tools do that, so the results need not be reproducible.
 
-use std::cell::Cell;
-use std::collections::HashSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use crate::extent::{Extent, ExtentTree};
-use crate::{BlockId, Layout};
+use rstar::primitives::{GeomWithData, Rectangle};
+use rstar::{AABB, PointDistance, RTree};
 
-/// Covers the rounding of two layouts and the conversion between them. No block is shorter than 10 dm.
-pub(crate) const TOLERANCE_DM: i32 = 4;
+use crate::change::Draft;
+use crate::{BlockDefinition, BlockId, Point};
 
-/// The positions of a link's boundaries, in decimetres.
-pub(crate) type Line = [[i32; 2]; 2];
+/// Two drawings of one track can be this far apart, after each was simplified and rounded.
+const MAX_OFFSET_M: f64 = 0.95;
+/// Lines that share at most this length only touch.
+const MAX_CONTACT_M: f64 = 0.5;
+/// Track that is removed within this distance of new track may have been moved there.
+const VICINITY_M: f64 = 10.0;
 
-/// The most pairs of near lines that replicas compare to check one change.
-pub const MAX_CHANGE_COMPARISON_COUNT: u64 = 1 << 21;
+/// Two consecutive points of a link's polyline, in decimetres.
+type Line = [[i32; 2]; 2];
 
-/// The branches of an [`ExtentTree`] that each search visits without a cost: several times its depth.
-const FREE_BRANCH_COUNT: u64 = 128;
-/// A comparison of two lines takes about as long as the visits of this many branches.
-const BRANCHES_PER_COMPARISON: u64 = 8;
-
-/// Counts the pairs of near lines that are compared, and the searches for them. Once it is exceeded,
-/// no further pair is compared, and every result that was computed with it must be discarded.
-pub struct ComparisonBudget {
-    max_count: u64,
-    count: Cell<u64>,
-    /// The branches that searches have visited beyond [`FREE_BRANCH_COUNT`] each.
-    branch_count: Cell<u64>,
+/// What a layout records of a block's track.
+pub(crate) struct Shape {
+    pub(crate) name: String,
+    pub(crate) length_m: u32,
+    /// The position of each boundary, by its number.
+    pub(crate) boundaries: BTreeMap<u32, [i32; 2]>,
+    pub(crate) has_curve: bool,
+    /// The length of its longest polyline.
+    pub(crate) drawn_length_m: f64,
+    /// Empty if a position is nominal, or if all are equal.
+    pub(crate) lines: BTreeSet<Line>,
 }
 
-impl ComparisonBudget {
-    /// Allows `max_count` comparisons, and searches that take as long.
-    pub fn new(max_count: u64) -> Self {
-        Self {
-            max_count,
-            count: Cell::new(0),
-            branch_count: Cell::new(0),
-        }
-    }
-
-    /// Creates a budget that is never exceeded.
-    pub fn unlimited() -> Self {
-        Self::new(u64::MAX)
-    }
-
-    /// Returns whether more than `max_count` comparisons, or longer searches, were needed.
-    pub fn is_exceeded(&self) -> bool {
-        self.count.get() > self.max_count
-            || self.branch_count.get() / BRANCHES_PER_COMPARISON > self.max_count
-    }
-
-    pub(crate) fn record_search(&self, branch_count: u64) {
-        let excess_count = branch_count.saturating_sub(FREE_BRANCH_COUNT);
-        (self.branch_count).set(self.branch_count.get() + excess_count);
-    }
-}
-
-/// The lines of some blocks, indexed by position.
-pub(crate) struct Drawing {
-    lines: Vec<(BlockId, Line)>,
-    tree: ExtentTree,
-    /// Finds an unchanged line without comparing it with all near ones.
-    line_set: HashSet<Line>,
-}
-
-/// Two distances from the start of a line, in decimetres.
-type Interval = [i128; 2];
-
-fn compute_vector([start, end]: Line) -> [i128; 2] {
-    [0, 1].map(|axis| i128::from(end[axis]) - i128::from(start[axis]))
-}
-
-fn measure_length_dm(line: Line) -> i128 {
-    let [x_dm, y_dm] = compute_vector(line);
-    (x_dm.pow(2) + y_dm.pow(2)).isqrt()
-}
-
-/// Returns whether `point` is within [`TOLERANCE_DM`] of the unbounded extension of `line`.
-fn is_collinear(line: Line, point: [i32; 2]) -> bool {
-    let [[line_x, line_y], [point_x, point_y]] = [line, [line[0], point]].map(compute_vector);
-    let max_area = i128::from(TOLERANCE_DM) * measure_length_dm(line);
-    (line_x * point_y - line_y * point_x).abs() <= max_area
-}
-
-/// Returns the part of `line` beside `other`, if both its ends are within [`TOLERANCE_DM`] of `other`.
-fn find_shared_interval(line: Line, other: Line) -> Option<Interval> {
-    let ([line_x, line_y], length_dm) = (compute_vector(line), measure_length_dm(line));
-    let mut ends = other.map(|point| {
-        let [point_x, point_y] = compute_vector([line[0], point]);
-        (
-            (line_x * point_x + line_y * point_y) / length_dm.max(1),
-            point,
-        )
-    });
-    ends.sort_unstable();
-    let is_near = |index: usize| match ends[index] {
-        (1.., point) if ends[index].0 < length_dm => is_collinear(line, point),
-        (distance_dm, _) => is_collinear(other, line[usize::from(distance_dm > 0)]),
-    };
-    (is_near(0) && is_near(1)).then(|| ends.map(|it| it.0.clamp(0, length_dm)))
-}
-
-impl Drawing {
-    pub(crate) fn new(lines: Vec<(BlockId, Line)>) -> Self {
-        let extents = lines.iter().map(|it| compute_extent(it.1, TOLERANCE_DM));
-        let tree = ExtentTree::new(&mut Vec::from_iter(extents.enumerate()));
-        let line_set = HashSet::from_iter(lines.iter().map(|it| it.1));
-        Self {
-            lines,
-            tree,
-            line_set,
-        }
-    }
-
-    /// Draws `blocks` of `layout`, except the retired ones.
-    pub(crate) fn from_blocks(layout: &Layout, blocks: impl IntoIterator<Item = BlockId>) -> Self {
-        let live_blocks = blocks.into_iter().filter(|&it| !layout.is_retired(it));
-        let lines = live_blocks.flat_map(|it| layout.iter_lines(it).map(move |line| (it, line)));
-        Self::new(lines.collect())
-    }
-
-    /// Passes the lines near `line` to `is_match` until it holds, and returns whether it did. Returns
-    /// true early if `budget` is exceeded.
-    fn compare_near_lines(
-        &self,
-        line: Line,
-        budget: &ComparisonBudget,
-        mut is_match: impl FnMut((BlockId, Line)) -> bool,
-    ) -> bool {
-        let mut compare_line = |index: usize| {
-            budget.count.set(budget.count.get() + 1);
-            budget.is_exceeded() || is_match(self.lines[index])
+impl Shape {
+    pub(crate) fn new(block: &BlockDefinition, draft: &Draft) -> Self {
+        let numbers = block.links.iter().flat_map(|&(from, to)| [from, to]);
+        let links = &block.labels.details.links;
+        let mut shape = Self {
+            name: block.name.clone(),
+            length_m: block.length_m,
+            boundaries: numbers
+                .map(|it| (it, draft.positions_dm[it as usize]))
+                .collect(),
+            has_curve: links.iter().any(|link| !link.curve_dm.is_empty()),
+            drawn_length_m: 0.0,
+            lines: BTreeSet::new(),
         };
-        budget.is_exceeded()
-            || (self
-                .tree
-                .find_overlap(&compute_extent(line, 0), budget, &mut compare_line))
-            .is_some()
-    }
-
-    /// Returns the parts of `line` that run along this drawing, with their blocks, in ascending order.
-    fn list_shared_intervals(
-        &self,
-        line: Line,
-        budget: &ComparisonBudget,
-    ) -> Vec<(Interval, BlockId)> {
-        let mut intervals = Vec::new();
-        self.compare_near_lines(line, budget, |(block, other)| {
-            intervals.extend(find_shared_interval(line, other).map(|interval| (interval, block)));
-            false
-        });
-        intervals.sort_unstable();
-        intervals
-    }
-
-    /// Returns a block along which a part of `line` runs. Touching or crossing does not count.
-    pub(crate) fn find_overlapping_block(
-        &self,
-        line: Line,
-        budget: &ComparisonBudget,
-    ) -> Option<BlockId> {
-        let mut intervals = self.list_shared_intervals(line, budget).into_iter();
-        let (_, block) = intervals.find(|([start, end], _)| end - start > TOLERANCE_DM.into())?;
-        Some(block)
-    }
-
-    /// Returns whether all of `line` runs along this drawing.
-    pub(crate) fn covers_line(&self, line: Line, budget: &ComparisonBudget) -> bool {
-        if self.line_set.contains(&line) {
-            return true;
+        if (shape.boundaries.keys()).any(|it| draft.nominal_boundaries.contains(it)) {
+            return shape;
         }
-        // A layout without coordinates has all its lines at one point, so the first match must do.
-        if line[0] == line[1] {
-            return self
-                .compare_near_lines(line, budget, |(_, other)| is_collinear(other, line[0]));
+        for (index, (from, to)) in block.links.iter().enumerate() {
+            let curve_dm = links.get(index).map_or(&[][..], |link| &link.curve_dm);
+            let mut points =
+                [&[shape.boundaries[from]], curve_dm, &[shape.boundaries[to]]].concat();
+            points.dedup();
+            let lines = points
+                .windows(2)
+                .map(|it| [it[0].min(it[1]), it[0].max(it[1])]);
+            shape.drawn_length_m =
+                (shape.drawn_length_m).max(lines.clone().map(measure_length_m).sum());
+            shape.lines.extend(lines);
         }
-        let (intervals, tolerance_dm) = (
-            self.list_shared_intervals(line, budget),
-            i128::from(TOLERANCE_DM),
-        );
-        let covered_dm = intervals.iter().fold(0, |covered_dm, &([start, end], _)| {
-            if start <= covered_dm + tolerance_dm {
-                end.max(covered_dm)
-            } else {
-                covered_dm
-            }
-        });
-        !intervals.is_empty() && covered_dm + tolerance_dm >= measure_length_dm(line)
+        shape
     }
 
-    /// Returns the indexes of the lines whose bounding boxes are near that of `line`.
-    pub(crate) fn list_near_lines(&self, line: Line, budget: &ComparisonBudget) -> Vec<usize> {
-        let mut indexes = Vec::new();
-        self.tree
-            .find_overlap(&compute_extent(line, 0), budget, &mut |index| {
-                indexes.push(index);
-                false
-            });
-        indexes
+    /// Returns whether this shape has no lines, or runs along `other`, or between two of its boundaries.
+    pub(crate) fn may_share_track(&self, other: &Self) -> bool {
+        let [own, others] = [self, other].map(|it| BTreeSet::from_iter(it.boundaries.values()));
+        let overlap = Drawing::new([(&BlockId(0), other)]).compute_overlap(&self.lines);
+        self.lines.is_empty()
+            || !overlap.blocks.is_empty()
+            || own.intersection(&others).count() >= 2
+    }
+
+    /// Returns whether a drawn metre stands for about the same length in both shapes.
+    pub(crate) fn has_scale_of(&self, other: &Self) -> bool {
+        let [own, other] = [self, other].map(|shape| {
+            let length_m = f64::from(shape.length_m);
+            [0.99 * length_m - 1.0, 1.01 * length_m + 1.0].map(|it| it / shape.drawn_length_m)
+        });
+        own[0] <= other[1] && other[0] <= own[1]
     }
 }
 
-fn compute_extent([start, end]: Line, margin_dm: i32) -> Extent {
-    [0, 1].map(|axis| {
-        let [min, max] = [i32::min, i32::max].map(|select| select(start[axis], end[axis]));
-        min.saturating_sub(margin_dm)..=max.saturating_add(margin_dm)
+fn compute_vector_m([start, end]: Line) -> [f64; 2] {
+    [0, 1].map(|axis| (f64::from(end[axis]) - f64::from(start[axis])) / 10.0)
+}
+
+fn measure_length_m(line: Line) -> f64 {
+    let [x_m, y_m] = compute_vector_m(line);
+    x_m.hypot(y_m)
+}
+
+fn compute_envelope([start, end]: Line, margin_m: f64) -> AABB<[f64; 2]> {
+    AABB::from_corners(
+        [0, 1].map(|axis| f64::from(start[axis].min(end[axis])) / 10.0 - margin_m),
+        [0, 1].map(|axis| f64::from(start[axis].max(end[axis])) / 10.0 + margin_m),
+    )
+}
+
+/// Returns the distances from the start of `line` between which `other` runs along it.
+fn find_shared_interval(line: Line, other: Line) -> Option<[f64; 2]> {
+    let length_m = measure_length_m(line);
+    let [cosine, sine] = compute_vector_m(line).map(|it| it / length_m);
+    let [(first_m, first_offset_m), (second_m, second_offset_m)] = other.map(|point| {
+        let [x_m, y_m] = compute_vector_m([line[0], point]);
+        (x_m * cosine + y_m * sine, y_m * cosine - x_m * sine)
+    });
+    let interval = [
+        first_m.min(second_m).max(0.0),
+        first_m.max(second_m).min(length_m),
+    ];
+    let slope = (second_offset_m - first_offset_m) / (second_m - first_m);
+    let is_near = |it: &f64| (first_offset_m + slope * (it - first_m)).abs() <= MAX_OFFSET_M;
+    (interval[0] < interval[1] && slope.abs() < 0.5 && interval.iter().all(is_near))
+        .then_some(interval)
+}
+
+/// Returns whether all `points` lie on `polyline`, as far as two drawings of one track agree.
+pub(crate) fn is_along(points: &[Point], polyline: &[Point]) -> bool {
+    let convert_point = |point: Point| [point.x_m, point.y_m];
+    points.iter().all(|&point| {
+        polyline.windows(2).any(|ends| {
+            let line = rstar::primitives::Line::new(convert_point(ends[0]), convert_point(ends[1]));
+            line.distance_2(&convert_point(point)) <= MAX_OFFSET_M.powi(2)
+        })
     })
 }
 
-/// Returns those of `lines` that do not lie on `others`.
-pub(crate) fn subtract_lines(
-    lines: &[(BlockId, Line)],
-    others: &[(BlockId, Line)],
-    budget: &ComparisonBudget,
-) -> Vec<(BlockId, Line)> {
-    if lines.is_empty() || (lines.iter().map(|it| it.1)).eq(others.iter().map(|it| it.1)) {
-        return Vec::new();
-    }
-    let drawing = Drawing::new(others.to_vec());
-    Vec::from_iter((lines.iter().copied()).filter(|it| !drawing.covers_line(it.1, budget)))
+/// How some lines lie on a [`Drawing`]. Touching or crossing does not count.
+pub(crate) struct Overlap {
+    /// The blocks along which a part of the lines runs.
+    pub(crate) blocks: BTreeSet<BlockId>,
+    /// Whether there are lines, and all their parts run along a block.
+    pub(crate) is_total: bool,
+    /// Whether one part runs along several blocks.
+    pub(crate) is_multiple: bool,
 }
 
-impl Layout {
-    pub(crate) fn iter_lines(&self, block: BlockId) -> impl Iterator<Item = Line> {
-        (self.block_links(block))
-            .map(|(from, to)| [from, to].map(|it| self.positions_dm[it as usize]))
-    }
-}
+/// The lines of some blocks, indexed by position.
+pub(crate) struct Drawing(RTree<Entry>);
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+type Entry = GeomWithData<Rectangle<[f64; 2]>, (BlockId, Line)>;
 
-    #[test]
-    fn no_line_is_compared_beyond_the_budget() {
-        let create_lines =
-            |y_dm| Vec::from_iter((1..=100).map(|it| (BlockId(0), [[0, 0], [it, y_dm]])));
-        for (max_count, expected) in [(10_000, (10_000, false)), (250, (251, true))] {
-            let budget = ComparisonBudget::new(max_count);
-            subtract_lines(&create_lines(999), &create_lines(1_000), &budget);
-            assert_eq!((budget.count.get(), budget.is_exceeded()), expected);
-        }
-    }
-
-    #[test]
-    fn a_search_among_long_parallel_lines_visits_few_branches() {
-        for axis in [0, 1] {
-            let [lines, others] = [0, 10].map(|offset_dm| {
-                Vec::from_iter((0..2_000).map(|index| {
-                    let line = [0, 500_000].map(|distance_dm| {
-                        let mut point = [20 * index + offset_dm; 2];
-                        point[axis] = distance_dm + index * 7_919 % 500;
-                        point
-                    });
-                    (BlockId(0), line)
-                }))
-            });
-            let budget = ComparisonBudget::unlimited();
-            assert!(subtract_lines(&lines, &others, &budget) == lines);
-            assert_eq!(budget.branch_count.get(), 0, "axis={axis}");
-        }
-    }
-
-    /// Comparing all pairs would take 10 billion steps.
-    #[test]
-    fn an_unchanged_line_is_not_compared_with_near_ones() {
-        let (sender, receiver) = std::sync::mpsc::channel();
-        std::thread::spawn(move || {
-            let lines = Vec::from_iter((1..100_000).map(|it| (BlockId(0), [[0, 0], [it, 999]])));
-            let drawing = Drawing::new(lines.clone());
-            let budget = ComparisonBudget::unlimited();
-            sender.send(lines.iter().all(|it| drawing.covers_line(it.1, &budget)))
+impl Drawing {
+    pub(crate) fn new<'a>(shapes: impl IntoIterator<Item = (&'a BlockId, &'a Shape)>) -> Self {
+        let entries = shapes.into_iter().flat_map(|(&block, shape)| {
+            (shape.lines.iter())
+                .map(move |&line| Entry::new(compute_envelope(line, 0.0).into(), (block, line)))
         });
-        assert_eq!(
-            receiver.recv_timeout(std::time::Duration::from_secs(60)),
-            Ok(true)
-        );
+        Self(RTree::bulk_load(entries.collect()))
+    }
+
+    fn iter_near_lines(&self, line: Line, margin_m: f64) -> impl Iterator<Item = (BlockId, Line)> {
+        (self
+            .0
+            .locate_in_envelope_intersecting(compute_envelope(line, margin_m)))
+        .map(|entry| entry.data)
+    }
+
+    /// Returns the blocks with a line whose bounding box is near that of a line of `shape`.
+    pub(crate) fn list_near_blocks(&self, shape: &Shape) -> BTreeSet<BlockId> {
+        let lines = (shape.lines.iter()).flat_map(|&line| self.iter_near_lines(line, VICINITY_M));
+        lines.map(|(block, _)| block).collect()
+    }
+
+    pub(crate) fn compute_overlap<'a>(&self, lines: impl IntoIterator<Item = &'a Line>) -> Overlap {
+        let mut shared_lengths_m = BTreeMap::<BlockId, f64>::new();
+        let (mut uncovered_m, mut multiple_m) = (0.0, 0.0);
+        for &line in lines {
+            let mut intervals = Vec::from_iter(
+                (self.iter_near_lines(line, MAX_OFFSET_M))
+                    .filter_map(|(block, other)| Some((find_shared_interval(line, other)?, block))),
+            );
+            intervals.sort_by(|a, b| a.0[0].total_cmp(&b.0[0]));
+            // How far the intervals so far reach, by block and in all.
+            let (mut block_ends_m, mut covered_m) = (BTreeMap::<BlockId, f64>::new(), 0.0_f64);
+            let mut line_gap_m = measure_length_m(line);
+            for ([start_m, end_m], block) in intervals {
+                let extend_cover = |reached_m: &mut f64| {
+                    let added_m = (end_m - start_m.max(*reached_m)).max(0.0);
+                    *reached_m = reached_m.max(end_m);
+                    added_m
+                };
+                let shared_m = extend_cover(block_ends_m.entry(block).or_default());
+                let added_m = extend_cover(&mut covered_m);
+                *shared_lengths_m.entry(block).or_default() += shared_m;
+                multiple_m += shared_m - added_m;
+                line_gap_m -= added_m;
+            }
+            uncovered_m += line_gap_m;
+        }
+        shared_lengths_m.retain(|_, length_m| *length_m > MAX_CONTACT_M);
+        Overlap {
+            is_total: !shared_lengths_m.is_empty() && uncovered_m <= 2.0 * MAX_CONTACT_M,
+            is_multiple: multiple_m > MAX_CONTACT_M * (shared_lengths_m.len() + 1) as f64,
+            blocks: shared_lengths_m.into_keys().collect(),
+        }
     }
 }

@@ -47,6 +47,25 @@ impl Coordinate {
         offset.x_m.hypot(offset.y_m)
     }
 
+    /// The inverse of [`Self::project`]: the coordinate at `position` around this origin.
+    pub(crate) fn locate_position(self, position: Point) -> Self {
+        self.add_offset(position, self.latitude)
+    }
+
+    /// Returns the origin around which this coordinate is projected to `position`.
+    pub(crate) fn locate_origin(self, position: Point) -> Self {
+        let (x_m, y_m) = (-position.x_m, -position.y_m);
+        self.add_offset(Point { x_m, y_m }, self.latitude + y_m / METRES_PER_DEGREE)
+    }
+
+    fn add_offset(self, offset: Point, origin_latitude: f64) -> Self {
+        let longitude_offset = offset.x_m / METRES_PER_DEGREE / origin_latitude.to_radians().cos();
+        Self {
+            longitude: (self.longitude + longitude_offset + 180.0).rem_euclid(360.0) - 180.0,
+            latitude: self.latitude + offset.y_m / METRES_PER_DEGREE,
+        }
+    }
+
     /// Projects onto a plane that is true to scale at the latitude of `origin`.
     pub fn project(self, origin: Self) -> Point {
         let longitude_offset =
@@ -59,8 +78,8 @@ impl Coordinate {
 }
 
 /// The coordinate of position (0, 0): its longitude and latitude, in units of about 1 cm.
-#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Origin([i32; 2]);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Origin([i32; 2]);
 
 impl Origin {
     pub(crate) fn new(coordinate: Coordinate) -> Result<Self, LayoutError> {
@@ -74,7 +93,8 @@ impl Origin {
         ))
     }
 
-    pub(crate) fn to_coordinate(self) -> Coordinate {
+    /// Converts it to degrees.
+    pub fn to_coordinate(self) -> Coordinate {
         let [longitude, latitude] = self.0.map(|it| f64::from(it) / UNITS_PER_DEGREE);
         Coordinate {
             longitude,

@@ -2,7 +2,7 @@
 
 use vumara_layout::{
     BlockDefinition, BlockId, GeneratorConfig, Layout, LayoutBuilder, LayoutChange, Point,
-    Replacement, Route, SegmentId, generate_layout,
+    RemovedTrack, Route, SegmentId, Succession, TrackComparison, generate_layout,
 };
 
 /// A line of named blocks, each from the previous block's end to its own `end_m`.
@@ -32,6 +32,11 @@ fn list_names_from(layout: &Layout, first: SegmentId) -> Vec<&str> {
         .collect()
 }
 
+fn propose_successions(layout: &Layout, change: &LayoutChange) -> Vec<Succession> {
+    let comparison = TrackComparison::new(layout, change, &RemovedTrack::default()).unwrap();
+    Vec::from_iter(comparison.successions.into_values().map(Result::unwrap))
+}
+
 #[test]
 fn a_split_retires_one_block_and_keeps_the_other_identifiers() {
     let before = create_line(&[("W", 100), ("X", 300), ("Y", 400)], true);
@@ -51,12 +56,12 @@ fn a_split_retires_one_block_and_keeps_the_other_identifiers() {
         after.routes()[0].segments[..5],
         [0, 6, 8, 4, 10].map(SegmentId)
     );
-    let expected = Replacement {
-        retired_blocks: vec![BlockId(1)],
-        added_blocks: vec![BlockId(3), BlockId(4)],
+    let expected = Succession {
+        retired: BlockId(1),
+        successors: vec![BlockId(3), BlockId(4)],
         is_complete: true,
     };
-    assert_eq!(before.list_replacements(&change), [expected]);
+    assert_eq!(propose_successions(&before, &change), [expected]);
     assert_eq!(after.compute_change(&target), Default::default());
     assert_eq!(after.compute_change(&after), Default::default());
 }
@@ -128,15 +133,24 @@ fn moving_30_000_separate_line_ends_transfers_no_track() {
     };
     let before = create_lines(200.0);
     let change = before.compute_change(&create_lines(201.0));
-    assert_eq!(before.list_replacements(&change).len(), 30_000);
+    let successions = propose_successions(&before, &change);
+    assert_eq!(
+        successions.iter().flat_map(|it| &it.successors).count(),
+        30_000
+    );
 }
 
 /// Building each layout would copy 2 billion blocks.
 #[test]
-fn a_long_history_is_listed_without_building_its_layouts() {
+fn a_long_history_is_followed_without_building_its_layouts() {
     let layout = Layout::straight_line(60_000);
     let replace_block = |block: BlockId| LayoutChange {
         retired_blocks: [block].into(),
+        successions: vec![Succession {
+            retired: block,
+            successors: vec![BlockId(60_000 + block.0)],
+            is_complete: block.0 >= 10,
+        }],
         added_blocks: vec![BlockDefinition {
             name: format!("added-{block}"),
             length_m: layout.block_length_m(block),
@@ -147,12 +161,58 @@ fn a_long_history_is_listed_without_building_its_layouts() {
     };
     let changes = Vec::from_iter(layout.blocks().take(30_000).map(replace_block));
     let (sender, receiver) = std::sync::mpsc::channel();
-    std::thread::spawn(move || sender.send(layout.list_successive_replacements(&changes).unwrap()));
-    let replacements = receiver
-        .recv_timeout(std::time::Duration::from_secs(120))
-        .unwrap();
+    std::thread::spawn(move || {
+        sender.send(
+            RemovedTrack::new(&layout, &changes)
+                .unwrap()
+                .iter_blocks()
+                .count(),
+        )
+    });
     assert_eq!(
-        replacements.iter().filter(|it| it.is_complete).count(),
-        30_000
+        receiver.recv_timeout(std::time::Duration::from_secs(120)),
+        Ok(10)
     );
+}
+
+/// `junction.json` has curves, line speeds, a switch and a border.
+#[test]
+fn details_and_borders_change_in_place_whatever_the_order_of_links() {
+    let bytes = include_bytes!("data/junction.json");
+    let mut document: serde_json::Value = serde_json::from_slice(bytes).unwrap();
+    for block in document["blocks"].as_array_mut().unwrap() {
+        let links = block["links"].as_array_mut().unwrap();
+        links.reverse();
+        links
+            .iter_mut()
+            .for_each(|link| link.as_array_mut().unwrap().reverse());
+        (block.as_object_mut().unwrap())
+            .retain(|key, _| key != "switches" && key != "link_details");
+    }
+    for boundary in document["boundaries"].as_array_mut().unwrap() {
+        boundary.as_object_mut().unwrap().remove("border");
+    }
+    let plain = Layout::from_bytes(document.to_string().as_bytes()).unwrap();
+    let target = Layout::from_bytes(bytes).unwrap();
+    let change = plain.compute_change(&target);
+    assert!(change.retired_blocks.is_empty() && change.added_blocks.is_empty());
+    let next = plain.apply_checked_change(&change).unwrap();
+    for block in target.blocks() {
+        let [actual, mut expected] = [&next, &target].map(|layout| {
+            Vec::from_iter(layout.block_segments(block).map(|it| {
+                (
+                    layout.segment_polyline(it),
+                    layout.segment_line_speed_kmh(it),
+                    layout.segment_switch_positions(it),
+                )
+            }))
+        });
+        expected.reverse();
+        assert_eq!(actual, expected);
+        assert_eq!(next.block_switches(block), target.block_switches(block));
+    }
+    assert!(next.borders().eq(target.borders()) && next.borders().len() > 0);
+    assert_eq!(next.compute_change(&target), LayoutChange::default());
+    let restored = next.apply_checked_change(&next.compute_change(&plain));
+    assert_eq!(restored.unwrap().digest(), plain.digest());
 }

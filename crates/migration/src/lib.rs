@@ -11,5 +11,8 @@ mod geometry;
 mod rules;
 mod state;
 
-pub use conversion::{ConvertedClock, ConvertedState, read_released_changes};
+pub use conversion::{
+    ConvertedClock, ConvertedState, add_released_successions, decode_released_difference,
+    read_released_changes,
+};
 pub use state::{ReleasedState, ReplayedBatch, Session, Verdict, read_released_version};

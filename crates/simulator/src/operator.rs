@@ -11,7 +11,7 @@ use vumara_authority::{
 };
 use vumara_change::{Amendment, Chain, Change, ClusterCommand, ClusterReply, ReplicaChange};
 use vumara_client::{Client, DispatcherHandle, Ticket};
-use vumara_layout::{BlockDefinition, LayoutChange};
+use vumara_layout::{BlockDefinition, LayoutChange, Succession};
 use vumara_protocol::{
     AnswerCertificate, DeviceClass, Digest, Identity, PublicKey, REPLICA_COUNT, ReplicaId,
     ReplicaMask,
@@ -211,6 +211,11 @@ impl Simulation {
         let layout = &self.world.operator.layout;
         let change = LayoutChange {
             retired_blocks: [block].into(),
+            successions: vec![Succession {
+                retired: block,
+                successors: vec![BlockId(layout.block_count())],
+                is_complete: true,
+            }],
             added_blocks: vec![BlockDefinition {
                 name: format!("added-{}", layout.block_count()),
                 length_m: 400,

@@ -4,12 +4,19 @@ use serde::Serialize;
 use serde_json::Value;
 use vumara_change::{Change, ChangeRefusal};
 use vumara_config::ClusterConfig;
-use vumara_layout::{BlockId, Layout, escape_invisible};
+use vumara_layout::{BlockId, BoundaryId, Layout, escape_invisible};
+
+use super::track::Review;
 
 /// A configuration with its layout.
 type Side<'a> = (&'a ClusterConfig, &'a Layout);
 
-pub fn format_difference(change: &Change, current: Side<'_>, next: Side<'_>) -> String {
+pub fn format_difference(
+    change: &Change,
+    review: &Review,
+    current: Side<'_>,
+    next: Side<'_>,
+) -> String {
     let (number, digest) = (change.amendment.number, change.compute_digest());
     let mut lines = vec![format!("Change {digest} leads to configuration {number}:")];
     let difference = &change.layout;
@@ -19,19 +26,44 @@ pub fn format_difference(change: &Change, current: Side<'_>, next: Side<'_>) -> 
     );
     let added_blocks = next.1.blocks().skip(current.1.block_count() as usize);
     lines.extend(added_blocks.map(|block| format!("+ {}", describe_block(next.1, block))));
-    for replacement in current.1.list_replacements(difference) {
+    lines.extend(review.list_lines(next.1));
+    let relabeled_blocks = difference.relabeled_blocks.keys();
+    lines.extend(
+        relabeled_blocks
+            .clone()
+            .filter_map(|&it| describe_labels(current.1, next.1, it)),
+    );
+    let is_redrawn = |block: &&BlockId| {
+        (next.1.block_segments(**block))
+            .any(|it| current.1.segment_polyline(it) != next.1.segment_polyline(it))
+    };
+    let drawing_counts = (
+        relabeled_blocks.filter(is_redrawn).count(),
+        difference.nominal_boundaries.len(),
+    );
+    if drawing_counts != (0, 0) {
+        let (block_count, boundary_count) = drawing_counts;
+        lines.push(format!("~ drawing: other curves in {block_count} blocks, {boundary_count} new nominal positions"));
+    }
+    if let Some(origin) = difference.origin.map(|it| it.to_coordinate()) {
         lines.push(format!(
-            "  the restrictions of {} extend to {}",
-            join_names(current.1, replacement.retired_blocks),
-            join_names(next.1, replacement.added_blocks)
+            "+ origin: longitude={} latitude={}",
+            origin.longitude, origin.latitude
         ));
     }
-    for (&block, labels) in &difference.relabeled_blocks {
-        let (name, station) = (next.1.block_name(block), labels.station.as_deref());
-        let (is_platform, station) = (labels.is_platform, station.unwrap_or_default());
-        lines.push(format!(
-            "~ block {name:?}: is_platform={is_platform} station={station:?}"
-        ));
+    for (sign, layout) in [('-', current.1), ('+', next.1)] {
+        for (number, border) in layout
+            .borders()
+            .filter(|it| difference.borders.contains_key(&it.0))
+        {
+            let blocks = [0, 1].map(|it| layout.entered_block(BoundaryId(2 * number + it)));
+            lines.push(format!(
+                "{sign} border {:?} of block {} with cluster_id={}",
+                border.name,
+                join_names(layout, blocks.into_iter().flatten()),
+                hex::encode(border.cluster_id)
+            ));
+        }
     }
     let route_counts = (
         difference.removed_routes.len(),
@@ -73,6 +105,39 @@ fn describe_block(layout: &Layout, block: BlockId) -> String {
     )
 }
 
+/// Returns the new values of the fields of a remaining `block` that differ, apart from its curves.
+fn describe_labels(current: &Layout, next: &Layout, block: BlockId) -> Option<String> {
+    let [old_fields, new_fields] = [current, next].map(|layout| {
+        let station = layout.block_station(block).unwrap_or_default();
+        let (segments, switches) = (layout.block_segments(block), layout.block_switches(block));
+        let speeds_kmh = segments.clone().map(|it| layout.segment_line_speed_kmh(it));
+        let positions = segments.step_by(2).map(|segment| {
+            Value::from_iter(layout.segment_switch_positions(segment).iter().map(|it| {
+                let switch = &switches[usize::from(it.switch_index)];
+                (
+                    &*switch.name,
+                    &*switch.positions[usize::from(it.position_index)],
+                )
+            }))
+        });
+        [
+            format!(
+                "is_platform={} station={station:?}",
+                layout.is_platform(block)
+            ),
+            format!("line_speeds_kmh={}", Value::from_iter(speeds_kmh)),
+            format!(
+                "switches={}",
+                Value::from_iter(switches.iter().map(|it| (&*it.name, &*it.positions)))
+            ),
+            format!("switch_positions={}", Value::from_iter(positions)),
+        ]
+    });
+    let fields = Vec::from_iter(new_fields.into_iter().filter(|it| !old_fields.contains(it)));
+    (!fields.is_empty())
+        .then(|| format!("~ block {:?}: {}", next.block_name(block), fields.join(" ")))
+}
+
 fn join_names(layout: &Layout, blocks: impl IntoIterator<Item = BlockId>) -> String {
     let names = blocks
         .into_iter()
@@ -96,9 +161,7 @@ fn compare_fields<T: Serialize>(path: &str, old: &T, new: &T, lines: &mut Vec<St
 /// Adds the name of the block that `refusal` is about.
 pub fn describe_refusal(refusal: ChangeRefusal, layout: &Layout) -> String {
     match refusal {
-        ChangeRefusal::BlockNotClosed { block }
-        | ChangeRefusal::DuplicateTrack { block }
-        | ChangeRefusal::BlockHeld { block, .. } => {
+        ChangeRefusal::BlockNotClosed { block } | ChangeRefusal::BlockHeld { block, .. } => {
             format!(
                 "{refusal} (block={block} is {:?})",
                 layout.block_name(block)

@@ -2,6 +2,7 @@
 
 mod difference;
 mod prepare;
+mod track;
 
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -102,6 +103,12 @@ fn print_change(config: &ClusterConfig, change: &Change, path: &Path) -> Result<
 /// Checks `change`, and returns its difference.
 fn describe_change(config: &ClusterConfig, change: &Change) -> Result<String> {
     let layout = config.load_layout()?;
+    config
+        .check_number(change)
+        .map_err(|cause| anyhow!(cause))?;
+    let removed = config.load_removed_track()?;
+    let review = track::Review::new(&layout, &change.layout, &removed)?;
+    review.check_completeness()?;
     let (next, next_layout) = config
         .check_change(&layout, change)
         .map_err(|cause| anyhow!(cause))?;
@@ -111,6 +118,7 @@ fn describe_change(config: &ClusterConfig, change: &Change) -> Result<String> {
     }
     Ok(difference::format_difference(
         change,
+        &review,
         (config, &layout),
         (&next, &next_layout),
     ))

@@ -8,21 +8,26 @@ use anyhow::{Context, Result, anyhow, ensure};
 use vumara_authority::Parameters;
 use vumara_change::ReplicaChange;
 use vumara_config::{ClusterConfig, Visibility, read_toml, write_change_file};
-use vumara_layout::{FileError, Layout};
+use vumara_layout::Layout;
 use vumara_protocol::{PublicKey, ReplicaId};
 
+use super::track::{Statements, prepare_difference};
 use crate::arguments::parse_replica;
 use crate::init::{derive_addresses, resolve_address};
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("replica_fields").multiple(true).requires("replica"))]
 pub struct Arguments {
-    /// The whole new track. Blocks are matched by name, so its own numbering is irrelevant
+    /// The whole new track. Its own numbering is irrelevant
     #[arg(long, value_name = "FILE")]
     layout: Option<PathBuf>,
     /// If the cluster's layout records no origin: a new import of the unedited source of that layout
     #[arg(long, value_name = "FILE", requires = "layout")]
     origin_from: Option<PathBuf>,
+    /// A TOML file that states which new blocks have the track of which retired ones, where the
+    /// positions leave that unclear
+    #[arg(long, value_name = "FILE", requires = "layout")]
+    successors: Option<PathBuf>,
     /// The number of train identifiers to add
     #[arg(long, value_name = "N", default_value_t = 0)]
     add_trains: u32,
@@ -67,47 +72,28 @@ fn override_parameters(current: Parameters, path: &Path) -> Result<Parameters> {
         .with_context(|| path.display().to_string())
 }
 
-/// Compares `import` with each layout that the cluster has had, since changes may have moved most blocks.
-fn matches_any_layout(config: &ClusterConfig, import: &Layout) -> Result<bool> {
-    let mut layout = config.initial().load_layout()?;
-    for difference in (config.published_changes().iter()).flat_map(|change| &change.layout) {
-        if layout.matches_import(import) {
-            return Ok(true);
-        }
-        layout = layout.apply_changes([difference])?.into();
-    }
-    Ok(layout.matches_import(import))
-}
-
 pub fn run(config: &ClusterConfig, arguments: Arguments) -> Result<()> {
     let layout = config.load_layout()?;
-    let unchanged = config.prepare_change(&layout, &layout)?;
+    let unchanged = config.create_change(&layout, Default::default())?;
     let mut change = unchanged.clone();
     if let Some(path) = &arguments.layout {
         let target = Layout::load(path)?;
         let mut current = Layout::clone(&layout);
         if let Some(path) = (arguments.origin_from.as_ref()).filter(|_| !layout.has_origin()) {
-            let original = Layout::load(path)?;
-            let is_source = matches_any_layout(config, &original)?;
-            let with_origin = layout.with_origin_of(&original).filter(|_| is_source);
-            current = with_origin.with_context(|| {
+            current = layout.with_origin_of(&Layout::load(path)?).with_context(|| {
                 format!(
-                    "--origin-from={} has no origin, or other positions than the cluster's layout: \
-                     expected a new import of the unedited source",
+                    "--origin-from={}: expected a new import of the unedited source of the cluster's \
+                     current layout",
                     path.display()
                 )
             })?;
         }
-        if !current.can_align_import(&target) {
-            print_diagnostic!(
-                "warning: the cluster's layout records no origin, so the change retires every block that \
-                 has a geometry. To keep them, import the unedited source again and pass it as --origin-from"
-            );
-        }
-        change = config.prepare_change(&layout, &current.align_import(&target)?)?;
-        let added_blocks =
-            (change.layout.added_blocks.iter()).filter_map(|block| target.find_block(&block.name));
-        (target.check_new_blocks(added_blocks)).map_err(|error| FileError::new(path, error))?;
+        let statements = Statements::load(arguments.successors.as_deref())?;
+        let (target, removed) = (current.align_import(&target)?, config.load_removed_track()?);
+        let mut difference = prepare_difference(&current, &target, &removed, &statements)
+            .with_context(|| path.display().to_string())?;
+        difference.origin = target.origin().filter(|_| !layout.has_origin());
+        change = config.create_change(&layout, difference)?;
     }
     let amendment = &mut change.amendment;
     let [_, train_count, dispatcher_count] = &mut amendment.device_counts;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use vumara_change::{Link, PublishedChange};
 use vumara_config::{ClusterConfig, ClusterDirectory, ConfigError};
-use vumara_layout::{Layout, LayoutChange, Replacement};
+use vumara_layout::{Layout, LayoutChange, Succession};
 use vumara_protocol::AnswerCertificate;
 
 use super::action::Action;
@@ -74,10 +74,11 @@ impl KnownConfiguration {
         self.layout.clone()
     }
 
-    /// Returns the replacements of all changes, oldest first.
-    pub fn list_replacements(&self) -> Result<Vec<Replacement>> {
-        let layout = self.config.initial().load_layout()?;
-        Ok(layout.list_successive_replacements(self.iter_differences())?)
+    /// Returns the successions of all changes, oldest first.
+    pub fn list_successions(&self) -> Result<Vec<Succession>> {
+        let differences = (self.config.load_differences()?.into_iter())
+            .chain(self.unpublished_difference.clone());
+        Ok(differences.flat_map(|it| it.successions).collect())
     }
 
     /// Passes each layout that the cluster has had to `visit_layout`.

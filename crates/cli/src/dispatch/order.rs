@@ -8,7 +8,7 @@ use vumara_authority::{
     BlockId, Command, CommandRefusal, CommandReply, DispatcherId, MAX_RESTRICTION_BLOCK_COUNT,
     Restriction, RestrictionId, RestrictionKind, RestrictionSummary,
 };
-use vumara_layout::{Layout, LayoutMapping, list_removed_blocks, list_successors};
+use vumara_layout::{list_removed_blocks, list_successors};
 use vumara_observer::audit::get_restricted_blocks;
 
 use super::configuration::KnownConfiguration;
@@ -86,7 +86,7 @@ impl Order {
                 .get_layout()
                 .expect("update_layout() loads the layout");
             let covered_blocks = read_covered_blocks(session, &progress.ids)?;
-            let mut live_area = follow_retired_blocks(area, &first_layout, known)?;
+            let mut live_area = follow_retired_blocks(area, known)?;
             live_area.extend(selection.list_matches(layout));
             blocks = live_area.difference(&covered_blocks).copied().collect();
             // A name that has been retired needs no match if its track is stopped.
@@ -105,12 +105,11 @@ impl Order {
         let layout = known.get_layout().expect("a stop loads the layout");
         let lost_matches = selection.list_lost_matches(&first_layout, layout);
         if !lost_matches.is_empty() {
-            let replacements = known.list_replacements()?;
-            let mapping = LayoutMapping::new(&first_layout, layout);
+            let successions = known.list_successions()?;
             for (blocks, error) in lost_matches {
                 let removed_blocks =
-                    list_removed_blocks(&blocks, &replacements, |it| layout.is_retired(it));
-                if removed_blocks.into_iter().any(|it| mapping.is_removed(it)) {
+                    list_removed_blocks(&blocks, &successions, |it| layout.is_retired(it));
+                if !removed_blocks.is_empty() {
                     progress.selector_errors.push(error.to_string());
                 }
             }
@@ -152,10 +151,10 @@ impl Order {
         known.update_layout(&mut session.console)?;
         let initial_layout = known.get_config().initial().load_layout()?;
         let layout = known.get_layout().expect("a stop loads the layout");
-        let replacements = known.list_replacements()?;
+        let successions = known.list_successions()?;
         let is_retired = |block| layout.is_retired(block);
         let count_successors =
-            |part: &[BlockId]| list_successors(part, &replacements, is_retired).len();
+            |part: &[BlockId]| list_successors(part, &successions, is_retired).len();
         known.visit_layouts(|layout| {
             let area = selection.find_blocks(layout).unwrap_or_default();
             let part = (area.chunks(MAX_RESTRICTION_BLOCK_COUNT)).nth(progress.ids.len());
@@ -165,8 +164,7 @@ impl Order {
         })?;
         blocks.retain(|&block| !is_retired(block));
         let is_adopted = !blocks.is_empty()
-            && (parts.iter())
-                .any(|part| list_successors(part, &replacements, is_retired) == blocks);
+            && (parts.iter()).any(|part| list_successors(part, &successions, is_retired) == blocks);
         progress.has_ambiguous_id = !is_adopted && layout.digest() != initial_layout.digest();
         if is_adopted {
             progress.ids.push(id);
@@ -306,11 +304,9 @@ fn is_unknown_block(reply: &CommandReply) -> bool {
     )
 }
 
-/// Returns the live blocks that can be the track of the retired blocks of `area`, which is in
-/// `first_layout`: their successors, and track that one change removed and a later one restored.
+/// Returns the live blocks that have the track of the retired blocks of `area`.
 fn follow_retired_blocks(
     area: &[BlockId],
-    first_layout: &Layout,
     known: &KnownConfiguration,
 ) -> Result<BTreeSet<BlockId>> {
     let layout = known.get_layout().expect("a stop loads the layout");
@@ -319,13 +315,12 @@ fn follow_retired_blocks(
     if retired_blocks.is_empty() {
         return Ok(BTreeSet::new());
     }
-    let replacements = known.list_replacements()?;
-    let removed_blocks = list_removed_blocks(area, &replacements, is_retired);
-    let mapping = LayoutMapping::new(first_layout, layout);
-    let mut blocks = BTreeSet::from_iter(mapping.list_successors(&removed_blocks));
-    blocks.extend(list_successors(&retired_blocks, &replacements, is_retired));
-    blocks.extend(mapping.list_overlying_blocks(&retired_blocks));
-    Ok(blocks)
+    let successions = known.list_successions()?;
+    Ok(BTreeSet::from_iter(list_successors(
+        &retired_blocks,
+        &successions,
+        is_retired,
+    )))
 }
 
 fn read_restriction(

@@ -367,7 +367,7 @@ impl<'a> BatchRun<'a> {
             return Ok(());
         };
         let removed_blocks = (self.retired_track)
-            .redirect_stop_order(&mut command, self.configurations.replacements());
+            .redirect_stop_order(&mut command, self.configurations.successions());
         if let Some(refusal) = self.retired_track.find_refusal(&command) {
             self.encode_reply(&CommandReply::Refused(refusal))?;
             self.record_answer(input, verdict);

@@ -194,8 +194,8 @@ impl StateMachine {
     }
 
     /// The blocks that have replaced retired ones, oldest change first.
-    pub fn replacements(&self) -> &[vumara_layout::Replacement] {
-        self.configurations().replacements()
+    pub fn successions(&self) -> &[vumara_layout::Succession] {
+        self.configurations().successions()
     }
 
     /// Leaves in `snapshot` only the releases within the lowest report age of any configuration. A

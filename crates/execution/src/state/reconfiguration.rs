@@ -57,11 +57,9 @@ impl CurrentState {
             }
         }
         let snapshot = self.export_checked_snapshot()?;
-        let withheld_blocks = Vec::from_iter(self.iter_withheld_blocks().map(|it| it.0));
         let snapshot = match self.configurations.apply_transition(
             transition,
             snapshot,
-            &withheld_blocks,
             convert_to_logical_time,
         ) {
             Ok(snapshot) => snapshot,

@@ -4,7 +4,7 @@ use vumara_authority::{
     BlockId, Command, CommandRefusal, CommandReply, Device, Layout, MAX_RESTRICTION_BLOCK_COUNT,
     Request, Restriction, SegmentId,
 };
-use vumara_layout::{Replacement, list_removed_blocks, list_successors};
+use vumara_layout::{Succession, list_removed_blocks, list_successors};
 
 /// No layout has this segment.
 const UNKNOWN_SEGMENT: SegmentId = SegmentId(u32::MAX);
@@ -55,7 +55,7 @@ impl RetiredTrack {
     pub(super) fn redirect_stop_order(
         &self,
         command: &mut Command,
-        replacements: &[Replacement],
+        successions: &[Succession],
     ) -> Vec<BlockId> {
         let (Command::Impose { restriction, .. } | Command::ImposeWithReason { restriction, .. }) =
             command
@@ -72,8 +72,8 @@ impl RetiredTrack {
         {
             return Vec::new();
         }
-        let removed_blocks = list_removed_blocks(blocks, replacements, is_retired);
-        let successors = list_successors(blocks, replacements, is_retired);
+        let removed_blocks = list_removed_blocks(blocks, successions, is_retired);
+        let successors = list_successors(blocks, successions, is_retired);
         if !successors.is_empty() {
             *blocks = successors;
         }

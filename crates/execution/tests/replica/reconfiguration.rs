@@ -17,7 +17,7 @@ use vumara_change::{
 };
 use vumara_consensus::ExecutionEvent;
 use vumara_execution::{DeviceEndpoint, Implementation, StateMachine};
-use vumara_layout::{BlockDefinition, LayoutChange};
+use vumara_layout::{BlockDefinition, LayoutChange, Succession};
 use vumara_protocol::BatchVersion::{self, V2, V3, V4};
 use vumara_protocol::{
     Answer, AnswerCertificate, AnswerProof, Batch, DeviceClass, DeviceId, DeviceSecrets, Digest,
@@ -112,8 +112,39 @@ impl Fixture {
         Change { amendment, layout }
     }
 
+    /// Returns the commands that propose `change` in the encoding of the fixture's version.
+    fn split_change(&self, change: &Change) -> Vec<ClusterCommand> {
+        if self.replica.batch_version == V4 {
+            return ClusterCommand::split_change(change);
+        }
+        let layout = &change.layout;
+        let blocks = Vec::from_iter(layout.added_blocks.iter().map(|it| {
+            (
+                &it.name,
+                it.length_m,
+                &it.links,
+                it.labels.is_platform,
+                &it.labels.station,
+            )
+        }));
+        // No labels or routes change.
+        let fields = (
+            &change.amendment,
+            &layout.retired_blocks,
+            &layout.added_boundaries_dm,
+            blocks,
+            [0_u32; 3],
+        );
+        let bytes = borsh::to_vec(&fields).unwrap();
+        vec![ClusterCommand::ProposeChange {
+            byte_count: bytes.len() as u32,
+            offset: 0,
+            bytes,
+        }]
+    }
+
     fn propose_change(&mut self, index: usize, change: &Change) -> ClusterReply {
-        let commands = ClusterCommand::split_change(change);
+        let commands = self.split_change(change);
         let replies = commands.iter().map(|it| self.send_command(index, it));
         replies.collect::<Vec<_>>().pop().unwrap()
     }
@@ -238,6 +269,11 @@ pub fn split_block(block: u32) -> LayoutChange {
     };
     LayoutChange {
         retired_blocks: [BlockId(block)].into(),
+        successions: vec![Succession {
+            retired: BlockId(block),
+            successors: vec![BlockId(8), BlockId(9)],
+            is_complete: true,
+        }],
         added_boundaries_dm: vec![[10 * block as i32 + 5, 0]],
         added_blocks: [("a", (block, 9)), ("b", (9, block + 1))]
             .map(define_block)
@@ -372,7 +408,12 @@ fn a_bad_change_is_refused_with_its_cause_and_changes_nothing() {
     let edit = |edit: &dyn Fn(&mut Amendment)| fixture.prepare_change(split_block(6), edit);
     let split = |block| fixture.prepare_change(split_block(block), |_| {});
     let (block, holder) = (BlockId(4), TrainId(1));
+    let (mut unstated, mut misstated) = (split(6), split(6));
+    unstated.layout.successions.clear();
+    misstated.layout.successions[0].successors.pop();
     let cases = [
+        (unstated, InvalidLayout),
+        (misstated, InvalidLayout),
         (split(2), BlockNotClosed { block: BlockId(2) }),
         (split(4), BlockHeld { block, holder }),
         (edit(&|it| it.number = 2), Outdated { number: 0 }),
@@ -679,6 +720,8 @@ fn a_stop_order_covers_the_live_successors_of_its_retired_blocks() {
         // Block 10 replaces block 9, and block 7 has no successor.
         let mut replacement = split_block(1);
         replacement.retired_blocks = [BlockId(9)].into();
+        replacement.successions[0].retired = BlockId(9);
+        replacement.successions[0].successors = vec![BlockId(10)];
         replacement.added_boundaries_dm.clear();
         replacement.added_blocks.remove(0);
         fixture.replace_block(9, replacement);
@@ -687,6 +730,11 @@ fn a_stop_order_covers_the_live_successors_of_its_retired_blocks() {
             7,
             LayoutChange {
                 retired_blocks,
+                successions: vec![Succession {
+                    retired: BlockId(7),
+                    successors: Vec::new(),
+                    is_complete: false,
+                }],
                 ..LayoutChange::default()
             },
         );
@@ -727,7 +775,7 @@ fn a_delayed_change_confirms_no_newer_proposal() {
     for version in [V2, V3, V4] {
         let mut fixture = Fixture::start_with_rules(get_tables(), version);
         let change = fixture.prepare_change(LayoutChange::default(), |_| {});
-        let payload = ClusterCommand::split_change(&change)[0].encode();
+        let payload = fixture.split_change(&change)[0].encode();
         fixture.execute_steps(100);
         let [recent, delayed] =
             DISPATCHERS.map(|device| create_input(device, 2, InputKind::Command, &payload));
@@ -754,7 +802,7 @@ fn confirm_after_shortest_window(
         }),
     );
     let change = fixture.prepare_change(LayoutChange::default(), edit);
-    let payload = ClusterCommand::split_change(&change)[0].encode();
+    let payload = fixture.split_change(&change)[0].encode();
     let [_, reply] = DISPATCHERS.map(|device| {
         fixture.execute_steps(step_count);
         let input = create_input(device, 100, InputKind::Command, &payload);

@@ -223,28 +223,6 @@ fn withheld_block_has_a_holder_for_closures_queries_and_changes() {
 }
 
 #[test]
-fn change_adds_no_block_along_a_withheld_one() {
-    let mut fixture = Fixture::start(get_tables());
-    release_in_new_session(&mut fixture);
-    let overlay = LayoutChange {
-        added_boundaries_dm: vec![[42, 0], [48, 0]],
-        added_blocks: vec![BlockDefinition {
-            name: "overlay".into(),
-            length_m: 300,
-            links: vec![(9, 10)],
-            labels: Default::default(),
-        }],
-        ..LayoutChange::default()
-    };
-    let change = fixture.prepare_change(overlay, |_| {});
-    let refusal = ChangeRefusal::DuplicateTrack { block: BlockId(4) };
-    assert_eq!(
-        fixture.confirm_change(&change),
-        ClusterReply::Refused(refusal)
-    );
-}
-
-#[test]
 fn release_without_a_new_session_frees_the_block_at_once() {
     let mut fixture = Fixture::start(get_tables());
     fixture.request_blocks(TRAINS[1], &[]);

@@ -151,14 +151,7 @@ fn list_removed_blocks(context: &Context<'_>, command: &Command, height: u64) ->
     let is_retired = |block: &BlockId| layout.contains_block(*block) && layout.is_retired(*block);
     let is_removed = |block: &BlockId| {
         let earlier = (context.header.changes.iter()).filter(|change| change.link.height < height);
-        let mut track = vec![*block];
-        for replacement in earlier.flat_map(|change| &change.replacements) {
-            let is_replaced = |block: &BlockId| replacement.retired_blocks.contains(block);
-            if replacement.is_complete && track.iter().any(is_replaced) {
-                track.retain(|block| !is_replaced(block));
-                track.extend(&replacement.added_blocks);
-            }
-        }
+        let track = earlier.fold(vec![*block], |track, change| change.follow_track(&track));
         track.iter().any(is_retired)
     };
     Vec::from_iter(blocks.iter().copied().filter(is_retired).filter(is_removed))
@@ -173,16 +166,10 @@ fn redirect_stop_order(context: &Context<'_>, command: &mut Command, height: u64
         && blocks.is_sorted_by(|first, second| first < second)
     {
         let earlier = (context.header.changes.iter()).filter(|change| change.link.height < height);
-        let mut successors = blocks.clone();
-        for replacement in earlier.flat_map(|change| &change.replacements) {
-            if (replacement.retired_blocks.iter()).any(|block| successors.contains(block)) {
-                successors.extend(&replacement.added_blocks);
-            }
-        }
+        let mut successors =
+            earlier.fold(blocks.clone(), |track, change| change.follow_track(&track));
         let layout = context.header.get_configuration(height).1;
         successors.retain(|&block| !layout.contains_block(block) || !layout.is_retired(block));
-        successors.sort_unstable();
-        successors.dedup();
         if !successors.is_empty() {
             *blocks = successors;
         }

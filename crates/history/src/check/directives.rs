@@ -86,7 +86,7 @@ pub(super) type Extension = (Write<(DispatcherId, Restriction)>, bool);
 /// Lists what the changes of the layout make of the restrictions that `steps` impose.
 pub(super) fn list_extensions(context: &Context<'_>, steps: &[CommandStep]) -> Vec<Extension> {
     let mut extensions = Vec::new();
-    for change in (context.header.changes.iter()).filter(|change| !change.replacements.is_empty()) {
+    for change in (context.header.changes.iter()).filter(|change| !change.successions.is_empty()) {
         let window = Window::at(Position::after_batch(change.link.height));
         let registers = Directives::build(context, steps, &extensions).restrictions;
         let writes = registers
@@ -103,15 +103,7 @@ pub(super) fn list_extensions(context: &Context<'_>, steps: &[CommandStep]) -> V
                 | Restriction::StopBlocks { blocks }
                 | Restriction::SpeedLimit { blocks, .. } = &mut new
                 {
-                    let mut replacements = change.replacements.clone();
-                    replacements
-                        .retain(|it| it.retired_blocks.iter().any(|block| blocks.contains(block)));
-                    for replacement in replacements.iter().filter(|it| it.is_complete) {
-                        blocks.retain(|block| !replacement.retired_blocks.contains(block));
-                    }
-                    blocks.extend(replacements.into_iter().flat_map(|it| it.added_blocks));
-                    blocks.sort_unstable();
-                    blocks.dedup();
+                    *blocks = change.follow_track(blocks);
                 }
                 if new != *old {
                     let value = (owner, new);

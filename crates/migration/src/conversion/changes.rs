@@ -1,8 +1,9 @@
 //! Converts applied changes and their links.
 
 use super::convert_parameters;
+use super::successions::convert_replacements;
 use crate::change::{Amendment, ChangeLog, Link, SignedLink};
-use crate::geometry::{BlockLabels, LayoutChange};
+use crate::geometry::{BlockLabels, LayoutChange, Replacement};
 use crate::state::{ReleasedState, read_changes};
 use vumara_change as current;
 use vumara_layout::{Layout, LayoutError};
@@ -11,23 +12,35 @@ use vumara_protocol::SnapshotImage;
 impl ReleasedState {
     /// Returns the applied changes. Proposals are omitted, because they are in the released encoding.
     pub fn convert_changes(&self) -> current::ChangeLog {
-        convert_log(self.configurations.log())
-            .expect("a change is decoded before it is applied or restored")
+        convert_log(
+            self.configurations.log(),
+            self.configurations.replacements(),
+        )
+        .expect("a change is decoded before it is applied or restored")
     }
 }
 
 /// Returns the unverified changes in a released `image`, for a caller that needs only their links.
 pub fn read_released_changes(image: &SnapshotImage) -> Option<current::ChangeLog> {
-    convert_log(&read_changes(&mut &image.bytes[..]).ok()?).ok()
+    convert_log(&read_changes(&mut &image.bytes[..]).ok()?, &[]).ok()
 }
 
-fn convert_log(log: &ChangeLog) -> Result<current::ChangeLog, String> {
+/// `replacements` are those of each change. A change beyond their end gets no successions.
+fn convert_log(
+    log: &ChangeLog,
+    replacements: &[Vec<Replacement>],
+) -> Result<current::ChangeLog, String> {
     let mut converted = current::ChangeLog::default();
+    let mut replacements = replacements.iter();
     for (applied, change) in log.changes.iter().zip(log.decode_changes()?) {
-        let change = current::Change {
+        let mut change = current::Change {
             amendment: convert_amendment(&change.amendment),
             layout: convert_layout_change(&change.layout),
         };
+        if let Some(replacements) = replacements.next() {
+            change.layout.successions =
+                convert_replacements(&change.layout.retired_blocks, replacements);
+        }
         let signed_link = applied.signed_link.as_ref().map(convert_signed_link);
         converted.append_converted(&change, convert_link(&applied.link), signed_link);
     }
@@ -81,10 +94,11 @@ fn convert_amendment(amendment: &Amendment) -> current::Amendment {
     }
 }
 
-fn convert_layout_change(change: &LayoutChange) -> vumara_layout::LayoutChange {
+pub(super) fn convert_layout_change(change: &LayoutChange) -> vumara_layout::LayoutChange {
     let convert_labels = |labels: &BlockLabels| vumara_layout::BlockLabels {
         is_platform: labels.is_platform,
         station: labels.station.clone(),
+        details: Default::default(),
     };
     let added_blocks = (change.added_blocks.iter()).map(|block| vumara_layout::BlockDefinition {
         name: block.name.clone(),
@@ -101,5 +115,6 @@ fn convert_layout_change(change: &LayoutChange) -> vumara_layout::LayoutChange {
             .collect(),
         removed_routes: change.removed_routes.clone(),
         added_routes: change.added_routes.clone(),
+        ..Default::default()
     }
 }

@@ -2,8 +2,10 @@
 
 mod changes;
 mod snapshot;
+mod successions;
 
 pub use changes::{apply_layout_changes, read_released_changes};
+pub use successions::{add_released_successions, decode_released_difference};
 
 use crate::authority::{Configuration, Parameters, RulesVersion};
 use crate::state::{ReleasedState, decode_image};

@@ -10,7 +10,7 @@ use vumara_authority::{
     Outcome, Request, RequestRefusal, Restriction, RestrictionId, SensorState, TrainId, TrainReply,
 };
 use vumara_change::{ClusterCommand, ClusterReply, StoredClusterCommand, is_cluster_payload};
-use vumara_layout::{Replacement, list_successors};
+use vumara_layout::{Succession, list_successors};
 use vumara_protocol::{
     Answer, BatchId, DeviceClass, DeviceRoster, Digest, Input, InputKind, REPORT_STATE_MASK,
 };
@@ -117,7 +117,7 @@ struct OnSightBlocks {
 pub(super) struct EventDecoder<'a> {
     log: &'a AuditLog,
     layout: Arc<Layout>,
-    replacements: Vec<Replacement>,
+    successions: Vec<Succession>,
     /// The block that the caller has selected. `filter` has the one with its name in `layout`.
     selected_block: Option<BlockId>,
     roster: DeviceRoster,
@@ -132,7 +132,7 @@ impl<'a> EventDecoder<'a> {
         Self {
             log,
             layout: log.configuration.layout.clone(),
-            replacements: Vec::new(),
+            successions: Vec::new(),
             selected_block: filter.block,
             roster: log.config.roster,
             filter,
@@ -149,7 +149,7 @@ impl<'a> EventDecoder<'a> {
             Step::Restored(state) => {
                 let snapshot = state.export_snapshot()?;
                 self.layout = state.configuration().layout.clone();
-                self.replacements = state.replacements().to_vec();
+                self.successions = state.successions().to_vec();
                 self.roster = state.chain().current().roster;
                 self.filter.block = (self.selected_block)
                     .map(|block| self.log.find_namesake(block, &self.layout).unwrap_or(block));
@@ -223,7 +223,7 @@ impl<'a> EventDecoder<'a> {
         match restriction {
             Restriction::StopBlocks { blocks } if blocks.iter().copied().any(is_retired) => {
                 Restriction::StopBlocks {
-                    blocks: list_successors(blocks, &self.replacements, is_retired),
+                    blocks: list_successors(blocks, &self.successions, is_retired),
                 }
             }
             _ => restriction.clone(),

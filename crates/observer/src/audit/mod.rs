@@ -194,9 +194,15 @@ impl AuditLog {
     fn check_stored_layouts(&self, state: &StateMachine) -> Result<()> {
         let pairs =
             (self.config.published_changes().iter()).zip(state.change_log().iter_published());
-        for (number, (stored, logged)) in (1u32..).zip(pairs) {
+        for (number, (stored, mut logged)) in (1u32..).zip(pairs) {
             // A file has no difference for a change that keeps the layout's digest.
             let layout = (stored.layout.as_ref()).filter(|it| **it != Default::default());
+            // A difference from a file of version 1 has no successions.
+            if let Some(logged) = &mut logged.layout
+                && layout.is_some_and(|it| it.successions.is_empty())
+            {
+                logged.successions.clear();
+            }
             ensure!(
                 layout.is_none() || layout == logged.layout.as_ref(),
                 "the stored layout of configuration_number={number} differs from the logged one: \

@@ -1,0 +1,418 @@
+//! Proposes the successions of a change from the positions of its blocks, and finds duplicated track.
+//!
+//! It runs offline. Where the evidence is ambiguous it proposes nothing, and the user states the fact.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use crate::change::Draft;
+use crate::drawing::{Drawing, Shape};
+use crate::matching::pair_unique_keys;
+use crate::{BlockId, Layout, LayoutChange, LayoutError, Succession, list_successors};
+
+type Shapes = BTreeMap<BlockId, Shape>;
+
+/// The retired blocks of a cluster that lack complete successors. Their track can return.
+#[derive(Default)]
+pub struct RemovedTrack {
+    shapes: Shapes,
+    successions: Vec<Succession>,
+    /// By name: the boundary positions of the last retired block that had it.
+    former_positions: HashMap<String, BTreeSet<[i32; 2]>>,
+}
+
+impl RemovedTrack {
+    /// Follows `changes` from the cluster's `initial` layout. It builds none of the layouts between them.
+    pub fn new(initial: &Layout, changes: &[LayoutChange]) -> Result<Self, LayoutError> {
+        let (mut draft, mut removed) = (Draft::new(initial), Self::default());
+        for change in changes {
+            for &block in &change.retired_blocks {
+                if let Some(definition) = draft.blocks.get(block.index()) {
+                    let shape = Shape::new(definition, &draft);
+                    let positions = shape.boundaries.values().copied().collect();
+                    removed
+                        .former_positions
+                        .insert(shape.name.clone(), positions);
+                    removed.shapes.insert(block, shape);
+                }
+            }
+            draft.apply_change(change)?;
+            for succession in change.successions.iter().filter(|it| it.is_complete) {
+                removed.shapes.remove(&succession.retired);
+            }
+            removed.successions.extend_from_slice(&change.successions);
+        }
+        Ok(removed)
+    }
+
+    /// Iterates over the blocks in ascending order.
+    pub fn iter_blocks(&self) -> impl Iterator<Item = BlockId> {
+        self.shapes.keys().copied()
+    }
+
+    /// Returns whether the name of `block` in `layout` was last that of a retired block elsewhere.
+    pub fn is_name_reused(&self, layout: &Layout, block: BlockId) -> bool {
+        (self.former_positions.get(layout.block_name(block)))
+            .is_some_and(|positions| positions.is_disjoint(&layout.list_positions([block])))
+    }
+
+    /// Returns the name that `block` had, if it is one of the blocks.
+    pub fn find_name(&self, block: BlockId) -> Option<&str> {
+        self.shapes.get(&block).map(|shape| shape.name.as_str())
+    }
+}
+
+/// Why the positions do not determine the successors of a block. Each names added blocks.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Ambiguity {
+    /// Track of the block is missing, and these blocks nearby have new track. At most 8 are listed.
+    Moved(Vec<BlockId>),
+    /// These blocks are drawn on it, but also on each other, or their lengths or connections disagree.
+    Inconsistent(Vec<BlockId>),
+    /// This block has its name, but none of its track.
+    NameReused(BlockId),
+}
+
+const MAX_CANDIDATE_COUNT: usize = 8;
+
+/// What the positions show about a change.
+#[derive(Debug, Default)]
+pub struct TrackComparison {
+    /// An entry for each block that the change retires, and each removed one whose track may return.
+    pub successions: BTreeMap<BlockId, Result<Succession, Ambiguity>>,
+    /// Pairs of an added block and a lower, live one, where new track is drawn on other track.
+    pub duplicates: BTreeSet<(BlockId, BlockId)>,
+}
+
+impl TrackComparison {
+    /// Compares the blocks of `change` with those of `current`. It ignores the change's successions.
+    pub fn new(
+        current: &Layout,
+        change: &LayoutChange,
+        removed: &RemovedTrack,
+    ) -> Result<Self, LayoutError> {
+        let mut comparison = Self::default();
+        if change.retired_blocks.is_empty() && change.added_blocks.is_empty() {
+            return Ok(comparison);
+        }
+        let next = current.apply_changes([change])?;
+        let draft = Draft::new(&next);
+        let draw_block = |it: BlockId| (it, Shape::new(&draft.blocks[it.index()], &draft));
+        let live = Shapes::from_iter(next.iter_live_blocks().map(draw_block));
+        let retired = (change.retired_blocks.iter())
+            .map(|&it| (it, Shape::new(&current.define_block(it), &draft)));
+        let retired = Shapes::from_iter(retired);
+        let first_added = BlockId(current.block_count());
+        let added = live.range(first_added..);
+        let mut survey = Survey {
+            added_drawing: Drawing::new(added.clone()),
+            retired: BTreeMap::from_iter(&retired),
+            added: BTreeMap::from_iter(added.clone()),
+            successions: BTreeMap::new(),
+        };
+        survey.pair_equal_blocks();
+        survey.pair_splits_and_merges();
+
+        let retired_drawing = Drawing::new(&retired);
+        (survey.added).retain(|_, shape| !retired_drawing.compute_overlap(&shape.lines).is_total);
+        if !survey.added.is_empty() {
+            let live_drawing = Drawing::new(&live);
+            for (&&block, shape) in &survey.added {
+                let new_lines = (shape.lines.iter())
+                    .filter(|&it| !retired_drawing.compute_overlap([it]).is_total);
+                let others = live_drawing.compute_overlap(new_lines).blocks.into_iter();
+                let pairs =
+                    (others.filter(|&it| it != block)).map(|it| (it.max(block), it.min(block)));
+                comparison.duplicates.extend(pairs);
+            }
+        }
+
+        let kept_boundaries =
+            (live.range(..first_added)).flat_map(|it| it.1.boundaries.keys().copied());
+        let new_track = NewTrack::new(&survey.added);
+        let groups = list_groups(retired.iter().chain(added.clone()));
+        survey.follow_retired_track(&groups, &kept_boundaries.collect(), &new_track, &live);
+        survey.follow_removed_track(removed, &new_track, &live);
+
+        comparison.successions = survey.successions;
+        let mut added_names =
+            HashMap::<_, _>::from_iter(added.map(|(&it, shape)| (&shape.name, it)));
+        for (&block, shape) in retired.iter().chain(removed.shapes.iter().rev()) {
+            let result = comparison.successions.get(&block);
+            let namesake = added_names.remove(&shape.name);
+            let ambiguity = match result {
+                Some(Err(_)) => None,
+                Some(Ok(succession)) => (namesake.filter(|it| !succession.successors.contains(it)))
+                    .map(Ambiguity::NameReused)
+                    .or_else(|| {
+                        let omitted = current.find_omitted_successor(succession, &next)?;
+                        Some(Ambiguity::Inconsistent(
+                            [&succession.successors[..], &[omitted]].concat(),
+                        ))
+                    }),
+                None => namesake.map(Ambiguity::NameReused),
+            };
+            (comparison.successions).extend(ambiguity.map(|it| (block, Err(it))));
+        }
+        Ok(comparison)
+    }
+}
+
+/// Blocks that are connected through shared boundaries.
+type Group<'a> = BTreeMap<&'a BlockId, &'a Shape>;
+
+fn list_groups<'a>(shapes: impl Iterator<Item = (&'a BlockId, &'a Shape)>) -> Vec<Group<'a>> {
+    let mut unvisited = Group::from_iter(shapes);
+    let mut members = HashMap::<u32, Vec<&BlockId>>::new();
+    for (&block, shape) in &unvisited {
+        (shape.boundaries.keys()).for_each(|&it| members.entry(it).or_default().push(block));
+    }
+    let mut groups = Vec::new();
+    while let Some((&first, _)) = unvisited.first_key_value() {
+        let (mut group, mut pending) = (Group::new(), vec![first]);
+        while let Some(block) = pending.pop() {
+            if let Some(shape) = unvisited.remove(block) {
+                group.insert(block, shape);
+                pending.extend(
+                    shape
+                        .boundaries
+                        .keys()
+                        .filter_map(|it| members.remove(it))
+                        .flatten(),
+                );
+            }
+        }
+        groups.push(group);
+    }
+    groups
+}
+
+/// Returns the positions of the boundaries that belong to only one block of `group`, in ascending order.
+fn list_ends(group: &Group) -> Vec<[i32; 2]> {
+    let mut ends = BTreeMap::new();
+    for (number, &position) in group.values().flat_map(|shape| &shape.boundaries) {
+        if ends.insert(number, position).is_some() {
+            ends.remove(number);
+        }
+    }
+    let mut positions = Vec::from_iter(ends.into_values());
+    positions.sort_unstable();
+    positions
+}
+
+/// The added blocks with track that no block had before the change.
+struct NewTrack {
+    drawing: Drawing,
+    by_boundary: HashMap<u32, BlockId>,
+}
+
+impl NewTrack {
+    fn new(blocks: &Group) -> Self {
+        let boundaries = (blocks.iter())
+            .flat_map(|(&&block, shape)| shape.boundaries.keys().map(move |&it| (it, block)));
+        Self {
+            drawing: Drawing::new(blocks.clone()),
+            by_boundary: boundaries.collect(),
+        }
+    }
+
+    /// Returns the blocks that are near `shape`, or have one of its boundaries.
+    fn list_candidates(&self, shape: &Shape) -> BTreeSet<BlockId> {
+        let mut blocks = self.drawing.list_near_blocks(shape);
+        blocks.extend(
+            shape
+                .boundaries
+                .keys()
+                .filter_map(|it| self.by_boundary.get(it)),
+        );
+        blocks
+    }
+}
+
+/// A comparison in progress. Each step takes the blocks that it explains out of `retired` and `added`.
+struct Survey<'a> {
+    added_drawing: Drawing,
+    retired: Group<'a>,
+    added: Group<'a>,
+    successions: BTreeMap<BlockId, Result<Succession, Ambiguity>>,
+}
+
+impl Survey<'_> {
+    fn record_succession(&mut self, retired: BlockId, successors: Vec<BlockId>, is_complete: bool) {
+        self.retired.remove(&retired);
+        successors.iter().for_each(|it| _ = self.added.remove(it));
+        let succession = Succession {
+            retired,
+            successors,
+            is_complete,
+        };
+        self.successions.insert(retired, Ok(succession));
+    }
+
+    /// Returns whether the blocks of `added` can take the course of those of `retired`.
+    fn has_equal_course(retired: &Group, added: &Group) -> bool {
+        let drawing = Drawing::new(added.clone());
+        let has_curve = |side: &Group| side.values().any(|it| it.has_curve);
+        // Without curves a layout records no course, but a block is never shorter than its chord.
+        let is_possible = |it: &&Shape| it.drawn_length_m <= 1.01 * f64::from(it.length_m) + 1.0;
+        (retired.values()).all(|it| drawing.compute_overlap(&it.lines).is_total)
+            || (!(has_curve(retired) && has_curve(added))
+                && Self::has_equal_length(retired, added)
+                && retired.values().chain(added.values()).all(is_possible))
+    }
+
+    fn has_equal_length(retired: &Group, added: &Group) -> bool {
+        let [first_m, second_m]: [u64; 2] =
+            [retired, added].map(|side| side.values().map(|it| u64::from(it.length_m)).sum());
+        // Each length is rounded to a metre.
+        first_m.abs_diff(second_m) <= (retired.len() + added.len()) as u64 / 2
+    }
+
+    /// Pairs blocks that differ only in name or links.
+    fn pair_equal_blocks(&mut self) {
+        let create_key = |(&&block, shape): (&&BlockId, &&Shape)| {
+            let positions = BTreeSet::from_iter(shape.boundaries.values().copied());
+            let name = shape.lines.is_empty().then(|| shape.name.clone());
+            ((shape.length_m, positions, name), block)
+        };
+        let pairs = pair_unique_keys(
+            self.retired.iter().map(create_key),
+            self.added.iter().map(create_key),
+        );
+        for (retired, added) in pairs {
+            let sides = [
+                (&retired, self.retired[&retired]),
+                (&added, self.added[&added]),
+            ];
+            if Self::has_equal_course(&[sides[0]].into(), &[sides[1]].into()) {
+                self.record_succession(retired, vec![added], true);
+            }
+        }
+    }
+
+    /// Pairs one block with the connected blocks that take its place between the same ends, or vice versa.
+    fn pair_splits_and_merges(&mut self) {
+        for group in list_groups(self.retired.clone().into_iter().chain(self.added.clone())) {
+            let (retired, added): (Group, Group) =
+                (group.into_iter()).partition(|it| self.retired.contains_key(it.0));
+            let is_connected = |side: &Group| list_groups(side.clone().into_iter()).len() == 1;
+            if retired.len().min(added.len()) == 1
+                && is_connected(&retired)
+                && is_connected(&added)
+                && list_ends(&retired) == list_ends(&added)
+                && Self::has_equal_course(&retired, &added)
+            {
+                // Another length between the same ends can be a diversion.
+                let is_complete = Self::has_equal_length(&retired, &added)
+                    || retired
+                        .values()
+                        .all(|old| added.values().all(|it| it.has_scale_of(old)));
+                for &&block in retired.keys() {
+                    self.record_succession(
+                        block,
+                        added.keys().map(|&&it| it).collect(),
+                        is_complete,
+                    );
+                }
+            }
+        }
+    }
+
+    /// Returns the added blocks that are drawn on `shape`. If they do not cover it, the rest counts as
+    /// removed only if `list_candidates` finds no new track to which it can have moved.
+    fn trace_shape(
+        &self,
+        retired: BlockId,
+        shape: &Shape,
+        live: &Shapes,
+        list_candidates: impl FnOnce() -> BTreeSet<BlockId>,
+    ) -> Result<Succession, Ambiguity> {
+        let overlap = self.added_drawing.compute_overlap(&shape.lines);
+        let successors = Vec::from_iter(overlap.blocks);
+        if !overlap.is_total {
+            let candidates =
+                Vec::from_iter(list_candidates().into_iter().take(MAX_CANDIDATE_COUNT));
+            if !candidates.is_empty() {
+                return Err(Ambiguity::Moved(candidates));
+            }
+        }
+        if overlap.is_multiple || !successors.iter().all(|it| live[it].has_scale_of(shape)) {
+            return Err(Ambiguity::Inconsistent(successors));
+        }
+        Ok(Succession {
+            retired,
+            successors,
+            is_complete: overlap.is_total,
+        })
+    }
+
+    /// `groups` have all retired and added blocks. Track can have moved to any new track in its group.
+    /// A group that touches no remaining block can also have moved to any other such group.
+    fn follow_retired_track(
+        &mut self,
+        groups: &[Group],
+        kept_boundaries: &BTreeSet<u32>,
+        new_track: &NewTrack,
+        live: &Shapes,
+    ) {
+        let is_isolated = |group: &Group| {
+            !(group.values().flat_map(|it| it.boundaries.keys()))
+                .any(|it| kept_boundaries.contains(it))
+        };
+        let list_new_blocks = |group: &Group| {
+            let blocks = group.keys().filter(|&it| self.added.contains_key(it));
+            Vec::from_iter(blocks.take(MAX_CANDIDATE_COUNT).map(|&&it| it))
+        };
+        let isolated_blocks =
+            (groups.iter().filter(|it| is_isolated(it))).flat_map(list_new_blocks);
+        let isolated_blocks = Vec::from_iter(isolated_blocks.take(MAX_CANDIDATE_COUNT));
+        for group in groups {
+            let distant_blocks = match is_isolated(group) {
+                true => isolated_blocks.clone(),
+                false => list_new_blocks(group),
+            };
+            for (&&block, shape) in group.iter().filter(|it| self.retired.contains_key(it.0)) {
+                let result = self.trace_shape(block, shape, live, || {
+                    let near_blocks =
+                        Some(new_track.list_candidates(shape)).filter(|it| !it.is_empty());
+                    near_blocks.unwrap_or_else(|| distant_blocks.iter().copied().collect())
+                });
+                self.successions.insert(block, result);
+            }
+        }
+    }
+
+    /// Finds the track of earlier changes that returns.
+    fn follow_removed_track(
+        &mut self,
+        removed: &RemovedTrack,
+        new_track: &NewTrack,
+        live: &Shapes,
+    ) {
+        let removed_drawing = Drawing::new(&removed.shapes);
+        for (&block, shape) in &removed.shapes {
+            let candidates = new_track.list_candidates(shape);
+            if candidates.is_empty() {
+                continue;
+            }
+            let returned = new_track.drawing.compute_overlap(&shape.lines);
+            let earlier_blocks =
+                list_successors(&[block], &removed.successions, |it| !live.contains_key(&it));
+            let mut blocks = self.added_drawing.compute_overlap(&shape.lines).blocks;
+            blocks.extend(earlier_blocks);
+            let drawing = Drawing::new(blocks.iter().map(|it| (it, &live[it])));
+            let is_complete =
+                !returned.blocks.is_empty() && drawing.compute_overlap(&shape.lines).is_total;
+            let is_unexplained =
+                |it: &BlockId| !removed_drawing.compute_overlap(&live[it].lines).is_total;
+            let result = self.trace_shape(block, shape, live, || {
+                (candidates
+                    .into_iter()
+                    .filter(|it| !is_complete && is_unexplained(it)))
+                .collect()
+            });
+            if !result.as_ref().is_ok_and(|it| it.successors.is_empty()) {
+                (self.successions).insert(block, result.map(|it| Succession { is_complete, ..it }));
+            }
+        }
+    }
+}
