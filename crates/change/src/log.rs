@@ -1,5 +1,8 @@
 //! The replicated part of reconfiguration: applied changes, and proposals of the next one.
 
+mod publication;
+
+use crate::command_ages::CommandAges;
 use crate::transform::transform_snapshot;
 use crate::{
     CHANGE_PART_BYTES, Chain, Change, ChangeRefusal, ClusterReply, Link, MAX_CHANGE_BYTES,
@@ -8,18 +11,18 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use vumara_authority::{BlockId, Configuration, DispatcherId, Encoding, Parameters, Snapshot};
-use vumara_layout::{Layout, Replacement};
-use vumara_protocol::{
-    AnswerCertificate, BatchId, Cluster, KEY_ACTIVATION_TICKS, LayoutTag, get_layout_tag,
-};
+use vumara_authority::{Configuration, DispatcherId, Encoding, Parameters, Snapshot};
+use vumara_layout::Succession;
+use vumara_protocol::{Batch, BatchId, Cluster, KEY_ACTIVATION_TICKS, LayoutTag, get_layout_tag};
 
-/// The most dispatchers that have a proposal at one time. It bounds their memory to 32 MiB.
+/// The most dispatchers that have a proposal at one time. It bounds their memory to 128 MiB.
 pub const MAX_PROPOSAL_COUNT: usize = 8;
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 struct AppliedChange {
     link: Link,
+    /// The first batch of version 4 or later in which `link` was in force.
+    activation_height: Option<u64>,
     signed_link: Option<SignedLink>,
     /// The encoded [`Change`].
     bytes: Arc<Vec<u8>>,
@@ -37,6 +40,8 @@ struct Proposal {
     byte_count: u32,
     /// A prefix of the encoded [`Change`].
     bytes: Arc<Vec<u8>>,
+    /// The date of its last part.
+    date_ms: u64,
     expires_at_ms: u64,
 }
 
@@ -45,6 +50,7 @@ struct Proposal {
 pub struct ChangeLog {
     changes: Vec<AppliedChange>,
     proposals: BTreeMap<DispatcherId, Proposal>,
+    command_ages: CommandAges,
 }
 
 impl ChangeLog {
@@ -79,11 +85,10 @@ impl ChangeLog {
         })
     }
 
-    /// Returns the replacements of all applied changes, oldest first.
-    fn list_replacements(&self, initial: &Layout) -> Result<Vec<Replacement>, String> {
-        let changes = self.decode_changes()?;
-        (initial.list_successive_replacements(changes.iter().map(|it| &it.layout)))
-            .map_err(|error| format!("changed layout: {error}"))
+    /// Returns the successions of all applied changes, oldest first.
+    fn list_successions(&self) -> Result<Vec<Succession>, String> {
+        let changes = self.decode_changes()?.into_iter();
+        Ok(changes.flat_map(|it| it.layout.successions).collect())
     }
 
     fn decode_changes(&self) -> Result<Vec<Change>, String> {
@@ -121,7 +126,26 @@ impl ChangeLog {
         }
     }
 
-    /// Appends a change of only a replica, which the next epoch inherits.
+    /// Removes what each change says about a replica, for an epoch whose manifest lists all of them.
+    /// Such a link loses its signatures, and the manifest names it.
+    pub fn remove_replica_changes(&mut self) -> Result<(), String> {
+        let changes = self.decode_changes()?;
+        for (applied, mut change) in self.changes.iter_mut().zip(changes) {
+            if applied.link.amendment.replica.take().is_some() {
+                change.amendment.replica = None;
+                applied.bytes = Arc::new(change.encode());
+                let link = &applied.link;
+                applied.signed_link = Some(SignedLink::create_unsigned(
+                    link.clone(),
+                    link.epoch,
+                    link.height,
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Appends a change of only the parameters, which the next epoch inherits.
     pub fn append_inherited(&mut self, link: Link, signed_link: SignedLink) {
         let change = Change {
             amendment: link.amendment.clone(),
@@ -130,6 +154,7 @@ impl ChangeLog {
         self.proposals.clear();
         self.changes.push(AppliedChange {
             link,
+            activation_height: None,
             signed_link: Some(signed_link),
             bytes: Arc::new(change.encode()),
         });
@@ -145,6 +170,7 @@ impl ChangeLog {
         let bytes = Arc::new(change.encode());
         self.changes.push(AppliedChange {
             link,
+            activation_height: None,
             signed_link,
             bytes,
         });
@@ -200,7 +226,7 @@ pub struct Configurations {
     initial_parameters: Parameters,
     initial_layout_tag: LayoutTag,
     current: Configuration,
-    replacements: Vec<Replacement>,
+    successions: Vec<Succession>,
 }
 
 impl Configurations {
@@ -212,7 +238,7 @@ impl Configurations {
     ) -> Result<Self, String> {
         Ok(Self {
             chain: log.verify_chain(cluster)?,
-            replacements: log.list_replacements(&initial.layout)?,
+            successions: log.list_successions()?,
             log,
             initial_parameters: initial.parameters,
             initial_layout_tag: get_layout_tag(&initial.layout.digest()),
@@ -235,9 +261,9 @@ impl Configurations {
         &self.current
     }
 
-    /// The blocks that the applied changes have replaced, oldest first.
-    pub fn replacements(&self) -> &[Replacement] {
-        &self.replacements
+    /// The successions of all applied changes, oldest first.
+    pub fn successions(&self) -> &[Succession] {
+        &self.successions
     }
 
     /// Iterates over the parameters of every configuration, oldest first.
@@ -259,6 +285,16 @@ impl Configurations {
     /// Deletes the proposal of `dispatcher`, whose keys were revoked.
     pub fn withdraw_proposal(&mut self, dispatcher: DispatcherId) {
         self.log.proposals.remove(&dispatcher);
+    }
+
+    /// Records the owners' clocks in `batch`, whose logical time is `time_ms`. If it has any, returns
+    /// the lowest date that is not older than `window_ms` in real time. Call it before the batch's inputs.
+    pub fn begin_batch(&mut self, batch: &Batch, time_ms: u64, window_ms: u64) -> Option<u64> {
+        let max_extension_ms = (Parameters::default().confirmation_window_ms)
+            .saturating_sub(self.current.parameters.confirmation_window_ms);
+        let ages = &mut self.log.command_ages;
+        ages.record_clocks(batch.owner_clocks()?, time_ms, window_ms + max_extension_ms);
+        Some(ages.find_min_date_ms(window_ms))
     }
 
     /// Executes [`crate::ClusterCommand::ProposeChange`]. `Err` is the final reply. A proposal
@@ -288,12 +324,15 @@ impl Configurations {
             self.withdraw_proposal(context.dispatcher);
             refuse(refusal)
         })?;
+        let min_date_ms = self.log.command_ages.find_min_date_ms(window_ms);
         let is_confirmation = self.log.proposals.iter().any(|(&dispatcher, other)| {
             dispatcher != context.dispatcher
+                && other.date_ms >= min_date_ms
                 && other.expires_at_ms >= context.timestamp_ms.max(context.time_ms)
                 && (other.byte_count, &other.bytes) == (byte_count, &bytes)
         });
-        let is_expired = context.timestamp_ms.saturating_add(window_ms) < context.time_ms;
+        let is_expired = context.timestamp_ms < min_date_ms
+            || context.timestamp_ms.saturating_add(window_ms) < context.time_ms;
         if is_expired || !is_confirmation {
             return Err(ClusterReply::AwaitingConfirmation.into());
         }
@@ -339,10 +378,12 @@ impl Configurations {
             .filter(|_| offset != 0);
         let mut bytes = continued.map(|proposal| proposal.bytes).unwrap_or_default();
         Arc::make_mut(&mut bytes).extend_from_slice(part);
+        let date_ms = context.timestamp_ms.min(context.time_ms);
         Ok(proposals.entry(context.dispatcher).or_insert(Proposal {
             byte_count,
             bytes,
-            expires_at_ms: (context.timestamp_ms.min(context.time_ms)).saturating_add(window_ms),
+            date_ms,
+            expires_at_ms: date_ms.saturating_add(window_ms),
         }))
     }
 
@@ -397,88 +438,26 @@ impl Configurations {
     }
 
     /// Applies `transition` if `snapshot`, the current state, allows it. Returns the new state.
-    /// `withheld_blocks` count as held. `convert` gives the configuration that the rules run with.
+    /// `convert` gives the configuration that the rules run with.
     pub fn apply_transition(
         &mut self,
         transition: Transition,
         snapshot: Snapshot,
-        withheld_blocks: &[BlockId],
         convert: impl Fn(&Configuration) -> Configuration,
     ) -> Result<Snapshot, ChangeRefusal> {
         let configurations = (&convert(&self.current), &convert(&transition.configuration));
-        let (snapshot, replacements) = transform_snapshot(
-            snapshot,
-            withheld_blocks,
-            &transition.change,
-            configurations,
-        )?;
-        self.replacements.extend(replacements);
+        let snapshot = transform_snapshot(snapshot, &transition.change, configurations)?;
+        self.successions
+            .extend(transition.change.layout.successions);
         (self.chain, self.current) = (transition.chain, transition.configuration);
         let link = self.chain.iter_links().next_back().cloned();
         self.log.changes.extend(link.map(|link| AppliedChange {
             link,
+            activation_height: None,
             signed_link: None,
             bytes: transition.bytes,
         }));
         self.log.proposals.clear();
         Ok(snapshot)
-    }
-
-    /// Executes [`crate::ClusterCommand::ShowConfiguration`] in `batch`.
-    pub fn show_configuration(&self, batch: BatchId) -> ClusterReply {
-        let number = self.chain.number();
-        match self
-            .log
-            .changes
-            .last()
-            .filter(|last| last.signed_link.is_none())
-        {
-            None => ClusterReply::Published { number },
-            Some(AppliedChange { link, .. }) => match link.clone() {
-                link if self.chain.find_number_at_tick(batch.view) < number => {
-                    ClusterReply::Pending { link }
-                }
-                link => ClusterReply::Current { link },
-            },
-        }
-    }
-
-    /// Executes [`crate::ClusterCommand::PublishLink`]. It has no effect once the newest link is published.
-    pub fn publish_link(&mut self, certificate: AnswerCertificate) -> ClusterReply {
-        let number = self.chain.number();
-        if let Some(last) = (self.log.changes.last_mut()).filter(|last| last.signed_link.is_none())
-        {
-            let epoch = self.chain.current().epoch;
-            let signed_link = SignedLink { epoch, certificate };
-            if self.chain.publish_link(signed_link.clone()).is_err() {
-                return ClusterReply::Refused(ChangeRefusal::InvalidCertificate);
-            }
-            last.signed_link = Some(signed_link);
-        }
-        ClusterReply::Published { number }
-    }
-
-    /// Executes [`crate::ClusterCommand::ReadChange`].
-    pub fn read_change(&self, number: u32, offset: u32) -> ClusterReply {
-        let Some(signed_link) = self.chain.get_signed_link(number).cloned() else {
-            return ClusterReply::Refused(ChangeRefusal::UnknownChange);
-        };
-        let change = &self.log.changes[number as usize - 1];
-        ClusterReply::ChangePart {
-            byte_count: change.bytes.len() as u32,
-            signed_link,
-            bytes: change.copy_part(offset),
-        }
-    }
-
-    /// Executes [`crate::ClusterCommand::ReadAppliedChange`].
-    pub fn read_applied_change(&self, number: u32, offset: u32) -> ClusterReply {
-        match self.log.changes.get((number as usize).wrapping_sub(1)) {
-            Some(change) => ClusterReply::AppliedChangePart {
-                byte_count: change.bytes.len() as u32,
-                bytes: change.copy_part(offset),
-            },
-            None => ClusterReply::Refused(ChangeRefusal::UnknownChange),
-        }
     }
 }

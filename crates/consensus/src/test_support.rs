@@ -1,7 +1,7 @@
 //! The identities and inputs of a small cluster, for unit tests.
 
 use crate::confirmation::TickReport;
-use crate::message::{Heartbeat, InputSet, Message};
+use crate::message::{Heartbeat, InputSet, Message, OwnerStatement, SetVersion};
 use crate::timing::FIRST_TICK;
 use crate::{Action, LogRecord, Micros, Node, Settings, StartState};
 use std::sync::Arc;
@@ -60,6 +60,22 @@ pub(crate) fn get_replica(index: usize) -> ReplicaId {
     ReplicaId::new(index).unwrap()
 }
 
+pub(crate) fn create_set_with_clock(
+    owner: usize,
+    inputs: &[Input],
+    elapsed_clock_ms: u64,
+    is_stalled: bool,
+) -> InputSet {
+    InputSet {
+        version: SetVersion::V4(OwnerStatement {
+            elapsed_clock_ms,
+            is_stalled,
+            link_signature: None,
+        }),
+        ..create_set(owner, inputs)
+    }
+}
+
 pub(crate) fn create_set(owner: usize, inputs: &[Input]) -> InputSet {
     InputSet {
         tick: 0,
@@ -77,6 +93,7 @@ pub(crate) fn create_set(owner: usize, inputs: &[Input]) -> InputSet {
 /// Starts replica 0 at time 0, with the restart nonce 1.
 pub(crate) fn start_node(records: Vec<LogRecord>) -> Node {
     let start = StartState {
+        has_version_1_genesis: false,
         snapshot: None,
         older_snapshots: Vec::new(),
         records,

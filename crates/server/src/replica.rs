@@ -8,9 +8,11 @@ use anyhow::{Context, Result};
 use mio::Waker;
 use parking_lot::Mutex;
 use vumara_change::KeySchedule;
-use vumara_config::{ClusterConfig, ReplicaKeys};
-use vumara_consensus::{Limits, Node, StartState};
-use vumara_execution::{DeviceEndpoint, Executor, Implementation, read_snapshot_chain};
+use vumara_config::{ClusterConfig, EpochKey, ReplicaKeys};
+use vumara_consensus::{Limits, LogRecord, Node, StartState};
+use vumara_execution::{
+    DeviceEndpoint, Executor, Implementation, read_snapshot_chain, read_snapshot_version,
+};
 use vumara_protocol::{Identity, ReplicaId};
 use vumara_storage::{DataDirectory, FileSystem, OsFileSystem, SnapshotStore, WriteAheadLog};
 
@@ -45,6 +47,13 @@ const RELAY_QUEUE_BYTES: usize = 8 << 20;
 /// Runs the replica that `config_path` configures, until `shutdown` is requested or a thread fails.
 pub fn run_replica(config_path: &Path, hooks: Hooks, shutdown: Shutdown) -> Result<()> {
     let config = ReplicaConfig::load(config_path)?.resolve_paths(config_path);
+    let initial = ClusterConfig::load_initial(&config.cluster_file)?;
+    let public_key = initial.get_replica(config.replica_index).public_key;
+    EpochKey::activate(
+        &initial.path.with_file_name("."),
+        public_key,
+        &config.key_file,
+    )?;
     let keys = ReplicaKeys::load(&config.key_file)?;
     let cluster = load_cluster(&config, &keys, &shutdown)?;
     cluster.check_diversity()?;
@@ -77,6 +86,8 @@ fn recover_state(
     );
     let store = directory.get_snapshot_store();
     let start = StartState {
+        has_version_1_genesis: !records.iter().any(LogRecord::follows_first_period)
+            && read_snapshot_version(&cluster.load_genesis()?) == Some(1),
         older_snapshots: load_older_snapshots(&store, snapshot.checkpoint.batch.height)?,
         snapshot: Some(snapshot),
         records,
@@ -106,6 +117,9 @@ fn start_threads(
     }
     let authority_configuration = cluster.load_initial_configuration()?;
     let max_connection_count = reserve_connections(config.devices.max_connection_count);
+    let public_key = keys.to_signing_key().public_key();
+    // This reads the data directory, so it precedes the lock that `recover_state` keeps.
+    let schedule = KeySchedule::new(load_chain(config, cluster, public_key));
     let wall_clock = WallClock(hooks.adjust_wall_clock);
     let (log, snapshot_store, start) = recover_state(
         config,
@@ -134,8 +148,6 @@ fn start_threads(
     };
     let clock = Clock::start();
     let metrics = Arc::new(Metrics::default());
-    let public_key = keys.to_signing_key().public_key();
-    let schedule = KeySchedule::new(load_chain(config, cluster, public_key));
     let snapshot_chain =
         (start.snapshot.as_ref()).and_then(|image| read_snapshot_chain(image, &identity.cluster));
     let node = Node::new(

@@ -17,6 +17,10 @@ pub struct Config {
     pub faulty: ReplicaMask,
     /// Runs a second process with the key of each faulty replica.
     pub has_twins: bool,
+    /// See [`vumara_consensus::StartState::has_version_1_genesis`]. Faulty replicas ignore it.
+    pub has_version_1_genesis: bool,
+    /// The time within which two dispatchers confirm each other.
+    pub confirmation_window_ms: u64,
     /// The settings of every replica.
     pub settings: Settings,
     /// The sites and their links.
@@ -47,6 +51,8 @@ impl Default for Config {
             seed: 0,
             faulty: ReplicaMask::default(),
             has_twins: false,
+            confirmation_window_ms: 60_000,
+            has_version_1_genesis: false,
             settings: Settings {
                 checkpoint_interval_ms: 400,
                 ..Settings::default()
@@ -72,6 +78,9 @@ impl Config {
         Self {
             seed,
             has_twins: faulty_count > 0 && choose(&[0, 0, 1]) == 1,
+            // Outages outlast the short window.
+            confirmation_window_ms: [60_000, 60_000, 2_000, 2_000][seed as usize % 4],
+            has_version_1_genesis: false,
             settings: Settings {
                 min_tick_interval_us: choose(&[2_000, 4_000, 8_000, 16_000]),
                 checkpoint_interval_ms: choose(&[50, 200, 200, 500, 2_000]),

@@ -10,8 +10,8 @@ use vumara_authority::{
     Outcome, Request, RequestRefusal, Restriction, RestrictionId, SensorState, TrainId, TrainReply,
     YieldOrder,
 };
-use vumara_change::{ClusterCommand, ClusterReply, is_cluster_payload};
-use vumara_layout::{Replacement, list_successors};
+use vumara_change::{ClusterCommand, ClusterReply, StoredClusterCommand, is_cluster_payload};
+use vumara_layout::{Succession, list_successors};
 use vumara_protocol::{
     Answer, BatchId, DeviceClass, DeviceRoster, Digest, Input, InputKind, REPORT_STATE_MASK,
 };
@@ -81,9 +81,19 @@ pub enum EventDetail {
     /// A dispatcher's command about the cluster itself, such as a configuration change.
     ClusterCommand {
         dispatcher: DispatcherId,
-        command: ClusterCommand,
+        command: LoggedClusterCommand,
         reply: Box<ClusterReply>,
     },
+}
+
+/// A command about the cluster, in a batch of any version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(untagged)]
+pub enum LoggedClusterCommand {
+    /// One that consoles can send.
+    Current(ClusterCommand),
+    /// One that only earlier versions executed.
+    Stored(StoredClusterCommand),
 }
 
 /// Selects events. All conditions that are present must hold.
@@ -108,7 +118,7 @@ struct OnSightBlocks {
 pub(super) struct EventDecoder<'a> {
     log: &'a AuditLog,
     layout: Arc<Layout>,
-    replacements: Vec<Replacement>,
+    successions: Vec<Succession>,
     /// The block that the caller has selected. `filter` has the one with its name in `layout`.
     selected_block: Option<BlockId>,
     roster: DeviceRoster,
@@ -124,7 +134,7 @@ impl<'a> EventDecoder<'a> {
         Self {
             log,
             layout: log.configuration.layout.clone(),
-            replacements: Vec::new(),
+            successions: Vec::new(),
             selected_block: filter.block,
             roster: log.config.roster,
             filter,
@@ -142,7 +152,7 @@ impl<'a> EventDecoder<'a> {
             Step::Restored(state) => {
                 let snapshot = state.export_snapshot()?;
                 self.layout = state.configuration().layout.clone();
-                self.replacements = state.replacements().to_vec();
+                self.successions = state.successions().to_vec();
                 self.roster = state.chain().current().roster;
                 self.filter.block = (self.selected_block)
                     .map(|block| self.log.find_namesake(block, &self.layout).unwrap_or(block));
@@ -217,7 +227,7 @@ impl<'a> EventDecoder<'a> {
         match restriction {
             Restriction::StopBlocks { blocks } if blocks.iter().copied().any(is_retired) => {
                 Restriction::StopBlocks {
-                    blocks: list_successors(blocks, &self.replacements, is_retired),
+                    blocks: list_successors(blocks, &self.successions, is_retired),
                 }
             }
             _ => restriction.clone(),
@@ -325,7 +335,10 @@ impl<'a> EventDecoder<'a> {
             Some(DeviceClass::Dispatcher(index)) if is_cluster_payload(&answer.decision) => {
                 EventDetail::ClusterCommand {
                     dispatcher: DispatcherId(index),
-                    command: ClusterCommand::decode(input.payload())?,
+                    command: match Encoding::decode(input.payload()) {
+                        Ok(stored) => LoggedClusterCommand::Stored(stored),
+                        Err(_) => LoggedClusterCommand::Current(Encoding::decode(input.payload())?),
+                    },
                     reply: ClusterReply::decode(&answer.decision)?.into(),
                 }
             }

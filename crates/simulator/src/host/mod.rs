@@ -125,6 +125,8 @@ impl Host {
         let mut snapshots = self.disk.snapshots.values();
         let snapshot = snapshots.next_back();
         let start = StartState {
+            has_version_1_genesis: world.config.has_version_1_genesis
+                && !world.config.faulty.contains(replica),
             snapshot: Some(snapshot.unwrap_or(&deployment.genesis).clone()),
             older_snapshots: snapshots.cloned().collect(),
             records: self.disk.list_records(),
@@ -216,10 +218,6 @@ impl Host {
         self.disk_copy = self.disk.clone();
     }
 
-    pub(crate) fn append_to_log(&mut self, record: vumara_consensus::LogRecord) {
-        self.disk.append_records([(0, record)].into_iter());
-    }
-
     pub(crate) fn damage_disk(&mut self, damage: Damage) -> Effect {
         match damage {
             Damage::Wipe => {
@@ -266,7 +264,7 @@ impl Host {
         process.receive_segments(self.id, world);
         if process.execution.next_deadline() <= world.now {
             let effect_count = self.defects.count_effects();
-            process.run_execution(self.id, world)?;
+            process.run_execution(self.id, world);
             if self.defects.count_effects() > effect_count {
                 world.record_defect(self.id.replica);
             }
