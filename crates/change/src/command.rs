@@ -3,7 +3,7 @@
 use crate::{Change, Link, SignedLink, TrackState};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
-use vumara_authority::{BlockId, Encoding, RestrictionId, TrainId};
+use vumara_authority::{BlockId, ChangeConflict, Encoding, RestrictionId, TrainId};
 use vumara_protocol::{AnswerCertificate, DeviceId, MAX_COMMAND_BYTES};
 
 /// The bytes of an encoded change in one command or reply.
@@ -205,7 +205,19 @@ pub enum ChangeRefusal {
     #[error(
         "the restrictions of the retired blocks would inherit or lose over max_inherited_block_count={} \
          blocks in all; divide the change, or combine restrictions",
-        crate::restrictions::MAX_INHERITED_BLOCK_COUNT
+        vumara_authority::MAX_INHERITED_BLOCK_COUNT
     )]
     TooManyInheritedBlocks,
+}
+
+impl From<ChangeConflict> for ChangeRefusal {
+    fn from(conflict: ChangeConflict) -> Self {
+        match conflict {
+            ChangeConflict::BlockNotClosed { block } => Self::BlockNotClosed { block },
+            ChangeConflict::BlockHeld { block, holder } => Self::BlockHeld { block, holder },
+            ChangeConflict::TooManyInheritedBlocks => Self::TooManyInheritedBlocks,
+            ChangeConflict::RestrictionTooLarge { id } => Self::RestrictionTooLarge { id },
+            ChangeConflict::QuotaExceeded => Self::QuotaExceeded,
+        }
+    }
 }

@@ -14,7 +14,6 @@ mod key_schedule;
 mod link;
 mod log;
 mod replica;
-mod restrictions;
 mod transform;
 
 pub use chain::{Chain, ChainError, PublishedChange};

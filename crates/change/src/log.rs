@@ -3,7 +3,6 @@
 mod publication;
 
 use crate::command_ages::CommandAges;
-use crate::transform::transform_snapshot;
 use crate::{
     CHANGE_PART_BYTES, Chain, Change, ChangeRefusal, ClusterReply, Link, MAX_CHANGE_BYTES,
     PublishedChange, SignedLink, derive_configuration,
@@ -11,7 +10,7 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use vumara_authority::{Configuration, DispatcherId, Encoding, Parameters, Snapshot};
+use vumara_authority::{Configuration, DispatcherId, Encoding, Parameters};
 use vumara_layout::Succession;
 use vumara_protocol::{Batch, BatchId, Cluster, KEY_ACTIVATION_TICKS, LayoutTag, get_layout_tag};
 
@@ -216,6 +215,11 @@ impl Transition {
     /// The change.
     pub fn change(&self) -> &Change {
         &self.change
+    }
+
+    /// The configuration after the change.
+    pub fn configuration(&self) -> &Configuration {
+        &self.configuration
     }
 }
 
@@ -437,16 +441,8 @@ impl Configurations {
         })
     }
 
-    /// Applies `transition` if `snapshot`, the current state, allows it. Returns the new state.
-    /// `convert` gives the configuration that the rules run with.
-    pub fn apply_transition(
-        &mut self,
-        transition: Transition,
-        snapshot: Snapshot,
-        convert: impl Fn(&Configuration) -> Configuration,
-    ) -> Result<Snapshot, ChangeRefusal> {
-        let configurations = (&convert(&self.current), &convert(&transition.configuration));
-        let snapshot = transform_snapshot(snapshot, &transition.change, configurations)?;
+    /// Applies `transition`, which the movement-authority rules have accepted.
+    pub fn apply_transition(&mut self, transition: Transition) {
         self.successions
             .extend(transition.change.layout.successions);
         (self.chain, self.current) = (transition.chain, transition.configuration);
@@ -458,6 +454,5 @@ impl Configurations {
             bytes: transition.bytes,
         }));
         self.log.proposals.clear();
-        Ok(snapshot)
     }
 }

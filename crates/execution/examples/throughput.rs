@@ -20,7 +20,7 @@ use vumara_protocol::frame::write_input_frame;
 use vumara_protocol::input_codec::EncodedInputs;
 use vumara_protocol::{
     Batch, BatchId, Challenge, DeviceClass, DeviceId, DeviceRoster, Input, InputHeader, InputKind,
-    ReplicaId, SnapshotImage,
+    LayoutTag, ReplicaId, SnapshotImage, get_layout_tag,
 };
 
 const PERIOD_MS: u64 = 2_000;
@@ -66,6 +66,9 @@ struct Benchmark {
     last_batch: BatchId,
     /// The sequence number of every input in the current round. Round 0 opens the sessions.
     round: u32,
+    /// The height before the last round with reports, so that requests count those as fresh.
+    reference_height: u64,
+    layout_tag: LayoutTag,
 }
 
 impl Benchmark {
@@ -75,12 +78,12 @@ impl Benchmark {
             device,
             session: self.round.min(1),
             sequence: self.round,
-            reference_height: self.last_batch.time_ms,
+            reference_height: self.reference_height,
             ..InputHeader::default()
         };
         let mut payload = Vec::new();
         match self.roster.classify_device(device) {
-            _ if self.round == 0 => {}
+            _ if self.round == 0 => payload = self.layout_tag.to_vec(),
             Some(DeviceClass::Train(train)) => {
                 header.kind = InputKind::Request;
                 let blocks = train * BLOCKS_PER_TRAIN..;
@@ -159,6 +162,9 @@ impl Benchmark {
     /// Lets each of `devices` send once, and prints the nanoseconds per input.
     fn run_round(&mut self, label: &str, devices: &[DeviceId]) {
         let mut durations = Durations::default();
+        if devices.iter().any(|it| it.0 < self.roster.sensor_count) {
+            self.reference_height = self.last_batch.height;
+        }
         let batch_count = (PERIOD_MS / self.batch_interval_ms) as usize;
         for chunk in devices.chunks(devices.len().div_ceil(batch_count)) {
             self.run_batch(chunk, &mut durations);
@@ -213,6 +219,7 @@ fn main() {
         ..DeviceRoster::EMPTY
     };
     let deployment = Deployment::new(roster);
+    let layout_tag = get_layout_tag(&deployment.configuration.layout.digest());
     let identity = deployment.get_identity(REPLICA);
     let mut endpoint = DeviceEndpoint::new(identity.clone(), get_master_secret(REPLICA), 0);
     let mut executor = Executor::new(
@@ -233,6 +240,8 @@ fn main() {
         executor,
         last_batch: BatchId::default(),
         round: 0,
+        reference_height: 0,
+        layout_tag,
     };
 
     let mut devices: Vec<_> = (0..roster.device_count()).map(DeviceId).collect();

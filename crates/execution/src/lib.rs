@@ -33,6 +33,6 @@ pub use handoff::{Arrival, ConnectionId, Outbox, Received};
 pub use registry::{Implementation, UnknownImplementation};
 pub use snapshot_work::{SnapshotRound, SnapshotWork};
 pub use state::{
-    CheckpointJob, ExecutedBatch, StateMachine, create_epoch_genesis, create_genesis,
-    read_snapshot_chain, read_snapshot_changes, read_snapshot_version, replace_snapshot_changes,
+    CheckpointJob, ExecutedBatch, StateMachine, create_genesis, read_snapshot_chain,
+    read_snapshot_changes, read_snapshot_version, replace_snapshot_changes,
 };

@@ -2,18 +2,14 @@
 //! unacknowledged occupation, and then the commands about the cluster itself.
 
 use super::clock::Timestamps;
-use super::retired_track::RetiredTrack;
-use super::retired_track::report_removed_blocks;
-use super::reuse::ReusedIdentifiers;
 use super::session::{Session, is_state_change};
 use super::table::{DeviceTable, TableWriter};
-use super::takeover::WithheldBlocks;
 use super::{CurrentState, LastAnswers};
 use crate::ExecutionError;
 use std::sync::Arc;
 use vumara_authority::{
-    Authority, BlockId, Command, CommandReply, Detection, Device, DispatcherId, Encoding, Report,
-    Request, SafetyMonitor, SensorState, TrainId,
+    Authority, BlockId, Command, CommandReply, Device, DispatcherId, Encoding, Report, Request,
+    SafetyMonitor, SensorState, TrainId,
 };
 use vumara_change::{ClusterCommand, CommandContext, Configurations};
 use vumara_protocol::frame::{Acknowledgement, MAX_DECISION_BYTES};
@@ -86,9 +82,7 @@ struct BatchRun<'a> {
     authority: &'a mut dyn Authority,
     monitor: &'a mut SafetyMonitor,
     configurations: &'a mut Configurations,
-    retired_track: &'a RetiredTrack,
-    withheld_blocks: &'a mut WithheldBlocks,
-    reused_identifiers: &'a mut ReusedIdentifiers,
+    retired_flags: &'a [bool],
     executed: &'a mut ExecutedBatch,
     /// Deferred to the end of the batch, because they can replace all of the above.
     cluster_commands: Vec<(u32, DispatcherId, ClusterCommand)>,
@@ -119,16 +113,17 @@ pub(super) fn run_batch(
         let Some(verdict) = run.admit_input(input_index, input) else {
             continue;
         };
-        let can_show_clear = matches!(command, ClusterCommand::CheckClosure { .. });
+        let header = run
+            .timestamps
+            .create_command_header(dispatcher, &input.header);
         let context = CommandContext {
             batch,
             dispatcher,
             time_ms: run.timestamps.time_ms,
-            timestamp_ms: (run.timestamps)
-                .date_command(input.header.reference_height, can_show_clear),
+            timestamp_ms: header.timestamp_ms,
         };
         drop(run);
-        let reply = state.execute_cluster_command(&context, command)?;
+        let reply = state.execute_cluster_command(&context, &header, command)?;
         let mut run = BatchRun::new(state, &mut executed);
         run.encode_reply(&reply)?;
         run.record_answer(input, verdict);
@@ -146,6 +141,7 @@ impl<'a> BatchRun<'a> {
             timestamps: Timestamps {
                 clock,
                 height: batch.height,
+                batch_time_ms: batch.time_ms,
                 time_ms: clock.get_time_ms(batch.height),
                 report_max_age_ms: state.configuration.parameters.report_max_age_ms,
             },
@@ -155,9 +151,7 @@ impl<'a> BatchRun<'a> {
             authority: &mut *state.authority,
             monitor: &mut state.monitor,
             configurations: &mut state.configurations,
-            retired_track: &state.retired_track,
-            withheld_blocks: &mut state.withheld_blocks,
-            reused_identifiers: &mut state.reused_identifiers,
+            retired_flags: &state.retired_flags,
             executed,
             cluster_commands: Vec::new(),
             decision: Vec::new(),
@@ -166,9 +160,6 @@ impl<'a> BatchRun<'a> {
 
     fn execute_inputs(&mut self, inputs: &[Input]) -> Result<(), ExecutionError> {
         let batch = self.executed.batch;
-        self.authority.begin_batch(self.timestamps.time_ms);
-        self.monitor.begin_batch(self.timestamps.time_ms);
-
         let mut reports = Vec::with_capacity(inputs.len());
         let mut later_reports = Vec::new();
         let (mut commands, mut requests) = (Vec::new(), Vec::new());
@@ -204,8 +195,6 @@ impl<'a> BatchRun<'a> {
         }
         self.authority.apply_reports(&reports);
         self.monitor.apply_reports(&reports);
-        let parameters = &self.configurations.current().parameters;
-        (self.withheld_blocks).discard_reported(&reports, self.timestamps.time_ms, parameters);
         for (dispatcher, input_index, input) in commands {
             self.execute_command(input_index, input, DispatcherId(dispatcher))?;
         }
@@ -217,8 +206,7 @@ impl<'a> BatchRun<'a> {
         for chunk in requests.chunks(REQUEST_PREFETCH_COUNT) {
             for &(train, input_index, input) in chunk {
                 self.prefetch_train(train);
-                if let Ok(mut request) = Request::decode(input.payload()) {
-                    self.retired_track.hide_segments(&mut request);
+                if let Ok(request) = Request::decode(input.payload()) {
                     decoded.push((TrainId(train), request));
                     decoded_inputs.push((input_index, input));
                 }
@@ -226,10 +214,10 @@ impl<'a> BatchRun<'a> {
             self.monitor.prefetch_requests(&decoded);
             (chunk.iter()).for_each(|&(train, ..)| self.prefetch_decision(train));
             self.authority.prefetch_requests(&decoded);
-            for ((train, mut request), (index, input)) in
+            for ((train, request), (index, input)) in
                 decoded.drain(..).zip(decoded_inputs.drain(..))
             {
-                self.execute_request(index, input, train, &mut request)?;
+                self.execute_request(index, input, train, &request)?;
             }
         }
         self.authority.apply_reports(&later_reports);
@@ -301,7 +289,7 @@ impl<'a> BatchRun<'a> {
         block: BlockId,
     ) -> Option<Report> {
         use SensorState::{Clear, Disturbed, Occupied};
-        let is_retired = self.retired_track.is_retired(block);
+        let is_retired = self.retired_flags.get(block.index()) == Some(&true);
         let verdict = self.admit_device_input(input_index, input, is_retired)?;
         self.executed.sensor_verdicts.push(verdict);
         let state_index = usize::from(input.header.value & REPORT_STATE_MASK);
@@ -329,21 +317,8 @@ impl<'a> BatchRun<'a> {
             self.configurations.withdraw_proposal(DispatcherId(index));
         }
         if let (Outcome::SessionOpened, DeviceClass::Train(train)) = (verdict.outcome, class) {
-            let mut reply = self.authority.describe_train(TrainId(train));
-            self.monitor.check_description(TrainId(train), &reply)?;
-            let layout = &self.configurations.current().layout;
-            let path = reply.authority.iter().map(|held| held.segment);
-            let start_ms = self
-                .timestamps
-                .clock
-                .round_up_to_step(self.timestamps.height);
-            (self.withheld_blocks).withhold_path(layout, TrainId(train), path, start_ms);
-            // An open has no reference height, so no report is provably fresh.
-            for held in &mut reply.authority {
-                if held.detection == Detection::Clear {
-                    held.detection = Detection::Unknown;
-                }
-            }
+            let reply = self.authority.open_session(TrainId(train));
+            self.monitor.check_opening(TrainId(train), &reply)?;
             self.encode_reply(&reply)?;
         }
         self.record_answer(input, verdict);
@@ -356,7 +331,7 @@ impl<'a> BatchRun<'a> {
         input: &Input,
         dispatcher: DispatcherId,
     ) -> Result<(), ExecutionError> {
-        let Ok(mut command) = Command::decode(input.payload()) else {
+        let Ok(command) = Command::decode(input.payload()) else {
             if let Ok(command) = ClusterCommand::decode(input.payload()) {
                 self.cluster_commands
                     .push((input_index, dispatcher, command));
@@ -366,45 +341,11 @@ impl<'a> BatchRun<'a> {
         let Some(verdict) = self.admit_input(input_index, input) else {
             return Ok(());
         };
-        let removed_blocks = (self.retired_track)
-            .redirect_stop_order(&mut command, self.configurations.successions());
-        if let Some(refusal) = self.retired_track.find_refusal(&command) {
-            self.encode_reply(&CommandReply::Refused(refusal))?;
-            self.record_answer(input, verdict);
-            return Ok(());
-        }
-        let height = self.timestamps.height;
-        let call_height = self.timestamps.find_call_height(&input.header);
-        if (self.reused_identifiers).is_fenced(&input.header, &command, call_height) {
-            // An expired proposal, because released clients cannot decode a new refusal.
-            self.encode_reply(&CommandReply::AwaitingConfirmation { expires_at_ms: 0 })?;
-            self.record_answer(input, verdict);
-            return Ok(());
-        }
-        let can_show_clear = matches!(command, Command::ShowBlock { .. });
-        let timestamp_ms = self
+        let header = self
             .timestamps
-            .date_command(input.header.reference_height, can_show_clear);
-        let released = match command {
-            Command::CompleteRemoval { train } if train.0 < self.roster.train_count => {
-                self.authority.describe_train(train).authority
-            }
-            _ => Vec::new(),
-        };
-        let mut reply = (self.authority).apply_command(dispatcher, timestamp_ms, &command);
+            .create_command_header(dispatcher, &input.header);
+        let reply = self.authority.apply_command(&header, &command);
         self.monitor.check_command(dispatcher, &command, &reply)?;
-        (self.reused_identifiers).record_effect(&input.header, (&command, &reply), height);
-        report_removed_blocks(&mut reply, removed_blocks);
-        if reply == CommandReply::Applied {
-            let layout = &self.configurations.current().layout;
-            self.withheld_blocks.discard_removed(layout, &released);
-        }
-        (self.withheld_blocks).amend_command_reply(
-            self.authority,
-            (dispatcher, &command),
-            &mut reply,
-        );
-        (self.timestamps).label_expiries(&mut reply, self.executed.batch.time_ms);
         self.encode_reply(&reply)?;
         self.record_answer(input, verdict);
         if let CommandReply::KeysRevoked { device } = reply {
@@ -418,20 +359,14 @@ impl<'a> BatchRun<'a> {
         input_index: u32,
         input: &Input,
         train: TrainId,
-        request: &mut Request,
+        request: &Request,
     ) -> Result<(), ExecutionError> {
         let Some(verdict) = self.admit_input(input_index, input) else {
             return Ok(());
         };
         let timestamp_ms = self.timestamps.date_request(input.header.reference_height);
-        let layout = &self.configurations.current().layout;
-        let conflict =
-            (self.withheld_blocks).restrict_request((layout, self.authority), train, request);
-        let mut reply = self.authority.apply_request(train, timestamp_ms, request);
+        let reply = self.authority.apply_request(train, timestamp_ms, request);
         (self.monitor).check_request(train, timestamp_ms, request, &reply)?;
-        if let Some(conflict) = conflict {
-            conflict.amend_reply(layout, request, &mut reply);
-        }
         self.encode_reply(&reply)?;
         self.record_answer(input, verdict);
         Ok(())

@@ -5,7 +5,7 @@
 //! bound on elapsed time. `docs/authority-rules.md` has the safety argument.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use vumara_authority::{CommandReply, Configuration, Parameters};
+use vumara_authority::{CommandHeader, Configuration, DispatcherId, DispatcherSession, Parameters};
 use vumara_migration::ConvertedClock;
 use vumara_protocol::{AGED_HEIGHT_INTERVAL_MS, Batch, InputHeader};
 
@@ -19,12 +19,6 @@ const KEPT_STEP_COUNT: usize = 64;
 /// The limit in real time is enforced by heights. This one only expires silent sensors.
 pub(super) fn convert_report_age(real: &Parameters) -> u64 {
     (real.report_max_age_ms).max(2 * real.report_interval_ms + MAX_LEAD_MS)
-}
-
-/// Returns the whole steps for which rule 23 waits, in logical time.
-#[inline]
-pub(super) fn convert_withholding_wait(real: &Parameters) -> u64 {
-    (real.removal_wait_ms + MAX_LEAD_MS).next_multiple_of(STEP_MS)
 }
 
 /// Returns `configuration` as the rules run with it: its durations are in logical time, so that none
@@ -87,9 +81,8 @@ impl LogicalClock {
         is_valid.then_some(()).ok_or_else(error)
     }
 
-    /// Steps if a correct replica saw the last step's batch one interval before `batch`, and then
-    /// returns the new time.
-    pub(super) fn advance(&mut self, batch: &Batch) -> Option<u64> {
+    /// Steps if a correct replica saw the last step's batch one interval before `batch`.
+    pub(super) fn advance(&mut self, batch: &Batch) {
         let last_step_height = self.step_heights[self.step_heights.len() - 1];
         if batch.aged_height() >= last_step_height.max(1) && batch.id().height > last_step_height {
             if self.step_heights.len() == KEPT_STEP_COUNT {
@@ -97,25 +90,7 @@ impl LogicalClock {
             }
             self.step_heights.push(batch.id().height);
             self.step_time_ms += STEP_MS;
-            return Some(self.step_time_ms);
         }
-        None
-    }
-
-    /// Returns the time of the first step at or after `height`, which is the newest one.
-    pub(super) fn round_up_to_step(&self, height: u64) -> u64 {
-        let is_step = self.step_heights.last() == Some(&height);
-        self.step_time_ms + if is_step { 0 } else { STEP_MS }
-    }
-
-    /// Returns a height that was final `elapsed_ms` of real time before `height` was, or 0.
-    fn find_earlier_height(&self, height: u64, elapsed_ms: u64) -> u64 {
-        if elapsed_ms == 0 {
-            return height;
-        }
-        let step_count = self.step_heights.partition_point(|&step| step <= height);
-        (step_count.checked_sub(1 + elapsed_ms.div_ceil(STEP_MS) as usize))
-            .map_or(0, |index| self.step_heights[index])
     }
 
     /// Returns the time of the last step at or below `height`, plus the batches since that step up
@@ -147,6 +122,8 @@ impl LogicalClock {
 pub(super) struct Timestamps<'a> {
     pub(super) clock: &'a LogicalClock,
     pub(super) height: u64,
+    /// The batch's wall-clock label.
+    pub(super) batch_time_ms: u64,
     /// The rules' time of this batch.
     pub(super) time_ms: u64,
     /// In logical time.
@@ -175,43 +152,28 @@ impl Timestamps<'_> {
         }
     }
 
-    /// Returns a height that was final when the command with `header` was called, or 0.
-    pub(super) fn find_call_height(&self, header: &InputHeader) -> u64 {
-        let wait_ms = u64::from(header.value) * 1000;
-        match header.reference_height < self.height {
-            false => 0,
-            true => self
-                .clock
-                .find_earlier_height(header.reference_height, wait_ms),
-        }
-    }
-
-    /// Logical time means nothing to a dispatcher, so `reply` gets each earliest expiry as a label.
-    pub(super) fn label_expiries(&self, reply: &mut CommandReply, batch_time_ms: u64) {
-        let label_expiry = |expires_at_ms: &mut u64| {
-            *expires_at_ms = (expires_at_ms.saturating_add(batch_time_ms))
-                .saturating_sub(self.time_ms + MAX_LEAD_MS);
-        };
-        match reply {
-            CommandReply::AwaitingConfirmation { expires_at_ms } => label_expiry(expires_at_ms),
-            CommandReply::Proposals { entries, .. } => {
-                entries
-                    .iter_mut()
-                    .for_each(|entry| label_expiry(&mut entry.expires_at_ms));
-            }
-            _ => {}
-        }
-    }
-
-    /// A query that can show a block as clear is judged like a request. Any other command is dated
-    /// like a report, or at 0 if its `reference_height` proves nothing, so that a delay always counts.
-    pub(super) fn date_command(&self, reference_height: u64, can_show_clear: bool) -> u64 {
-        if can_show_clear {
-            self.date_request(reference_height)
-        } else if reference_height < self.height {
-            self.date_report(reference_height)
-        } else {
-            0
+    /// A command is dated like a report, or at 0 if its reference height proves nothing, so that a
+    /// delay always counts. Logical time means nothing to a dispatcher, so replies label each expiry
+    /// with its earliest batch time.
+    pub(super) fn create_command_header(
+        &self,
+        dispatcher: DispatcherId,
+        input: &InputHeader,
+    ) -> CommandHeader {
+        let offset_ms = i128::from(self.batch_time_ms) - i128::from(self.time_ms + MAX_LEAD_MS);
+        CommandHeader {
+            session: DispatcherSession {
+                dispatcher,
+                generation: input.generation,
+                number: input.session,
+            },
+            timestamp_ms: match input.reference_height < self.height {
+                true => self.date_report(input.reference_height),
+                false => 0,
+            },
+            detection_timestamp_ms: self.date_request(input.reference_height),
+            wait_s: input.value,
+            label_offset_ms: offset_ms.clamp(i64::MIN.into(), i64::MAX.into()) as i64,
         }
     }
 }

@@ -2,22 +2,21 @@
 
 use super::CurrentState;
 use crate::ExecutionError;
-use vumara_authority::{Command, CommandReply, DispatcherId, Restriction, RestrictionId};
+use vumara_authority::{Command, CommandHeader, CommandReply, Restriction, RestrictionId};
 use vumara_change::{ChangeRefusal, ClusterReply, TrackState};
 
 impl CurrentState {
     /// Executes [`vumara_change::ClusterCommand::CheckClosure`] through the queries of the rules.
-    /// `timestamp_ms` is that of a `ShowBlock`.
     pub(super) fn check_closure(
         &mut self,
-        dispatcher: DispatcherId,
-        timestamp_ms: u64,
+        header: &CommandHeader,
         id: RestrictionId,
     ) -> Result<ClusterReply, ExecutionError> {
         let layout = self.configuration.layout.clone();
         let mut run_query = |query: Command| -> Result<_, ExecutionError> {
-            let reply = (self.authority).apply_command(dispatcher, timestamp_ms, &query);
-            self.monitor.check_command(dispatcher, &query, &reply)?;
+            let reply = (self.authority).apply_command(header, &query);
+            self.monitor
+                .check_command(header.session.dispatcher, &query, &reply)?;
             Ok(reply)
         };
         let CommandReply::Restriction {
@@ -36,7 +35,6 @@ impl CurrentState {
             else {
                 return Ok(ClusterReply::Refused(ChangeRefusal::UnknownClosure));
             };
-            let holder = holder.or(self.withheld_blocks.find_holder(block));
             states.push((block, holder.is_some(), detection));
         }
         let track = TrackState::evaluate(states);

@@ -3,15 +3,12 @@
 use super::checkpoint::ImageEncoder;
 use super::clock::LogicalClock;
 use super::image::{ImageReader, ImageWriter};
-use super::retired_track::RetiredTrack;
-use super::reuse::ReusedIdentifiers;
 use super::table::DeviceTable;
-use super::takeover::WithheldBlocks;
 use super::{ExecutedBatch, LastAnswers, batch};
 use crate::error::catch_panic;
 use crate::{ExecutionError, Implementation};
 use std::sync::Arc;
-use vumara_authority::{Authority, Configuration, SafetyMonitor};
+use vumara_authority::{Authority, Configuration, Layout, SafetyMonitor};
 use vumara_change::Configurations;
 use vumara_protocol::{Batch, BatchId, Cluster, DeviceRoster, LayoutTag, SnapshotImage};
 
@@ -32,9 +29,20 @@ pub(super) struct CurrentState {
     pub(super) authority: Box<dyn Authority>,
     pub(super) monitor: SafetyMonitor,
     pub(super) configurations: Configurations,
-    pub(super) retired_track: RetiredTrack,
-    pub(super) withheld_blocks: WithheldBlocks,
-    pub(super) reused_identifiers: ReusedIdentifiers,
+    /// See [`list_retired_flags`].
+    pub(super) retired_flags: Vec<bool>,
+}
+
+/// Returns whether each block is retired, up to the last one that is.
+pub(super) fn list_retired_flags(layout: &Layout) -> Vec<bool> {
+    let mut flags = Vec::from_iter(layout.blocks().map(|block| layout.is_retired(block)));
+    flags.truncate(
+        flags
+            .iter()
+            .rposition(|&it| it)
+            .map_or(0, |index| index + 1),
+    );
+    flags
 }
 
 impl CurrentState {
@@ -65,13 +73,11 @@ impl CurrentState {
             layout_tags: configurations.list_layout_tags(),
             last_batch: image.checkpoint.batch,
             clock: state.clock,
-            withheld_blocks: state.withheld_blocks,
-            reused_identifiers: state.reused_identifiers,
             table,
             last_answers: state.last_answers,
             authority: catch_panic(|| Ok(implementation.restore(&configuration, &snapshot)))?,
             monitor: SafetyMonitor::restore(&configuration, &snapshot),
-            retired_track: RetiredTrack::new(&configuration.layout),
+            retired_flags: list_retired_flags(&configuration.layout),
             configuration,
             configurations,
         })
@@ -82,14 +88,15 @@ impl CurrentState {
         if batch.is_version_1() {
             return Err(ExecutionError::OutdatedBatch(batch.id().height));
         }
-        if let Some(step_time_ms) = self.clock.advance(batch) {
-            let parameters = &self.configurations.current().parameters;
-            (self.withheld_blocks).discard_expired(step_time_ms, parameters);
-        }
+        self.clock.advance(batch);
         self.last_batch = batch.id();
         let time_ms = self.clock.get_time_ms(batch.id().height);
         let window_ms = self.configuration.parameters.confirmation_window_ms;
-        self.configurations.begin_batch(batch, time_ms, window_ms);
+        self.authority.begin_batch(time_ms);
+        self.monitor.begin_batch(time_ms);
+        if let Some(dated_before_ms) = self.configurations.begin_batch(batch, time_ms, window_ms) {
+            self.authority.expire_commands(dated_before_ms);
+        }
         let executed = batch::run_batch(self, batch.id(), batch.inputs().decode()?)?;
         self.configurations.finish_batch(batch);
         Ok(executed)
@@ -116,17 +123,13 @@ impl CurrentState {
             };
 
         let (roster, batch, clock) = (self.roster, self.last_batch, self.clock.clone());
-        let rule_state = (
-            self.withheld_blocks.clone(),
-            self.reused_identifiers.clone(),
-        );
         let (changes, sessions) = (
             self.configurations.log().clone(),
             self.table.begin_capture(),
         );
         Box::new(move || {
             // The sessions come first, because execution logs its writes until they are read.
-            let mut writer = ImageWriter::new(roster, batch, &changes, &clock, &rule_state);
+            let mut writer = ImageWriter::new(roster, batch, &changes, &clock);
             sessions.read_sessions(|session| {
                 let index = (session.last_input.device.0).checked_sub(roster.initial_counts()[0]);
                 let answer = index.and_then(|index| last_answers[index as usize].as_deref());

@@ -5,7 +5,6 @@
 //! | Header | Borsh: the version, the roster, and the last batch's height and time |
 //! | Changes | Borsh: the [`ChangeLog`] |
 //! | Clock | Borsh: the [`LogicalClock`] |
-//! | Rules of execution | Borsh: the [`WithheldBlocks`] and the [`ReusedIdentifiers`] |
 //! | Devices | One entry per device, in identifier order |
 //! | Authority | The [`Snapshot`], up to the end |
 //!
@@ -23,10 +22,8 @@
 //! `vumara_migration` reads and writes the earlier versions.
 
 use super::clock::{LogicalClock, convert_to_logical_time};
-use super::reuse::ReusedIdentifiers;
 use super::session::Session;
-use super::takeover::WithheldBlocks;
-use super::{LastAnswers, get_roster, grow_roster};
+use super::{LastAnswers, get_roster};
 use crate::ExecutionError;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
@@ -56,50 +53,11 @@ struct Header {
 pub fn create_genesis(configuration: &Configuration) -> SnapshotImage {
     let roster = get_roster(configuration);
     let clock = LogicalClock::new(0, 0);
-    let mut writer = ImageWriter::new(
-        roster,
-        BatchId::default(),
-        &ChangeLog::default(),
-        &clock,
-        &Default::default(),
-    );
+    let mut writer = ImageWriter::new(roster, BatchId::default(), &ChangeLog::default(), &clock);
     for device in (0..roster.device_count()).map(DeviceId) {
         writer.write_device(&Session::unopened(device, 0), None);
     }
     writer.finish_image(&Snapshot::genesis(configuration))
-}
-
-/// Returns the state that a new epoch starts from: that of `image`, after `amend` has changed its
-/// authority part. Sessions, key generations, last answers, height and batch time continue.
-/// `image` is of the current version: see [`super::StateMachine::upgrade_state`].
-pub fn create_epoch_genesis(
-    configuration: &Configuration,
-    image: &SnapshotImage,
-    amend: impl FnOnce(&mut Snapshot),
-) -> Result<SnapshotImage, ExecutionError> {
-    let decode_image = || {
-        let (reader, changes) = ImageReader::open(image)?;
-        let current = changes.compute_configuration(configuration)?;
-        reader.read_state(&current, grow_roster(configuration, &current)?, |_| {})
-    };
-    let DecodedImage {
-        configuration,
-        mut snapshot,
-        ..
-    } = decode_image().map_err(ExecutionError::InvalidSnapshot)?;
-    let authority_offset = image.bytes.len() - snapshot.encode().len();
-    amend(&mut snapshot);
-    (snapshot.validate(&configuration))
-        .map_err(|error| ExecutionError::InvalidSnapshot(error.to_string()))?;
-    let writer = ImageWriter {
-        batch: BatchId {
-            view: 0,
-            ..image.checkpoint.batch
-        },
-
-        bytes: image.bytes[..authority_offset].to_vec(),
-    };
-    Ok(writer.finish_image(&snapshot))
 }
 
 pub(super) struct ImageWriter {
@@ -114,7 +72,6 @@ impl ImageWriter {
         batch: BatchId,
         changes: &ChangeLog,
         clock: &LogicalClock,
-        rule_state: &(WithheldBlocks, ReusedIdentifiers),
     ) -> Self {
         let header = Header {
             version: FORMAT_VERSION,
@@ -125,7 +82,7 @@ impl ImageWriter {
         // Growing by doubling would copy the image, and leave the allocator blocks of every size.
         let mut bytes =
             Vec::with_capacity(roster.device_count() as usize * TYPICAL_BYTES_PER_DEVICE);
-        borsh::to_writer(&mut bytes, &(header, changes, clock, rule_state))
+        borsh::to_writer(&mut bytes, &(header, changes, clock))
             .expect("writing to a Vec cannot fail");
         Self { batch, bytes }
     }
@@ -186,8 +143,6 @@ pub(super) struct DecodedImage {
     /// In logical time.
     pub(super) configuration: Configuration,
     pub(super) clock: LogicalClock,
-    pub(super) withheld_blocks: WithheldBlocks,
-    pub(super) reused_identifiers: ReusedIdentifiers,
     pub(super) last_answers: LastAnswers,
     pub(super) snapshot: Snapshot,
 }
@@ -259,9 +214,6 @@ impl<'a> ImageReader<'a> {
         }
         self.header.roster = roster;
         let clock: LogicalClock = self.read_part("clock")?;
-        let withheld_blocks: WithheldBlocks = self.read_part("withheld blocks")?;
-        withheld_blocks.validate(configuration)?;
-        let reused_identifiers = self.read_part("reused identifiers")?;
         let mut last_answers = LastAnswers::new();
         for device in (0..roster.device_count()).map(DeviceId) {
             let (session, answer) =
@@ -278,8 +230,6 @@ impl<'a> ImageReader<'a> {
         Ok(DecodedImage {
             configuration,
             clock,
-            withheld_blocks,
-            reused_identifiers,
             last_answers,
             snapshot,
         })

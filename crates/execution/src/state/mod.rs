@@ -8,17 +8,14 @@ mod current;
 mod image;
 mod reconfiguration;
 mod replay;
-mod retired_track;
-mod reuse;
 pub(crate) mod session;
 pub(crate) mod table;
-mod takeover;
 
 pub use batch::ExecutedBatch;
 pub use checkpoint::CheckpointJob;
 pub use image::{
-    create_epoch_genesis, create_genesis, read_snapshot_chain, read_snapshot_changes,
-    read_snapshot_version, replace_snapshot_changes,
+    create_genesis, read_snapshot_chain, read_snapshot_changes, read_snapshot_version,
+    replace_snapshot_changes,
 };
 
 use crate::error::catch_panic;
@@ -29,7 +26,7 @@ use current::CurrentState;
 use replay::Replay;
 use std::sync::{Arc, OnceLock};
 use table::DeviceTable;
-use vumara_authority::{BlockId, Configuration, Snapshot, TrainId};
+use vumara_authority::{Configuration, Recovery, Snapshot};
 use vumara_change::{Chain, ChangeLog, Configurations};
 use vumara_consensus::message::{InputResult, ResultContents};
 use vumara_protocol::{
@@ -102,11 +99,14 @@ enum State {
 }
 
 impl State {
-    fn upgrade_version(&mut self) -> Result<(), ExecutionError> {
-        if let Self::Released(replay) = self {
-            *self = Self::Current(replay.convert_state()?.into());
+    fn upgrade_version(&mut self) -> Result<&mut CurrentState, ExecutionError> {
+        match self {
+            Self::Current(state) => Ok(state),
+            Self::Released(replay) => {
+                *self = Self::Current(replay.convert_state()?.into());
+                self.upgrade_version()
+            }
         }
-        Ok(())
     }
 }
 
@@ -206,15 +206,6 @@ impl StateMachine {
         (snapshot.releases).retain(|release| release.released_at_ms >= oldest_ms);
     }
 
-    /// Returns each block that rule 23 withholds, with its train, which may still hold it.
-    pub fn iter_withheld_blocks(&self) -> impl Iterator<Item = (BlockId, TrainId)> {
-        let blocks = match &self.state {
-            State::Released(replay) => replay.released.list_withheld_blocks(),
-            State::Current(state) => state.iter_withheld_blocks().collect(),
-        };
-        blocks.into_iter()
-    }
-
     /// Returns the height and cause of the first failure, also of one in a checkpoint job.
     pub fn get_failure(&self) -> Option<(u64, &str)> {
         (self.failure.get()).map(|(height, reason)| (*height, reason.as_str()))
@@ -245,7 +236,24 @@ impl StateMachine {
     /// Converts a state of an earlier release as the next batch of version 4 would. That changes its
     /// checkpoint, so it is only for a state that becomes the genesis of a new epoch.
     pub fn upgrade_state(&mut self) -> Result<(), ExecutionError> {
-        (self.failure).run_guarded(self.last_batch().height, || self.state.upgrade_version())
+        (self.failure)
+            .run_guarded(self.last_batch().height, || self.state.upgrade_version())
+            .map(drop)
+    }
+
+    /// Applies rule 28, and returns the state that the new epoch starts from. Sessions, key
+    /// generations, last answers, height and batch time continue.
+    pub fn create_epoch_genesis(
+        mut self,
+        recovery: Recovery,
+    ) -> Result<SnapshotImage, ExecutionError> {
+        self.failure.run_guarded(self.last_batch().height, || {
+            let state = self.state.upgrade_version()?;
+            state.authority.apply_recovery(recovery);
+            state.monitor.apply_recovery(recovery);
+            state.last_batch.view = 0;
+            state.copy_state()()
+        })
     }
 
     /// Continues with `implementation`. It takes linear time.

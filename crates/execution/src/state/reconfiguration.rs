@@ -2,9 +2,9 @@
 
 use super::CurrentState;
 use super::clock::convert_to_logical_time;
-use super::retired_track::RetiredTrack;
+use super::current::list_retired_flags;
 use crate::{ExecutionError, Implementation};
-use vumara_authority::{SafetyMonitor, Snapshot};
+use vumara_authority::{CommandHeader, SafetyMonitor, Snapshot};
 use vumara_change::{
     ChangeRefusal, ClusterCommand, ClusterReply, CommandContext, DEVICE_PAGE_LENGTH, DeviceSummary,
     Transition,
@@ -15,6 +15,7 @@ impl CurrentState {
     pub(super) fn execute_cluster_command(
         &mut self,
         context: &CommandContext,
+        header: &CommandHeader,
         command: ClusterCommand,
     ) -> Result<ClusterReply, ExecutionError> {
         let (configurations, batch) = (&mut self.configurations, self.last_batch);
@@ -38,9 +39,7 @@ impl CurrentState {
                 configurations.read_change(number, offset)
             }
             ClusterCommand::ListDevices { first_device } => self.list_devices(first_device),
-            ClusterCommand::CheckClosure { id } => {
-                self.check_closure(context.dispatcher, context.timestamp_ms, id)?
-            }
+            ClusterCommand::CheckClosure { id } => self.check_closure(header, id)?,
         })
     }
 
@@ -50,26 +49,17 @@ impl CurrentState {
         if name.is_some_and(|name| Implementation::find(name).is_err()) {
             return Ok(ClusterReply::Refused(ChangeRefusal::InvalidReplica));
         }
-        for &block in &transition.change().layout.retired_blocks {
-            if let Some(holder) = self.withheld_blocks.find_holder(block) {
-                let refusal = ChangeRefusal::BlockHeld { block, holder };
-                return Ok(ClusterReply::Refused(refusal));
-            }
+        let next = convert_to_logical_time(transition.configuration());
+        let successions = &transition.change().layout.successions;
+        if let Err(conflict) = self.authority.apply_change(&next, successions) {
+            return Ok(ClusterReply::Refused(conflict.into()));
         }
-        let snapshot = self.export_checked_snapshot()?;
-        let snapshot = match self.configurations.apply_transition(
-            transition,
-            snapshot,
-            convert_to_logical_time,
-        ) {
-            Ok(snapshot) => snapshot,
-            Err(refusal) => return Ok(ClusterReply::Refused(refusal)),
-        };
-        self.configuration = convert_to_logical_time(self.configurations.current());
-        self.reconfigure_rules(&snapshot);
+        self.monitor.check_change(&next, successions)?;
+        self.configurations.apply_transition(transition);
+        self.configuration = next;
         self.layout_tags = self.configurations.list_layout_tags();
         self.roster = self.configurations.chain().current().roster;
-        self.retired_track = RetiredTrack::new(&self.configuration.layout);
+        self.retired_flags = list_retired_flags(&self.configuration.layout);
         self.table = self.table.resize(self.roster.device_count());
         let answer_count = self.roster.device_count() - self.roster.initial_counts()[0];
         self.last_answers.resize(answer_count as usize, None);
@@ -80,15 +70,6 @@ impl CurrentState {
         let snapshot = self.authority.export_snapshot();
         self.monitor.check_snapshot(&snapshot)?;
         Ok(snapshot)
-    }
-
-    /// Like [`Self::import_snapshot`], for the current state under a new configuration.
-    fn reconfigure_rules(&mut self, snapshot: &Snapshot) {
-        let Some(authority) = self.authority.reconfigure(&self.configuration, snapshot) else {
-            return self.import_snapshot(snapshot);
-        };
-        self.authority = authority;
-        self.monitor = SafetyMonitor::restore(&self.configuration, snapshot);
     }
 
     pub(super) fn import_snapshot(&mut self, snapshot: &Snapshot) {

@@ -82,14 +82,11 @@ impl Replay {
     /// Converts the state through an image, so that it passes the checks of every restore.
     pub(super) fn convert_state(&self) -> Result<CurrentState, ExecutionError> {
         let (released, converted) = (&self.released, self.released.convert_state());
-        let rule_state = borsh::from_slice(&converted.rule_bytes)
-            .map_err(|error| ExecutionError::InvalidSnapshot(error.to_string()))?;
         let mut writer = ImageWriter::new(
             released.get_roster(),
             released.last_batch(),
             &converted.changes,
             &converted.clock.into(),
-            &rule_state,
         );
         for session in released.sessions() {
             let answer = released.get_last_answer(session.last_input.device);

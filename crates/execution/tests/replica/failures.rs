@@ -5,9 +5,9 @@ use crate::inputs::*;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use vumara_authority::{
-    Authority, BlockId, BlockRecord, Command, CommandReply, DispatcherId, Report, Request,
-    Restriction, RestrictionId, RestrictionKind, RestrictionSummary, SensorState, Snapshot,
-    TrainId, TrainReply,
+    Authority, BlockId, BlockRecord, ChangeConflict, Command, CommandHeader, CommandReply,
+    Configuration, DispatcherId, Recovery, Report, Request, Restriction, RestrictionId,
+    RestrictionKind, RestrictionSummary, SensorState, Snapshot, Succession, TrainId, TrainReply,
 };
 use vumara_consensus::ExecutionEvent;
 use vumara_execution::{Implementation, StateMachine};
@@ -56,20 +56,15 @@ impl Authority for Defective {
         }
     }
 
-    fn apply_command(
-        &mut self,
-        sender: DispatcherId,
-        time: u64,
-        command: &Command,
-    ) -> CommandReply {
+    fn apply_command(&mut self, header: &CommandHeader, command: &Command) -> CommandReply {
         if !self.1.is_triggered(Defect::OversizedReply) {
-            return self.0.apply_command(sender, time, command);
+            return self.0.apply_command(header, command);
         }
         let blocks = vec![BlockId(0); 20_000];
         CommandReply::Restriction {
             summary: RestrictionSummary {
                 id: RestrictionId(0),
-                owner: sender,
+                owner: header.session.dispatcher,
                 kind: RestrictionKind::Closure,
                 block_count: 0,
                 is_in_force: true,
@@ -91,8 +86,24 @@ impl Authority for Defective {
         reply
     }
 
-    fn describe_train(&self, train: TrainId) -> TrainReply {
-        self.0.describe_train(train)
+    fn expire_commands(&mut self, dated_before_ms: u64) {
+        self.0.expire_commands(dated_before_ms);
+    }
+
+    fn open_session(&mut self, train: TrainId) -> TrainReply {
+        self.0.open_session(train)
+    }
+
+    fn apply_change(
+        &mut self,
+        next: &Configuration,
+        successions: &[Succession],
+    ) -> Result<(), ChangeConflict> {
+        self.0.apply_change(next, successions)
+    }
+
+    fn apply_recovery(&mut self, recovery: Recovery) {
+        self.0.apply_recovery(recovery);
     }
 
     fn export_snapshot(&self) -> Snapshot {

@@ -29,6 +29,12 @@ fn execute_dated(fixture: &mut Fixture, input: &Input, session: u32) {
     })]);
 }
 
+/// A wait ends as many batches after a step as it began, which is under 30 in these tests.
+fn execute_past_step(fixture: &mut Fixture, step_count: u32) {
+    fixture.execute_steps(step_count);
+    (0..30).for_each(|_| fixture.replica.execute_batch([]));
+}
+
 /// Train 1 stands on block 4. Its second process deregisters it.
 fn release_in_new_session(fixture: &mut Fixture) {
     fixture.execute_input::<TrainReply>(create_open(TRAINS[1], 1, 2));
@@ -61,7 +67,7 @@ fn released_block_is_granted_only_after_the_earlier_process_has_had_time_to_brak
     let image = fixture.replica.take_snapshot();
     fixture.replica.restore_image(image);
     assert_eq!(request_clear_track(&mut fixture), (WITHHELD, 4));
-    fixture.execute_steps(1);
+    execute_past_step(&mut fixture, 1);
     assert_eq!(request_clear_track(&mut fixture), (GRANTED, 6));
 }
 
@@ -87,7 +93,7 @@ fn wait_that_is_raised_after_the_open_applies_to_the_withheld_block() {
     }));
     fixture.execute_steps(302);
     assert_eq!(request_clear_track(&mut fixture), (WITHHELD, 4));
-    fixture.execute_steps(1);
+    execute_past_step(&mut fixture, 1);
     assert_eq!(request_clear_track(&mut fixture), (GRANTED, 6));
 }
 
@@ -150,7 +156,7 @@ fn withheld_switch_is_granted_to_its_own_train_only_in_the_same_position() {
         assert_eq!(send_request(&mut fixture, &[segment], true), expected);
     }
     send_request(&mut fixture, &[], false);
-    fixture.execute_steps(WITHHELD_STEP_COUNT + 1);
+    execute_past_step(&mut fixture, WITHHELD_STEP_COUNT + 1);
     report_switch(&mut fixture, SensorState::Occupied);
     assert_eq!(send_request(&mut fixture, &[18], true), (GRANTED, 1));
 }
@@ -172,7 +178,7 @@ fn upgrade_withholds_the_blocks_of_a_train_that_has_had_another_session() {
         fixture.replica.batch_version = version;
         execute_dated(&mut fixture, &create_move(TRAINS[1], 0, &[]), session);
         assert_eq!(request_clear_track(&mut fixture), expected);
-        fixture.execute_steps(WITHHELD_STEP_COUNT + 1);
+        execute_past_step(&mut fixture, WITHHELD_STEP_COUNT + 1);
         assert_eq!(request_clear_track(&mut fixture), (GRANTED, 6));
     }
 }
@@ -216,7 +222,7 @@ fn withheld_block_has_a_holder_for_closures_queries_and_changes() {
         ClusterReply::Refused(refusal)
     );
 
-    fixture.execute_steps(WITHHELD_STEP_COUNT + 1);
+    execute_past_step(&mut fixture, WITHHELD_STEP_COUNT + 1);
     execute_dated(&mut fixture, &create_report(4, 0, SensorState::Clear), 1);
     let reply = fixture.send_command(0, &Command::ShowRestriction { id });
     assert!(matches!(reply, CommandReply::Restriction { summary, .. } if summary.is_in_force));

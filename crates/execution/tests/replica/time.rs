@@ -4,10 +4,10 @@ use crate::driver::{create_released_genesis, get_tables};
 use crate::inputs::*;
 use crate::keys::Deployment;
 use vumara_authority::{
-    AuthorityEnd, BlockId, Command, CommandReply, Detection, Encoding, Obstacle, Outcome,
-    Restriction, RestrictionId, SensorState, TrainId, TrainReply,
+    AuthorityEnd, BlockId, Command, CommandRefusal, CommandReply, Detection, Encoding, Obstacle,
+    Outcome, Recovery, Restriction, RestrictionId, SensorState, Serial, TrainId, TrainReply,
 };
-use vumara_execution::{ExecutedBatch, StateMachine, create_epoch_genesis, read_snapshot_version};
+use vumara_execution::{ExecutedBatch, StateMachine, read_snapshot_version};
 use vumara_protocol::BatchVersion::{self, V2, V3, V4};
 use vumara_protocol::input_codec::EncodedInputs;
 use vumara_protocol::{Batch, Input};
@@ -349,7 +349,7 @@ fn command_older_than_the_window_or_without_a_height_is_not_confirmed() {
 }
 
 /// The reply of rule 24.
-const FENCED: CommandReply = CommandReply::AwaitingConfirmation { expires_at_ms: 0 };
+const FENCED: CommandReply = CommandReply::Refused(CommandRefusal::UnknownRestriction);
 
 fn create_lift(id: u32) -> Command {
     Command::Lift {
@@ -403,13 +403,18 @@ fn delayed_command_does_not_apply_to_a_later_restriction_with_its_identifier() {
             let imposed_height = machine.get_height();
             machine.restore_checkpoint();
             let has_fence = version >= V3;
+            let refusal = match (version, command) {
+                (V4, Command::Lift { .. }) => FENCED,
+                (V4, _) => CommandReply::Refused(CommandRefusal::UnknownClosure),
+                _ => CommandReply::AwaitingConfirmation { expires_at_ms: 0 },
+            };
             for reference_height in [sent_height - 1, sent_height, u64::MAX] {
                 let reply = machine.send_command(1, command, reference_height);
                 let proposals = machine.state.export_snapshot().unwrap().proposals;
                 assert_eq!(proposals.is_empty(), has_fence, "proposals={proposals:?}");
-                assert_eq!(reply == FENCED, has_fence);
+                assert_eq!(reply == refusal, has_fence);
             }
-            assert_ne!(machine.send_command(1, command, imposed_height), FENCED);
+            assert_ne!(machine.send_command(1, command, imposed_height), refusal);
             assert_eq!(machine.send_command(0, command, 2), CommandReply::Applied);
         }
     }
@@ -434,11 +439,14 @@ fn delayed_lift_of_the_owner_does_not_apply_to_its_later_restriction() {
 }
 
 #[test]
-fn old_date_suffices_for_a_new_identifier_and_in_the_imposing_session() {
+fn old_date_suffices_only_in_the_imposing_session() {
     let mut machine = Machine::start();
-    (0..3).for_each(|_| machine.impose_and_lift(40));
     machine.impose_closure(41);
-    assert_ne!(machine.send_command(1, &create_lift(41), 2), FENCED);
+    assert_eq!(machine.send_command(1, &create_lift(41), 2), FENCED);
+    assert_eq!(
+        machine.send_command(0, &create_lift(41), 2),
+        CommandReply::Applied
+    );
 }
 
 #[test]
@@ -453,45 +461,86 @@ fn delayed_command_does_not_apply_to_a_later_removal_of_its_train() {
         let sent_height = machine.get_height();
         assert!(machine.confirm_command(&Command::ReinstateTrain { train }));
         assert!(machine.confirm_command(&Command::BeginRemoval { train }));
-        machine.send_command(1, &command, machine.get_height());
-        assert_eq!(machine.send_command(0, &command, sent_height), FENCED);
         machine.execute_steps(123);
-        assert!(machine.confirm_command(&command));
+        machine.send_command(1, &command, machine.get_height());
+        assert_eq!(
+            machine.send_command(0, &command, sent_height),
+            CommandReply::Refused(CommandRefusal::NoRemoval)
+        );
+        assert_eq!(
+            machine.send_command(0, &command, machine.get_height()),
+            CommandReply::Applied
+        );
     }
 }
 
 #[test]
-fn deletions_are_bounded_and_an_evicted_one_still_fences_in_a_new_epoch() {
+fn command_with_a_serial_applies_only_to_its_own_restriction() {
     let mut machine = Machine::start();
-    let images = [0..4_100, 4_100..4_200].map(|ids| {
-        ids.for_each(|id| machine.impose_and_lift(id));
-        machine.state.begin_checkpoint().unwrap().run().unwrap()
-    });
-    assert_eq!(images[0].bytes.len(), images[1].bytes.len());
-    let Deployment {
-        cluster,
-        configuration,
-        ..
-    } = &machine.deployment;
-    let genesis = create_epoch_genesis(configuration, &images[1], |_| {}).unwrap();
-    machine.state = StateMachine::restore(cluster, configuration, &get_tables(), &genesis).unwrap();
-    machine.impose_closure(0);
-    assert_eq!(machine.send_command(1, &create_lift(0), 3), FENCED);
-    assert_ne!(machine.send_command(1, &create_lift(0), 1_000), FENCED);
+    machine.impose_and_lift(40);
+    machine.impose_closure(40);
+    machine.restore_checkpoint();
+    for (number, expected) in [(0, FENCED), (1, CommandReply::Applied)] {
+        let lift = create_lift(40).with_serial(Serial { epoch: 0, number });
+        assert_eq!(
+            machine.send_command(0, &lift, machine.get_height()),
+            expected
+        );
+    }
+}
+
+#[test]
+fn conversion_keeps_the_reused_identifiers_of_version_3() {
+    let mut machine = Machine::start_with(V3);
+    machine.impose_and_lift(40);
+    machine.impose_and_lift(41);
+    machine.impose_closure(41);
+    machine.impose_closure(42);
+    machine.version = V4;
+    machine.impose_closure(40);
+    machine.impose_closure(43);
+    let replies = [40, 41, 42, 43].map(|id| machine.lift_after_wait(id, 1));
+    assert_eq!(
+        replies.map(|reply| reply == FENCED),
+        [true, true, false, false]
+    );
+}
+
+#[test]
+fn conversion_deletes_proposals_and_continues_the_wait_of_a_removal() {
+    for version in [V2, V3] {
+        let (mut machine, train) = (Machine::start_with(version), TrainId(0));
+        assert!(machine.confirm_command(&Command::BeginRemoval { train }));
+        machine.execute_steps(100);
+        let reinstatement = Command::ReinstateTrain { train };
+        machine.send_command(0, &reinstatement, machine.get_height());
+        machine.version = V4;
+        assert_ne!(
+            machine.send_command(1, &reinstatement, machine.get_height()),
+            CommandReply::Applied
+        );
+        for (step_count, expected) in [(22, false), (1, true)] {
+            machine.execute_steps(step_count);
+            assert_eq!(
+                machine.confirm_command(&Command::CompleteRemoval { train }),
+                expected
+            );
+        }
+    }
 }
 
 #[test]
 fn command_passes_a_fence_only_if_the_reuse_provably_precedes_its_wait() {
-    for (wait_s, step_count) in (0..8).flat_map(|wait_s| (0..10_u8).map(move |it| (wait_s, it))) {
+    for (wait_s, step_count) in (0..8).flat_map(|wait_s| (0..12_u8).map(move |it| (wait_s, it))) {
         let mut machine = Machine::start();
         machine.impose_and_lift(40);
         machine.execute_steps(u64::from(wait_s % 2) * 70);
         machine.impose_closure(40);
         machine.execute_steps(step_count.into());
-        // The first step can follow the reuse at once, so it proves no elapsed time.
+        // Logical time can outrun real time by 2 steps.
         assert_eq!(
             machine.lift_after_wait(40, wait_s) == FENCED,
-            wait_s > step_count.max(1) - 1,
+            wait_s > 0 && step_count <= wait_s + 2,
             "wait_s={wait_s} step_count={step_count}"
         );
         machine.restore_checkpoint();
@@ -532,35 +581,45 @@ fn command_from_before_the_upgrade_applies_to_no_object_from_after_it() {
         FENCED
     );
     assert_eq!(machine.lift_after_wait(40, 1), FENCED);
-    machine.execute_steps(2);
+    machine.execute_steps(4);
     assert_eq!(machine.lift_after_wait(40, 7), FENCED);
     assert_ne!(machine.lift_after_wait(40, 1), FENCED);
     // A new console that has waited over 7 s for its session states height 0.
     assert_eq!(machine.send_command(1, &create_lift(40), 0), FENCED);
     // An idle client of version 2 has no height.
-    assert_ne!(machine.send_command(1, &create_lift(40), u64::MAX), FENCED);
+    assert_eq!(machine.send_command(1, &create_lift(40), u64::MAX), FENCED);
 }
 
-/// Known issue: `journal/bugs/bug-unrecorded-deletion-leaves-no-fence.md`.
 #[test]
-#[should_panic(expected = "the lift must not apply to a restriction that follows its call")]
 fn lift_of_a_restriction_that_a_recovery_lost_applies_to_no_later_one() {
-    let mut machine = Machine::start();
-    let image = machine.state.begin_checkpoint().unwrap().run().unwrap();
-    machine.impose_and_lift(40);
-    let Deployment {
-        cluster,
-        configuration,
-        ..
-    } = &machine.deployment;
-    let genesis = create_epoch_genesis(configuration, &image, |_| {}).unwrap();
-    machine.state = StateMachine::restore(cluster, configuration, &get_tables(), &genesis).unwrap();
-    machine.execute_steps(10);
-    let call_height = machine.get_height();
-    machine.impose_closure(40);
-    assert_eq!(
-        machine.send_command(1, &create_lift(40), call_height),
-        FENCED,
-        "the lift must not apply to a restriction that follows its call"
-    );
+    for version in [V3, V4] {
+        let mut machine = Machine::start_with(version);
+        let Deployment {
+            cluster,
+            configuration,
+            ..
+        } = &machine.deployment;
+        let recovery = Recovery {
+            epoch: 1,
+            may_have_lost_answers: true,
+        };
+        let genesis = machine.state.create_epoch_genesis(recovery).unwrap();
+        machine.state =
+            StateMachine::restore(cluster, configuration, &get_tables(), &genesis).unwrap();
+        machine.execute_steps(10);
+        let call_height = machine.get_height();
+        machine.impose_closure(40);
+        assert_eq!(
+            machine.send_command(1, &create_lift(40), call_height),
+            FENCED
+        );
+        // The lost batches may have given the same number to another restriction 40.
+        for (epoch, expected) in [(0, FENCED), (1, CommandReply::Applied)] {
+            let lift = create_lift(40).with_serial(Serial { epoch, number: 1 });
+            assert_eq!(
+                machine.send_command(0, &lift, machine.get_height()),
+                expected
+            );
+        }
+    }
 }

@@ -1,6 +1,7 @@
 //! Converts between the released types and the current ones.
 
 mod changes;
+mod serials;
 mod snapshot;
 mod successions;
 
@@ -29,9 +30,7 @@ pub struct ConvertedState {
     pub changes: vumara_change::ChangeLog,
     /// The logical clock.
     pub clock: ConvertedClock,
-    /// The withheld blocks and the reused identifiers, in Borsh.
-    pub rule_bytes: Vec<u8>,
-    /// The state of the movement-authority rules.
+    /// The state of the movement-authority rules. It has no proposals, because their real age is unknown.
     pub snapshot: current::Snapshot,
 }
 
@@ -79,9 +78,10 @@ impl ReleasedState {
                 step_time_ms: clock.step_time_ms,
                 step_heights: clock.step_heights,
             },
-            rule_bytes: borsh::to_vec(&(&state.withheld_blocks, &state.reused_identifiers))
-                .expect("writing to a Vec cannot fail"),
-            snapshot: state.convert_snapshot(),
+            snapshot: current::Snapshot {
+                proposals: Vec::new(),
+                ..state.convert_snapshot()
+            },
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Converts the state of the movement-authority rules.
 
+use super::successions::convert_replacements;
 use super::transcode_value;
 use crate::ReleasedState;
 use crate::authority::BlockRecord;
@@ -15,8 +16,14 @@ fn convert_list<Released, Current>(
 impl ReleasedState {
     /// Describes the state of the rules in the current types. It takes linear time.
     pub fn convert_snapshot(&self) -> current::Snapshot {
-        let snapshot = self.authority.export();
-        current::Snapshot {
+        let mut snapshot = self.authority.export();
+        // Version 2 left retired blocks in permits, and granted passages on them.
+        let is_live = |block| !self.configuration.layout.is_retired(block);
+        snapshot.passages.retain(|passage| is_live(passage.block));
+        for record in &mut snapshot.trains {
+            record.permit.retain(|&block| is_live(block));
+        }
+        let mut converted = current::Snapshot {
             batch_time_ms: snapshot.batch_time_ms,
             counted_time_ms: snapshot.counted_time_ms,
             blocks: convert_list(snapshot.blocks, |record| match record {
@@ -35,6 +42,7 @@ impl ReleasedState {
                     id: RestrictionId(record.id.0),
                     owner: DispatcherId(record.owner.0),
                     restriction: transcode_value(&record.restriction),
+                    creation: Default::default(),
                 }
             }),
             proposals: transcode_value(&snapshot.proposals),
@@ -47,13 +55,39 @@ impl ReleasedState {
                 id: RestrictionId(record.id.0),
                 reason: record.reason,
             }),
-        }
+            withholdings: self.convert_withholdings(snapshot.batch_time_ms),
+            successions: self.convert_successions(),
+            ..Default::default()
+        };
+        self.assign_serials(&mut converted);
+        converted
     }
 
-    /// Returns each withheld block with its train, which may still hold it.
-    pub fn list_withheld_blocks(&self) -> Vec<(BlockId, TrainId)> {
-        Vec::from_iter(
-            (self.iter_withheld_blocks()).map(|(block, train)| (block, TrainId(train.0))),
+    /// A released withholding is dated at the step after its session opening, so none ends early.
+    fn convert_withholdings(&self, time_ms: u64) -> Vec<current::Withholding> {
+        let parameters = &self.configuration.parameters;
+        let max_age_ms = parameters.removal_wait_ms
+            + parameters.max_batch_step_ms
+            + parameters.report_max_age_ms;
+        let withholdings =
+            self.withheld_blocks
+                .entries
+                .iter()
+                .map(|(&block, entry)| current::Withholding {
+                    block: BlockId(block),
+                    train: TrainId(entry.train.0),
+                    segment: entry.segment,
+                    since_ms: entry.start_ms.min(time_ms),
+                });
+        Vec::from_iter(withholdings.filter(|it| time_ms - it.since_ms <= max_age_ms))
+    }
+
+    fn convert_successions(&self) -> Vec<current::Succession> {
+        let layout = &self.configuration.layout;
+        let retired_blocks = layout.blocks().filter(|&block| layout.is_retired(block));
+        convert_replacements(
+            &retired_blocks.collect(),
+            &self.configurations.replacements().concat(),
         )
     }
 }

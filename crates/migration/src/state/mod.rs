@@ -11,6 +11,7 @@ mod takeover;
 
 pub use batch::{ReplayedBatch, Verdict};
 pub use image::{decode_image, read_changes, read_released_version};
+pub use reuse::ObjectId;
 pub use session::Session;
 
 use crate::authority::{BlockRecord, Configuration, RulesVersion, Snapshot};
@@ -27,7 +28,7 @@ use vumara_protocol::{Answer, Batch, BatchId, DeviceId, DeviceRoster, Input, Lay
 #[derive(Clone)]
 pub struct ReleasedState {
     /// In logical time, unless `clock` is `None`.
-    configuration: Configuration,
+    pub(crate) configuration: Configuration,
     /// The layouts that an open may state.
     layout_tags: Vec<LayoutTag>,
     last_batch: BatchId,

@@ -13,14 +13,14 @@ const MAX_DELETION_COUNT: usize = 4096;
 
 /// The identifier of a restriction, or the train of a removal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-enum ObjectId {
+pub enum ObjectId {
     Restriction(u32),
     Removal(u32),
 }
 
 /// The commands that may apply to one object.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-struct Fence {
+pub struct Fence {
     min_call_height: u64,
     /// The session that created the object. Its sequence numbers already fence its earlier commands.
     exempt_session: (u32, u16, u32),
@@ -30,13 +30,13 @@ struct Fence {
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct ReusedIdentifiers {
     /// Only for objects that exist.
-    fences: BTreeMap<ObjectId, Fence>,
+    pub fences: BTreeMap<ObjectId, Fence>,
     /// The newest deleted objects whose identifiers are free, by ascending height of deletion.
-    deletions: VecDeque<(ObjectId, u64)>,
+    pub deletions: VecDeque<(ObjectId, u64)>,
     /// The height of the last entry that was evicted from `deletions`, or 0.
-    evicted_height: u64,
+    pub evicted_height: u64,
     /// The last height before the rules of version 3, up to which no deletion was recorded.
-    upgrade_height: u64,
+    pub upgrade_height: u64,
 }
 
 fn get_session_id(header: &InputHeader) -> (u32, u16, u32) {

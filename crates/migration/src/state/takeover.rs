@@ -30,13 +30,13 @@ pub struct Conflict {
 
 /// Why one block is withheld.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-struct Withholding {
-    train: TrainId,
+pub struct Withholding {
+    pub train: TrainId,
     /// The way through the block on which the earlier process relies.
-    segment: SegmentId,
+    pub segment: SegmentId,
     /// The logical time of the first step at or after the open. The end follows from the current
     /// parameters, as that of a removal's wait does.
-    start_ms: u64,
+    pub start_ms: u64,
 }
 
 impl Withholding {
@@ -50,7 +50,7 @@ impl Withholding {
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct WithheldBlocks {
     /// By block.
-    entries: BTreeMap<u32, Withholding>,
+    pub entries: BTreeMap<u32, Withholding>,
     /// A lower bound on their start times, which only saves look-ups.
     #[borsh(skip)]
     min_start_ms: u64,
