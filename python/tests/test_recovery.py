@@ -14,6 +14,8 @@ from vumara.chain import follow_link
 from vumara.config import load_initial_cluster
 from vumara.errors import EncodingError
 
+STOP_ORDER_ID = 2**32 - 1
+
 
 def install_epoch(cluster):
     for path in (cluster.directory / "epoch-1").iterdir():
@@ -24,8 +26,8 @@ def install_epoch(cluster):
 
 
 def lift_recovery_stop(cluster):
-    for owner in (0, 1):
-        run_vumara(cluster, f"dispatch --dispatcher {owner} lift {4000000002 + owner}")
+    run_vumara(cluster, f"dispatch --dispatcher 0 lift {STOP_ORDER_ID}", 4)
+    run_vumara(cluster, f"dispatch --dispatcher 1 lift {STOP_ORDER_ID}")
 
 
 def test_client_with_only_the_manifest_follows_inherited_changes(tmp_path):
@@ -122,19 +124,16 @@ def test_links_and_device_keys_of_a_lost_change_are_invalid(tmp_path):
                 client.wait_for_answers(client.add_train(index), timeout_s=TIMEOUT_S)
 
 
-def test_stop_orders_raise_an_exhausted_quota(tmp_path):
+def test_the_stop_order_needs_no_quota(tmp_path):
     parameters = f"{PARAMETERS}\nmax_restrictions_per_dispatcher = 1"
     with LocalCluster(tmp_path, LAYOUT, parameters) as cluster:
         for index in range(cluster.config.dispatcher_count):
             run_vumara(cluster, f"dispatch --dispatcher {index} stop-train 0 --id {index + 1}")
         cluster.kill_replicas()
         survivors = " ".join(f"replica-{index}/data" for index in range(7))
-        output = run_vumara(cluster, f"recover --output epoch-1 {survivors}")
-        assert "max_restrictions_per_dispatcher to 3" in output
+        run_vumara(cluster, f"recover --output epoch-1 {survivors}")
         install_epoch(cluster)
         cluster.start_replicas()
-        for owner in (0, 1):
-            run_vumara(cluster, f"dispatch --dispatcher {owner} stop-train 0 --id {100 + owner}")
         lift_recovery_stop(cluster)
         for owner, identifier in [(0, 1), (1, 2)]:
             run_vumara(cluster, f"dispatch --dispatcher {owner} lift {identifier}")
@@ -145,14 +144,13 @@ def test_stop_orders_raise_an_exhausted_quota(tmp_path):
 
 
 def test_command_from_before_a_recovery_does_not_reach_the_new_epoch(tmp_path):
-    stop_order_id = 4000000002
     with LocalCluster(tmp_path, LAYOUT, PARAMETERS) as cluster:
         keys = load_device_keys(cluster.directory / "devices/dispatcher-0.keys", cluster.config)
         with Client(cluster.config, keys) as client:
             dispatcher = client.add_dispatcher(0)
             client.wait_for_answers(dispatcher, timeout_s=TIMEOUT_S)
             cluster.kill_replicas()
-            dispatcher.send_command(commands.Lift(stop_order_id))
+            dispatcher.send_command(commands.Lift(STOP_ORDER_ID))
             survivors = " ".join(f"replica-{index}/data" for index in range(7))
             run_vumara(cluster, f"recover --output epoch-1 {survivors}")
             install_epoch(cluster)
@@ -162,4 +160,4 @@ def test_command_from_before_a_recovery_does_not_reach_the_new_epoch(tmp_path):
                 TIMEOUT_S,
             )
             assert dispatcher.reply is None
-            assert str(stop_order_id) in run_vumara(cluster, "dispatch --dispatcher 1 list")
+            assert str(STOP_ORDER_ID) in run_vumara(cluster, "dispatch --dispatcher 1 list")

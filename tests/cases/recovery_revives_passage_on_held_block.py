@@ -58,9 +58,10 @@ def check_held_blocks_are_stopped(arguments):
         output = recover_from_audit_log(cluster)
         lift_recovery_stop(cluster)
 
-        def lift_stop(train_index, owner):
-            match = re.search(rf"Train {train_index} .* dispatcher {owner} lifts (\d+)", output)
-            apply_command(cluster, "lift", match[1], dispatcher=owner)
+        def lift_stop(train_index, dispatcher):
+            match = re.search(rf"Train {train_index} .* lift restriction (\d+)", output)
+            result = cluster.run("dispatch", f"--dispatcher={dispatcher}", "lift", match[1])
+            assert result.returncode in (0, 4), result.stderr
 
         states[3] = CLEAR
         with SensorGateway(cluster.directory, states), cluster.connect_client() as client:

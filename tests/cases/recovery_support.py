@@ -91,10 +91,9 @@ def install_epoch(cluster: Cluster) -> None:
 
 def lift_recovery_stop(cluster: Cluster) -> None:
     """Let trains move after the first recovery."""
-    for owner in (0, 1):
-        identifier = str(4_000_000_002 + owner)
-        result = cluster.run("dispatch", f"--dispatcher={owner}", "lift", identifier)
-        assert result.returncode == 0, result.stderr
+    for dispatcher, expected in [(0, 4), (1, 0)]:
+        result = cluster.run("dispatch", f"--dispatcher={dispatcher}", "lift", 2**32 - 1)
+        assert result.returncode == expected, result.stderr
 
 
 def stop_observer_at_height(cluster: Cluster, height: int) -> None:

@@ -253,28 +253,17 @@ fn write_report(output: &mut impl Write, report: &RecoveryReport) -> io::Result<
 }
 
 fn write_stops(output: &mut impl Write, stops: &Stops) -> io::Result<()> {
-    if let Some(quota) = stops.raised_quota {
-        writeln!(
-            output,
-            "The stop orders have raised max_restrictions_per_dispatcher to {quota}."
-        )?;
-    }
-    for record in &stops.stop_orders {
-        let (id, owner) = (record.id.0, record.owner.0);
-        writeln!(
-            output,
-            "All trains are stopped by restriction {id} of dispatcher {owner}."
-        )?;
-    }
+    writeln!(
+        output,
+        "All trains are stopped until two dispatchers lift restriction {}.",
+        stops.stop_order.0
+    )?;
     for stop in &stops.on_sight_stops {
-        let lifts: Vec<_> = (stop.restrictions.iter())
-            .map(|record| format!("dispatcher {} lifts {}", record.owner.0, record.id.0))
-            .collect();
         writeln!(
             output,
-            "Train {} holds blocks on sight that another train may have entered. They are stopped until {}.",
-            stop.train.0,
-            lifts.join(" and ")
+            "Train {} holds blocks on sight that another train may have entered. They are stopped \
+             until two dispatchers lift restriction {}.",
+            stop.train.0, stop.id.0
         )?;
     }
     Ok(())

@@ -24,9 +24,8 @@ use vumara_load::{LoadConfig, LoadGenerator, Progress};
 use vumara_server::get_storage_identity;
 use vumara_storage::{DataDirectory, LogOptions, OsFileSystem};
 
-/// The stop orders of epoch 1, which dispatchers 0 and 1 own.
-const STOP_ORDER_IDS: [RestrictionId; 2] =
-    [RestrictionId(4_000_000_002), RestrictionId(4_000_000_003)];
+/// The stop order of a recovery.
+const STOP_ORDER_ID: RestrictionId = RestrictionId(u32::MAX);
 
 fn read_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let paths = fs::read_dir(directory)
@@ -110,9 +109,7 @@ fn send_command(cluster: &LocalCluster, dispatcher: u32, command: &Command) -> C
 /// Lets trains move after the first recovery, through dispatchers that no load generator uses.
 fn lift_recovery_stop(cluster: &LocalCluster) {
     for dispatcher in [6, 7] {
-        for id in STOP_ORDER_IDS {
-            send_command(cluster, dispatcher, &Command::Lift { id });
-        }
+        send_command(cluster, dispatcher, &Command::Lift { id: STOP_ORDER_ID });
     }
 }
 
@@ -192,9 +189,7 @@ fn saved_grants_and_closures_survive_4_lost_disks_and_trains_stop_until_2_dispat
     );
     let output = install_next_epoch_accepting(&mut cluster, &[4, 5, 6], true);
     assert!(!String::from_utf8_lossy(&output.stderr).contains("saved answers may be lost"));
-    assert!(
-        String::from_utf8_lossy(&output.stdout).contains("restriction 4000000003 of dispatcher 1")
-    );
+    assert!(String::from_utf8_lossy(&output.stdout).contains("lift restriction 4294967295"));
     cluster.start_replicas(0..7);
 
     cluster.assert_path_is_held();
@@ -217,18 +212,10 @@ fn saved_grants_and_closures_survive_4_lost_disks_and_trains_stop_until_2_dispat
             expected.is_some()
         );
     };
-    assert_stop_order(Some(STOP_ORDER_IDS[0]));
-    for id in STOP_ORDER_IDS {
-        send_command(&cluster, 0, &Command::Lift { id });
+    for dispatcher in [0, 2] {
+        assert_stop_order(Some(STOP_ORDER_ID));
+        send_command(&cluster, dispatcher, &Command::Lift { id: STOP_ORDER_ID });
     }
-    assert_stop_order(Some(STOP_ORDER_IDS[1]));
-    send_command(
-        &cluster,
-        2,
-        &Command::Lift {
-            id: STOP_ORDER_IDS[1],
-        },
-    );
     assert_stop_order(None);
 
     assert!(old_certificate.verify(&old_service.cluster).is_ok());
@@ -472,6 +459,8 @@ fn run_documented_commands(cluster: &LocalCluster, text: &str, replica_index: us
     let script = blocks.find(|block| block.contains(text)).unwrap();
     // The procedure requires this for fewer than 3 intact survivors.
     let script = script.replace("--audit-log", "--accept-data-loss --audit-log");
+    // The first of two dispatchers gets status 4.
+    let script = script.replace("0 lift 4294967295", "0 lift 4294967295 || [ $? = 4 ]");
     let output = std::process::Command::new("sh")
         .args([
             "-ec",
@@ -533,7 +522,7 @@ fn an_audit_log_that_is_newer_than_every_disk_is_recovered_by_the_documented_com
     };
     assert_eq!(record.path, GRANTED_PATH);
     cluster.wait_for_audit_height(cluster.config.genesis.batch.height + 1);
-    run_documented_commands(&cluster, "lift 4000000002", 0);
+    run_documented_commands(&cluster, "lift 4294967295", 0);
 }
 
 #[test]

@@ -56,6 +56,17 @@ fn assert_state_is_whole(snapshot: &Snapshot) {
     assert_eq!(snapshot.reasons[0].reason, "Bridge");
     let passages = Vec::from_iter(snapshot.passages.iter().map(|it| (it.train, it.block)));
     assert_eq!(passages, [(TrainId(2), BlockId(8))]);
+    let withholdings = snapshot.withholdings.iter().map(|it| (it.train, it.block));
+    assert_eq!(Vec::from_iter(withholdings), [(TrainId(1), BlockId(4))]);
+    let successions =
+        (snapshot.successions.iter()).map(|it| (it.retired.0, it.successors.len(), it.is_complete));
+    assert_eq!(
+        Vec::from_iter(successions),
+        [(11, 2, true), (14, 2, true), (15, 0, false)]
+    );
+    let reuses = snapshot.restrictions.iter().map(|it| it.creation.is_reused);
+    assert_eq!(Vec::from_iter(reuses)[..4], [true, false, false, false]);
+    assert!(snapshot.lifted_buckets.contains(&3) && snapshot.proposals.is_empty());
 }
 
 #[test]
@@ -147,6 +158,24 @@ fn the_replay_reproduces_each_stored_snapshot_and_every_implementation_converts_
         Vec::from_iter(images.iter().map(read_snapshot_version)),
         [Some(4)]
     );
+}
+
+#[test]
+fn a_recovery_converts_the_state() {
+    let directory = extract_fixture(ARCHIVE);
+    let survivors = String::from_iter((0..5).map(|index| format!(" replica-{index}/data")));
+    run_command(
+        directory.path(),
+        &format!("recover --cluster=. --audit-log=audit --output=epoch-2{survivors}"),
+    );
+    let config = ClusterConfig::load(&directory.path().join("epoch-2")).unwrap();
+    let state = restore_state(
+        &config,
+        &Implementation::list_all()[0],
+        &config.load_genesis().unwrap(),
+    );
+    assert_state_is_whole(&state.export_snapshot().unwrap());
+    assert_eq!(state.chain().published_number(), 4);
 }
 
 #[test]

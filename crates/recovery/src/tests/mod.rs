@@ -11,12 +11,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use vumara_authority::{
-    Authority, BlockId, Command, Configuration, DispatcherId, Encoding, Parameters, Passage,
-    Restriction, RestrictionId, RestrictionRecord, SegmentId, Snapshot, TrainId,
+    Authority, BlockId, Command, CommandHeader, Configuration, Creation, DispatcherId, Encoding,
+    Passage, Recovery, Restriction, RestrictionId, RestrictionRecord, Snapshot, TrainId,
 };
 use vumara_config::ClusterConfig;
 use vumara_consensus::{BatchChain, LogRecord, MissingHistory};
-use vumara_execution::{Implementation, StateMachine, create_epoch_genesis};
+use vumara_execution::{Implementation, StateMachine};
 use vumara_protocol::input_codec::EncodedInputs;
 use vumara_protocol::{
     Batch, BatchId, Certificate, CheckpointVote, DeviceClass, Identity, Input, InputHeader,
@@ -25,7 +25,10 @@ use vumara_protocol::{
 use vumara_server::{TestCluster, get_storage_identity, save_snapshot};
 use vumara_storage::{DataDirectory, LogOptions, LogState, OsFileSystem};
 
-use super::{AuditTail, DataLoss, RecoveryOptions, RecoveryReport, genesis, recover_cluster};
+use super::{
+    AuditTail, DataLoss, OnSightStop, RecoveryOptions, RecoveryReport, Stops, genesis,
+    recover_cluster,
+};
 
 /// A cluster whose batch of height 1 opens a dispatcher's session, and whose batch of each height
 /// `h` from 2 to 6 imposes closure `h`. A batch's view is 10 times its height.
@@ -250,10 +253,7 @@ impl Fixture {
         };
         let state = self.restore_genesis(&report.cluster);
         let mut restrictions = state.export_snapshot().unwrap().restrictions;
-        assert_eq!(
-            restrictions.split_off(restrictions.len() - 2),
-            report.stops.stop_orders
-        );
+        assert_eq!(restrictions.pop().unwrap().id, report.stops.stop_order);
         let ids: Vec<_> = restrictions.iter().map(|record| record.id.0).collect();
         assert_eq!(ids, expected);
         report
@@ -399,7 +399,7 @@ fn a_majority_of_the_implementations_decides_the_state() {
                         id: RestrictionId(9),
                         restriction: Restriction::StopAll,
                     };
-                    inner.apply_command(DispatcherId(1), 0, &command);
+                    inner.apply_command(&CommandHeader::new(DispatcherId(1), 0), &command);
                     inner
                 });
         }
@@ -415,121 +415,70 @@ fn a_majority_of_the_implementations_decides_the_state() {
     assert!(error.to_string().contains("no majority"), "{error}");
 }
 
+/// Recovers from the genesis of `fixture`, after `amend` has changed its snapshot.
+fn recover_snapshot(
+    fixture: &Fixture,
+    may_have_lost_answers: bool,
+    amend: impl FnOnce(&mut Snapshot),
+) -> (Snapshot, Stops) {
+    let (initial, config) = (&fixture.configuration, &fixture.cluster.config);
+    let restore_state = |image: &_| {
+        StateMachine::restore(
+            &config.to_cluster(),
+            initial,
+            &Implementation::list_all()[0],
+            image,
+        )
+        .unwrap()
+    };
+    let (mut bytes, mut snapshot) = (
+        config.load_genesis().unwrap().bytes,
+        Snapshot::genesis(initial),
+    );
+    bytes.truncate(bytes.len() - snapshot.encode().len());
+    amend(&mut snapshot);
+    snapshot.encode_into(&mut bytes);
+    let image = &SnapshotImage::new(config.genesis.batch, bytes);
+    let recovered = genesis::RecoveredState {
+        initial,
+        state: &restore_state(image),
+        image,
+    };
+    let (genesis, stops) = recovered
+        .stop_trains(&mut Default::default(), 1, may_have_lost_answers)
+        .unwrap();
+    (restore_state(&genesis).export_snapshot().unwrap(), stops)
+}
+
 #[test]
-fn stop_orders_avoid_used_identifiers_and_leave_their_2_owners_below_the_quota() {
+fn the_stop_order_avoids_used_identifiers_and_needs_no_quota() {
     let mut fixture = Fixture::create();
-    (fixture.configuration.parameters).max_restrictions_per_dispatcher = 2;
-    let base = fixture.cluster.config.load_genesis().unwrap();
-    let create_record = |(index, owner)| RestrictionRecord {
-        id: RestrictionId(4_000_000_002 + index),
-        owner: DispatcherId(owner),
-        restriction: Restriction::StopAll,
-    };
-    // Dispatcher `index % 8` owns restriction `index`.
-    for (used_count, expected_quota, expected_owners) in [
-        (1, None, [1, 2]),
-        (7, Some(3), [0, 1]),
-        (14, Some(3), [6, 7]),
-        (15, Some(4), [0, 1]),
-        (16, Some(4), [0, 1]),
-    ] {
-        let (initial, mut quota) = (&fixture.configuration, None);
-        let amend = |snapshot: &mut Snapshot| {
-            let records = (0..used_count).map(|index| create_record((index, index % 8)));
-            snapshot.restrictions.extend(records);
-            quota = genesis::choose_raised_quota(initial, snapshot, true);
-        };
-        let image = create_epoch_genesis(initial, &base, amend).unwrap();
-        assert_eq!(quota, expected_quota, "used_count={used_count}");
-        let mut raised = initial.clone();
-        raised.parameters.max_restrictions_per_dispatcher = quota.unwrap_or(2);
-        let (_, stop_orders, _) =
-            genesis::create_genesis((&raised, &raised), &image, 1, true).unwrap();
-        let expected = (used_count..).zip(expected_owners).map(create_record);
-        assert_eq!(stop_orders, Vec::from_iter(expected));
-    }
-}
-
-#[test]
-fn a_recovery_raises_the_highest_quota_and_later_changes_keep_it() {
-    let quota = Parameters::MAX_RESTRICTION_QUOTA;
-    let mut fixture = Fixture::create_for_cluster(TestCluster::create_with_options(|options| {
-        options.dispatcher_count = 2;
-        options.parameters.max_restrictions_per_dispatcher = quota;
-    }));
-    let empty = fixture.cluster.config.load_genesis().unwrap();
-    let amend = |snapshot: &mut Snapshot| {
-        let create_record = |index| RestrictionRecord {
-            id: RestrictionId(index),
-            owner: DispatcherId(index % 2),
-            restriction: Restriction::StopTrain { train: TrainId(0) },
-        };
-        snapshot.restrictions = (0..2 * quota).map(create_record).collect();
-    };
-    let image = create_epoch_genesis(&fixture.configuration, &empty, amend).unwrap();
-    fixture.cluster.config.genesis = image.checkpoint;
-    fs::write(
-        fixture.cluster.directory.0.join("genesis.snapshot"),
-        &image.bytes,
-    )
-    .unwrap();
-    let survivor = fixture.write_survivor("survivor", &fixture.list_records([1]), &[]);
-    let report = fixture.recover_without_proven_loss(&[&survivor]);
+    (fixture.configuration.parameters).max_restrictions_per_dispatcher = 1;
+    let count = fixture.configuration.dispatcher_count;
+    let (snapshot, stops) = recover_snapshot(&fixture, false, |snapshot| {
+        for index in (0..count).rev() {
+            snapshot.restrictions.push(RestrictionRecord {
+                id: RestrictionId(u32::MAX - index),
+                owner: DispatcherId(index),
+                restriction: Restriction::StopAll,
+                creation: Creation {
+                    serial: snapshot.next_serial,
+                    ..Creation::default()
+                },
+            });
+            snapshot.next_serial.number += 1;
+        }
+    });
+    let record = &snapshot.restrictions[0];
+    assert_eq!(stops.stop_order, RestrictionId(u32::MAX - count));
     assert_eq!(
-        (report.stops.raised_quota, report.stops.stop_orders.len()),
-        (Some(quota + 2), 2)
+        (record.id, record.owner, &record.restriction),
+        (stops.stop_order, Recovery::OWNER, &Restriction::StopAll)
     );
-
-    let new = ClusterConfig::load(&report.cluster.path).unwrap();
-    assert_eq!(
-        fixture.restore_genesis(&new).configuration().parameters,
-        new.parameters
-    );
-    let layout = new.load_layout().unwrap();
-    let mut change = new.prepare_change(&layout, &layout).unwrap();
-    assert!(new.check_change(&layout, &change).is_ok());
-    change.amendment.parameters.max_restrictions_per_dispatcher += 1;
-    assert!(new.check_change(&layout, &change).is_err());
 }
 
 #[test]
-fn permits_and_passages_outside_a_path_are_withdrawn_if_batches_may_be_lost() {
-    let fixture = Fixture::create();
-    let (configuration, train) = (&fixture.configuration, TrainId(0));
-    let create_passage = |block| Passage {
-        train,
-        block: BlockId(block),
-        speed_kmh: 20,
-        closure: None,
-        is_handover: false,
-    };
-    let amend = |snapshot: &mut Snapshot| {
-        snapshot.trains[0].path = vec![SegmentId(0)];
-        snapshot.trains[0].permit = [0, 1].map(BlockId).into();
-        snapshot.passages = [0, 2].map(create_passage).into();
-    };
-    let base = fixture.cluster.config.load_genesis().unwrap();
-    let image = create_epoch_genesis(configuration, &base, amend).unwrap();
-    for (is_complete, expected_count) in [(true, 2), (false, 1)] {
-        let (genesis, ..) =
-            genesis::create_genesis((configuration, configuration), &image, 1, is_complete)
-                .unwrap();
-        let check = |snapshot: &mut Snapshot| {
-            assert_eq!(
-                snapshot.trains[0].permit,
-                [0, 1].map(BlockId)[..expected_count]
-            );
-            assert_eq!(
-                snapshot.passages,
-                [0, 2].map(create_passage)[..expected_count]
-            );
-        };
-        create_epoch_genesis(configuration, &genesis, check).unwrap();
-    }
-}
-
-#[test]
-fn held_blocks_with_a_permit_or_passage_are_stopped_if_batches_may_be_lost() {
+fn permits_and_passages_are_withdrawn_or_their_held_blocks_stopped_if_batches_may_be_lost() {
     let fixture = Fixture::create();
     let create_passage = |(train, block)| Passage {
         train: TrainId(train),
@@ -538,51 +487,39 @@ fn held_blocks_with_a_permit_or_passage_are_stopped_if_batches_may_be_lost() {
         closure: None,
         is_handover: false,
     };
-    let create_stop = |(id, owner, block)| RestrictionRecord {
-        id: RestrictionId(id),
-        owner: DispatcherId(owner),
-        restriction: Restriction::StopBlocks {
-            blocks: vec![BlockId(block)],
-        },
-    };
     let amend = |snapshot: &mut Snapshot| {
-        let layout = &fixture.configuration.layout;
         for (train, block) in snapshot.trains.iter_mut().zip([0, 1].map(BlockId)) {
-            let segments = (0..layout.segment_count()).map(SegmentId);
-            let mut segments = segments.filter(|it| layout.segment_block(*it) == block);
-            train.path.extend(segments.next());
+            train
+                .path
+                .extend(fixture.configuration.layout.block_segments(block).next());
         }
         snapshot.trains[0].permit = [0, 2].map(BlockId).into();
         snapshot.passages = [(0, 1), (1, 1), (1, 3)].map(create_passage).into();
-        snapshot.restrictions = vec![create_stop((4_100_100_001, 2, 4))];
     };
-    let base = fixture.cluster.config.load_genesis().unwrap();
-    let image = create_epoch_genesis(&fixture.configuration, &base, amend).unwrap();
-    let stops = [
-        (0, [(4_100_100_000, 0, 0), (4_100_100_002, 1, 0)]),
-        (1, [(4_100_100_003, 0, 1), (4_100_100_004, 1, 1)]),
-    ]
-    .map(|(train, records)| (TrainId(train), records.map(create_stop).to_vec()));
-    for (is_complete, expected_quota, expected) in [(true, 2, &[][..]), (false, 4, &stops)] {
-        let mut configuration = fixture.configuration.clone();
-        configuration.parameters.max_restrictions_per_dispatcher = 1;
-        let check_quota = |snapshot: &mut Snapshot| {
-            let quota = genesis::choose_raised_quota(&configuration, snapshot, is_complete);
-            assert_eq!(quota, Some(expected_quota));
-        };
-        create_epoch_genesis(&configuration, &image, check_quota).unwrap();
-        configuration.parameters.max_restrictions_per_dispatcher = expected_quota;
-        let configurations = (&configuration, &configuration);
-        let (genesis, _, actual) =
-            genesis::create_genesis(configurations, &image, 1, is_complete).unwrap();
-        let actual = Vec::from_iter(actual.into_iter().map(|it| (it.train, it.restrictions)));
-        assert_eq!(actual, expected);
-        let check_restrictions = |snapshot: &mut Snapshot| {
-            assert_eq!(snapshot.restrictions.len(), 3 + 2 * expected.len());
-            for record in expected.iter().flat_map(|(_, records)| records) {
-                assert!(snapshot.restrictions.contains(record), "{record:?}");
-            }
-        };
-        create_epoch_genesis(&configuration, &genesis, check_restrictions).unwrap();
+    let (snapshot, stops) = recover_snapshot(&fixture, false, amend);
+    assert_eq!(snapshot.trains[0].permit, [0, 2].map(BlockId));
+    assert_eq!(
+        snapshot.passages,
+        [(0, 1), (1, 1), (1, 3)].map(create_passage)
+    );
+    assert_eq!(
+        (stops.on_sight_stops.len(), snapshot.restrictions.len()),
+        (0, 1)
+    );
+
+    let (snapshot, stops) = recover_snapshot(&fixture, true, amend);
+    assert_eq!(snapshot.trains[0].permit, [BlockId(0)]);
+    assert_eq!(snapshot.passages, [create_passage((1, 1))]);
+    let expected = [0, 1].map(|index| OnSightStop {
+        train: TrainId(index),
+        id: RestrictionId(u32::MAX - 1 - index),
+    });
+    assert_eq!(stops.on_sight_stops, expected);
+    for (record, stop) in snapshot.restrictions[..2].iter().rev().zip(expected) {
+        let blocks = vec![BlockId(stop.train.0)];
+        assert_eq!(
+            (record.id, &record.restriction),
+            (stop.id, &Restriction::StopBlocks { blocks })
+        );
     }
 }
