@@ -22,6 +22,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [elapsed-time](elapsed-time.md): how a confirmation window ends in real time, also in an outage.
 - [degraded-working](degraded-working.md): failed sensors, rescue, coupling and handover.
 - [rules-of-stored-batches](rules-of-stored-batches.md): how corrected rules begin while stored batches replay unchanged.
+- [frozen-rules](frozen-rules.md): why released rules are one frozen copy, and how their state is converted.
 - [diversity](diversity.md): why there are four implementations of the rules.
 - [layout-model](layout-model.md): how track is modelled and stored.
 - [layout-version-4](layout-version-4.md): curves, line speeds, switches and borders.

@@ -640,8 +640,14 @@ fn no_report_command_or_query_for_a_retired_block_is_confirmed() {
             fixture.send_command::<CommandReply>(index, &Command::PermitOnSight { train, blocks });
         }
         fixture.replace_block(1, split_block(1));
-        let snapshot = fixture.get_state().export_snapshot().unwrap();
-        assert_eq!(snapshot.trains[0].permit.contains(&block), version == V2);
+        let CommandReply::Train { record, .. } =
+            fixture.send_command(0, &Command::ShowTrain { train })
+        else {
+            panic!("train=0 must exist");
+        };
+        assert_eq!(record.permit.contains(&block), version == V2);
+        let converted = fixture.get_state().export_snapshot().unwrap();
+        assert_eq!(converted.trains[0].permit, []);
         let (blocks, device) = (vec![block], Device::Sensor(block));
         let unknown_block = CommandRefusal::UnknownBlock { block };
         let passage = Command::PermitPassage {
@@ -661,9 +667,11 @@ fn no_report_command_or_query_for_a_retired_block_is_confirmed() {
             ),
         ] {
             let reply: CommandReply = fixture.send_command(0, &command);
+            // Version 4 revokes the keys of a retired sensor, which can still be stolen.
+            let is_revocable = version == V4 && matches!(command, Command::RevokeKeys { .. });
             assert_eq!(
                 reply != CommandReply::Refused(refusal),
-                version == V2,
+                version == V2 || is_revocable,
                 "reply={reply:?}"
             );
         }
