@@ -75,7 +75,7 @@ fn the_fixture_of_each_format_version_is_restored_by_every_implementation() {
     if std::env::var_os("VUMARA_RECORD_FIXTURE").is_some() {
         record_fixture(&get_path(FORMAT_VERSION));
     }
-    (1..FORMAT_VERSION).for_each(|version| check_fixture(&get_path(version)));
+    (1..=FORMAT_VERSION).for_each(|version| check_fixture(&get_path(version)));
     assert!(
         !get_path(FORMAT_VERSION + 1).exists(),
         "FORMAT_VERSION={FORMAT_VERSION} is below the newest fixture's"

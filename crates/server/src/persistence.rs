@@ -128,7 +128,7 @@ mod tests {
 
     #[test]
     fn a_snapshot_of_any_state_version_is_saved_as_that_release_saved_it() {
-        for version in 1..vumara_storage::FORMAT_VERSION {
+        for version in 1..=vumara_storage::FORMAT_VERSION {
             let fixture = Path::new(env!("CARGO_MANIFEST_DIR"))
                 .join(format!("../cli/tests/fixtures/format-{version}"));
             let config = ClusterConfig::load(&fixture).unwrap();
