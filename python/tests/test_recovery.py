@@ -14,14 +14,46 @@ from vumara.chain import follow_link
 from vumara.config import load_initial_cluster
 from vumara.errors import EncodingError
 
+STOP_ORDER_ID = 2**32 - 1
+
 
 def install_epoch(cluster):
     for path in (cluster.directory / "epoch-1").iterdir():
         if path.is_dir():
-            shutil.rmtree(cluster.directory / path.name / "data")
-            shutil.copytree(path, cluster.directory / path.name, dirs_exist_ok=True)
+            run_vumara(cluster, f"recover install --config {path.name}/replica.toml {path}")
         else:
             shutil.copy(path, cluster.directory)
+
+
+def lift_recovery_stop(cluster):
+    run_vumara(cluster, f"dispatch --dispatcher 0 lift {STOP_ORDER_ID}", 4)
+    run_vumara(cluster, f"dispatch --dispatcher 1 lift {STOP_ORDER_ID}")
+
+
+def test_client_with_only_the_manifest_follows_inherited_changes(tmp_path):
+    with LocalCluster(tmp_path, LAYOUT, PARAMETERS) as cluster:
+        apply_change(cluster, "kept", "--add-trains 1 --replica 6 --implementation relations")
+        cluster.kill_replicas()
+        stale_changes = (cluster.directory / "changes.bin").read_bytes()
+        for index in range(7):
+            options = f"--config replica-{index}/replica.toml --output evidence-{index}"
+            run_vumara(cluster, f"recover collect {options}")
+        evidence = " ".join(f"evidence-{index}" for index in range(7))
+        assert "No answer is lost" in run_vumara(cluster, f"recover --output epoch-1 {evidence}")
+        assert not list(cluster.directory.glob("e*/**/*.key"))
+        install_epoch(cluster)
+        (cluster.directory / "changes.bin").write_bytes(stale_changes)
+        cluster.start_replicas()
+        config = load_cluster(cluster.directory)
+        old_keys = {replica.public_key for replica in cluster.config.replicas}
+        assert not old_keys & {replica.public_key for replica in config.replicas}
+        assert config.configuration_number == 0
+        keys = load_device_keys(cluster.directory / "devices/trains.keys", config)
+        with Client(config, keys) as client:
+            client.wait_for_answers(client.add_train(0), timeout_s=TIMEOUT_S)
+            client.wait_until(lambda: client.cluster.configuration_number == 1, TIMEOUT_S)
+        assert run_vumara(cluster, "change sync") == "Configuration 1 is in force.\n"
+        lift_recovery_stop(cluster)
 
 
 def test_links_and_device_keys_of_a_lost_change_are_invalid(tmp_path):
@@ -44,16 +76,18 @@ def test_links_and_device_keys_of_a_lost_change_are_invalid(tmp_path):
         run_vumara(cluster, "recover --accept-data-loss --output epoch-1 old-0 old-1 old-2")
         install_epoch(cluster)
 
-        # The second link has no signatures, and repeats only the change of the replica.
+        # Of the second change, only the replica's implementation remains, in the cluster file.
         config = load_cluster(directory)
-        assert (config.configuration_number, config.train_count) == (2, added_train)
+        assert (config.configuration_number, config.train_count) == (1, added_train)
         (directory / "changes.bin").write_bytes(stale_changes)
         config = load_cluster(directory)
         assert (config.configuration_number, config.train_count) == (1, added_train)
 
         length = int.from_bytes(stale_changes[16:20], "little")
         first_link, initial = stale_changes[20 : 20 + length], load_initial_cluster(directory)
-        without_table = dataclasses.replace(initial, inherited_links=None)
+        without_table = dataclasses.replace(
+            initial, inherited_links=None, replicas=cluster.config.replicas
+        )
         assert follow_link(without_table, first_link).configuration_number == 1
         for other in (
             dataclasses.replace(initial, inherited_links=()),
@@ -63,7 +97,7 @@ def test_links_and_device_keys_of_a_lost_change_are_invalid(tmp_path):
                 follow_link(other, first_link)
 
         cluster.start_replicas()
-        assert run_vumara(cluster, "change sync") == "Configuration 2 is in force.\n"
+        assert run_vumara(cluster, "change sync") == "Configuration 1 is in force.\n"
         apply_change(cluster, "repeated", "--add-trains 1")
         # The offline machine issues no keys for the repeated change without the new cluster file.
         command = [build_programs()["vumara"], "keys", "issue", f"--train={added_train}"]
@@ -90,20 +124,18 @@ def test_links_and_device_keys_of_a_lost_change_are_invalid(tmp_path):
                 client.wait_for_answers(client.add_train(index), timeout_s=TIMEOUT_S)
 
 
-def test_stop_orders_raise_an_exhausted_quota(tmp_path):
+def test_the_stop_order_needs_no_quota(tmp_path):
     parameters = f"{PARAMETERS}\nmax_restrictions_per_dispatcher = 1"
     with LocalCluster(tmp_path, LAYOUT, parameters) as cluster:
         for index in range(cluster.config.dispatcher_count):
             run_vumara(cluster, f"dispatch --dispatcher {index} stop-train 0 --id {index + 1}")
         cluster.kill_replicas()
         survivors = " ".join(f"replica-{index}/data" for index in range(7))
-        output = run_vumara(cluster, f"recover --output epoch-1 {survivors}")
-        assert "max_restrictions_per_dispatcher to 3" in output
+        run_vumara(cluster, f"recover --output epoch-1 {survivors}")
         install_epoch(cluster)
         cluster.start_replicas()
-        for owner in (0, 1):
-            run_vumara(cluster, f"dispatch --dispatcher {owner} stop-train 0 --id {100 + owner}")
-        for owner, identifier in [(0, 4000000002), (1, 4000000003), (0, 1), (1, 2)]:
+        lift_recovery_stop(cluster)
+        for owner, identifier in [(0, 1), (1, 2)]:
             run_vumara(cluster, f"dispatch --dispatcher {owner} lift {identifier}")
         config = load_cluster(cluster.directory)
         keys = load_device_keys(cluster.directory / "devices/trains.keys", config)
@@ -112,14 +144,13 @@ def test_stop_orders_raise_an_exhausted_quota(tmp_path):
 
 
 def test_command_from_before_a_recovery_does_not_reach_the_new_epoch(tmp_path):
-    stop_order_id = 4000000002
     with LocalCluster(tmp_path, LAYOUT, PARAMETERS) as cluster:
         keys = load_device_keys(cluster.directory / "devices/dispatcher-0.keys", cluster.config)
         with Client(cluster.config, keys) as client:
             dispatcher = client.add_dispatcher(0)
             client.wait_for_answers(dispatcher, timeout_s=TIMEOUT_S)
             cluster.kill_replicas()
-            dispatcher.send_command(commands.Lift(stop_order_id))
+            dispatcher.send_command(commands.Lift(STOP_ORDER_ID))
             survivors = " ".join(f"replica-{index}/data" for index in range(7))
             run_vumara(cluster, f"recover --output epoch-1 {survivors}")
             install_epoch(cluster)
@@ -129,4 +160,4 @@ def test_command_from_before_a_recovery_does_not_reach_the_new_epoch(tmp_path):
                 TIMEOUT_S,
             )
             assert dispatcher.reply is None
-            assert str(stop_order_id) in run_vumara(cluster, "dispatch --dispatcher 1 list")
+            assert str(STOP_ORDER_ID) in run_vumara(cluster, "dispatch --dispatcher 1 list")

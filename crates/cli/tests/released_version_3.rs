@@ -16,6 +16,7 @@ use support::{LocalCluster, extract_fixture, run_vumara};
 use vumara_authority::{BlockId, SegmentId, Snapshot, TrainId, TrainStatus};
 use vumara_config::ClusterConfig;
 use vumara_execution::{Implementation, StateMachine, read_snapshot_version};
+use vumara_layout::Succession;
 use vumara_observer::log::{SegmentReader, list_segments};
 use vumara_protocol::{REPLICA_COUNT, ReplicaId, SnapshotImage};
 use vumara_server::ReplicaConfig;
@@ -55,6 +56,17 @@ fn assert_state_is_whole(snapshot: &Snapshot) {
     assert_eq!(snapshot.reasons[0].reason, "Bridge");
     let passages = Vec::from_iter(snapshot.passages.iter().map(|it| (it.train, it.block)));
     assert_eq!(passages, [(TrainId(2), BlockId(8))]);
+    let withholdings = snapshot.withholdings.iter().map(|it| (it.train, it.block));
+    assert_eq!(Vec::from_iter(withholdings), [(TrainId(1), BlockId(4))]);
+    let successions =
+        (snapshot.successions.iter()).map(|it| (it.retired.0, it.successors.len(), it.is_complete));
+    assert_eq!(
+        Vec::from_iter(successions),
+        [(11, 2, true), (14, 2, true), (15, 0, false)]
+    );
+    let reuses = snapshot.restrictions.iter().map(|it| it.creation.is_reused);
+    assert_eq!(Vec::from_iter(reuses)[..4], [true, false, false, false]);
+    assert!(snapshot.lifted_buckets.contains(&3) && snapshot.proposals.is_empty());
 }
 
 #[test]
@@ -67,6 +79,33 @@ fn both_epochs_replay_to_the_certified_answers() {
             run_command(directory.path(), &line) == expected.unwrap(),
             "cluster={cluster}"
         );
+    }
+}
+
+/// Returns each retired block with its successors, and whether they are complete.
+fn list_entries(successions: &[Succession]) -> Vec<(u32, Vec<u32>, bool)> {
+    let list_successors = |it: &Succession| it.successors.iter().map(|block| block.0).collect();
+    Vec::from_iter(
+        successions
+            .iter()
+            .map(|it| (it.retired.0, list_successors(it), it.is_complete)),
+    )
+}
+
+#[test]
+fn the_file_of_changes_gets_its_successions_also_after_it_is_written_again() {
+    let directory = extract_fixture(ARCHIVE);
+    let path = directory.path().join("changes.bin");
+    for version in [1, 2] {
+        assert_eq!(fs::read(&path).unwrap()[8], version);
+        let config = ClusterConfig::load(directory.path()).unwrap();
+        let differences = config.load_differences().unwrap().into_iter();
+        let successions = Vec::from_iter(differences.flat_map(|it| it.successions));
+        assert_eq!(
+            list_entries(&successions),
+            [(11, vec![16, 17], true), (15, vec![], false)]
+        );
+        config.write_changes(&path).unwrap();
     }
 }
 
@@ -106,6 +145,12 @@ fn the_replay_reproduces_each_stored_snapshot_and_every_implementation_converts_
             (state.chain().number(), state.chain().published_number()),
             (4, 3)
         );
+        let expected = [
+            (11, vec![16, 17], true),
+            (15, vec![], false),
+            (14, vec![18, 19], true),
+        ];
+        assert_eq!(list_entries(state.successions()), expected);
         images.push(create_image(&state));
     }
     images.dedup();
@@ -113,6 +158,24 @@ fn the_replay_reproduces_each_stored_snapshot_and_every_implementation_converts_
         Vec::from_iter(images.iter().map(read_snapshot_version)),
         [Some(4)]
     );
+}
+
+#[test]
+fn a_recovery_converts_the_state() {
+    let directory = extract_fixture(ARCHIVE);
+    let survivors = String::from_iter((0..5).map(|index| format!(" replica-{index}/data")));
+    run_command(
+        directory.path(),
+        &format!("recover --cluster=. --audit-log=audit --output=epoch-2{survivors}"),
+    );
+    let config = ClusterConfig::load(&directory.path().join("epoch-2")).unwrap();
+    let state = restore_state(
+        &config,
+        &Implementation::list_all()[0],
+        &config.load_genesis().unwrap(),
+    );
+    assert_state_is_whole(&state.export_snapshot().unwrap());
+    assert_eq!(state.chain().published_number(), 4);
 }
 
 #[test]

@@ -19,6 +19,10 @@ pub const PEER_PROTOCOL_VERSION: u16 = 5;
 /// The most statements in one message. A tick normally has 14.
 pub const MAX_STATEMENTS_PER_MESSAGE: usize = 256;
 
+/// In [`Heartbeat::vote_ids`], states that the epoch began under version 1, and that no applied tick
+/// has a batch. Unlike a field, it adds nothing to later heartbeats.
+pub(crate) const NO_BATCH_VOTE_ID: VoteId = [0; _];
+
 /// Names a statement by a part of its signature.
 pub type StatementId = [u8; 16];
 

@@ -1,9 +1,12 @@
 //! Converts between the released types and the current ones.
 
 mod changes;
+mod serials;
 mod snapshot;
+mod successions;
 
 pub use changes::{apply_layout_changes, read_released_changes};
+pub use successions::{add_released_successions, decode_released_difference};
 
 use crate::authority::{Configuration, Parameters, RulesVersion};
 use crate::state::{ReleasedState, decode_image};
@@ -27,9 +30,7 @@ pub struct ConvertedState {
     pub changes: vumara_change::ChangeLog,
     /// The logical clock.
     pub clock: ConvertedClock,
-    /// The withheld blocks and the reused identifiers, in Borsh.
-    pub rule_bytes: Vec<u8>,
-    /// The state of the movement-authority rules.
+    /// The state of the movement-authority rules. It has no proposals, because their real age is unknown.
     pub snapshot: current::Snapshot,
 }
 
@@ -77,9 +78,10 @@ impl ReleasedState {
                 step_time_ms: clock.step_time_ms,
                 step_heights: clock.step_heights,
             },
-            rule_bytes: borsh::to_vec(&(&state.withheld_blocks, &state.reused_identifiers))
-                .expect("writing to a Vec cannot fail"),
-            snapshot: state.convert_snapshot(),
+            snapshot: current::Snapshot {
+                proposals: Vec::new(),
+                ..state.convert_snapshot()
+            },
         }
     }
 }
