@@ -24,6 +24,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [rules-of-stored-batches](rules-of-stored-batches.md): how corrected rules begin while stored batches replay unchanged.
 - [diversity](diversity.md): why there are four implementations of the rules.
 - [layout-model](layout-model.md): how track is modelled and stored.
+- [layout-successions](layout-successions.md): how a change states which blocks replace which.
 - [layout-version-4](layout-version-4.md): curves, line speeds, switches and borders.
 
 ## Devices

@@ -45,9 +45,7 @@ def check_stop(arguments):
             print(options, result.returncode, result.stdout, result.stderr)
             if not is_stopped or result.returncode != 0:
                 failures.append(f"stop {options} exits with {result.returncode}, {is_stopped=}")
-            has_second_part = is_stopped and not arguments.control
-            stop_ids = [stop_id, stop_id + 1] if has_second_part else [stop_id]
-            apply_command(cluster, "lift", *map(str, stop_ids))
+            apply_command(cluster, "lift", str(stop_id))
         require(not failures, "; ".join(failures))
 
 
