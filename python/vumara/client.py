@@ -9,14 +9,13 @@ from collections.abc import Callable, Mapping
 from typing import Self, TypeVar
 
 from .chain import follow_link
-from .commands import BlockDetails, Command, CommandReply
+from .commands import Command, CommandReply
 from .config import Cluster, DeviceKeys, read_layout_digest
 from .connection import Connection
 from .device import Clock, Device, DeviceContext
-from .dispatcher import Dispatcher
+from .dispatcher import Dispatcher, may_lack_reports
 from .errors import ConfigError, KeysRevokedError, LayoutMismatchError
 from .heights import CertifiedHeights
-from .movement import Detection
 from .sensor import Sensor
 from .train import Train
 from .voter import QUORUM_SIZE
@@ -192,8 +191,8 @@ class Client:
     ) -> CommandReply:
         """Send `command` and return its certified reply. After a timeout it may still execute.
 
-        In a client's first seconds, a block that is shown as unknown is queried again until its
-        sensor has had time to report. `timeout_s` applies to each query.
+        In a client's first seconds, a query that shows a block as unknown, or a closure as not in
+        force, is repeated until the sensors have had time to report. `timeout_s` applies to each.
         """
         # With a `report_max_age_ms` close to the interval, the warm-up never ends.
         deadline_ms = self._clock() + max(1000 * timeout_s, self._heights.warm_up_ms)
@@ -204,8 +203,7 @@ class Client:
             self.wait_for_answers(dispatcher, timeout_s=timeout_s)
             reply = dispatcher.reply
             assert reply is not None
-            is_unknown = isinstance(reply, BlockDetails) and reply.detection is Detection.UNKNOWN
-            if is_last or not is_unknown:
+            if is_last or not may_lack_reports(reply):
                 return reply
             retry_at = time.monotonic() + QUERY_RETRY_INTERVAL_S
             while time.monotonic() < retry_at:

@@ -6,7 +6,11 @@ Every `blocks` field must be strictly ascending.
 from typing import TypeAlias
 
 from .borsh import U8, U16, U32, U64, Record
+from .errors import EncodingError
 from .movement import Detection, NotRegistered, TrainRemoved
+
+RECOVERY_OWNER = 0xFFFF_FFFF
+"""The `owner` of the restrictions that a recovery imposes. It is no dispatcher."""
 
 
 class Closure(Record):
@@ -189,6 +193,56 @@ class ListProposals(Record):
     first_index: U32
 
 
+class Serial(Record):
+    """Names one restriction or removal for the life of a cluster."""
+
+    epoch: U32
+    number: U64
+
+    def __str__(self) -> str:
+        return f"{self.epoch}.{self.number}"
+
+
+class WithSerial(Record):
+    """Acts as `command`, but only on the restriction or removal with `serial`."""
+
+    serial: Serial
+    command: "Command"
+
+    def __post_init__(self) -> None:
+        if not isinstance(self.command, Lift | CompleteRemoval | ReinstateTrain | PermitPassage):
+            raise EncodingError(
+                f"command={self.command!r} must be one of "
+                "Lift, CompleteRemoval, ReinstateTrain, PermitPassage"
+            )
+
+
+class ListRestrictionDetails(Record):
+    """Queries up to 32 restrictions with their serials and reasons, starting at `first_id`."""
+
+    first_id: U32
+
+
+class ShowTrainDetails(Record):
+    """Queries one train with its removal's serial, yield order and position in the queue."""
+
+    train: U32
+
+
+class Yield(Record):
+    """Keeps `train` out of `block`, or asks it to give that back, until `leader` has taken it."""
+
+    train: U32
+    block: U32
+    leader: U32 | None = None
+
+
+class WithdrawYield(Record):
+    """Deletes the yield order of a train."""
+
+    train: U32
+
+
 Command: TypeAlias = (
     Impose
     | Lift
@@ -209,6 +263,11 @@ Command: TypeAlias = (
     | ListTrains
     | ListPassages
     | ListProposals
+    | WithSerial
+    | ListRestrictionDetails
+    | ShowTrainDetails
+    | Yield
+    | WithdrawYield
 )
 
 
@@ -251,7 +310,7 @@ class TooManyRestrictions(Record):
 
 
 class UnknownRestriction(Record):
-    """No restriction has this `id`."""
+    """No restriction has this `id`, or it has another serial or may be newer than the command."""
 
 
 class BlockNotUnknown(Record):
@@ -261,7 +320,7 @@ class BlockNotUnknown(Record):
 
 
 class NoRemoval(Record):
-    """The train is not in the required stage of a removal."""
+    """The removal is not in that stage, has another serial, or may be newer than the command."""
 
 
 class RemovalTooEarly(Record):
@@ -279,7 +338,7 @@ class SpeedTooHigh(Record):
 
 
 class UnknownClosure(Record):
-    """No closure has the identifier `closure`."""
+    """`closure` names none, or one that has another serial or may be newer than the command."""
 
 
 class InvalidGiver(Record):
@@ -313,6 +372,10 @@ class NameInUse(Record):
     train: U32
 
 
+class InvalidLeader(Record):
+    """`leader` equals `train`, or already holds the block."""
+
+
 CommandRefusal: TypeAlias = (
     UnknownTrain
     | UnknownDevice
@@ -338,6 +401,7 @@ CommandRefusal: TypeAlias = (
     | TextTooLong
     | UnprintableText
     | NameInUse
+    | InvalidLeader
 )
 
 
@@ -359,7 +423,7 @@ RestrictionKind: TypeAlias = ClosureKind | StopBlocksKind | StopTrain | StopAll 
 
 
 class RestrictionSummary(Record):
-    """`is_in_force` is false while a block of a closure has a holder."""
+    """A closure `is_in_force` only if each of its blocks has no holder and a fresh clear report."""
 
     id: U32
     owner: U32
@@ -523,6 +587,40 @@ class PartlyImposed(Record):
     removed_blocks: tuple[U32, ...]
 
 
+class RestrictionEntry(Record):
+    """A restriction with its serial and its reason, which may be empty."""
+
+    summary: RestrictionSummary
+    serial: Serial
+    reason: str
+
+
+class RestrictionDetailsPage(Record):
+    """The reply to `ListRestrictionDetails`."""
+
+    entries: tuple[RestrictionEntry, ...]
+    next_id: U32 | None
+
+
+class YieldOrder(Record):
+    """A stored `Yield`."""
+
+    train: U32
+    block: U32
+    leader: U32 | None
+
+
+class FullTrainDetails(Record):
+    """The reply to `ShowTrainDetails`. `queue_position` is 0 unless the train waits."""
+
+    record: TrainRecord
+    remaining_wait_ms: U64
+    removal_serial: Serial | None
+    yield_order: YieldOrder | None
+    awaited_blocks: tuple[U32, ...]
+    queue_position: U32
+
+
 CommandReply: TypeAlias = (
     Refused
     | AwaitingConfirmation
@@ -538,4 +636,6 @@ CommandReply: TypeAlias = (
     | PassageList
     | ProposalPage
     | PartlyImposed
+    | RestrictionDetailsPage
+    | FullTrainDetails
 )

@@ -6,6 +6,7 @@ from .commands import Command, CommandReply
 from .config import DeviceKeys
 from .device import PROBE_SESSION, Device, DeviceContext, PendingInput
 from .errors import CommandPendingError
+from .movement import Detection
 from .wire import Answer, Input, InputKind
 
 MAX_HEIGHT_AGE_MS = 1_000
@@ -20,8 +21,30 @@ CONFIRMED_COMMANDS = (
     commands.CompleteRemoval,
     commands.ReinstateTrain,
     commands.RevokeKeys,
+    commands.WithSerial,
 )
 """The commands that may need a second dispatcher."""
+
+
+def may_lack_reports(reply: CommandReply) -> bool:
+    """Return whether `reply` answers a query, and might differ with more provably fresh reports."""
+    match reply:
+        case commands.BlockDetails():
+            return reply.detection is Detection.UNKNOWN
+        case commands.RestrictionDetails():
+            return not reply.summary.is_in_force
+        case commands.RestrictionPage():
+            return not all(summary.is_in_force for summary in reply.entries)
+        case commands.ReasonPage() | commands.RestrictionDetailsPage():
+            return not all(entry.summary.is_in_force for entry in reply.entries)
+    return False
+
+
+def _lacks_serial(command: Command) -> bool:
+    """Return whether rule 24 refuses `command` if its object is newer than its reference height."""
+    if isinstance(command, commands.PermitPassage):
+        return command.closure is not None
+    return isinstance(command, commands.Lift | commands.CompleteRemoval | commands.ReinstateTrain)
 
 
 class Dispatcher(Device):
@@ -37,6 +60,8 @@ class Dispatcher(Device):
         # Of the newest command, if it is one of `CONFIRMED_COMMANDS`.
         self._called_ms: int | None = None
         self._known_height = 0
+        # How long before `_called_ms` the input behind the reference height may have been sent.
+        self._max_height_age_ms = MAX_HEIGHT_AGE_MS
 
     @property
     def awaited_input(self) -> PendingInput | None:
@@ -50,6 +75,7 @@ class Dispatcher(Device):
         payload, now_ms = encode_value(Command, command, "command"), self._clock()
         self._called_ms = now_ms if isinstance(command, CONFIRMED_COMMANDS) else None
         self._known_height = self._heights.newest_height
+        self._max_height_age_ms = 0 if _lacks_serial(command) else MAX_HEIGHT_AGE_MS
         self._submit_input(payload)
         if self._is_awaiting_probe():
             # An earlier probe may be too old to date the command.
@@ -83,7 +109,7 @@ class Dispatcher(Device):
             return False
         # A delayed answer carries a height that can be as old as its input.
         sent_ms = self._heights.newest_sent_ms
-        if sent_ms is None or self._called_ms > sent_ms + MAX_HEIGHT_AGE_MS:
+        if sent_ms is None or self._called_ms > sent_ms + self._max_height_age_ms:
             return True
         return certified_ms is None or now_ms > certified_ms + MAX_HEIGHT_AGE_MS
 

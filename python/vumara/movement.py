@@ -5,6 +5,9 @@ from typing import TypeAlias
 
 from .borsh import U8, U16, U32, U64, Record
 
+RECALL_HOLDER = 0xFFFF_FFFF
+"""The `holder` in a recall. It is no train."""
+
 
 class Detection(IntEnum):
     """What the replicas conclude from the newest report of a block."""
@@ -31,13 +34,13 @@ Request: TypeAlias = Register | Move
 
 
 class Held(Record):
-    """Another train holds the block."""
+    """`holder` holds the block or has a claim on it, or a yield order names the block."""
 
     holder: U32
 
 
 class Closed(Record):
-    """A closure covers the block."""
+    """The restriction `id` closes the block, or stops the train."""
 
     id: U32
 
@@ -203,3 +206,11 @@ class TrainReply(Record):
     is_removed: bool
     stop_order: U32 | None
     authority: tuple[HeldBlock, ...]
+
+    @property
+    def recalled_block(self) -> int | None:
+        """The held block that a dispatcher asks the train to give back, if any."""
+        match self.outcome:
+            case Accepted(Obstructed(block, Held(holder))) if holder == RECALL_HOLDER:
+                return block
+        return None

@@ -30,6 +30,14 @@ class Train(Device):
         # The shortest lifetime that has applied since the newest request was first sent.
         self._request_lifetime_ms = 0
 
+    @property
+    def recalled_block(self) -> int | None:
+        """The held block that the newest reply asks the train to give back, if any.
+
+        The permission keeps it: end the path before the block once the train can stop there.
+        """
+        return self.reply.recalled_block if self.reply else None
+
     def follow_cluster(self, cluster: Cluster) -> None:
         """Adopt the next configuration.
 

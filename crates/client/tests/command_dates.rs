@@ -3,7 +3,7 @@
 mod support;
 
 use support::*;
-use vumara_authority::{Command, Restriction, RestrictionId, TrainId};
+use vumara_authority::{Command, Restriction, RestrictionId, Serial, TrainId};
 use vumara_client::{DeviceHandle, DispatcherHandle, GroupId};
 use vumara_protocol::{Answer, Input, InputKind, Outcome};
 
@@ -163,9 +163,35 @@ fn get_command_date(mock: &mut MockCluster) -> (u64, u8) {
     (header.reference_height, header.value)
 }
 
-/// Execution subtracts the stated wait before it compares the height with a fence.
 #[test]
-fn lift_that_waits_for_a_stalled_probe_passes_no_later_fence() {
+fn lift_needs_a_height_from_after_its_call_only_without_a_serial() {
+    let wrapped_lift = LIFT.with_serial(Serial::default());
+    for (command, expected_kind) in [
+        (&LIFT, InputKind::Open),
+        (&wrapped_lift, InputKind::Command),
+    ] {
+        let (mut mock, dispatcher) = start_idle_dispatcher();
+        (mock
+            .client
+            .send_command(mock.now, dispatcher, &wrapped_lift))
+        .unwrap();
+        let probe = mock.get_last_input();
+        mock.now += MS;
+        answer_probe(&mut mock, &probe);
+        assert_eq!(get_command_date(&mut mock), (500, 1));
+        let answer = Answer {
+            height: 501,
+            ..create_answer(&mock.get_last_input(), Vec::new())
+        };
+        mock.send_answer(&[0, 1, 2], &answer);
+        mock.now += MS;
+        (mock.client.send_command(mock.now, dispatcher, command)).unwrap();
+        assert_eq!(mock.get_last_input().header.kind, expected_kind);
+    }
+}
+
+#[test]
+fn lift_states_its_wait_for_a_stalled_probe() {
     for (stall_us, wait_s) in [
         (1, 1),
         (2_000 * MS, 2),

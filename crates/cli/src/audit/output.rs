@@ -190,9 +190,10 @@ pub fn write_holder(output: &mut impl Write, report: &HolderReport) -> io::Resul
             .map_or_else(String::new, |reason| format!(": {}", quote_text(reason)));
         writeln!(
             output,
-            "  Restriction:  {}, a {kind} by {}{reason}",
+            "  Restriction:  {}, a {kind} by {}{reason} (serial {})",
             record.id.0,
-            describe_owner(record.owner)
+            describe_owner(record.owner),
+            record.creation.serial
         )?;
     }
     let events = [
