@@ -97,7 +97,7 @@ fn restrictions_apply_and_survive_a_restart_of_all_replicas() {
         &cluster,
         "close B2 B3 --id 1",
         0,
-        "closure of 2 blocks, by dispatcher 0, NOT YET",
+        "closure of 2 blocks, by dispatcher 0, serial 0.0, NOT YET",
     );
     assert_output(
         &cluster,
@@ -337,7 +337,7 @@ fn a_repeated_stop_completes_an_area_or_says_that_it_is_incomplete() {
     let line = format!("stop --rectangle 0,-1,{x_m},1 --id 50");
     assert_output(&cluster, &line, 0, "stop on 4096 blocks");
     let text = assert_output(&cluster, "stop --prefix B --id 50", REFUSED, "All 2");
-    assert_eq!(find_suggestion(&text), "lift 50 51");
+    assert_eq!(find_suggestion(&text), "lift 50 51 --serial 0.0,0.1");
     assert_output(&cluster, "show-block B4099", 0, "in force");
 
     let expected = "INCOMPLETE: only 0 of the area's 2";
@@ -395,8 +395,8 @@ fn a_repeated_closure_checks_the_parts_that_were_already_imposed() {
     let line = "close --prefix B --id 10";
     assert_output(&cluster, line, 0, "NOT YET IN FORCE");
     assert_output(&cluster, "lift 11", 0, "Applied");
-    let expected = "Already imposed 10: closure of 4096 blocks, by dispatcher 0, NOT YET IN FORCE: \
-                    a train still holds one of its blocks at height ";
+    let expected = "Already imposed 10: closure of 4096 blocks, by dispatcher 0, serial 0.0, \
+                    NOT YET IN FORCE: a train still holds one of its blocks at height ";
     assert_output(&cluster, line, REFUSED, expected);
     let text = assert_output(&cluster, &format!("--json {line}"), REFUSED, "");
     let document: Value = serde_json::from_str(&text).unwrap();
@@ -494,7 +494,7 @@ fn only_clear_track_is_in_force_and_a_stop_states_its_delay() {
             })
         });
     }
-    assert_output(&cluster, "list", 0, "NOT CHECKED");
+    assert_output(&cluster, "list", 0, "NOT IN FORCE");
     assert_eq!(
         query_results(&cluster, "close B2")[0]["track"]["state"],
         "unknown"
