@@ -238,6 +238,13 @@ fn two_dispatchers_permit_remove_reinstate_and_revoke() {
     wait_until("the removal wait is over", || {
         assert_output(&cluster, "show-train 0", 0, "being removed").contains(" in 0 s")
     });
+    let expected = "vumara dispatch complete-removal 0 --serial 0.0";
+    assert_output(
+        &cluster,
+        "complete-removal 0 --serial 0.9",
+        REFUSED,
+        expected,
+    );
     confirm_command(&cluster, "complete-removal 0");
     assert_output(
         &cluster,

@@ -121,7 +121,7 @@ fn list_stopped_blocks(cluster: &LocalCluster, ids: &[u32]) -> Vec<String> {
 
 fn list_lift_ids(text: &str) -> Vec<u32> {
     let (_, rest) = text.split_once("vumara dispatch lift ").unwrap();
-    let ids = rest.lines().next().unwrap().split(' ');
+    let ids = rest.split_once(" --serial ").unwrap().0.split(' ');
     ids.map(|id| id.parse().unwrap()).collect()
 }
 
@@ -188,7 +188,7 @@ fn the_audit_log_lists_a_stop_of_a_retired_block_under_its_successors() {
 fn queries_name_only_live_blocks_while_a_change_is_unpublished() {
     let cluster = start_with_unpublished_layout();
     let text = expect_status(&cluster, "dispatch show-restriction 7", 0);
-    let expected = "7: closure of 2 blocks, by dispatcher 0, \
+    let expected = "7: closure of 2 blocks, by dispatcher 0, serial 0.0, \
                     NOT PROTECTED: block B5a has no valid report\n  B5a\n  B5b\nCertified";
     assert!(text.starts_with(expected), "{text}");
     for name in ["B5", "#retired-5"] {
@@ -380,9 +380,9 @@ fn a_repeated_stop_completes_its_area_after_a_change() {
     expect_status(&cluster, line, 0);
     for has_saved_layout in [true, false] {
         // Only the first restriction remains, as after a lost reply.
-        wait_until("the lift passes the fence of the reused identifier", || {
+        wait_until("the lift is newer than the reuse of its identifier", || {
             let output = run_line(&cluster, "dispatch lift 51");
-            assert!(matches!(output.status.code(), Some(0 | 4)), "{output:?}");
+            assert!(matches!(output.status.code(), Some(0 | 3)), "{output:?}");
             output.status.success()
         });
         if !has_saved_layout {

@@ -319,10 +319,8 @@ fn second_dispatcher_gets_the_serial_and_the_audit_log_follows_it() {
         &railway.run_dispatch("show-train 1", APPLIED),
         "Removal serial     0.2\n",
     );
-    for name in ["reinstate", "complete-removal"] {
-        let output = railway.run_dispatch(&format!("{name} 1 --serial 0.1"), REFUSED);
-        assert_eq!(extract_hint(&output), format!("{name} 1 --serial 0.2"));
-    }
+    let output = railway.run_dispatch(&stale_command, REFUSED);
+    assert_eq!(extract_hint(&output), "reinstate 1 --serial 0.2");
 
     let last_height = read_height(&mut railway);
     railway.cluster.wait_for_audit_height(last_height);

@@ -300,17 +300,17 @@ impl Report<'_> {
                 None => format!("{block}, until withdraw-yield"),
             }
         });
-        let mut lines = vec![format_field("Status", Some(status))];
-        if let Some(serial) = details.removal_serial {
-            lines.push(format_field("Removal serial", Some(serial.to_string())));
-        }
-        lines.extend([
+        let mut lines = vec![
+            format_field("Status", Some(status)),
             self.format_block_field("Holds, rear first", &self.list_held_blocks(record)),
             self.format_block_field("On-sight permit", &record.permit),
             self.format_block_field("Waits for", &details.awaited_blocks),
             format_field("Queue position", position),
             format_field("Yield order", yield_order),
-        ]);
+        ];
+        if let Some(serial) = details.removal_serial {
+            lines.push(format_field("Removal serial", Some(serial.to_string())));
+        }
         lines
     }
 

@@ -86,10 +86,9 @@ impl Session {
 /// Returns the query for the page after `page`, if there is one.
 fn create_next_query(page: &CommandReply) -> Option<Command> {
     Some(match *page {
-        CommandReply::Restrictions { next_id, .. } => {
-            Command::ListRestrictions { first_id: next_id? }
+        CommandReply::RestrictionDetails { next_id, .. } => {
+            Command::ListRestrictionDetails { first_id: next_id? }
         }
-        CommandReply::Reasons { next_id, .. } => Command::ListReasons { first_id: next_id? },
         CommandReply::Trains { next_train, .. } => Command::ListTrains {
             first_train: next_train?,
         },
