@@ -17,7 +17,6 @@ from devices_support import (
     request_path,
 )
 from recovery_support import lift_recovery_stop, recover_from_audit_log, stop_observer_at_height
-from rules_support import apply_command
 from support import Cluster, require, run_case
 
 import vumara

@@ -667,11 +667,9 @@ fn no_report_command_or_query_for_a_retired_block_is_confirmed() {
             ),
         ] {
             let reply: CommandReply = fixture.send_command(0, &command);
-            // Version 4 revokes the keys of a retired sensor, which can still be stolen.
-            let is_revocable = version == V4 && matches!(command, Command::RevokeKeys { .. });
             assert_eq!(
                 reply != CommandReply::Refused(refusal),
-                version == V2 || is_revocable,
+                version == V2,
                 "reply={reply:?}"
             );
         }
