@@ -71,19 +71,19 @@ impl Workload {
         let mut start = Snapshot::genesis(&configuration);
         for id in 0..block_count / 200 {
             let blocks = (200 * id..200 * id + 10).map(BlockId).collect();
-            let restriction = if id % 10 == 0 {
-                Restriction::StopBlocks { blocks }
-            } else {
-                Restriction::SpeedLimit {
-                    blocks,
-                    speed_kmh: 80,
-                }
-            };
             start.restrictions.push(RestrictionRecord {
                 id: RestrictionId(id),
                 owner: DispatcherId(id % 128),
-                restriction,
+                restriction: Restriction::SpeedLimit {
+                    blocks,
+                    speed_kmh: 80,
+                },
+                creation: Creation {
+                    serial: start.next_serial,
+                    ..Creation::default()
+                },
             });
+            start.next_serial.number += 1;
         }
         start.validate(&configuration)?;
         let mut origins: Vec<_> = (0..block_count)
