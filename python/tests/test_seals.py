@@ -60,6 +60,16 @@ class MockSocket:
         key = derive_keys(device).keys[self.connection.replica]
         return seal_frame(key, self.challenge, nonce, encode_frame(frame_type, body), number)
 
+    def send(self, _):
+        return 0
+
+    def send_key_response(self, signer=NEW_KEY, secret_id=bytes(32), entry=bytes(32)):
+        """Let the client request the key of sensor 0, and respond."""
+        self.connection.write_output(self.clock())
+        message = b"\x09vumara-v1\x0f" + CLUSTER.cluster_id + struct.pack("<I", 1) + secret_id
+        body = secret_id + signer.sign(message).signature + bytes(6) + entry
+        self.deliver_bytes(encode_frame(FrameType.KEY_RESPONSE, body))
+
     def send_frame(self, *frame, number=0):
         self.deliver_bytes(self.seal_frame(*frame, number=number))
 
@@ -178,6 +188,7 @@ def test_rekeyed_replica_acknowledges_only_after_it_has_signed_for_the_sensors_k
     cluster = replace_key(CLUSTER, 4)
     mock = MockCluster(True, CLUSTER if is_followed_online else cluster)
     mock.sockets[4].connection.follow_cluster(cluster, mock.clock())
+    mock.sockets[4].send_key_response()
     vote = mock.seal_vote(4)
     if signer:
         digest = compute_hash(b"vumara device key", derive_keys(proven_device).keys[4])
@@ -188,6 +199,21 @@ def test_rekeyed_replica_acknowledges_only_after_it_has_signed_for_the_sensors_k
     mock.sockets[4].deliver_bytes(vote)
     mock.send_votes([5, 6])
     assert mock.is_certified == expected
+
+
+@pytest.mark.parametrize(
+    ("signer", "pad_id", "expected"),
+    [(NEW_KEY, b"n" * 32, True), (SIGNING_KEYS[4], b"n" * 32, False), (NEW_KEY, b"o" * 32, False)],
+)
+def test_key_is_accepted_only_for_the_secret_that_the_new_key_has_signed(signer, pad_id, expected):
+    mock, key = MockCluster(True, replace_key(CLUSTER, 4)), b"k" * 16
+    wrapping_key = compute_hash(b"vumara wrapping key", b"".join(derive_keys(0).keys))[:16]
+    pad = compute_hash(b"vumara key pad", wrapping_key + b"\x04" + pad_id)[:16]
+    wrapped_key = bytes(left ^ right for left, right in zip(key, pad, strict=True))
+    check_value = compute_hash(b"vumara key check", key)[:16]
+    mock.sockets[4].send_key_response(signer, b"n" * 32, wrapped_key + check_value)
+    assert (mock.device.keys.keys[4] == key) == expected
+    assert mock.sockets[4].connection.lacks_key(mock.device.keys) != expected
 
 
 def test_documented_frames(monkeypatch):

@@ -16,6 +16,8 @@ from .device import Clock, Device, DeviceContext
 from .dispatcher import Dispatcher
 from .errors import ConfigError, KeysRevokedError, LayoutMismatchError
 from .heights import CertifiedHeights
+from .keys import parse_key_response, unwrap_key
+from .link_store import LinkWriter, load_stored_links
 from .movement import Detection
 from .sensor import Sensor
 from .train import Train
@@ -47,12 +49,13 @@ def read_monotonic_ms() -> int:
 
 
 class Client:
-    """One set of 7 connections. I/O happens only inside its methods. It is not thread-safe."""
+    """One set of 7 connections, which only its methods serve. It is not thread-safe."""
 
     def __init__(
         self, cluster: Cluster, keys: Mapping[int, DeviceKeys], clock: Clock = read_monotonic_ms
     ) -> None:
-        self.cluster = cluster
+        self.cluster = cluster = load_stored_links(cluster)
+        self._link_writer = LinkWriter()
         self._keys = keys
         self._clock = clock
         self._heights = CertifiedHeights(cluster)
@@ -75,10 +78,11 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        """Close all connections. Trains keep their blocks."""
+        """Close all connections, and wait until the links are stored. Trains keep their blocks."""
         for connection in self._connections:
             connection.close()
         self._selector.close()
+        self._link_writer.close()
 
     def add_sensor(self, block: int) -> Sensor:
         """Start the sensor of `block`, and wait for its session within `SESSION_WAIT_BUDGET_S`.
@@ -117,6 +121,7 @@ class Client:
     def poll(self, timeout_s: float = 0.0) -> None:
         """Send what is due and process what has arrived, blocking for at most `timeout_s`."""
         now_ms = self._clock()
+        self._link_writer.retry_writes(now_ms)
         self._send_inputs(now_ms)
         keys = [key for key, _ in self._selector.select(min(timeout_s, MAX_POLL_TIMEOUT_S))]
         has_read = bool(keys)
@@ -279,17 +284,36 @@ class Client:
             sender.request_links(next_number, self._clock())
         elif number == next_number:
             self.cluster = follow_link(self.cluster, encoding)
+            self._link_writer.save_link(self.cluster, encoding, self._clock())
             self._heights.set_parameters(self.cluster)
             for device in self._devices.values():
                 device.follow_cluster(self.cluster)
             for connection in self._connections:
                 connection.follow_cluster(self.cluster, self._clock())
 
+    def _handle_key_response(self, connection: Connection, body: bytes) -> None:
+        secret_id, entries = parse_key_response(self.cluster, connection.replica, body)
+        for entry in entries:
+            if (
+                (device := self._devices.get(entry.device))
+                and device.keys.generation == entry.generation
+                and connection.lacks_key(device.keys)
+                and (keys := unwrap_key(device.keys, connection.replica, secret_id, entry))
+            ):
+                device.update_keys(keys)
+                connection.confirm_key(keys)
+                self._resend_input(connection, device)
+
+    def _resend_input(self, connection: Connection, device: Device) -> None:
+        if awaited := device.awaited_input or device.newest_probe:
+            connection.queue_input(awaited.input, device.keys, self._clock())
+
     def _handle_frame(self, connection: Connection, frame_type: int, body: bytes) -> None:
         if frame_type == FrameType.HELLO:
             for device in self._devices.values():
-                if awaited := device.awaited_input or device.newest_probe:
-                    connection.queue_input(awaited.input, device.keys, self._clock())
+                self._resend_input(connection, device)
+        elif frame_type == FrameType.KEY_RESPONSE:
+            self._handle_key_response(connection, body)
         elif frame_type == FrameType.LINK:
             self._handle_link(connection, int.from_bytes(body[:4], "little"), body[4:])
         elif addressee := self._devices.get(int.from_bytes(body[:4], "little")):

@@ -77,6 +77,8 @@ class Cluster:
     """The digests of the links that this epoch starts with, if the cluster file names them."""
     replaced_keys: tuple[ReplacedKey, ...] = ()
     """The keys that changes have replaced, from the oldest."""
+    link_directory: Path | None = None
+    """Where a client stores verified links. Without one, a restart trusts replaced keys again."""
 
     def get_counts(self) -> tuple[int, int, int]:
         """Return the numbers of sensors, trains and dispatchers."""
@@ -113,6 +115,10 @@ class DeviceKeys:
     device: int
     generation: int
     keys: tuple[bytes, ...] = field(repr=False)
+    wrapping_key: bytes | None = field(default=None, repr=False)
+    """Decrypts the keys of later master secrets. If absent, it follows from `keys`."""
+    wrapped_keys: tuple[bytes, ...] = field(default=(), repr=False)
+    """The keys of the later master secrets whose replicas may be unable to supply them."""
 
 
 def load_initial_cluster(path: str | os.PathLike[str]) -> Cluster:
@@ -143,6 +149,9 @@ def load_initial_cluster(path: str | os.PathLike[str]) -> Cluster:
             replicas=replicas,
             layout_digest=_parse_hex("layout_digest", table["layout_digest"], 32),
             layout_file=file.absolute().with_name("layout.bin"),
+            link_directory=Path(
+                os.environ.get("VUMARA_LINK_DIRECTORY") or file.with_name("links")
+            ).absolute(),
             genesis_height=_get_integer(table["genesis"]["batch"], "height", 2**64 - 1),
             inherited_links=_parse_inherited_links(table.get("inheritance")),
         )
@@ -192,14 +201,21 @@ def load_device_keys(path: str | os.PathLike[str], cluster: Cluster) -> dict[int
     for number, line in lines[1:]:
         with _locate_errors(f"{path}:{number}"):
             entry = json.loads(line)
-            _check_fields(entry, ("device", "generation", "keys"))
+            _check_fields(entry, ("device", "generation", "keys", "wrapping_key", "wrapped_keys"))
             device = _get_integer(entry, "device")
             keys = tuple(_parse_hex("keys", key, 16) for key in entry["keys"])
             if len(keys) != REPLICA_COUNT:
                 raise ValueError(f"keys has {len(keys)} entries, expected {REPLICA_COUNT}")
             if device in devices:
                 raise ValueError(f"device={device} is listed twice")
-            devices[device] = DeviceKeys(device, _get_integer(entry, "generation", 0xFFFE), keys)
+            wrapping_key = entry.get("wrapping_key")
+            devices[device] = DeviceKeys(
+                device,
+                _get_integer(entry, "generation", 0xFFFE),
+                keys,
+                None if wrapping_key is None else _parse_hex("wrapping_key", wrapping_key, 16),
+                tuple(_parse_hex("wrapped_keys", key, 16) for key in entry.get("wrapped_keys", [])),
+            )
     return devices
 
 

@@ -11,10 +11,11 @@ import selectors
 import socket
 import struct
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from .config import Cluster, DeviceKeys
 from .errors import EncodingError
+from .keys import encode_key_requests, may_have_new_secret
 from .seals import SealVerifier
 from .transfer import MAX_SHORT_SIZE, CommandTransfer
 from .wire import FrameType, Input, InputKind, encode_frame, parse_hello, pop_frame
@@ -65,6 +66,10 @@ class _Stream:
     """The inputs that were sent, less the frames that were read."""
     seals: SealVerifier | None = None
     """Present from the first input on."""
+    missing_keys: set[tuple[int, int]] = field(default_factory=set)
+    """The devices and generations of the next KeyRequest."""
+    key_request_count: int = 0
+    """The KeyRequests that have had no response."""
     unanswered_ping_count: int = 0
     awaited_pong_count: int = 0
     """The pongs up to the one that follows the newest long command."""
@@ -104,7 +109,7 @@ class Connection:
         handle_frame: Callable[["Connection", int, bytes], None],
         handle_loss: Callable[[int], None],
     ) -> None:
-        """`handle_frame` also gets an empty Hello when a suspected connection is used again."""
+        """`handle_frame` also gets an empty Hello when the replica has missed earlier inputs."""
         self.replica = replica
         self.last_error: str | None = None
         self.ready_since_ms = 0
@@ -120,6 +125,9 @@ class Connection:
         self._ping_at_ms = 0
         self._round_trip_ms = 0
         self._transfer = CommandTransfer()
+        self._may_have_new_secret = may_have_new_secret(cluster, replica)
+        # By device, the key that the replica has supplied under its newest public key.
+        self._confirmed_keys: dict[int, bytes] = {}
 
     @property
     def is_ready(self) -> bool:
@@ -139,10 +147,25 @@ class Connection:
             stream.output += stream.seals.poll_nonce(now_ms)
             self._ping_at_ms = min(self._ping_at_ms, now_ms + OVERDUE_MS)
 
+    def lacks_key(self, keys: DeviceKeys) -> bool:
+        """Return whether the replica must supply a key before the device of `keys` can send."""
+        is_confirmed = self._confirmed_keys.get(keys.device) == keys.keys[self.replica]
+        return self._may_have_new_secret and not is_confirmed
+
+    def confirm_key(self, keys: DeviceKeys) -> None:
+        """Record that `keys` has the key of the replica's present master secret."""
+        self._confirmed_keys[keys.device] = keys.keys[self.replica]
+        if self._stream and self._stream.seals:
+            self._stream.seals.update_keys(keys)
+
     def queue_input(self, sent: Input, keys: DeviceKeys, now_ms: int) -> None:
         """Queue `sent`, or drop it if the connection is down or full. Devices resend."""
         stream = self._stream
         if stream and stream.challenge and self.is_ready and len(stream.output) < MAX_OUTPUT_SIZE:
+            if self.lacks_key(keys):
+                stream.missing_keys.add((keys.device, keys.generation))
+                self._ping_at_ms = min(self._ping_at_ms, now_ms + OVERDUE_MS)
+                return
             if stream.seals is None:
                 stream.seals = SealVerifier(self._cluster, self.replica, stream.challenge, keys)
             self.request_seal(now_ms)
@@ -184,7 +207,9 @@ class Connection:
         if self._stream and self._stream.seals:
             self._stream.seals.follow_cluster(cluster)
         if old.public_key != new.public_key:
+            self._may_have_new_secret, self._confirmed_keys = True, {}
             self._handle_loss(self.replica)
+            self._handle_frame(self, FrameType.HELLO, b"")
         stream = self._stream
         if old.address != new.address or (stream and stream.closes_at_ms is not None):
             if stream and stream.announced_number > cluster.configuration_number:
@@ -211,6 +236,13 @@ class Connection:
             self._start_attempt(now_ms)
         if stream is None:
             return
+        if stream.missing_keys:
+            # Every answer needs the key of the seals, whose device may be idle.
+            seal_names = stream.seals.unproven_names if stream.seals else set()
+            for frame in encode_key_requests([*seal_names, *(stream.missing_keys - seal_names)]):
+                stream.output += frame
+                stream.key_request_count += 1
+            stream.missing_keys.clear()
         if stream.waiting_since_ms is None and now_ms >= self._ping_at_ms:
             stream.write_ping()
             stream.waiting_since_ms = now_ms
@@ -344,7 +376,11 @@ class Connection:
         if frame_type == FrameType.LINK:
             number = int.from_bytes(body[:4], "little")
             stream.announced_number = max(stream.announced_number, number)
-        if frame_type in (FrameType.HELLO, FrameType.LINK):
+        if frame_type == FrameType.KEY_RESPONSE:
+            if stream.key_request_count == 0:
+                raise EncodingError("KeyResponse follows no KeyRequest")
+            stream.key_request_count -= 1
+        if frame_type in (FrameType.HELLO, FrameType.LINK, FrameType.KEY_RESPONSE):
             self._handle_frame(self, frame_type, body)
         elif stream.seals:
             self._receive_sealed_frame(stream, stream.seals, (frame_type, body), now_ms)

@@ -140,6 +140,12 @@ class Device(ABC):
         for sent in filter(None, (self.pending, *self._probes)):
             sent.voter.follow_cluster(cluster)
 
+    def update_keys(self, keys: DeviceKeys) -> None:
+        """Keep the session, and use `keys`, which include that of a replica's new master secret."""
+        self.keys = keys
+        for sent in filter(None, (self.pending, *self._probes)):
+            sent.voter.keys = keys
+
     def poll_transmission(self, min_interval_ms: int = 0) -> Input | None:
         """Return the input that is due to be sent to all replicas, if any.
 

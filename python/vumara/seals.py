@@ -54,6 +54,16 @@ class SealVerifier:
         """Whether frames wait for a recent seal."""
         return bool(self._held_frames)
 
+    @property
+    def unproven_names(self) -> set[tuple[int, int]]:
+        """The device and generation of the key, unless the replica has proven that it is valid."""
+        return {(self._keys.device, self._keys.generation)} if self._needs_key_proof else set()
+
+    def update_keys(self, keys: DeviceKeys) -> None:
+        """Use `keys` if they replace the unproven ones."""
+        if (keys.device, keys.generation) in self.unproven_names:
+            self._keys = keys
+
     def follow_cluster(self, cluster: Cluster) -> None:
         """Adopt the next configuration. A replaced key may come with another master secret."""
         old, new = (each.replicas[self._replica] for each in (self._cluster, cluster))

@@ -44,7 +44,7 @@ class Voter:
 
     def __init__(self, cluster: Cluster, keys: DeviceKeys, sent: Input) -> None:
         self._cluster = cluster
-        self._keys = keys
+        self.keys = keys
         self._sent = sent
         self._votes: list[deque[tuple[bytes, Proof | None]]] = [
             deque(maxlen=MAX_VOTES_PER_REPLICA) for _ in cluster.replicas
@@ -52,7 +52,7 @@ class Voter:
 
     def add_acknowledgement(self, replica: int, body: bytes) -> Certificate | None:
         """Count an Acknowledgement frame from the connection to `replica`."""
-        key = self._keys.keys[replica]
+        key = self.keys.keys[replica]
         answer = verify_acknowledgement(body, self._sent, key, self._cluster.epoch)
         if answer is None or self._has_voted(replica, answer):
             return None

@@ -36,6 +36,8 @@ class FrameType(IntEnum):
     NONCE = 11
     SEAL = 12
     KEY_PROOF = 13
+    KEY_REQUEST = 14
+    KEY_RESPONSE = 15
     LINK_REQUEST = 32
     LINK = 33
 

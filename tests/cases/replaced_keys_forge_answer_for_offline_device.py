@@ -36,7 +36,7 @@ def check_exclusion(arguments):
             old_keys = {}
             for replica in (6, 5, 4):
                 key_file = cluster.directory / f"replica-{replica}/replica.key"
-                old_keys[replica] = read_signing_key(key_file)
+                old_keys[replica] = read_signing_key(key_file), read_master_secret(cluster, replica)
                 replace_replica_key(cluster, replica)
             if arguments.control:
                 proxies.release_traffic()
@@ -46,9 +46,8 @@ def check_exclusion(arguments):
             train.send_move([0, 2])
             sent = train.pending.input
             poll_for(0.1, client)
-            for replica, key in old_keys.items():
+            for replica, (key, secret) in old_keys.items():
                 frame = sign_answer_frame(config, replica, key, sent, encode_false_grant())
-                secret = read_master_secret(cluster, replica)
                 proxies.send_to_devices(replica, proxies.seal_frame(replica, secret, frame))
             poll_for(1, client)
             other_train.send_move([2])

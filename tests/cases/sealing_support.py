@@ -41,6 +41,9 @@ class SealingProxies(DeviceProxies):
     def is_forwarded(self, frame_type: int) -> bool:
         return True
 
+    def has_nonce(self, replica: int) -> bool:
+        return replica in self._used_sockets
+
     def seal_frame(self, replica: int, master_secret: bytes, frame: bytes, number=0) -> bytes:
         """Return `frame` after the seal that the holder of `master_secret` can make now."""
         with self._lock:

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use vumara_authority::{Encoding, Request, RequestRefusal, TrainReply};
 use vumara_protocol::frame::{
-    Acknowledgement, ExecutedReport, PONG_FRAME, ReplicaFrame, Sealer,
+    Acknowledgement, ExecutedReport, KeyResponseFrame, PONG_FRAME, ReplicaFrame, Sealer,
     write_acknowledgement_group_frame, write_answer_frame, write_answer_group_frames,
     write_key_proof_frame,
 };
@@ -147,6 +147,9 @@ impl WrongReplies {
                 ReplicaFrame::Hello(hello) => hello.write_frame(output),
                 ReplicaFrame::Link(link) => link.write_frame(output),
                 ReplicaFrame::Pong => output.extend_from_slice(&PONG_FRAME),
+                ReplicaFrame::KeyResponse(frame) => {
+                    KeyResponseFrame::write_frame(output, &frame.secret, frame.iter_entries());
+                }
                 ReplicaFrame::KeyProof(signature) => write_key_proof_frame(output, &signature),
                 // The driver seals the result.
                 ReplicaFrame::Acknowledgement(..) | ReplicaFrame::Seal(_) => {}

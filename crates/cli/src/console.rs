@@ -141,7 +141,13 @@ impl ConsoleArguments {
         else {
             unreachable!("load_keys() selects a dispatcher");
         };
-        let mut client = DispatcherClient::connect(&ServiceConfig::from(&newest), keys, timeout)
+        // No fault of the console's disk may prevent a stop order.
+        let service = ServiceConfig {
+            addresses: newest.get_device_addresses(),
+            requires_link_directory: false,
+            ..ServiceConfig::from(config)
+        };
+        let mut client = DispatcherClient::connect(&service, keys, timeout)
             .context("cannot open the dispatcher's session, so no command was sent")?;
         client.backdate_commands(Some(started_us));
         Ok(Console {

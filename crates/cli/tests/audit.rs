@@ -323,11 +323,16 @@ fn only_issued_keys_are_admitted_and_keyless_connections_lock_nobody_out() {
         .map(|_| TcpStream::connect(address).unwrap())
         .collect();
     let connect = |observer, key| {
+        let keys = ObserverKeys {
+            observer,
+            keys: [key; _],
+            ..first.clone()
+        };
         FollowerClient::connect(
             address,
             &cluster.config.to_cluster(),
-            observer,
-            key,
+            vumara_protocol::ReplicaId::FIRST,
+            &keys,
             TIMEOUT,
         )
     };

@@ -375,13 +375,14 @@ fn a_follower_fetches_verifiable_checkpoints_and_batches() {
         cluster.config.replicas[3].addresses.follower,
         cluster.config.to_cluster(),
     );
-    let key = vumara_config::ObserverKeys::load(
+    let replica = vumara_protocol::ReplicaId::new(3).unwrap();
+    let keys = vumara_config::ObserverKeys::load(
         &cluster.directory.get_observer_key_file(),
         public_cluster.id,
     )
-    .unwrap()
-    .keys[3];
-    let mut follower = FollowerClient::connect(address, &public_cluster, 0, key, TIMEOUT).unwrap();
+    .unwrap();
+    let mut follower =
+        FollowerClient::connect(address, &public_cluster, replica, &keys, TIMEOUT).unwrap();
     wait_until("a checkpoint and the batches after it are served", || {
         let Response::Checkpoints(votes) = follower.fetch_response(&Request::Checkpoints).unwrap()
         else {
@@ -415,8 +416,8 @@ fn a_follower_fetches_verifiable_checkpoints_and_batches() {
         FollowerClient::connect(
             address,
             &LocalCluster::create().config.to_cluster(),
-            0,
-            key,
+            replica,
+            &keys,
             TIMEOUT
         )
         .is_err()

@@ -1,10 +1,11 @@
 //! Blocking clients for one train, a group of sensors and one dispatcher.
 //!
-//! They have no background thread: connections are served only during a call.
+//! Connections are served only during a call.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use vumara_authority::{
     Parameters, Request, SegmentId, SensorState, TrainReply,
 };
 use vumara_change::{ClusterCommand, ClusterReply, Link};
-use vumara_config::ClusterConfig;
+use vumara_config::{ClusterConfig, ConfigError};
 use vumara_protocol::{
     AnswerCertificate, Cluster, DeviceClass, DeviceId, DeviceKeys, MATCH_QUORUM, Outcome,
     REPLICA_COUNT, ReplicaMask,
@@ -23,8 +24,8 @@ use crate::renewal_delay::RenewalDelay;
 use crate::report_schedule::ReportSchedule;
 use crate::timing::AWAITED_REPORT_CHECK_INTERVAL_US;
 use crate::{
-    Client, DeviceHandle, DispatcherHandle, Event, GroupId, Micros, ReplicaStatus, SensorHandle,
-    SessionStatus, Ticket, TrainHandle, Transport, UsageError, read_monotonic_us,
+    Client, DeviceHandle, DispatcherHandle, Event, GroupId, LinkStore, Micros, ReplicaStatus,
+    SensorHandle, SessionStatus, Ticket, TrainHandle, Transport, UsageError, read_monotonic_us,
 };
 
 /// The time between the queries of a dispatcher whose client is warming up.
@@ -43,6 +44,11 @@ pub struct ServiceConfig {
     pub layout_digest: [u8; 32],
     /// The replicas' device listeners.
     pub addresses: [SocketAddr; REPLICA_COUNT],
+    /// Where verified links are stored: `VUMARA_LINK_DIRECTORY`, or `links` beside the cluster file.
+    pub link_directory: PathBuf,
+    /// Whether connecting fails if `link_directory` is damaged or not writable, as it does by default.
+    /// Otherwise a client only warns when it cannot store a link.
+    pub requires_link_directory: bool,
 }
 
 impl From<&ClusterConfig> for ServiceConfig {
@@ -52,6 +58,9 @@ impl From<&ClusterConfig> for ServiceConfig {
             parameters: config.parameters,
             layout_digest: config.layout_digest.0,
             addresses: config.get_device_addresses(),
+            link_directory: (std::env::var_os("VUMARA_LINK_DIRECTORY").filter(|it| !it.is_empty()))
+                .map_or_else(|| config.path.with_file_name("links"), PathBuf::from),
+            requires_link_directory: true,
         }
     }
 }
@@ -86,6 +95,9 @@ pub enum ClientError {
     /// Three replicas signed a decision that this version cannot read.
     #[error("the certified decision cannot be decoded: {0}")]
     Decision(#[from] DecodeError),
+    /// [`ServiceConfig::link_directory`] is damaged or not writable. Nothing was sent.
+    #[error(transparent)]
+    LinkDirectory(#[from] ConfigError),
     /// The operating system refused a poll or a timer.
     #[error("the transport failed: {0}")]
     Io(#[from] io::Error),
@@ -126,6 +138,7 @@ struct Driver {
     client: Client,
     group: GroupId,
     transport: Transport,
+    link_store: LinkStore,
     /// The only train or dispatcher, once it has opened a session.
     device: Option<(DeviceId, DeviceHandle)>,
 }
@@ -135,20 +148,34 @@ fn compute_deadline(timeout: Duration) -> Micros {
 }
 
 impl Driver {
-    fn new(config: &ServiceConfig, layout_digest: &[u8; 32]) -> io::Result<Self> {
+    fn new(config: &ServiceConfig, layout_digest: &[u8; 32]) -> Result<Self, ClientError> {
         let mut client = Client::new(
             config.cluster.clone(),
             &config.parameters,
             layout_digest,
             rand::random(),
         );
+        let link_store = if config.requires_link_directory {
+            LinkStore::open(&config.link_directory, &mut client)?
+        } else {
+            let mut store = LinkStore::new(&config.link_directory, &client);
+            // Replicas send the remaining links again, which replaces a damaged file.
+            _ = store.load_links(&mut client);
+            store
+        };
         let group = client.add_group(ReplicaMask::ALL);
         Ok(Self {
             client,
             group,
             transport: Transport::new(config.addresses)?,
+            link_store,
             device: None,
         })
+    }
+
+    fn run_once(&mut self, deadline: Micros) -> io::Result<()> {
+        self.transport.run_once(&mut self.client, deadline)?;
+        self.link_store.save_links(&self.client)
     }
 
     fn create_timeout_error(&self, timeout: Duration) -> ClientError {
@@ -168,7 +195,7 @@ impl Driver {
                 }
                 break;
             }
-            self.transport.run_once(&mut self.client, deadline)?;
+            self.run_once(deadline)?;
         }
         Ok(())
     }
@@ -188,7 +215,7 @@ impl Driver {
         let deadline = compute_deadline(timeout);
         loop {
             self.check_device()?;
-            self.transport.run_once(&mut self.client, deadline)?;
+            self.run_once(deadline)?;
             while let Some(event) = self.client.poll_event() {
                 if let Event::Answered {
                     ticket,
@@ -271,7 +298,7 @@ impl TrainClient {
     pub fn run_for(&mut self, duration: Duration) -> Result<(), ClientError> {
         let (driver, deadline) = (&mut self.driver, compute_deadline(duration));
         while read_monotonic_us() < deadline {
-            driver.transport.run_once(&mut driver.client, deadline)?;
+            driver.run_once(deadline)?;
             while driver.client.poll_event().is_some() {}
         }
         driver.check_device()
@@ -671,8 +698,8 @@ impl SensorClient {
 
     /// Returns the first refusal of a session that has arrived.
     fn run_once(&mut self, deadline: Micros) -> io::Result<Option<ClientError>> {
+        self.driver.run_once(deadline)?;
         let client = &mut self.driver.client;
-        self.driver.transport.run_once(client, deadline)?;
         let mut refusal = None;
         while let Some(event) = client.poll_event() {
             if let Event::Acknowledged {

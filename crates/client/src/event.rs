@@ -80,8 +80,7 @@ pub enum Event {
         /// A newer request has been sent, so the train must not act on this answer.
         is_superseded: bool,
     },
-    /// The client has verified and adopted the next configuration. An application that stores the
-    /// link with `ClusterConfig::add_change` need not trust the earlier keys after a restart.
+    /// The client has verified and adopted the next configuration. [`crate::LinkStore`] stores it.
     Reconfigured(Box<vumara_change::SignedLink>),
     /// For the first time since a connection to `replica` failed, it sent an answer that is current
     /// and matches the certified one.

@@ -10,7 +10,7 @@ use vumara_protocol::{
 };
 
 use crate::heights::CertifiedHeights;
-use crate::links::{Links, Transmission};
+use crate::links::{Links, SessionKeys, Transmission};
 use crate::resends::{Priority, ResendQueues};
 use crate::voter::Tally;
 use crate::{DeviceHandle, Event, GroupId, Micros, Ticket};
@@ -120,7 +120,7 @@ pub(crate) struct Session<T> {
     sequence: u32,
     pub(crate) handle: DeviceHandle,
     group: GroupId,
-    pub(crate) keys: DeviceKeys,
+    pub(crate) keys: SessionKeys,
     /// The key generation and the number of the last session that this client opened.
     own_session: Option<(u16, u32)>,
     /// Another process has opened a session since `own_session`.
@@ -154,7 +154,7 @@ impl<T: Tally> Session<T> {
             sequence: 0,
             handle,
             group,
-            keys,
+            keys: keys.into(),
             own_session: None,
             is_taken_over: false,
         }
@@ -180,7 +180,7 @@ impl<T: Tally> Session<T> {
     }
 
     pub(crate) fn replace_keys(&mut self, now: Micros, keys: DeviceKeys, outbox: &mut Outbox) {
-        self.keys = keys;
+        self.keys = keys.into();
         (self.number, self.sequence) = (guess_session_number(self.handle), 0);
         self.is_number_certified = false;
         self.outstanding.clear();

@@ -2,23 +2,22 @@
 
 mod support;
 
+use std::fs;
+use std::path::Path;
+
 use support::*;
 use vumara_authority::{Encoding, Parameters, SensorState};
 use vumara_change::{
     Amendment, Chain, ClusterReply, KeySchedule, Link, ReplicaAddresses, ReplicaChange, SignedLink,
 };
-use vumara_client::{Client, ConnectionError, DeviceHandle, Endpoint, Event};
+use vumara_client::{Client, ConnectionError, DeviceHandle, Endpoint, Event, LinkStore};
 use vumara_protocol::frame::{
     LinkFrame, compute_key_digest, write_answer_frame, write_key_proof_frame,
 };
 use vumara_protocol::{
-    Answer, AnswerCertificate, AnswerProof, Digest, ReplicaMask, Signature, SignatureDomain,
-    Signer, SigningKey,
+    Answer, AnswerCertificate, AnswerProof, DeviceId, Digest, MacKey, MasterSecret, ReplicaMask,
+    Signature, SignatureDomain, Signer, SigningKey,
 };
-
-fn get_new_key(index: usize) -> SigningKey {
-    SigningKey::from_seed([100 + index as u8; 32])
-}
 
 /// Signs `answer` as replica `index` of configuration `number`, which has replaced `number` keys.
 fn sign_answer(mock: &MockCluster, index: usize, number: u32, answer: &Answer) -> Signature {
@@ -263,4 +262,146 @@ fn a_train_keeps_its_permission_and_its_request_across_a_rotation() {
     let request = mock.get_last_input();
     assert_eq!(request.header.generation, 1);
     assert_eq!(request.payload(), create_move(&[0, 2, 4]).encode());
+}
+
+const NEW_SECRET: MasterSecret = MasterSecret(MacKey([0xaa; 16]));
+
+/// Replaces the keys of replicas 0 and 1, and gives replica 1 [`NEW_SECRET`].
+fn renew_secret(mock: &mut MockCluster) {
+    mock.master_secrets[1] = NEW_SECRET;
+    mock.send_bytes(6, &encode_link(mock, 1, &[0, 1, 2], 0));
+    mock.send_bytes(6, &encode_link(mock, 2, &[2, 3, 4], 1));
+    mock.inputs[1].clear();
+}
+
+#[test]
+fn a_gateway_obtains_the_keys_of_a_new_secret_also_for_the_idle_device_of_its_seals() {
+    let mut mock = MockCluster::new();
+    let sensors: Vec<_> = (0..2000).map(|block| mock.add_sensor(block)).collect();
+    renew_secret(&mut mock);
+    for &sensor in &sensors[1..] {
+        (mock.client).report_state(mock.now, sensor, SensorState::Occupied);
+    }
+    let input = mock.get_last_input();
+    assert_eq!(mock.inputs[1].len(), 1999);
+    let digest = compute_key_digest(&NEW_SECRET.derive_key(DeviceId(0), 0));
+    let message = (mock.cluster).encode_message(SignatureDomain::DeviceKey, &digest);
+    let mut proof = Vec::new();
+    write_key_proof_frame(&mut proof, &get_new_key(1).sign_message(&message));
+    mock.send_bytes(1, &proof);
+    mock.take_events();
+    mock.send_acknowledgement(&[1, 5, 6], &input, create_acknowledgement(&input));
+    assert!(matches!(
+        mock.take_events()[..],
+        [Event::Acknowledged { .. }]
+    ));
+    mock.run_for(2000 * MS);
+    assert_eq!(
+        mock.key_requests.each_ref().map(Vec::len)[1..],
+        [2, 0, 0, 0, 0, 0]
+    );
+}
+
+#[test]
+fn a_false_or_replaced_key_is_ignored_and_requested_again() {
+    let names = [(DeviceId(0), 0)];
+    let (old_key, other_secret) = (
+        SigningKey::from_seed([1; 32]),
+        MasterSecret(MacKey([0xbb; 16])),
+    );
+    let encoder = MockCluster::new();
+    let genuine = encoder.encode_key_response(1, NEW_SECRET, &get_new_key(1), &names);
+    let replaced = encoder.encode_key_response(1, other_secret, &old_key, &names);
+    let entry_offset = genuine.len() - 32;
+    let mut altered = genuine.clone();
+    altered[entry_offset] ^= 1;
+    for response in [
+        encoder.encode_key_response(1, get_initial_secret(1), &old_key, &names),
+        [&genuine[..entry_offset], &replaced[entry_offset..]].concat(),
+        replaced,
+        altered,
+    ] {
+        let mut mock = MockCluster::new();
+        let sensor = mock.add_sensor(0);
+        mock.serves_keys = false;
+        renew_secret(&mut mock);
+        (mock.client).report_state(mock.now, sensor, SensorState::Occupied);
+        mock.send_bytes(1, &response);
+        mock.serves_keys = true;
+        mock.run_for(600 * MS);
+        assert_eq!(mock.key_requests[1], [names, names]);
+        assert!(!mock.inputs[1].is_empty());
+    }
+}
+
+#[test]
+fn an_unrequested_key_response_closes_the_connection() {
+    let mut mock = MockCluster::new();
+    mock.send_bytes(
+        1,
+        &mock.encode_key_response(1, NEW_SECRET, &get_new_key(1), &[]),
+    );
+    let error = &mock.client.get_replica_statuses()[1].last_error;
+    assert!(matches!(error, Some(ConnectionError::UnexpectedFrame)));
+    assert_eq!(mock.get_verification_count(), 0);
+}
+
+fn store_links(directory: &Path, link_count: u32) {
+    let mut mock = MockCluster::new();
+    let mut store = LinkStore::open(directory, &mut mock.client).unwrap();
+    for number in 1..=link_count {
+        mock.send_bytes(6, &encode_link(&mock, number, &[4, 5, 6], number - 1));
+        store.save_links(&mock.client).unwrap();
+    }
+}
+
+#[test]
+fn a_restarted_client_counts_no_key_that_any_client_of_its_directory_saw_replaced() {
+    let parent = tempfile::tempdir().unwrap();
+    let directory = &parent.path().join("links");
+    std::thread::scope(|scope| {
+        for link_count in [3, 1, 2, 3, 1] {
+            scope.spawn(move || store_links(directory, link_count));
+        }
+    });
+    assert_eq!(fs::read_dir(directory).unwrap().count(), 3);
+    let mut mock = MockCluster::new();
+    LinkStore::open(directory, &mut mock.client).unwrap();
+    mock.run_for(100 * MS);
+    let train = mock.add_train(0);
+    let answer = mock.request_path(train, &[0, 2]);
+    mock.send_answer(&[0, 1, 2], &answer);
+    assert_eq!(mock.take_certificates(), []);
+}
+
+#[test]
+fn a_damaged_or_unusable_link_directory_is_refused() {
+    let parent = tempfile::tempdir().unwrap();
+    let describe_error = |directory: &Path| {
+        let result = LinkStore::open(directory, &mut MockCluster::new().client);
+        result.err().unwrap().to_string()
+    };
+    assert!(describe_error(&parent.path().join("missing/links")).contains("VUMARA_LINK_DIRECTORY"));
+    store_links(parent.path(), 1);
+    let file = fs::read_dir(parent.path())
+        .unwrap()
+        .next()
+        .unwrap()
+        .unwrap();
+    fs::write(file.path(), [0; 300]).unwrap();
+    assert!(describe_error(parent.path()).contains("-1.link: the link is invalid"));
+}
+
+#[test]
+fn a_failed_write_of_a_link_is_repeated() {
+    let parent = tempfile::tempdir().unwrap();
+    let (directory, mut mock) = (parent.path().join("links"), MockCluster::new());
+    let mut store = LinkStore::open(&directory, &mut mock.client).unwrap();
+    fs::write(&directory, "").unwrap();
+    mock.send_bytes(6, &encode_link(&mock, 1, &[4, 5, 6], 0));
+    store.save_links(&mock.client).unwrap();
+    mock.add_train(0);
+    fs::remove_file(&directory).unwrap();
+    drop(store);
+    assert_eq!(fs::read_dir(directory).unwrap().count(), 1);
 }

@@ -2,13 +2,10 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use vumara_protocol::{
-    ClusterId, DeviceId, DeviceKeys, DeviceSecrets, MasterSecret, REPLICA_COUNT, SecretSource,
-    SigningKey,
-};
+use vumara_protocol::{ClusterId, DeviceKeys, KeyTable, MasterSecret, SigningKey};
 
 use crate::file::{create_redacted_error, read_text};
-use crate::{ClusterConfig, ConfigError, FormatVersion, Visibility, read_toml};
+use crate::{ConfigError, FormatVersion, Visibility, read_toml};
 
 /// One replica's secrets (`replica.key`).
 #[derive(Clone, Serialize, Deserialize)]
@@ -21,6 +18,9 @@ pub struct ReplicaKeys {
     pub signing_seed: [u8; 32],
     /// Derives the key that this replica shares with each device.
     pub master_secret: MasterSecret,
+    /// Those keys, encrypted for the devices, unless `master_secret` is the initial one.
+    #[serde(default, skip_serializing_if = "KeyTable::is_empty")]
+    pub key_table: KeyTable,
 }
 
 impl ReplicaKeys {
@@ -32,46 +32,6 @@ impl ReplicaKeys {
     /// Expands `signing_seed`.
     pub fn to_signing_key(&self) -> SigningKey {
         SigningKey::from_seed(self.signing_seed)
-    }
-}
-
-/// The master secrets of all replicas (`provisioning.key`), from which any device's keys follow.
-/// No replica needs this file.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct ProvisioningKeys {
-    /// The file's format.
-    pub format_version: FormatVersion,
-    /// The cluster that the secrets belong to.
-    pub cluster_id: ClusterId,
-    /// By replica index.
-    pub master_secrets: [MasterSecret; REPLICA_COUNT],
-}
-
-impl ProvisioningKeys {
-    /// Reads the provisioning file of the cluster `cluster_id`.
-    pub fn load(path: &Path, cluster_id: ClusterId) -> Result<Self, ConfigError> {
-        let keys: Self = read_toml(path, Visibility::Secret)?;
-        check_cluster_id(path, keys.cluster_id, cluster_id)?;
-        Ok(keys)
-    }
-
-    /// Returns a function that derives the keys of any device of `config`, in a key generation.
-    pub fn create_issuer(
-        &self,
-        config: &ClusterConfig,
-    ) -> impl Fn(DeviceId, u16) -> DeviceKeys + use<> {
-        let epochs = config.to_chain().list_key_epochs();
-        let secrets = (self.master_secrets).map(|secret| DeviceSecrets::new(secret, &epochs));
-        move |device, generation| {
-            let secrets = secrets.each_ref().map(|it| it.get_secret(device));
-            DeviceKeys::derive(&secrets, device, generation)
-        }
-    }
-
-    /// Derives the keys of `device`, which no recovered epoch has added, in key generation `generation`.
-    pub fn derive_keys(&self, device: DeviceId, generation: u16) -> DeviceKeys {
-        DeviceKeys::derive(&self.master_secrets, device, generation)
     }
 }
 
@@ -110,29 +70,41 @@ pub fn write_device_keys(
             cluster_id,
         },
     )?;
-    // Serde would allocate a string per key, and a file can have 21 million.
-    let mut digits = [0; 32];
-    for DeviceKeys {
-        device,
-        generation,
-        keys,
-    } in devices
-    {
+    for keys in devices {
+        let (device, generation) = (keys.device, keys.generation);
         write!(
             writer,
-            "\n{{\"device\":{device},\"generation\":{generation},\"keys\":[\""
+            "\n{{\"device\":{device},\"generation\":{generation},\"keys\":["
         )?;
-        for (index, key) in keys.iter().enumerate() {
-            hex::encode_to_slice(key.0, &mut digits).map_err(io::Error::other)?;
-            writer.write_all(&digits)?;
-            writer.write_all(if index + 1 < keys.len() {
-                b"\",\""
-            } else {
-                b"\"]}"
-            })?;
+        write_hex_strings(writer, keys.keys.map(|key| key.0))?;
+        writer.write_all(b"]")?;
+        if let Some(wrapping_key) = keys.wrapping_key {
+            writer.write_all(b",\"wrapping_key\":")?;
+            write_hex_strings(writer, [wrapping_key.0.0])?;
         }
+        if !keys.wrapped_keys.is_empty() {
+            writer.write_all(b",\"wrapped_keys\":[")?;
+            write_hex_strings(writer, keys.wrapped_keys.iter().map(|key| key.0))?;
+            writer.write_all(b"]")?;
+        }
+        writer.write_all(b"}")?;
     }
     writer.write_all(b"\n")
+}
+
+/// Writes `values` with commas between them. Serde would allocate a string for each, and a file can
+/// have 24 million.
+fn write_hex_strings(
+    writer: &mut impl Write,
+    values: impl IntoIterator<Item = [u8; 16]>,
+) -> io::Result<()> {
+    let mut text = [b'"'; 35];
+    text[0] = b',';
+    for (index, value) in values.into_iter().enumerate() {
+        hex::encode_to_slice(value, &mut text[2..34]).map_err(io::Error::other)?;
+        writer.write_all(&text[usize::from(index == 0)..])?;
+    }
+    Ok(())
 }
 
 /// Reads a device key file of the cluster `cluster_id`. It lists at least one device.

@@ -9,6 +9,7 @@ mod keys;
 mod observer;
 mod pinned_keys;
 mod prepare;
+mod provisioning;
 
 pub use changes::{list_differences, read_published_changes};
 pub use cluster::{ChangeHistory, ClusterConfig, ReplicaEntry};
@@ -18,7 +19,8 @@ pub use file::{
     ConfigError, FORMAT_VERSION, FormatVersion, Visibility, create_file, read_toml, replace_file,
     sync_parent_directory, write_toml,
 };
-pub use keys::{ProvisioningKeys, ReplicaKeys, read_device_keys, write_device_keys};
+pub use keys::{ReplicaKeys, read_device_keys, write_device_keys};
 pub use observer::{ObserverKeys, derive_observer_key};
 pub use prepare::{read_change_file, write_change_file};
+pub use provisioning::{OBSERVER_DEVICE, ProvisioningKeys, Renewal};
 pub use vumara_change::ReplicaAddresses;

@@ -1,15 +1,14 @@
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-use vumara_protocol::{ClusterId, DeviceId, MacKey, MasterSecret, REPLICA_COUNT};
+use vumara_protocol::{ClusterId, DeviceKeys, MacKey, MasterSecret, REPLICA_COUNT, WrappingKey};
 
 use crate::keys::check_cluster_id;
-use crate::{ConfigError, FormatVersion, ProvisioningKeys, Visibility, read_toml};
+use crate::{ConfigError, FormatVersion, OBSERVER_DEVICE, ProvisioningKeys, Visibility, read_toml};
 
 /// Derives the key that `observer` shares with the replica of `master_secret`.
 pub fn derive_observer_key(master_secret: &MasterSecret, observer: u16) -> MacKey {
-    // No roster reaches this identifier, so no device has the same key.
-    master_secret.derive_key(DeviceId(u32::MAX), observer)
+    master_secret.derive_key(OBSERVER_DEVICE, observer)
 }
 
 /// The keys with which an observer authenticates to the replicas (`observer.key`).
@@ -24,17 +23,31 @@ pub struct ObserverKeys {
     pub observer: u16,
     /// By replica index.
     pub keys: [MacKey; REPLICA_COUNT],
+    /// Decrypts the keys of later master secrets. If absent, it follows from `keys`.
+    pub wrapping_key: Option<WrappingKey>,
 }
 
 impl ObserverKeys {
     /// Derives the keys of `observer`.
     pub fn derive(provisioning: &ProvisioningKeys, observer: u16) -> Self {
+        let derived = provisioning.derive_keys(OBSERVER_DEVICE, observer);
         Self {
             format_version: FormatVersion,
             cluster_id: provisioning.cluster_id,
             observer,
-            keys: (provisioning.master_secrets)
-                .map(|secret| derive_observer_key(&secret, observer)),
+            keys: derived.keys,
+            wrapping_key: derived.wrapping_key,
+        }
+    }
+
+    /// Returns the keys in the form that unwraps those of later master secrets.
+    pub fn to_device_keys(&self) -> DeviceKeys {
+        DeviceKeys {
+            device: OBSERVER_DEVICE,
+            generation: self.observer,
+            keys: self.keys,
+            wrapping_key: self.wrapping_key,
+            wrapped_keys: Box::default(),
         }
     }
 

@@ -83,7 +83,7 @@ impl Cluster {
         let message = (domain as u8, self.id, self.epoch, payload);
         let is_for_devices = matches!(
             domain,
-            SignatureDomain::AnswerRoot | SignatureDomain::DeviceKey
+            SignatureDomain::AnswerRoot | SignatureDomain::DeviceKey | SignatureDomain::SecretId
         );
         match self.inheritance.is_some() && !is_for_devices {
             true => borsh::to_vec(&(message, self.genesis)),

@@ -5,6 +5,7 @@
 mod acknowledgement_group;
 mod answer_group;
 mod input_group;
+mod keys;
 mod link;
 mod seal;
 
@@ -13,6 +14,9 @@ pub use acknowledgement_group::{
 };
 pub use answer_group::{AnswerGroup, AnswerGroupFrame, write_answer_group_frames};
 pub use input_group::{InputGroup, InputGroupFrame, MAX_GROUP_LENGTH};
+pub use keys::{
+    KeyName, KeyRequestFrame, KeyResponseFrame, MAX_REQUESTED_KEY_COUNT, SignedSecretId,
+};
 pub use link::{LinkFrame, MAX_LINK_BYTES, MAX_LINK_FRAME_BYTES, write_link_request_frame};
 pub use seal::{Nonce, NonceFrame, Seal, Sealer, compute_key_digest, write_key_proof_frame};
 
@@ -326,6 +330,8 @@ pub enum DeviceFrame<'a> {
     LinkRequest(u32),
     /// Asks for seals.
     Nonce(NonceFrame),
+    /// Asks for the keys of the replica's present master secret.
+    KeyRequest(KeyRequestFrame<'a>),
 }
 
 impl<'a> DeviceFrame<'a> {
@@ -348,6 +354,7 @@ impl<'a> DeviceFrame<'a> {
             GROUPING_TYPE => Self::Grouping(Grouping::read_body(&mut body)?),
             PING_TYPE => Self::Ping,
             seal::NONCE_TYPE => Self::Nonce(NonceFrame::read_body(&mut body)?),
+            keys::KEY_REQUEST_TYPE => Self::KeyRequest(KeyRequestFrame::read_body(&mut body)?),
             link::LINK_REQUEST_TYPE => Self::LinkRequest(body.read_u32()?),
             _ => return Err(DecodeError::invalid_field("frame_type", frame_type)),
         };
@@ -512,6 +519,8 @@ pub enum ReplicaFrame<'a> {
     Seal(Seal),
     /// A signature on [`compute_key_digest`] of the key of the seals.
     KeyProof(Signature),
+    /// The requested keys.
+    KeyResponse(KeyResponseFrame<'a>),
 }
 
 impl<'a> ReplicaFrame<'a> {
@@ -542,6 +551,7 @@ impl<'a> ReplicaFrame<'a> {
             PONG_TYPE => Self::Pong,
             seal::SEAL_TYPE => Self::Seal(Seal::read_body(&mut body)?),
             seal::KEY_PROOF_TYPE => Self::KeyProof(Signature(body.read_array()?)),
+            keys::KEY_RESPONSE_TYPE => Self::KeyResponse(KeyResponseFrame::read_body(&mut body)?),
             link::LINK_TYPE => Self::Link(LinkFrame {
                 number: body.read_u32()?,
                 encoding: std::mem::take(&mut body.0),

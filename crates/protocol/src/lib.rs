@@ -46,8 +46,8 @@ pub use input::{
 };
 pub use input_list::{InputList, InputRecord, InputRecords};
 pub use mac::{
-    Challenge, DeviceKeys, DeviceSecrets, MacKey, MacTag, MasterSecret, SecretSource,
-    TAG_BATCH_LENGTH,
+    Challenge, DeviceKeys, DeviceSecrets, KeyEntry, KeyRange, KeyTable, MacKey, MacTag,
+    MasterSecret, SecretId, SecretSource, TAG_BATCH_LENGTH, WrappedKey, WrappingKey,
 };
 pub use owner_statements::{LinkSignature, OwnerClocks, OwnerStatements};
 pub use packed_inputs::PackedInputs;

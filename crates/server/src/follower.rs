@@ -13,9 +13,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
-use vumara_config::derive_observer_key;
+use vumara_config::{OBSERVER_DEVICE, derive_observer_key};
 use vumara_consensus::message::{Request, Response};
-use vumara_protocol::{Cluster, MasterSecret};
+use vumara_protocol::{Cluster, KeyEntry, KeyTable, MasterSecret};
 use vumara_service::follower::{Admission, Credential, Greeting, encode_frame};
 
 use crate::archive::Archive;
@@ -36,6 +36,7 @@ const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) struct FollowerService {
     pub cluster: Arc<Cluster>,
     pub master_secret: MasterSecret,
+    pub key_table: Arc<KeyTable>,
     pub revoked_observers: BTreeSet<u16>,
     pub node: NodeRequester,
     pub archive: Arc<Archive>,
@@ -72,8 +73,19 @@ impl FollowerService {
         stream.set_nodelay(true)?;
         let greeting = Greeting::new(&self.cluster, rand::random());
         stream.write_all(&encode_frame(&greeting)).await?;
-        let credential: Credential = read_frame(&mut stream).await?;
-        let admission = self.check_credential(&greeting, credential);
+        let mut credential: Credential = read_frame(&mut stream).await?;
+        let mut admission = self.check_credential(&greeting, credential);
+        let wrapped_key = self
+            .key_table
+            .find_key(OBSERVER_DEVICE, credential.observer);
+        if admission == Admission::InvalidKey && wrapped_key.is_some() {
+            let key = derive_observer_key(&self.master_secret, credential.observer);
+            let entry = KeyEntry::new(&key, wrapped_key);
+            let response = Admission::KeyReplaced(self.master_secret.compute_id(), entry);
+            stream.write_all(&encode_frame(&response)).await?;
+            credential = read_frame(&mut stream).await?;
+            admission = self.check_credential(&greeting, credential);
+        }
         if admission != Admission::Accepted {
             return Ok(stream.write_all(&encode_frame(&admission)).await?);
         }
@@ -163,6 +175,8 @@ async fn read_frame<T: BorshDeserialize>(stream: &mut TcpStream) -> Result<T> {
 
 #[cfg(test)]
 mod tests {
+    use vumara_config::{ObserverKeys, ProvisioningKeys};
+    use vumara_protocol::ReplicaId;
     use vumara_service::follower::FollowerClient;
 
     use super::*;
@@ -184,6 +198,7 @@ mod tests {
         Arc::new(FollowerService {
             cluster,
             master_secret: MasterSecret(vumara_protocol::MacKey([1; 16])),
+            key_table: Arc::default(),
             revoked_observers: BTreeSet::new(),
             node: NodeRequester {
                 requests,
@@ -217,15 +232,17 @@ mod tests {
     fn connections_of_one_observer_do_not_delay_another() {
         let service = create_service(Response::Checkpoints(Vec::new()));
         let cluster = service.cluster.clone();
-        let keys = [0, 1].map(|observer| derive_observer_key(&service.master_secret, observer));
+        let secret = service.master_secret;
+        let provisioning = ProvisioningKeys::new(cluster.id, [secret; _], secret);
+        let keys = [0, 1].map(|observer| ObserverKeys::derive(&provisioning, observer));
         let mut builder = tokio::runtime::Builder::new_current_thread();
         builder.enable_all().build().unwrap().block_on(async {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let address = listener.local_addr().unwrap();
             tokio::spawn(service.accept_followers(listener));
             let connect = move |observer: u16| {
-                let (key, timeout) = (keys[usize::from(observer)], Duration::from_secs(30));
-                FollowerClient::connect(address, &cluster, observer, key, timeout).unwrap()
+                let (keys, timeout) = (&keys[usize::from(observer)], Duration::from_secs(30));
+                FollowerClient::connect(address, &cluster, ReplicaId::FIRST, keys, timeout).unwrap()
             };
             let fetch_votes = move || {
                 (0..MAX_CONNECTIONS_PER_OBSERVER).for_each(|_| drop(connect(1)));

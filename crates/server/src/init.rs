@@ -137,6 +137,7 @@ fn write_cluster(
         format_version: FormatVersion,
         signing_seed: rand::random(),
         master_secret: MasterSecret(MacKey(rand::random())),
+        key_table: Default::default(),
     });
     let create_entry = |index: ReplicaId| ReplicaEntry {
         index,
@@ -179,11 +180,11 @@ fn write_cluster(
         write_replica_keys(directory, replica, keys)
             .with_context(|| format!("cannot write the keys of replica={replica}"))?;
     }
-    let provisioning = ProvisioningKeys {
-        format_version: FormatVersion,
-        cluster_id: cluster.cluster_id,
-        master_secrets: replica_keys.map(|keys| keys.master_secret),
-    };
+    let provisioning = ProvisioningKeys::new(
+        cluster.cluster_id,
+        replica_keys.map(|keys| keys.master_secret),
+        MasterSecret(MacKey(rand::random())),
+    );
     write_toml(
         &directory.get_provisioning_file(),
         Visibility::Secret,

@@ -179,9 +179,11 @@ fn start_threads(
         poll_interval: Duration::from_micros(config.devices.poll_interval_us),
         metrics: Arc::clone(&metrics),
     };
+    let key_table = Arc::new(keys.key_table.clone());
     let mut mailboxes = Vec::new();
     for index in 0..device_thread_count {
-        let endpoint = DeviceEndpoint::new(identity.clone(), keys.master_secret, index);
+        let endpoint = DeviceEndpoint::new(identity.clone(), keys.master_secret, index)
+            .with_key_table(Arc::clone(&key_table));
         let thread = DeviceThread::new(
             shared.clone(),
             endpoint,
@@ -272,6 +274,7 @@ fn start_threads(
     let followers = Arc::new(FollowerService {
         cluster: Arc::clone(&identity.cluster),
         master_secret: keys.master_secret,
+        key_table,
         revoked_observers: config.revoked_observers.clone(),
         node: node_requester.clone(),
         archive: Arc::clone(&archive),

@@ -1,7 +1,8 @@
 //! The follower protocol, by which observers fetch final batches and checkpoints.
 //!
 //! 1. The replica sends a [`Greeting`], and the observer a [`Credential`].
-//! 2. The replica sends an [`Admission`].
+//! 2. The replica sends an [`Admission`]. After [`Admission::KeyReplaced`], the observer sends a
+//!    second credential, and gets a second admission.
 //! 3. Each [`Request`] gets one [`Response`].
 //!
 //! Replicas are not authenticated, because observers verify every response against the public keys.
@@ -11,9 +12,12 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use vumara_config::ObserverKeys;
 use vumara_consensus::Limits;
 use vumara_consensus::message::{PEER_PROTOCOL_VERSION, Request, Response};
-use vumara_protocol::{Cluster, ClusterId, Digest, HashDomain, MacKey};
+use vumara_protocol::{
+    Cluster, ClusterId, Digest, HashDomain, KeyEntry, MacKey, ReplicaId, SecretId,
+};
 
 use crate::framing::{FrameBuffer, write_frame};
 
@@ -67,6 +71,8 @@ pub enum Admission {
     Revoked,
     /// Other connections use this key already, or too many observers are connected.
     TooManyConnections,
+    /// The credential is wrong, and the replica has a new master secret with this key for the observer.
+    KeyReplaced(SecretId, KeyEntry),
 }
 
 /// Returns the frame that contains `value`.
@@ -87,13 +93,13 @@ pub struct FollowerClient {
 }
 
 impl FollowerClient {
-    /// Connects as `observer` to the replica of `cluster` that shares `key`. `timeout` bounds
+    /// Connects as the observer of `keys` to `replica` of `cluster`. `timeout` bounds
     /// connecting and each whole response.
     pub fn connect(
         address: SocketAddr,
         cluster: &Cluster,
-        observer: u16,
-        key: MacKey,
+        replica: ReplicaId,
+        keys: &ObserverKeys,
         timeout: Duration,
     ) -> io::Result<Self> {
         let stream = std::net::TcpStream::connect_timeout(&address, timeout)?;
@@ -109,7 +115,17 @@ impl FollowerClient {
             .ok_or_else(|| io::Error::other(format!(
                 "{address} is not a replica of {cluster:?} with protocol version {PEER_PROTOCOL_VERSION}"
             )))?;
-        match client.exchange_frames(&greeting.compute_credential(observer, key))? {
+        let (observer, mut keys) = (keys.observer, keys.to_device_keys());
+        let mut send_credential =
+            |key| client.exchange_frames(&greeting.compute_credential(observer, key));
+        let mut admission = send_credential(keys.keys[replica.index()])?;
+        if let Admission::KeyReplaced(secret_id, entry) = admission {
+            admission = match keys.unwrap_key(replica, &secret_id, &entry) {
+                true => send_credential(keys.keys[replica.index()])?,
+                false => Admission::InvalidKey,
+            };
+        }
+        match admission {
             Admission::Accepted => Ok(client),
             refusal => Err(io::Error::new(
                 io::ErrorKind::PermissionDenied,

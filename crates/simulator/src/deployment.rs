@@ -10,9 +10,13 @@ use vumara_authority::{Configuration, Layout, Parameters};
 use vumara_execution::create_genesis;
 use vumara_history::Header;
 use vumara_protocol::{
-    Cluster, ClusterId, DeviceRoster, Identity, MacKey, MasterSecret, PublicKey, REPLICA_COUNT,
-    ReplicaId, Signature, SignedMessage, Signer, SnapshotImage, Verifier,
+    Cluster, ClusterId, DeviceId, DeviceKeys, DeviceRoster, Identity, KeyRange, KeyTable, MacKey,
+    MasterSecret, PublicKey, REPLICA_COUNT, ReplicaId, Signature, SignedMessage, Signer,
+    SnapshotImage, Verifier,
 };
+
+/// Above the identifiers that the changes of one run add.
+const MAX_ADDED_DEVICE_COUNT: u32 = 1024;
 
 /// Signs with keyed BLAKE3, at a hundredth of the cost of Ed25519. Faulty replicas get only their
 /// own [`Signer`], so they cannot forge.
@@ -61,7 +65,11 @@ pub(crate) struct Deployment {
     pub(crate) cluster: Arc<Cluster>,
     pub(crate) configuration: Configuration,
     pub(crate) genesis: Arc<SnapshotImage>,
+    /// The secrets from which the devices' key files follow.
+    initial_secrets: [MasterSecret; REPLICA_COUNT],
+    /// The secrets in the replicas' present key files.
     pub(crate) master_secrets: [MasterSecret; REPLICA_COUNT],
+    pub(crate) key_tables: [Arc<KeyTable>; REPLICA_COUNT],
     signing_keys: [HashKey; REPLICA_COUNT],
 }
 
@@ -89,9 +97,11 @@ impl Deployment {
             key: random.random(),
             cost_ns: cost_ns.clone(),
         });
+        let id = ClusterId(random.random());
+        let master_secrets = std::array::from_fn(|_| MasterSecret(MacKey(random.random())));
         Self {
             cluster: Arc::new(Cluster {
-                id: ClusterId(random.random()),
+                id,
                 epoch: 0,
                 inheritance: None,
                 configuration_number: 0,
@@ -106,7 +116,9 @@ impl Deployment {
             }),
             configuration,
             genesis,
-            master_secrets: std::array::from_fn(|_| MasterSecret(MacKey(random.random()))),
+            initial_secrets: master_secrets,
+            master_secrets,
+            key_tables: Default::default(),
             signing_keys,
         }
     }
@@ -116,8 +128,29 @@ impl Deployment {
         self.signing_keys[0].cost_ns.swap(0, Ordering::Relaxed)
     }
 
+    /// Returns the key file of `device`, which no replacement changes.
+    pub(crate) fn derive_keys(&self, device: DeviceId) -> DeviceKeys {
+        DeviceKeys::derive(&self.initial_secrets, device, 0)
+    }
+
+    /// Gives `replica` a key file with `key` and a new master secret.
     pub(crate) fn replace_key(&mut self, replica: ReplicaId, key: &PublicKey) {
         self.signing_keys[replica.index()].key = key.0;
+        let digest = blake3::hash(&key.0);
+        let secret = MasterSecret(MacKey(std::array::from_fn(|index| {
+            digest.as_bytes()[index]
+        })));
+        let range = KeyRange {
+            devices: 0..=self.cluster.roster.device_count() + MAX_ADDED_DEVICE_COUNT,
+            generations: 0..=0,
+        };
+        let secret_id = secret.compute_id();
+        let table = KeyTable::new([range], |device, generation| {
+            let wrapping_key = self.derive_keys(device).get_wrapping_key();
+            wrapping_key.wrap_key(replica, &secret_id, secret.derive_key(device, generation))
+        });
+        self.master_secrets[replica.index()] = secret;
+        self.key_tables[replica.index()] = Arc::new(table);
     }
 
     pub(crate) fn get_key(&self, replica: ReplicaId) -> PublicKey {

@@ -15,9 +15,7 @@ use vumara_client::{
     Action, Client, ConnectionError, DeviceHandle, Endpoint, Event, GroupId, Ticket, TrainHandle,
 };
 use vumara_history::{CheckOptions, History, Recorder, check_history};
-use vumara_protocol::{
-    Answer, DeviceClass, DeviceKeys, InputKind, MATCH_QUORUM, ReplicaId, ReplicaMask,
-};
+use vumara_protocol::{Answer, DeviceClass, InputKind, MATCH_QUORUM, ReplicaId, ReplicaMask};
 
 const REQUEST_INTERVAL_US: Micros = 120 * MILLISECOND;
 const COMMAND_INTERVAL_US: Micros = 200 * MILLISECOND;
@@ -66,7 +64,7 @@ impl ClientProcess {
                 .roster
                 .get_device_id(class)
                 .expect("it is in the roster");
-            let keys = DeviceKeys::derive(&deployment.master_secrets, id, 0);
+            let keys = deployment.derive_keys(id);
             let handle = match class {
                 DeviceClass::Sensor(_) => client.add_sensor(group, keys).map(DeviceHandle::Sensor),
                 DeviceClass::Train(_) => client.add_train(group, keys).map(DeviceHandle::Train),
@@ -107,7 +105,7 @@ impl ClientProcess {
             && device.waits.is_empty()
             && let Some(id) = self.client.get_cluster().roster.get_device_id(class)
         {
-            let keys = DeviceKeys::derive(&world.deployment.master_secrets, id, 0);
+            let keys = world.deployment.derive_keys(id);
             let handle = self.client.add_sensor(self.group, keys);
             device.handle = DeviceHandle::Sensor(handle.expect("each device is added once"));
             (device.class, device.issue_times) = (class, Vec::new());

@@ -4,15 +4,17 @@ mod list;
 mod renew;
 
 use std::collections::BTreeMap;
+use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use vumara_config::{
     ClusterConfig, ClusterDirectory, ObserverKeys, ProvisioningKeys, Visibility, create_file,
     read_device_keys, write_device_keys, write_toml,
 };
-use vumara_protocol::DeviceClass;
+use vumara_protocol::{DeviceClass, MacKey, MasterSecret};
 
 use crate::arguments::ClusterArgument;
 
@@ -54,15 +56,45 @@ pub struct ProvisioningArguments {
     provisioning: Option<PathBuf>,
 }
 
+/// The provisioning file, which no other process changes until this one has saved it.
+struct ProvisioningFile {
+    config: ClusterConfig,
+    path: PathBuf,
+    keys: ProvisioningKeys,
+    _lock: File,
+}
+
+/// Waits for the lock of the file at `path`, which the previous holder may have replaced.
+fn lock_file(path: &Path) -> io::Result<File> {
+    loop {
+        let file = File::open(path)?;
+        file.lock()?;
+        if file.metadata()?.ino() == fs::metadata(path)?.ino() {
+            return Ok(file);
+        }
+    }
+}
+
 impl ProvisioningArguments {
-    /// Returns the configuration, and the path and content of the provisioning file.
-    fn load_keys(&self) -> Result<(ClusterConfig, PathBuf, ProvisioningKeys)> {
+    fn open_file(&self) -> Result<ProvisioningFile> {
         let config = self.cluster.load_config()?;
         let path = self.provisioning.clone().unwrap_or_else(|| {
             ClusterDirectory(config.path.with_file_name("")).get_provisioning_file()
         });
-        let keys = ProvisioningKeys::load(&path, config.cluster_id)?;
-        Ok((config, path, keys))
+        let lock = lock_file(&path).with_context(|| path.display().to_string())?;
+        Ok(ProvisioningFile {
+            keys: ProvisioningKeys::load(&path, config.cluster_id)?,
+            config,
+            path,
+            _lock: lock,
+        })
+    }
+}
+
+impl ProvisioningFile {
+    fn save_keys(&mut self) -> Result<()> {
+        (self.keys).ensure_wrapping_secret(MasterSecret(MacKey(rand::random())));
+        (self.keys.save(&self.path)).context("cannot record the keys, so none were written")
     }
 }
 
@@ -75,7 +107,7 @@ pub struct Devices {
     /// The name of a sensor's block. May be repeated
     #[arg(long, value_name = "BLOCK")]
     sensor: Vec<String>,
-    /// A dispatcher's index. May be repeated
+    /// A dispatcher's index. A file has at most one dispatcher
     #[arg(long, value_name = "INDEX")]
     dispatcher: Vec<u32>,
     /// The devices of this key file, each with its generation
@@ -112,12 +144,13 @@ fn issue_keys(
     generation: u16,
     output: PathBuf,
 ) -> Result<()> {
-    let (config, _, provisioning) = provisioning.load_keys()?;
+    let mut provisioning = provisioning.open_file()?;
+    let config = provisioning.config.clone();
     if let Some(observer) = devices.observer {
         write_toml(
             &output,
             Visibility::Secret,
-            &ObserverKeys::derive(&provisioning, observer),
+            &ObserverKeys::derive(&provisioning.keys, observer),
         )?;
         return Ok(writeln!(
             io::stdout(),
@@ -166,15 +199,15 @@ fn issue_keys(
         .into_iter()
         .map(|device| (device, generation))
         .collect();
-    let issue_keys = provisioning.create_issuer(&config);
     if let Some(path) = &devices.devices_of {
+        let issue_keys = provisioning.keys.create_issuer(&config);
         for old in read_device_keys(path, config.cluster_id)? {
             let device = old.device;
             // A recovery may have lost the change that added it, and freed its identifier for another.
             if config.inheritance.is_some()
                 && config.initial().roster.classify_device(device).is_none()
             {
-                // Some master secrets may have been replaced.
+                // An earlier version may have replaced some initial master secrets.
                 let current = issue_keys(device, old.generation);
                 ensure!(
                     (old.keys.iter().zip(&current.keys)).any(|(old, current)| old == current),
@@ -187,6 +220,22 @@ fn issue_keys(
             generations.insert(device, old.generation.saturating_add(generation));
         }
     }
+    let dispatcher_count = (generations.keys())
+        .filter(|&&it| matches!(roster.classify_device(it), Some(DeviceClass::Dispatcher(_))))
+        .count();
+    ensure!(
+        dispatcher_count <= 1,
+        "dispatcher_count={dispatcher_count} must be at most 1 in a key file, which could \
+         otherwise confirm its own commands: issue one file per dispatcher"
+    );
+    let mut has_new_record = false;
+    for (&device, &generation) in &generations {
+        has_new_record |= provisioning.keys.record_issue(&config, device, generation);
+    }
+    if has_new_record {
+        provisioning.save_keys()?;
+    }
+    let issue_keys = provisioning.keys.create_issuer(&config);
     let keys = (generations.iter()).map(|(&device, &generation)| issue_keys(device, generation));
     let generation = generations.values().copied().max().unwrap_or(generation);
     create_file(&output, Visibility::Secret, |writer| {

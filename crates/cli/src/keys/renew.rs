@@ -1,13 +1,11 @@
 //! `vumara keys renew-replica`
 
-use std::fs;
 use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::Result;
-use vumara_config::{FormatVersion, ReplicaKeys, Visibility, write_toml};
-use vumara_protocol::{MacKey, MasterSecret, ReplicaId};
-use vumara_storage::{FileSystem, OsFileSystem};
+use vumara_config::{FormatVersion, Renewal, ReplicaKeys, Visibility, write_toml};
+use vumara_protocol::{KeyTable, MacKey, MasterSecret, ReplicaId};
 
 use super::ProvisioningArguments;
 use crate::arguments::parse_replica;
@@ -19,9 +17,8 @@ pub struct Arguments {
     /// The replica
     #[arg(long, value_name = "INDEX", value_parser = parse_replica)]
     replica: ReplicaId,
-    /// For a stolen key file: also replace the replica's master secret in the provisioning file.
-    /// Devices and observers then need new key files to use this replica again. The previous file is kept
-    #[arg(long)]
+    /// Has no effect: every key file has a new master secret
+    #[arg(long, hide = true)]
     new_master_secret: bool,
     /// The replica's key file to create, with mode 0600
     #[arg(long, value_name = "FILE")]
@@ -29,40 +26,27 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let (_, path, mut provisioning) = arguments.provisioning.load_keys()?;
-    // A rename would replace a symbolic link instead of its target.
-    let path = fs::canonicalize(path)?;
-    let previous = provisioning.clone();
-    let secret = &mut provisioning.master_secrets[arguments.replica.index()];
-    if arguments.new_master_secret {
-        *secret = MasterSecret(MacKey(rand::random()));
-    }
-    let keys = ReplicaKeys {
+    let mut provisioning = arguments.provisioning.open_file()?;
+    let mut keys = ReplicaKeys {
         format_version: FormatVersion,
         signing_seed: rand::random(),
-        master_secret: *secret,
+        master_secret: MasterSecret(MacKey(rand::random())),
+        key_table: KeyTable::default(),
     };
+    let public_key = keys.to_signing_key().public_key();
+    let renewal = Renewal {
+        replica: arguments.replica,
+        public_key,
+        master_secret: keys.master_secret,
+    };
+    keys.key_table = (provisioning.keys).record_renewal(&provisioning.config, renewal);
+    // No key file may exist whose secret later issues would omit.
+    provisioning.save_keys()?;
     write_toml(&arguments.output, Visibility::Secret, &keys)?;
-    let public_key = hex::encode(keys.to_signing_key().public_key().0);
-    let mut output = io::stdout();
-    if arguments.new_master_secret {
-        // Until the change is confirmed, the replica runs with the previous secret.
-        let backup_path = path.with_added_extension(format!("before-{}", &public_key[..8]));
-        write_toml(&backup_path, Visibility::Secret, &previous)?;
-        OsFileSystem.sync_directory(&path.with_file_name("."))?;
-        let temporary_path = path.with_extension(format!("{}.new", std::process::id()));
-        write_toml(&temporary_path, Visibility::Secret, &provisioning)?;
-        fs::rename(&temporary_path, &path)?;
-        OsFileSystem.sync_directory(&path.with_file_name("."))?;
-        writeln!(
-            output,
-            "Kept {}: rename it back if the change is abandoned, and delete it otherwise.",
-            backup_path.display()
-        )?;
-    }
     Ok(writeln!(
-        output,
-        "Wrote {}: public_key={public_key}",
-        arguments.output.display()
+        io::stdout(),
+        "Wrote {}: public_key={}",
+        arguments.output.display(),
+        hex::encode(public_key.0)
     )?)
 }

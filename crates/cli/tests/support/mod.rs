@@ -218,12 +218,7 @@ impl LocalCluster {
     }
 
     pub fn create_service_config(&self) -> ServiceConfig {
-        ServiceConfig {
-            cluster: self.config.to_cluster(),
-            parameters: self.config.parameters,
-            layout_digest: self.config.layout_digest.0,
-            addresses: self.config.get_device_addresses(),
-        }
+        ServiceConfig::from(&self.config)
     }
 
     /// Opens a new session of train 0.

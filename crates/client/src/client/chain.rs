@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use vumara_authority::Encoding;
-use vumara_change::{Link, SignedLink};
+use vumara_change::{ChainError, Link, SignedLink};
 use vumara_protocol::Cluster;
 use vumara_protocol::frame::LinkFrame;
 
@@ -23,9 +23,15 @@ impl Client {
         self.link.as_ref()
     }
 
-    pub(crate) fn find_permission_lifetime_ms(&self, number: u32) -> Option<u64> {
+    /// Returns the link to configuration `number`, if the client has adopted it.
+    pub(crate) fn get_signed_link(&self, number: u32) -> Option<&SignedLink> {
         let later_link_count = self.cluster.configuration_number.checked_sub(number)?;
-        (self.link_lifetimes_ms.iter().copied()).nth_back(later_link_count as usize)
+        (self.signed_links.iter()).nth_back(later_link_count as usize)
+    }
+
+    pub(crate) fn find_permission_lifetime_ms(&self, number: u32) -> Option<u64> {
+        let link = self.get_signed_link(number)?.decode_link().ok()?;
+        Some(link.amendment.parameters.permission_lifetime_ms)
     }
 
     /// Adopts the next link, and asks for those that precede a later one.
@@ -43,27 +49,35 @@ impl Client {
         } else if frame.number == next_number {
             let signed_link =
                 SignedLink::decode(frame.encoding).or(Err(ConnectionError::UnexpectedFrame))?;
-            let (link, cluster) =
-                (signed_link.verify(&self.cluster)).or(Err(ConnectionError::InvalidSignature))?;
-            self.cluster = Arc::new(cluster);
-            self.checker = SignatureChecker::new(self.cluster.clone());
-            self.set_parameters(&link.amendment.parameters);
-            if let Some((replica, _)) = link.amendment.get_new_key() {
-                self.outbox.links.require_key_proof(replica);
-                self.discard_votes_of_lost_connections();
-            }
-            let mut moved = None;
-            if let Some(replica) = &link.amendment.replica
-                && let Some(addresses) = replica.addresses
-            {
-                self.moved_addresses[replica.index.index()] = Some(addresses.device);
-                moved = Some(replica.index);
-            }
-            (self.outbox.links).close_moved_connections(now, next_number, moved);
-            (self.link_lifetimes_ms).push(link.amendment.parameters.permission_lifetime_ms);
-            self.link = Some(link);
-            (self.outbox.events).push_back(Event::Reconfigured(signed_link.into()));
+            (self.adopt_link(now, signed_link)).or(Err(ConnectionError::InvalidSignature))?;
         }
+        Ok(())
+    }
+
+    /// Verifies and adopts the next link.
+    pub(crate) fn adopt_link(
+        &mut self,
+        now: Micros,
+        signed_link: SignedLink,
+    ) -> Result<(), ChainError> {
+        let (link, cluster) = signed_link.verify(&self.cluster)?;
+        self.cluster = Arc::new(cluster);
+        self.checker = SignatureChecker::new(self.cluster.clone());
+        self.set_parameters(&link.amendment.parameters);
+        if let Some((replica, _)) = link.amendment.get_new_key() {
+            self.forget_keys(now, replica);
+        }
+        let mut moved = None;
+        if let Some(replica) = &link.amendment.replica
+            && let Some(addresses) = replica.addresses
+        {
+            self.moved_addresses[replica.index.index()] = Some(addresses.device);
+            moved = Some(replica.index);
+        }
+        (self.outbox.links).close_moved_connections(now, link.amendment.number, moved);
+        self.signed_links.push(signed_link.clone());
+        self.link = Some(link);
+        (self.outbox.events).push_back(Event::Reconfigured(signed_link.into()));
         Ok(())
     }
 }

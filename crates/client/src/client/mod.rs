@@ -9,7 +9,7 @@ use rand::rngs::ChaCha20Rng;
 use vumara_authority::{
     Command, Encoding, HeldBlock, Parameters, Request, SegmentId, SensorState, TrainReply,
 };
-use vumara_change::{ClusterCommand, Link};
+use vumara_change::{ClusterCommand, Link, SignedLink};
 use vumara_protocol::prefetch::prefetch_item;
 use vumara_protocol::{
     Cluster, DeviceClass, DeviceId, DeviceKeys, InputKind, REPLICA_COUNT, ReplicaMask,
@@ -65,6 +65,7 @@ macro_rules! with_session {
 // Declared after the macro, which it uses.
 mod chain;
 mod groups;
+mod keys;
 mod traffic;
 
 /// Devices, their connections and their votes. A transport drives it through [`crate::Endpoint`], and the
@@ -74,8 +75,8 @@ mod traffic;
 pub struct Client {
     cluster: Arc<Cluster>,
     link: Option<Link>,
-    /// The `permission_lifetime_ms` of each received link, oldest first.
-    link_lifetimes_ms: Vec<u64>,
+    /// The adopted links, oldest first.
+    signed_links: Vec<SignedLink>,
     /// The device addresses that links have set.
     moved_addresses: [Option<SocketAddr>; REPLICA_COUNT],
     parameters: Parameters,
@@ -107,7 +108,7 @@ impl Client {
             checker: SignatureChecker::new(cluster.clone()),
             cluster,
             link: None,
-            link_lifetimes_ms: Vec::new(),
+            signed_links: Vec::new(),
             moved_addresses: [None; REPLICA_COUNT],
             parameters: *parameters,
             sensors: Vec::new(),

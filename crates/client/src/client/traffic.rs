@@ -17,7 +17,7 @@ use crate::{Action, ConnectionError, ConnectionId, DeviceHandle, Endpoint, Micro
 type AcknowledgementRun = ArrayVec<ReceivedAcknowledgement, TAG_BATCH_LENGTH>;
 
 impl Client {
-    fn resend_on_connection(
+    pub(super) fn resend_on_connection(
         &mut self,
         now: Micros,
         connection: ConnectionId,
@@ -137,6 +137,9 @@ impl Client {
                     // The link may replace the key under which these were admitted.
                     self.handle_acknowledgements(now, replica, &mut run);
                     self.handle_link(now, connection, &frame)?
+                }
+                ReplicaFrame::KeyResponse(frame) => {
+                    self.handle_key_response(now, connection, &frame)?
                 }
                 ReplicaFrame::Seal(seal) => links.record_seal(connection, seal),
                 ReplicaFrame::KeyProof(signature) => {

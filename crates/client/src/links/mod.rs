@@ -4,6 +4,7 @@
 //! and the connection that it suspects. The first that delivers a byte is kept.
 
 mod dialer;
+mod keys;
 mod seals;
 mod sending;
 mod stream;
@@ -14,6 +15,8 @@ use std::collections::VecDeque;
 use vumara_protocol::{Challenge, Cluster, MATCH_QUORUM, REPLICA_COUNT, ReplicaId, ReplicaMask};
 
 use self::dialer::Dialer;
+use self::keys::KeyRequests;
+pub(crate) use self::keys::SessionKeys;
 use self::seals::NonceSource;
 pub(crate) use self::sending::Transmission;
 use self::sending::{MIN_GATEWAY_DEVICE_COUNT, StagedInputs};
@@ -99,6 +102,7 @@ pub(crate) struct Links {
     pub(crate) answer_interval_ms: Option<u8>,
     pub(crate) monitor: Monitor,
     nonce_source: NonceSource,
+    key_requests: KeyRequests,
     /// The links whose connection has ended or whose votes have expired,
     /// until the client has discarded their votes.
     pub(crate) lost_connections: Vec<LinkId>,
@@ -131,10 +135,12 @@ impl Links {
     /// `nonce_seed` must be random and secret.
     pub(crate) fn new(cluster: &Cluster, nonce_seed: [u8; 32]) -> Self {
         let is_rekeyed = |replica: &ReplicaId| cluster.verifier.is_key_replaced(*replica);
+        let rekeyed = ReplicaId::all().filter(is_rekeyed).collect();
         Self {
+            key_requests: KeyRequests::new(cluster, rekeyed),
             nonce_source: NonceSource {
                 secret: nonce_seed,
-                rekeyed: ReplicaId::all().filter(is_rekeyed).collect(),
+                rekeyed,
             },
             ..Self::default()
         }
@@ -198,6 +204,7 @@ impl Links {
         while let Some(group) = self.staged_groups.pop() {
             self.write_staged_inputs(group);
         }
+        self.write_key_requests();
         self.actions.pop_front()
     }
 

@@ -9,7 +9,7 @@
 use std::collections::VecDeque;
 
 use arrayvec::ArrayVec;
-use vumara_protocol::frame::{Nonce, NonceFrame, PONG_FRAME, Seal, compute_key_digest};
+use vumara_protocol::frame::{KeyName, Nonce, NonceFrame, PONG_FRAME, Seal, compute_key_digest};
 use vumara_protocol::{
     Cluster, DeviceId, DeviceKeys, HashDomain, MATCH_QUORUM, MacKey, REPLICA_COUNT, ReplicaId,
     ReplicaMask, Signature, SignatureDomain, SignedMessage,
@@ -54,6 +54,12 @@ pub(super) struct NonceSource {
 impl SealState {
     pub(super) fn has_held_frames(&self) -> bool {
         !self.held_frames.is_empty()
+    }
+
+    /// Names the key of the seals, unless the replica has proven that it still derives it.
+    pub(super) fn get_unproven_name(&self) -> Option<KeyName> {
+        let (device, generation, _) = self.key.filter(|_| !self.is_key_proven)?;
+        Some((device, generation))
     }
 
     /// Records a valid seal with `nonce`, and returns when that was chosen unless it is forgotten.
@@ -236,9 +242,19 @@ impl Links {
         Ok(())
     }
 
+    /// Replaces the key of the connection's seals, if `name` names it.
+    pub(crate) fn update_seal_key(&mut self, connection: ConnectionId, name: KeyName, key: MacKey) {
+        if let Some(stream) = self.find_stream(connection)
+            && stream.seals.get_unproven_name() == Some(name)
+        {
+            stream.seals.key = Some((name.0, name.1, key));
+        }
+    }
+
     /// Discards the votes of `replica`, and counts no more until its new key has given a key proof.
     pub(crate) fn require_key_proof(&mut self, replica: ReplicaId) {
         self.nonce_source.rekeyed.insert(replica);
+        self.key_requests.forget_secret(replica);
         for (group, index) in self.groups.iter_mut().zip(0..) {
             if let Some(stream) = &mut group.links[replica.index()].stream {
                 stream.seals = SealState {

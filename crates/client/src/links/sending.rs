@@ -3,12 +3,12 @@
 use arrayvec::ArrayVec;
 use vumara_protocol::frame::{Grouping, InputGroup, compute_input_tags};
 use vumara_protocol::{
-    DeviceKeys, Input, InputKind, MATCH_QUORUM, MacTag, REPLICA_COUNT, ReplicaId, ReplicaMask,
+    Input, InputKind, MATCH_QUORUM, MacTag, REPLICA_COUNT, ReplicaId, ReplicaMask,
 };
 
 use super::stream::{Liveness, Stream};
 use super::transfer::{CommandTransfer, MAX_SHORT_BYTES};
-use super::{Links, watch_link};
+use super::{Links, SessionKeys, watch_link};
 use crate::{GroupId, Micros};
 
 /// A group with at least this many devices uses group frames.
@@ -70,7 +70,7 @@ impl Links {
         group_id: GroupId,
         replicas: ReplicaMask,
         input: &Input,
-        keys: &DeviceKeys,
+        keys: &SessionKeys,
     ) -> Transmission {
         let group = &mut self.groups[group_id.0 as usize];
         let is_sheddable = input.header.is_unchanged_report();
@@ -95,6 +95,9 @@ impl Links {
             if stream.get_output().len() >= group.output_limit_bytes {
                 stream.has_overflowed = true;
             } else if !(is_sheddable && stream.flow.is_backlogged) {
+                if (self.key_requests).request_missing_key((group_id, replica), keys) {
+                    continue;
+                }
                 if let Some(nonce) =
                     (stream.seals).poll_nonce(now, replica, keys, &self.nonce_source)
                 {

@@ -48,6 +48,8 @@ pub(super) struct Stream {
     pub(super) announced_number: u32,
     /// Present if the replica has moved: when the connection ends, unless the chain advances.
     pub(super) closes_at_us: Option<Micros>,
+    /// The requests for keys that have had no response.
+    pub(super) key_request_count: u64,
     pub(super) partial_frame: Vec<u8>,
     /// An input was dropped because `output` was full.
     pub(super) has_overflowed: bool,
@@ -75,6 +77,7 @@ impl Stream {
             next_link_request_us: 0,
             announced_number: 0,
             closes_at_us: None,
+            key_request_count: 0,
             partial_frame: Vec::new(),
             has_overflowed: false,
             is_grouping: false,

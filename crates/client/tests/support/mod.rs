@@ -15,8 +15,8 @@ use vumara_client::{
     SensorHandle, TrainHandle,
 };
 use vumara_protocol::frame::{
-    Acknowledgement, DeviceFrame, Hello, NonceFrame, PONG_FRAME, PROTOCOL_VERSION, Sealer,
-    write_answer_frame,
+    Acknowledgement, DeviceFrame, Hello, KeyName, KeyResponseFrame, NonceFrame, PONG_FRAME,
+    PROTOCOL_VERSION, Sealer, SignedSecretId, write_answer_frame,
 };
 use vumara_protocol::*;
 
@@ -79,6 +79,12 @@ pub struct MockCluster {
     pub nonces: BTreeMap<ConnectionId, [NonceFrame; 2]>,
     /// The number that seals state.
     pub configuration_number: u32,
+    /// The replicas' present master secrets. One that has changed drops inputs with a wrong tag.
+    pub master_secrets: [MasterSecret; REPLICA_COUNT],
+    /// The requested keys that a test has not taken.
+    pub key_requests: [Vec<Vec<KeyName>>; REPLICA_COUNT],
+    /// Whether replicas answer requests for keys by themselves, under [`get_new_key`].
+    pub serves_keys: bool,
     verification_count: Arc<AtomicUsize>,
 }
 
@@ -90,8 +96,17 @@ fn get_signing_key(index: usize) -> SigningKey {
     SigningKey::from_seed([index as u8; 32])
 }
 
+/// Returns the signing key that a link gives replica `index`.
+pub fn get_new_key(index: usize) -> SigningKey {
+    SigningKey::from_seed([100 + index as u8; 32])
+}
+
+pub fn get_initial_secret(index: usize) -> MasterSecret {
+    MasterSecret(MacKey([index as u8; 16]))
+}
+
 pub fn derive_keys(device: u32, generation: u16) -> DeviceKeys {
-    let secrets = std::array::from_fn(|index| MasterSecret(MacKey([index as u8; 16])));
+    let secrets = std::array::from_fn(get_initial_secret);
     DeviceKeys::derive(&secrets, DeviceId(device), generation)
 }
 
@@ -215,6 +230,9 @@ impl MockCluster {
             connections: BTreeMap::new(),
             nonces: BTreeMap::new(),
             configuration_number: 0,
+            master_secrets: std::array::from_fn(get_initial_secret),
+            key_requests: Default::default(),
+            serves_keys: true,
             verification_count,
         };
         mock.run_for(0);
@@ -299,22 +317,32 @@ impl MockCluster {
         }
         let mut bytes = &output[..];
         while let Some(frame) = DeviceFrame::parse(&mut bytes).unwrap() {
-            let (secret, challenge) = (
-                MasterSecret(MacKey([index as u8; 16])),
-                get_challenge(connection),
-            );
+            let (secret, challenge) = (self.master_secrets[index], get_challenge(connection));
+            let is_renewed = secret.0 != get_initial_secret(index).0;
             let mut inputs = InputList::default();
             match frame {
                 DeviceFrame::Input(input) => {
                     let key = secret.derive_key(input.header.device, input.header.generation);
-                    inputs.push((&input.verify_tag(&key, challenge).unwrap()).into());
+                    match input.verify_tag(&key, challenge) {
+                        Some(input) => inputs.push((&input).into()),
+                        None => assert!(is_renewed),
+                    }
                 }
                 DeviceFrame::InputGroup(group) => {
                     group.decode_into(&mut inputs).unwrap();
-                    assert_eq!(
-                        frame::sum_input_tags(&inputs, &secret, challenge),
-                        group.tag_sum
-                    );
+                    if frame::sum_input_tags(&inputs, &secret, challenge) != group.tag_sum {
+                        assert!(is_renewed);
+                        continue;
+                    }
+                }
+                DeviceFrame::KeyRequest(request) => {
+                    let names = Vec::from_iter(request.iter_names());
+                    if self.serves_keys {
+                        let response =
+                            self.encode_key_response(index, secret, &get_new_key(index), &names);
+                        self.client.handle_bytes(self.now, connection, &response);
+                    }
+                    self.key_requests[index].push(names);
                 }
                 DeviceFrame::Ping => {
                     self.ping_counts[index] += 1;
@@ -336,6 +364,31 @@ impl MockCluster {
         }
     }
 
+    /// Returns the response that the holder of `secret` and `signing_key` gives as replica `index`.
+    pub fn encode_key_response(
+        &self,
+        index: usize,
+        secret: MasterSecret,
+        signing_key: &SigningKey,
+        names: &[KeyName],
+    ) -> Vec<u8> {
+        let id = match secret.0 == get_initial_secret(index).0 {
+            true => SecretId::INITIAL,
+            false => secret.compute_id(),
+        };
+        let signature =
+            signing_key.sign_message(&self.cluster.encode_message(SignatureDomain::SecretId, &id));
+        let entries = names.iter().map(|&(device, generation)| {
+            let key = secret.derive_key(device, generation);
+            let wrapping_key = derive_keys(device.0, generation).get_wrapping_key();
+            let wrapped_key = wrapping_key.wrap_key(get_replica(index), &id, key);
+            ((device, generation), KeyEntry::new(&key, Some(wrapped_key)))
+        });
+        let mut bytes = Vec::new();
+        KeyResponseFrame::write_frame(&mut bytes, &SignedSecretId { id, signature }, entries);
+        bytes
+    }
+
     /// Returns the newest input that replica 6 has received.
     pub fn get_last_input(&mut self) -> Input {
         self.perform_actions();
@@ -348,7 +401,8 @@ impl MockCluster {
             return frames.to_vec();
         };
         let sealer = Sealer {
-            key: derive_keys(first.device.0, first.generation).keys[connection.replica.index()],
+            key: self.master_secrets[connection.replica.index()]
+                .derive_key(first.device, first.generation),
             challenge: get_challenge(connection),
             nonce: newest.nonce,
         };
@@ -410,7 +464,8 @@ impl MockCluster {
         contents: Acknowledgement,
     ) {
         for &index in indexes {
-            let key = derive_keys(input.header.device.0, input.header.generation).keys[index];
+            let key =
+                self.master_secrets[index].derive_key(input.header.device, input.header.generation);
             let mut bytes = Vec::new();
             contents.write_frame(&mut bytes, &key, EPOCH, &input.header);
             self.send_bytes(index, &bytes);

@@ -14,7 +14,8 @@ use vumara_protocol::frame::{
     sum_input_tags,
 };
 use vumara_protocol::{
-    Challenge, DecodeError, DeviceId, InputError, InputKind, InputRef, TAG_BATCH_LENGTH,
+    Challenge, DecodeError, DeviceId, INPUT_HEADER_BYTES, InputError, InputKind, InputRef,
+    TAG_BATCH_LENGTH,
 };
 
 /// The buffers that an idle connection keeps before its first valid input.
@@ -152,6 +153,13 @@ impl Connection {
                         context.link_frames.write_response(first_number, output);
                     }
                 }
+                Some(DeviceFrame::KeyRequest(request)) => {
+                    if self.limiter.admit_key_request(request.iter_names().count())
+                        && let Some(output) = self.reserve_output()
+                    {
+                        (context.verifier).write_key_response(context.identity, &request, output);
+                    }
+                }
                 Some(DeviceFrame::Ping) => {
                     if self.limiter.admit_ping() && self.reserve_output().is_some() {
                         let link_count = context.link_frames.count_links();
@@ -178,11 +186,34 @@ impl Connection {
     ) -> Result<(), ConnectionError> {
         let secret = &context.verifier.secrets;
         let results = UnverifiedInput::verify_tags(inputs, secret, self.challenge);
-        for (result, UnverifiedInput { header, .. }) in results.zip(inputs) {
-            let (device, generation) = (header.device, header.generation);
-            let input = result.ok_or(ConnectionError::InvalidTag { device, generation })?;
-            self.accept_input(input, context)?;
+        for (result, unverified) in results.zip(inputs) {
+            match result {
+                Some(input) => self.accept_input(input, context)?,
+                None => {
+                    let InputRef { header, payload } = unverified.get_input();
+                    let (device, generation) = (header.device, header.generation);
+                    let error = ConnectionError::InvalidTag { device, generation };
+                    self.reject_frame(error, payload.len(), context)?;
+                }
+            }
         }
+        Ok(())
+    }
+
+    /// Handles a wrong tag. A correct device uses the key of a replaced master secret until it has
+    /// the link, so a replica with a new secret keeps the connection on which it will be requested.
+    #[cold]
+    fn reject_frame(
+        &mut self,
+        error: ConnectionError,
+        payload_bytes: usize,
+        context: &mut ReceiveContext<'_>,
+    ) -> Result<(), ConnectionError> {
+        if context.verifier.key_table.is_empty() {
+            return Err(error);
+        }
+        self.limiter.charge_frame(payload_bytes);
+        context.statistics.dropped_input_count += 1;
         Ok(())
     }
 
@@ -194,10 +225,12 @@ impl Connection {
         let mut inputs = std::mem::take(context.group_buffer);
         group.decode_into(&mut inputs)?;
         let secret = &context.verifier.secrets;
-        if sum_input_tags(&inputs, secret, self.challenge) != group.tag_sum {
-            return Err(ConnectionError::InvalidTagSum(inputs.len()));
+        if sum_input_tags(&inputs, secret, self.challenge) == group.tag_sum {
+            (inputs.iter()).try_for_each(|input| self.accept_input(input, context))?;
+        } else {
+            let error = ConnectionError::InvalidTagSum(inputs.len());
+            self.reject_frame(error, inputs.len() * INPUT_HEADER_BYTES, context)?;
         }
-        (inputs.iter()).try_for_each(|input| self.accept_input(input, context))?;
         *context.group_buffer = inputs;
         Ok(())
     }

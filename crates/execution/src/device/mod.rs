@@ -2,6 +2,7 @@
 
 mod answers;
 mod connection;
+mod keys;
 mod links;
 mod rate_limit;
 mod receive_context;
@@ -11,7 +12,7 @@ mod senders;
 pub use connection::ConnectionError;
 pub use rate_limit::{
     MAX_EXCESS_BYTES_PER_WINDOW, MAX_GATEWAY_EXCESS_BYTES_PER_WINDOW, MAX_INPUTS_PER_WINDOW,
-    MIN_OUTPUT_LIMIT_BYTES, RATE_WINDOW_US,
+    MAX_KEYS_PER_WINDOW, MIN_OUTPUT_LIMIT_BYTES, RATE_WINDOW_US,
 };
 pub use receive_context::EndpointStatistics;
 pub use senders::MAX_CONNECTIONS_PER_SENDER;
@@ -90,6 +91,8 @@ impl DeviceEndpoint {
             verifier: Verifier {
                 secrets: DeviceSecrets::new(master_secret, &key_epochs),
                 roster: identity.cluster.roster,
+                key_table: Default::default(),
+                signed_secret_id: Default::default(),
             },
             identity,
             thread_index,
@@ -154,6 +157,7 @@ impl DeviceEndpoint {
         connection.limiter.advance_clock(now);
         let mut context = ReceiveContext {
             now,
+            identity: &self.identity,
             verifier: &self.verifier,
             link_frames: &self.link_frames,
             senders: &mut self.senders,

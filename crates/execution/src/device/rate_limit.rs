@@ -10,12 +10,15 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use vumara_consensus::Micros;
 use vumara_protocol::InputHeader;
+use vumara_protocol::frame::KeyName;
 
 /// The period over which rates are counted.
 pub const RATE_WINDOW_US: Micros = 100_000;
 /// The inputs per window that one device may send on one connection, and the pings per window.
 /// The excess is dropped. On a gateway, counting starts after 32 more inputs on average.
 pub const MAX_INPUTS_PER_WINDOW: u8 = 64;
+/// The wrapped keys per window that one connection may request. The excess is dropped.
+pub const MAX_KEYS_PER_WINDOW: usize = 8192;
 /// After this many dropped bytes, a connection is not read for the rest of the window.
 pub const MAX_EXCESS_BYTES_PER_WINDOW: usize = 32 << 10;
 /// The same for a connection with several senders, where a pause also delays correct devices.
@@ -41,6 +44,7 @@ pub(super) struct RateLimiter {
     /// By device and key generation, so that a holder of revoked keys has its own count.
     input_counts: HashMap<(u32, u16), u8>,
     ping_count: u8,
+    requested_key_count: usize,
     excess_bytes: usize,
     peak_counter_count: usize,
 }
@@ -54,6 +58,7 @@ impl RateLimiter {
             sampler: SmallRng::seed_from_u64(seed),
             input_counts: HashMap::default(),
             ping_count: 0,
+            requested_key_count: 0,
             excess_bytes: 0,
             peak_counter_count: 0,
         }
@@ -65,6 +70,7 @@ impl RateLimiter {
             self.is_suspended = false;
             self.input_counts.clear();
             self.ping_count = 0;
+            self.requested_key_count = 0;
             self.excess_bytes = 0;
         }
     }
@@ -92,6 +98,21 @@ impl RateLimiter {
     /// Counts a ping, and returns whether it is within the limit.
     pub(super) fn admit_ping(&mut self) -> bool {
         admit_frame(&mut self.ping_count, &mut self.excess_bytes, 0)
+    }
+
+    /// Counts a frame that passes no input on like a dropped one, so a flood pauses the connection.
+    pub(super) fn charge_frame(&mut self, payload_bytes: usize) {
+        self.excess_bytes += FRAME_COST_BYTES + payload_bytes;
+    }
+
+    /// Counts a request for `key_count` keys, and returns whether it is within the limit.
+    pub(super) fn admit_key_request(&mut self, key_count: usize) -> bool {
+        self.requested_key_count += key_count.max(1);
+        let is_admitted = self.requested_key_count <= MAX_KEYS_PER_WINDOW;
+        if !is_admitted {
+            self.charge_frame(key_count * size_of::<KeyName>());
+        }
+        is_admitted
     }
 
     pub(super) fn get_resume_time(&self, now: Micros, is_gateway: bool) -> Option<Micros> {

@@ -3,15 +3,18 @@
 use super::links::LinkFrames;
 use super::senders::SenderTable;
 use crate::Received;
+use std::cell::OnceCell;
+use std::sync::Arc;
 use vumara_consensus::Micros;
-use vumara_protocol::{DeviceRoster, DeviceSecrets, InputList};
+use vumara_protocol::frame::SignedSecretId;
+use vumara_protocol::{DeviceRoster, DeviceSecrets, Identity, InputList, KeyTable};
 
 /// Totals since the endpoint was created.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct EndpointStatistics {
     /// Inputs passed to ordering.
     pub accepted_input_count: u64,
-    /// Authenticated inputs above a device's rate limit, or of a device outside the roster.
+    /// Inputs above a device's rate limit, of a device outside the roster, or under a replaced key.
     pub dropped_input_count: u64,
     /// Unchanged reports that arrived while [`Received::is_shedding`] held.
     pub shed_input_count: u64,
@@ -27,11 +30,14 @@ pub struct EndpointStatistics {
 pub(super) struct Verifier {
     pub(super) secrets: DeviceSecrets,
     pub(super) roster: DeviceRoster,
+    pub(super) key_table: Arc<KeyTable>,
+    pub(super) signed_secret_id: OnceCell<SignedSecretId>,
 }
 
 /// The parts of the endpoint that a connection uses while it handles received bytes.
 pub(super) struct ReceiveContext<'a> {
     pub(super) now: Micros,
+    pub(super) identity: &'a Identity,
     pub(super) verifier: &'a Verifier,
     pub(super) link_frames: &'a LinkFrames,
     pub(super) senders: &'a mut SenderTable,

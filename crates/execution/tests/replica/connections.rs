@@ -6,11 +6,11 @@ use proptest::prelude::*;
 use vumara_authority::SensorState::Clear;
 use vumara_execution::{
     ConnectionError, ConnectionId, MAX_CONNECTIONS_PER_SENDER, MAX_EXCESS_BYTES_PER_WINDOW,
-    MAX_GATEWAY_EXCESS_BYTES_PER_WINDOW, MAX_INPUTS_PER_WINDOW, MIN_OUTPUT_LIMIT_BYTES,
-    RATE_WINDOW_US,
+    MAX_GATEWAY_EXCESS_BYTES_PER_WINDOW, MAX_INPUTS_PER_WINDOW, MAX_KEYS_PER_WINDOW,
+    MIN_OUTPUT_LIMIT_BYTES, RATE_WINDOW_US,
 };
-use vumara_protocol::frame::{PING_FRAME, PONG_FRAME};
-use vumara_protocol::{DeviceRoster, InputKind};
+use vumara_protocol::frame::{KeyRequestFrame, MAX_REQUESTED_KEY_COUNT, PING_FRAME, PONG_FRAME};
+use vumara_protocol::{DeviceId, DeviceRoster, InputKind};
 
 const INPUT_LIMIT: usize = MAX_INPUTS_PER_WINDOW as usize;
 
@@ -339,4 +339,24 @@ fn the_buffers_of_all_connections_without_a_key_are_bounded_together() {
     let mut costly = lists.collect::<Vec<_>>().concat();
     costly.sort();
     assert_eq!(costly, expected);
+}
+
+#[test]
+fn key_requests_are_limited_per_frame_and_per_window() {
+    let mut replica = Replica::start();
+    let link = replica.connect();
+    let mut request_keys = |key_count| {
+        let mut bytes = Vec::new();
+        KeyRequestFrame::write_frame(&mut bytes, &vec![(DeviceId(u32::MAX), u16::MAX); key_count]);
+        let result = replica.send_bytes(link, &bytes);
+        result.map(|_| replica.read_bytes(link).len())
+    };
+    for _ in 0..MAX_KEYS_PER_WINDOW / MAX_REQUESTED_KEY_COUNT {
+        assert_eq!(
+            request_keys(MAX_REQUESTED_KEY_COUNT).unwrap(),
+            99 + 38 * 1024
+        );
+    }
+    assert_eq!(request_keys(1).unwrap(), 0);
+    assert!(request_keys(MAX_REQUESTED_KEY_COUNT + 1).is_err());
 }

@@ -130,7 +130,8 @@ impl Fleet {
             // The generator holds the master secrets, so a start reissues revoked keys.
             Outcome::KeysRevoked => {
                 if let Some(generation) = self.client.get_key_generation(handle).checked_add(1) {
-                    let keys = self.setup.keys.derive_keys(device, generation);
+                    let keys =
+                        self.setup.keys.create_issuer(&self.setup.cluster)(device, generation);
                     self.client
                         .replace_keys(now, handle, keys)
                         .expect("the device is the same");

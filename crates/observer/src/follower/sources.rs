@@ -44,14 +44,14 @@ impl Sources {
         let cluster = config.to_cluster();
         let (response_sender, responses) = crossbeam_channel::bounded(REPLICA_COUNT);
         let start_source = |replica: ReplicaId| {
-            let (observer, key) = (keys.observer, keys.keys[replica.index()]);
+            let keys = keys.clone();
             let (requests, receiver) = crossbeam_channel::bounded(MAX_QUEUED_REQUESTS);
             let address = config.get_replica(replica).addresses.follower;
             let (cluster, responses) = (Arc::clone(&cluster), response_sender.clone());
             let mut connection = None;
             let mut fetch_response = move |request: Request| {
                 let connect =
-                    || FollowerClient::connect(address, &cluster, observer, key, RESPONSE_TIMEOUT);
+                    || FollowerClient::connect(address, &cluster, replica, &keys, RESPONSE_TIMEOUT);
                 let mut client = connection.take().map_or_else(connect, Ok)?;
                 let response = client.fetch_response(&request)?;
                 connection = Some(client);

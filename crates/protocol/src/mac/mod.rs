@@ -10,8 +10,10 @@ mod tests;
 pub(crate) use lanes::compute_tags;
 
 mod secrets;
+mod wrapping;
 
 pub use secrets::{DeviceSecrets, SecretSource};
+pub use wrapping::{KeyEntry, KeyRange, KeyTable, SecretId, WrappedKey, WrappingKey};
 
 use crate::{DeviceId, REPLICA_COUNT};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -113,8 +115,14 @@ pub struct DeviceKeys {
     pub device: DeviceId,
     /// Raised when the device's keys are revoked. Starts at 0.
     pub generation: u16,
-    /// One key per replica, by replica index.
+    /// One key per replica, by replica index. A file has those of the initial master secrets.
     pub keys: [MacKey; REPLICA_COUNT],
+    /// Decrypts the keys of later master secrets. If absent, it follows from `keys`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wrapping_key: Option<WrappingKey>,
+    /// The keys of the later master secrets whose tables may lack this device or generation.
+    #[serde(default, skip_serializing_if = "<[_]>::is_empty")]
+    pub wrapped_keys: Box<[WrappedKey]>,
 }
 
 impl DeviceKeys {
@@ -128,6 +136,8 @@ impl DeviceKeys {
             device,
             generation,
             keys: master_secrets.map(|secret| secret.derive_key(device, generation)),
+            wrapping_key: None,
+            wrapped_keys: Box::default(),
         }
     }
 }

@@ -30,6 +30,8 @@ pub enum SignatureDomain {
     Checkpoint = 4,
     /// The digest of a key that the replica shares with a device.
     DeviceKey = 5,
+    /// The name of the replica's master secret.
+    SecretId = 15,
     /// A claim about a tick of the agreement.
     TickStatement = 16,
 }

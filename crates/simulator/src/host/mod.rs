@@ -140,6 +140,8 @@ impl Host {
         let implementation = self.defects.wrap_implementation(implementation);
         let configuration = deployment.configuration.clone();
         let secret = deployment.master_secrets[replica.index()];
+        let endpoint = DeviceEndpoint::new(identity.clone(), secret, 0)
+            .with_key_table(deployment.key_tables[replica.index()].clone());
         let schedule = self.load_schedule(deployment);
         let snapshot_chain = (start.snapshot.as_ref())
             .and_then(|image| read_snapshot_chain(image, &identity.cluster));
@@ -152,7 +154,7 @@ impl Host {
             schedule,
             links: LinkFetches::default(),
             clock_skew_ms: skew_ms,
-            devices: DeviceThread::new(DeviceEndpoint::new(identity.clone(), secret, 0)),
+            devices: DeviceThread::new(endpoint),
             ordering: OrderingThread::new(Node::new(
                 ordering_identity,
                 world.config.settings,

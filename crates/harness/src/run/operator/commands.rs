@@ -41,7 +41,7 @@ impl Commands {
         let keys =
             ProvisioningKeys::load(&self.directory.get_provisioning_file(), config.cluster_id)?;
         let device = config.roster.get_device_id(class);
-        Ok(keys.derive_keys(
+        Ok(keys.create_issuer(config)(
             device.with_context(|| format!("{class:?} does not exist"))?,
             0,
         ))

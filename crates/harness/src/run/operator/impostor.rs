@@ -6,10 +6,11 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use vumara_client::{Client, DeviceHandle, Event, Transport, read_monotonic_us};
-use vumara_config::{ClusterDirectory, Visibility, write_toml};
+use vumara_authority::{Command, TrainId};
+use vumara_client::{Client, DeviceHandle, Event, Ticket, Transport, read_monotonic_us};
+use vumara_config::{ClusterDirectory, ReplicaKeys, Visibility, write_toml};
 use vumara_launcher::PortReservations;
-use vumara_protocol::{DeviceClass, ReplicaId, ReplicaMask};
+use vumara_protocol::{DeviceClass, REPLICA_COUNT, ReplicaId, ReplicaMask};
 use vumara_server::{ListenAddresses, ReplicaConfig};
 
 use super::OPERATOR_DISPATCHER_COUNT;
@@ -18,7 +19,9 @@ use crate::replica::ReplicaPlan;
 use crate::run::process::{Program, ReplicaProcess};
 
 /// How long the diverted device goes on after every impostor has lied to it.
-const FORGERY_DURATION: Duration = Duration::from_millis(200);
+const FORGERY_DURATION: Duration = Duration::from_millis(1000);
+/// How long it has to obtain its keys from the real replicas before that.
+const CONNECT_DURATION: Duration = Duration::from_millis(200);
 
 struct Impostor {
     process: ReplicaProcess,
@@ -45,8 +48,14 @@ impl Impostors {
         }
     }
 
-    /// Copies the current key of `replica`, with a cluster file in which it stays valid.
-    pub fn copy_files(&mut self, commands: &Commands, replica: ReplicaId) -> Result<()> {
+    /// Copies the current signing key of `replica`, with a cluster file in which it stays valid. The
+    /// impostor also gets the master secret of `new_key_file`, without which it could seal no lie.
+    pub fn copy_files(
+        &mut self,
+        commands: &Commands,
+        replica: ReplicaId,
+        new_key_file: &Path,
+    ) -> Result<()> {
         self.impostors.remove(&replica);
         let (source, directory) = (
             commands.directory.get_replica_directory(replica),
@@ -56,8 +65,12 @@ impl Impostors {
             std::fs::remove_dir_all(&directory)?;
         }
         std::fs::create_dir(&directory)?;
+        let keys = ReplicaKeys {
+            signing_seed: ReplicaKeys::load(&source.join("replica.key"))?.signing_seed,
+            ..ReplicaKeys::load(new_key_file)?
+        };
+        write_toml(&directory.join("replica.key"), Visibility::Secret, &keys)?;
         for name in [
-            "replica.key",
             ClusterDirectory::LAYOUT_FILE,
             ClusterDirectory::GENESIS_FILE,
         ] {
@@ -119,19 +132,10 @@ impl Impostors {
         for (replica, impostor) in &self.impostors {
             addresses[replica.index()] = impostor.device_address;
         }
-        let mut transport = Transport::new(addresses)?;
-        let mut client = Client::new(
-            config.to_cluster(),
-            &config.parameters,
-            &config.layout_digest.0,
-            rand::random(),
-        );
-        let group = client.add_group(ReplicaMask::ALL);
         let keys = commands.derive_keys(
             &config,
             DeviceClass::Dispatcher(OPERATOR_DISPATCHER_COUNT - 1),
         )?;
-        let device = DeviceHandle::Dispatcher(client.add_dispatcher(group, keys.clone())?);
         let count_lies = || {
             self.impostors
                 .values()
@@ -142,13 +146,29 @@ impl Impostors {
             let has_lied = count_lies()
                 .zip(&initial_counts)
                 .all(|(count, &initial)| count > initial);
-            client.replace_keys(read_monotonic_us(), device, keys.clone())?;
-            let deadline = read_monotonic_us() + FORGERY_DURATION.as_micros() as u64;
-            while read_monotonic_us() < deadline {
-                transport.run_once(&mut client, deadline)?;
-            }
+            let mut client = Client::new(
+                config.to_cluster(),
+                &config.parameters,
+                &config.layout_digest.0,
+                rand::random(),
+            );
+            let group = client.add_group(ReplicaMask::ALL);
+            let dispatcher = client.add_dispatcher(group, keys.clone())?;
+            client.open_session(read_monotonic_us(), DeviceHandle::Dispatcher(dispatcher));
+            // An impostor cannot supply a key, and gets no input from a device without one.
+            run_client(&mut client, config.get_device_addresses(), CONNECT_DURATION)?;
+            let query = Command::ListTrains {
+                first_train: TrainId(0),
+            };
+            client.send_command(read_monotonic_us(), dispatcher, &query)?;
+            run_client(&mut client, addresses, FORGERY_DURATION)?;
             while let Some(event) = client.poll_event() {
-                if let Event::Answered { certificate, .. } = event
+                if let Event::Answered {
+                    certificate,
+                    ticket,
+                    ..
+                } = event
+                    && ticket != Ticket::OPEN
                     && (certificate.proofs.iter())
                         .any(|proof| self.impostors.contains_key(&proof.replica))
                 {
@@ -158,4 +178,18 @@ impl Impostors {
             Ok(has_lied)
         })
     }
+}
+
+/// Runs `client` on new sockets. Its earlier connections become silent, so it replaces them.
+fn run_client(
+    client: &mut Client,
+    addresses: [SocketAddr; REPLICA_COUNT],
+    duration: Duration,
+) -> Result<()> {
+    let mut transport = Transport::new(addresses)?;
+    let deadline = read_monotonic_us() + duration.as_micros() as u64;
+    while read_monotonic_us() < deadline {
+        transport.run_once(client, deadline)?;
+    }
+    Ok(())
 }

@@ -174,8 +174,8 @@ impl Worker {
     /// Returns 1 once the replica is ready with its new key, and the old one has lied in vain.
     fn replace_key(&mut self, replica: ReplicaId) -> Result<u64> {
         let commands = &self.commands;
-        self.impostors.copy_files(commands, replica)?;
         let (key_file, public_key) = commands.renew_key(replica)?;
+        self.impostors.copy_files(commands, replica, &key_file)?;
         self.shared
             .replacing
             .store(ReplicaMask::of(replica).0, Ordering::SeqCst);

@@ -1,0 +1,219 @@
+//! The offline secrets, from which all key files are issued.
+//!
+//! A device can obtain the key of every master secret, whichever of the two is created first. A later
+//! table covers the default range and all that `issued_ranges` records. A later key file outside the
+//! default range has its own wrapped keys, for the secrets that `renewals` records.
+
+use std::io::Write;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use vumara_protocol::{
+    ClusterId, DeviceId, DeviceKeys, DeviceRoster, DeviceSecrets, KeyRange, KeyTable, MasterSecret,
+    PublicKey, REPLICA_COUNT, ReplicaId, SecretSource, WrappedKey, WrappingKey,
+};
+
+use crate::keys::check_cluster_id;
+use crate::{ClusterConfig, ConfigError, FormatVersion, Visibility, read_toml, replace_file};
+
+/// An observer's keys are those of this identifier, which no roster reaches, in the generation
+/// that equals its index.
+pub const OBSERVER_DEVICE: DeviceId = DeviceId(u32::MAX);
+
+/// Every table has at least this many generations of each device, so most issues need no record.
+const DEFAULT_GENERATION_COUNT: u16 = 8;
+
+fn get_default_generation_count() -> u16 {
+    DEFAULT_GENERATION_COUNT
+}
+
+/// A master secret that `vumara keys renew-replica` has created, whether or not it came into use.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Renewal {
+    /// The replica.
+    pub replica: ReplicaId,
+    /// The public key of the same key file.
+    pub public_key: PublicKey,
+    /// The new secret.
+    pub master_secret: MasterSecret,
+}
+
+impl Renewal {
+    /// Returns a function that encrypts the new key of a device for the holder of its key file.
+    fn create_wrapper(
+        &self,
+        epochs: &[(DeviceRoster, u32)],
+    ) -> impl Fn(&DeviceKeys) -> WrappedKey + use<> {
+        let (replica, secret_id) = (self.replica, self.master_secret.compute_id());
+        let secrets = DeviceSecrets::new(self.master_secret, epochs);
+        move |keys| {
+            let key = (secrets.get_secret(keys.device)).derive_key(keys.device, keys.generation);
+            keys.get_wrapping_key().wrap_key(replica, &secret_id, key)
+        }
+    }
+}
+
+/// The secrets from which any device's keys follow (`provisioning.key`). No replica needs this file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ProvisioningKeys {
+    /// The file's format.
+    pub format_version: FormatVersion,
+    /// The cluster that the secrets belong to.
+    pub cluster_id: ClusterId,
+    /// The initial master secrets, by replica index.
+    pub master_secrets: [MasterSecret; REPLICA_COUNT],
+    /// Derives the wrapping keys. A file from before version 0.4.0 gets it with its first record.
+    wrapping_secret: Option<MasterSecret>,
+    /// Versions before 0.4.0 may have issued the generations below this, without a wrapping key.
+    #[serde(default = "get_default_generation_count")]
+    legacy_generation_count: u16,
+    /// Includes all issued keys outside the default range.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    issued_ranges: Vec<KeyRange>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    renewals: Vec<Renewal>,
+}
+
+impl ProvisioningKeys {
+    /// Returns the secrets of a new cluster. No replica may get `wrapping_secret`.
+    pub fn new(
+        cluster_id: ClusterId,
+        master_secrets: [MasterSecret; REPLICA_COUNT],
+        wrapping_secret: MasterSecret,
+    ) -> Self {
+        Self {
+            format_version: FormatVersion,
+            cluster_id,
+            master_secrets,
+            wrapping_secret: Some(wrapping_secret),
+            legacy_generation_count: 0,
+            issued_ranges: Vec::new(),
+            renewals: Vec::new(),
+        }
+    }
+
+    /// Reads the provisioning file of the cluster `cluster_id`.
+    pub fn load(path: &Path, cluster_id: ClusterId) -> Result<Self, ConfigError> {
+        let keys: Self = read_toml(path, Visibility::Secret)?;
+        check_cluster_id(path, keys.cluster_id, cluster_id)?;
+        Ok(keys)
+    }
+
+    /// Atomically replaces the provisioning file at `path`.
+    pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
+        let text = toml::to_string_pretty(self).map_err(|error| ConfigError::new(path, error))?;
+        replace_file(path, Visibility::Secret, |it| it.write_all(text.as_bytes()))
+    }
+
+    /// Returns a function that derives the keys of any device of `config`, in a key generation.
+    /// Pass those that go into a file to [`Self::record_issue`] first.
+    pub fn create_issuer(
+        &self,
+        config: &ClusterConfig,
+    ) -> impl Fn(DeviceId, u16) -> DeviceKeys + use<> {
+        let chain = config.to_chain();
+        let epochs = chain.list_key_epochs();
+        let is_replaced = |renewal: &Renewal| {
+            let new_key = Some((renewal.replica, renewal.public_key));
+            config.get_replica(renewal.replica).public_key != renewal.public_key
+                && (chain.iter_links()).any(|link| link.amendment.get_new_key() == new_key)
+        };
+        let wrappers: Vec<_> = (self.renewals.iter().filter(|renewal| !is_replaced(renewal)))
+            .map(|renewal| renewal.create_wrapper(&epochs))
+            .collect();
+        let default_range = self.get_default_range(&config.initial().roster);
+        let derive_keys = self.create_deriver(&epochs);
+        move |device, generation| {
+            let mut keys = derive_keys(device, generation);
+            if !default_range.contains(device, generation) {
+                keys.wrapped_keys = wrappers.iter().map(|wrap_key| wrap_key(&keys)).collect();
+            }
+            keys
+        }
+    }
+
+    /// Derives the keys of an observer, or of a device of the cluster file in an early `generation`.
+    pub fn derive_keys(&self, device: DeviceId, generation: u16) -> DeviceKeys {
+        self.create_deriver(&[])(device, generation)
+    }
+
+    fn create_deriver(
+        &self,
+        epochs: &[(DeviceRoster, u32)],
+    ) -> impl Fn(DeviceId, u16) -> DeviceKeys + use<> {
+        let master_secrets = (self.master_secrets).map(|secret| DeviceSecrets::new(secret, epochs));
+        let wrapping_secrets =
+            (self.wrapping_secret).map(|secret| DeviceSecrets::new(secret, epochs));
+        let legacy_generation_count = self.legacy_generation_count;
+        move |device, generation| {
+            let is_legacy = match device {
+                OBSERVER_DEVICE => legacy_generation_count > 0,
+                _ => generation < legacy_generation_count,
+            };
+            let secrets = master_secrets.each_ref().map(|it| it.get_secret(device));
+            DeviceKeys {
+                wrapping_key: (wrapping_secrets.as_ref().filter(|_| !is_legacy))
+                    .map(|it| WrappingKey(it.get_secret(device).derive_key(device, generation))),
+                ..DeviceKeys::derive(&secrets, device, generation)
+            }
+        }
+    }
+
+    fn get_default_range(&self, roster: &DeviceRoster) -> KeyRange {
+        KeyRange {
+            devices: 0..=roster.device_count().saturating_sub(1),
+            generations: 0..=self.legacy_generation_count.max(DEFAULT_GENERATION_COUNT) - 1,
+        }
+    }
+
+    /// Adopts the random `secret` if the file has no wrapping secret yet.
+    pub fn ensure_wrapping_secret(&mut self, secret: MasterSecret) {
+        self.wrapping_secret.get_or_insert(secret);
+    }
+
+    /// Makes later tables cover `device` in `generation`. Returns whether the file must be saved.
+    #[must_use]
+    pub fn record_issue(
+        &mut self,
+        config: &ClusterConfig,
+        device: DeviceId,
+        generation: u16,
+    ) -> bool {
+        let default_range = self.get_default_range(&config.initial().roster);
+        let ranges = &mut self.issued_ranges;
+        if (ranges.iter().chain([&default_range])).any(|it| it.contains(device, generation)) {
+            return false;
+        }
+        match (ranges.iter_mut()).find(|range| range.generations.contains(&generation)) {
+            Some(KeyRange { devices, .. }) => {
+                *devices = device.0.min(*devices.start())..=device.0.max(*devices.end());
+            }
+            None => ranges.push(KeyRange {
+                devices: device.0..=device.0,
+                generations: generation..=generation,
+            }),
+        }
+        true
+    }
+
+    /// Records `renewal`, and returns its table for all devices and observers.
+    pub fn record_renewal(&mut self, config: &ClusterConfig, renewal: Renewal) -> KeyTable {
+        let epochs = config.to_chain().list_key_epochs();
+        let (derive_keys, wrap_key) = (
+            self.create_deriver(&epochs),
+            renewal.create_wrapper(&epochs),
+        );
+        self.renewals.push(renewal);
+        let observers = KeyRange {
+            devices: OBSERVER_DEVICE.0..=OBSERVER_DEVICE.0,
+            generations: 0..=u16::MAX,
+        };
+        let ranges = [self.get_default_range(&config.roster), observers];
+        KeyTable::new(
+            ranges.into_iter().chain(self.issued_ranges.clone()),
+            |device, generation| wrap_key(&derive_keys(device, generation)),
+        )
+    }
+}
