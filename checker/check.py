@@ -7,12 +7,14 @@ from pathlib import Path
 from .changes import check_device_lifetimes
 from .commands import CommandEffects
 from .deadline import check_deadline
-from .freshness import DetectionClaims, check_freshness
+from .fairness import check_grant_order
+from .freshness import DetectionClaims, SensorReports, check_freshness
 from .generations import check_generations, collect_rotations
 from .holdings import Holdings
 from .model import DeviceClass, Kind, Report
 from .order import build_order
 from .reader import read_history
+from .serials import SerialChecker
 from .steps import StepBounds
 from .trains import TrainChecker
 
@@ -49,6 +51,7 @@ def check_history(
 
     outages = [*header.excluded_intervals, *excluded_intervals]
     steps = StepBounds(order, outages)
+    SerialChecker(order, steps, effects, report).check_commands()
     holdings, detections = Holdings(order, steps, effects, report), DetectionClaims()
     for device, own_operations in groupby(operations, lambda operation: operation.device):
         device_class, index = header.classify_device(device)
@@ -57,8 +60,11 @@ def check_history(
             checker.check_operations(own_operations)
     holdings.check_exclusion()
     holdings.check_passages()
+    holdings.check_recalls()
     holdings.check_obstacles(detections)
-    check_freshness(order, steps, detections, report)
+    reports = SensorReports(order, steps)
+    check_freshness(reports, detections, report)
+    check_grant_order(holdings, reports, report)
 
     report.statistics = {
         "input_count": len(order.answer_row),

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 from .encoding import COMMAND, COMMAND_REPLY, DecodeError, Variant, decode_message
@@ -16,14 +16,14 @@ TWO_DISPATCHER_COMMANDS = {
 # Commands from this tag on make changes or only read. The header has the changes that they made.
 FIRST_CLUSTER_TAG = b"\x80"
 UNKNOWN_RESTRICTION = ("Refused", ("UnknownRestriction",))
-# The deletions whose identifiers the replicas keep.
-KEPT_DELETION_COUNT = 4096
 
 
 class Command(NamedTuple):
     operation: Operation
     command: Variant
     reply: Variant | None
+    # The epoch and number of its `WithSerial`, which `command` lacks.
+    serial: tuple[int, int] | None = None
 
     @property
     def may_have_effect(self) -> bool:
@@ -126,7 +126,12 @@ class CommandEffects:
                 command = ("Impose", *command[1:3])
             if reply and reply[0] == "Reasons":
                 reply = ("Restrictions", [summary for summary, _ in reply[1]], reply[2])
-            yield Command(operation, command, reply)
+            if reply and reply[0] == "PartlyImposed":
+                reply = ("Imposed", reply[1])
+            if command[0] == "WithSerial":
+                yield Command(operation, command[2], reply, command[1])
+            else:
+                yield Command(operation, command, reply)
 
     def find_effective_commands(self, name: str, target: int) -> list[Command]:
         return [each for each in self.targets.get((name, target), ()) if each.may_have_effect]
@@ -137,7 +142,8 @@ class CommandEffects:
             each.operation.earliest
             for name in ("Impose", "Lift", "ShowRestriction")
             for each in self.targets.get((name, identifier), ())
-            if each.reply and (each.may_have_effect or each.reply == UNKNOWN_RESTRICTION)
+            if (each.reply and each.may_have_effect)
+            or (name, each.reply) == ("ShowRestriction", UNKNOWN_RESTRICTION)
         ]
         lifts = self.find_effective_commands("Lift", identifier)
         self.restrictions[identifier].append(build_lifetime(origin, identifier, lifts, absences))
@@ -160,6 +166,14 @@ class CommandEffects:
                         blocks.update(added_blocks)
             for block in blocks:
                 by_block[block].append(lifetime)
+
+    def list_stops(self, train: int, held_blocks: Iterable[int] = ()) -> list[Lifetime]:
+        """Returns the stops of `train` (rule 7), with their identifiers as values."""
+        stops = [*self.train_stops.get(train, ()), *self.general_stops]
+        for block in held_blocks:
+            for each in self.stopped_blocks.get(block, ()):
+                stops.append(replace(each, value=each.origin.command[1]))
+        return stops
 
     def is_unrecorded(self, identifier: int) -> bool:
         """Returns whether `identifier` may be that of an unrecorded dispatcher's closure."""
@@ -191,46 +205,6 @@ class CommandEffects:
                 self.check_confirmation(command, rotations)
                 self.check_existence(command, command.reply)
                 self.check_named_blocks(command)
-        self.check_reused_identifiers()
-
-    def check_reused_identifiers(self) -> None:
-        """Checks that no command applies to a reuse of its identifier after its date."""
-        deletion_count = 0
-        # By whether the object is a removal, and its identifier.
-        deletion_numbers: dict[tuple[bool, int], int] = {}
-        reuses: dict[tuple[bool, int], Operation] = {}
-        uncertain_keys = set()
-        for each in sorted(self.commands, key=lambda each: each.operation.earliest):
-            operation, name = each.operation, each.command[0]
-            is_removal = name in ("BeginRemoval", "CompleteRemoval", "ReinstateTrain")
-            if not is_removal and name not in ("Impose", "Lift", "PermitPassage"):
-                continue
-            key = is_removal, each.command[4 if name == "PermitPassage" else 1]
-            if name in ("Impose", "BeginRemoval"):
-                later_count = deletion_count - deletion_numbers.get(key, -KEPT_DELETION_COUNT)
-                if each.reply is None:
-                    uncertain_keys.add(key)
-                elif each.may_have_effect and later_count < KEPT_DELETION_COUNT:
-                    reuses[key] = operation
-                continue
-            if key in reuses and key not in uncertain_keys:
-                self.check_fence(each, reuses[key])
-            if name in ("Lift", "ReinstateTrain") and each.may_have_effect:
-                deletion_count += 1
-                reuses.pop(key, None)
-                if each.reply:
-                    deletion_numbers[key] = deletion_count
-
-    def check_fence(self, command: Command, creation: Operation) -> None:
-        operation = command.operation
-        sessions = {(each.device, each.generation, each.session) for each in (operation, creation)}
-        heights = range(creation.earliest >> RANK_BITS, operation.earliest >> RANK_BITS)
-        is_called_earlier = operation.decided_by_us - operation.wait_us < creation.sent_from_us
-        is_outdated = is_called_earlier or operation.reference_height not in heights
-        is_fenced = len(sessions) > 1 and is_outdated
-        if is_fenced and command.reply not in (None, ("AwaitingConfirmation", 0)):
-            message = f"it is dated before the reuse of its identifier by {creation.describe()}"
-            self.report.add_violation("rules", f"{operation.describe()}: {message}")
 
     def check_named_blocks(self, command: Command) -> None:
         """Checks that only a stop order takes effect for a block that does not exist."""
@@ -248,9 +222,14 @@ class CommandEffects:
     def check_confirmation(self, command: Command, rotations: dict[int, list[Rotation]]) -> None:
         """Checks that another dispatcher had sent an equal command, where two are needed."""
         operation, (name, target, *_) = command.operation, command.command
-        is_foreign_lift = name == "Lift" and all(
-            lifetime.origin.operation.device != operation.device
-            for lifetime in self.restrictions.get(target, ())
+        counts = self.header.get_configuration(operation.earliest >> RANK_BITS).device_counts
+        is_foreign_lift = (
+            name == "Lift"
+            and counts[DeviceClass.DISPATCHER] > 1
+            and all(
+                lifetime.origin.operation.device != operation.device
+                for lifetime in self.restrictions.get(target, ())
+            )
         )
         if not (command.may_have_effect and (is_foreign_lift or name in TWO_DISPATCHER_COMMANDS)):
             return
@@ -278,7 +257,7 @@ class CommandEffects:
         """Checks what a reply says about which restrictions exist."""
         name, target = command.command[:2]
         claims: dict[int, bool] = {}
-        if reply[0] == "Restrictions":
+        if reply[0] in ("Restrictions", "RestrictionDetails"):
             listed = {summary[0] for summary in reply[1]}
             end = INFINITY if reply[2] is None else reply[2]
             position = command.operation.earliest
@@ -287,6 +266,9 @@ class CommandEffects:
                     if position in lifetime.certain and target <= identifier < end:
                         claims[identifier] = False
             claims.update(dict.fromkeys(listed, True))
+        elif (name, reply) == ("Lift", UNKNOWN_RESTRICTION):
+            # Rule 24 has the same refusal, so `SerialChecker` checks it.
+            return
         elif reply == UNKNOWN_RESTRICTION or reply[0] == "Imposed":
             claims[target] = False
         elif reply == ("Refused", ("IdentifierInUse",)) or name in ("Lift", "ShowRestriction"):

@@ -77,6 +77,12 @@ def decode_held_block(data: bytes, offset: int) -> tuple[Any, int]:
     return LIMITED_BLOCK.unpack_from(data, offset), offset + LIMITED_BLOCK.size
 
 
+def decode_wrapped_command(data: bytes, offset: int) -> tuple[Any, int]:
+    if data[offset] not in (1, 5, 6, 12):
+        raise DecodeError(f"a command with tag={data[offset]} cannot have a serial")
+    return COMMAND(data, offset)
+
+
 def decode_message(decode_value: Decoder, data: bytes) -> Variant:
     try:
         value, offset = decode_value(data, 0)
@@ -111,13 +117,16 @@ RESTRICTION = define_variants(
     Closure=[IDS], StopBlocks=[IDS], StopTrain=[U32], StopAll=[], SpeedLimit=[IDS, U16]
 )
 DEVICE = define_variants(Sensor=[U32], Train=[U32], Dispatcher=[U32])
-COMMAND = define_variants(
+SERIAL = define_structure(U32, U64)
+COMMAND: Decoder = define_variants(
     Impose=[U32, RESTRICTION], Lift=[U32], PermitOnSight=[U32, IDS], WithdrawOnSight=[U32],
     BeginRemoval=[U32], CompleteRemoval=[U32], ReinstateTrain=[U32], RevokeKeys=[DEVICE],
     ListRestrictions=[U32], ShowRestriction=[U32], ShowTrain=[U32], ShowBlock=[U32],
     PermitPassage=[U32, IDS, U16, OPTIONAL_ID, OPTIONAL_ID], NameTrain=[U32, TEXT],
     ImposeWithReason=[U32, RESTRICTION, TEXT], ListReasons=[U32], ListTrains=[U32],
-    ListPassages=[U32], ListProposals=[U32],
+    ListPassages=[U32], ListProposals=[U32], WithSerial=[SERIAL, decode_wrapped_command],
+    ListRestrictionDetails=[U32], ShowTrainDetails=[U32], Yield=[U32, U32, OPTIONAL_ID],
+    WithdrawYield=[U32],
 )  # fmt: skip
 COMMAND_REFUSAL = define_variants(
     UnknownTrain=[], UnknownDevice=[], EmptyBlockList=[], TooManyBlocks=[], UnsortedBlocks=[],
@@ -125,13 +134,14 @@ COMMAND_REFUSAL = define_variants(
     UnknownRestriction=[], TrainRemoved=[], NotRegistered=[], BlockNotUnknown=[U32], NoRemoval=[],
     RemovalTooEarly=[U64], TooManyProposals=[], SpeedTooHigh=[], UnknownClosure=[], InvalidGiver=[],
     BlockNotHeld=[U32], HandoverPending=[U32, U32], TextTooLong=[], UnprintableText=[],
-    NameInUse=[U32],
+    NameInUse=[U32], InvalidLeader=[],
 )  # fmt: skip
 RESTRICTION_KIND = define_variants(
     Closure=[], StopBlocks=[], StopTrain=[U32], StopAll=[], SpeedLimit=[U16]
 )
 SUMMARY = define_structure(U32, U32, RESTRICTION_KIND, U16, BOOL)
 TRAIN_RECORD = define_structure(define_variants(Active=[], Removing=[U64], Removed=[]), IDS, IDS)
+YIELD_ORDER = define_structure(U32, U32, OPTIONAL_ID)
 COMMAND_REPLY = define_variants(
     Refused=[COMMAND_REFUSAL], AwaitingConfirmation=[U64], Applied=[], Imposed=[SUMMARY],
     KeysRevoked=[DEVICE], Restrictions=[define_list(SUMMARY), OPTIONAL_ID],
@@ -141,6 +151,9 @@ COMMAND_REPLY = define_variants(
     Trains=[define_list(define_structure(U32, TEXT, TRAIN_RECORD, U8)), OPTIONAL_ID],
     Passages=[define_list(define_structure(U32, U32, U16, OPTIONAL_ID, BOOL))],
     Proposals=[define_list(define_structure(U32, COMMAND, U64)), OPTIONAL_ID],
+    PartlyImposed=[SUMMARY, IDS],
+    RestrictionDetails=[define_list(define_structure(SUMMARY, SERIAL, TEXT)), OPTIONAL_ID],
+    TrainDetails=[TRAIN_RECORD, U64, define_option(SERIAL), define_option(YIELD_ORDER), IDS, U32],
 )  # fmt: skip
 
 

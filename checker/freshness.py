@@ -150,10 +150,7 @@ class SensorReports:
         return np.flatnonzero(~is_explained)
 
 
-def check_freshness(
-    order: Order, steps: StepBounds, detections: DetectionClaims, report: Report
-) -> None:
-    reports = SensorReports(order, steps)
+def check_freshness(reports: SensorReports, detections: DetectionClaims, report: Report) -> None:
     claims = np.frombuffer(detections.rows, np.int64).reshape(-1, COLUMN_COUNT)
 
     def describe_claim(row: int) -> str:

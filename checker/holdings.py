@@ -16,6 +16,8 @@ from .passages import Passages, apply_exemptions
 from .paths import Path
 from .steps import StepBounds
 from .takeovers import Withholding, bound_withholding
+from .tickets import Tickets
+from .yield_orders import YieldOrders
 
 
 class ObstacleClaim(NamedTuple):
@@ -25,6 +27,10 @@ class ObstacleClaim(NamedTuple):
     segment: int
     # Also "NotOccupied", for a refused registration, and "Registered", for an accepted one.
     obstacle: Variant | None
+    # Stops, yield orders and the queue do not apply to a registration.
+    is_move: bool = False
+    # Whether the train's stop explains a `Closed`.
+    may_be_stop: bool = False
 
 
 class Holdings:
@@ -41,6 +47,12 @@ class Holdings:
         self.withholdings: dict[int, list[Withholding]] = defaultdict(list)
         self.claims: list[ObstacleClaim] = []
         self.passages = Passages(effects, report)
+        self.yield_orders = YieldOrders(effects)
+        self.tickets = Tickets(order, steps, effects)
+        # A move, a block that it certainly added, and the lowest rank that the block can have had.
+        self.grants: list[tuple[Operation, int, int]] = []
+        # A move, a block after the first that it retained, and whether it was recalled.
+        self.retentions: list[tuple[Operation, int, bool]] = []
 
     def add_open(self, opening: Operation, path: Path, completions: list[Operation]) -> None:
         if path:
@@ -53,6 +65,18 @@ class Holdings:
         self.passages.add_passages(self.certain, self.possible)
         for arguments in self.passages.deferred_blocks:
             self.passages.check_held_block(*arguments)
+
+    def check_recalls(self) -> None:
+        """Follows the checks of all trains."""
+        self.yield_orders.add_orders(self.passages.deregistrations)
+        for operation, block, is_recalled in self.retentions:
+            train = self.effects.header.get_index(operation.device)
+            orders = self.yield_orders.find_orders(train, block, operation.earliest)
+            if not is_recalled:
+                check_lowest_value(orders, None, "recall", operation, self.report)
+            elif not orders:
+                message = f"no yield order explains the recall of block={block}"
+                self.report.add_violation("justification", f"{operation.describe()}: {message}")
 
     def check_exclusion(self) -> None:
         for block, holdings in self.certain.items():
@@ -67,14 +91,28 @@ class Holdings:
                     )
 
     def check_obstacles(self, detections: DetectionClaims) -> None:
-        """Follows the two checks above. Adds what each claim implies for the block's report."""
-        for operation, segment, obstacle in self.claims:
+        """Follows the checks above. Adds what each claim implies for the block's report."""
+        for operation, segment, obstacle, is_move, may_be_stop in self.claims:
             position, name = operation.earliest, obstacle and obstacle[0]
             block = self.effects.header.segment_blocks[segment]
             train = self.effects.header.get_index(operation.device)
+            orders = self.yield_orders.find_orders(train, block, position) if is_move else []
             if obstacle and name == "Held":
-                self.check_holder(operation, segment, obstacle[1])
-                continue
+                holder = obstacle[1]
+                if self.may_be_rival(operation, segment, holder):
+                    continue
+                if all(each.value != holder for each in orders):
+                    tickets = self.tickets.find_tickets(block, position) if is_move else []
+                    if holder == train or all(each.train != holder for each in tickets):
+                        message = f"train={holder} did not hold or wait for block={block}"
+                        self.report.add_violation(
+                            "justification", f"{operation.describe()}: {message}"
+                        )
+                        continue
+                    # Only a block without an obstacle is queued.
+                    name = None
+            if orders and name not in ("Held", "Closed"):
+                check_lowest_value(orders, None, "yield order", operation, self.report)
             holdings = self.certain.get(block, [])
             index = bisect_left(holdings, (position,))
             previous = holdings[index - 1] if index else None
@@ -98,6 +136,8 @@ class Holdings:
             closures = apply_exemptions(self.effects.closures.get(block, []), own, position)
             is_unrecorded = closure is not None and self.effects.is_unrecorded(closure)
             subject = f"block={block} closure"
+            if may_be_stop and not any(position in each.certain for each in closures):
+                closure = None
             check_lowest_value(closures, closure, subject, operation, self.report, is_unrecorded)
             if name in ("Occupied", "NotOccupied", "Unknown") and any(
                 position in passage.lifetime.certain for passage in own
@@ -122,19 +162,24 @@ class Holdings:
                 min_height = previous.end >> RANK_BITS if previous else 0
                 detections.add_dated_claim(operation, block, allowed, min_height, INFINITY)
 
-    def check_holder(self, operation: Operation, segment: int, holder: int) -> None:
-        position, block = operation.earliest, self.effects.header.segment_blocks[segment]
-        if self.may_be_withheld(operation, segment, holder):
-            return
-        if not any(
-            train == holder and start < position < end
-            for start, end, train in self.possible.get(block, ())
-        ) and not any(
-            passage.train == holder and passage.is_handover
-            for passage in self.passages.find_passages(block, position)
-        ):
-            message = f"train={holder} did not hold block={block}"
-            self.report.add_violation("justification", f"{operation.describe()}: {message}")
+    def list_possible_holders(self, block: int, position: int) -> list[int]:
+        """Returns the trains that may hold `block` or have it reserved."""
+        holdings = (it for it in self.possible.get(block, ()) if it.start < position <= it.end)
+        handovers = (it for it in self.passages.find_passages(block, position) if it.is_handover)
+        return [it.train for it in holdings] + [it.train for it in handovers]
+
+    def may_have_holder(self, block: int, position: int) -> bool:
+        return bool(self.list_possible_holders(block, position)) or any(
+            position in each.possible for each in self.withholdings.get(block, ())
+        )
+
+    def may_be_rival(self, operation: Operation, segment: int, holder: int) -> bool:
+        header = self.effects.header
+        return self.may_be_withheld(operation, segment, holder) or (
+            holder != header.get_index(operation.device)
+            and holder
+            in self.list_possible_holders(header.segment_blocks[segment], operation.earliest)
+        )
 
     def may_be_withheld(self, operation: Operation, segment: int, holder: int) -> bool:
         """Another train's hold shows that rule 23 has ended before its limit."""

@@ -9,10 +9,12 @@ from .freshness import DetectionClaims
 from .holdings import Holdings, ObstacleClaim
 from .model import INFINITY, RANK_BITS, Holding, Kind, Operation, Promise, Report
 from .paths import Path, judge_request, list_results
+from .tickets import Ticket
 
 # The refusals of a registration that depend on a block's state, as obstacles.
 BLOCK_REFUSALS = {"BlockHeld": "Held", "BlockClosed": "Closed", "BlockNotOccupied": "NotOccupied"}
 PATH_END = ("Accepted", ("PathEnd",))
+RECALL = ("Held", 2**32 - 1)
 
 
 class TrainChecker:
@@ -30,7 +32,7 @@ class TrainChecker:
         self.holdings = holdings
         self.detections = detections
         self.report = report
-        self.stops = [*effects.train_stops.get(train, ()), *effects.general_stops]
+        self.stops = effects.list_stops(train)
         completions = effects.find_effective_commands("CompleteRemoval", train)
         self.completions = [command.operation for command in completions]
         passages = effects.find_effective_commands("PermitPassage", train)
@@ -81,12 +83,21 @@ class TrainChecker:
                 self.candidates.add(())
                 self.removed_from = min(self.removed_from, completion.earliest)
 
-    def note_deregistration(self, operation: Operation, request: Variant) -> None:
+    def record_move(self, operation: Operation, request: Variant) -> None:
+        """Records what `request` ends if it is an accepted move."""
         if request[:2] == ("Move", ()):
             self.holdings.passages.deregistrations[self.train].append(operation)
+        elif request[0] == "Move" and request[1][0] in self.header.segment_blocks:
+            block = self.header.segment_blocks[request[1][0]]
+            self.holdings.yield_orders.record_arrival(operation, self.train, block)
 
     def add_unanswered_request(self, operation: Operation, request: Variant) -> None:
-        self.note_deregistration(operation, request)
+        self.record_move(operation, request)
+        segment_blocks = self.header.segment_blocks
+        blocks = [segment_blocks[each] for each in request[1] if each in segment_blocks]
+        self.holdings.yield_orders.record_path(operation, self.train, set(blocks))
+        if request[0] == "Move":
+            self.holdings.tickets.add_possible_ticket(operation, Ticket(self.train, [], blocks[1:]))
         heights = self.header.list_distinct_heights(
             operation.earliest >> RANK_BITS, operation.latest >> RANK_BITS
         )
@@ -121,6 +132,7 @@ class TrainChecker:
 
         self.last_position = position = operation.earliest
         self.candidates = {path}
+        self.holdings.yield_orders.record_path(operation, self.train, blocks)
         if operation.kind == Kind.OPEN:
             self.holdings.add_open(operation, path, self.completions)
         if self.removed_from < INFINITY:
@@ -191,7 +203,7 @@ class TrainChecker:
 
     def check_acceptance(self, operation: Operation, outcome: Variant, path: Path) -> None:
         request = decode_request(operation.payload)
-        self.note_deregistration(operation, request)
+        self.record_move(operation, request)
         height = operation.earliest >> RANK_BITS
         verdicts = [judge_request(self.header, held, request, height) for held in self.candidates]
         retained_counts = [verdict for verdict in verdicts if isinstance(verdict, int)]
@@ -203,9 +215,15 @@ class TrainChecker:
             self.report_wrong_path(operation, outcome, path)
         elif not fitting_counts:
             self.add_violation("rules", operation, f"path={path} is no marked prefix of {request}")
+        elif request[0] == "Move" and outcome[1][-1] == RECALL:
+            self.holdings.tickets.end_tickets(self.train, operation.earliest)
+            self.holdings.retentions.append((operation, outcome[1][1], True))
+            if len(path) not in fitting_counts or outcome[1][1] not in self.collect_blocks(
+                path[1:]
+            ):
+                self.add_violation("rules", operation, f"path={path} does not fit a recall")
         elif request[0] == "Move":
-            # The greatest count claims the least, so it is right if any candidate is.
-            self.check_extension(operation, request, max(fitting_counts), outcome[1], len(path))
+            self.check_extension(operation, request, fitting_counts, outcome[1], len(path))
         elif outcome != PATH_END:
             self.add_violation("rules", operation, f"a registration has outcome={outcome}")
         else:
@@ -213,16 +231,27 @@ class TrainChecker:
                 self.holdings.claims.append(ObstacleClaim(operation, segment, ("Registered",)))
 
     def check_extension(
-        self, operation: Operation, request: Variant, retained_count: int, end: Variant, length: int
+        self,
+        operation: Operation,
+        request: Variant,
+        retained_counts: list[int],
+        end: Variant,
+        length: int,
     ) -> None:
         """Checks rule 7 for a reply that has `length` segments and `end` as its AuthorityEnd."""
         _, requested_path, marks = request
         blocks = [self.header.segment_blocks[segment] for segment in requested_path]
-        free_count = len(blocks)
+        # The greatest count claims the least, so it is right if any candidate is.
+        retained_count, free_count = max(retained_counts), len(blocks)
         if end[0] == "Obstructed" and end[1] in blocks[length:]:
             free_count = blocks.index(end[1])
+            may_be_stop = (
+                end[2][0] == "Closed"
+                and free_count == retained_count
+                and self.may_have_stop(operation, blocks[:length], end[2][1])
+            )
             self.holdings.claims.append(
-                ObstacleClaim(operation, requested_path[free_count], end[2])
+                ObstacleClaim(operation, requested_path[free_count], end[2], True, may_be_stop)
             )
         elif end != (("PathEnd",) if length == len(blocks) else ("Unmarked",)):
             self.add_violation("justification", operation, f"end={end} at length={length}")
@@ -231,4 +260,33 @@ class TrainChecker:
             message = f"length={length} ends before a mark that has no obstacle"
             self.add_violation("justification", operation, message)
         for segment in requested_path[retained_count:free_count]:
-            self.holdings.claims.append(ObstacleClaim(operation, segment, None))
+            self.holdings.claims.append(ObstacleClaim(operation, segment, None, True))
+        if retained_count < free_count or (
+            end[0] == "Obstructed" and end[2][0] not in ("Held", "Closed")
+        ):
+            stops = self.effects.list_stops(self.train, blocks[: min(retained_counts)])
+            check_lowest_value(stops, None, "stop", operation, self.report)
+        for block in blocks[1:retained_count]:
+            if (self.train, block) in self.holdings.yield_orders.arrivals:
+                self.holdings.retentions.append((operation, block, False))
+
+        tickets, position = self.holdings.tickets, operation.earliest
+        min_rank = tickets.get_earliest_issue(self.train, position)
+        for index in range(retained_count, length):
+            self.holdings.grants.append((operation, blocks[index], min_rank))
+            min_rank = position if marks >> index & 1 else min_rank
+        mark_index = next((it for it in range(free_count, len(blocks)) if marks >> it & 1), None)
+        if mark_index is None or retained_count < length:
+            tickets.end_tickets(self.train, position)
+        if mark_index is not None:
+            ticket = Ticket(self.train, blocks[:length], blocks[length : mark_index + 1])
+            if end[2] == ("Unknown",):
+                tickets.add_possible_ticket(operation, ticket)
+            else:
+                tickets.add_certain_ticket(operation, ticket, min(retained_counts) < length)
+
+    def may_have_stop(self, operation: Operation, held_blocks: list[int], identifier: int) -> bool:
+        stops, position = self.effects.list_stops(self.train, held_blocks), operation.earliest
+        return any(it.value == identifier and position in it.possible for it in stops) and not any(
+            it.value < identifier and position in it.certain for it in stops
+        )

@@ -177,6 +177,7 @@ class HistoryBuilder:
 
     def send_command(self, command: bytes, reply: bytes | None, dispatcher: int = 0) -> None:
         sent = self.send_input(FIRST_DISPATCHER + dispatcher, "command", payload=command)
+        sent["reference_height"] = self.height
         if reply is not None:
             self.answer_input(sent, reply)
 

@@ -109,6 +109,12 @@ impl Header {
             .fold(0, |max_ms, it| it.permission_lifetime_ms.max(max_ms))
     }
 
+    /// Whether a change has retired `block` before the batch at `height`.
+    pub(crate) fn is_retired(&self, block: BlockId, height: u64) -> bool {
+        let layout = self.get_configuration(height).1;
+        layout.contains_block(block) && layout.is_retired(block)
+    }
+
     /// The roster and the layout with which the batch at `height` executes.
     pub(crate) fn get_configuration(&self, height: u64) -> (&DeviceRoster, &Layout) {
         (self.iter_configurations(height).next()).unwrap_or((&self.roster, &self.layout))

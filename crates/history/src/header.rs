@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
-use vumara_authority::Parameters;
+use vumara_authority::{Parameters, TrainId};
 use vumara_change::Link;
 use vumara_config::ClusterConfig;
 use vumara_layout::Layout;
@@ -110,6 +110,10 @@ impl Header {
     pub(crate) fn has_unrecorded_dispatcher(&self) -> bool {
         (0..self.roster.dispatcher_count)
             .any(|index| self.is_class_unrecorded(DeviceClass::Dispatcher(index)))
+    }
+
+    pub(crate) fn is_train_unrecorded(&self, train: TrainId) -> bool {
+        self.is_class_unrecorded(DeviceClass::Train(train.0))
     }
 
     pub(crate) fn is_class_unrecorded(&self, class: DeviceClass) -> bool {

@@ -435,6 +435,7 @@ impl Fleet {
         let options = CheckOptions {
             deadline_us: None,
             excluded_intervals: world.liveness.outages.clone(),
+            restart_intervals: world.restarts.iter().map(|it| it.1.clone()).collect(),
             verifier: Some(world.deployment.cluster.verifier.clone()),
             ..CheckOptions::default()
         };

@@ -14,7 +14,7 @@ use vumara_protocol::{Answer, BatchId, Identity, ReplicaId, ReplicaMask};
 /// How often waits and the replicas' progress are checked.
 const CHECK_INTERVAL_US: Micros = 20 * MILLISECOND;
 /// The time that [`Simulation::finish`] gives every correct replica to catch up.
-const CATCH_UP_LIMIT_US: Micros = 3 * SECOND;
+pub(crate) const CATCH_UP_LIMIT_US: Micros = 3 * SECOND;
 /// More steps at one instant mean that a thread keeps asking to run without making progress.
 const MAX_STEPS_PER_INSTANT: u32 = 10_000;
 
@@ -215,6 +215,7 @@ impl Simulation {
                 world
                     .liveness
                     .record_replying(world.now, host.id.replica, height);
+                world.end_restarts(host.id.replica);
             }
         }
         world.update_connectivity();

@@ -8,10 +8,12 @@ use crate::mutation::Mutator;
 use crate::network::Network;
 use crate::operator::Operator;
 use crate::oracle::{LivenessOracle, SafetyOracle, SigningOracle, TimeOracle};
+use crate::simulation::CATCH_UP_LIMIT_US;
 use crate::{
-    Behaviour, Check, Config, Effect, FaultId, MILLISECOND, Micros, Random, Report, Waits,
+    Behaviour, Check, Config, Effect, FaultId, MILLISECOND, Micros, NEVER, Random, Report, Waits,
 };
 use rand::{RngExt, SeedableRng};
+use std::ops::Range;
 use std::sync::Arc;
 use vumara_adversary::FaultSwitch;
 use vumara_protocol::{REPLICA_COUNT, ReplicaId, ReplicaMask};
@@ -73,6 +75,8 @@ pub(crate) struct World {
     pub(crate) waits: Waits,
     pub(crate) report: Report,
     pub(crate) time: TimeOracle,
+    /// From each start of a process until its new elapsed-time clock is certainly in the batches.
+    pub(crate) restarts: Vec<(ReplicaId, Range<Micros>)>,
 }
 
 impl World {
@@ -102,8 +106,23 @@ impl World {
             liveness: LivenessOracle::default(),
             report: Report::new(config.seed),
             time: TimeOracle::default(),
+            restarts: Vec::new(),
             deployment,
             config,
+        }
+    }
+
+    pub(crate) fn record_start(&mut self, replica: ReplicaId) {
+        self.restarts.push((replica, self.now..NEVER));
+    }
+
+    /// Notes that `replica` answers from a recent height.
+    pub(crate) fn end_restarts(&mut self, replica: ReplicaId) {
+        // A fault may keep the replica's sets out of the batches.
+        if self.faults.0.is_empty() {
+            for (_, interval) in self.restarts.iter_mut().filter(|it| it.0 == replica) {
+                interval.end = interval.end.min(self.now + CATCH_UP_LIMIT_US);
+            }
         }
     }
 

@@ -2,7 +2,6 @@
 
 use super::position::Window;
 use super::report::Subject;
-use super::reuse::is_fenced_reply;
 use super::sessions::{self, Chain};
 use super::{Context, Promise, texts};
 use crate::Micros;
@@ -10,7 +9,7 @@ use std::collections::BTreeMap;
 use vumara_authority::{
     BlockId, Command, CommandRefusal, CommandReply, Device, DispatcherId, Encoding,
     MAX_NAME_BYTE_COUNT, MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH, MAX_REASON_BYTE_COUNT,
-    MAX_RESTRICTION_BLOCK_COUNT, Restriction, TrainId,
+    MAX_RESTRICTION_BLOCK_COUNT, Restriction, Serial, TrainId,
 };
 use vumara_change::is_cluster_payload;
 use vumara_protocol::{DeviceClass, InputKind};
@@ -28,7 +27,11 @@ pub(super) struct CommandStep {
     /// The lowest height at which its dispatcher may have changed to later keys, which deletes its proposals.
     pub rotation_height: Option<u64>,
     pub earliest_sent_us: Micros,
+    /// Without its `WithSerial`.
     pub command: Command,
+    pub serial: Option<Serial>,
+    /// Whether rule 24 refuses it if its object exists, or `None` if that is uncertain.
+    pub is_mismatch: Option<bool>,
     pub reply: Option<CommandReply>,
 }
 
@@ -69,7 +72,7 @@ impl CommandStep {
         commands.filter_map(move |(window, operation)| {
             let (header, subject) = (operation.input.header, operation.get_subject());
             let reply = (operation.response.as_ref()).map(|it| CommandReply::decode(&it.decision));
-            let (Ok(mut command), Ok(mut reply)) = (
+            let (Ok(command), Ok(mut reply)) = (
                 Command::decode(operation.input.payload()),
                 reply.transpose(),
             ) else {
@@ -81,6 +84,10 @@ impl CommandStep {
                     );
                 }
                 return None;
+            };
+            let (mut command, serial) = match command {
+                Command::WithSerial { serial, command } => (*command, Some(serial)),
+                command => (command, None),
             };
             let expected = list_removed_blocks(context, &command, window.from.height);
             let reported = match reply {
@@ -108,7 +115,6 @@ impl CommandStep {
                 operation.response.as_ref().map(|it| it.reception.height),
             ) {
                 if let Some(reply) = reply.filter(|reply| *reply != CommandReply::Refused(refusal))
-                    && !is_fenced_reply(&command, &reply)
                 {
                     context.report_violation(
                         Promise::Rules,
@@ -131,6 +137,8 @@ impl CommandStep {
                 rotation_height: rotation_heights.get(&header.generation).copied(),
                 earliest_sent_us: operation.earliest_sent_us,
                 command,
+                serial,
+                is_mismatch: None,
                 reply,
             })
         })
@@ -183,16 +191,14 @@ fn validate_command(
     command: &Command,
     height: Option<u64>,
 ) -> Result<(), CommandRefusal> {
-    let (roster, layout) = context.header.get_configuration(height.unwrap_or(u64::MAX));
-    let is_retired = |block: &&BlockId| {
-        height.is_some() && layout.contains_block(**block) && layout.is_retired(**block)
-    };
+    let (roster, _) = context.header.get_configuration(height.unwrap_or(u64::MAX));
+    let is_retired = |block| height.is_some_and(|it| context.header.is_retired(block, it));
     let require = |condition: bool, refusal| condition.then_some(()).ok_or(refusal);
     let validate_train =
         |it: &TrainId| require(it.0 < roster.train_count, CommandRefusal::UnknownTrain);
     let validate_block = |&block: &BlockId| {
         require(
-            block.0 < roster.sensor_count,
+            block.0 < roster.sensor_count && !is_retired(block),
             CommandRefusal::UnknownBlock { block },
         )
     };
@@ -205,23 +211,6 @@ fn validate_command(
         )?;
         blocks.iter().try_for_each(validate_block)
     };
-    let named_blocks = match command {
-        Command::Impose { restriction, .. } | Command::ImposeWithReason { restriction, .. } => {
-            get_blocks(restriction).unwrap_or_default()
-        }
-        Command::PermitOnSight { blocks, .. } | Command::PermitPassage { blocks, .. } => blocks,
-        Command::ShowBlock { block }
-        | Command::RevokeKeys {
-            device: Device::Sensor(block),
-        } => std::slice::from_ref(block),
-        _ => &[],
-    };
-    if let Some(&block) = named_blocks.iter().find(is_retired) {
-        return Err(match command {
-            Command::RevokeKeys { .. } => CommandRefusal::UnknownDevice,
-            _ => CommandRefusal::UnknownBlock { block },
-        });
-    }
     if let Command::ImposeWithReason { reason, .. } = command {
         texts::validate_text(reason, MAX_REASON_BYTE_COUNT)?;
     }
@@ -273,13 +262,12 @@ fn validate_command(
                 .into_iter()
                 .chain(leader)
                 .try_for_each(validate_train)?;
-            validate_block(block)?;
-            require(
-                !is_retired(&block),
-                CommandRefusal::UnknownBlock { block: *block },
-            )
+            validate_block(block)
         }
         Command::WithSerial { command, .. } => validate_command(context, command, height),
+        Command::RevokeKeys {
+            device: Device::Sensor(block),
+        } => validate_block(block).or(Err(CommandRefusal::UnknownDevice)),
         Command::RevokeKeys { device } => {
             let device = roster.get_device_id(sessions::classify_device(*device));
             require(device.is_some(), CommandRefusal::UnknownDevice)

@@ -5,11 +5,12 @@ use super::directives::{Directives, Status};
 use super::holdings::Holdings;
 use super::passages::Passages;
 use super::proposals::ProposalTracker;
-use super::reuse::ReuseTracker;
 use super::sensors::{Claim, ReadPoint, Sensors};
 use super::steps::StepBounds;
+use super::tickets::Tickets;
 use super::trains::Train;
-use super::{Context, MAX_LOGICAL_LEAD_MS, Promise, queries};
+use super::yield_orders::YieldOrders;
+use super::{Context, MAX_LOGICAL_LEAD_MS, Promise, queries, serials};
 use vumara_authority::{
     BlockId, Command, CommandRefusal, CommandReply, Detection, MAX_PATH_LENGTH, Outcome,
     Restriction, TrainId,
@@ -23,6 +24,8 @@ pub(super) struct KnownState<'a> {
     pub(super) directives: Directives<'a>,
     pub(super) holdings: Holdings,
     pub(super) passages: Passages,
+    pub(super) yield_orders: YieldOrders,
+    pub(super) tickets: Tickets,
 }
 
 /// One answered command, with everything that is known at its position.
@@ -189,6 +192,11 @@ impl<'a> CommandCheck<'a> {
                     })
                     .collect()
             }
+            &Command::Yield {
+                train,
+                block,
+                leader,
+            } => self.list_yield_checks(train, block, leader),
             Command::BeginRemoval { train } => {
                 vec![(
                     CommandRefusal::TrainRemoved,
@@ -224,6 +232,27 @@ impl<'a> CommandCheck<'a> {
             }
             _ => Vec::new(),
         }
+    }
+
+    /// Checks 3 to 5 of rule 26, in the form of [`Self::list_checks`].
+    fn list_yield_checks(
+        &self,
+        train: TrainId,
+        block: BlockId,
+        leader: Option<TrainId>,
+    ) -> Vec<(CommandRefusal, Option<bool>)> {
+        let (known_state, position) = (self.known_state, self.read_point.position);
+        let is_removed = |it| known_state.directives.is_removed(it, position);
+        let is_unregistered = |it| self.find_certain_path(it).map(|path| path.is_empty());
+        let is_invalid = |it| match it == train {
+            true => Some(true),
+            false => known_state.holdings.is_held_by(it, block, position),
+        };
+        let named = || [train].into_iter().chain(leader);
+        (named().map(|it| (CommandRefusal::TrainRemoved, is_removed(it))))
+            .chain(named().map(|it| (CommandRefusal::NotRegistered, is_unregistered(it))))
+            .chain(leader.map(|it| (CommandRefusal::InvalidLeader, is_invalid(it))))
+            .collect()
     }
 
     /// Checks 7 to 9 of rule 20, in the form of [`Self::list_checks`].
@@ -273,7 +302,10 @@ impl<'a> CommandCheck<'a> {
 
     /// Whether the command needs a second dispatcher, or `None` if that is uncertain.
     fn needs_confirmation(&self) -> Option<bool> {
+        let header = self.known_state.context.header;
+        let (roster, _) = header.get_configuration(self.read_point.position.height);
         match &self.step.command {
+            Command::Lift { .. } if roster.dispatcher_count == 1 => Some(false),
             Command::Lift { id } => (self
                 .known_state
                 .directives
@@ -299,25 +331,29 @@ impl<'a> CommandCheck<'a> {
         {
             self.check_permission_has_lapsed(*train);
         }
-        for (refusal, fails) in self.list_checks(tracker) {
-            if *self.reply == CommandReply::Refused(refusal) {
-                if fails == Some(false) {
-                    let is_lost = matches!(
-                        refusal,
-                        CommandRefusal::UnknownRestriction | CommandRefusal::NoRemoval
-                    );
-                    let promise = if is_lost {
+        let mut checks = self.list_checks(tracker);
+        let mismatch_refusal = serials::get_mismatch_refusal(&self.step.command);
+        checks.extend(mismatch_refusal.map(|it| (it, self.step.is_mismatch)));
+        // Several checks can have one refusal.
+        let is_stated = |refusal| *self.reply == CommandReply::Refused(refusal);
+        let deciding_check =
+            (checks.iter()).find(|(refusal, fails)| fails.unwrap_or(is_stated(*refusal)));
+        match (deciding_check, checks.iter().find(|it| is_stated(it.0))) {
+            (Some((refusal, _)), _) if is_stated(*refusal) => return,
+            (_, Some((refusal, Some(false)))) => {
+                let promise = match refusal {
+                    CommandRefusal::UnknownRestriction | CommandRefusal::NoRemoval => {
                         Promise::Durability
-                    } else {
-                        Promise::Justification
-                    };
-                    self.report_violation(promise, "the refusal contradicts earlier answers");
-                }
-                return;
-            } else if fails == Some(true) {
+                    }
+                    _ => Promise::Justification,
+                };
+                return self.report_violation(promise, "the refusal contradicts earlier answers");
+            }
+            (Some((refusal, _)), _) => {
                 return self
                     .report_violation(Promise::Rules, &format!("expected refusal={refusal:?}"));
             }
+            (None, _) => {}
         }
         let is_deferred = matches!(
             self.reply,
@@ -343,16 +379,12 @@ pub(super) fn check_commands(
     steps: &[CommandStep],
 ) {
     let mut tracker = ProposalTracker::new(known_state.context);
-    let mut reuse_tracker = ReuseTracker::default();
     for step in steps {
-        if reuse_tracker.check_step(known_state.context, step) {
-            continue;
-        }
         let Some(reply) = &step.reply else {
             tracker.add_unanswered(step);
             continue;
         };
-        let can_show_clear = matches!(step.command, Command::ShowBlock { .. });
+        let can_show_clear = !matches!(step.command, Command::PermitOnSight { .. });
         let read_point = ReadPoint {
             subject: step.subject,
             position: step.window.from,

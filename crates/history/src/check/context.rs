@@ -24,6 +24,8 @@ pub struct CheckOptions {
     /// Outages with their recovery, and start-up. A wait that overlaps one has no deadline, and
     /// logical time need not advance in one.
     pub excluded_intervals: Vec<Range<Micros>>,
+    /// The times in which a replica may have restarted. No proposal need outlast one.
+    pub restart_intervals: Vec<Range<Micros>>,
     /// The limit for [`Statistics::batch_time_drift_ms`]. `None` by default, because batch time
     /// follows the replicas' wall clocks. Set it if they are correct.
     pub max_batch_time_drift_ms: Option<u64>,
@@ -41,6 +43,7 @@ impl Default for CheckOptions {
         Self {
             deadline_us: Some(1_000_000),
             excluded_intervals: Vec::new(),
+            restart_intervals: Vec::new(),
             max_batch_time_drift_ms: None,
             recovered_keys: Vec::new(),
             verifier: None,

@@ -6,7 +6,6 @@ use super::intervals::{Interval, IntervalIndex};
 use super::passage_candidates::PassageCandidates;
 use super::position::{Position, Window};
 use super::register::{Candidates, Registers, Write};
-use super::report::Subject;
 use super::texts::Texts;
 use super::{Context, Promise};
 use std::collections::BTreeSet;
@@ -31,22 +30,28 @@ pub(super) enum Status {
 
 /// A field of a reply that is the minimum over the applicable restrictions.
 #[derive(Clone, Copy, Debug)]
-pub(super) enum Effect {
+pub(super) enum Effect<'a> {
     /// The identifier of a closure.
     Closure(BlockId),
     /// Zero for a block stop.
     BlockStop(BlockId),
     /// The speed.
     SpeedLimit(BlockId),
-    /// The identifier of a stop.
-    StopOrder(TrainId),
+    /// The identifier of a stop of the train, or of one of the blocks.
+    Stop(TrainId, &'a [BlockId]),
 }
 
-impl Effect {
+impl Effect<'_> {
     fn get_value(self, id: u32, slot: &Slot<'_>) -> Option<u32> {
         let (blocks, block, value) = match (self, (*slot)?.1) {
-            (Self::StopOrder(_), Restriction::StopAll) => return Some(id),
-            (Self::StopOrder(target), Restriction::StopTrain { train }) => {
+            (Self::Stop(..), Restriction::StopAll) => return Some(id),
+            (Self::Stop(_, held), Restriction::StopBlocks { blocks }) => {
+                return held
+                    .iter()
+                    .any(|it| blocks.binary_search(it).is_ok())
+                    .then_some(id);
+            }
+            (Self::Stop(target, _), Restriction::StopTrain { train }) => {
                 return (target == *train).then_some(id);
             }
             (Self::Closure(block), Restriction::Closure { blocks }) => (blocks, block, id),
@@ -165,7 +170,7 @@ impl<'a> Directives<'a> {
                 (
                     Command::ShowRestriction { id } | Command::Lift { id },
                     Some(CommandReply::Refused(CommandRefusal::UnknownRestriction)),
-                ) => {
+                ) if step.is_mismatch == Some(false) => {
                     add_write(&mut restrictions, id.0, observed, None);
                     continue;
                 }
@@ -269,19 +274,34 @@ impl<'a> Directives<'a> {
     }
 
     /// Iterates over the identifiers of the recorded restrictions that may have `effect`.
-    fn iter_ids(&self, effect: Effect, position: Position) -> impl Iterator<Item = u32> {
-        let targets = match effect {
+    fn iter_ids(&self, effect: Effect<'_>, position: Position) -> impl Iterator<Item = u32> {
+        let (targets, blocks) = match effect {
             Effect::Closure(block) | Effect::BlockStop(block) | Effect::SpeedLimit(block) => {
-                [Some(block.0), None]
+                ([Some(block.0), None], &[][..])
             }
-            Effect::StopOrder(train) => [
-                Some(self.context.header.roster.sensor_count + train.0),
-                Some(ALL_TRAINS),
-            ],
+            Effect::Stop(train, blocks) => {
+                let target = self.context.header.roster.sensor_count + train.0;
+                ([Some(target), Some(ALL_TRAINS)], blocks)
+            }
         };
         (targets.into_iter().flatten())
+            .chain(blocks.iter().map(|block| block.0))
             .flat_map(move |target| self.targets.iter_overlapping(target, Window::at(position)))
             .map(|interval| interval.value)
+    }
+
+    /// Whether a restriction has `effect` at `position`, or `None` if that is uncertain.
+    pub fn has_effect(&self, effect: Effect<'_>, position: Position) -> Option<bool> {
+        let mut is_possible =
+            self.has_unrecorded_dispatcher || self.context.has_unknown_restrictions();
+        for id in self.iter_ids(effect, position) {
+            let candidates = self.get_restriction(RestrictionId(id), position);
+            match candidates.evaluate(|it| effect.get_value(id, &it.value).is_some()) {
+                Some(true) => return Some(true),
+                result => is_possible |= result.is_none(),
+            }
+        }
+        (!is_possible).then_some(false)
     }
 
     /// Whether one closure certainly covers `block` throughout `window`.
@@ -315,12 +335,11 @@ impl<'a> Directives<'a> {
     /// Checks that `claimed` is the lowest value of `effect` at `position` for a train with `passage`.
     pub fn check_effect(
         &self,
-        subject: &Subject,
         position: Position,
-        effect: Effect,
+        effect: Effect<'_>,
         claimed: Option<u32>,
         passage: &PassageCandidates<'_>,
-    ) {
+    ) -> Result<(), (Promise, String)> {
         let mut is_explained = match (effect, claimed) {
             (_, None) => true,
             (Effect::SpeedLimit(_), Some(speed_kmh))
@@ -328,7 +347,7 @@ impl<'a> Directives<'a> {
             {
                 true
             }
-            (Effect::Closure(_) | Effect::StopOrder(_), Some(id)) => {
+            (Effect::Closure(_) | Effect::Stop(..), Some(id)) => {
                 self.get_restriction(RestrictionId(id), position).is_unknown
             }
             _ => self.has_unrecorded_dispatcher || self.context.has_unknown_restrictions(),
@@ -352,16 +371,14 @@ impl<'a> Directives<'a> {
                     "the answer has {effect:?}={claimed:?}, which ignores restriction={id} in force at height={}",
                     candidates.writes[0].window.from.height
                 );
-                return self
-                    .context
-                    .report_violation(Promise::Durability, subject, reason);
+                return Err((Promise::Durability, reason));
             }
         }
         if !is_explained {
             let reason = format!("no restriction explains {effect:?}={claimed:?}");
-            self.context
-                .report_violation(Promise::Justification, subject, reason);
+            return Err((Promise::Justification, reason));
         }
+        Ok(())
     }
 
     /// Whether the input at `position` finds the status of `train` other than `Active`.

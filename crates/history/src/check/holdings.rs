@@ -12,7 +12,6 @@ use super::trains::{PathTracker, Train, Transition};
 use super::{Context, Promise};
 use rayon::prelude::*;
 use vumara_authority::{BlockId, SegmentId, TrainId};
-use vumara_protocol::DeviceClass;
 
 pub(super) struct Holdings {
     /// From the answer that shows a block as held until the first input that may have released it.
@@ -61,7 +60,7 @@ impl Holdings {
             (!header.starts_at_genesis).then_some(Position::before_batch(first_height));
         let mut unknown_until = Vec::new();
         for train in trains.iter() {
-            let is_unrecorded = header.is_class_unrecorded(DeviceClass::Train(train.id.0));
+            let is_unrecorded = header.is_train_unrecorded(train.id);
             if header.starts_at_genesis && !is_unrecorded {
                 unknown_until.push(Position::START);
                 continue;
@@ -80,7 +79,7 @@ impl Holdings {
         }
         let holdings = Self {
             certainly_withheld: index_certainly_withheld(context, directives, trains),
-            possibly_withheld: index_possibly_withheld(context, steps, trains, &certain),
+            possibly_withheld: index_possibly_withheld(context, steps, sensors, trains, &certain),
             unknown_opens_until: match header.starts_at_genesis {
                 true => Position::START,
                 false => {

@@ -12,6 +12,7 @@ mod directives;
 mod holdings;
 mod intervals;
 mod lists;
+mod obstacles;
 mod operations;
 mod partition;
 mod passage_candidates;
@@ -20,16 +21,19 @@ mod paths;
 mod position;
 mod proposals;
 mod queries;
+mod queue;
 mod register;
 mod replies;
 mod report;
-mod reuse;
 mod sensors;
+mod serials;
 mod sessions;
 mod steps;
 mod takeovers;
 mod texts;
+mod tickets;
 mod trains;
+mod yield_orders;
 
 pub use context::CheckOptions;
 pub use report::{CheckReport, Promise, Statistics, Violation};
@@ -47,8 +51,10 @@ use rayon::prelude::*;
 use sensors::{SensorShard, Sensors};
 use sessions::Revocations;
 use steps::StepBounds;
+use tickets::Tickets;
 use trains::Train;
 use vumara_protocol::DeviceClass;
+use yield_orders::YieldOrders;
 
 /// Verifies every certificate of `history` and checks the promises, on rayon's current pool.
 pub fn check_history(
@@ -85,6 +91,7 @@ pub fn check_history(
     context.batches.accumulate_sent_times();
     let steps = &StepBounds::build(&context.batches, &options.excluded_intervals);
     let sensors = Sensors::new(context, steps, sensor_shards);
+    serials::match_objects(context, steps, &mut commands);
     let extensions = directives::list_extensions(context, &commands);
     let directives = Directives::build(context, &commands, &extensions);
     let holdings = Holdings::build(context, steps, &sensors, &directives, &mut trains);
@@ -92,6 +99,8 @@ pub fn check_history(
     let known_state = KnownState {
         context,
         steps,
+        yield_orders: YieldOrders::build(context, &directives, &commands, &trains),
+        tickets: Tickets::build(context, steps, &directives, &trains),
         sensors,
         directives,
         holdings,

@@ -2,7 +2,8 @@
 
 use super::Promise;
 use vumara_authority::{
-    AuthorityEnd, BlockId, Layout, MAX_PATH_LENGTH, Outcome, Request, RequestRefusal, SegmentId,
+    AuthorityEnd, BlockId, Layout, MAX_PATH_LENGTH, Obstacle, Outcome, Request, RequestRefusal,
+    SegmentId, TrainId,
 };
 
 pub(super) fn get_path(request: &Request) -> &[SegmentId] {
@@ -15,6 +16,10 @@ pub(super) fn find_block(layout: &Layout, path: &[SegmentId], block: BlockId) ->
     let is_in_block =
         |it: &SegmentId| layout.contains_segment(*it) && layout.segment_block(*it) == block;
     path.iter().position(is_in_block)
+}
+
+pub(super) fn list_blocks(layout: &Layout, path: &[SegmentId]) -> Vec<BlockId> {
+    path.iter().map(|it| layout.segment_block(*it)).collect()
 }
 
 pub(super) fn is_marked(marks: u64, index: usize) -> bool {
@@ -51,7 +56,7 @@ pub(super) fn count_retained(
     if let Some(index) = find_index(1, &is_gap) {
         return Err(RequestRefusal::Disconnected { index });
     }
-    let blocks: Vec<_> = path.iter().map(|it| layout.segment_block(*it)).collect();
+    let blocks = list_blocks(layout, path);
     if let Some(index) = find_index(1, &|it| blocks[..it].contains(&blocks[it])) {
         return Err(RequestRefusal::RepeatedBlock { index });
     }
@@ -138,6 +143,20 @@ pub(super) fn check_transition(
         "the named block is not in the request".into(),
     ))?;
     match (request, outcome) {
+        (
+            Request::Move { .. },
+            Outcome::Accepted(AuthorityEnd::Obstructed {
+                obstacle:
+                    Obstacle::Held {
+                        holder: TrainId::RECALL,
+                    },
+                ..
+            }),
+        ) => require(
+            granted == &path[..retained_count] && (1..retained_count).contains(&obstacle_index),
+            Promise::Rules,
+            "a recall must keep exactly the retained path, and name a block after its first",
+        )?,
         (Request::Move { marks, .. }, Outcome::Accepted(end)) => {
             let length = granted.len();
             let is_prefix = path.starts_with(granted) && length >= retained_count;

@@ -2,12 +2,16 @@
 
 use super::command_step::CommandStep;
 use super::sensors::ReadPoint;
+use super::serials::MAX_DATED_AGE_MS;
 use super::{Context, Promise};
 use std::collections::BTreeMap;
 use vumara_authority::{
     Command, CommandRefusal, CommandReply, Device, DispatcherId, PAGE_LENGTH, Proposal,
     RestrictionId,
 };
+
+/// The real time by which a confirmation may exceed a window of at most 60 s.
+const MAX_CONFIRMATION_EXCESS_MS: u64 = 6_000;
 
 /// Follows the commands in order.
 pub(super) struct ProposalTracker<'a> {
@@ -44,6 +48,8 @@ impl<'a> ProposalTracker<'a> {
             step.command,
             Command::ListRestrictions { .. }
                 | Command::ListReasons { .. }
+                | Command::ListRestrictionDetails { .. }
+                | Command::ShowTrainDetails { .. }
                 | Command::ListTrains { .. }
                 | Command::ListPassages { .. }
                 | Command::ListProposals { .. }
@@ -69,17 +75,42 @@ impl<'a> ProposalTracker<'a> {
         }
     }
 
-    /// Whether the date of `step` is certainly within the confirmation window at `height`. Only time
-    /// in which the cluster orders counts against it, so it may be for longer.
+    /// Whether the date of `step` is certainly within the confirmation window at `height`. Restarts
+    /// and an outage may end the window early, and so does a change of its length.
     fn is_certainly_recent(&self, step: &CommandStep, height: u64) -> bool {
-        let window_ms = (self
-            .context
-            .header
-            .iter_parameters(step.window.from.height..=height))
-        .fold(60_000, |min_ms, it| it.confirmation_window_ms.min(min_ms));
+        let Context {
+            header,
+            batches,
+            options,
+            ..
+        } = self.context;
+        let window_ms = header.get_parameters(height).confirmation_window_ms;
+        let start_us = batches.get_earliest_decision_us(step.reference_height);
+        let end_us = batches.get_latest_decision_us(height);
         step.reference_height < step.window.from.height
-            && (self.context.batches).get_max_elapsed_ms(step.reference_height + 1, height)
-                <= window_ms
+            && batches.get_max_elapsed_ms(step.reference_height + 1, height)
+                <= window_ms.min(MAX_DATED_AGE_MS)
+            && (header.iter_parameters(step.reference_height..=height))
+                .all(|it| it.confirmation_window_ms == window_ms)
+            && (options
+                .restart_intervals
+                .iter()
+                .chain(&options.excluded_intervals))
+            .all(|it| it.end < start_us || end_us < it.start)
+    }
+
+    /// Whether `step` was certainly sent too late, in real time, to confirm `proposal`.
+    fn is_too_late(&self, step: &CommandStep, proposal: &CommandStep) -> bool {
+        let Context {
+            header, batches, ..
+        } = self.context;
+        let window_ms = (header
+            .iter_parameters(proposal.window.from.height..=step.window.from.height))
+        .fold(0, |max_ms, it| it.confirmation_window_ms.max(max_ms));
+        let limit_ms =
+            window_ms + MAX_CONFIRMATION_EXCESS_MS + window_ms.saturating_sub(60_000) / 64;
+        let proposed_us = batches.get_latest_decision_us(proposal.window.to.height);
+        step.earliest_sent_us > proposed_us.saturating_add(limit_ms * 1000)
     }
 
     /// Whether `proposal` is certainly live at `height`.
@@ -132,6 +163,7 @@ impl<'a> ProposalTracker<'a> {
                         "another dispatcher's proposal is ignored",
                     );
                 } else if other_count >= quota
+                    && self.is_certainly_recent(step, read_point.position.height)
                     || *expires_at_ms > label_ms.saturating_add(parameters.confirmation_window_ms)
                 {
                     report(
@@ -148,7 +180,11 @@ impl<'a> ProposalTracker<'a> {
                     report(Promise::Justification, "the refusal does not apply");
                 }
             }
-            _ if has_unrecorded || possible().any(confirms) => {}
+            _ if has_unrecorded
+                || possible().any(|it| confirms(it) && !self.is_too_late(step, it)) => {}
+            _ if possible().any(confirms) => {
+                report(Promise::Rules, "the proposal had expired in real time")
+            }
             _ => report(Promise::Rules, "no other dispatcher proposed the command"),
         }
     }

@@ -5,10 +5,12 @@ use super::directives::Status;
 use super::passage_candidates::PassageCandidates;
 use super::position::{Position, Window};
 use super::proposals::ProposalTracker;
+use super::sensors::Claim;
 use super::{Promise, trains};
 use vumara_authority::{
-    BlockId, Command, CommandReply, DispatcherId, PAGE_LENGTH, Restriction, RestrictionId,
-    RestrictionKind, RestrictionSummary, SegmentId, TrainId, TrainRecord, TrainStatus,
+    BlockId, Command, CommandReply, Detection, DispatcherId, PAGE_LENGTH, ReasonEntry, Recovery,
+    Restriction, RestrictionId, RestrictionKind, RestrictionSummary, SegmentId, TrainDetails,
+    TrainId, TrainRecord, TrainStatus,
 };
 
 impl CommandCheck<'_> {
@@ -29,16 +31,40 @@ impl CommandCheck<'_> {
         (last.reply.as_ref().filter(|_| !may_be_removed)).map(trains::collect_path)
     }
 
-    /// Whether a train holds `block` or has it reserved, or `None` if that is uncertain.
-    fn has_holder(&self, block: BlockId) -> Option<bool> {
-        let (passages, position) = (&self.known_state.passages, self.read_point.position);
-        if passages.find_certain_handover(block, position).is_some() {
-            return Some(true);
+    /// Whether a closure of `blocks` may have `is_in_force`.
+    fn may_have_force(&self, blocks: &[BlockId], is_in_force: bool) -> bool {
+        let Self {
+            known_state,
+            read_point,
+            ..
+        } = self;
+        let is_retired = |block| {
+            known_state
+                .context
+                .header
+                .is_retired(block, read_point.position.height)
+        };
+        let has_holder = |block| known_state.has_holder(block, read_point.position);
+        let may_be = |block, detections: &[_]| {
+            known_state
+                .sensors
+                .is_possible(block, read_point, &Claim::from_detections(detections))
+        };
+        let mut existing = blocks
+            .iter()
+            .copied()
+            .filter(|it| !is_retired(*it))
+            .peekable();
+        match is_in_force {
+            _ if existing.peek().is_none() => !is_in_force,
+            true => {
+                existing.all(|it| has_holder(it) != Some(true) && may_be(it, &[Detection::Clear]))
+            }
+            false => existing.any(|it| {
+                has_holder(it) != Some(false)
+                    || may_be(it, &[Detection::Occupied, Detection::Unknown])
+            }),
         }
-        let may_be_reserved =
-            passages.is_unknown || passages.iter_handovers(block, position).next().is_some();
-        (self.known_state.holdings.is_held(block, position))
-            .filter(|is_held| *is_held || !may_be_reserved)
     }
 
     /// Whether `summary` may describe `restriction` of `owner` at this position.
@@ -56,12 +82,10 @@ impl CommandCheck<'_> {
             Restriction::SpeedLimit { speed_kmh, .. } => RestrictionKind::SpeedLimit { speed_kmh },
         };
         let blocks = super::command_step::get_blocks(restriction).unwrap_or_default();
-        let mut are_held = (blocks.iter().filter(|_| kind == RestrictionKind::Closure))
-            .map(|block| self.has_holder(*block));
         (summary.owner, summary.kind, summary.block_count.into()) == (owner, kind, blocks.len())
-            && match summary.is_in_force {
-                true => are_held.all(|is_held| is_held != Some(true)),
-                false => are_held.any(|is_held| is_held != Some(false)),
+            && match kind {
+                RestrictionKind::Closure => self.may_have_force(blocks, summary.is_in_force),
+                _ => summary.is_in_force,
             }
     }
 
@@ -77,7 +101,11 @@ impl CommandCheck<'_> {
                     && self.is_summary_of(summary, owner, restriction)
             })
         });
-        if is_match == Some(false) {
+        let is_stop = matches!(
+            summary.kind,
+            RestrictionKind::StopAll | RestrictionKind::StopBlocks
+        );
+        if is_match == Some(false) || summary.owner == Recovery::OWNER && !is_stop {
             self.report_violation(
                 Promise::Durability,
                 &format!("restriction={} contradicts earlier answers", summary.id.0),
@@ -143,6 +171,28 @@ impl CommandCheck<'_> {
         }
     }
 
+    fn check_train_details(&self, train: TrainId, details: &TrainDetails) -> bool {
+        let (known_state, position) = (self.known_state, self.read_point.position);
+        self.check_train_record(train, &details.record, Some(details.remaining_wait_ms));
+        let shown = details.yield_order;
+        let has_order = known_state
+            .yield_orders
+            .has_order(train, position, |order| shown.is_none_or(|it| it == *order));
+        if has_order == Some(shown.is_none()) {
+            self.report_violation(
+                Promise::Durability,
+                "the yield order contradicts earlier answers",
+            );
+        }
+        if !known_state.may_show_ticket(train, details, position) {
+            self.report_violation(
+                Promise::Durability,
+                "the ticket contradicts earlier answers",
+            );
+        }
+        details.removal_serial.is_none() == (details.record.status == TrainStatus::Active)
+    }
+
     pub fn check_train_record(
         &self,
         train: TrainId,
@@ -195,6 +245,19 @@ pub(super) fn check_result(check: &CommandCheck<'_>, tracker: &ProposalTracker<'
         ) => check.check_page(tracker, *first_id, entries, *next_id),
         (Command::ListReasons { first_id }, CommandReply::Reasons { entries, next_id }) => {
             check.check_reasons(tracker, *first_id, entries, *next_id)
+        }
+        (
+            Command::ListRestrictionDetails { first_id },
+            CommandReply::RestrictionDetails { entries, next_id },
+        ) => {
+            let entries = Vec::from_iter(entries.iter().map(|it| ReasonEntry {
+                summary: it.summary,
+                reason: it.reason.clone(),
+            }));
+            check.check_reasons(tracker, *first_id, &entries, *next_id)
+        }
+        (Command::ShowTrainDetails { train }, CommandReply::TrainDetails(details)) => {
+            check.check_train_details(*train, details)
         }
         (
             Command::ListTrains { first_train },
@@ -254,6 +317,8 @@ pub(super) fn check_result(check: &CommandCheck<'_>, tracker: &ProposalTracker<'
             Command::Lift { .. }
             | Command::PermitOnSight { .. }
             | Command::PermitPassage { .. }
+            | Command::Yield { .. }
+            | Command::WithdrawYield { .. }
             | Command::NameTrain { .. }
             | Command::WithdrawOnSight { .. }
             | Command::BeginRemoval { .. }

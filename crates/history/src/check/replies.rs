@@ -1,16 +1,15 @@
 //! Checks what each reply to a train says about the track and the dispatchers' orders.
 
-use super::context::compute_age_limit_ms;
 use super::directives::Effect;
 use super::passage_candidates::PassageCandidates;
 use super::position::{Position, Window};
 use super::register::Write;
 use super::sensors::{Claim, Observation, ReadPoint};
-use super::trains::Train;
-use super::{KnownState, Promise, Statistics, paths};
+use super::trains::{Train, TrainStep};
+use super::{KnownState, Promise, Statistics};
 use vumara_authority::{
-    AuthorityEnd, BlockId, Detection, HeldBlock, MAX_PASSAGE_SPEED_KMH, Obstacle, Outcome, Request,
-    RequestRefusal, RestrictionId, SegmentId, TrainId, TrainReply,
+    AuthorityEnd, BlockId, Detection, HeldBlock, MAX_PASSAGE_SPEED_KMH, Outcome, RequestRefusal,
+    RestrictionId, SegmentId, TrainId, TrainReply,
 };
 
 impl KnownState<'_> {
@@ -34,6 +33,24 @@ impl KnownState<'_> {
         self.sensors.check_observation(read_point, observation);
     }
 
+    /// Whether `block` has a holder, or `None` if that is uncertain.
+    pub(super) fn has_holder(&self, block: BlockId, position: Position) -> Option<bool> {
+        let passages = &self.passages;
+        if passages.find_certain_handover(block, position).is_some() {
+            return Some(true);
+        }
+        let may_be_reserved =
+            passages.is_unknown || passages.iter_handovers(block, position).next().is_some();
+        (self.holdings.is_held(block, position)).filter(|is_held| *is_held || !may_be_reserved)
+    }
+
+    pub fn may_be_holder(&self, train: TrainId, block: BlockId, position: Position) -> bool {
+        self.holdings.may_hold(train, block, position)
+            || self.holdings.may_be_withheld(Some(train), block, position)
+            || self.passages.is_unknown
+            || (self.passages.iter_handovers(block, position)).any(|it| it.train == train)
+    }
+
     /// Checks that the input at `read_point` may find `block` with `holder`. A reservation for
     /// `sender` does not count.
     pub(super) fn check_holder(
@@ -46,12 +63,6 @@ impl KnownState<'_> {
         let ReadPoint {
             subject, position, ..
         } = read_point;
-        let may_be_holder = |train: TrainId| {
-            self.holdings.may_hold(train, block, *position)
-                || self.holdings.may_be_withheld(Some(train), block, *position)
-                || self.passages.is_unknown
-                || (self.passages.iter_handovers(block, *position)).any(|it| it.train == train)
-        };
         let handover = self.passages.find_certain_handover(block, *position);
         let mut holders = self.holdings.iter_certain_holders(block, *position);
         if let Some(actual) = holders.find(|actual| Some(actual.value) != holder) {
@@ -82,7 +93,8 @@ impl KnownState<'_> {
             );
             self.context
                 .report_violation(Promise::Exclusion, subject, reason);
-        } else if let Some(holder) = holder.filter(|it| !may_be_holder(*it)) {
+        } else if let Some(holder) = holder.filter(|it| !self.may_be_holder(*it, block, *position))
+        {
             let reason = format!("train={} does not hold block={}", holder.0, block.0);
             self.context
                 .report_violation(Promise::Justification, subject, reason);
@@ -92,17 +104,17 @@ impl KnownState<'_> {
     pub(super) fn check_effect(
         &self,
         read_point: &ReadPoint,
-        effect: Effect,
+        effect: Effect<'_>,
         claimed: Option<u32>,
         passage: &PassageCandidates<'_>,
     ) {
-        (self.directives).check_effect(
-            &read_point.subject,
-            read_point.position,
-            effect,
-            claimed,
-            passage,
-        );
+        if let Err((promise, reason)) =
+            self.directives
+                .check_effect(read_point.position, effect, claimed, passage)
+        {
+            self.context
+                .report_violation(promise, &read_point.subject, reason);
+        }
     }
 
     pub(super) fn check_closure(
@@ -154,7 +166,7 @@ impl KnownState<'_> {
 }
 
 /// Segments 2k and 2k + 1 are each other's reverse.
-fn is_same_link(first: SegmentId, second: SegmentId) -> bool {
+pub(super) fn is_same_link(first: SegmentId, second: SegmentId) -> bool {
     first.0 / 2 == second.0 / 2
 }
 
@@ -167,23 +179,24 @@ struct Past {
     last_status: Option<(Position, bool)>,
 }
 
-struct ReplyCheck<'a> {
-    known_state: &'a KnownState<'a>,
-    read_point: ReadPoint,
-    train: TrainId,
+pub(super) struct ReplyCheck<'a> {
+    pub known_state: &'a KnownState<'a>,
+    pub read_point: ReadPoint,
+    pub train: TrainId,
     past: &'a Past,
-    reply: &'a TrainReply,
+    pub step: &'a TrainStep,
+    pub reply: &'a TrainReply,
 }
 
 impl ReplyCheck<'_> {
-    fn report_violation(&self, promise: Promise, reason: impl std::fmt::Display) {
+    pub fn report_violation(&self, promise: Promise, reason: impl std::fmt::Display) {
         self.known_state
             .context
             .report_violation(promise, &self.read_point.subject, reason);
     }
 
     /// The passages that the train may have on `block`, given that the reply lists it as `held`.
-    fn get_passage(&self, block: BlockId, held: Option<&HeldBlock>) -> PassageCandidates<'_> {
+    pub fn get_passage(&self, block: BlockId, held: Option<&HeldBlock>) -> PassageCandidates<'_> {
         let mut passage =
             (self.known_state.passages).get_candidates(self.train, block, self.read_point.position);
         if let Some(held) = held
@@ -227,7 +240,7 @@ impl ReplyCheck<'_> {
     }
 
     /// Whether `block` is in the train's permit, or `None` if that is uncertain.
-    fn is_permitted(&self, block: BlockId) -> Option<bool> {
+    pub fn is_permitted(&self, block: BlockId) -> Option<bool> {
         let position = self.read_point.position;
         if !(self.known_state.directives).may_have_been_permitted(self.train, block, position) {
             return Some(false);
@@ -312,7 +325,7 @@ impl ReplyCheck<'_> {
         let stop_order = self.reply.stop_order.map(|id| id.0);
         known_state.check_effect(
             read_point,
-            Effect::StopOrder(self.train),
+            Effect::Stop(self.train, &[]),
             stop_order,
             &PassageCandidates::default(),
         );
@@ -374,205 +387,6 @@ impl ReplyCheck<'_> {
             }
         }
     }
-
-    fn check_claim(
-        &self,
-        block: BlockId,
-        claim: Claim,
-        promise: Promise,
-        description: &'static str,
-    ) {
-        let observation = Observation {
-            block,
-            claim,
-            promise,
-            description,
-        };
-        self.known_state
-            .sensors
-            .check_observation(&self.read_point, observation);
-    }
-
-    /// Checks that an extension may take `block`, which is at `index` in the request.
-    fn check_extensible(&self, index: usize, block: BlockId, may_pass: bool) {
-        let holdings = &self.known_state.holdings;
-        let held = self.reply.authority.get(index);
-        let may_have = |detection| held.is_none_or(|held| held.detection == detection);
-        let release_height = holdings.find_certain_release(block, self.read_point.position);
-        let claim = Claim {
-            allows_occupied: may_pass && may_have(Detection::Occupied),
-            allows_unknown: may_have(Detection::Unknown)
-                && held.map_or_else(
-                    || may_pass || self.is_permitted(block) != Some(false),
-                    |it| it.is_on_sight,
-                ),
-            clear_heights: may_have(Detection::Clear)
-                .then_some(release_height.unwrap_or(0)..=u64::MAX),
-        };
-        let description = "said to be grantable, which needs a permit, a passage or a clear report dated after its last release,";
-        self.check_claim(block, claim, Promise::Rules, description);
-    }
-
-    fn check_awaiting_clear(&self, block: BlockId) {
-        let (header, holdings) = (self.known_state.context.header, &self.known_state.holdings);
-        let min_height = self.read_point.min_reference_height;
-        let position = self.read_point.position;
-        // A change that raises the age limit gives every block a release.
-        let raise_height =
-            (header.changes.iter().map(|change| change.link.height)).rfind(|&height| {
-                let get_limit_ms = |height| compute_age_limit_ms(header.get_parameters(height));
-                height < position.height && get_limit_ms(height) < get_limit_ms(height + 1)
-            });
-        let release_height = holdings.find_possible_release(block, min_height, position);
-        let last_height = (release_height.max(raise_height))
-            .map(|it| self.known_state.steps.find_last_simultaneous_height(it));
-        let claim = Claim {
-            clear_heights: last_height.map(|it| 0..=it.saturating_sub(1)),
-            ..Claim::from_detections(&[])
-        };
-        self.check_claim(
-            block,
-            claim,
-            Promise::Justification,
-            "said to have no clear report dated after a release",
-        );
-    }
-
-    /// Checks the named obstacle, and the absence of those that take precedence.
-    /// The request names `segment` in `block`.
-    fn check_obstacle(
-        &self,
-        block: BlockId,
-        segment: Option<SegmentId>,
-        obstacle: Option<Obstacle>,
-    ) {
-        let Self {
-            known_state,
-            read_point,
-            ..
-        } = self;
-        if let Some(Obstacle::Held { holder }) = obstacle {
-            let is_other_position = |held| segment.is_some_and(|it| !is_same_link(it, held));
-            if holder == self.train
-                && !(known_state.holdings).may_be_withheld_for(
-                    Some(holder),
-                    is_other_position,
-                    block,
-                    read_point.position,
-                )
-            {
-                self.report_violation(
-                    Promise::Justification,
-                    format!("the train itself is said to obstruct block={}", block.0),
-                );
-            }
-            return known_state.check_holder(read_point, block, Some(holder), None);
-        }
-        known_state.check_holder(read_point, block, None, Some(self.train));
-        let passage = self.get_passage(block, None);
-        if let Some(Obstacle::Closed { id }) = obstacle {
-            return known_state.check_closure(read_point, block, Some(id), &passage);
-        }
-        known_state.check_closure(read_point, block, None, &passage);
-        if passage.exists == Some(true) && obstacle != Some(Obstacle::AwaitingClear) {
-            let reason = format!("the passage on block={} is ignored", block.0);
-            self.report_violation(Promise::Durability, reason);
-        }
-        match obstacle {
-            Some(Obstacle::Occupied) => {
-                known_state.check_detection(read_point, block, Detection::Occupied)
-            }
-            Some(Obstacle::Unknown) => {
-                known_state.check_detection(read_point, block, Detection::Unknown);
-                if self.is_permitted(block) == Some(true) {
-                    self.report_violation(
-                        Promise::Durability,
-                        format!("the permit for block={} is ignored", block.0),
-                    );
-                }
-            }
-            Some(_) => self.check_awaiting_clear(block),
-            None => {
-                let claim = Claim::from_detections(&[Detection::Clear, Detection::Unknown]);
-                self.check_claim(block, claim, Promise::Freshness, "said not to be occupied");
-            }
-        }
-    }
-
-    /// Checks the blocks of `request` from `retained_count` up to and including the obstacle.
-    fn check_new_blocks(
-        &self,
-        request: &Request,
-        retained_count: usize,
-        statistics: &mut Statistics,
-    ) {
-        let Self {
-            known_state,
-            read_point,
-            reply,
-            ..
-        } = self;
-        let (layout, path) = (&known_state.context.header.layout, paths::get_path(request));
-        let obstacle_index =
-            paths::find_obstacle_index(layout, request, reply.outcome).unwrap_or(0);
-        // A withheld block refuses a registration whatever the state of the blocks before it.
-        let checked_count = match reply.outcome {
-            Outcome::Refused(RequestRefusal::BlockHeld { block, holder })
-                if (known_state.holdings).may_be_withheld(
-                    Some(holder),
-                    block,
-                    read_point.position,
-                ) && (known_state.holdings).is_held_by(holder, block, read_point.position)
-                    != Some(true) =>
-            {
-                0
-            }
-            _ => obstacle_index,
-        };
-        for (index, segment) in path
-            .iter()
-            .enumerate()
-            .take(checked_count)
-            .skip(retained_count)
-        {
-            let block = layout.segment_block(*segment);
-            // The check of exclusion covers the holders of granted blocks.
-            match index < reply.authority.len() {
-                true => statistics.granted_block_count += 1,
-                false => known_state.check_holder(read_point, block, None, Some(self.train)),
-            }
-            let passage = self.get_passage(block, reply.authority.get(index));
-            let may_pass = passage.exists != Some(false);
-            known_state.check_closure(read_point, block, None, &passage);
-            match request {
-                Request::Move { .. } => self.check_extensible(index, block, may_pass),
-                Request::Register { .. } if may_pass => {}
-                Request::Register { .. } => {
-                    let claim = Claim::from_detections(&[Detection::Occupied]);
-                    self.check_claim(
-                        block,
-                        claim,
-                        Promise::Rules,
-                        "said to be fit for a registration",
-                    );
-                }
-            }
-        }
-        let (block, obstacle) = match reply.outcome {
-            Outcome::Accepted(AuthorityEnd::Obstructed { block, obstacle }) => {
-                (block, Some(obstacle))
-            }
-            Outcome::Refused(RequestRefusal::BlockHeld { block, holder }) => {
-                (block, Some(Obstacle::Held { holder }))
-            }
-            Outcome::Refused(RequestRefusal::BlockClosed { block, id }) => {
-                (block, Some(Obstacle::Closed { id }))
-            }
-            Outcome::Refused(RequestRefusal::BlockNotOccupied { block }) => (block, None),
-            _ => return,
-        };
-        self.check_obstacle(block, path.get(obstacle_index).copied(), obstacle);
-    }
 }
 
 pub(super) fn check_replies(known_state: &KnownState<'_>, train: &Train) -> Statistics {
@@ -600,6 +414,7 @@ pub(super) fn check_replies(known_state: &KnownState<'_>, train: &Train) -> Stat
             },
             train: train.id,
             past: &past,
+            step,
             reply,
         };
         check.check_status(step.request.is_some());

@@ -256,6 +256,19 @@ impl<'a> Sensors<'a> {
         })
     }
 
+    /// Returns the height of the first acknowledged report of `block` that is dated after `height`.
+    pub fn find_report_dated_after(&self, block: BlockId, height: u64) -> Option<u64> {
+        let (records, candidates) = self.find_candidates(
+            block,
+            Window::new(Position::before_batch(height), Position::END),
+        );
+        (records[candidates].iter())
+            .find(|it| {
+                it.base_distance == 0 && (height..it.index / 2).contains(&it.reference_height)
+            })
+            .map(|it| it.index / 2)
+    }
+
     /// Checks `observation` now, or in [`Self::check_deferred_observations`].
     pub fn check_observation(&self, read_point: &ReadPoint, observation: Observation) {
         let window = Window::at(read_point.position);

@@ -1,16 +1,20 @@
 //! Rule 23: the blocks that are withheld for a train because it held them at an open.
 //!
 //! A block is certainly withheld for one removal wait of real time. It may be until another
-//! train's grant, or until the steps that must have happened exceed the rule's limit.
+//! train's grant, a report that is certainly dated after the wait, or the expiry of all earlier reports.
 
 use super::context::compute_age_limit_ms;
 use super::directives::{Directives, Status};
 use super::intervals::{Interval, IntervalIndex};
 use super::position::{Position, Window};
+use super::sensors::Sensors;
 use super::steps::{STEP_MS, StepBounds};
 use super::trains::{Train, collect_path};
 use super::{Context, MAX_LOGICAL_LEAD_MS, paths};
-use vumara_authority::{SegmentId, TrainId};
+use std::collections::BTreeSet;
+use vumara_authority::{
+    AuthorityEnd, BlockId, Obstacle, Outcome, RequestRefusal, SegmentId, TrainId,
+};
 
 /// The train for which a block is withheld, and the segment that it held at the open.
 pub(super) type Withholder = (TrainId, SegmentId);
@@ -81,33 +85,82 @@ pub(super) fn index_certainly_withheld(
     IntervalIndex::new(intervals)
 }
 
+/// Returns how many steps after an open at `height` logical time exceeds `E`.
+fn count_wait_steps(context: &Context<'_>, height: u64) -> u64 {
+    let wait_ms = (context.header.iter_parameters(height..=u64::MAX))
+        .fold(0, |max_ms, it| it.removal_wait_ms.max(max_ms));
+    // The open is less than one step after a step.
+    (wait_ms + MAX_LOGICAL_LEAD_MS + STEP_MS).div_ceil(STEP_MS) + 1
+}
+
 /// Returns a position by which an open at or below `height` no longer withholds any block.
 pub(super) fn find_latest_end(context: &Context<'_>, steps: &StepBounds, height: u64) -> Position {
     let header = context.header;
-    let wait_ms = (header.iter_parameters(height..=u64::MAX))
-        .fold(0, |max_ms, it| it.removal_wait_ms.max(max_ms));
     let age_limit_ms = (header.iter_parameters(0..=u64::MAX))
         .fold(0, |max_ms, it| compute_age_limit_ms(it).max(max_ms));
-    // The open is less than one step after a step, and the end is the first step after `E + A`.
-    let step_count =
-        1 + (wait_ms + MAX_LOGICAL_LEAD_MS).div_ceil(STEP_MS) + age_limit_ms / STEP_MS + 1;
+    let step_count = count_wait_steps(context, height) + age_limit_ms.div_ceil(STEP_MS);
     (steps.find_height_after(height, step_count)).map_or(Position::END, Position::before_batch)
+}
+
+/// Indexes the answers which say that a block of `opens` has no rival, although they do not grant it.
+fn index_free_blocks(
+    context: &Context<'_>,
+    trains: &[Train],
+    opens: &[Interval<Withholder>],
+) -> IntervalIndex<TrainId> {
+    let layout = &context.header.layout;
+    let keys = BTreeSet::from_iter(opens.iter().map(|it| it.key));
+    let mut intervals = Vec::new();
+    for train in trains.iter().filter(|_| !keys.is_empty()) {
+        for step in train.steps.iter().filter(|it| it.retained_count.is_some()) {
+            let (Some(request), Some(reply)) = (&step.request, &step.reply) else {
+                continue;
+            };
+            let is_held = matches!(
+                reply.outcome,
+                Outcome::Refused(RequestRefusal::BlockHeld { .. })
+                    | Outcome::Accepted(AuthorityEnd::Obstructed {
+                        obstacle: Obstacle::Held { .. },
+                        ..
+                    })
+            );
+            let free_count = paths::find_obstacle_index(layout, request, reply.outcome)
+                .map_or(0, |index| index + usize::from(!is_held));
+            let segments = paths::get_path(request).iter().take(free_count);
+            intervals.extend(segments.skip(reply.authority.len()).map(|it| Interval {
+                key: layout.segment_block(*it).0,
+                window: step.window,
+                value: train.id,
+            }));
+        }
+    }
+    intervals.retain(|it| keys.contains(&it.key));
+    IntervalIndex::new(intervals)
 }
 
 /// Returns the windows in which blocks may be withheld. `certain` has the certain holders.
 pub(super) fn index_possibly_withheld(
     context: &Context<'_>,
     steps: &StepBounds,
+    sensors: &Sensors<'_>,
     trains: &[Train],
     certain: &IntervalIndex<TrainId>,
 ) -> IntervalIndex<Withholder> {
     let mut opens: Vec<_> = (trains.iter().flat_map(|it| list_opens(context, it))).collect();
+    let free = index_free_blocks(context, trains, &opens);
     for open in &mut opens {
         let Window { from, to } = open.window;
-        let grants = certain.iter_overlapping(open.key, Window::new(to, Position::END));
+        let (key, later) = (open.key, Window::new(to, Position::END));
+        let grants = [certain, &free]
+            .into_iter()
+            .flat_map(|it| it.iter_overlapping(key, later));
         let grants = grants.filter(|it| it.value != open.value.0 && it.window.from >= to);
+        let report_height = (steps
+            .find_height_after(to.height, count_wait_steps(context, to.height)))
+        .and_then(|height| sensors.find_report_dated_after(BlockId(open.key), height));
         let end = grants
             .map(|it| it.window.from)
+            .chain(report_height.map(Position::before_batch))
             .fold(find_latest_end(context, steps, to.height), Position::min);
         open.window = Window::new(from, end);
     }

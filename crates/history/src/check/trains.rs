@@ -9,6 +9,7 @@ use super::sessions::Chain;
 use super::{Context, Promise, paths};
 use crate::Micros;
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use vumara_authority::{
     BlockId, Encoding, MAX_PATH_LENGTH, Outcome, Request, SegmentId, TrainId, TrainReply,
 };
@@ -31,9 +32,16 @@ pub(super) struct TrainStep {
     /// How many leading segments of the request the train may already have held, if the reply
     /// depends on the other ones.
     pub retained_count: Option<usize>,
+    /// How many it certainly held.
+    pub min_retained_count: usize,
 }
 
 impl TrainStep {
+    pub fn may_be_accepted_move(&self) -> bool {
+        matches!(self.request, Some(Request::Move { .. }))
+            && (self.reply.as_ref()).is_none_or(|it| matches!(it.outcome, Outcome::Accepted(_)))
+    }
+
     pub fn is_deregistration(&self) -> bool {
         matches!(&self.request, Some(Request::Move { path, .. }) if path.is_empty())
     }
@@ -89,6 +97,7 @@ impl Train {
                 request,
                 reply: reply.flatten(),
                 retained_count: None,
+                min_retained_count: 0,
             })
         });
         Self {
@@ -244,34 +253,36 @@ impl<'a> PathTracker<'a> {
         releases.chain(self.find_optional_removal(position)).min()
     }
 
-    /// Checks the reply of `step` against every candidate path, and returns its retained count.
+    /// Checks the reply of `step` against every candidate path, and returns its retained counts.
     fn check_reply(
         &self,
         pending: &[TrainStep],
         step: &TrainStep,
         outcome: Outcome,
         granted: &[SegmentId],
-    ) -> Option<usize> {
+    ) -> Option<RangeInclusive<usize>> {
         let position = step.window.from;
         let layout = &self.context.header.layout;
         let (_, current_layout) = self.context.header.get_configuration(position.height);
         let request = step.request.as_ref();
-        let candidates =
-            self.list_candidates(pending, position)
-                .or_else(|| match (request, outcome) {
-                    (Some(Request::Register { .. }), Outcome::Accepted(_)) => {
-                        Some(vec![Vec::new()])
-                    }
-                    (Some(Request::Move { path, .. }), Outcome::Accepted(_)) if path.is_empty() => {
-                        None
-                    }
-                    _ => Some(vec![granted.to_vec()]),
-                })?;
+        let candidates = self.list_candidates(pending, position);
+        let is_known = candidates.is_some();
+        let candidates = candidates.or_else(|| match (request, outcome) {
+            (Some(Request::Register { .. }), Outcome::Accepted(_)) => Some(vec![Vec::new()]),
+            (Some(Request::Move { path, .. }), Outcome::Accepted(_)) if path.is_empty() => None,
+            _ => Some(vec![granted.to_vec()]),
+        })?;
         let check_candidate = |held: &Vec<_>| {
             paths::check_transition(current_layout, held, request, outcome, granted)
         };
-        if let Some(count) = candidates.iter().flat_map(check_candidate).max() {
-            return count;
+        let counts = Vec::from_iter(candidates.iter().flat_map(check_candidate));
+        if let (Some(&min_count), Some(&max_count)) = (counts.iter().min(), counts.iter().max()) {
+            let min_count = if is_known {
+                min_count?
+            } else {
+                min_count?.min(1)
+            };
+            return Some(min_count..=max_count?);
         }
         let is_lost = |block: BlockId| {
             let is_kept = match (request, outcome) {
@@ -376,7 +387,7 @@ impl<'a> PathTracker<'a> {
         }
     }
 
-    /// Checks the path in each reply, and fills in `retained_count`.
+    /// Checks the path in each reply, and fills in the retained counts.
     pub fn check_steps(&mut self, steps: &mut [TrainStep]) {
         let mut pending_start = 0;
         for index in 0..steps.len() {
@@ -384,9 +395,12 @@ impl<'a> PathTracker<'a> {
             let Some(reply) = &step.reply else { continue };
             let (position, granted) = (step.window.from, collect_path(reply));
             self.apply_removals(pending, position);
-            let retained_count = self.check_reply(pending, step, reply.outcome, &granted);
+            let retained_counts = self.check_reply(pending, step, reply.outcome, &granted);
             self.record_path(pending, position, granted);
-            steps[index].retained_count = retained_count;
+            if let Some(counts) = retained_counts {
+                steps[index].min_retained_count = *counts.start();
+                steps[index].retained_count = Some(*counts.end());
+            }
             pending_start = index + 1;
         }
         let pending = &steps[pending_start..];

@@ -21,7 +21,7 @@ fn build_passage(block: u32, closure: Option<u32>, giver: Option<u32>) -> Comman
     }
 }
 
-fn build_closure(id: u32, block: u32) -> Command {
+pub fn build_closure(id: u32, block: u32) -> Command {
     Command::ImposeWithReason {
         id: RestrictionId(id),
         restriction: Restriction::Closure {
@@ -32,28 +32,31 @@ fn build_closure(id: u32, block: u32) -> Command {
 }
 
 impl Script {
-    fn execute_command(&mut self, dispatcher: u32, command: &Command) {
+    pub fn execute_command(&mut self, dispatcher: u32, command: &Command) {
         let input = self.send_command(dispatcher, command.clone());
         self.execute_input(input);
     }
 
-    fn execute_and_forget_command(&mut self, command: &Command) {
+    pub fn execute_and_forget_command(&mut self, command: &Command) {
         let input = self.send_command(DISPATCHER, command.clone());
         self.execute_and_forget(input);
     }
 
-    fn confirm_command(&mut self, command: &Command) {
+    /// Both commands are dated at the newest height.
+    pub fn confirm_command(&mut self, command: &Command) {
+        let height = std::mem::replace(&mut self.min_reference_height, self.service.find_height(0));
         self.execute_command(DISPATCHER + 1, command);
         self.execute_command(DISPATCHER, command);
+        self.min_reference_height = height;
     }
 
-    fn execute_report(&mut self, block: u32, state: u8) {
+    pub fn execute_report(&mut self, block: u32, state: u8) {
         let input = self.send_report(block, state);
         self.execute_input(input);
     }
 
     /// A faulty service acts as if two dispatchers had sent `command`.
-    fn invent_command(&mut self, command: &Command) {
+    pub fn invent_command(&mut self, command: &Command) {
         if self.is_faulty {
             let recorded_count = self.service.entries.len();
             self.confirm_command(command);

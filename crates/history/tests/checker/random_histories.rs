@@ -60,6 +60,7 @@ fn correct_histories_with_lost_answers_and_superseded_inputs_pass() {
         BlockNotOccupied|FirstBlockNotHeld|SegmentMismatch|Disconnected|RemovalTooEarly|\
         status: Removed|TooManyProposals|TooManyRestrictions|is_in_force: false|KeysRevoked|SessionMismatch|\
         LayoutMismatch|UnknownClosure|InvalidGiver|BlockNotHeld|HandoverPending|NameInUse|UnprintableText|\
+        InvalidLeader|holder: TrainId(4294967295)|queue_position: 1|yield_order: Some|removal_serial: Some|\
         SpeedTooHigh|is_handover: true|detection: Occupied, speed_limit_kmh: Some(21)|[Proposal|reason: \"a";
     for case in cases.split('|') {
         assert!(
@@ -150,9 +151,14 @@ fn is_mutation_detected(workload: &mut Workload) -> bool {
             break (index, answer);
         }
     };
+    let reply = TrainReply::decode(&answer.decision);
     let mutated = Entry::Certificate(service.certify_answer(answer));
     let original = std::mem::replace(&mut service.entries[index].1, mutated);
     let is_detected = service.check_history().violation_count > 0;
+    if let (false, Entry::Certificate(certificate)) = (is_detected, &original) {
+        let original_reply = TrainReply::decode(&certificate.answer.decision);
+        println!("undetected: original={original_reply:?} mutated={reply:?}");
+    }
     service.entries[index].1 = original;
     is_detected
 }

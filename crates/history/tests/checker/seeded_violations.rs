@@ -507,42 +507,50 @@ fn export_has_one_line_per_block_stream_and_event() {
 
 #[test]
 fn delayed_lift_of_a_reused_identifier_breaks_the_rules() {
-    assert_detected(Promise::Rules, "reuses its identifier", |script| {
-        let id = RestrictionId(40);
-        let impose = Command::Impose {
-            id,
-            restriction: Restriction::StopAll,
-        };
-        let delayed = script.send_command(DISPATCHER + 1, Command::Lift { id });
-        for command in [impose.clone(), Command::Lift { id }, impose] {
-            let input = script.send_command(DISPATCHER, command);
-            script.execute_input(input);
-        }
-        script.execute_input(delayed);
-        script.alter_decision(|reply| {
-            *reply = CommandReply::AwaitingConfirmation { expires_at_ms: 1 }
-        });
-    });
+    assert_detected(
+        Promise::Rules,
+        "expected refusal=UnknownRestriction",
+        |script| {
+            let id = RestrictionId(40);
+            let impose = Command::Impose {
+                id,
+                restriction: Restriction::StopAll,
+            };
+            let delayed = script.send_command(DISPATCHER + 1, Command::Lift { id });
+            for command in [impose.clone(), Command::Lift { id }, impose] {
+                let input = script.send_command(DISPATCHER, command);
+                script.execute_input(input);
+            }
+            script.execute_input(delayed);
+            script.alter_decision(|reply| {
+                *reply = CommandReply::AwaitingConfirmation { expires_at_ms: 1 }
+            });
+        },
+    );
 }
 
 #[test]
 fn lift_of_an_identifier_that_was_reused_during_its_wait_breaks_the_rules() {
-    assert_detected(Promise::Rules, "reuses its identifier", |script| {
-        let id = RestrictionId(40);
-        let impose = Command::Impose {
-            id,
-            restriction: Restriction::StopAll,
-        };
-        for command in [impose.clone(), Command::Lift { id }, impose] {
-            let input = script.send_command(DISPATCHER, command);
-            script.execute_input(input);
-        }
-        script.min_reference_height = script.service.find_height(0);
-        let payload = Command::Lift { id }.encode();
-        let delayed = script.send_input(DISPATCHER + 1, InputKind::Command, 2, &payload);
-        script.execute_input(delayed);
-        script.alter_decision(|reply| {
-            *reply = CommandReply::AwaitingConfirmation { expires_at_ms: 1 }
-        });
-    });
+    assert_detected(
+        Promise::Rules,
+        "expected refusal=UnknownRestriction",
+        |script| {
+            let id = RestrictionId(40);
+            let impose = Command::Impose {
+                id,
+                restriction: Restriction::StopAll,
+            };
+            for command in [impose.clone(), Command::Lift { id }, impose] {
+                let input = script.send_command(DISPATCHER, command);
+                script.execute_input(input);
+            }
+            script.min_reference_height = script.service.find_height(0);
+            let payload = Command::Lift { id }.encode();
+            let delayed = script.send_input(DISPATCHER + 1, InputKind::Command, 2, &payload);
+            script.execute_input(delayed);
+            script.alter_decision(|reply| {
+                *reply = CommandReply::AwaitingConfirmation { expires_at_ms: 1 }
+            });
+        },
+    );
 }

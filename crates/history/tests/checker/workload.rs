@@ -196,7 +196,7 @@ impl Workload {
             Device::Train(train),
             Device::Dispatcher(DispatcherId(id.0)),
         ];
-        self.last_command = match self.random.random_range(0..72) {
+        self.last_command = match self.random.random_range(0..84) {
             0 | 1 => impose(Restriction::Closure { blocks }),
             2 => impose(Restriction::StopBlocks { blocks }),
             3 => impose(Restriction::SpeedLimit { blocks, speed_kmh }),
@@ -228,9 +228,47 @@ impl Workload {
             44 => Command::ListProposals {
                 first_index: id.0 / 4,
             },
+            45 | 46 => Command::ListRestrictionDetails { first_id: id },
+            47..=49 => Command::ShowTrainDetails { train },
+            50..=53 => Command::Yield {
+                train,
+                block,
+                leader: Some(TrainId(self.choose_id(TRAIN_COUNT))).filter(|_| self.random.random()),
+            },
+            54 => Command::WithdrawYield { train },
             _ => self.last_command.clone(),
         };
-        self.last_command.clone()
+        self.add_serial(self.last_command.clone())
+    }
+
+    /// Gives half of the commands that can have a serial one, which is usually the right one.
+    fn add_serial(&mut self, command: Command) -> Command {
+        let snapshot = self.service.machine.export_snapshot().unwrap();
+        let find_restriction = |id| {
+            snapshot
+                .restrictions
+                .iter()
+                .find(|it| it.id == id)
+                .map(|it| it.creation)
+        };
+        let creation = match command {
+            _ if self.random.random() => return command,
+            Command::Lift { id } => find_restriction(id),
+            Command::PermitPassage {
+                closure: Some(id), ..
+            } => find_restriction(id),
+            Command::PermitPassage { .. } if self.random.random_bool(0.1) => None,
+            Command::CompleteRemoval { train } | Command::ReinstateTrain { train } => snapshot
+                .removals
+                .iter()
+                .find(|it| it.train == train)
+                .map(|it| it.creation),
+            _ => return command,
+        };
+        let mut serial = creation.unwrap_or_default().serial;
+        serial.number ^= u64::from(self.random.random_bool(0.15));
+        serial.epoch ^= u32::from(self.random.random_bool(0.05));
+        command.with_serial(serial)
     }
 
     fn create_input(&mut self, device: DeviceId, held_paths: &[Vec<SegmentId>]) -> Input {

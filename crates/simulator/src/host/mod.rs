@@ -117,6 +117,7 @@ impl Host {
     pub(crate) fn start_process(&mut self, world: &mut World) {
         let replica = self.id.replica;
         tracing::info!(time_us = world.now, host = self.id.index(), "start");
+        world.record_start(replica);
         let wall_clock_ms = world.read_wall_clock_ms(replica);
         let skew_ms = world
             .random

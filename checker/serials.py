@@ -1,0 +1,122 @@
+"""Rule 24: a command applies exactly to the restriction or removal that its sender saw."""
+
+from collections import defaultdict
+from dataclasses import dataclass
+
+import numpy as np
+
+from .commands import UNKNOWN_RESTRICTION, Command, CommandEffects, check_lowest_value
+from .model import INFINITY, RANK_BITS, Operation, Promise, Report
+from .order import Order
+from .steps import StepBounds
+
+BUCKET_COUNT = 65_536
+# A command of this real age is within the last 64 steps, so it is not dated at 0.
+MAX_DATED_AGE_US = 60_000_000
+# Whether the object is a removal, and its train or identifier.
+ObjectKey = tuple[bool, int]
+
+
+@dataclass
+class Creation:
+    operation: Operation
+    # The numbers that its serial may have.
+    numbers: range
+    is_certainly_reused: bool
+    may_be_reused: bool
+
+
+def get_bucket(key: ObjectKey) -> ObjectKey:
+    return key if key[0] else (False, key[1] % BUCKET_COUNT)
+
+
+class SerialChecker:
+    def __init__(
+        self, order: Order, steps: StepBounds, effects: CommandEffects, report: Report
+    ) -> None:
+        self.order = order
+        self.steps = steps
+        self.effects = effects
+        self.report = report
+        # The commands that may have created each present object.
+        self.creations: dict[ObjectKey, list[Creation]] = defaultdict(list)
+        # The buckets in which a creation may count as a reuse, and whether it certainly does.
+        self.used_buckets: dict[ObjectKey, bool] = {}
+        self.next_numbers = range(INFINITY if effects.header.has_operators else 1)
+
+    def add_violation(self, promise: Promise, command: Command, message: str) -> None:
+        self.report.add_violation(promise, f"{command.operation.describe()}: {message}")
+
+    def check_commands(self) -> None:
+        for each in sorted(self.effects.commands, key=lambda each: each.operation.earliest):
+            name, target = each.command[:2]
+            key = name in ("BeginRemoval", "CompleteRemoval", "ReinstateTrain"), target
+            match name, each.reply:
+                case "Lift" | "CompleteRemoval" | "ReinstateTrain", tuple():
+                    self.check_target(each, key)
+                case "PermitPassage", tuple():
+                    self.check_target(each, (False, each.command[4]))
+                case _, ("RestrictionDetails", entries, _):
+                    for summary, serial, _ in entries:
+                        self.check_shown_serial(each, (False, summary[0]), serial)
+                case _, ("TrainDetails", _, _, serial, *_) if serial:
+                    self.check_shown_serial(each, (True, target), serial)
+            if each.may_have_effect and name in ("Impose", "BeginRemoval"):
+                self.add_creation(each, key)
+            if each.may_have_effect and name in ("Lift", "BeginRemoval"):
+                bucket = get_bucket(key)
+                self.used_buckets[bucket] = self.used_buckets.get(bucket) or bool(each.reply)
+
+    def add_creation(self, command: Command, key: ObjectKey) -> None:
+        operation, numbers, bucket = command.operation, self.next_numbers, get_bucket(key)
+        creation = Creation(operation, range(INFINITY), self.used_buckets.get(bucket, False), True)
+        if command.reply:
+            creation.numbers = numbers
+            creation.may_be_reused = (
+                bucket in self.used_buckets or self.effects.header.has_operators
+            )
+            self.creations[key] = [
+                each for each in self.creations[key] if each.operation.latest > operation.earliest
+            ]
+        self.creations[key].append(creation)
+        self.next_numbers = range(numbers.start + bool(command.reply), numbers.stop + 1)
+
+    def check_shown_serial(self, command: Command, key: ObjectKey, serial: tuple[int, int]) -> None:
+        creations, (epoch, number) = self.creations[key], serial
+        if creations and (epoch or all(number not in each.numbers for each in creations)):
+            self.add_violation("durability", command, f"no creation has serial={epoch}.{number}")
+        elif len(creations) == 1:
+            creations[0].numbers = range(number, number + 1)
+
+    def is_mismatch(self, command: Command, creation: Creation) -> bool | None:
+        """Returns whether `command` must not apply to `creation`, or None if that is uncertain."""
+        if command.serial:
+            if command.serial[0] or command.serial[1] not in creation.numbers:
+                return True
+            return False if len(creation.numbers) == 1 else None
+        operation, origin = command.operation, creation.operation
+        if len({(each.device, each.generation, each.session) for each in (operation, origin)}) == 1:
+            return False
+        heights = range(origin.earliest >> RANK_BITS, operation.earliest >> RANK_BITS)
+        is_called_earlier = operation.decided_by_us - operation.wait_us < origin.sent_from_us
+        if operation.reference_height not in heights or (
+            creation.is_certainly_reused and is_called_earlier
+        ):
+            return True
+        height = origin.latest >> RANK_BITS
+        if creation.may_be_reused and operation.wait_us:
+            min_height = self.steps.find_height_after(height, operation.wait_us // 1_000_000 + 3)
+        else:
+            min_height = int(self.steps.find_last_simultaneous_heights(np.array(height)))
+        dated_us = self.order.get_earliest_decision(np.array(operation.reference_height + 1))
+        is_dated = operation.decided_by_us - dated_us <= MAX_DATED_AGE_US
+        return False if is_dated and operation.reference_height >= min_height else None
+
+    def check_target(self, command: Command, key: ObjectKey) -> None:
+        results = {self.is_mismatch(command, each) for each in self.creations[key]}
+        is_refused = command.reply and command.reply[0] == "Refused"
+        if not is_refused and (results == {True} or (command.serial and None in key)):
+            self.add_violation("rules", command, "it has another serial or date than its object")
+        elif results == {False} and command.reply == UNKNOWN_RESTRICTION:
+            lifetimes = self.effects.restrictions.get(key[1], ())
+            check_lowest_value(lifetimes, None, "restriction", command.operation, self.report)
