@@ -39,6 +39,7 @@ STANDING = encode_reply(PATH_END, REAR)
 EXTENDED = encode_reply(PATH_END, REAR, encode_held_block(1, CLEAR))
 CLOSURE = b"\x00" + encode_list([1])
 LIFT = b"\x01" + encode_u32(7)
+UNKNOWN_RESTRICTION = b"\x00\x09"
 BEGIN_REMOVAL = b"\x04" + encode_u32(0)
 
 
@@ -60,7 +61,7 @@ def lift_reused_identifier(history: HistoryBuilder, is_faulty: bool) -> None:
     history.impose_restriction(7, CLOSURE)
     history.send_command(LIFT, APPLIED)
     history.impose_restriction(7, CLOSURE)
-    history.answer_input(delayed, struct.pack("<BQ", 1, is_faulty))
+    history.answer_input(delayed, AWAITING_CONFIRMATION if is_faulty else UNKNOWN_RESTRICTION)
     history.send_command(LIFT, APPLIED)
 
 
@@ -71,7 +72,7 @@ def lift_identifier_reused_during_wait(history: HistoryBuilder, is_faulty: bool)
     history.impose_restriction(7, CLOSURE)
     delayed = history.send_input(FIRST_DISPATCHER + 1, "command", value=2, payload=LIFT)
     delayed["reference_height"] = history.height
-    history.answer_input(delayed, struct.pack("<BQ", 1, is_faulty))
+    history.answer_input(delayed, AWAITING_CONFIRMATION if is_faulty else UNKNOWN_RESTRICTION)
     history.send_command(LIFT, APPLIED)
 
 
