@@ -28,6 +28,17 @@ in `replica.key`. Its master secret is the newest that the machine has, whether 
 Reused evidence would bring the bug back: a key of a discarded epoch would enter the next. So the evidence lists the keys of its machine's cluster file, and
 `recover` refuses those. `install` refuses a key that is already active, which also keeps it from giving a replica a second empty log in one epoch.
 
+A model tester found [six faults in these steps](bugs/bug-recovery-steps-trust-their-files.md).
+
+## Review of the changed tests
+
+| Tests | Result |
+|---|---|
+| Ten tests of key inference | Their successor, `no_key_of_a_discarded_epoch_stays_valid`, compared random keys with old ones, so it could not fail. It now requires that no change can install those keys, which did fail. The old tests also implied that a replaced key file cannot start, which had been lost. |
+| Two tests of exact heights after two recoveries by 8392d80 or earlier | They now expect the epoch's number instead of the heights. The query is incomplete in the same cases. The heights came from clocks. |
+| `no_history_of_epochs_without_recorded_ancestors_hides_kept_batches` | It allows a needless refusal only where the log lacks the continued batch. It still allows no omission. |
+| `check_missing_end` | It no longer required exact heights of any history with an unrecorded end. It does again, unless an epoch after the first continues that end without ancestors. |
+
 ## The format
 
 The manifest is the cluster file, and a segment's header has it as TOML. A Borsh structure would need a new audit log version for each added field. Signatures

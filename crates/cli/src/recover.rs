@@ -58,7 +58,7 @@ enum MachineStep {
         /// The replica's configuration
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
-        /// The directory to create. It gets no secret
+        /// The directory to create, such as evidence-3: `vumara recover` requires the replica's index at the end of its name. It gets no secret
         #[arg(long, value_name = "DIRECTORY")]
         output: PathBuf,
     },

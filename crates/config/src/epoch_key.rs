@@ -84,3 +84,44 @@ impl EpochKey {
             .map_err(|error| ConfigError::new(&path, error))
     }
 }
+
+/// Names the key files that one replica must not take into a recovered epoch. [`EpochKey::activate`]
+/// would make any key file valid, and so revive a replaced master secret.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RefusedKeys {
+    format_version: FormatVersion,
+    public_keys: Vec<PublicKey>,
+}
+
+impl RefusedKeys {
+    const FILE_NAME: &str = "refused-keys.toml";
+
+    /// Creates the list in a replica's output `directory`.
+    pub fn write_list(directory: &Path, public_keys: Vec<PublicKey>) -> Result<(), ConfigError> {
+        let list = Self {
+            format_version: FormatVersion,
+            public_keys,
+        };
+        write_toml(&directory.join(Self::FILE_NAME), Visibility::Public, &list)
+    }
+
+    /// Fails if `directory` has a list with the public key of `key_file`.
+    pub fn check_key_file(directory: &Path, key_file: &Path) -> Result<(), ConfigError> {
+        let path = directory.join(Self::FILE_NAME);
+        if !path.exists() {
+            return Ok(());
+        }
+        let list: Self = read_toml(&path, Visibility::Public)?;
+        let public_key = ReplicaKeys::load(key_file)?.to_signing_key().public_key();
+        if !list.public_keys.contains(&public_key) {
+            return Ok(());
+        }
+        let message = format!(
+            "public_key={} was replaced, or is another replica's: use this replica's newest key file, \
+             or create one with `vumara keys renew-replica`",
+            hex::encode(public_key.0)
+        );
+        Err(ConfigError::new(key_file, message))
+    }
+}

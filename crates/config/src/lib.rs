@@ -14,7 +14,7 @@ mod provisioning;
 pub use changes::{list_differences, read_published_changes};
 pub use cluster::{ChangeHistory, ClusterConfig, ReplicaEntry};
 pub use directory::ClusterDirectory;
-pub use epoch_key::EpochKey;
+pub use epoch_key::{EpochKey, RefusedKeys};
 pub use file::{
     ConfigError, FORMAT_VERSION, FormatVersion, Visibility, create_file, read_toml, replace_file,
     sync_parent_directory, write_toml,

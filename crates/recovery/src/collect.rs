@@ -11,9 +11,11 @@ use vumara_config::{
     ClusterConfig, ClusterDirectory, ConfigError, EpochKey, FormatVersion, Visibility, read_toml,
     replace_file, write_toml,
 };
-use vumara_protocol::{ClusterId, PublicKey, REPLICA_COUNT, ReplicaId};
-use vumara_server::ReplicaConfig;
+use vumara_protocol::{ClusterId, PublicKey, ReplicaId};
+use vumara_server::{LAST_MOVE_FILE, ReplicaConfig};
 use vumara_storage::Salvage;
+
+use crate::manifest::MAX_UNVERIFIED_KEY_COUNT;
 
 const NEW_KEY_FILE: &str = "new-key.toml";
 
@@ -25,8 +27,15 @@ struct NewKey {
     cluster_id: ClusterId,
     replica_index: ReplicaId,
     public_key: PublicKey,
-    /// The keys in the machine's cluster file, which may be of an epoch that the recovery discards.
-    used_keys: [PublicKey; REPLICA_COUNT],
+    /// The keys in the machine's cluster file, newest first. They may be of epochs that the recovery discards.
+    used_keys: Vec<PublicKey>,
+}
+
+/// The unverified keys in all directories of evidence.
+#[derive(Default)]
+pub(super) struct CollectedKeys {
+    pub new_keys: BTreeMap<ReplicaId, PublicKey>,
+    pub used_keys: Vec<PublicKey>,
 }
 
 /// The result of [`collect_evidence`].
@@ -52,8 +61,8 @@ pub fn collect_evidence(config_path: &Path, output_directory: &Path) -> Result<C
     fs::create_dir(output_directory)
         .with_context(|| format!("cannot create {}", output_directory.display()))?;
     let mut errors = Vec::new();
-    let paths = list_data_files(&config, config_path)
-        .inspect_err(|error| errors.push(format!("{error:#}")));
+    let paths =
+        list_data_files(data_directory).inspect_err(|error| errors.push(format!("{error:#}")));
     for path in paths.unwrap_or_default() {
         // A failed read is damage, which a recovery tolerates. A failed write would lose evidence.
         match fs::read(&path) {
@@ -63,12 +72,19 @@ pub fn collect_evidence(config_path: &Path, output_directory: &Path) -> Result<C
     }
     let key = EpochKey::new(rand::random());
     key.save(&config.key_file.with_file_name("."))?;
+    let retired_keys = (cluster.inheritance.iter()).flat_map(|it| it.retired_keys.iter().rev());
     let new_key = NewKey {
         format_version: FormatVersion,
         cluster_id: cluster.cluster_id,
         replica_index: config.replica_index,
         public_key: key.public_key(),
-        used_keys: cluster.get_public_keys(),
+        used_keys: Vec::from_iter(
+            cluster
+                .get_public_keys()
+                .iter()
+                .chain(retired_keys)
+                .copied(),
+        ),
     };
     write_toml(
         &output_directory.join(NEW_KEY_FILE),
@@ -82,11 +98,11 @@ pub fn collect_evidence(config_path: &Path, output_directory: &Path) -> Result<C
     })
 }
 
-/// Returns the new keys that [`collect_evidence`] wrote to any of `directories`.
+/// Returns the keys that [`collect_evidence`] wrote to any of `directories`.
 pub(super) fn read_new_keys(
     directories: &[PathBuf],
     cluster_id: ClusterId,
-) -> Result<BTreeMap<ReplicaId, PublicKey>> {
+) -> Result<CollectedKeys> {
     let mut files = BTreeMap::<ReplicaId, (PathBuf, NewKey)>::new();
     let paths = directories.iter().map(|it| it.join(NEW_KEY_FILE));
     for path in paths.filter(|path| path.exists()) {
@@ -96,6 +112,13 @@ pub(super) fn read_new_keys(
             key.cluster_id == cluster_id,
             "{name} has cluster_id={}, expected {cluster_id}",
             key.cluster_id
+        );
+        // A faulty machine chooses the content, and could claim a lost replica's index to get two keys.
+        ensure!(
+            (path.parent().and_then(Path::file_name))
+                .is_some_and(|it| it.to_string_lossy().ends_with(&format!("-{replica}"))),
+            "{name} has replica_index={replica}, but its directory's name does not end in -{replica}. \
+             Rename it only if you copied it from the machine of that replica"
         );
         if let Some((other_path, _)) = files.insert(replica, (path, key)) {
             bail!(
@@ -115,30 +138,24 @@ pub(super) fn read_new_keys(
             );
         }
     }
-    Ok((files
-        .into_iter()
-        .map(|(replica, (_, key))| (replica, key.public_key)))
-    .collect())
+    let mut keys = CollectedKeys::default();
+    for (replica, (_, key)) in files {
+        keys.new_keys.insert(replica, key.public_key);
+        (keys.used_keys).extend(key.used_keys.iter().take(MAX_UNVERIFIED_KEY_COUNT));
+    }
+    Ok(keys)
 }
 
-/// Lists the files of the data directory, without the keys and configuration that may share it.
-pub(super) fn list_data_files(config: &ReplicaConfig, config_path: &Path) -> Result<Vec<PathBuf>> {
-    let directory = &config.data_directory;
-    let other_names = [
-        config_path,
-        &config.key_file,
-        &config.cluster_file,
-        Path::new(ClusterDirectory::LAYOUT_FILE),
-        Path::new(ClusterDirectory::GENESIS_FILE),
-    ]
-    .map(Path::file_name);
+/// Lists an epoch's files in the data `directory`. Any other file there may be secret.
+pub(super) fn list_data_files(directory: &Path) -> Result<Vec<PathBuf>> {
     let mut paths: Vec<_> = fs::read_dir(directory)
         .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())
         .with_context(|| format!("cannot list {}", directory.display()))?;
     paths.retain(|path: &PathBuf| {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
         !path.is_dir()
-            && !other_names.contains(&path.file_name())
-            && path.extension().is_none_or(|it| it != "key")
+            && (Salvage::is_storage_file(&name)
+                || [ClusterDirectory::CHANGES_FILE, LAST_MOVE_FILE].contains(&&*name))
     });
     Ok(paths)
 }

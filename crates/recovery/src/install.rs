@@ -7,9 +7,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use vumara_config::{
-    ClusterConfig, ClusterDirectory, EpochKey, ReplicaKeys, sync_parent_directory,
+    ClusterConfig, ClusterDirectory, EpochKey, RefusedKeys, ReplicaKeys, sync_parent_directory,
 };
 use vumara_protocol::ReplicaId;
 use vumara_server::{ReplicaConfig, get_storage_identity};
@@ -55,6 +55,7 @@ pub fn install_epoch(config_path: &Path, source: &Path) -> Result<InstallationRe
         config.replica_index
     );
     let key_directory = find_key_directory(&config, &cluster, source)?;
+    RefusedKeys::check_key_file(source, &config.key_file)?;
     let backup_name = format!("before-epoch-{}", cluster.epoch);
     OsFileSystem.create_directory(&config.data_directory)?;
     let old_data = Salvage::open(&config.data_directory)?;
@@ -64,10 +65,13 @@ pub fn install_epoch(config_path: &Path, source: &Path) -> Result<InstallationRe
     }
     let identity = get_storage_identity(&cluster, replica);
     if old_data.identity != Some(identity) {
-        move_files(
-            &list_data_files(&config, config_path)?,
-            &config.data_directory.join(&backup_name),
-        )?;
+        let mut paths = list_data_files(&config.data_directory)?;
+        // The data directory may be that of the cluster file.
+        let public_directory = fs::canonicalize(config.cluster_file.with_file_name("."))?;
+        if public_directory == fs::canonicalize(&config.data_directory)? {
+            paths.retain(|path| !path.ends_with(ClusterDirectory::CHANGES_FILE));
+        }
+        move_files(&paths, &config.data_directory.join(&backup_name))?;
         drop(old_data);
         let (file_system, options) = (Arc::new(OsFileSystem), LogOptions::default());
         DataDirectory::initialize(file_system, &config.data_directory, identity, options)?;
@@ -93,17 +97,28 @@ fn find_key_directory(
     let keys = ReplicaKeys::load(&config.key_file).with_context(|| {
         format!("restore a lost key file, or create one with `vumara keys renew-replica --replica {replica}`")
     })?;
-    ensure!(
-        keys.to_signing_key().public_key() != public_key,
-        "epoch={} is already installed. A replica that has lost its data since then starts without it",
-        cluster.epoch
-    );
+    if keys.to_signing_key().public_key() == public_key {
+        let installed = ClusterConfig {
+            path: cluster.path.clone(),
+            ..ClusterConfig::load_initial(&config.cluster_file)?
+        };
+        ensure!(
+            installed == *cluster.initial(),
+            "another manifest, of epoch={}, is installed with the same key of replica={replica}: run \
+             `vumara recover collect` again on every machine, and recover with a higher --epoch",
+            installed.epoch
+        );
+        bail!(
+            "epoch={} is already installed. A replica that has lost its data since then starts without it",
+            cluster.epoch
+        );
+    }
     for directory in [config.key_file.with_file_name("."), source.to_owned()] {
         if EpochKey::find(&directory, public_key)?.is_some() {
             return Ok(directory);
         }
     }
-    anyhow::bail!(
+    bail!(
         "{} is missing: replica={replica} needs the key that `vumara recover collect` created for this epoch",
         EpochKey::get_path(&config.key_file.with_file_name(""), public_key).display()
     )

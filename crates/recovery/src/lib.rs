@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, anyhow, ensure};
 use vumara_change::{PublishedChange, ReplicaAddresses, ReplicaChange};
-use vumara_config::{ClusterConfig, ClusterDirectory, EpochKey};
+use vumara_config::{ClusterConfig, ClusterDirectory, EpochKey, RefusedKeys};
 use vumara_protocol::{BatchId, MATCH_QUORUM, MAX_FAULTY_COUNT, ReplicaId};
 use vumara_server::{create_cluster_directory, write_epoch_files};
 
@@ -183,18 +183,28 @@ pub fn recover_cluster(
     let mut public_keys = initial.get_public_keys();
     let mut generated_keys = BTreeMap::new();
     for (replica, public_key) in ReplicaId::all().zip(&mut public_keys) {
-        *public_key = collected_keys.get(&replica).copied().unwrap_or_else(|| {
-            let key = EpochKey::new(rand::random());
-            generated_keys.entry(replica).or_insert(key).public_key()
-        });
+        *public_key = collected_keys
+            .new_keys
+            .get(&replica)
+            .copied()
+            .unwrap_or_else(|| {
+                let key = EpochKey::new(rand::random());
+                generated_keys.entry(replica).or_insert(key).public_key()
+            });
     }
     let old_chain = std::cmp::max_by_key(&inputs.links, state.chain(), |chain| chain.number());
+    let mut discarded_replacements = Vec::from_iter(
+        (unverified_links.iter()).filter_map(|(link, _)| link.amendment.get_new_key()),
+    );
+    discarded_replacements.dedup();
     let new_epoch = manifest::NewEpoch {
         epoch,
         genesis: genesis.checkpoint,
         changes: &changes,
         old_chain,
         public_keys,
+        used_keys: &collected_keys.used_keys,
+        discarded_replacements: &discarded_replacements,
         addresses: &options.addresses,
     };
     let mut new_cluster = new_epoch.create_manifest(initial)?;
@@ -206,6 +216,10 @@ pub fn recover_cluster(
         for path in (replica_paths.chain([staging.0.clone()])).filter(|_| new_cluster.number() > 0)
         {
             new_cluster.write_changes(&path.join(ClusterDirectory::CHANGES_FILE))?;
+        }
+        for replica in ReplicaId::all() {
+            let public_keys = new_epoch.list_refused_keys(initial, replica);
+            RefusedKeys::write_list(&staging.get_replica_directory(replica), public_keys)?;
         }
         for (replica, key) in &generated_keys {
             key.save(&staging.get_replica_directory(*replica))?;
@@ -252,9 +266,11 @@ fn choose_epoch(
     let highest_epoch = (survivors.iter().filter_map(|survivor| survivor.epoch))
         .chain(options.audit_tail.as_ref().map(|tail| tail.highest_epoch))
         .fold(old_epoch, u32::max);
+    let source = (survivors.iter().find(|it| it.epoch == Some(highest_epoch)))
+        .map_or("the audit log".into(), |it| it.path.to_string_lossy());
     ensure!(
         highest_epoch == old_epoch || options.accepts_data_loss,
-        "an input is of epoch={highest_epoch}, but {} has epoch={old_epoch}: pass the cluster file \
+        "an input is of epoch={highest_epoch} ({source}), but {} has epoch={old_epoch}: pass the cluster file \
          of epoch={highest_epoch}, or --accept-data-loss to discard every epoch after {old_epoch}",
         old_cluster.path.display()
     );

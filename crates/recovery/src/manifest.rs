@@ -9,6 +9,10 @@ use vumara_config::ClusterConfig;
 use vumara_execution::StateMachine;
 use vumara_protocol::{Ancestor, Checkpoint, Inheritance, PublicKey, REPLICA_COUNT, ReplicaId};
 
+/// How many keys of discarded epochs are retired from each machine's evidence, and from unverified
+/// links. That covers 36 recoveries, and bounds what a faulty machine can add to the manifest.
+pub(super) const MAX_UNVERIFIED_KEY_COUNT: usize = 256;
+
 /// Returns the changes of `state`, all published and without their changes of replicas, which the
 /// manifest lists itself. `known` has the old epoch's published links of every input.
 pub(super) fn inherit_changes(state: &StateMachine, known: &Chain) -> Result<ChangeLog> {
@@ -34,11 +38,30 @@ pub(super) struct NewEpoch<'a> {
     /// The old epoch's longest chain, including lost links. Replicas have already followed those.
     pub old_chain: &'a Chain,
     pub public_keys: [PublicKey; REPLICA_COUNT],
+    /// The keys in the machines' cluster files.
+    pub used_keys: &'a [PublicKey],
+    /// The key replacements that the inputs of discarded epochs claim, oldest first.
+    pub discarded_replacements: &'a [(ReplicaId, PublicKey)],
     /// Overrides `old_chain`.
     pub addresses: &'a BTreeMap<ReplicaId, ReplicaAddresses>,
 }
 
 impl NewEpoch<'_> {
+    /// Returns the public keys of the key files that were replaced, or that are not of `replica`.
+    pub fn list_refused_keys(&self, old: &ClusterConfig, replica: ReplicaId) -> Vec<PublicKey> {
+        let mut keys = Vec::from_iter(
+            (ReplicaId::all().zip(old.get_public_keys()))
+                .chain((self.old_chain.iter_links()).filter_map(|it| it.amendment.get_new_key()))
+                .chain(self.discarded_replacements.iter().copied()),
+        );
+        // A later epoch may repeat the newest key. An earlier occurrence, before another key, stays refused.
+        keys.sort_by_key(|(owner, _)| *owner == replica);
+        keys.dedup();
+        keys.pop();
+        let retired_keys = old.inheritance.iter().flat_map(|it| &it.retired_keys);
+        Vec::from_iter(keys.iter().map(|(_, key)| key).chain(retired_keys).copied())
+    }
+
     /// `old` is the cluster file without its changes.
     pub fn create_manifest(&self, old: &ClusterConfig) -> Result<ClusterConfig> {
         let mut inheritance = old.inheritance.clone().unwrap_or(Inheritance {
@@ -65,6 +88,12 @@ impl NewEpoch<'_> {
                 entry.implementation = implementation;
             }
             inheritance.retired_keys.extend(change.public_key);
+        }
+        let discarded_keys = self.discarded_replacements.iter().map(|(_, key)| key);
+        for key in (self.used_keys.iter()).chain(discarded_keys.take(MAX_UNVERIFIED_KEY_COUNT)) {
+            if !inheritance.retired_keys.contains(key) {
+                inheritance.retired_keys.push(*key);
+            }
         }
         for (entry, public_key) in replicas.iter_mut().zip(self.public_keys) {
             ensure!(

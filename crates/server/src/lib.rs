@@ -50,7 +50,7 @@ pub use peer::{LinkUpdate, PeerLinks};
 pub use persistence::{
     StoredState, decode_snapshot, get_storage_identity, read_data_directory, save_snapshot,
 };
-pub use reconfiguration::find_later_change;
+pub use reconfiguration::{LAST_MOVE_FILE, find_later_change};
 pub use replica::run_replica;
 #[cfg(feature = "test-cluster")]
 pub use test_cluster::TestCluster;

@@ -23,7 +23,7 @@ use vumara_service::{Shutdown, fetch_links, fetch_links_from};
 use vumara_storage::{DataDirectory, OsFileSystem};
 
 use self::last_move::LastMove;
-pub use self::last_move::find_later_change;
+pub use self::last_move::{LAST_MOVE_FILE, find_later_change};
 use crate::ReplicaConfig;
 use crate::peer::LinkUpdate;
 use crate::persistence::{decode_snapshot, get_storage_identity};

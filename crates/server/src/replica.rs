@@ -4,17 +4,19 @@ use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use mio::Waker;
 use parking_lot::Mutex;
 use vumara_change::KeySchedule;
-use vumara_config::{ClusterConfig, EpochKey, ReplicaKeys};
+use vumara_config::{ClusterConfig, EpochKey, RefusedKeys, ReplicaKeys};
 use vumara_consensus::{Limits, LogRecord, Node, StartState};
 use vumara_execution::{
     DeviceEndpoint, Executor, Implementation, read_snapshot_chain, read_snapshot_version,
 };
 use vumara_protocol::{Identity, ReplicaId};
-use vumara_storage::{DataDirectory, FileSystem, OsFileSystem, SnapshotStore, WriteAheadLog};
+use vumara_storage::{
+    DataDirectory, FileSystem, OsFileSystem, Salvage, SnapshotStore, WriteAheadLog,
+};
 
 use crate::archive::Archive;
 use crate::device::{Acceptor, DeviceShared, DeviceThread, reserve_connections};
@@ -47,13 +49,7 @@ const RELAY_QUEUE_BYTES: usize = 8 << 20;
 /// Runs the replica that `config_path` configures, until `shutdown` is requested or a thread fails.
 pub fn run_replica(config_path: &Path, hooks: Hooks, shutdown: Shutdown) -> Result<()> {
     let config = ReplicaConfig::load(config_path)?.resolve_paths(config_path);
-    let initial = ClusterConfig::load_initial(&config.cluster_file)?;
-    let public_key = initial.get_replica(config.replica_index).public_key;
-    EpochKey::activate(
-        &initial.path.with_file_name("."),
-        public_key,
-        &config.key_file,
-    )?;
+    activate_epoch_key(&config)?;
     let keys = ReplicaKeys::load(&config.key_file)?;
     let cluster = load_cluster(&config, &keys, &shutdown)?;
     cluster.check_diversity()?;
@@ -62,6 +58,33 @@ pub fn run_replica(config_path: &Path, hooks: Hooks, shutdown: Shutdown) -> Resu
     threads.join_threads()?;
     tracing::info!("replica has stopped");
     Ok(())
+}
+
+/// Activates the key of a recovered epoch whose other files are installed. The data directory is the
+/// last of them, and `vumara recover install` cannot be repeated once the key is active.
+fn activate_epoch_key(config: &ReplicaConfig) -> Result<()> {
+    let cluster = ClusterConfig::load_initial(&config.cluster_file)?;
+    let public_key = cluster.get_replica(config.replica_index).public_key;
+    let directory = cluster.path.with_file_name(".");
+    if EpochKey::find(&directory, public_key)?.is_none() {
+        return Ok(());
+    }
+    let identity = get_storage_identity(&cluster, config.replica_index);
+    let found = Salvage::open(&config.data_directory)
+        .ok()
+        .and_then(|it| it.identity);
+    ensure!(
+        found == Some(identity),
+        "{} belongs to {}, expected {identity}: run `vumara recover install` to its end",
+        config.data_directory.display(),
+        found.map_or("no replica".into(), |it| it.to_string())
+    );
+    RefusedKeys::check_key_file(&directory, &config.key_file)?;
+    Ok(EpochKey::activate(
+        &directory,
+        public_key,
+        &config.key_file,
+    )?)
 }
 
 fn recover_state(

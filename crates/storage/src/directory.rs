@@ -158,7 +158,7 @@ pub(crate) fn lock_directory(
     }
 }
 
-fn is_storage_file(name: &str) -> bool {
+pub(crate) fn is_storage_file(name: &str) -> bool {
     let name = name.strip_suffix(TEMPORARY_SUFFIX).unwrap_or(name);
     name == METADATA_NAME || log::is_log_file(name) || snapshot::parse_height(name).is_some()
 }

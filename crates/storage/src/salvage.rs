@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
-use crate::directory::{lock_directory, read_metadata};
+use crate::directory::{is_storage_file, lock_directory, read_metadata};
 use crate::envelope::{TRAILER_BYTES, Volume};
 use crate::error::{IoContext, ReadError};
 use crate::file_system::ReadOnlyFileSystem;
@@ -58,6 +58,11 @@ impl Salvage {
             volume,
             identity,
         })
+    }
+
+    /// Returns whether `name` is that of the metadata, a snapshot, or a current or set-aside log file.
+    pub fn is_storage_file(name: &str) -> bool {
+        is_storage_file(name) || log::is_segment_file(name)
     }
 
     /// Returns the first of `candidates` that wrote the manifest, or else a segment, or else a

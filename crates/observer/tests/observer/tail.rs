@@ -550,11 +550,18 @@ fn check_missing_end(history: &[EpochShape], summary: &ReplaySummary) {
         "overstated: {history:?}"
     );
     let has_known_start = |shape: &EpochShape| match shape.coverage {
-        Coverage::Full => true,
+        Coverage::Full | Coverage::Early => true,
         Coverage::Late => shape.known_count > 0,
-        Coverage::Early | Coverage::Absent => false,
+        Coverage::Absent => false,
     };
-    if history.iter().all(has_known_start) || history[1..].iter().all(|it| it.known_count > 0) {
+    // After epoch 1, only clocks could tell whose unrecorded batch such an epoch continues.
+    let has_known_parent = |shape: &EpochShape| {
+        let parent = &history[shape.ancestors.last().unwrap().epoch as usize];
+        shape.known_count > 0 || parent.coverage != Coverage::Early
+    };
+    if (history.iter().all(has_known_start) && history[2..].iter().all(has_known_parent))
+        || history[1..].iter().all(|it| it.known_count > 0)
+    {
         assert_eq!(
             (listed_height, is_uncertain),
             (kept_height, false),

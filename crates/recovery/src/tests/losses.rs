@@ -10,8 +10,10 @@ use vumara_protocol::{
 
 use super::*;
 
+pub(super) const NEW_KEY_SEED: [u8; 32] = [9; 32];
+
 pub(super) fn create_new_key() -> SigningKey {
-    SigningKey::from_seed([9; 32])
+    SigningKey::from_seed(NEW_KEY_SEED)
 }
 
 impl Fixture {

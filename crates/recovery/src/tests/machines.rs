@@ -1,20 +1,23 @@
 //! The steps on the replicas' machines.
 
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 
-use vumara_config::{EpochKey, ReplicaKeys};
+use vumara_config::{EpochKey, ReplicaKeys, Visibility, write_toml};
 use vumara_storage::Salvage;
 
+use super::losses::NEW_KEY_SEED;
 use super::*;
 use crate::{collect_evidence, install_epoch};
 
 impl Fixture {
-    /// Collects the evidence of the replica `index` into the directory `name`.
+    /// Collects the evidence of the replica `index` into the directory `NAME-INDEX`.
     fn collect_as(&self, index: usize, name: &str) -> PathBuf {
         let directory = &self.cluster.directory;
         let config_path = directory.get_replica_file(ReplicaId::new(index).unwrap());
-        collect_evidence(&config_path, &directory.0.join(name)).unwrap();
-        directory.0.join(name)
+        let output_directory = directory.0.join(format!("{name}-{index}"));
+        collect_evidence(&config_path, &output_directory).unwrap();
+        output_directory
     }
 
     /// Installs the output for `source_index` on the machine of `index`.
@@ -170,27 +173,198 @@ fn evidence_cannot_give_a_key_to_a_second_epoch_or_two_keys_to_a_replica() {
 fn a_replica_whose_files_share_one_mount_point_keeps_its_directory_and_its_secrets() {
     let fixture = Fixture::create();
     let directory = &fixture.cluster.directory;
-    let machine = directory.get_replica_directory(ReplicaId::FIRST);
+    let machine = directory.get_replica_directory(ReplicaId::new(1).unwrap());
     for entry in fs::read_dir(machine.join("data"))
         .unwrap()
         .map(Result::unwrap)
     {
         fs::rename(entry.path(), machine.join(entry.file_name())).unwrap();
     }
-    vumara_server::ReplicaConfig::edit_file(directory, ReplicaId::FIRST, |config| {
+    vumara_server::ReplicaConfig::edit_file(directory, ReplicaId::new(1).unwrap(), |config| {
         config.data_directory = ".".into();
     })
     .unwrap();
     let inode = fs::metadata(&machine).unwrap().ino();
-    let survivor = fixture.write_survivor("survivor", &fixture.list_records(1..=4), &[]);
-    let evidence = fixture.collect_as(0, "evidence");
+    let [first, second] = fixture.confirm_change();
+    let mut records = fixture.list_records(1..=6);
+    records.push(fixture.certify_statement(Statement::Finalize(second.id()), 5));
+    records.extend([first, second].map(LogRecord::Batch));
+    let survivor = fixture.write_survivor("survivor", &records, &[]);
+    let evidence = fixture.collect_as(1, "evidence");
     assert!(evidence.join("metadata").exists() && !evidence.join("replica.key").exists());
     fixture.recover_without_proven_loss(&[&survivor, &evidence]);
-    fixture.install_output(0, 0).unwrap();
+    fixture.install_output(1, 1).unwrap();
     assert_eq!(Salvage::open(&machine).unwrap().identity.unwrap().epoch, 1);
-    ClusterConfig::load(&machine)
-        .unwrap()
-        .load_genesis()
-        .unwrap();
+    let installed = ClusterConfig::load(&machine).unwrap();
+    installed.load_genesis().unwrap();
+    assert_eq!(installed.number(), 1);
     assert_eq!(fs::metadata(&machine).unwrap().ino(), inode);
+}
+
+#[test]
+fn evidence_cannot_supply_the_key_of_another_replica() {
+    let fixture = Fixture::create();
+    let survivor = fixture.write_survivor("survivor", &fixture.list_records(1..=4), &[]);
+    let evidence = fixture.collect_as(1, "evidence");
+    let path = evidence.join("new-key.toml");
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(path, text.replace("replica_index = 1", "replica_index = 5")).unwrap();
+    let error = fixture
+        .recover_from(&[&survivor, &evidence], true)
+        .unwrap_err();
+    assert!(error.to_string().contains("has replica_index=5"), "{error}");
+}
+
+#[test]
+fn evidence_contains_no_other_file_of_the_data_directory() {
+    let fixture = Fixture::create();
+    let machine = fixture.cluster.directory.0.join("replica-0");
+    fs::copy(
+        machine.join("replica.key"),
+        machine.join("data/replica.key.bak"),
+    )
+    .unwrap();
+    assert!(
+        !fixture
+            .collect_as(0, "evidence")
+            .join("replica.key.bak")
+            .exists()
+    );
+}
+
+#[test]
+fn the_master_secret_of_a_replaced_or_foreign_key_file_is_not_installed() {
+    let fixture = Fixture::create();
+    let survivor = fixture.write_survivor("survivor", &fixture.list_records(1..=4), &[]);
+    // The replacement of replica 0's key is lost.
+    fixture
+        .publish_change(9)
+        .write_changes(&survivor.join("changes.bin"))
+        .unwrap();
+    fixture.recover_from(&[&survivor], true).unwrap();
+    let root = &fixture.cluster.directory.0;
+    assert_error(
+        fixture.install_output(0, 0),
+        "was replaced, or is another replica's",
+    );
+    fs::copy(
+        root.join("replica-2/replica.key"),
+        root.join("replica-1/replica.key"),
+    )
+    .unwrap();
+    assert_error(
+        fixture.install_output(1, 1),
+        "was replaced, or is another replica's",
+    );
+    assert_eq!(
+        ClusterConfig::load(&root.join("replica-1")).unwrap().epoch,
+        0
+    );
+    fixture.install_output(2, 2).unwrap();
+
+    // An output directory that is moved into position is checked when its replica starts.
+    for name in ["replica.toml", "replica.key"] {
+        fs::copy(
+            root.join("replica-0").join(name),
+            root.join("recovered/replica-0").join(name),
+        )
+        .unwrap();
+    }
+    assert_error(
+        start_replica(&root.join("recovered/replica-0")),
+        "was replaced",
+    );
+
+    let keys = ReplicaKeys {
+        signing_seed: NEW_KEY_SEED,
+        ..fixture.cluster.load_keys(ReplicaId::FIRST)
+    };
+    fs::remove_file(root.join("replica-0/replica.key")).unwrap();
+    write_toml(
+        &root.join("replica-0/replica.key"),
+        Visibility::Secret,
+        &keys,
+    )
+    .unwrap();
+    fixture.install_output(0, 0).unwrap();
+}
+
+/// Runs the start-up of the replica in `machine`, with its shutdown already requested.
+fn start_replica(machine: &Path) -> Result<(), String> {
+    let shutdown = vumara_server::Shutdown::default();
+    shutdown.request();
+    vumara_server::run_replica(&machine.join("replica.toml"), Default::default(), shutdown)
+        .map_err(|error| format!("{error:#}"))
+}
+
+#[test]
+fn a_start_during_an_interrupted_installation_does_not_prevent_its_repetition() {
+    let fixture = Fixture::create();
+    let survivor = fixture.write_survivor("survivor", &fixture.list_records(1..=4), &[]);
+    fixture.recover_without_proven_loss(&[&survivor, &fixture.collect_as(0, "evidence")]);
+    let machine = fixture.cluster.directory.0.join("replica-0");
+    fs::write(machine.join("data/before-epoch-1"), "").unwrap();
+    fixture.install_output(0, 0).unwrap_err();
+    fs::remove_file(machine.join("data/before-epoch-1")).unwrap();
+    assert_error(start_replica(&machine), "vumara recover install");
+    fixture.install_output(0, 0).unwrap();
+}
+
+#[test]
+fn a_second_manifest_from_the_same_evidence_is_not_reported_as_installed() {
+    let fixture = Fixture::create();
+    let evidence = fixture.collect_as(0, "evidence");
+    let survivors = [3, 4].map(|height| {
+        fixture.write_survivor(&height.to_string(), &fixture.list_records(1..=height), &[])
+    });
+    let [first, second] = survivors.map(|survivor| {
+        fixture.recover_without_proven_loss(&[&survivor, &evidence]);
+        fixture.install_output(0, 0)
+    });
+    first.unwrap();
+    assert_error(second, "another manifest");
+}
+
+#[test]
+fn the_keys_of_two_discarded_epochs_are_retired() {
+    let fixture = Fixture::create();
+    let root = &fixture.cluster.directory.0;
+    let survivor = fixture.write_survivor("survivor", &fixture.list_records(1..=4), &[]);
+    let stale = fixture.collect_as(0, "stale");
+    let first = fixture
+        .recover_without_proven_loss(&[&survivor, &stale])
+        .cluster;
+    let options = RecoveryOptions {
+        audit_tail: Some(AuditTail {
+            snapshot: first.load_genesis().unwrap(),
+            ..fixture.create_audit_tail(4, 4)
+        }),
+        accepts_data_loss: true,
+        ..RecoveryOptions::default()
+    };
+    fixture.install_output(1, 1).unwrap();
+    let second = recover_cluster(&first, &options, &root.join("second"))
+        .unwrap()
+        .cluster;
+    install_epoch(
+        &root.join("replica-1/replica.toml"),
+        &root.join("second/replica-1"),
+    )
+    .unwrap();
+    let discarded = fixture.collect_as(1, "discarded");
+    let error = fixture
+        .recover_from(&[&survivor, &stale, &discarded], true)
+        .unwrap_err();
+    assert!(error.to_string().contains("has used the key"), "{error}");
+
+    fixture.assert_refused(&[&survivor, &discarded], "discarded-1");
+    let third = fixture
+        .recover_from(&[&survivor, &discarded], true)
+        .unwrap()
+        .cluster;
+    let retired_keys = third.inheritance.unwrap().retired_keys;
+    for key in [first.get_public_keys(), second.get_public_keys()].concat() {
+        assert!(retired_keys.contains(&key));
+    }
+    fixture.install_output(1, 1).unwrap();
 }

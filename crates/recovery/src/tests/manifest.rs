@@ -229,7 +229,12 @@ fn no_key_of_a_discarded_epoch_stays_valid() {
         ..RecoveryOptions::default()
     };
     let (report, old) = (
-        fixture.recover_with(&options).unwrap(),
+        recover_cluster(
+            &fixture.cluster.config,
+            &options,
+            &fixture.cluster.directory.0.join("new"),
+        )
+        .unwrap(),
         &fixture.cluster.config,
     );
     let new = &report.cluster;
@@ -238,7 +243,7 @@ fn no_key_of_a_discarded_epoch_stays_valid() {
         .map(SigningKey::public_key)
         .chain(old.get_public_keys())
     {
-        assert!(!new.get_public_keys().contains(&key));
+        assert_key_is_retired(&fixture, new, key);
     }
     assert_eq!(
         (new.epoch, new.roster, new.parameters),

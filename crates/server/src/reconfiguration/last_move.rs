@@ -13,7 +13,8 @@ use vumara_protocol::{PublicKey, ReplicaId};
 
 use crate::ReplicaConfig;
 
-const FILE_NAME: &str = "last-move.toml";
+/// Records, in the data directory, the address and key of the last start.
+pub const LAST_MOVE_FILE: &str = "last-move.toml";
 
 /// What the data directory records of the last start.
 #[derive(Serialize, Deserialize)]
@@ -76,8 +77,9 @@ pub fn find_later_change(
     replica: ReplicaId,
     signed_tick: u64,
 ) -> Option<u32> {
-    let stored = read_toml::<LastMoveFile>(&data_directory.join(FILE_NAME), Visibility::Public)
-        .unwrap_or_else(|_| infer_last_start(cluster, replica, signed_tick));
+    let stored =
+        read_toml::<LastMoveFile>(&data_directory.join(LAST_MOVE_FILE), Visibility::Public)
+            .unwrap_or_else(|_| infer_last_start(cluster, replica, signed_tick));
     let move_number = find_move_number(cluster, replica);
     if move_number > stored.configuration_number {
         return Some(move_number);
@@ -96,7 +98,7 @@ pub fn find_later_change(
 impl LastMove {
     pub fn find(config: &ReplicaConfig, cluster: &ClusterConfig, public_key: PublicKey) -> Self {
         Self {
-            path: config.data_directory.join(FILE_NAME),
+            path: config.data_directory.join(LAST_MOVE_FILE),
             current: LastMoveFile {
                 format_version: FormatVersion,
                 configuration_number: find_move_number(cluster, config.replica_index),
