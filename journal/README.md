@@ -23,6 +23,9 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [degraded-working](degraded-working.md): failed sensors, rescue, coupling and handover.
 - [rules-of-stored-batches](rules-of-stored-batches.md): how corrected rules begin while stored batches replay unchanged.
 - [frozen-rules](frozen-rules.md): why released rules are one frozen copy, and how their state is converted.
+- [voted-rules](voted-rules.md): why withheld blocks, changes and recoveries are events of the four implementations.
+- [serials](serials.md): which restriction or removal a delayed command means.
+- [wait-queue](wait-queue.md): the order in which waiting trains get track.
 - [diversity](diversity.md): why there are four implementations of the rules.
 - [layout-model](layout-model.md): how track is modelled and stored.
 - [layout-successions](layout-successions.md): how a change states which blocks replace which.

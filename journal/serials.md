@@ -1,0 +1,29 @@
+# Which restriction or removal a command means
+
+## Problem
+
+A delayed `lift 7` could delete a later restriction 7. Execution guessed from the last 4,096 deletions, so it missed older ones, those from before
+an upgrade, and those that a recovery had lost. It answered a stale command falsely, as an expired proposal.
+
+## Decision
+
+Each object records a serial, and a command can name it. That is exact, whatever the delay. The open question was a command without one, which every
+released program and `vumara dispatch lift 7` send.
+
+| Rule for a command without a serial | Why not |
+|---|---|
+| Refuse it | Every documented program breaks. |
+| The object predates the session, or was created by it | A console that stalls before its session opens lifts the later object, which `stalled_console_lifts_later_restriction.py` forbids. And a long-lived session could never complete a removal that another dispatcher confirmed. |
+| The client reads the serial first | The same stall precedes the read. |
+| The object is provably older than the call | A new console has no height from before its call, and logical time has a lead of 2 s. So `close --id 7` followed by `lift 7` would always be refused. |
+| The same, with a tolerance of 1 or 2 s | A stall within the tolerance lifts the later object, which b7aab04 prevented. |
+| **The object existed at the command's reference height. If its identifier was used before, it also predates the command's wait.** | Chosen |
+
+So one inference stays: the wait, for reused identifiers. Reuse itself is recorded, in 65,536 buckets that are never cleared. A collision costs only a
+repetition 3 s later, or `--serial`.
+
+A recovery can lose the record of an identifier's use. A command without a serial that is called while no such restriction exists, and that gets its first
+height up to 7 s later, then applies to one that was imposed in between. That is also what a mistyped identifier does. A command that was called while its
+object existed is refused, because that object's lift is recorded.
+
+The refusals are the existing ones for an object that does not exist, which released clients decode.
