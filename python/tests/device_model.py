@@ -390,7 +390,7 @@ class DispatcherModel(DeviceModel):
         super().__init__(device, seed)
         self.command, self.executed = None, set()
         # A command waits until `waits_until_ms` for a height, which must be known by then.
-        self.waits_until_ms = self.max_height = self.call_height = 0
+        self.waits_until_ms = self.max_height = self.call_height = self.max_height_age_ms = 0
         self.certified_times_ms = {}
         self.answered_ms = self.answered_input = None
 
@@ -402,12 +402,15 @@ class DispatcherModel(DeviceModel):
             super().answer_input()
 
     def call_application(self):
-        encoding = encode_value(commands.Command, commands.Lift(self.now_ms))
+        lift = commands.Lift(self.now_ms)
+        command = self.random.choice([lift, commands.WithSerial(commands.Serial(0, 1), lift)])
+        encoding = encode_value(commands.Command, command)
         if self.command:
             self.expect_refusal("send_command", *encoding)
             return
         self.command, self.waits_until_ms = encoding, self.now_ms + 7_000
         self.max_height = self.call_height = self.height
+        self.max_height_age_ms = 0 if command is lift else 1_000
         assert self.make_call("send_command", *encoding)
 
     def handle_reopening(self):
@@ -419,6 +422,8 @@ class DispatcherModel(DeviceModel):
         if sent.reference_height > self.call_height:
             wait_ms = self.certified_times_ms[sent.reference_height] - (self.waits_until_ms - 7_000)
             assert wait_ms <= 1_000 * sent.value <= 7_000, "the command misstates its wait"
+        elif self.now_ms < self.waits_until_ms:
+            assert self.max_height_age_ms, "a command without a serial is dated before its call"
 
     def apply_input(self, sent):
         assert sent.payload not in self.executed, "a command executed twice"
@@ -429,8 +434,8 @@ class DispatcherModel(DeviceModel):
         self.answered_input = sent
         self.certified_times_ms.setdefault(height, self.now_ms)
         sent_ms = next(call[0] for call in self.calls if sent in call[3])
-        # Only an input that was sent at most 1 s before the command's call can date the command.
-        if sent_ms + 1_000 >= self.waits_until_ms - 7_000:
+        # Only an input that was sent at most `max_height_age_ms` before the call can date it.
+        if sent_ms + self.max_height_age_ms >= self.waits_until_ms - 7_000:
             self.answered_ms = self.now_ms
         if self.now_ms < self.waits_until_ms:
             self.max_height = max(self.max_height, height)

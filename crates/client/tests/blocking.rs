@@ -117,16 +117,13 @@ fn devices_work_across_restarts_of_the_cluster_and_of_a_train() {
         (2, Some(RestrictionId(5)))
     );
 
-    for dispatcher in &mut dispatchers {
-        dispatcher
-            .send_command(
-                &Command::RevokeKeys {
-                    device: Device::Train(TrainId(0)),
-                },
-                TIMEOUT,
-            )
-            .unwrap();
-    }
+    // The restart has expired the clients' heights, so the first command of each may count for nothing.
+    let device = Device::Train(TrainId(0));
+    let is_revoked = [0, 1, 0, 1].into_iter().any(|index| {
+        let answer = dispatchers[index].send_command(&Command::RevokeKeys { device }, TIMEOUT);
+        answer.unwrap().reply == CommandReply::KeysRevoked { device }
+    });
+    assert!(is_revoked);
     assert!(matches!(
         connect_train(TIMEOUT),
         Err(ClientError::KeysRevoked(_))

@@ -172,7 +172,7 @@ impl Report<'_> {
             CommandReply::AwaitingConfirmation { expires_at_ms } => {
                 let batch_time_ms = exchange.certificate.answer.batch_time_ms;
                 let remaining_s = expires_at_ms.saturating_sub(batch_time_ms) / 1000;
-                vec![
+                let mut lines = vec![
                     format!(
                         "NOT IN EFFECT: this needs two dispatchers. Within {remaining_s} s, another one must run:"
                     ),
@@ -180,7 +180,11 @@ impl Report<'_> {
                         "  vumara dispatch {}",
                         self.describe_with_serial(&exchange.command)
                     ),
-                ]
+                ];
+                if remaining_s == 0 {
+                    lines.push("This proposal may have expired, so repeat it first.".to_owned());
+                }
+                lines
             }
             CommandReply::Applied => vec![format!("Applied: {command}.")],
             CommandReply::KeysRevoked { .. } => vec![

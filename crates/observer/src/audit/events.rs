@@ -152,7 +152,7 @@ impl<'a> EventDecoder<'a> {
             Step::Restored(state) => {
                 let snapshot = state.export_snapshot()?;
                 self.layout = state.configuration().layout.clone();
-                self.successions = state.successions().to_vec();
+                self.successions = snapshot.successions;
                 self.roster = state.chain().current().roster;
                 self.filter.block = (self.selected_block)
                     .map(|block| self.log.find_namesake(block, &self.layout).unwrap_or(block));
