@@ -1,9 +1,19 @@
-// Places the labels of one frame, so that none overlaps another or can be taken for other track.
+// Places the labels of one frame, so that none overlaps another or can be taken for other track or another train.
 
-import { computeCellKey, describeLine, offsetPoint } from "./lines.js";
+import { computeCellKey, listChords, locatePoint, offsetPoint } from "./lines.js";
 import { BACKGROUND, FONT, SELECTION_COLOR, STATION_COLOR, TEXT_COLOR, TRAIN_STYLES } from "./styles.js";
 
 const LABEL_HEIGHT = 12;
+const FLAG_HEIGHT = 14;
+/** The side of the square around a train's arrow that no label covers. */
+const TRAIN_AREA_PIXELS = 16;
+/** The distances between a train and the edge of its flag, and their directions, in order of preference. */
+const FLAG_DISTANCES = [14, 22];
+const FLAG_DIRECTIONS = [[0, -1], [0, 1], [1, 0], [-1, 0], [1, -1], [-1, -1], [1, 1], [-1, 1]];
+/** Any other train is at least this much further from the middle of a flag than its own train is. */
+const MIN_FLAG_MARGIN = 2;
+/** A label follows a chord that is within this distance of its curve. It is less than `MIN_SIDE_MARGIN`. */
+const CHORD_TOLERANCE = 2;
 const CELL_PIXELS = 4;
 const MIN_LABELLED_LINK_PIXELS = 40;
 /** Named stations are this far apart, so that their names leave the overview visible. */
@@ -23,75 +33,113 @@ function listOffsets(length, step) {
   return Array.from({ length: stepCount + 1 }, (_, index) => length * (index / stepCount - 0.5));
 }
 
+/** A rectangle around `x`, `y`. */
+function createArea(x, y, width, height, angle = 0) {
+  return { x, y, width, height, cosine: Math.cos(angle), sine: Math.sin(angle) };
+}
+
+/** Whether `isAccepted` holds for each point of a grid that covers `area`. */
+function checkPoints(area, isAccepted) {
+  const offsets = listOffsets(area.height, CELL_PIXELS);
+  return listOffsets(area.width, CELL_PIXELS).every((along) => offsets.every((across) => isAccepted(...offsetPoint(area, along, across))));
+}
+
 export class Labeller {
   #reservedCells = new Set();
+  /** The area of each drawn label, with the `kind` and `index` of what it names. */
+  #targets = [];
 
   constructor(context, view, lineIndex) {
     Object.assign(this, { context, view, lineIndex });
   }
 
-  /** Returns whether the area is on the screen and free, and then reserves it. */
-  reserveArea(x, y, width, angle = 0) {
-    const frame = { x, y, cosine: Math.cos(angle), sine: Math.sin(angle) };
-    const cells = [];
-    for (const along of listOffsets(width, CELL_PIXELS)) {
-      for (const across of listOffsets(LABEL_HEIGHT, CELL_PIXELS)) {
-        const point = offsetPoint(frame, along, across);
-        const cell = computeCellKey(...point, CELL_PIXELS);
-        if (this.#reservedCells.has(cell) || !this.view.isPointVisible(...point)) return false;
-        cells.push(cell);
-      }
-    }
-    for (const cell of cells) this.#reservedCells.add(cell);
-    return true;
+  /** Returns the `kind` and `index` that the label at the point names, if there is one. */
+  findTarget(x, y) {
+    return this.#targets.findLast(({ area }) => {
+      const [along, across] = locatePoint(area, x, y);
+      return Math.abs(along) <= area.width / 2 && Math.abs(across) <= area.height / 2;
+    });
   }
 
-  /** Earlier stations take precedence. */
+  /** Keeps all labels off the arrows, including those that overlap or are partly off the screen. */
+  reserveTrains(trains) {
+    for (const { x, y } of trains) this.#reserveArea(createArea(x, y, TRAIN_AREA_PIXELS, TRAIN_AREA_PIXELS));
+  }
+
+  /** Takes indexes of stations. Earlier ones take precedence. */
   drawStationNames(stations) {
     const { context, view } = this;
     context.font = `bold ${FONT}`;
     const points = [];
-    for (const { name, blocks } of stations) {
+    for (const station of stations) {
+      const { name, blocks } = view.layout.stations[station];
       const [x, y] = view.getLinkCenter(view.blockLinks[blocks[blocks.length >>> 1]]);
       if (!view.isPointVisible(x, y)) continue;
       if (points.some((point) => Math.hypot(point.x - x, point.y - y) < MIN_STATION_DISTANCE)) continue;
       points.push({ x, y });
       const width = context.measureText(name).width + 8;
-      const labelY = [y - 40, y + 40].find((candidate) => this.reserveArea(x, candidate, width));
-      if (labelY !== undefined) this.#drawFlag(name, x, y, labelY, width, BACKGROUND, STATION_COLOR);
+      const area = [y - 40, y + 40].map((labelY) => createArea(x, labelY, width, FLAG_HEIGHT))
+        .find((candidate) => this.#allocateLabel(candidate, "stations", station));
+      if (area) this.#drawFlag(name, x, y, area, BACKGROUND, STATION_COLOR);
     }
     context.font = FONT;
   }
 
   /** Where labels would overlap, those of running trains are omitted first. */
   drawTrainNumbers(trains) {
-    for (const { train, x, y, state } of trains.toSorted((left, right) => right.state - left.state)) {
-      const width = this.context.measureText(train).width + 8;
-      const labelY = [y - 21, y + 21].find((candidate) => this.reserveArea(x, candidate, width));
-      if (labelY !== undefined) this.#drawFlag(train, x, y, labelY, width, TRAIN_STYLES[state].color, BACKGROUND);
-    }
+    for (const train of trains.toSorted((left, right) => right.state - left.state)) this.#drawTrainNumber(train, trains);
   }
 
-  drawBlockNames() {
-    const { view } = this;
-    const { lines } = view;
+  /** Takes the result of `TrackMap.listPolylines`. */
+  drawBlockNames(polylines) {
     let labelledBlock = -1;
-    for (let index = 0; index < view.visibleCount; index++) {
-      const deltaX = lines[4 * index + 2] - lines[4 * index], deltaY = lines[4 * index + 3] - lines[4 * index + 1];
-      if (deltaX ** 2 + deltaY ** 2 < MIN_LABELLED_LINK_PIXELS ** 2) continue;
-      const block = view.getVisibleBlock(index);
-      if (block !== labelledBlock && this.#drawBlockName(block, describeLine(lines, index))) labelledBlock = block;
+    for (const { block, first, last, length } of polylines) {
+      if (block === labelledBlock || length < MIN_LABELLED_LINK_PIXELS) continue;
+      const chords = listChords(this.view.lines, first, last, CHORD_TOLERANCE);
+      if (chords.some((chord) => this.#drawBlockName(block, chord))) labelledBlock = block;
     }
   }
 
-  #drawFlag(text, x, y, labelY, width, fillColor, textColor) {
+  #reserveArea(area) {
+    checkPoints(area, (x, y) => this.#reservedCells.add(computeCellKey(x, y, CELL_PIXELS)));
+  }
+
+  /** Returns whether `area` is on the screen and free, and then reserves it. */
+  #allocateLabel(area, kind, index) {
+    if (!checkPoints(area, (x, y) => this.view.isPointVisible(x, y) && !this.#reservedCells.has(computeCellKey(x, y, CELL_PIXELS)))) return false;
+    this.#reserveArea(area);
+    this.#targets.push({ area, kind, index });
+    return true;
+  }
+
+  /** The flag is nearest to its own train, and therefore so is every point of the line that joins them. */
+  #drawTrainNumber({ train, x, y, state }, trains) {
+    const width = this.context.measureText(train).width + 8;
+    const range = 2 * (width + FLAG_DISTANCES.at(-1) + FLAG_HEIGHT);
+    const neighbours = trains.filter((other) => Math.abs(other.x - x) < range && Math.abs(other.y - y) < range && other.train !== train);
+    for (const distance of FLAG_DISTANCES) {
+      for (const [signX, signY] of FLAG_DIRECTIONS) {
+        const area = createArea(x + signX * (distance + width / 2), y + signY * (distance + FLAG_HEIGHT / 2), width, FLAG_HEIGHT);
+        const clearance = Math.hypot(area.x - x, area.y - y) + MIN_FLAG_MARGIN;
+        if (neighbours.some((other) => (area.x - other.x) ** 2 + (area.y - other.y) ** 2 < clearance ** 2)) continue;
+        if (this.#allocateLabel(area, "trains", train)) return this.#drawFlag(train, x, y, area, TRAIN_STYLES[state].color, BACKGROUND);
+      }
+    }
+  }
+
+  #drawFlag(text, x, y, area, fillColor, textColor) {
     const { context } = this;
-    context.fillStyle = fillColor === BACKGROUND ? textColor : fillColor;
-    context.fillRect(Math.round(x), Math.min(y, labelY), 1, Math.abs(labelY - y));
+    context.strokeStyle = fillColor === BACKGROUND ? textColor : fillColor;
+    context.lineWidth = 1;
+    context.setLineDash([]);
+    context.beginPath();
+    context.moveTo(x, y);
+    context.lineTo(area.x, area.y);
+    context.stroke();
     context.fillStyle = fillColor;
-    context.fillRect(x - width / 2, labelY - 7, width, 14);
+    context.fillRect(area.x - area.width / 2, area.y - area.height / 2, area.width, area.height);
     context.fillStyle = textColor;
-    context.fillText(text, x, labelY + 0.5);
+    context.fillText(text, area.x, area.y + 0.5);
   }
 
   /** Tries both sides of `line` and then the line itself. Returns whether a position was free. */
@@ -104,7 +152,8 @@ export class Labeller {
       if (width > line.length * (across ? 1 : 1 - MIN_UNCOVERED_FRACTION)) continue;
       for (const along of [0, -shift, shift]) {
         const [x, y] = offsetPoint(line, along, across);
-        if (!this.#isUnambiguous(block, line, along, across, width) || !this.reserveArea(x, y, width, line.angle)) continue;
+        if (!this.#isUnambiguous(block, line, along, across, width)) continue;
+        if (!this.#allocateLabel(createArea(x, y, width, LABEL_HEIGHT, line.angle), "blocks", block)) continue;
         context.save();
         context.translate(x, y);
         context.rotate(line.angle);

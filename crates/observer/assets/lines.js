@@ -14,9 +14,12 @@ export function measureDistance(lines, index, x, y) {
   return Math.sqrt((x1 + deltaX * fraction - x) ** 2 + (y1 + deltaY * fraction - y) ** 2);
 }
 
-/** A visible line's centre, its length, and its unit direction, which never points to the left. */
-export function describeLine(lines, index) {
-  const [x1, y1, x2, y2] = lines.subarray(4 * index, 4 * index + 4);
+/**
+ * The centre, length and unit direction, which never points to the left, of the chord from the start
+ * of line `first` to the end of line `last`.
+ */
+export function describeLine(lines, first, last = first) {
+  const [x1, y1, x2, y2] = [lines[4 * first], lines[4 * first + 1], lines[4 * last + 2], lines[4 * last + 3]];
   const length = Math.hypot(x2 - x1, y2 - y1);
   const angle = length ? Math.atan((y2 - y1) / (x2 - x1)) : 0;
   return { x: (x1 + x2) / 2, y: (y1 + y2) / 2, length, angle, cosine: Math.cos(angle), sine: Math.sin(angle) };
@@ -25,6 +28,22 @@ export function describeLine(lines, index) {
 /** The point that is `along` and `across` from the centre of a result of `describeLine`. */
 export function offsetPoint({ x, y, cosine, sine }, along, across) {
   return [x + along * cosine - across * sine, y + along * sine + across * cosine];
+}
+
+/** The inverse of `offsetPoint`: returns `[along, across]`. */
+export function locatePoint({ x, y, cosine, sine }, pointX, pointY) {
+  return [(pointX - x) * cosine + (pointY - y) * sine, (pointY - y) * cosine - (pointX - x) * sine];
+}
+
+/** Divides the polyline of the lines `first` to `last` into chords that are within `tolerance` of it. */
+export function listChords(lines, first, last, tolerance) {
+  const chord = describeLine(lines, first, last);
+  for (let index = first + 1; index <= last; index++) {
+    if (Math.abs(locatePoint(chord, lines[4 * index], lines[4 * index + 1])[1]) <= tolerance) continue;
+    const middle = (first + last) >>> 1;
+    return [...listChords(lines, first, middle, tolerance), ...listChords(lines, middle + 1, last, tolerance)];
+  }
+  return [chord];
 }
 
 export function computeCellKey(x, y, cellPixels) {

@@ -1,16 +1,20 @@
-// The map's geometry, viewport and input. A link is a pair of segments: link `k` is `2k` and `2k + 1`.
+// The map's viewport and input.
 // A pixel of the map grows with the page's font size, so that a wall display stays legible.
 
+import { Geometry } from "./geometry.js";
 import { SEARCH_RADIUS_PIXELS, measureDistance } from "./lines.js";
 import { Painter } from "./painter.js";
 
-const WORDS_PER_LINK = 5;
 const MAX_PIXELS_PER_METRE = 20;
 const BASE_FONT_PIXELS = 13;
 /** Showing a selection zooms in until a block of average length is this long, if the selection fits. */
 const FOCUSED_LINK_PIXELS = 260;
 const FOCUSED_EXTENT_FRACTION = 0.7;
 const CLICK_RADIUS_PIXELS = 12;
+/** A click that hits nothing measures its distance to a train from a circle of this radius. */
+const TRAIN_RADIUS_PIXELS = 5;
+/** A curve's point is omitted within this distance of the previous one, on both axes. */
+const MIN_LINE_PIXELS = 1;
 const MAX_CLICK_MOVEMENT_PIXELS = 4;
 
 /** Returns the fractions of a line between which it is within `0..limit` on one axis, or near it. */
@@ -34,32 +38,29 @@ function clipLine(lines, offset, width, height) {
 export class TrackMap {
   /** `{ blocks, link, chainLinks }`: the set to highlight, the link to circle, and waiting trains to connect. */
   selection = null;
+  /** The number of lines in `lines`, and of the links to which they belong. */
   visibleCount = 0;
+  visibleLinkCount = 0;
   #isDrawScheduled = false;
 
   /** `handleSelection` receives the kind and index of what the user clicks. */
   constructor(canvas, layout, handleSelection, handleViewportChange) {
     Object.assign(this, { canvas, layout, handleSelection, handleViewportChange });
-    const { geometry, blockNames } = layout;
-    const linkCount = geometry.byteLength / 4 / WORDS_PER_LINK;
-    const words = new Uint32Array(geometry);
-    this.coordinates = new Float32Array(geometry);
-    this.linkBlocks = Uint32Array.from({ length: linkCount }, (_, link) => words[link * WORDS_PER_LINK]);
+    const { blockNames } = layout;
+    this.geometry = new Geometry(layout.geometry);
+    this.linkBlocks = this.geometry.linkBlocks;
+    const lineCount = this.geometry.points.length / 2 - this.linkBlocks.length;
     this.blockLinks = new Uint32Array(blockNames.length);
     this.blockFlags = new Uint8Array(blockNames.length);
     /** A retired block has a link of no length, which is neither drawn nor selected. */
     this.isLinkRetired = Uint8Array.from(this.linkBlocks, (block) => blockNames[block] === null);
     this.trains = new Uint32Array(0);
-    this.visibleLinks = new Uint32Array(linkCount);
-    /** The clipped screen coordinates of `visibleLinks`. */
-    this.lines = new Float32Array(4 * linkCount);
-    this.bounds = this.#computeBounds((link) => !this.isLinkRetired[link]);
-    this.meanLength = 0;
-    for (let link = linkCount - 1; link >= 0; link--) {
-      const [x1, y1, x2, y2] = this.#getLink(link);
-      this.blockLinks[this.linkBlocks[link]] = link;
-      this.meanLength += Math.hypot(x2 - x1, y2 - y1) / linkCount;
-    }
+    /** The clipped screen coordinates of the straight parts of the visible links, in their order. */
+    this.lines = new Float32Array(4 * lineCount);
+    /** The link of each of `lines`. */
+    this.visibleLinks = new Uint32Array(lineCount);
+    this.bounds = this.geometry.computeBounds((link) => !this.isLinkRetired[link]);
+    for (let link = this.linkBlocks.length - 1; link >= 0; link--) this.blockLinks[this.linkBlocks[link]] = link;
     this.painter = new Painter(this);
     this.#resizeCanvas();
     this.showAll();
@@ -75,7 +76,7 @@ export class TrackMap {
     this.scheduleDraw();
   }
 
-  /** The centre in metres, and the scale in pixels per metre. */
+  /** The centre in layout metres, and the scale in pixels per metre. */
   getViewport() {
     return { x: this.centerX, y: this.centerY, scale: this.scale };
   }
@@ -93,10 +94,10 @@ export class TrackMap {
   /** Centres the selection, and zooms in on it as far as all of it stays visible. */
   showSelection() {
     const { blocks, link: selectedLink } = this.selection;
-    const bounds = this.#computeBounds((link) => link === selectedLink || blocks.has(this.linkBlocks[link]));
+    const bounds = this.geometry.computeBounds((link) => link === selectedLink || blocks.has(this.linkBlocks[link]));
     if (!Number.isFinite(bounds[0])) return;
     const { x, y, scale } = this.#fitViewport(bounds, FOCUSED_EXTENT_FRACTION);
-    this.setViewport({ x, y, scale: Math.min(scale, Math.max(this.scale, FOCUSED_LINK_PIXELS / this.meanLength)) });
+    this.setViewport({ x, y, scale: Math.min(scale, Math.max(this.scale, FOCUSED_LINK_PIXELS / this.geometry.meanLength)) });
   }
 
   centerLink(link) {
@@ -115,6 +116,27 @@ export class TrackMap {
   /** The block of the line with this index in `lines`. */
   getVisibleBlock(index) {
     return this.linkBlocks[this.visibleLinks[index]];
+  }
+
+  /** Whether the line with this index starts where the previous line of the same link ends. */
+  #isContinuation(index) {
+    const { lines, visibleLinks } = this;
+    return index > 0 && visibleLinks[index] === visibleLinks[index - 1]
+      && lines[4 * index] === lines[4 * index - 2] && lines[4 * index + 1] === lines[4 * index - 1];
+  }
+
+  /** Returns `{ block, first, last, length }` for each range of `lines` that is one polyline. */
+  listPolylines(isBlockIncluded = () => true) {
+    const { lines } = this;
+    const polylines = [];
+    for (let index = 0; index < this.visibleCount; index++) {
+      if (!isBlockIncluded(this.getVisibleBlock(index))) continue;
+      if (!this.#isContinuation(index)) polylines.push({ block: this.getVisibleBlock(index), first: index, last: index, length: 0 });
+      const polyline = polylines.at(-1);
+      polyline.last = index;
+      polyline.length += Math.hypot(lines[4 * index + 2] - lines[4 * index], lines[4 * index + 3] - lines[4 * index + 1]);
+    }
+    return polylines;
   }
 
   /** Keeps the point at `x`, `y` on the screen where it is. */
@@ -141,11 +163,10 @@ export class TrackMap {
   }
 
   getLinkCenter(link) {
-    const { coordinates, scale } = this;
-    const offset = link * WORDS_PER_LINK;
+    const { centers } = this.geometry;
     return [
-      this.width / 2 + ((coordinates[offset + 1] + coordinates[offset + 3]) / 2 - this.centerX) * scale,
-      this.height / 2 - ((coordinates[offset + 2] + coordinates[offset + 4]) / 2 - this.centerY) * scale,
+      this.width / 2 + (centers[3 * link] - this.centerX) * this.scale,
+      this.height / 2 - (centers[3 * link + 1] - this.centerY) * this.scale,
     ];
   }
 
@@ -156,27 +177,10 @@ export class TrackMap {
       const segment = word >>> 3;
       if (!state || !this.isLinkVisible(segment >>> 1)) return;
       const [x, y] = this.getLinkCenter(segment >>> 1);
-      const [x1, y1, x2, y2] = this.#getLink(segment >>> 1);
-      visible.push({ train, state, x, y, angle: Math.atan2(y1 - y2, x2 - x1) + (segment & 1) * Math.PI });
+      const angle = (segment & 1) * Math.PI - this.geometry.centers[3 * (segment >>> 1) + 2];
+      visible.push({ train, state, x, y, angle, block: this.linkBlocks[segment >>> 1] });
     });
     return visible;
-  }
-
-  #getLink(link) {
-    const { coordinates } = this;
-    const offset = link * WORDS_PER_LINK;
-    return [coordinates[offset + 1], coordinates[offset + 2], coordinates[offset + 3], coordinates[offset + 4]];
-  }
-
-  #computeBounds(isIncluded) {
-    let bounds = [Infinity, Infinity, -Infinity, -Infinity];
-    for (let link = 0; link < this.linkBlocks.length; link++) {
-      if (!isIncluded(link)) continue;
-      const [x1, y1, x2, y2] = this.#getLink(link);
-      const [left, bottom, right, top] = bounds;
-      bounds = [Math.min(left, x1, x2), Math.min(bottom, y1, y2), Math.max(right, x1, x2), Math.max(top, y1, y2)];
-    }
-    return bounds;
   }
 
   /** The viewport in which the bounds take `fraction` of the map. */
@@ -200,35 +204,47 @@ export class TrackMap {
   }
 
   #projectLinks() {
-    const { coordinates, lines, visibleLinks, scale, width, height } = this;
+    const { lines, visibleLinks, scale, width, height } = this;
+    const { points, pointStarts } = this.geometry;
     const originX = width / 2 - this.centerX * scale;
     const originY = height / 2 + this.centerY * scale;
     const margin = SEARCH_RADIUS_PIXELS;
-    let count = 0;
-    for (let link = 0, offset = 0; link < visibleLinks.length; link++, offset += WORDS_PER_LINK) {
+    let count = 0, linkCount = 0;
+    for (let link = 0; link < this.linkBlocks.length; link++) {
       if (this.isLinkRetired[link]) continue;
-      const x1 = originX + coordinates[offset + 1] * scale, y1 = originY - coordinates[offset + 2] * scale;
-      const x2 = originX + coordinates[offset + 3] * scale, y2 = originY - coordinates[offset + 4] * scale;
-      // Track just outside the screen is included, since it may be the nearest to a label.
-      if (Math.max(x1, x2) < -margin || Math.max(y1, y2) < -margin || Math.min(x1, x2) > width + margin || Math.min(y1, y2) > height + margin) continue;
-      lines[4 * count] = x1;
-      lines[4 * count + 1] = y1;
-      lines[4 * count + 2] = x2;
-      lines[4 * count + 3] = y2;
-      const isLong = Math.abs(x2 - x1) > width || Math.abs(y2 - y1) > height;
-      if (!isLong || clipLine(lines, 4 * count, width, height)) visibleLinks[count++] = link;
+      const first = pointStarts[link], last = pointStarts[link + 1] - 1, previousCount = count;
+      let startX = originX + points[2 * first] * scale, startY = originY - points[2 * first + 1] * scale;
+      for (let point = first + 1; point <= last; point++) {
+        const x1 = startX, y1 = startY;
+        const x2 = originX + points[2 * point] * scale, y2 = originY - points[2 * point + 1] * scale;
+        if (point < last && Math.max(Math.abs(x2 - x1), Math.abs(y2 - y1)) < MIN_LINE_PIXELS) continue;
+        startX = x2;
+        startY = y2;
+        // Track just outside the screen is included, since it may be the nearest to a label.
+        if (Math.max(x1, x2) < -margin || Math.max(y1, y2) < -margin || Math.min(x1, x2) > width + margin || Math.min(y1, y2) > height + margin) continue;
+        lines[4 * count] = x1;
+        lines[4 * count + 1] = y1;
+        lines[4 * count + 2] = x2;
+        lines[4 * count + 3] = y2;
+        const isLong = Math.abs(x2 - x1) > width || Math.abs(y2 - y1) > height;
+        if (!isLong || clipLine(lines, 4 * count, width, height)) visibleLinks[count++] = link;
+      }
+      if (count > previousCount) linkCount++;
     }
     this.visibleCount = count;
+    this.visibleLinkCount = linkCount;
   }
 
-  /** Selects the nearest train, or else the nearest block. */
+  /** Selects the label or arrow that is drawn on top at the point, or else the nearest train or block. */
   #selectAt(x, y, radius) {
+    const target = this.painter.findTarget(x, y);
+    if (target) return this.handleSelection(target.kind, target.index);
     let nearest = { distance: radius };
-    for (const train of this.listVisibleTrains()) {
-      const distance = Math.hypot(train.x - x, train.y - y);
+    for (const train of this.painter.trains) {
+      const distance = Math.hypot(train.x - x, train.y - y) - TRAIN_RADIUS_PIXELS;
       if (distance < nearest.distance) nearest = { distance, kind: "trains", index: train.train };
     }
-    for (let index = 0; nearest.kind !== "trains" && index < this.visibleCount; index++) {
+    for (let index = 0; index < this.visibleCount; index++) {
       const distance = measureDistance(this.lines, index, x, y);
       if (distance < nearest.distance) nearest = { distance, kind: "blocks", index: this.getVisibleBlock(index) };
     }

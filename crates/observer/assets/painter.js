@@ -1,7 +1,7 @@
 // Draws the visible track at one of two levels of detail. Coordinates are the map's pixels.
 
 import { Labeller } from "./labels.js";
-import { LineIndex, describeLine, offsetPoint } from "./lines.js";
+import { LineIndex, describeLine, locatePoint, offsetPoint } from "./lines.js";
 import { ALARM_STYLE, BACKGROUND, BAND_STYLES, FONT, RESTRICTED, SELECTION_COLOR, TEXT_COLOR, TRACK_STYLES, TRAIN_STYLES } from "./styles.js";
 
 /** With more visible links than this, stroking paths misses the frame rate without a GPU. */
@@ -17,6 +17,8 @@ const MIN_FULL_WIDTH_LINK_PIXELS = 120;
 const MIN_BAND_WIDTH = 4;
 /** Several restrictions on one block alternate in stripes of this length. */
 const STRIPE_PIXELS = 9;
+/** A gap of this length at each end of a link shows the boundary between blocks. */
+const BOUNDARY_GAP_PIXELS = 1.5;
 
 function setStroke(context, { color, width, dash = [] }, widthFactor = 1) {
   context.strokeStyle = color;
@@ -40,6 +42,12 @@ function drawArrow(context, x, y, angle, size, color) {
   context.restore();
 }
 
+/** Whether the point is in the triangle of `drawArrow`. */
+function isInArrow({ x, y, angle }, size, pointX, pointY) {
+  const [along, across] = locatePoint({ x, y, cosine: Math.cos(angle), sine: Math.sin(angle) }, pointX, pointY);
+  return along >= -size * 0.8 && Math.abs(across) <= ((size - along) * 0.8) / 1.8;
+}
+
 export function drawLegendSample(context, style) {
   if (!style.width) return drawArrow(context, 12, 7, 0, 6, style.color);
   setStroke(context, style);
@@ -53,13 +61,25 @@ function toPixel(color) {
 }
 
 export class Painter {
+  /** The trains of the last frame, in drawing order. */
+  trains = [];
+  /** It is 0 if the last frame has no arrows. */
+  #arrowSize = 0;
+  #labeller = null;
   #image = null;
 
   /** `view` is the `TrackMap`. */
   constructor(view) {
     this.view = view;
-    this.stationsBySize = view.layout.stations.toSorted((left, right) => right.blocks.length - left.blocks.length);
+    const { stations } = view.layout;
+    this.stationsBySize = [...stations.keys()].sort((left, right) => stations[right].blocks.length - stations[left].blocks.length);
     this.context = view.canvas.getContext("2d", { alpha: false });
+  }
+
+  /** Returns the `kind` and `index` of the topmost label or arrow at the point, if there is one. */
+  findTarget(x, y) {
+    const arrow = this.trains.findLast((train) => isInArrow(train, this.#arrowSize, x, y));
+    return this.#labeller?.findTarget(x, y) ?? (arrow && { kind: "trains", index: arrow.train });
   }
 
   drawMap() {
@@ -72,25 +92,26 @@ export class Painter {
     const trains = view.listVisibleTrains();
     const lineIndex = new LineIndex(view);
     const labeller = new Labeller(context, view, lineIndex);
-    const meanLinkPixels = view.meanLength * view.scale;
+    const meanLinkPixels = view.geometry.meanLength * view.scale;
     const isDetailed = meanLinkPixels >= MIN_DETAILED_LINK_PIXELS;
-    if (view.visibleCount > MAX_STROKED_LINK_COUNT && !isDetailed) {
+    [this.trains, this.#labeller, this.#arrowSize] = [trains, labeller, 0];
+    if (view.visibleLinkCount > MAX_STROKED_LINK_COUNT && !isDetailed) {
       this.#drawPixels(trains, ratio);
       this.#drawSelection();
       labeller.drawStationNames(this.stationsBySize);
     } else {
       context.fillStyle = BACKGROUND;
       context.fillRect(0, 0, view.width, view.height);
-      this.#drawBands(lineIndex);
-      this.#drawPaths(meanLinkPixels >= MIN_FULL_WIDTH_LINK_PIXELS ? 1 : 0.6);
+      const polylines = view.listPolylines();
+      for (const polyline of polylines) if (view.blockFlags[polyline.block] & RESTRICTED) this.#drawBand(polyline, lineIndex);
+      this.#drawPaths(polylines, meanLinkPixels >= MIN_FULL_WIDTH_LINK_PIXELS ? 1 : 0.6);
       this.#drawSelection();
-      for (const { x, y, angle, state } of trains) {
-        drawArrow(context, x, y, angle, isDetailed ? 7 : 4.5, TRAIN_STYLES[state].color);
-        labeller.reserveArea(x, y, 8);
-      }
+      this.#arrowSize = isDetailed ? 7 : 4.5;
+      for (const { x, y, angle, state } of trains) drawArrow(context, x, y, angle, this.#arrowSize, TRAIN_STYLES[state].color);
+      labeller.reserveTrains(trains);
       labeller.drawStationNames(this.stationsBySize);
       if (isDetailed || trains.length * MIN_AREA_PER_TRAIN_LABEL <= view.width * view.height) labeller.drawTrainNumbers(trains);
-      labeller.drawBlockNames();
+      labeller.drawBlockNames(polylines);
     }
     this.#drawScale();
   }
@@ -134,49 +155,54 @@ export class Painter {
   }
 
   /** A band ends halfway to the neighbouring track, and extends further on a side that is free. */
-  #drawBands(lineIndex) {
+  #drawBand({ block, first, last, length }, lineIndex) {
     const { context, view } = this;
-    for (let index = 0; index < view.visibleCount; index++) {
-      const block = view.getVisibleBlock(index);
-      if (!(view.blockFlags[block] & RESTRICTED)) continue;
-      const styles = BAND_STYLES.filter(({ mask }) => view.blockFlags[block] & mask);
+    const styles = BAND_STYLES.filter(({ mask }) => view.blockFlags[block] & mask);
+    const stripeLength = Math.min(STRIPE_PIXELS, length / styles.length);
+    for (let index = first; index <= last; index++) {
       const line = describeLine(view.lines, index);
       const [negativeLimit, positiveLimit] = lineIndex.measureClearance(block, line).map((clearance) => clearance / 2);
       const width = Math.min(styles[0].width, negativeLimit + positiveLimit);
       const offset = Math.min(positiveLimit - width / 2, Math.max(width / 2 - negativeLimit, 0));
-      const stripeLength = Math.min(STRIPE_PIXELS, line.length / styles.length);
+      const startSign = Math.sign(locatePoint(line, view.lines[4 * index], view.lines[4 * index + 1])[0]);
+      // Consecutive lines overlap, so that a bend leaves no gap.
+      const ends = [startSign * (line.length / 2), -startSign * (line.length / 2 + (index < last ? 1 : 0))];
       styles.forEach(({ color }, order) => {
         const dash = order ? [0, order * stripeLength, stripeLength, (styles.length - order - 1) * stripeLength] : [];
         setStroke(context, { color, width: Math.max(MIN_BAND_WIDTH, width), dash });
         context.beginPath();
-        for (const along of [-line.length / 2, line.length / 2]) context.lineTo(...offsetPoint(line, along, offset));
+        for (const along of ends) context.lineTo(...offsetPoint(line, along, offset));
         context.stroke();
       });
+      context.lineDashOffset += line.length;
     }
+    context.lineDashOffset = 0;
   }
 
-  /** Makes the links of the blocks that satisfy `isIncluded` the current path. */
-  #traceBlocks(isIncluded) {
-    const { context, view } = this;
+  /** Makes `polylines` the current path. */
+  #tracePolylines(polylines) {
+    const { context } = this;
+    const { lines } = this.view;
     context.beginPath();
-    for (let index = 0; index < view.visibleCount; index++) {
-      if (!isIncluded(view.getVisibleBlock(index))) continue;
-      const [x1, y1, x2, y2] = view.lines.subarray(4 * index, 4 * index + 4);
-      const length = Math.hypot(x2 - x1, y2 - y1);
-      // A gap at each end shows the boundary between blocks.
-      const inset = length > MIN_DIVIDED_LINK_PIXELS ? 1.5 / length : 0;
-      context.moveTo(x1 + (x2 - x1) * inset, y1 + (y2 - y1) * inset);
-      context.lineTo(x2 - (x2 - x1) * inset, y2 - (y2 - y1) * inset);
+    for (const { first, last, length } of polylines) {
+      for (let index = first; index <= last; index++) {
+        const x1 = lines[4 * index], y1 = lines[4 * index + 1];
+        const deltaX = lines[4 * index + 2] - x1, deltaY = lines[4 * index + 3] - y1;
+        const inset = length > MIN_DIVIDED_LINK_PIXELS ? Math.min(1, BOUNDARY_GAP_PIXELS / Math.hypot(deltaX, deltaY)) : 0;
+        if (index === first) context.moveTo(x1 + deltaX * inset, y1 + deltaY * inset);
+        const end = index === last ? 1 - inset : 1;
+        context.lineTo(x1 + deltaX * end, y1 + deltaY * end);
+      }
     }
   }
 
-  #drawPaths(widthFactor) {
+  #drawPaths(polylines, widthFactor) {
     const { context } = this;
     const { blockFlags } = this.view;
     for (const style of TRACK_STYLES) {
       // Restricted track is thin, so that it does not cover a narrow band.
       for (const isRestricted of [false, true]) {
-        this.#traceBlocks((block) => (blockFlags[block] & style.mask) === style.value && Boolean(blockFlags[block] & RESTRICTED) === isRestricted);
+        this.#tracePolylines(polylines.filter(({ block }) => (blockFlags[block] & style.mask) === style.value && Boolean(blockFlags[block] & RESTRICTED) === isRestricted));
         setStroke(context, isRestricted ? { ...style, width: MIN_BAND_WIDTH / 2 } : style, widthFactor);
         context.stroke();
       }
@@ -187,12 +213,12 @@ export class Painter {
     const { context, view } = this;
     if (!view.selection) return;
     // The dots leave the track's own colour visible.
-    this.#traceBlocks((block) => view.selection.blocks.has(block));
+    this.#tracePolylines(view.listPolylines((block) => view.selection.blocks.has(block)));
     setStroke(context, { color: "#ffffff", width: 3, dash: [3, 9] });
     context.stroke();
     const { blocks, link } = view.selection;
     // A long block is recognized by its dots, and a circle would cross its label.
-    if (link === undefined || (blocks.size && view.meanLength * view.scale >= MIN_FULL_WIDTH_LINK_PIXELS / 2)) return;
+    if (link === undefined || (blocks.size && view.geometry.meanLength * view.scale >= MIN_FULL_WIDTH_LINK_PIXELS / 2)) return;
     setStroke(context, { color: SELECTION_COLOR, width: 2 });
     context.beginPath();
     context.arc(...view.getLinkCenter(link), 14, 0, 2 * Math.PI);

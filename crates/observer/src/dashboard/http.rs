@@ -62,6 +62,7 @@ const DOCUMENTS: &[Asset] = &[
 const SCRIPTS: &[Asset] = include_scripts!(
     "address",
     "dom",
+    "geometry",
     "labels",
     "lines",
     "main",

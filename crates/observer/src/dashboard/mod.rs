@@ -197,19 +197,18 @@ fn list_stations(layout: &Layout) -> Value {
         .collect()
 }
 
-/// Per pair of segments, 5 little-endian words: the block, and then `x` and `y` of the even
-/// segment's entry and exit, as `f32` metres from the first boundary.
+/// Little-endian words: the link count, each link's block, the index of each link's first point, the
+/// point count, and `x` and `y` of each point of the even segments, in signed layout decimetres.
 fn encode_geometry(layout: &Layout) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(layout.segment_count() as usize * 10);
-    let mut origin = None;
+    let (mut blocks, mut point_starts, mut coordinates) = (Vec::new(), vec![0], Vec::new());
     for segment in layout.segments().step_by(2) {
-        bytes.extend(layout.segment_block(segment).0.to_le_bytes());
-        for boundary in [layout.segment_entry(segment), layout.segment_exit(segment)] {
-            let point = layout.boundary_position(boundary);
-            let origin = origin.get_or_insert(point);
-            bytes.extend(((point.x_m - origin.x_m) as f32).to_le_bytes());
-            bytes.extend(((point.y_m - origin.y_m) as f32).to_le_bytes());
+        blocks.push(layout.segment_block(segment).0);
+        for point in layout.segment_polyline(segment) {
+            let to_word = |value_m: f64| ((value_m * 10.0).round() as i32).cast_unsigned();
+            coordinates.extend([point.x_m, point.y_m].map(to_word));
         }
+        point_starts.push(coordinates.len() as u32 / 2);
     }
-    bytes
+    let words = [vec![blocks.len() as u32], blocks, point_starts, coordinates].concat();
+    words.into_iter().flat_map(u32::to_le_bytes).collect()
 }

@@ -1,0 +1,60 @@
+"""The dashboard while replicas or the observer fail."""
+
+import re
+import signal
+import socket
+
+from dashboard_support import (
+    fetch_api,
+    wait_until,
+)
+from playwright.sync_api import expect
+
+
+def test_shows_killed_replicas_and_becomes_stale_without_a_quorum(cluster, page):
+    margin, banner = page.locator("#margin"), page.locator("#stale-banner")
+    expect(margin).to_have_text("Fault margin 2 of 2")
+    for index, expected_margin in [(3, 1), (0, 0)]:
+        cluster.processes[index].kill()
+        expect(page.locator("#replicas tr").nth(1 + index)).to_contain_text("unreachable")
+        expect(margin).to_have_text(f"Fault margin {expected_margin} of 2")
+    expect(banner).to_be_hidden()
+    # The notes must not blame the others once those report their broken links.
+    wait_until(lambda: "peer_link_down" in fetch_api(page, "state").json()["replicas"][1]["alarms"])
+    expect(page.locator("#replicas p")).to_have_text(
+        ["Replica 0: unreachable", "Replica 3: unreachable"]
+    )
+
+    cluster.processes[5].kill()
+    expect(banner).to_be_visible()
+    expect(banner).to_contain_text(re.compile("STALE DATA from .* no quorum"))
+    expect(margin).to_have_text("Fewer than 5 healthy replicas")
+    expect(page.locator("#replicas td.warning")).to_have_text(["○ up, no quorum"] * 4)
+    expect(page.locator("#replicas td.critical")).to_have_text(["✕ unreachable"] * 3)
+    cluster.kill_replicas()
+    cluster.start_replicas()
+    expect(banner).to_be_hidden()
+
+
+def test_shows_device_ports_that_the_observer_cannot_reach(cluster, request):
+    path = cluster.directory / "cluster.toml"
+    with socket.socket() as closed_port:
+        closed_port.bind(("127.0.0.1", 0))
+        address = f"127.0.0.1:{closed_port.getsockname()[1]}"
+        path.write_text(re.sub('device = ".*"', f'device = "{address}"', path.read_text(), count=5))
+        page = request.getfixturevalue("page")
+        expect(page.locator("#margin")).to_have_text("Devices reach fewer than 3 replicas")
+        expect(page.locator("#replicas td.warning")).to_have_text(["○ not serving"] * 5)
+        expect(page.locator("#replicas")).to_contain_text(f"Replica 4: device port {address}")
+
+
+def test_becomes_stale_when_the_observer_hangs_or_is_gone(observer, page):
+    banner = page.locator("#stale-banner")
+    for signal_number in (signal.SIGSTOP, signal.SIGKILL):
+        expect(banner).to_be_hidden()
+        observer.send_signal(signal_number)
+        expect(banner).to_be_visible()
+        expect(banner).to_contain_text("The observer does not respond")
+        expect(page.locator("#margin")).to_have_text("Fault margin unknown")
+        expect(page).to_have_title(re.compile("^STALE"))
+        observer.send_signal(signal.SIGCONT)

@@ -1,0 +1,67 @@
+"""The dashboard across layout changes."""
+
+import re
+import socket
+from urllib.parse import urlsplit
+
+from dashboard_support import (
+    apply_change,
+    create_deadlock,
+    fetch_api,
+    open_address,
+    search_for,
+    split_east,
+    wait_until,
+    with_long_lifetimes,
+)
+from local_cluster import TIMEOUT_S
+from playwright.sync_api import expect
+
+
+@with_long_lifetimes
+def test_a_page_that_loads_during_a_layout_change_draws_the_new_layout(cluster, page):
+    held_routes = []
+    old_digest = fetch_api(page, "state").json()["layout_digest"]
+    page.route("**/api/stations", lambda route: held_routes.append(route), times=1)
+    page.reload()
+    wait_until(lambda: page.title() and held_routes)
+    split_east(cluster)
+    wait_until(lambda: fetch_api(page, "state").json()["layout_digest"] != old_digest)
+    held_routes[0].continue_()
+    expect(page.locator("#restrictions li")).to_contain_text("Closure of East A +1#7")
+    expect(page.locator("#age")).to_contain_text("Live")
+
+
+@with_long_lifetimes
+def test_a_change_resets_no_connection_of_a_loading_page(cluster, page):
+    old_digest = fetch_api(page, "state").json()["layout_digest"]
+    url = urlsplit(page.url)
+    with socket.create_connection((url.hostname, url.port), TIMEOUT_S) as connection:
+        connection.sendall(b"GET /main.js HTTP/1.1\r\n")
+        split_east(cluster)
+        wait_until(lambda: fetch_api(page, "state").json()["layout_digest"] != old_digest)
+        connection.sendall(b"Host: localhost\r\n\r\n")
+        assert connection.makefile("rb").readline() == b"HTTP/1.1 200 OK\r\n"
+
+
+@with_long_lifetimes
+def test_changes_keep_waiting_times_and_hide_retired_blocks(cluster, page):
+    def fetch_since():
+        return fetch_api(page, "trains/0").json()["chain"][0]["since"]
+
+    with cluster.connect_client() as client:
+        create_deadlock(client)
+    expect(page.locator("#standing li")).to_contain_text(["Waiting"] * 3)
+    expected_since = fetch_since()
+    train_count = fetch_api(page, "state").json()["railway"]["train_count"]
+    apply_change(cluster, "--add-trains=1")
+    wait_until(lambda: fetch_api(page, f"trains/{train_count}").ok)
+    split_east(cluster)
+    expect(page.locator("#restrictions li")).to_contain_text("Closure of East A +1#7")
+    assert fetch_since() == expected_since
+
+    open_address(page, "restriction=7")
+    expect(page.locator("#selection")).to_contain_text(re.compile("Blocks: East A, East B$"))
+    search_for(page, "retired")
+    expect(page.locator("#matches")).to_have_text("No train, station or block matches.")
+    assert fetch_api(page, "blocks/7").status == 404

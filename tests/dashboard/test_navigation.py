@@ -1,0 +1,83 @@
+"""The dashboard's search, keys and address."""
+
+import re
+from urllib.parse import parse_qsl, urlsplit
+
+import pytest
+from dashboard_support import (
+    PARALLEL_LAYOUT,
+    READ_FRAME,
+    create_deadlock,
+    impose_restrictions,
+    open_address,
+    with_long_lifetimes,
+)
+from local_cluster import TIMEOUT_S
+from playwright.sync_api import expect
+
+from vumara import commands
+
+
+@pytest.mark.parametrize("layout", [PARALLEL_LAYOUT], ids=["parallel"])
+def test_shared_address_restores_the_selection_and_the_viewport(page):
+    page.get_by_label("Train, station or block").fill("3-1")
+    expect(page.locator("#matches .link").first).to_have_text("H3-1")
+    expect(page.locator("#matches .link").nth(1)).to_have_text("H3-10")
+    page.keyboard.press("Enter")
+    page.wait_for_url(re.compile(r"#block=H3-1&x=600\.0&y=0\.0"))
+    for key in ("+", "ArrowRight", "ArrowUp"):
+        page.locator("#map").press(key)
+    page.wait_for_url(re.compile(r"&y=[1-9]"))
+    fragment = urlsplit(page.url).fragment
+    assert float(dict(parse_qsl(fragment))["x"]) > 600
+    expected_texts = page.evaluate(READ_FRAME)[0]
+
+    open_address(page, fragment)
+    expect(page.locator("#selection h2 span")).to_have_text("Block H3-1")
+    texts = page.evaluate(READ_FRAME)[0]
+    assert "H3-1" in [text[0] for text in texts]
+    assert texts == [pytest.approx(text, abs=0.5) for text in expected_texts]
+
+    open_address(page, "block=absent&x=east&y=0&scale=-1")
+    expect(page.locator("#selection")).to_contain_text("This block does not exist")
+
+
+def test_works_by_keyboard_and_keeps_focus_and_rows_in_place(cluster, page):
+    for key in ["/", *"koln", "ArrowDown", "Enter"]:
+        page.keyboard.press(key)
+    expect(page.locator("#selection")).to_contain_text(re.compile("Köln Süd.Blocks: Yard, Siding"))
+    with cluster.connect_client() as client:
+        create_deadlock(client)
+        dispatcher = impose_restrictions(client, [commands.Closure((block,)) for block in (0, 7)])
+        rows = page.locator("#restrictions li")
+        expect(rows).to_have_count(2)
+        for key in ["Tab"] * 3:
+            page.keyboard.press(key)
+        expect(page.locator("#map")).to_be_focused()
+        for key in ["Tab"] * 4 + ["End"]:
+            page.keyboard.press(key)
+        link = rows.get_by_role("button", name="#1")
+        expect(link).to_be_focused()
+        expected_box = link.bounding_box()
+        client.execute_command(dispatcher, commands.Lift(0), TIMEOUT_S)
+    expect(rows.first).to_have_class("obsolete")
+    expect(link).to_be_focused()
+    page.keyboard.press("Enter")
+    expect(page.locator("#selection h2")).to_contain_text("Restriction 1")
+
+    link.hover()
+    for key in ("m", "Enter"):
+        page.keyboard.press(key)
+    expect(page.locator("#selection h2")).to_contain_text(re.compile("Block|Train"))
+    assert link.bounding_box() == expected_box
+    page.locator("h1").hover()
+    expect(rows).to_have_count(1)
+
+
+@with_long_lifetimes
+def test_a_shared_address_shows_a_train_that_has_left_its_viewport(cluster, page):
+    with cluster.connect_client() as client:
+        create_deadlock(client)
+    expect(page.locator("#standing li")).to_have_count(3)
+    open_address(page, "train=0&x=2600&y=0&scale=2")
+    page.wait_for_url(re.compile(r"#train=0&x=600\.0&y=0\.0&scale=2\.0"))
