@@ -9,6 +9,8 @@ from dashboard_support import (
     create_deadlock,
     fetch_api,
     open_address,
+    register_trains,
+    run_observer,
     search_for,
     split_east,
     wait_until,
@@ -64,4 +66,43 @@ def test_changes_keep_waiting_times_and_hide_retired_blocks(cluster, page):
     expect(page.locator("#selection")).to_contain_text(re.compile("Blocks: East A, East B$"))
     search_for(page, "retired")
     expect(page.locator("#matches")).to_have_text("No train, station or block matches.")
-    assert fetch_api(page, "blocks/7").status == 404
+    assert fetch_api(page, "blocks/7").json()["is_retired"]
+
+
+@with_long_lifetimes
+def test_names_a_retired_block_and_its_successors(cluster, page):
+    selection = page.locator("#selection")
+    open_address(page, "block=East")
+    with cluster.connect_client() as client:
+        (train,), _ = register_trains(client, [12])
+        split_east(cluster)
+        expect(selection).to_contain_text(
+            re.compile("Block East.Retired.*Successors: East A, East B$")
+        )
+        train.send_move([12, 14])
+        client.wait_for_answers(train, timeout_s=TIMEOUT_S)
+    expect(page.locator("#standing li")).to_contain_text("new route: it asks for East (retired)")
+    search_for(page, "Siding")
+    expect(selection).to_contain_text(re.compile("Block Siding.Retired.*Its track was removed"))
+
+
+@with_long_lifetimes
+def test_keeps_waiting_times_if_the_layout_changes_while_the_observer_is_down(
+    cluster, observer, page
+):
+    def fetch_since_ms():
+        return fetch_api(page, "trains/0").json()["chain"][0]["since"]["time_ms"]
+
+    with cluster.connect_client() as client:
+        create_deadlock(client)
+    expect(page.locator("#standing li")).to_contain_text(
+        [re.compile(r"Waiting \D*([89]|\d\d+) s")] * 3
+    )
+    expected_since_ms = fetch_since_ms()
+    observer.kill()
+    observer.wait()
+    split_east(cluster)
+    with run_observer(cluster, urlsplit(page.url).netloc):
+        expect(page.locator("#restrictions li")).to_contain_text("Closure of East A +1#7")
+        # The restarted observer samples its log, so the time is a little late.
+        assert fetch_since_ms() - expected_since_ms < 6000

@@ -156,3 +156,33 @@ def test_a_flag_is_nearest_to_its_train_and_a_click_selects_what_is_on_top(clust
     # The arrow of train 3 covers this point, which is nearest to the centre of train 2.
     open_address(page, "x=200&y=0&scale=0.2")
     expect_click_selects(page, -3 + 4.8j, "Train 3")
+
+
+def compute_luminance(color):
+    """Returns the relative luminance of an sRGB `color`, with a gamma of 2.2."""
+    return sum(
+        weight * (value / 255) ** 2.2
+        for weight, value in zip((0.2126, 0.7152, 0.0722), color, strict=True)
+    )
+
+
+# The map of all these blocks is the overview, which is drawn as pixels.
+LONG_LAYOUT = {
+    **LAYOUT,
+    "boundaries": [{"name": f"n{i}", "x_m": 400 * i, "y_m": 0} for i in range(2601)],
+    "blocks": [
+        {"name": f"b{i}", "length_m": 400, "links": [[f"n{i}", f"n{i + 1}"]]} for i in range(2600)
+    ],
+}
+
+
+@pytest.mark.parametrize("layout", [LONG_LAYOUT], ids=["long"])
+def test_a_train_contrasts_with_the_band_of_its_stop(cluster, page):
+    with cluster.connect_client() as client:
+        impose_restrictions(client, [commands.StopBlocks(tuple(range(1100, 1500)))])
+        register_trains(client, [2600])
+    expect(page.locator("#counts")).to_contain_text("1 stopped")
+    for scale, band_offset in [(0.0005, 10 + 2j), (0.5, 30 + 4j)]:
+        open_address(page, f"x=520200&y=0&scale={scale}")
+        train, band = (compute_luminance(read_pixel(page, offset)) for offset in (0, band_offset))
+        assert (train + 0.05) / (band + 0.05) >= 3, f"scale={scale}"

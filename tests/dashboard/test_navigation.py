@@ -10,6 +10,7 @@ from dashboard_support import (
     create_deadlock,
     impose_restrictions,
     open_address,
+    search_for,
     with_long_lifetimes,
 )
 from local_cluster import TIMEOUT_S
@@ -81,3 +82,42 @@ def test_a_shared_address_shows_a_train_that_has_left_its_viewport(cluster, page
     expect(page.locator("#standing li")).to_have_count(3)
     open_address(page, "train=0&x=2600&y=0&scale=2")
     page.wait_for_url(re.compile(r"#train=0&x=600\.0&y=0\.0&scale=2\.0"))
+
+
+def test_keys_and_back_work_after_a_search(page):
+    title = page.locator("#selection h2")
+    for name in ("West", "Depot"):
+        search_for(page, name)
+        expect(title).to_contain_text(f"Block {name}")
+    page.keyboard.press("m")
+    expect(page.locator("#map")).to_be_focused()
+    search_for(page, "Yard")
+    expect(title).to_contain_text("Block Yard")
+    page.keyboard.press("Escape")
+    expect(title).to_have_text("Nothing selected")
+    for expected in ("Block Yard", "Block Depot", "Block West", "Nothing selected"):
+        page.go_back()
+        expect(title).to_contain_text(expected)
+    page.go_forward()
+    expect(title).to_contain_text("Block West")
+
+
+def test_search_accepts_other_spellings(cluster, page):
+    with cluster.connect_client() as client:
+        dispatcher = client.add_dispatcher(0)
+        for command in [
+            commands.NameTrain(0, "IC 204"),
+            commands.NameTrain(1, "Straßenbahn"),
+            commands.Impose(0, commands.StopAll()),
+        ]:
+            client.execute_command(dispatcher, command, TIMEOUT_S)
+    expect(page.locator("#stop-banner")).to_be_visible()
+    for query, expected in [
+        ("Koeln Sued", "Köln Süd"),
+        ("koln sud", "Köln Süd"),
+        ("strasse", "Straßenbahn"),
+        ("ic204", "IC 204"),
+        ("ic 204", "IC 204"),
+    ]:
+        page.get_by_label("Train, station or block").fill(query)
+        assert expected in page.locator("#matches").inner_text(), f"query={query}"

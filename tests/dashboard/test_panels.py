@@ -1,7 +1,9 @@
 """The dashboard's lists and banners."""
 
 import re
+import shutil
 import signal
+import subprocess
 import time
 
 import pytest
@@ -9,15 +11,17 @@ from dashboard_support import (
     CLOSURE_COLOR,
     COUNT_PIXELS,
     MARKUP_NAME,
+    PARALLEL_LAYOUT,
     fetch_api,
     impose_restrictions,
     open_address,
+    register_trains,
     report_states,
     search_for,
     wait_until,
     with_long_lifetimes,
 )
-from local_cluster import TIMEOUT_S
+from local_cluster import TIMEOUT_S, build_programs
 from playwright.sync_api import expect
 
 from vumara import SensorState, commands
@@ -170,3 +174,48 @@ def test_stays_live_while_the_mouse_button_is_held(cluster, page):
         impose_restrictions(client, [commands.StopAll()])
     expect(page.locator("#stop-banner")).to_be_visible()
     expect(page.locator("#age")).to_contain_text("Live")
+
+
+@pytest.mark.parametrize("layout", [PARALLEL_LAYOUT], ids=["parallel"])
+def test_a_small_screen_shows_unprotected_closures_and_the_end_of_a_chain(cluster, page):
+    page.set_viewport_size({"width": 1280, "height": 720})
+    with cluster.connect_client() as client:
+        impose_restrictions(client, [commands.SpeedLimit((9,), 40)] * 10 + [commands.Closure((4,))])
+        trains, _ = register_trains(client, [0, 2, 4, 6])
+        for index, train in enumerate(trains):
+            train.send_move([2 * index, 2 * index + 2])
+        client.wait_for_answers(*trains, timeout_s=TIMEOUT_S)
+    expect(page.locator("#restrictions").get_by_text("NOT PROTECTED:")).to_be_in_viewport(ratio=1)
+    expect(page.locator("#restrictions h2")).to_contain_text("1 NOT PROTECTED of 11")
+    search_for(page, "0")
+    expect(page.locator("#selection").get_by_text("H3-4 is closed by").first).to_be_in_viewport(
+        ratio=1
+    )
+
+
+def test_shows_a_recovery_s_stop_and_its_serial(cluster, request):
+    def run_recover(*arguments):
+        subprocess.run(
+            [build_programs()["vumara"], "recover", *arguments], cwd=cluster.directory, check=True
+        )
+
+    with cluster.connect_client() as client:
+        impose_restrictions(client, [commands.SpeedLimit((0,), 40)])
+    cluster.kill_replicas()
+    configs = [f"--config=replica-{index}/replica.toml" for index in range(7)]
+    for index, config in enumerate(configs):
+        run_recover("collect", config, f"--output=evidence-{index}")
+    run_recover(
+        "--cluster=cluster.toml", "--output=epoch-1", *(f"evidence-{index}" for index in range(7))
+    )
+    for index, config in enumerate(configs):
+        run_recover("install", config, f"epoch-1/replica-{index}")
+    for name in ("genesis.snapshot", "cluster.toml"):
+        shutil.copy(cluster.directory / "epoch-1" / name, cluster.directory)
+    cluster.start_replicas()
+    page = request.getfixturevalue("page")
+    expect(page.locator("#restrictions")).to_contain_text(
+        "Stop of all trains#4294967295 · recovery"
+    )
+    page.locator("#restrictions").get_by_role("button", name="#4294967295").click()
+    expect(page.locator("#selection")).to_contain_text("Serial: 1.1")

@@ -1,5 +1,6 @@
 """Where the dashboard says that a train is, and why it waits."""
 
+import contextlib
 import re
 from urllib.parse import urlsplit
 
@@ -11,6 +12,8 @@ from dashboard_support import (
     create_running_train,
     fetch_api,
     impose_restrictions,
+    register_trains,
+    report_states,
     request_path,
     run_observer,
     search_for,
@@ -154,3 +157,92 @@ def test_a_stop_hides_no_wait_for_cycle(cluster, page):
         client.wait_for_answers(*trains, timeout_s=TIMEOUT_S)
     expect(page.locator("#counts")).to_contain_text("2 stopped")
     assert "Trains 1 → 2 → 1" in page.locator("#cycles").inner_text()
+
+
+@with_long_lifetimes
+def test_an_occupancy_ahead_of_a_train_is_an_alarm_that_outlasts_it(cluster, page):
+    alarm = page.locator("#alarms li").first
+    with cluster.connect_client() as client:
+        _, sensors, _ = create_running_train(client)
+        report_states(client, sensors, {1: SensorState.OCCUPIED, 4: SensorState.OCCUPIED})
+        expect(alarm).to_have_text("YardOccupied ahead of its train")
+        report_states(client, sensors, {4: SensorState.CLEAR})
+    expect(alarm).to_have_text("YardWas occupied ahead of a train")
+    assert "Bridge" not in page.locator("#alarms").inner_text()
+
+
+def send_move(client, train, path):
+    train.send_move(path)
+    client.wait_for_answers(train, timeout_s=TIMEOUT_S)
+
+
+@with_long_lifetimes
+def test_shows_the_queue_for_a_block(cluster, page):
+    selection = page.locator("#selection")
+    with cluster.connect_client() as client:
+        dispatcher = impose_restrictions(client, [commands.Closure((1,))])
+        trains, _ = register_trains(client, [0, 5])
+        report_states(client, {1: client.add_sensor(1)}, {1: SensorState.CLEAR})
+
+        def is_queued():
+            """Renews the tickets, which last 8 s. Only train 0 asks while the block is open."""
+            send_move(client, trains[0], [0])
+            send_move(client, trains[1], [5, 3])
+            client.execute_command(dispatcher, commands.Lift(0), TIMEOUT_S)
+            send_move(client, trains[0], [0, 2])
+            client.execute_command(
+                dispatcher, commands.Impose(0, commands.Closure((1,))), TIMEOUT_S
+            )
+            with contextlib.suppress(AssertionError):
+                expect(selection).to_contain_text(expected, timeout=4000)
+                return True
+            return False
+
+        search_for(page, "0")
+        expected = re.compile(
+            "Position 2 in the queue for: Bridge.*Bridge is queued for train 1, which asked earlier"
+        )
+        wait_until(is_queued)
+        search_for(page, "Bridge")
+        expected = "No train holds it.Queue: train 1, train 0"
+        wait_until(is_queued)
+
+
+@with_long_lifetimes
+def test_shows_recalls_and_yield_orders_and_a_cycle_through_one(cluster, page):
+    selection, cycles = page.locator("#selection"), page.locator("#cycles")
+    search_for(page, "0")
+    with cluster.connect_client() as client:
+        train, _, _ = create_running_train(client)
+        dispatcher = client.add_dispatcher(0)
+        client.execute_command(dispatcher, commands.Yield(0, 1), TIMEOUT_S)
+        send_move(client, train, [0, 2])
+        expect(selection).to_contain_text("Bridge is recalled, and not yet given back")
+        expect(selection).to_contain_text("Yield order: Bridge until the order is withdrawn")
+        send_move(client, train, [0])
+        send_move(client, train, [0, 2])
+        expect(selection).to_contain_text("Ordered to yield Bridge until the order is withdrawn")
+        assert "None" in cycles.inner_text()
+
+        # The leader is behind the train that yields to it.
+        report_states(client, {7: client.add_sensor(7)}, {7: SensorState.OCCUPIED})
+        leader = client.add_train(1)
+        leader.send_registration([14])
+        client.wait_for_answers(leader, timeout_s=TIMEOUT_S)
+        client.execute_command(dispatcher, commands.Yield(0, 1, 1), TIMEOUT_S)
+        send_move(client, leader, [14, 0, 2])
+    expect(selection).to_contain_text("Ordered to yield Bridge to train 1")
+    expect(cycles).to_contain_text("Trains 0 → 1 → 0")
+
+
+@with_long_lifetimes
+def test_a_stop_that_prevents_an_extension_is_not_shown_as_a_closure(cluster, page):
+    with cluster.connect_client() as client:
+        train, sensors, _ = create_running_train(client)
+        impose_restrictions(client, [commands.StopBlocks((0,))])
+        states = {0: SensorState.CLEAR, 1: SensorState.OCCUPIED}
+        for path in ([0, 2], [0, 2, 4]):
+            request_path(client, train, sensors, path, states)
+    expect(page.locator("#standing li")).to_contain_text(
+        "no extension under the stop of restriction 0"
+    )

@@ -7,8 +7,17 @@ const PARAMETERS = { trains: "train", blocks: "block", restrictions: "restrictio
 let writeTimer = null;
 
 /** Blocks and stations are given by name, and the other kinds by number. */
-function listNames(layout, kind) {
-  return { blocks: layout.blockNames, stations: layout.stations.map(({ name }) => name) }[kind];
+function formatItem(layout, { kind, index }) {
+  if (kind === "blocks") return layout.blockNames[index] ?? layout.retiredBlockNames.get(index);
+  return kind === "stations" ? layout.stations[index].name : index;
+}
+
+/** Returns -1 if no item matches. A live block takes precedence over retired ones of the same name. */
+function parseItem(layout, kind, value) {
+  if (kind === "stations") return layout.stations.findIndex(({ name }) => name === value);
+  if (kind !== "blocks") return /^\d{1,15}$/.test(value) ? Number(value) : -1;
+  const block = layout.blockNames.indexOf(value);
+  return block >= 0 ? block : ([...layout.retiredBlockNames].findLast(([, name]) => name === value)?.[0] ?? -1);
 }
 
 /** Returns `{ selection, viewport }`. Each is null if it is absent or invalid. */
@@ -17,23 +26,28 @@ export function readAddress(layout) {
   const [x, y, scale] = ["x", "y", "scale"].map((name) => Number(parameters.get(name) ?? NaN));
   const viewport = [x, y, scale].every(Number.isFinite) && scale > 0 ? { x, y, scale } : null;
   const kind = Object.keys(PARAMETERS).find((candidate) => parameters.has(PARAMETERS[candidate]));
-  const value = parameters.get(PARAMETERS[kind]);
-  const index = listNames(layout, kind)?.indexOf(value) ?? (/^\d{1,15}$/.test(value) ? Number(value) : -1);
-  return { selection: kind ? { kind, index } : null, viewport };
+  return { selection: kind ? { kind, index: parseItem(layout, kind, parameters.get(PARAMETERS[kind])) } : null, viewport };
+}
+
+function formatAddress(layout, { selection, viewport }) {
+  const parameters = new URLSearchParams();
+  if (selection?.index >= 0) parameters.set(PARAMETERS[selection.kind], formatItem(layout, selection));
+  parameters.set("x", viewport.x.toFixed(1));
+  parameters.set("y", viewport.y.toFixed(1));
+  parameters.set("scale", viewport.scale.toPrecision(5));
+  return `#${parameters}`;
+}
+
+/** Adds `view` to the history, so that Back returns to `previousView`. */
+export function pushAddress(layout, previousView, view) {
+  history.replaceState(null, "", formatAddress(layout, previousView));
+  history.pushState(null, "", formatAddress(layout, view));
 }
 
 /** `getView` returns what `readAddress` does. */
 export function scheduleAddressUpdate(layout, getView) {
   writeTimer ??= setTimeout(() => {
     writeTimer = null;
-    const { selection, viewport } = getView();
-    const parameters = new URLSearchParams();
-    if (selection?.index >= 0) {
-      parameters.set(PARAMETERS[selection.kind], listNames(layout, selection.kind)?.[selection.index] ?? selection.index);
-    }
-    parameters.set("x", viewport.x.toFixed(1));
-    parameters.set("y", viewport.y.toFixed(1));
-    parameters.set("scale", viewport.scale.toPrecision(5));
-    history.replaceState(null, "", `#${parameters}`);
+    history.replaceState(null, "", formatAddress(layout, getView()));
   }, WRITE_DELAY_MS);
 }

@@ -1,6 +1,6 @@
 // Polls the observer, and connects the search, the panels and the map.
 
-import { readAddress, scheduleAddressUpdate } from "./address.js";
+import { pushAddress, readAddress, scheduleAddressUpdate } from "./address.js";
 import { moveFocusInPanel, updatePanel } from "./dom.js";
 import { TrackMap } from "./map.js";
 import { drawLegendSample } from "./painter.js";
@@ -16,7 +16,7 @@ const REQUEST_TIMEOUT_MS = 5000;
 const LAYOUT_TIMEOUT_MS = 30000;
 const MAX_CLICK_DURATION_MS = 1000;
 
-/** `{ geometry, blockNames, stations }`. The name of a retired block is null. */
+/** `{ geometry, blockNames, retiredBlockNames, stations }`. `blockNames` has null for a retired block. */
 let layout = null;
 /** The cluster, epoch and layout of every response that this page has used. */
 let layoutTag = null;
@@ -47,7 +47,8 @@ async function loadLayout() {
   const geometry = await (await fetchResponse("geometry", LAYOUT_TIMEOUT_MS)).arrayBuffer();
   const blockNames = await (await fetchResponse("block-names", LAYOUT_TIMEOUT_MS)).json();
   const stations = await (await fetchResponse("stations", LAYOUT_TIMEOUT_MS)).json();
-  layout = { geometry, blockNames, stations };
+  const retiredBlockNames = new Map(await (await fetchResponse("retired-block-names", LAYOUT_TIMEOUT_MS)).json());
+  layout = { geometry, blockNames, retiredBlockNames, stations };
   describer = new Describer(layout);
   search = new Search(layout, describer);
   map = new TrackMap(document.getElementById("map"), layout, (kind, index) => selectItem(kind, index, false), updateAddress);
@@ -56,7 +57,7 @@ async function loadLayout() {
 
 function applyAddress(address) {
   if (address.viewport) map.setViewport(address.viewport);
-  selectItem(address.selection?.kind ?? "none", address.selection?.index, !address.viewport);
+  setSelection(address.selection?.kind ?? "none", address.selection?.index, !address.viewport);
   // The train may have left the viewport since the address was copied.
   if (selection?.kind === "trains") selection.isFollowed = true;
 }
@@ -93,13 +94,21 @@ async function refreshSelection() {
   requested.isPending = requested.isFollowed = false;
 }
 
+/** Handles the user's choice, which becomes an entry of the history. */
 function selectItem(kind, index, isPending = true) {
   if (!map) return;
+  const [previous, viewport] = [selection, map.getViewport()];
+  if (document.activeElement.closest("#search-form")) document.getElementById("selection").focus();
+  setSelection(kind, index, isPending);
+  if (previous?.kind === selection?.kind && previous?.index === selection?.index) return;
+  pushAddress(layout, { selection: previous, viewport }, { selection, viewport });
+}
+
+function setSelection(kind, index, isPending) {
   selection = kind === "none" ? null : { kind, index, isPending };
   map.selection = null;
   map.scheduleDraw();
   showEmptySelection();
-  if (document.activeElement.closest("#matches")) document.getElementById("selection").focus();
   updatePanel("matches");
   updateAddress();
   // The next poll repeats the request, and reports its failure.
@@ -171,7 +180,7 @@ function updateMatches() {
 }
 
 function handleShortcut(event) {
-  if (event.ctrlKey || event.metaKey || event.altKey || event.target.id === "search") return;
+  if (event.ctrlKey || event.metaKey || event.altKey || (event.target.id === "search" && event.key !== "Escape")) return;
   const actions = {
     "/": () => document.getElementById("search").select(),
     m: () => document.getElementById("map").focus(),
@@ -212,7 +221,7 @@ addEventListener("pointerdown", ({ target, button }) => {
 for (const type of ["pointerup", "pointercancel", "blur"]) addEventListener(type, () => (clickDeadlineMs = 0));
 addEventListener("keydown", handleShortcut);
 addEventListener("keydown", moveFocusInPanel);
-addEventListener("hashchange", () => map && applyAddress(readAddress(layout)));
+addEventListener("popstate", () => map && applyAddress(readAddress(layout)));
 document.addEventListener("visibilitychange", updateAge);
 
 drawLegend("Track", [...TRACK_STYLES, ...BAND_STYLES]);

@@ -15,6 +15,7 @@ const MIN_DETAILED_LINK_PIXELS = 12;
 /** Below this, parallel tracks are so close that lines of full width would cover each other. */
 const MIN_FULL_WIDTH_LINK_PIXELS = 120;
 const MIN_BAND_WIDTH = 4;
+const RESTRICTED_TRAIN_PIXELS = 3;
 /** Several restrictions on one block alternate in stripes of this length. */
 const STRIPE_PIXELS = 9;
 /** A gap of this length at each end of a link shows the boundary between blocks. */
@@ -151,6 +152,9 @@ export class Painter {
     }
     // Restrictions and alarms go on top, where thousands of trains cannot hide them.
     [...BAND_STYLES, ALARM_STYLE].forEach(drawStyle);
+    // A train inside a restriction is drawn again, smaller than any band.
+    const restrictedTrains = trains.filter(({ block }) => blockFlags[block] & RESTRICTED);
+    for (const { x, y, state } of restrictedTrains) fillSquare(x, y, scaleSize(RESTRICTED_TRAIN_PIXELS), toPixel(TRAIN_STYLES[state].color));
     this.context.putImageData(this.#image, 0, 0);
   }
 

@@ -19,11 +19,11 @@ export function createRow(left, note, className = "muted") {
 }
 
 /** `rows` are pairs of a key and the row's children. */
-function updateList(id, title, totalCount, className, rows) {
+function updateList(id, title, totalCount, className, rows, note = formatCount(totalCount)) {
   const omittedCount = totalCount - rows.length;
   updatePanel(
     id,
-    createHeading(title, formatCount(totalCount), totalCount ? className : "muted"),
+    createHeading(title, note, totalCount ? className : "muted"),
     createElement("ul", "", ...arrangeRows(id, new Map(rows.map(([key, children]) => [String(key), children])))),
     omittedCount ? createElement("p", "muted", `and ${formatCount(omittedCount)} more`) : "",
     totalCount ? "" : createElement("p", "muted", "None"),
@@ -34,17 +34,18 @@ export function describeTrain(describer, view, timeMs) {
   const { label, className } = TRAIN_STATES[view.state];
   const [sinceMs, isExact] = view.state === "silent" ? [view.last_answer_ms, true] : [view.since.time_ms, view.since.is_exact];
   const hasDuration = !["running", "unregistered"].includes(view.state) && sinceMs !== null;
-  const prefix = view.state === "running" ? "Further ahead, " : "";
+  const prefix = view.state === "running" ? "Further ahead: " : "";
   return [
     createRow([describer.linkTrain(view.train), ...quoteText(view.name)], hasDuration ? `${label} ${isExact ? "" : "≥ "}${formatDuration(timeMs - sinceMs)}` : label, className),
     view.reason ? createElement("div", "muted", prefix, ...describer.describeReason(view.reason)) : "",
+    view.queue_position > 1 ? createElement("div", "muted", `Position ${view.queue_position} in its queue`) : "",
   ];
 }
 
 export function describeRestriction(describer, restriction) {
   const { id, owner, reason, track } = restriction;
   return [
-    createRow(describer.describeRestriction(restriction), [describer.linkRestriction(id, `#${id}`), ` · dispatcher ${owner}`]),
+    createRow(describer.describeRestriction(restriction), [describer.linkRestriction(id, `#${id}`), owner === null ? " · recovery" : ` · dispatcher ${owner}`]),
     track ? describer.describeTrack(track) : "",
     reason ? createElement("div", "muted", "Reason:", ...quoteText(reason)) : "",
   ];
@@ -71,8 +72,14 @@ export function updateRailway(describer, railway) {
     cycle.length > MAX_LISTED_CYCLE_LENGTH ? `${cycle.length - MAX_LISTED_CYCLE_LENGTH} more → ` : "",
     String(cycle[0]),
   ]]));
-  updateList("restrictions", "Restrictions", railway.restriction_count, "warning",
-    railway.restrictions.map((restriction) => [restriction.id, describeRestriction(describer, restriction)]));
+  // The heading stays visible, even if the rows are held or scrolled.
+  const restrictionNotes = [
+    railway.unprotected_closure_count > 0 && `${formatCount(railway.unprotected_closure_count)} NOT PROTECTED`,
+    railway.held_closure_count > 0 && `${formatCount(railway.held_closure_count)} not yet in force`,
+  ].filter(Boolean).slice(0, 1);
+  updateList("restrictions", "Restrictions", railway.restriction_count, railway.unprotected_closure_count ? "critical" : "warning",
+    railway.restrictions.map((restriction) => [restriction.id, describeRestriction(describer, restriction)]),
+    [...restrictionNotes, formatCount(railway.restriction_count)].join(" of "));
   updateList("alarms", "Sensor alarms", railway.alarm_count, "critical", railway.alarms.map(({ kind, block }) =>
     [block, [createRow([describer.linkBlock(block)], SENSOR_ALARMS[kind], kind === "silent" ? "warning" : "critical")]]));
 }

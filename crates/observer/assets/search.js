@@ -4,9 +4,16 @@ import { createElement, formatCount, quoteText } from "./text.js";
 
 const MAX_MATCH_COUNT = 50;
 
-/** Ignores letter case and accents. */
-function foldText(text) {
-  return text.normalize("NFD").replace(/\p{Mark}/gu, "").toLowerCase();
+const UMLAUT_SPELLINGS = { ä: "ae", ö: "oe", ü: "ue" };
+
+/**
+ * Returns the forms in which `text` is compared: without letter case, accents, or spaces between a word
+ * and a number. "ß" becomes "ss", and "Köln" becomes both "koln" and "koeln".
+ */
+function listSpellings(text) {
+  const lowercase = text.normalize().toLowerCase().replaceAll("ß", "ss").replace(/(?<=\p{Letter})\s+(?=\d)|(?<=\d)\s+(?=\p{Letter})/gu, "");
+  const spellings = new Set([lowercase, lowercase.replace(/[äöü]/g, (letter) => UMLAUT_SPELLINGS[letter])]);
+  return [...spellings].map((spelling) => spelling.normalize("NFD").replace(/\p{Mark}/gu, ""));
 }
 
 /** Whether `index` is inside a number or a word. */
@@ -24,7 +31,7 @@ function rankMatch(name, query) {
 }
 
 function createItem(name, kind, index) {
-  return { name, foldedName: foldText(name), kind, index };
+  return { name, spellings: listSpellings(name), kind, index };
 }
 
 export class Search {
@@ -33,6 +40,7 @@ export class Search {
     this.layoutItems = [
       ...layout.stations.map(({ name }, station) => createItem(name, "stations", station)),
       ...layout.blockNames.flatMap((name, block) => (name === null ? [] : [createItem(name, "blocks", block)])),
+      ...[...layout.retiredBlockNames].map(([block, name]) => createItem(name, "blocks", block)),
     ];
     this.trainItems = [];
   }
@@ -44,14 +52,15 @@ export class Search {
 
   /** Returns the elements of the result list. */
   listMatches(text, trainCount) {
-    const [exactName, query] = [text.normalize(), foldText(text)];
-    if (!query) return [];
+    const [exactName, queries] = [text.normalize(), listSpellings(text)];
+    if (!queries[0]) return [];
+    const rankItem = ({ spellings }) => Math.min(...spellings.flatMap((name) => queries.map((query) => rankMatch(name, query))));
     const matches = [this.layoutItems, this.trainItems]
-      .flatMap((items) => items.filter(({ foldedName }) => foldedName.includes(query)))
-      .map((item) => ({ item, rank: item.name === exactName ? -1 : rankMatch(item.foldedName, query) }));
-    matches.sort((left, right) => left.rank - right.rank || left.item.foldedName.length - right.item.foldedName.length);
+      .flatMap((items) => items.filter(({ spellings }) => spellings.some((name) => queries.some((query) => name.includes(query)))))
+      .map((item) => ({ item, rank: item.name === exactName ? -1 : rankItem(item) }));
+    matches.sort((left, right) => left.rank - right.rank || left.item.name.length - right.item.name.length);
     const rows = matches.slice(0, MAX_MATCH_COUNT).map(({ item }) => this.#describeItem(item));
-    const train = Number(/^(?:train\s*)?(\d+)$/.exec(query)?.[1]);
+    const train = Number(/^(?:train\s*)?(\d+)$/.exec(queries[0])?.[1]);
     if (train < trainCount) rows.unshift([this.describer.linkTrain(train)]);
     if (matches.length > MAX_MATCH_COUNT) rows.push([`and ${formatCount(matches.length - MAX_MATCH_COUNT)} more`]);
     if (!rows.length) rows.push(["No train, station or block matches."]);

@@ -32,7 +32,7 @@ function describeAuthority(describer, train, blocks) {
   if (!permittedCount) return createField("Authority", "none, it must not move");
   return createField("Authority ends after", describer.linkBlock(blocks[permittedCount - 1]),
     train.authority_ahead_m && isFrontCertain ? `, ${formatCount(train.authority_ahead_m)} m beyond its block` : "",
-    reason?.kind === "refused" ? ", unless its permission has lapsed" : "");
+    ["refused", "unknown_track"].includes(reason?.kind) ? ", unless its permission has lapsed" : "");
 }
 
 function describeMovement(describer, train, frontBlock, blocks) {
@@ -44,15 +44,32 @@ function describeMovement(describer, train, frontBlock, blocks) {
   ];
 }
 
+/** The cause of a chain's wait. It comes first in the panel, where no chain is too long for it to be seen. */
+function describeChainEnd(describer, { chain, is_cycle: isCycle }, timeMs) {
+  if (isCycle) return createElement("p", "critical", "Deadlock: its chain of waiting trains ends in a cycle.");
+  if (chain.length < 2) return "";
+  return createElement("div", "chain-end", `Last of ${chain.length} trains in its chain:`, ...describeTrain(describer, chain.at(-1), timeMs));
+}
+
+function showRetiredBlock(describer, { block, successors, has_removed_track: hasRemovedTrack }) {
+  showPanel(`Block ${describer.layout.retiredBlockNames.get(block)}`,
+    createElement("p", "warning", "Retired by a layout change."),
+    createBlockList(describer, "Successors", successors),
+    hasRemovedTrack ? createElement("p", "", `${successors.length ? "Part of its" : "Its"} track was removed.`) : "");
+  return { blocks: successors, chainLinks: [] };
+}
+
 /** Each shows the response for its kind, and returns what the map marks: see `TrackMap.selection`. */
 export const SELECTION_PANELS = {
   trains(describer, map, train, timeMs) {
     const blocks = train.path.map((segment) => map.linkBlocks[segment >>> 1]);
     const chainLinks = train.chain.filter((view) => view.front !== null).map((view) => view.front >>> 1);
     showPanel(`Train ${train.chain[0].train}`,
+      describeChainEnd(describer, train, timeMs),
       ...(blocks.length ? describeMovement(describer, train, map.linkBlocks[chainLinks[0]], blocks) : []),
+      train.yield_order ? createField("Yield order", ...describer.describeYieldOrder(train.yield_order)) : "",
+      createBlockList(describer, `Position ${train.chain[0].queue_position} in the queue for`, train.awaited_blocks),
       createElement("ol", "", ...train.chain.map((view) => createElement("li", "", ...describeTrain(describer, view, timeMs)))),
-      train.is_cycle ? createElement("p", "critical", "Deadlock: this chain ends in a cycle.") : "",
       createBlockList(describer, "Holds, from its rear", blocks),
       createBlockList(describer, "May enter on sight", train.permit),
       createBlockList(describer, "Passage on", train.passages.map(({ block }) => block)));
@@ -60,12 +77,14 @@ export const SELECTION_PANELS = {
   },
 
   blocks(describer, map, block) {
+    if (block.is_retired) return showRetiredBlock(describer, block);
     const station = describer.blockStations.get(block.block);
     showPanel(`Block ${describer.layout.blockNames[block.block]}`,
       createRow([`${formatCount(block.length_m)} m${block.is_platform ? ", platform" : ""}`],
         block.alarm ? SENSOR_ALARMS[block.alarm] : `Sensor: ${block.sensor}`, block.alarm ? "critical" : "muted"),
       station === undefined ? "" : createField("Station", describer.linkStation(station)),
       createElement("p", "", ...(block.holder === null ? ["No train holds it."] : [block.is_reserved ? "Reserved for " : "Held by ", describer.linkTrain(block.holder, "train")])),
+      block.queue.length ? createField("Queue", ...joinItems(block.queue.map((train) => describer.linkTrain(train, "train")))) : "",
       createElement("ul", "", ...block.restrictions.map((restriction) => createElement("li", "", ...describeRestriction(describer, restriction)))));
     return { blocks: [block.block], chainLinks: [] };
   },
@@ -78,6 +97,7 @@ export const SELECTION_PANELS = {
   restrictions(describer, map, restriction) {
     showPanel(`Restriction ${restriction.id}`,
       ...describeRestriction(describer, restriction),
+      createField("Serial", restriction.serial),
       createBlockList(describer, "Blocks", restriction.blocks));
     return { blocks: restriction.blocks, chainLinks: [] };
   },

@@ -13,7 +13,7 @@ export const FONT = '11px system-ui, "Liberation Sans", sans-serif';
 export const BAND_STYLES = [
   { label: "Speed limit", color: "#857c26", width: 11, size: 9, mask: SPEED_LIMITED, value: SPEED_LIMITED },
   { label: "Closed", color: "#1f62d6", width: 11, size: 7, mask: CLOSED, value: CLOSED },
-  { label: "Stop order", color: "#c96a00", width: 11, size: 5, mask: STOPPED, value: STOPPED },
+  { label: "Stop order", color: "#9c1438", width: 11, size: 5, mask: STOPPED, value: STOPPED },
 ];
 
 export const ALARM_STYLE = { label: "Sensor alarm", color: "#e070ff", width: 5, size: 3, mask: ALARM, value: ALARM, dash: [5, 3] };

@@ -44,6 +44,8 @@ export const TRAIN_STATES = {
 };
 
 export const SENSOR_ALARMS = {
+  occupancy_ahead: "Occupied ahead of its train",
+  recent_occupancy_ahead: "Was occupied ahead of a train",
   unexpected_occupancy: "Occupied without a holder",
   disturbed: "Sensor disturbed",
   silent: "Sensor silent",
@@ -63,7 +65,9 @@ export class Describer {
 
   linkBlock(block) {
     const name = this.layout.blockNames[block];
-    return name === null ? "a retired block" : createLink("blocks", block, name);
+    if (name !== null) return createLink("blocks", block, name);
+    const formerName = this.layout.retiredBlockNames.get(block);
+    return formerName === undefined ? "a retired block" : createLink("blocks", block, `${formerName} (retired)`);
   }
 
   linkStation(station) {
@@ -80,9 +84,14 @@ export class Describer {
   }
 
   describeReason(reason) {
-    const block = reason.block === undefined ? "" : this.linkBlock(reason.block);
+    const block = Number.isInteger(reason.block) ? this.linkBlock(reason.block) : null;
     switch (reason.kind) {
       case "held": return [block, " is held by ", this.linkTrain(reason.holder, "train")];
+      case "queued": return [block, " is queued for ", this.linkTrain(reason.train, "train"), ", which asked earlier"];
+      case "yielding": return ["Ordered to yield ", ...this.describeYieldOrder(reason)];
+      case "recalled": return [block, " is recalled, and not yet given back"];
+      case "extension_stopped": return ["It gets no extension under the stop of ", this.linkRestriction(reason.restriction)];
+      case "unknown_track": return ["It needs a new route: it asks for ", block ?? "track that is retired or never existed"];
       case "closed": return [block, " is closed by ", this.linkRestriction(reason.restriction)];
       case "occupied": return [block, " is occupied"];
       case "unknown": return [block, " has no valid sensor report"];
@@ -95,6 +104,10 @@ export class Describer {
       case "silent": return ["It sends no requests, and keeps its blocks"];
       default: return [reason.kind];
     }
+  }
+
+  describeYieldOrder({ block, leader }) {
+    return [this.linkBlock(block), ...(leader === null ? [" until the order is withdrawn"] : [" to ", this.linkTrain(leader, "train")])];
   }
 
   describeRestriction(restriction) {

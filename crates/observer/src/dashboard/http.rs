@@ -172,6 +172,7 @@ fn route_request(dashboard: &Dashboard, request: &Request<Incoming>) -> Result<C
         "/api/train-names" => Some(encode_json(json!(get_frame()?.list_train_names()))),
         "/api/geometry" => Some((BINARY, dashboard.geometry.clone())),
         "/api/block-names" => Some((JSON, dashboard.block_names.clone())),
+        "/api/retired-block-names" => Some((JSON, dashboard.retired_block_names.clone())),
         "/api/stations" => Some((JSON, dashboard.stations.clone())),
         "/metrics" => {
             let fault_margin = dashboard

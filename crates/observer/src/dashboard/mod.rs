@@ -3,6 +3,8 @@
 mod clock;
 mod frame;
 mod http;
+mod queue;
+mod refusals;
 mod trains;
 mod viewer;
 
@@ -57,13 +59,14 @@ pub struct Dashboard {
     layout_number: u32,
     /// Identifies the cluster, the epoch and the layout. The page combines only responses with equal tags.
     layout_tag: String,
-    /// The last frame before the configuration changed. Waiting times continue from it.
-    inherited_frame: Option<Arc<Frame>>,
+    /// The newest frame, even if it has another layout than the page. Waiting times continue from it.
+    last_frame: Mutex<Option<Arc<Frame>>>,
     options: ObserverOptions,
     view: Mutex<View>,
     activity: Mutex<ActivityCounter>,
     geometry: Bytes,
     block_names: Bytes,
+    retired_block_names: Bytes,
     stations: Bytes,
 }
 
@@ -93,6 +96,11 @@ impl Dashboard {
                 (!layout.is_retired(block)).then(|| escape_invisible(layout.block_name(block)))
             })
             .collect();
+        let initial_configuration = match config.number().max(layout_number) {
+            0 => config.to_authority_configuration(layout.clone()),
+            _ => config.load_initial_configuration()?,
+        };
+        let retired_names = list_retired_names(config, &initial_configuration.layout, &layout);
         let layout_tag = format!("{cluster_id}-{epoch}-{}", Digest(layout.digest()));
         // The page keeps its data while the threads restart, unless its layout is outdated.
         let frame = (previous.filter(|it| it.layout_tag == layout_tag))
@@ -100,7 +108,7 @@ impl Dashboard {
         Ok(Self {
             config: config.clone(),
             layout_tag,
-            inherited_frame: previous.and_then(|it| it.get_frame().or(it.inherited_frame.clone())),
+            last_frame: Mutex::new(previous.and_then(|it| it.last_frame.lock().clone())),
             follower: Mutex::default(),
             summary: Mutex::default(),
             options: options.clone(),
@@ -108,14 +116,12 @@ impl Dashboard {
             activity: Mutex::new(ActivityCounter::new(config)),
             geometry: encode_geometry(&layout).into(),
             block_names: serde_json::to_vec(&names)?.into(),
+            retired_block_names: retired_names.to_string().into(),
             stations: list_stations(&layout).to_string().into(),
             executed_changes: Mutex::default(),
             unpublished_layout: Mutex::default(),
             layout_number,
-            initial_configuration: match config.number().max(layout_number) {
-                0 => config.to_authority_configuration(layout.clone()),
-                _ => config.load_initial_configuration()?,
-            },
+            initial_configuration,
             layout,
         })
     }
@@ -182,6 +188,19 @@ impl Dashboard {
             "railway": self.get_frame().map(|frame| frame.overview.clone()),
         })
     }
+}
+
+/// The index and former name of each retired block of `layout`, as far as `config` has its change.
+fn list_retired_names(config: &ClusterConfig, initial_layout: &Layout, layout: &Layout) -> Value {
+    let changes = (config.published_changes().iter()).map_while(|change| change.layout.as_ref());
+    let added_names = changes
+        .flat_map(|change| &change.added_blocks)
+        .map(|block| block.name.as_str());
+    let initial_names = (initial_layout.blocks()).map(|block| initial_layout.block_name(block));
+    (layout.blocks().zip(initial_names.chain(added_names)))
+        .filter(|&(block, _)| layout.is_retired(block))
+        .map(|(block, name)| json!([block, escape_invisible(name)]))
+        .collect()
 }
 
 /// Each station's name and blocks, in order of name.

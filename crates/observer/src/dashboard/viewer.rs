@@ -8,6 +8,7 @@ use anyhow::Result;
 use vumara_execution::StateMachine;
 use vumara_service::Shutdown;
 
+use super::refusals::RefusedSegments;
 use super::{Dashboard, Frame, View};
 use crate::log::{SegmentFile, SegmentReader};
 
@@ -49,6 +50,7 @@ fn execute_segment(dashboard: &Dashboard, file: &SegmentFile, shutdown: &Shutdow
     drop(image);
     let mut frame_due_at = Instant::now();
     let mut published_number = 0;
+    let mut refused_segments = RefusedSegments::default();
     while !shutdown.is_requested() {
         if state.chain().published_number() > published_number {
             published_number = state.chain().published_number();
@@ -58,12 +60,14 @@ fn execute_segment(dashboard: &Dashboard, file: &SegmentFile, shutdown: &Shutdow
             Some((newest, length)) if newest == file => reader.records.extend_limit(*length),
             _ => break,
         }
+        let previous = dashboard.last_frame.lock().clone();
         if let Some(run) = reader.read_run()? {
             for batch in &run.batches {
                 let executed = state.execute_batch(batch)?;
                 (dashboard.activity.lock()).record_batch(&executed, Instant::now());
+                refused_segments.record_batch(&state.chain().current().roster, &executed);
             }
-            let is_sample_due = dashboard.get_frame().is_none_or(|frame| {
+            let is_sample_due = previous.as_ref().is_none_or(|frame| {
                 state.last_batch().time_ms
                     >= frame
                         .batch
@@ -77,9 +81,7 @@ fn execute_segment(dashboard: &Dashboard, file: &SegmentFile, shutdown: &Shutdow
             thread::sleep(POLL_INTERVAL);
             continue;
         }
-        let previous = dashboard.get_frame().or(dashboard.inherited_frame.clone());
-        // A new segment starts a few seconds back, and the display must not. Another layout than
-        // the page's is either past, or restarts the observer's threads.
+        // Another layout than the page's is either past, or restarts the observer's threads.
         let (configuration, chain) = (state.configuration(), state.chain());
         let has_other_layout = configuration.layout.digest() != dashboard.layout.digest();
         if has_other_layout
@@ -88,24 +90,33 @@ fn execute_segment(dashboard: &Dashboard, file: &SegmentFile, shutdown: &Shutdow
             *dashboard.unpublished_layout.lock() =
                 Some((chain.number(), configuration.layout.clone()));
         }
-        if has_other_layout
-            || previous
-                .as_ref()
-                .is_some_and(|frame| frame.batch.height >= state.last_batch().height)
-        {
+        // A new segment starts a few seconds back, and the display must not. A frame that had
+        // another layout than the previous page is built again for this one.
+        let is_first_shown = !has_other_layout && dashboard.get_frame().is_none();
+        let min_height =
+            (previous.as_ref()).map_or(0, |frame| frame.batch.height + u64::from(!is_first_shown));
+        if state.last_batch().height < min_height {
             if reader.records.remaining_bytes() == 0 {
                 thread::sleep(POLL_INTERVAL);
             }
             continue;
         }
         let started_at = Instant::now();
-        let frame = Frame::build(configuration, &state, previous.as_deref())?;
+        let frame = Arc::new(Frame::build(
+            configuration,
+            &state,
+            &refused_segments,
+            previous.as_deref(),
+        )?);
         frame_due_at = Instant::now()
             + FRAME_INTERVAL.max(started_at.elapsed() * EXECUTION_TIME_PER_FRAME_TIME);
-        *dashboard.view.lock() = View {
-            frame: Some((Arc::new(frame), started_at)),
-            error: None,
-        };
+        *dashboard.last_frame.lock() = Some(frame.clone());
+        if !has_other_layout {
+            *dashboard.view.lock() = View {
+                frame: Some((frame, started_at)),
+                error: None,
+            };
+        }
     }
     Ok(())
 }

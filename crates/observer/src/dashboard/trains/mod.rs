@@ -6,7 +6,7 @@ mod tests;
 use serde::Serialize;
 use vumara_authority::{
     AuthorityEnd, BlockId, Configuration, Detection, HeldBlock, Layout, Obstacle, Outcome,
-    RestrictionId, TrainId, TrainRecord, TrainReply, TrainStatus,
+    RequestRefusal, RestrictionId, TrainId, TrainRecord, TrainReply, TrainStatus,
 };
 
 /// A train's state on the map. `assets/painter.js` relies on the values.
@@ -74,6 +74,28 @@ pub enum Reason {
         block: BlockId,
         holder: TrainId,
     },
+    /// No train holds the block, but `train` asked for it earlier.
+    Queued {
+        block: BlockId,
+        train: TrainId,
+    },
+    /// A yield order keeps the train out of the block.
+    Yielding {
+        block: BlockId,
+        leader: Option<TrainId>,
+    },
+    /// A yield order asks the train to give the block back.
+    Recalled {
+        block: BlockId,
+    },
+    /// The train gets no extension, because a stop covers a block that it holds.
+    ExtensionStopped {
+        restriction: RestrictionId,
+    },
+    /// The request names a segment that does not exist. `block` is its retired block, if known.
+    UnknownTrack {
+        block: Option<BlockId>,
+    },
     Closed {
         block: BlockId,
         restriction: RestrictionId,
@@ -106,7 +128,7 @@ pub enum Reason {
 pub struct TrainCondition {
     pub state: TrainState,
     pub reason: Option<Reason>,
-    /// The held block right ahead, and its holder. A stop order hides it from `reason`, but ends no wait.
+    /// The block right ahead, and the train for which it is `Held`. A stop order hides it from `reason`, but ends no wait.
     #[serde(skip)]
     pub awaited_block: Option<(BlockId, TrainId)>,
     /// How many held blocks, from the rear, the last reply lets it use. It is 0 if it must not move.
@@ -126,6 +148,9 @@ impl TrainCondition {
             .filter(|(_, age_ms)| *age_ms <= lifetime_ms)
             .map(|(reply, _)| reply);
         let refusal = reply.and_then(|reply| match reply.outcome {
+            Outcome::Refused(RequestRefusal::UnknownSegment { .. }) => {
+                Some(Reason::UnknownTrack { block: None })
+            }
             Outcome::Refused(refusal) => Some(Reason::Refused {
                 message: refusal.to_string(),
             }),
@@ -190,6 +215,17 @@ pub fn find_front(detections: impl Iterator<Item = Detection> + Clone) -> Front 
     }
 }
 
+/// Takes the detection of each held block. Returns the indexes of the occupied blocks ahead of the
+/// train that a clear block separates from it.
+pub fn iter_occupancies_ahead(
+    detections: impl Iterator<Item = Detection>,
+) -> impl Iterator<Item = usize> {
+    (detections.enumerate())
+        .skip_while(|&(_, detection)| detection != Detection::Occupied)
+        .skip_while(|&(_, detection)| detection != Detection::Clear)
+        .filter_map(|(index, detection)| (detection == Detection::Occupied).then_some(index))
+}
+
 fn find_front_index(reply: &TrainReply) -> usize {
     find_front(reply.authority.iter().map(|held| held.detection)).index
 }
@@ -235,6 +271,9 @@ fn find_limit(
         return (None, false);
     };
     let reason = match obstacle {
+        Obstacle::Held {
+            holder: TrainId::RECALL,
+        } => Reason::Recalled { block },
         Obstacle::Held { holder } => Reason::Held { block, holder },
         Obstacle::Closed { id } => Reason::Closed {
             block,

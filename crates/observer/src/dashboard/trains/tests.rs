@@ -124,3 +124,20 @@ fn a_start_is_exact_only_after_a_recent_frame() {
         [None, Some(1_000), Some(9_750)].map(|time_ms| Since::new(10_000, time_ms).is_exact);
     assert_eq!(actual, [false, false, true]);
 }
+
+#[test]
+fn an_occupancy_is_ahead_only_beyond_a_clear_block() {
+    let cases: [(&[Detection], &[usize]); 4] = [
+        (&[Clear, Occupied, Occupied, Clear], &[]),
+        (&[Occupied, Unknown, Occupied], &[]),
+        (&[Unknown, Clear, Occupied], &[]),
+        (
+            &[Occupied, Clear, Unknown, Occupied, Clear, Occupied],
+            &[3, 5],
+        ),
+    ];
+    for (detections, expected) in cases {
+        let actual = Vec::from_iter(iter_occupancies_ahead(detections.iter().copied()));
+        assert_eq!(actual, expected, "detections={detections:?}");
+    }
+}

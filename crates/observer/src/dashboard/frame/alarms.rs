@@ -1,0 +1,81 @@
+//! The sensor alarms of a frame.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use vumara_authority::{BlockId, BlockRecord, TrainId};
+
+use super::Frame;
+use crate::dashboard::trains::iter_occupancies_ahead;
+
+/// How long the alarm of an occupancy ahead of a train outlasts it, so that a short one is seen.
+const ALARM_RETENTION_MS: u64 = 30_000;
+
+/// In descending order of urgency.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SensorAlarm {
+    /// Occupied inside a train's path, beyond a clear block ahead of the train.
+    OccupancyAhead,
+    /// Occupied, though no train holds the block or has just released it.
+    UnexpectedOccupancy,
+    /// It was `OccupancyAhead` within `ALARM_RETENTION_MS`.
+    RecentOccupancyAhead,
+    Disturbed,
+    Silent,
+}
+
+impl Frame {
+    pub(super) fn collect_occupancies_ahead(
+        &self,
+        previous: Option<&Self>,
+    ) -> BTreeMap<BlockId, u64> {
+        let now_ms = self.batch.time_ms;
+        let mut times_ms = (previous.map(|it| it.occupied_ahead_at_ms.clone())).unwrap_or_default();
+        times_ms.retain(|&block, time_ms| {
+            now_ms.abs_diff(*time_ms) <= ALARM_RETENTION_MS && !self.layout.is_retired(block)
+        });
+        for (train, record) in (0..).map(TrainId).zip(&self.snapshot.trains) {
+            let blocks = (record.path.iter()).map(|&segment| self.layout.segment_block(segment));
+            for index in iter_occupancies_ahead(blocks.map(|block| self.get_detection(block))) {
+                let block = self.layout.segment_block(record.path[index]);
+                // Dispatchers who permit a passage know of the occupancy.
+                let passage = (self.snapshot.passages)
+                    .binary_search_by_key(&(train, block), |it| (it.train, it.block));
+                if passage.is_err() {
+                    times_ms.insert(block, now_ms);
+                }
+            }
+        }
+        times_ms
+    }
+
+    pub(super) fn find_alarm(&self, block: BlockId) -> Option<SensorAlarm> {
+        let is_just_released = || {
+            (self.snapshot.releases)
+                .binary_search_by_key(&block, |release| release.block)
+                .is_ok()
+        };
+        let occupied_ahead_at_ms = self.occupied_ahead_at_ms.get(&block);
+        match self.snapshot.blocks[block.0 as usize] {
+            BlockRecord::Occupied if occupied_ahead_at_ms == Some(&self.batch.time_ms) => {
+                Some(SensorAlarm::OccupancyAhead)
+            }
+            BlockRecord::Silent => Some(SensorAlarm::Silent),
+            BlockRecord::Disturbed => Some(SensorAlarm::Disturbed),
+            BlockRecord::Occupied
+                if self.holders[block.0 as usize].is_none() && !is_just_released() =>
+            {
+                Some(SensorAlarm::UnexpectedOccupancy)
+            }
+            _ => occupied_ahead_at_ms.map(|_| SensorAlarm::RecentOccupancyAhead),
+        }
+    }
+
+    pub(super) fn list_alarms(&self) -> Vec<(SensorAlarm, BlockId)> {
+        let find_alarm = |block| Some((self.find_alarm(block)?, block));
+        let mut alarms: Vec<_> = self.layout.blocks().filter_map(find_alarm).collect();
+        alarms.sort();
+        alarms
+    }
+}

@@ -1,0 +1,301 @@
+//! The railway's state after one batch.
+
+mod alarms;
+mod responses;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::Result;
+use hyper::body::Bytes;
+use serde::Serialize;
+use serde_json::Value;
+use vumara_authority::{
+    BlockId, BlockRecord, ClaimKind, Configuration, Detection, Encoding, Holder, Layout, Outcome,
+    Restriction, RestrictionId, RestrictionRecord, SegmentId, Snapshot, TrainId, TrainReply,
+    YieldOrder,
+};
+use vumara_change::TrackState;
+use vumara_execution::StateMachine;
+use vumara_protocol::{BatchId, DeviceClass};
+
+use super::clock::ClockSamples;
+use super::queue::Queues;
+use super::refusals::RefusedSegments;
+use super::trains::{Reason, Since, TrainCondition, find_cycles, find_front};
+
+/// A train that has waited in one block for this long is taken to have reached its end.
+const HALT_DELAY_MS: u64 = 60_000;
+
+#[derive(Serialize)]
+struct TrainView {
+    train: TrainId,
+    /// With invisible characters escaped, like a restriction's `reason`.
+    name: Option<String>,
+    #[serde(flatten)]
+    condition: TrainCondition,
+    /// The segment with the train's front, as far as the sensors tell.
+    front: Option<SegmentId>,
+    is_front_certain: bool,
+    /// As in `ShowTrainDetails`.
+    queue_position: usize,
+    /// When it began to stand, or to run, with this front.
+    since: Since,
+    /// The batch time of `reply`.
+    last_answer_ms: Option<u64>,
+    /// The reply to its last request, if the observer has seen it.
+    #[serde(skip)]
+    reply: Option<TrainReply>,
+}
+
+pub struct Frame {
+    pub batch: BatchId,
+    /// The counts and lists of the side panels.
+    pub overview: Value,
+    /// Per train a little-endian `u32`, its front segment times 8 plus its state. Then a byte per block.
+    pub map: Bytes,
+    layout: Arc<Layout>,
+    snapshot: Snapshot,
+    clock_samples: ClockSamples,
+    report_max_age_ms: u64,
+    holders: Vec<Option<Holder>>,
+    queues: Queues,
+    /// The last batch time at which each block was occupied ahead of its train.
+    occupied_ahead_at_ms: BTreeMap<BlockId, u64>,
+    trains: Vec<TrainView>,
+    cycles: Vec<Vec<TrainId>>,
+}
+
+impl Frame {
+    /// Takes linear time.
+    pub fn build(
+        configuration: &Configuration,
+        state: &StateMachine,
+        refused_segments: &RefusedSegments,
+        previous: Option<&Self>,
+    ) -> Result<Self> {
+        let (layout, mut snapshot) = (Arc::clone(&configuration.layout), state.export_snapshot()?);
+        state.retain_recent_releases(&mut snapshot);
+        // A retired block has no extent on the map, and its silence is no alarm.
+        for block in layout.blocks().filter(|&block| layout.is_retired(block)) {
+            snapshot.blocks[block.index()] = BlockRecord::Clear { age_ms: 0 };
+        }
+        for record in &mut snapshot.restrictions {
+            if let Restriction::Closure { blocks }
+            | Restriction::StopBlocks { blocks }
+            | Restriction::SpeedLimit { blocks, .. } = &mut record.restriction
+            {
+                blocks.retain(|&block| !layout.is_retired(block));
+            }
+        }
+        let holders = snapshot.list_holders(&layout);
+        let mut clock_samples = previous
+            .map(|it| it.clock_samples.clone())
+            .unwrap_or_default();
+        clock_samples.add_sample(snapshot.batch_time_ms, state.last_batch().time_ms);
+        let mut frame = Self {
+            batch: state.last_batch(),
+            overview: Value::Null,
+            map: Bytes::new(),
+            queues: Queues::new(&layout, &snapshot.tickets),
+            occupied_ahead_at_ms: BTreeMap::new(),
+            layout,
+            snapshot,
+            clock_samples,
+            report_max_age_ms: configuration.parameters.report_max_age_ms,
+            holders,
+            trains: Vec::new(),
+            cycles: Vec::new(),
+        };
+        frame.trains = (0..configuration.train_count)
+            .map(|index| {
+                frame.build_train(
+                    configuration,
+                    state,
+                    refused_segments,
+                    TrainId(index),
+                    previous,
+                )
+            })
+            .collect::<Result<_>>()?;
+        let awaited = (frame.trains.iter()).map(|view| frame.find_blocking_train(view));
+        frame.cycles = find_cycles(&Vec::from_iter(awaited));
+        frame.occupied_ahead_at_ms = frame.collect_occupancies_ahead(previous);
+        let alarms = frame.list_alarms();
+        frame.map = frame.encode_map(&alarms).into();
+        frame.overview = frame.build_overview(&alarms);
+        Ok(frame)
+    }
+
+    fn build_train(
+        &self,
+        configuration: &Configuration,
+        state: &StateMachine,
+        refused_segments: &RefusedSegments,
+        train: TrainId,
+        previous: Option<&Self>,
+    ) -> Result<TrainView> {
+        let record = &self.snapshot.trains[train.0 as usize];
+        let device = (state.chain().current().roster).get_device_id(DeviceClass::Train(train.0));
+        let answer = device.and_then(|device| state.get_last_answer(device));
+        // A change may have added the train since the previous frame.
+        let previous_view = previous.and_then(|frame| frame.trains.get(train.0 as usize));
+        let mut last_answer_ms = answer.map(|answer| answer.batch_time_ms);
+        let mut reply = answer
+            .map(|answer| TrainReply::decode(&answer.decision))
+            .transpose()?;
+        // Opening a session renews no permission, and its reply shows no block as clear.
+        if (reply.as_ref()).is_some_and(|reply| reply.outcome == Outcome::Described) {
+            let has_same_path = |reply: &TrainReply| {
+                (reply.authority.iter().map(|held| &held.segment)).eq(&record.path)
+            };
+            let view = previous_view.filter(|view| view.reply.as_ref().is_some_and(has_same_path));
+            last_answer_ms = view.and_then(|view| view.last_answer_ms);
+            reply = view.and_then(|view| view.reply.clone());
+        }
+        let age_ms = last_answer_ms.map(|time_ms| self.batch.time_ms.saturating_sub(time_ms));
+        let mut condition =
+            TrainCondition::classify(configuration, record, reply.as_ref().zip(age_ms));
+        let holds_stopped_block =
+            (reply.iter().flat_map(|reply| &reply.authority)).any(|held| held.is_stopped);
+        condition.reason = condition.reason.map(|reason| match reason {
+            Reason::Held { block, holder } => self.explain_held_block(train, block, holder),
+            Reason::Closed { restriction, .. }
+                if holds_stopped_block && !self.is_closure(restriction) =>
+            {
+                Reason::ExtensionStopped { restriction }
+            }
+            Reason::UnknownTrack { .. } => Reason::UnknownTrack {
+                block: (device.and_then(|device| refused_segments.get_segment(device)))
+                    .filter(|segment| segment.0 < self.layout.segment_count())
+                    .map(|segment| self.layout.segment_block(segment))
+                    .filter(|&block| self.layout.is_retired(block)),
+            },
+            reason => reason,
+        });
+        condition.awaited_block = condition.awaited_block.and_then(|(block, holder)| {
+            match self.explain_held_block(train, block, holder) {
+                Reason::Held {
+                    holder: awaited, ..
+                }
+                | Reason::Queued { train: awaited, .. }
+                | Reason::Yielding {
+                    leader: Some(awaited),
+                    ..
+                } => Some((block, awaited)),
+                _ => None,
+            }
+        });
+        let position = find_front(
+            (record.path.iter())
+                .map(|&segment| self.get_detection(self.layout.segment_block(segment))),
+        );
+        let front = record.path.get(position.index).copied();
+        let unchanged = previous_view.filter(|view| {
+            (view.condition.state.is_standing(), view.front)
+                == (condition.state.is_standing(), front)
+        });
+        let new_since = Since::new(
+            self.batch.time_ms,
+            previous.map(|frame| frame.batch.time_ms),
+        );
+        Ok(TrainView {
+            train,
+            name: self.snapshot.find_name(train).map(escape_text),
+            condition,
+            front,
+            is_front_certain: position.is_certain,
+            queue_position: self.queues.compute_position(train),
+            since: unchanged.map_or(new_since, |view| view.since),
+            last_answer_ms,
+            reply,
+        })
+    }
+
+    /// Returns why a reply to `train` says that `block` is `Held` by `named_train`. The reply is up to
+    /// one request period old, and the holder may have moved on since.
+    fn explain_held_block(&self, train: TrainId, block: BlockId, named_train: TrainId) -> Reason {
+        let holder = self.holders[block.index()].map(|holder| holder.train);
+        let order = self.find_yield_order(train).filter(|it| it.block == block);
+        match (holder, order) {
+            (Some(holder), _) if holder != train => Reason::Held { block, holder },
+            (_, Some(&YieldOrder { leader, .. })) => Reason::Yielding { block, leader },
+            (Some(holder), _) if holder == named_train => Reason::Held { block, holder },
+            _ if named_train != train && self.queues.get_trains(block).contains(&named_train) => {
+                Reason::Queued {
+                    block,
+                    train: named_train,
+                }
+            }
+            _ => Reason::AwaitingClear { block },
+        }
+    }
+
+    fn find_yield_order(&self, train: TrainId) -> Option<&YieldOrder> {
+        let orders = &self.snapshot.yield_orders;
+        Some(&orders[orders.binary_search_by_key(&train, |it| it.train).ok()?])
+    }
+
+    fn find_restriction(&self, id: RestrictionId) -> Option<&RestrictionRecord> {
+        let records = &self.snapshot.restrictions;
+        Some(&records[records.binary_search_by_key(&id, |it| it.id).ok()?])
+    }
+
+    fn is_closure(&self, id: RestrictionId) -> bool {
+        (self.find_restriction(id))
+            .is_some_and(|record| matches!(record.restriction, Restriction::Closure { .. }))
+    }
+
+    /// Returns `None` unless `record` is a closure.
+    fn evaluate_track(&self, record: &RestrictionRecord) -> Option<TrackState> {
+        let Restriction::Closure { blocks } = &record.restriction else {
+            return None;
+        };
+        Some(TrackState::evaluate(blocks.iter().map(|&block| {
+            let has_holder = self.holders[block.index()].is_some();
+            (block, has_holder, self.get_fresh_detection(block))
+        })))
+    }
+
+    fn get_detection(&self, block: BlockId) -> Detection {
+        match self.snapshot.blocks[block.index()] {
+            BlockRecord::Clear { .. } => Detection::Clear,
+            BlockRecord::Occupied => Detection::Occupied,
+            BlockRecord::Silent | BlockRecord::Disturbed => Detection::Unknown,
+        }
+    }
+
+    /// Like [`Self::get_detection`], but an outage counts towards the age of a `Clear`.
+    fn get_fresh_detection(&self, block: BlockId) -> Detection {
+        match self.snapshot.blocks[block.index()] {
+            BlockRecord::Clear { age_ms }
+                if (self.clock_samples).is_expired(age_ms.into(), self.report_max_age_ms) =>
+            {
+                Detection::Unknown
+            }
+            _ => self.get_detection(block),
+        }
+    }
+
+    /// Returns the train that `view` waits for, unless that one may yet clear the block by moving
+    /// to the end of its own authority. Two trains that enter a passing loop are no deadlock.
+    fn find_blocking_train(&self, view: &TrainView) -> Option<TrainId> {
+        let (block, holder) = view.condition.awaited_block?;
+        let claim = self.holders[block.index()].and_then(|holder| holder.claim);
+        match self.explain_held_block(view.train, block, holder) {
+            Reason::Yielding { leader, .. } => return leader,
+            Reason::Held { .. } if claim != Some(ClaimKind::Withheld) => {}
+            // A withholding and a ticket's claim expire, so a wait for either is in no cycle.
+            _ => return None,
+        }
+        let holder = &self.trains[holder.0 as usize];
+        let is_front_block =
+            holder.front.map(|front| self.layout.segment_block(front)) == Some(block);
+        let has_halted = self.batch.time_ms.saturating_sub(holder.since.time_ms) >= HALT_DELAY_MS;
+        (is_front_block || has_halted).then_some(holder.train)
+    }
+}
+
+fn escape_text(text: &str) -> String {
+    vumara_layout::escape_invisible(text).to_string()
+}
