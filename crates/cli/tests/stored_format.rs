@@ -14,7 +14,8 @@ use vumara_config::{ClusterConfig, ClusterDirectory};
 use vumara_consensus::LogRecord;
 use vumara_execution::{Implementation, StateMachine};
 use vumara_launcher::Signal;
-use vumara_protocol::ReplicaId;
+use vumara_protocol::{ReplicaId, SnapshotImage};
+use vumara_recovery::{AuditTail, RecoveryOptions, recover_cluster};
 use vumara_server::{ReplicaConfig, get_storage_identity, read_data_directory};
 use vumara_storage::{DataDirectory, FORMAT_VERSION, LogOptions, OsFileSystem};
 
@@ -82,6 +83,41 @@ fn the_fixture_of_each_format_version_is_restored_by_every_implementation() {
     );
 }
 
+/// A recovery without an upgrade executes the survivor's batches after an audit log that ends at `snapshot`.
+fn check_recovery(config: &ClusterConfig, data_directory: &Path, snapshot: &SnapshotImage) {
+    let tail = AuditTail {
+        snapshot: snapshot.clone(),
+        batches: Vec::new(),
+        finalizations: Vec::new(),
+        read_batch_ids: Arc::new(|_| Vec::new()),
+        damage: None,
+        changes: Vec::new(),
+        later_links: Vec::new(),
+        highest_epoch: 0,
+    };
+    let directory = tempfile::tempdir().unwrap();
+    copy_directory(data_directory, &directory.path().join("data"));
+    let options = RecoveryOptions {
+        survivors: vec![directory.path().join("data")],
+        audit_tail: Some(tail),
+        accepts_data_loss: true,
+        ..RecoveryOptions::default()
+    };
+    let report = recover_cluster(config, &options, &directory.path().join("new")).unwrap();
+    let new = report.cluster;
+    assert!(new.genesis.batch.height > snapshot.checkpoint.batch.height);
+    let state = StateMachine::restore(
+        &new.to_cluster(),
+        &new.to_authority_configuration(new.load_layout().unwrap()),
+        &Implementation::list_all()[0],
+        &new.load_genesis().unwrap(),
+    );
+    assert_eq!(
+        state.unwrap().export_snapshot().unwrap().trains[0].path,
+        GRANTED_PATH
+    );
+}
+
 fn check_fixture(fixture: &Path) {
     let config = ClusterConfig::load(fixture).unwrap();
     let copy = tempfile::tempdir().unwrap();
@@ -114,6 +150,7 @@ fn check_fixture(fixture: &Path) {
         }
     }
     assert!(vote_count > 0 && certificate_count > 0);
+    check_recovery(&config, &fixture.join("data"), &snapshot);
 
     let configuration = config.to_authority_configuration(config.load_layout().unwrap());
     for implementation in Implementation::list_all() {

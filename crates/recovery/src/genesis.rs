@@ -96,7 +96,8 @@ fn list_stops(genesis: &StateMachine, epoch: u32) -> Result<Stops> {
     })
 }
 
-/// Executes `chain` on `base`, and returns the state in the current version.
+/// Executes `chain` on `base`. A state of an earlier release keeps its version, so that more batches
+/// of that release can follow.
 pub(super) fn execute_chain(
     (cluster, configuration): (&Arc<Cluster>, &Configuration),
     implementations: &[Implementation],
@@ -109,10 +110,28 @@ pub(super) fn execute_chain(
             for batch in &chain.batches {
                 state.execute_batch(batch)?;
             }
-            state.upgrade_state()?;
-            (state.begin_checkpoint()?.run()).with_context(|| format!("{:?}", state.get_failure()))
+            encode_state(&state)
         })?;
     Ok(image)
+}
+
+/// Converts the last state of the old epoch to the current version.
+pub(super) fn upgrade_image(
+    cluster: &Arc<Cluster>,
+    configuration: &Configuration,
+    image: &SnapshotImage,
+) -> Result<SnapshotImage> {
+    let height = image.checkpoint.batch.height;
+    let upgrade_with = |implementation: &Implementation| {
+        let mut state = StateMachine::restore(cluster, configuration, implementation, image)?;
+        state.upgrade_state()?;
+        encode_state(&state)
+    };
+    Ok(find_majority_image(&Implementation::list_all(), height, upgrade_with)?.0)
+}
+
+fn encode_state(state: &StateMachine) -> Result<SnapshotImage> {
+    (state.begin_checkpoint()?.run()).with_context(|| format!("{:?}", state.get_failure()))
 }
 
 /// Returns the state that a majority of `implementations` reach at `height`, and one of them, so

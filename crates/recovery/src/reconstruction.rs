@@ -133,6 +133,7 @@ impl Inputs<'_> {
             snapshots[&chain.base],
             &chain,
         )?;
+        let image = genesis::upgrade_image(&initial, self.configuration, &image)?;
         Ok(Reconstruction {
             state: StateMachine::restore(
                 &initial,
