@@ -124,7 +124,7 @@ fn serves_only_reads_under_allowed_host_names() {
     script.write().final_height = 14;
     let observer = Observer::start(&script);
     let state = observer.wait_for_height(14);
-    let expected = json!({ "kind": "closure", "id": 9, "owner": 0, "reason": null, "first_block": 2, "block_count": 1, "track": {"state": "held", "block": 2} });
+    let expected = json!({ "kind": "closure", "id": 9, "serial": "0.0", "owner": 0, "reason": null, "first_block": 2, "block_count": 1, "track": {"state": "held", "block": 2} });
     assert_eq!(state["railway"]["restrictions"], json!([expected]));
     let reason = &observer.fetch_json("/api/trains/1")["chain"][0]["reason"];
     assert_eq!(reason, &json!({ "kind": "held", "block": 2, "holder": 0 }));
