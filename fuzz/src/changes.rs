@@ -24,7 +24,11 @@ pub fn list_changes() -> [Change; 2] {
     };
     let layout = LayoutChange {
         retired_blocks: [BlockId(3)].into(),
-successions: vec![Succession { retired: BlockId(3), successors: vec![BlockId(CONFIGURATION.layout.block_count())], is_complete: true }],
+        successions: vec![Succession {
+            retired: BlockId(3),
+            successors: vec![BlockId(CONFIGURATION.layout.block_count())],
+            is_complete: true,
+        }],
         added_blocks: vec![BlockDefinition {
             name: "added".into(),
             length_m: 400,

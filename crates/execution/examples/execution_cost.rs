@@ -1,6 +1,6 @@
 //! Measures one replica's cost per input outside ordering, and the cost of a checkpoint.
 //!
-//! `cargo run --release -p vumara-execution --example throughput`
+//! `cargo run --release -p vumara-execution --example execution_cost`
 //!
 //! Every device sends once per 2 s of batch time, in a random order, over gateway connections. One
 //! thread runs the device and execution stages alternately, and times each. There are no sockets.
