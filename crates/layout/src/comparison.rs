@@ -2,71 +2,26 @@
 //!
 //! It runs offline. Where the evidence is ambiguous it proposes nothing, and the user states the fact.
 
+mod removed;
+
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use crate::change::Draft;
-use crate::drawing::{Drawing, Shape};
+use crate::drawing::{Drawing, Shape, Vicinity};
 use crate::matching::pair_unique_keys;
-use crate::{BlockId, Layout, LayoutChange, LayoutError, Succession, list_successors};
+use crate::{BlockId, Layout, LayoutChange, LayoutError, Succession};
+
+pub use removed::RemovedTrack;
 
 type Shapes = BTreeMap<BlockId, Shape>;
-
-/// The retired blocks of a cluster that lack complete successors. Their track can return.
-#[derive(Default)]
-pub struct RemovedTrack {
-    shapes: Shapes,
-    successions: Vec<Succession>,
-    /// By name: the boundary positions of the last retired block that had it.
-    former_positions: HashMap<String, BTreeSet<[i32; 2]>>,
-}
-
-impl RemovedTrack {
-    /// Follows `changes` from the cluster's `initial` layout. It builds none of the layouts between them.
-    pub fn new(initial: &Layout, changes: &[LayoutChange]) -> Result<Self, LayoutError> {
-        let (mut draft, mut removed) = (Draft::new(initial), Self::default());
-        for change in changes {
-            for &block in &change.retired_blocks {
-                if let Some(definition) = draft.blocks.get(block.index()) {
-                    let shape = Shape::new(definition, &draft);
-                    let positions = shape.boundaries.values().copied().collect();
-                    removed
-                        .former_positions
-                        .insert(shape.name.clone(), positions);
-                    removed.shapes.insert(block, shape);
-                }
-            }
-            draft.apply_change(change)?;
-            for succession in change.successions.iter().filter(|it| it.is_complete) {
-                removed.shapes.remove(&succession.retired);
-            }
-            removed.successions.extend_from_slice(&change.successions);
-        }
-        Ok(removed)
-    }
-
-    /// Iterates over the blocks in ascending order.
-    pub fn iter_blocks(&self) -> impl Iterator<Item = BlockId> {
-        self.shapes.keys().copied()
-    }
-
-    /// Returns whether the name of `block` in `layout` was last that of a retired block elsewhere.
-    pub fn is_name_reused(&self, layout: &Layout, block: BlockId) -> bool {
-        (self.former_positions.get(layout.block_name(block)))
-            .is_some_and(|positions| positions.is_disjoint(&layout.list_positions([block])))
-    }
-
-    /// Returns the name that `block` had, if it is one of the blocks.
-    pub fn find_name(&self, block: BlockId) -> Option<&str> {
-        self.shapes.get(&block).map(|shape| shape.name.as_str())
-    }
-}
 
 /// Why the positions do not determine the successors of a block. Each names added blocks.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Ambiguity {
     /// Track of the block is missing, and these blocks nearby have new track. At most 8 are listed.
     Moved(Vec<BlockId>),
-    /// These blocks are drawn on it, but also on each other, or their lengths or connections disagree.
+    /// These blocks are drawn on it, but also on each other, or their lengths or connections disagree,
+    /// or the drawing is too small to compare them.
     Inconsistent(Vec<BlockId>),
     /// This block has its name, but none of its track.
     NameReused(BlockId),
@@ -84,7 +39,8 @@ pub struct TrackComparison {
 }
 
 impl TrackComparison {
-    /// Compares the blocks of `change` with those of `current`. It ignores the change's successions.
+    /// Compares the blocks of `change` with those of `current`. The change's successions affect
+    /// only the search for removed track.
     pub fn new(
         current: &Layout,
         change: &LayoutChange,
@@ -112,10 +68,14 @@ impl TrackComparison {
         survey.pair_equal_blocks();
         survey.pair_splits_and_merges();
 
-        let retired_drawing = Drawing::new(&retired);
+        let retired_drawing = Drawing::new(survey.retired.clone());
         (survey.added).retain(|_, shape| !retired_drawing.compute_overlap(&shape.lines).is_total);
         if !survey.added.is_empty() {
-            let live_drawing = Drawing::new(&live);
+            let former_curves = Vec::from_iter(iter_former_curves(&Draft::new(current), change));
+            let former_curves = (former_curves.iter().chain(&removed.former_curves))
+                .filter(|it| live.contains_key(&it.0))
+                .map(|(block, shape)| (block, shape));
+            let live_drawing = Drawing::new(live.iter().chain(former_curves));
             for (&&block, shape) in &survey.added {
                 let new_lines = (shape.lines.iter())
                     .filter(|&it| !retired_drawing.compute_overlap([it]).is_total);
@@ -131,7 +91,7 @@ impl TrackComparison {
         let new_track = NewTrack::new(&survey.added);
         let groups = list_groups(retired.iter().chain(added.clone()));
         survey.follow_retired_track(&groups, &kept_boundaries.collect(), &new_track, &live);
-        survey.follow_removed_track(removed, &new_track, &live);
+        survey.follow_removed_track(removed, change, &live);
 
         comparison.successions = survey.successions;
         let mut added_names =
@@ -155,6 +115,16 @@ impl TrackComparison {
         }
         Ok(comparison)
     }
+}
+
+/// Iterates over the blocks with a curve that `change` relabels, with their shapes in `draft`.
+fn iter_former_curves(
+    draft: &Draft,
+    change: &LayoutChange,
+) -> impl Iterator<Item = (BlockId, Shape)> {
+    (change.relabeled_blocks.keys())
+        .filter_map(|&it| Some((it, Shape::new(draft.blocks.get(it.index())?, draft))))
+        .filter(|it| it.1.has_curve)
 }
 
 /// Blocks that are connected through shared boundaries.
@@ -201,7 +171,7 @@ fn list_ends(group: &Group) -> Vec<[i32; 2]> {
 
 /// The added blocks with track that no block had before the change.
 struct NewTrack {
-    drawing: Drawing,
+    vicinity: Vicinity,
     by_boundary: HashMap<u32, BlockId>,
 }
 
@@ -210,14 +180,20 @@ impl NewTrack {
         let boundaries = (blocks.iter())
             .flat_map(|(&&block, shape)| shape.boundaries.keys().map(move |&it| (it, block)));
         Self {
-            drawing: Drawing::new(blocks.clone()),
+            vicinity: Vicinity::new(blocks.clone()),
             by_boundary: boundaries.collect(),
         }
     }
 
-    /// Returns the blocks that are near `shape`, or have one of its boundaries.
+    /// Returns up to 8 blocks that can be near `shape`, and those that have one of its boundaries.
     fn list_candidates(&self, shape: &Shape) -> BTreeSet<BlockId> {
-        let mut blocks = self.drawing.list_near_blocks(shape);
+        let mut blocks = BTreeSet::new();
+        let mut near_blocks = self.vicinity.iter_near_blocks(shape);
+        while blocks.len() < MAX_CANDIDATE_COUNT
+            && let Some(block) = near_blocks.next()
+        {
+            blocks.insert(block);
+        }
         blocks.extend(
             shape
                 .boundaries
@@ -335,7 +311,8 @@ impl Survey<'_> {
                 return Err(Ambiguity::Moved(candidates));
             }
         }
-        if overlap.is_multiple || !successors.iter().all(|it| live[it].has_scale_of(shape)) {
+        let is_comparable = |it| live[it].has_scale_of(shape) && !shape.is_reduced();
+        if overlap.is_multiple || !successors.iter().all(is_comparable) {
             return Err(Ambiguity::Inconsistent(successors));
         }
         Ok(Succession {
@@ -377,41 +354,6 @@ impl Survey<'_> {
                     near_blocks.unwrap_or_else(|| distant_blocks.iter().copied().collect())
                 });
                 self.successions.insert(block, result);
-            }
-        }
-    }
-
-    /// Finds the track of earlier changes that returns.
-    fn follow_removed_track(
-        &mut self,
-        removed: &RemovedTrack,
-        new_track: &NewTrack,
-        live: &Shapes,
-    ) {
-        let removed_drawing = Drawing::new(&removed.shapes);
-        for (&block, shape) in &removed.shapes {
-            let candidates = new_track.list_candidates(shape);
-            if candidates.is_empty() {
-                continue;
-            }
-            let returned = new_track.drawing.compute_overlap(&shape.lines);
-            let earlier_blocks =
-                list_successors(&[block], &removed.successions, |it| !live.contains_key(&it));
-            let mut blocks = self.added_drawing.compute_overlap(&shape.lines).blocks;
-            blocks.extend(earlier_blocks);
-            let drawing = Drawing::new(blocks.iter().map(|it| (it, &live[it])));
-            let is_complete =
-                !returned.blocks.is_empty() && drawing.compute_overlap(&shape.lines).is_total;
-            let is_unexplained =
-                |it: &BlockId| !removed_drawing.compute_overlap(&live[it].lines).is_total;
-            let result = self.trace_shape(block, shape, live, || {
-                (candidates
-                    .into_iter()
-                    .filter(|it| !is_complete && is_unexplained(it)))
-                .collect()
-            });
-            if !result.as_ref().is_ok_and(|it| it.successors.is_empty()) {
-                (self.successions).insert(block, result.map(|it| Succession { is_complete, ..it }));
             }
         }
     }

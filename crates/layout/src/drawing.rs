@@ -72,6 +72,28 @@ impl Shape {
             || own.intersection(&others).count() >= 2
     }
 
+    /// Returns whether the shape is drawn at under half its length, so that the tolerances can hide track.
+    pub(crate) fn is_reduced(&self) -> bool {
+        f64::from(self.length_m) > 2.0 * self.drawn_length_m
+    }
+
+    /// Returns boxes that contain the real track and its vicinity. Without a curve, the track can be
+    /// as far from the chord as its length allows, and without lines it can be anywhere.
+    fn list_vicinity_boxes(&self) -> Vec<AABB<[f64; 2]>> {
+        if self.lines.is_empty() {
+            return vec![compute_envelope([[i32::MIN; 2], [i32::MAX; 2]], 0.0)];
+        }
+        let excess_m2 = (f64::from(self.length_m) - 1.0).powi(2) - self.drawn_length_m.powi(2);
+        let deviation_m = if self.has_curve {
+            0.0
+        } else {
+            excess_m2.max(0.0).sqrt() / 2.0
+        };
+        Vec::from_iter(
+            (self.lines.iter()).map(|&it| compute_envelope(it, VICINITY_M / 2.0 + deviation_m)),
+        )
+    }
+
     /// Returns whether a drawn metre stands for about the same length in both shapes.
     pub(crate) fn has_scale_of(&self, other: &Self) -> bool {
         let [own, other] = [self, other].map(|shape| {
@@ -127,6 +149,26 @@ pub(crate) fn is_along(points: &[Point], polyline: &[Point]) -> bool {
     })
 }
 
+/// Where the real track of some blocks can be.
+pub(crate) struct Vicinity(RTree<GeomWithData<Rectangle<[f64; 2]>, BlockId>>);
+
+impl Vicinity {
+    pub(crate) fn new<'a>(shapes: impl IntoIterator<Item = (&'a BlockId, &'a Shape)>) -> Self {
+        let entries = shapes.into_iter().flat_map(|(&block, shape)| {
+            (shape.list_vicinity_boxes().into_iter())
+                .map(move |it| GeomWithData::new(it.into(), block))
+        });
+        Self(RTree::bulk_load(entries.collect()))
+    }
+
+    /// Iterates over the blocks whose track can be near that of `shape`. A block can repeat.
+    pub(crate) fn iter_near_blocks(&self, shape: &Shape) -> impl Iterator<Item = BlockId> {
+        (shape.list_vicinity_boxes().into_iter())
+            .flat_map(|it| self.0.locate_in_envelope_intersecting(it))
+            .map(|entry| entry.data)
+    }
+}
+
 /// How some lines lie on a [`Drawing`]. Touching or crossing does not count.
 pub(crate) struct Overlap {
     /// The blocks along which a part of the lines runs.
@@ -156,12 +198,6 @@ impl Drawing {
             .0
             .locate_in_envelope_intersecting(compute_envelope(line, margin_m)))
         .map(|entry| entry.data)
-    }
-
-    /// Returns the blocks with a line whose bounding box is near that of a line of `shape`.
-    pub(crate) fn list_near_blocks(&self, shape: &Shape) -> BTreeSet<BlockId> {
-        let lines = (shape.lines.iter()).flat_map(|&line| self.iter_near_lines(line, VICINITY_M));
-        lines.map(|(block, _)| block).collect()
     }
 
     pub(crate) fn compute_overlap<'a>(&self, lines: impl IntoIterator<Item = &'a Line>) -> Overlap {

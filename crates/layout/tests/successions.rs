@@ -49,13 +49,18 @@ fn create_line(
     blocks: impl IntoIterator<Item = (impl AsRef<str>, Range<u32>)>,
     y_m: u32,
 ) -> Layout {
+    create_line_at(blocks, |index| [100 * index, y_m])
+}
+
+fn create_line_at(
+    blocks: impl IntoIterator<Item = (impl AsRef<str>, Range<u32>)>,
+    get_position: impl Fn(u32) -> [u32; 2],
+) -> Layout {
     let (mut builder, mut numbers) = (LayoutBuilder::default(), BTreeMap::new());
     for (name, sections) in blocks {
         let [from, to] = [sections.start, sections.end].map(|index| {
-            let point = Point {
-                x_m: (100 * index).into(),
-                y_m: y_m.into(),
-            };
+            let [x_m, y_m] = get_position(index).map(f64::from);
+            let point = Point { x_m, y_m };
             *(numbers.entry(index)).or_insert_with(|| builder.add_boundary(point).unwrap())
         });
         (builder.add_block(name.as_ref(), 100 * sections.len() as u32, &[(from, to)])).unwrap();
@@ -370,6 +375,19 @@ fn draw_track(track: &Track, random: &mut ChaCha8Rng) -> Track {
     track
 }
 
+/// `sections` has those of each block of `layout`, and then of each added block.
+fn compute_true_succession(block: BlockId, sections: &[Range<u32>], layout: &Layout) -> Succession {
+    let old = &sections[block.index()];
+    let mut added = Vec::from_iter(layout.block_count()..sections.len() as u32);
+    added.retain(|&it| is_overlapping(old, &sections[it as usize]));
+    let is_covered = |index| {
+        added
+            .iter()
+            .any(|&it| sections[it as usize].contains(&index))
+    };
+    create_succession(block.0, &added, old.clone().all(is_covered))
+}
+
 fn is_overlapping(first: &Range<u32>, second: &Range<u32>) -> bool {
     first.start < second.end && second.start < first.end
 }
@@ -395,16 +413,7 @@ fn successors_are_exactly_the_track_of_a_block_after_any_sequence_of_changes() {
                 proposed_count += usize::from(result.is_ok());
                 change.successions.push(result.unwrap_or_else(|_| {
                     stated_count += 1;
-                    let old = &sections[block.index()];
-                    let mut added =
-                        Vec::from_iter(network.layout.block_count()..sections.len() as u32);
-                    added.retain(|&it| is_overlapping(old, &sections[it as usize]));
-                    let is_covered = |index| {
-                        added
-                            .iter()
-                            .any(|&it| sections[it as usize].contains(&index))
-                    };
-                    create_succession(block.0, &added, old.clone().all(is_covered))
+                    compute_true_succession(block, &sections, &network.layout)
                 }));
             }
             network.apply_change(change);
@@ -429,4 +438,239 @@ fn successors_are_exactly_the_track_of_a_block_after_any_sequence_of_changes() {
         proposed_count > 20_000,
         "proposed_count={proposed_count} stated_count={stated_count}"
     );
+}
+
+impl Network {
+    /// Applies `target` with the proposed successions, and those of `statements`: a live block's
+    /// name and its successors. Returns the former names of the removed blocks that are ambiguous.
+    fn change_with_statements(
+        &mut self,
+        target: &Layout,
+        statements: &[(&str, &[&str])],
+    ) -> Vec<String> {
+        let mut change = self.layout.compute_change(target);
+        let next = self.layout.apply_changes([&change]).unwrap();
+        let mut successions = BTreeMap::from_iter(statements.iter().map(|(name, names)| {
+            let block = self.layout.find_block(name).unwrap();
+            let added = Vec::from_iter(names.iter().map(|it| next.find_block(it).unwrap().0));
+            (block, create_succession(block.0, &added, !added.is_empty()))
+        }));
+        change.successions = successions.values().cloned().collect();
+        let removed = RemovedTrack::new(&self.initial, &self.changes).unwrap();
+        let comparison = TrackComparison::new(&self.layout, &change, &removed).unwrap();
+        let mut ambiguous_names = Vec::new();
+        for (block, result) in comparison.successions {
+            match result {
+                Ok(proposal) => _ = successions.entry(block).or_insert(proposal),
+                Err(_) => ambiguous_names.extend(removed.find_name(block).map(String::from)),
+            }
+        }
+        change.successions = successions.into_values().collect();
+        self.apply_change(change);
+        ambiguous_names
+    }
+}
+
+#[test]
+fn track_that_returns_instead_of_its_diversion_is_followed_or_ambiguous() {
+    let parts: &[Block] = &[("X1", 60, &["100,0 150,30"]), ("X2", 60, &["150,30 200,0"])];
+    let whole: &[Block] = &[("X", 120, MIDDLE.2)];
+    let removal: &[(&str, &[&str])] = &[("D", &[])];
+    for (diversion, restored, statements, is_ambiguous) in [
+        (("D", 150, MIDDLE.2), whole, removal, false),
+        (("D", 120, MIDDLE.2), whole, removal, false),
+        (("D", 150, MIDDLE.2), whole, &[], true),
+        (("D", 120, &["100,0 150,-30 200,0"]), parts, removal, true),
+    ] {
+        let mut network = Network::new(create_network(&[WEST, ("B", 120, MIDDLE.2), EAST]));
+        network.change_with_statements(&create_network(&[WEST, diversion, EAST]), &[("B", &[])]);
+        let target = create_network(&[&[WEST, EAST], restored].concat());
+        let names = network.change_with_statements(&target, statements);
+        match is_ambiguous {
+            true => assert_eq!(names, ["B"], "diversion={diversion:?}"),
+            false => assert_eq!(network.follow_block("B"), (vec!["X"], true)),
+        }
+    }
+}
+
+/// Returns the blocks with `indexes` of a line, and a distant block. Those from 1 to 5 have `prefix`.
+fn create_row(prefix: &str, indexes: &[u32], get_position: fn(u32) -> [u32; 2]) -> Layout {
+    let blocks = indexes.iter().chain(&[90]).map(|&index| {
+        let prefix = if (1..=5).contains(&index) {
+            prefix
+        } else {
+            "K"
+        };
+        (format!("{prefix}{index}"), index..index + 1)
+    });
+    create_line_at(blocks, |index| {
+        if index < 90 {
+            get_position(index)
+        } else {
+            [100 * index, 0]
+        }
+    })
+}
+
+#[test]
+fn all_blocks_of_a_line_that_returns_without_its_positions_are_ambiguous() {
+    let [absent, straight, bent, shifted]: [fn(u32) -> [u32; 2]; 4] = [
+        |_| [0, 0],
+        |index| [100 * index, 0],
+        |index| [100 * index, 30 * u32::from((2..=5).contains(&index))],
+        |index| [100 * index, 50],
+    ];
+    for (context, kept_indexes, [first, second, third]) in [
+        ("no coordinates", &[0, 6][..], [absent; 3]),
+        ("other course", &[0, 6], [straight, straight, bent]),
+        ("dead end", &[0], [straight, straight, bent]),
+        ("isolated", &[], [straight, straight, shifted]),
+        ("moved neighbours", &[0, 6], [straight, shifted, shifted]),
+    ] {
+        let indexes = [kept_indexes, &[1, 2, 3, 4, 5]].concat();
+        let mut network = Network::new(create_row("B", &indexes, first));
+        (network.change_layout(&create_row("B", kept_indexes, first))).unwrap();
+        if first(0) != second(0) {
+            let target = create_row("B", kept_indexes, second);
+            network.change_with_statements(&target, &[("K0", &["K0"]), ("K6", &["K6"])]);
+        }
+        let names = network.change_with_statements(&create_row("X", &indexes, third), &[]);
+        assert_eq!(names, ["B1", "B2", "B3", "B4", "B5"], "{context}");
+    }
+}
+
+#[test]
+fn a_line_over_a_renamed_or_split_block_is_a_duplicate() {
+    let network = Network::new(create_network(&[WEST, MIDDLE, EAST]));
+    let others: [Block; 3] = [WEST, EAST, ("X", 30, &["110,0 140,0"])];
+    let parts: [Block; 2] = [("B1", 50, &["100,0 150,0"]), ("B2", 50, &["150,0 200,0"])];
+    for blocks in [&[("R", 100, MIDDLE.2)][..], &parts] {
+        let (_, comparison) = network.compare_track(&create_network(&[&others, blocks].concat()));
+        assert_eq!(comparison.duplicates, [(BlockId(4), BlockId(3))].into());
+    }
+}
+
+#[test]
+fn a_line_on_the_former_curve_of_a_block_is_a_duplicate() {
+    let [north, south, added]: [Block; 3] = [
+        ("B", 483, &["0,0 100,100 300,100 400,0"]),
+        ("B", 483, &["0,0 100,-100 300,-100 400,0"]),
+        ("X", 200, &["100,100 300,100"]),
+    ];
+    let mut network = Network::new(create_network(&[north]));
+    for block in [north, south] {
+        network.change_layout(&create_network(&[block])).unwrap();
+        let (_, comparison) = network.compare_track(&create_network(&[south, added]));
+        assert_eq!(comparison.duplicates, [(BlockId(1), BlockId(0))].into());
+    }
+}
+
+#[test]
+fn a_boundary_that_moves_in_a_reduced_drawing_is_ambiguous() {
+    let layout = create_network(&[("A", 1_000, &["0,0 10,0"]), ("B", 1_000, &["10,0 20,0"])]);
+    let target = create_network(&[("A", 1_040, &["0,0 10.4,0"]), ("B", 960, &["10.4,0 20,0"])]);
+    let successions = Network::new(layout).compare_track(&target).1.successions;
+    assert!(successions[&BlockId(1)].is_err(), "{successions:?}");
+}
+
+#[test]
+fn a_part_of_a_block_that_passes_to_or_from_a_branch_is_followed_or_ambiguous() {
+    let kept: &[Block] = &[
+        ("A", 400, &["-400,0 0,0"]),
+        ("C", 400, &["2000,0 2400,0"]),
+        ("S", 400, &["-600,-100 -200,-100"]),
+    ];
+    let straight: &[Block] = &[("P", 2_000, &["0,0 2000,0"])];
+    let diverted: &[Block] = &[
+        ("P1", 100, &["0,0 100,0"]),
+        ("D1", 360, &["100,0 400,200"]),
+        ("D2", 360, &["400,200 700,0"]),
+        ("P2", 1_300, &["700,0 2000,0"]),
+        ("Q", 412, &["-200,-100 200,0"]),
+        ("X", 400, &["200,0 600,0"]),
+    ];
+    for (before, after, [old, new]) in [
+        (straight, diverted, ["P", "X"]),
+        (diverted, straight, ["X", "P"]),
+    ] {
+        let [before, after] = [before, after].map(|it| create_network(&[kept, it].concat()));
+        let (change, comparison) = Network::new(before.clone()).compare_track(&after);
+        let expected = before
+            .apply_changes([&change])
+            .unwrap()
+            .find_block(new)
+            .unwrap();
+        let result = &comparison.successions[&before.find_block(old).unwrap()];
+        assert!(
+            result.iter().all(|it| it.successors.contains(&expected)),
+            "{result:?}"
+        );
+    }
+}
+
+/// The user states the truth, but only about the blocks that the comparison calls ambiguous.
+#[test]
+fn no_sequence_of_changes_loses_track_whose_course_the_layout_does_not_record() {
+    let drawings: [fn(u32) -> [u32; 2]; 3] = [
+        |_| [0, 0],
+        |index| [60 * index, 80 * (index % 6).abs_diff(3)],
+        |index| [99 * index, index * index / 2],
+    ];
+    let mut checked_count = 0;
+    for seed in 0..3_000 {
+        let (mut random, get_position) = (
+            ChaCha8Rng::seed_from_u64(seed),
+            drawings[seed as usize % drawings.len()],
+        );
+        let first_track = draw_track(&Track::new(), &mut random);
+        let mut network = Network::new(create_line_at(first_track.clone(), get_position));
+        let (mut track, mut sections) = (
+            first_track.clone(),
+            Vec::from_iter(first_track.values().cloned()),
+        );
+        for step in 0..6 {
+            let previous_track = track.clone();
+            // Equal names and lengths at equal positions are one block by definition.
+            track = Track::from_iter(draw_track(&track, &mut random).into_iter().map(
+                |(name, range)| match previous_track.get(&name) == Some(&range) {
+                    true => (name, range),
+                    false => (format!("{name}-{step}"), range),
+                },
+            ));
+            let (mut change, mut comparison) =
+                network.compare_track(&create_line_at(track.clone(), get_position));
+            sections.extend(change.added_blocks.iter().map(|it| track[&it.name].clone()));
+            let removed = RemovedTrack::new(&network.initial, &network.changes).unwrap();
+            let mut stated = BTreeMap::new();
+            loop {
+                for (&block, _) in comparison.successions.iter().filter(|it| it.1.is_err()) {
+                    stated.insert(
+                        block,
+                        compute_true_succession(block, &sections, &network.layout),
+                    );
+                }
+                if stated.len() == change.successions.len() {
+                    break;
+                }
+                change.successions = stated.values().cloned().collect();
+                comparison = TrackComparison::new(&network.layout, &change, &removed).unwrap();
+            }
+            for proposal in comparison.successions.into_values().flatten() {
+                stated.entry(proposal.retired).or_insert(proposal);
+            }
+            change.successions = stated.into_values().collect();
+            network.apply_change(change);
+            for (first_name, old) in &first_track {
+                let names = network.follow_block(first_name).0;
+                for (name, _) in track.iter().filter(|it| is_overlapping(old, it.1)) {
+                    assert!(
+                        names.contains(&name.as_str()),
+                        "seed={seed} step={step} name={name}"
+                    );
+                    checked_count += 1;
+                }
+            }
+        }
+    }
+    assert!(checked_count > 100_000, "checked_count={checked_count}");
 }

@@ -191,7 +191,16 @@ impl<'a> Review<'a> {
     }
 
     /// Fails if the change says nothing about track that may move, return or be duplicated.
+    /// Also fails if it has a succession for a block that no restriction can cover any longer.
     pub fn check_completeness(&self) -> Result<()> {
+        let blocks = self.change.successions.iter().map(|it| it.retired);
+        for block in blocks.filter(|&it| self.current.contains_block(it)) {
+            ensure!(
+                !self.current.is_retired(block) || self.removed.find_name(block).is_some(),
+                "{} has been replaced completely, so state the successors of its replacements instead",
+                self.format_name(block)
+            );
+        }
         let unstated = (self.comparison.successions.iter()).filter(|it| !self.is_stated(*it.0));
         let mut lines = Vec::from_iter(unstated.map(|(&block, result)| {
             format!(
@@ -235,7 +244,8 @@ impl<'a> Review<'a> {
                 format!("may have moved to {}", self.join_names(blocks))
             }
             Err(Ambiguity::Inconsistent(blocks)) => format!(
-                "lies under {}, but they overlap each other, or differ from it in length or connections",
+                "lies under {}, but they overlap each other, differ from it in length or connections, \
+                 or are drawn at under half their length",
                 self.join_names(blocks)
             ),
             Err(Ambiguity::NameReused(_)) => "passes its name to other track".into(),
