@@ -50,4 +50,7 @@ No link, change or replicated state mentions a secret, and verifying an input co
 - A renewed `replica.key` has 2 MiB plus 256 bytes per device, and the replica keeps the table in memory.
 - One more round trip per device, renewed replica and client start.
 - `provisioning.key` changes, so there must be one working copy. The 8 generations that every table has limit the harm of an old one.
-- Released libraries refuse a key file with `wrapping_key`.
+- Released libraries refuse a key file with `wrapping_key`. An upgraded cluster writes none below generation 8, so this affects new clusters.
+  No plain format avoids it: both released parsers refuse any further field or line, and the 7 initial replica key files determine every released
+  field. Omitting the key would give new clusters the weakness of upgraded ones. A second file would be left behind by whoever copies only the
+  first, which locks the device out at a much later replacement. Bits in whitespace or letter case would not survive an editor.

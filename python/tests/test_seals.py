@@ -216,6 +216,15 @@ def test_key_is_accepted_only_for_the_secret_that_the_new_key_has_signed(signer,
     assert mock.sockets[4].connection.lacks_key(mock.device.keys) != expected
 
 
+def test_missing_key_is_logged_and_named_by_a_timeout(caplog):
+    mock = MockCluster(True, replace_key(CLUSTER, 4))
+    mock.sockets[4].send_key_response(NEW_KEY, b"n" * 32, bytes(32))
+    expected = "replica 4: the key file of device=0 has no key"
+    assert caplog.text.count(expected) == 1
+    with pytest.raises(TimeoutError, match=expected):
+        mock.client.wait_until(lambda: False, 0)
+
+
 def test_documented_frames(monkeypatch):
     monkeypatch.setattr(secrets, "token_bytes", lambda _: get_body("nonce")[-8:])
     cluster = dataclasses.replace(CLUSTER, replaced_keys=(ReplacedKey(0, bytes(32), 0),))

@@ -143,9 +143,9 @@ class Client:
             if remaining_s <= 0:
                 ready_count = sum(connection.is_ready for connection in self._connections)
                 errors = "".join(
-                    f"; replica {connection.replica}: {connection.last_error}"
+                    f"; replica {connection.replica}: {error}"
                     for connection in self._connections
-                    if connection.last_error is not None
+                    if (error := connection.last_error or connection.describe_missing_key())
                 )
                 raise TimeoutError(
                     f"timeout_s={timeout_s} expired with {ready_count} replicas connected{errors}"
@@ -296,11 +296,13 @@ class Client:
                 (device := self._devices.get(entry.device))
                 and device.keys.generation == entry.generation
                 and connection.lacks_key(device.keys)
-                and (keys := unwrap_key(device.keys, connection.replica, secret_id, entry))
             ):
-                device.update_keys(keys)
-                connection.confirm_key(keys)
-                self._resend_input(connection, device)
+                if keys := unwrap_key(device.keys, connection.replica, secret_id, entry):
+                    device.update_keys(keys)
+                    connection.confirm_key(keys)
+                    self._resend_input(connection, device)
+                else:
+                    connection.report_missing_key(entry.device)
 
     def _resend_input(self, connection: Connection, device: Device) -> None:
         if awaited := device.awaited_input or device.newest_probe:

@@ -6,6 +6,7 @@ handshake stay open beside their replacements, and the first to deliver a byte i
 
 import contextlib
 import errno
+import logging
 import os
 import selectors
 import socket
@@ -128,6 +129,7 @@ class Connection:
         self._may_have_new_secret = may_have_new_secret(cluster, replica)
         # By device, the key that the replica has supplied under its newest public key.
         self._confirmed_keys: dict[int, bytes] = {}
+        self._device_without_key: int | None = None
 
     @property
     def is_ready(self) -> bool:
@@ -157,6 +159,24 @@ class Connection:
         self._confirmed_keys[keys.device] = keys.keys[self.replica]
         if self._stream and self._stream.seals:
             self._stream.seals.update_keys(keys)
+
+    def report_missing_key(self, device: int) -> None:
+        """Record that the replica has no key that the file of `device` decrypts, and warn once."""
+        if self.describe_missing_key() is None:
+            self._device_without_key = device
+            self._confirmed_keys.pop(device, None)
+            logger = logging.getLogger("vumara")
+            logger.warning("replica %d: %s", self.replica, self.describe_missing_key())
+
+    def describe_missing_key(self) -> str | None:
+        """Return the error that `report_missing_key` has recorded, until the key is supplied."""
+        device = self._device_without_key
+        if device is None or device in self._confirmed_keys:
+            return None
+        return (
+            f"the key file of device={device} has no key for its master secret,"
+            " so issue the file again"
+        )
 
     def queue_input(self, sent: Input, keys: DeviceKeys, now_ms: int) -> None:
         """Queue `sent`, or drop it if the connection is down or full. Devices resend."""

@@ -3,7 +3,7 @@
 //! Connections are served only during a call.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
+use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -112,8 +112,18 @@ fn check_session(device: DeviceId, status: SessionStatus) -> Result<(), ClientEr
     }
 }
 
+fn describe_missing_key(replica_index: usize, device: DeviceId) -> String {
+    format!(
+        "replica={replica_index}: the key file of device={device} has no key for its master secret, \
+         so issue the file again"
+    )
+}
+
 fn describe_replicas(replicas: &[ReplicaStatus; REPLICA_COUNT]) -> String {
     let descriptions = replicas.iter().enumerate().map(|(index, status)| {
+        if let Some(device) = status.device_without_key {
+            return describe_missing_key(index, device);
+        }
         match (&status.last_error, status.connected_count) {
             (None, 0) => format!("replica={index}: connecting"),
             (Some(error), 0) => format!("replica={index}: {error}"),
@@ -139,6 +149,8 @@ struct Driver {
     group: GroupId,
     transport: Transport,
     link_store: LinkStore,
+    /// By replica index.
+    has_warned_of_key: [bool; REPLICA_COUNT],
     /// The only train or dispatcher, once it has opened a session.
     device: Option<(DeviceId, DeviceHandle)>,
 }
@@ -169,12 +181,25 @@ impl Driver {
             group,
             transport: Transport::new(config.addresses)?,
             link_store,
+            has_warned_of_key: [false; REPLICA_COUNT],
             device: None,
         })
     }
 
     fn run_once(&mut self, deadline: Micros) -> io::Result<()> {
         self.transport.run_once(&mut self.client, deadline)?;
+        // No call times out while the other replicas suffice, but the fault margin is lower.
+        for (index, status) in self.client.get_replica_statuses().iter().enumerate() {
+            if let Some(device) = status.device_without_key
+                && !std::mem::replace(&mut self.has_warned_of_key[index], true)
+            {
+                _ = writeln!(
+                    io::stderr(),
+                    "warning: {}",
+                    describe_missing_key(index, device)
+                );
+            }
+        }
         self.link_store.save_links(&self.client)
     }
 

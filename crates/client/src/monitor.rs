@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use vumara_protocol::{REPLICA_COUNT, ReplicaId, ReplicaMask};
+use vumara_protocol::{DeviceId, REPLICA_COUNT, ReplicaId, ReplicaMask};
 
 use crate::{ConnectionError, Event, Micros};
 
@@ -23,6 +23,8 @@ pub struct ReplicaStatus {
     pub last_error: Option<ConnectionError>,
     /// Its answers that differed from the certified answer to the same input.
     pub outvoted_count: u64,
+    /// The last device for which it had no key that the key file decrypts, until it supplies one.
+    pub device_without_key: Option<DeviceId>,
 }
 
 #[derive(Default)]

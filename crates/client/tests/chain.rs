@@ -335,6 +335,25 @@ fn a_false_or_replaced_key_is_ignored_and_requested_again() {
 }
 
 #[test]
+fn the_status_names_a_device_without_a_key_until_the_replica_supplies_it() {
+    let mut mock = MockCluster::new();
+    let sensor = mock.add_sensor(0);
+    mock.serves_keys = false;
+    renew_secret(&mut mock);
+    (mock.client).report_state(mock.now, sensor, SensorState::Occupied);
+    let mut response =
+        mock.encode_key_response(1, NEW_SECRET, &get_new_key(1), &[(DeviceId(0), 0)]);
+    let entry_offset = response.len() - 32;
+    response[entry_offset..][..16].fill(0);
+    mock.send_bytes(1, &response);
+    let get_device = |mock: &MockCluster| mock.client.get_replica_statuses()[1].device_without_key;
+    assert_eq!(get_device(&mock), Some(DeviceId(0)));
+    mock.serves_keys = true;
+    mock.run_for(600 * MS);
+    assert_eq!(get_device(&mock), None);
+}
+
+#[test]
 fn an_unrequested_key_response_closes_the_connection() {
     let mut mock = MockCluster::new();
     mock.send_bytes(

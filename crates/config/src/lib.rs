@@ -22,5 +22,5 @@ pub use file::{
 pub use keys::{ReplicaKeys, read_device_keys, write_device_keys};
 pub use observer::{ObserverKeys, derive_observer_key};
 pub use prepare::{read_change_file, write_change_file};
-pub use provisioning::{OBSERVER_DEVICE, ProvisioningKeys, Renewal};
+pub use provisioning::{OBSERVER_DEVICE, ProvisioningKeys};
 pub use vumara_change::ReplicaAddresses;

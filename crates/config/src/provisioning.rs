@@ -2,19 +2,23 @@
 //!
 //! A device can obtain the key of every master secret, whichever of the two is created first. A later
 //! table covers the default range and all that `issued_ranges` records. A later key file outside the
-//! default range has its own wrapped keys, for the secrets that `renewals` records.
+//! default range has its own wrapped keys, for the secrets that `renewals` records or the chain has
+//! installed. A secret follows from its public key, so an older copy of the file derives the latter too.
 
 use std::io::Write;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use vumara_protocol::{
-    ClusterId, DeviceId, DeviceKeys, DeviceRoster, DeviceSecrets, KeyRange, KeyTable, MasterSecret,
-    PublicKey, REPLICA_COUNT, ReplicaId, SecretSource, WrappedKey, WrappingKey,
+    ClusterId, DeviceId, DeviceKeys, DeviceRoster, DeviceSecrets, HashDomain, KeyRange, KeyTable,
+    MacKey, MasterSecret, PublicKey, REPLICA_COUNT, ReplicaId, SecretSource, SigningKey,
+    WrappedKey, WrappingKey,
 };
 
 use crate::keys::check_cluster_id;
-use crate::{ClusterConfig, ConfigError, FormatVersion, Visibility, read_toml, replace_file};
+use crate::{
+    ClusterConfig, ConfigError, FormatVersion, ReplicaKeys, Visibility, read_toml, replace_file,
+};
 
 /// An observer's keys are those of this identifier, which no roster reaches, in the generation
 /// that equals its index.
@@ -23,6 +27,8 @@ pub const OBSERVER_DEVICE: DeviceId = DeviceId(u32::MAX);
 /// Every table has at least this many generations of each device, so most issues need no record.
 const DEFAULT_GENERATION_COUNT: u16 = 8;
 
+const RENEWED_SECRET_DOMAIN: HashDomain = HashDomain::new("vumara renewed secret");
+
 fn get_default_generation_count() -> u16 {
     DEFAULT_GENERATION_COUNT
 }
@@ -30,16 +36,24 @@ fn get_default_generation_count() -> u16 {
 /// A master secret that `vumara keys renew-replica` has created, whether or not it came into use.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Renewal {
-    /// The replica.
-    pub replica: ReplicaId,
+struct Renewal {
+    replica: ReplicaId,
     /// The public key of the same key file.
-    pub public_key: PublicKey,
-    /// The new secret.
-    pub master_secret: MasterSecret,
+    public_key: PublicKey,
+    master_secret: MasterSecret,
 }
 
 impl Renewal {
+    fn derive(wrapping_secret: &MasterSecret, replica: ReplicaId, public_key: PublicKey) -> Self {
+        let message = [wrapping_secret.0.0.as_slice(), &public_key.0].concat();
+        let digest = RENEWED_SECRET_DOMAIN.hash_bytes(&message);
+        Self {
+            replica,
+            public_key,
+            master_secret: MasterSecret(MacKey(std::array::from_fn(|index| digest.0[index]))),
+        }
+    }
+
     /// Returns a function that encrypts the new key of a device for the holder of its key file.
     fn create_wrapper(
         &self,
@@ -64,11 +78,15 @@ pub struct ProvisioningKeys {
     pub cluster_id: ClusterId,
     /// The initial master secrets, by replica index.
     pub master_secrets: [MasterSecret; REPLICA_COUNT],
-    /// Derives the wrapping keys. A file from before version 0.4.0 gets it with its first record.
+    /// Derives the wrapping keys and later master secrets. A file from before version 0.4.0 gets it
+    /// with its first record.
     wrapping_secret: Option<MasterSecret>,
     /// Versions before 0.4.0 may have issued the generations below this, without a wrapping key.
     #[serde(default = "get_default_generation_count")]
     legacy_generation_count: u16,
+    /// The links that precede `wrapping_secret`, whose new keys kept one of `master_secrets`.
+    #[serde(default)]
+    legacy_link_count: u32,
     /// Includes all issued keys outside the default range.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     issued_ranges: Vec<KeyRange>,
@@ -89,6 +107,7 @@ impl ProvisioningKeys {
             master_secrets,
             wrapping_secret: Some(wrapping_secret),
             legacy_generation_count: 0,
+            legacy_link_count: 0,
             issued_ranges: Vec::new(),
             renewals: Vec::new(),
         }
@@ -115,12 +134,18 @@ impl ProvisioningKeys {
     ) -> impl Fn(DeviceId, u16) -> DeviceKeys + use<> {
         let chain = config.to_chain();
         let epochs = chain.list_key_epochs();
-        let is_replaced = |renewal: &Renewal| {
-            let new_key = Some((renewal.replica, renewal.public_key));
-            config.get_replica(renewal.replica).public_key != renewal.public_key
-                && (chain.iter_links()).any(|link| link.amendment.get_new_key() == new_key)
-        };
-        let wrappers: Vec<_> = (self.renewals.iter().filter(|renewal| !is_replaced(renewal)))
+        let mut renewals = self.renewals.clone();
+        let new_keys = (chain.iter_links().skip(self.legacy_link_count as usize))
+            .filter_map(|link| link.amendment.get_new_key());
+        for (replica, public_key) in new_keys {
+            renewals.retain(|renewal| renewal.public_key != public_key);
+            if let Some(secret) = &self.wrapping_secret
+                && config.get_replica(replica).public_key == public_key
+            {
+                renewals.push(Renewal::derive(secret, replica, public_key));
+            }
+        }
+        let wrappers: Vec<_> = (renewals.iter())
             .map(|renewal| renewal.create_wrapper(&epochs))
             .collect();
         let default_range = self.get_default_range(&config.initial().roster);
@@ -169,8 +194,11 @@ impl ProvisioningKeys {
     }
 
     /// Adopts the random `secret` if the file has no wrapping secret yet.
-    pub fn ensure_wrapping_secret(&mut self, secret: MasterSecret) {
-        self.wrapping_secret.get_or_insert(secret);
+    pub fn ensure_wrapping_secret(&mut self, config: &ClusterConfig, secret: MasterSecret) {
+        if self.wrapping_secret.is_none() {
+            self.wrapping_secret = Some(secret);
+            self.legacy_link_count = config.number();
+        }
     }
 
     /// Makes later tables cover `device` in `generation`. Returns whether the file must be saved.
@@ -198,22 +226,44 @@ impl ProvisioningKeys {
         true
     }
 
-    /// Records `renewal`, and returns its table for all devices and observers.
-    pub fn record_renewal(&mut self, config: &ClusterConfig, renewal: Renewal) -> KeyTable {
+    /// Records and returns a new key file for `replica`, with a table for all devices and observers.
+    /// `signing_seed` must be random. Panics if the file has no wrapping secret.
+    pub fn renew_replica(
+        &mut self,
+        config: &ClusterConfig,
+        replica: ReplicaId,
+        signing_seed: [u8; 32],
+    ) -> ReplicaKeys {
+        let wrapping_secret = (self.wrapping_secret).expect("ensure_wrapping_secret() was called");
+        let public_key = SigningKey::from_seed(signing_seed).public_key();
+        let renewal = Renewal::derive(&wrapping_secret, replica, public_key);
+        let master_secret = renewal.master_secret;
         let epochs = config.to_chain().list_key_epochs();
-        let (derive_keys, wrap_key) = (
-            self.create_deriver(&epochs),
-            renewal.create_wrapper(&epochs),
-        );
+        let create_wrapper = |epochs: &[(DeviceRoster, u32)]| {
+            let derive_keys = self.create_deriver(epochs);
+            let wrap_key = renewal.create_wrapper(epochs);
+            move |device, generation| wrap_key(&derive_keys(device, generation))
+        };
+        // An observer is in no roster, but its keys do not depend on the epoch as an added device's do.
+        let (wrap_device_key, wrap_observer_key) = (create_wrapper(&epochs), create_wrapper(&[]));
         self.renewals.push(renewal);
         let observers = KeyRange {
             devices: OBSERVER_DEVICE.0..=OBSERVER_DEVICE.0,
             generations: 0..=u16::MAX,
         };
         let ranges = [self.get_default_range(&config.roster), observers];
-        KeyTable::new(
+        let key_table = KeyTable::new(
             ranges.into_iter().chain(self.issued_ranges.clone()),
-            |device, generation| wrap_key(&derive_keys(device, generation)),
-        )
+            |device, generation| match device {
+                OBSERVER_DEVICE => wrap_observer_key(device, generation),
+                _ => wrap_device_key(device, generation),
+            },
+        );
+        ReplicaKeys {
+            format_version: FormatVersion,
+            signing_seed,
+            master_secret,
+            key_table,
+        }
     }
 }

@@ -82,8 +82,11 @@ impl ProvisioningArguments {
             ClusterDirectory(config.path.with_file_name("")).get_provisioning_file()
         });
         let lock = lock_file(&path).with_context(|| path.display().to_string())?;
+        let mut keys = ProvisioningKeys::load(&path, config.cluster_id)?;
+        // Every output that depends on a new secret also adds a record, which saves it.
+        keys.ensure_wrapping_secret(&config, MasterSecret(MacKey(rand::random())));
         Ok(ProvisioningFile {
-            keys: ProvisioningKeys::load(&path, config.cluster_id)?,
+            keys,
             config,
             path,
             _lock: lock,
@@ -92,8 +95,7 @@ impl ProvisioningArguments {
 }
 
 impl ProvisioningFile {
-    fn save_keys(&mut self) -> Result<()> {
-        (self.keys).ensure_wrapping_secret(MasterSecret(MacKey(rand::random())));
+    fn save_keys(&self) -> Result<()> {
         (self.keys.save(&self.path)).context("cannot record the keys, so none were written")
     }
 }

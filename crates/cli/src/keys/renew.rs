@@ -3,9 +3,9 @@
 use std::io::{self, Write};
 use std::path::PathBuf;
 
-use anyhow::Result;
-use vumara_config::{FormatVersion, Renewal, ReplicaKeys, Visibility, write_toml};
-use vumara_protocol::{KeyTable, MacKey, MasterSecret, ReplicaId};
+use anyhow::{Result, ensure};
+use vumara_config::{Visibility, write_toml};
+use vumara_protocol::ReplicaId;
 
 use super::ProvisioningArguments;
 use crate::arguments::parse_replica;
@@ -27,19 +27,19 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let mut provisioning = arguments.provisioning.open_file()?;
-    let mut keys = ReplicaKeys {
-        format_version: FormatVersion,
-        signing_seed: rand::random(),
-        master_secret: MasterSecret(MacKey(rand::random())),
-        key_table: KeyTable::default(),
-    };
+    let config = &provisioning.config;
+    // The keys of an added device depend on the epoch of the change that added it.
+    let inherited_count = (config.inheritance.as_ref()).map_or(0, |it| it.link_digests.len());
+    ensure!(
+        config.number() as usize >= inherited_count,
+        "{} has change_count={}, but epoch={} began with {inherited_count}, so added devices would \
+         get no key: install the changes.bin from `vumara recover`",
+        config.path.with_file_name("changes.bin").display(),
+        config.number(),
+        config.epoch
+    );
+    let keys = (provisioning.keys).renew_replica(config, arguments.replica, rand::random());
     let public_key = keys.to_signing_key().public_key();
-    let renewal = Renewal {
-        replica: arguments.replica,
-        public_key,
-        master_secret: keys.master_secret,
-    };
-    keys.key_table = (provisioning.keys).record_renewal(&provisioning.config, renewal);
     // No key file may exist whose secret later issues would omit.
     provisioning.save_keys()?;
     write_toml(&arguments.output, Visibility::Secret, &keys)?;

@@ -34,15 +34,24 @@ impl Client {
         let (replica, secret_id) = (connection.replica, &frame.secret.id);
         for (name @ (id, generation), entry) in frame.iter_entries() {
             let device = (self.find_device(id)).ok_or(ConnectionError::UnexpectedFrame)?;
-            if self.get_key_generation(device) == generation
-                && with_session!(self, device, keys.confirm_key(replica, secret_id, &entry))
+            if self.get_key_generation(device) != generation
+                || with_session!(self, device, keys.confirmed.contains(replica))
             {
+                continue;
+            }
+            let is_supplied =
+                with_session!(self, device, keys.confirm_key(replica, secret_id, &entry));
+            let status = &mut self.outbox.links.monitor.statuses[replica.index()];
+            if is_supplied {
+                status.device_without_key.take_if(|it| *it == id);
                 let key = with_session!(self, device, keys.keys[replica.index()]);
                 self.outbox.links.update_seal_key(connection, name, key);
                 for priority in Priority::ALL {
                     let selection = (ReplicaMask::of(replica), priority);
                     with_session!(self, device, resend_input(now, selection, &mut self.outbox));
                 }
+            } else {
+                status.device_without_key = Some(id);
             }
         }
         Ok(())

@@ -45,8 +45,8 @@ impl SessionKeys {
         secret_id: &SecretId,
         entry: &KeyEntry,
     ) -> bool {
-        let is_supplied = !self.confirmed.contains(replica)
-            && (*secret_id == SecretId::INITIAL || self.keys.unwrap_key(replica, secret_id, entry));
+        let is_supplied =
+            *secret_id == SecretId::INITIAL || self.keys.unwrap_key(replica, secret_id, entry);
         if is_supplied {
             self.confirmed.insert(replica);
         }
