@@ -26,6 +26,17 @@ yields to the other, so older due tickets count as well. Above 64 dependencies t
 A cycle through a parked train shows in no ticket. So a claim expires 60 s after it first delays a train, and the trains in its way then count as earlier ones.
 The duration doubles, up to 16 minutes, because a fixed one would starve a train whose overtakers each take longer.
 
+A second reader found four holes in the first specification, which are closed:
+
+| Hole | Rule now |
+|---|---|
+| A train took a stopped block and the junction beyond it, where it could not go. | No extension enters a stopped block. |
+| Two opposite yield orders kept both trains out for good. | The later one replaces the first. |
+| A cycle through the leader of a yield order lasted until the claim expired. | A train waits for that leader. |
+| Behind a stopped or removed overtaker, each waiting train claimed free track for 60 s in turn. | Such an overtaker does not count, and claims on one block expire together. |
+
+A delayed `Yield` or `WithdrawYield` still replaces a later order. That can only change which train goes first, so orders have no serial.
+
 ## Measurement
 
 `crates/conformance/tests/queue.rs`: 8 trains on rings over 4 shared crossings, polling every 200, 1,000 or 2,000 ms, for 900 s of virtual time, with seeds 1,000 to 1,199.

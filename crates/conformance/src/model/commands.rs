@@ -370,7 +370,9 @@ impl Model {
                 block,
                 leader,
             } => {
-                self.state.yield_orders.retain(|order| order.train != train);
+                self.state.yield_orders.retain(|it| {
+                    it.train != train && (Some(it.train), it.block) != (leader, block)
+                });
                 self.state.yield_orders.push(YieldOrder {
                     train,
                     block,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use vumara_authority::{
     BlockId, CLAIM_DURATION_MS, Detection, MAX_CLAIM_EXPIRY_COUNT, MAX_DEPENDENCY_COUNT, Obstacle,
-    SegmentId, TICKET_LIFETIME_MS, Ticket, TicketEntry, TrainId,
+    SegmentId, TICKET_LIFETIME_MS, Ticket, TicketEntry, TrainId, TrainStatus,
 };
 
 use super::Model;
@@ -65,14 +65,25 @@ impl Model {
         )
     }
 
+    fn is_passing(&self, ticket: &Ticket, entry: &TicketEntry) -> bool {
+        let block = self.get_block(entry.segment);
+        let is_running = |train| {
+            self.get_train(train).status == TrainStatus::Active && self.find_stop(train).is_none()
+        };
+        entry.is_overtaken
+            && matches!(
+                self.find_obstacle(ticket.train, entry.segment, 0),
+                Some(Obstacle::Held { .. } | Obstacle::Occupied)
+            )
+            && self.find_imposed_obstacle(ticket.train, block).is_none()
+            && self.find_holder(block).is_none_or(is_running)
+    }
+
     pub fn is_due(&self, ticket: &Ticket) -> bool {
-        ticket.entries.iter().all(|entry| {
-            self.is_available(ticket, entry)
-                || (entry.is_overtaken
-                    && (self.find_rival(ticket.train, entry.segment).is_some()
-                        || self.find_obstacle(ticket.train, entry.segment, 0)
-                            == Some(Obstacle::Occupied)))
-        })
+        ticket
+            .entries
+            .iter()
+            .all(|it| self.is_available(ticket, it) || self.is_passing(ticket, it))
     }
 
     fn list_dependencies(&self, train: TrainId) -> BTreeSet<TrainId> {
@@ -85,20 +96,21 @@ impl Model {
                 .filter_map(|it| self.find_holder(it));
             let due_tickets =
                 (self.list_earlier_tickets(ticket).into_iter()).filter(|it| self.is_due(it));
-            let awaited_trains = holders.chain(due_tickets.map(|it| it.train));
+            let leader = self
+                .find_yield_order(train)
+                .filter(|it| self.list_awaited_blocks(ticket).contains(&it.block))
+                .and_then(|it| it.leader);
+            let awaited_trains = holders.chain(leader).chain(due_tickets.map(|it| it.train));
             pending_trains.extend(awaited_trains.filter(|&it| dependencies.insert(it)));
         }
         dependencies
     }
 
-    /// The train for which `block` is queued against a request of `train` with `rank`.
-    pub(super) fn find_claimant(
-        &self,
-        train: TrainId,
-        block: BlockId,
-        rank: u64,
-    ) -> Option<TrainId> {
-        (self.state.tickets.iter())
+    /// The trains that claim `block` against a request of `train` with `rank`, oldest first.
+    pub(super) fn list_claimants(&self, train: TrainId, block: BlockId, rank: u64) -> Vec<TrainId> {
+        let mut tickets = Vec::from_iter(&self.state.tickets);
+        tickets.sort_by_key(|ticket| ticket.number);
+        (tickets.into_iter())
             .filter(|ticket| ticket.train != train && ticket.number < rank)
             .filter(|ticket| {
                 (ticket.entries.iter())
@@ -109,8 +121,8 @@ impl Model {
                 let dependencies = self.list_dependencies(ticket.train);
                 dependencies.len() <= MAX_DEPENDENCY_COUNT && !dependencies.contains(&train)
             })
-            .min_by_key(|ticket| ticket.number)
             .map(|ticket| ticket.train)
+            .collect()
     }
 
     pub(super) fn start_claim(&mut self, claimant: TrainId) {

@@ -175,15 +175,14 @@ impl Model {
         };
         let mut obstruction = (retained_count..path.len())
             .find_map(|index| Some((index, self.find_obstacle(train, path[index], lead_ms)?)));
-        if let Some((index, holder)) =
+        if let Some((index, claimants)) =
             (retained_count..find_granted_end(obstruction)).find_map(|index| {
-                Some((
-                    index,
-                    self.find_claimant(train, blocks[index], get_rank(index))?,
-                ))
+                let claimants = self.list_claimants(train, blocks[index], get_rank(index));
+                (!claimants.is_empty()).then_some((index, claimants))
             })
         {
-            self.start_claim(holder);
+            claimants.iter().for_each(|&it| self.start_claim(it));
+            let holder = claimants[0];
             obstruction = Some((index, Obstacle::Held { holder }));
         }
         let granted_end = find_granted_end(obstruction);
@@ -214,7 +213,26 @@ impl Model {
         }
     }
 
-    fn find_stop(&self, train: TrainId) -> Option<RestrictionId> {
+    /// Obstacles 2 to 4.
+    pub(super) fn find_imposed_obstacle(&self, train: TrainId, block: BlockId) -> Option<Obstacle> {
+        let exempt_id = self.find_passage(train, block).and_then(|it| it.closure);
+        let mut block_stops = self
+            .list_restrictions(block)
+            .filter(|it| matches!(it.1, Restriction::StopBlocks { .. }));
+        let id = (self.find_closure(block, exempt_id))
+            .or_else(|| self.find_stop(train))
+            .or_else(|| Some(block_stops.next()?.0));
+        id.map(|id| Obstacle::Closed { id }).or_else(|| {
+            let order = self
+                .find_yield_order(train)
+                .filter(|it| it.block == block)?;
+            Some(Obstacle::Held {
+                holder: order.leader.unwrap_or(train),
+            })
+        })
+    }
+
+    pub(super) fn find_stop(&self, train: TrainId) -> Option<RestrictionId> {
         let held_blocks = || {
             self.get_train(train)
                 .path
@@ -247,19 +265,8 @@ impl Model {
         if let Some(holder) = self.find_rival(train, segment) {
             return Some(Obstacle::Held { holder });
         }
-        if let Some(id) = self.find_closure(block, passage.and_then(|passage| passage.closure)) {
-            return Some(Obstacle::Closed { id });
-        }
-        if let Some(id) = self.find_stop(train) {
-            return Some(Obstacle::Closed { id });
-        }
-        if let Some(order) = self
-            .find_yield_order(train)
-            .filter(|order| order.block == block)
-        {
-            return Some(Obstacle::Held {
-                holder: order.leader.unwrap_or(train),
-            });
+        if let Some(obstacle) = self.find_imposed_obstacle(train, block) {
+            return Some(obstacle);
         }
         match (
             self.get_detection(block, lead_ms),

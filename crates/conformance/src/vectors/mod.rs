@@ -112,6 +112,9 @@ macro_rules! for_all_vectors {
             restricted_train_claims_nothing
             claim_does_not_apply_to_an_awaited_train
             stopped_train_gets_no_extension
+            no_extension_enters_a_stopped_block
+            opposite_yield_order_replaces_the_first
+            claim_does_not_apply_to_an_awaited_leader
             yield_order_puts_the_leader_first
             only_the_train_releases_a_recalled_block
             session_opening_withholds_the_held_blocks

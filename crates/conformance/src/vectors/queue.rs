@@ -161,6 +161,11 @@ pub fn claim_expires_behind_a_parked_train(subject: Subject) {
 pub fn restricted_train_claims_nothing(subject: Subject) {
     for restriction in [
         close_blocks([3]),
+        close_blocks([1]),
+        Restriction::StopBlocks {
+            blocks: build_blocks([3]),
+        },
+        Restriction::StopTrain { train: TrainId(3) },
         Restriction::StopTrain { train: TrainId(0) },
     ] {
         let mut fixture = start_overtaken(subject);
@@ -207,6 +212,40 @@ pub fn stopped_train_gets_no_extension(subject: Subject) {
         fixture.expect_applied(0, &lift_restriction(7));
         fixture.expect_grant(0, &[2, 4]);
     }
+}
+
+/// Rule 7: a train that must halt before a stopped block takes neither it nor the track beyond.
+pub fn no_extension_enters_a_stopped_block(subject: Subject) {
+    let mut fixture = subject.start_line();
+    for id in [8, 7] {
+        fixture.impose_restriction(
+            id,
+            Restriction::StopBlocks {
+                blocks: build_blocks([2]),
+            },
+        );
+    }
+    fixture.expect_move(0, &[0, 2, 4, 6], 2, obstruct_by_closure(2, 7));
+}
+
+/// Rule 26: the opposite order replaces one, so the two trains do not wait for each other.
+pub fn opposite_yield_order_replaces_the_first(subject: Subject) {
+    let mut fixture = start_crossings(subject);
+    fixture.expect_applied(0, &build_yield(1, 0, Some(2)));
+    fixture.expect_applied(0, &build_yield(2, 0, Some(1)));
+    expect_route(&mut fixture, 2, obstruct_by_train(0, 1));
+    expect_route(&mut fixture, 1, AuthorityEnd::PathEnd);
+}
+
+/// Rule 25: a claim does not apply to the leader for which the claimant's overtaker must wait.
+pub fn claim_does_not_apply_to_an_awaited_leader(subject: Subject) {
+    let mut fixture = start_crossings(subject);
+    expect_route(&mut fixture, 1, AuthorityEnd::PathEnd);
+    expect_route(&mut fixture, 0, obstruct_by_train(0, 1));
+    fixture.expect_applied(0, &build_yield(3, 9, Some(2)));
+    fixture.expect_move(3, ROUTES[3], 2, obstruct_by_train(9, 2));
+    finish_route(&mut fixture, 1);
+    expect_route(&mut fixture, 2, AuthorityEnd::PathEnd);
 }
 
 fn build_yield(train: u32, block: u32, leader: Option<u32>) -> Command {
