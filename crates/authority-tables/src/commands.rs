@@ -103,7 +103,7 @@ impl Tables {
                 train,
                 block,
                 leader,
-            } => self.yield_orders.store_order(YieldOrder {
+            } => self.yield_orders.issue_order(YieldOrder {
                 train,
                 block,
                 leader,

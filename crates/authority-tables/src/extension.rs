@@ -59,12 +59,14 @@ impl Tables {
         let mut cache = std::mem::take(&mut self.queue_cache);
         let mut search = QueueSearch::new(self, train, &mut cache);
         let queued = (retained_count..granted_count).find_map(|index| {
-            let holder = search.find_claimant(self.get_block(path[index]), get_rank(index))?;
-            Some((index, holder))
+            let claimants = search.list_claimants(self.get_block(path[index]), get_rank(index));
+            Some((index, *claimants.first()?, claimants))
         });
         self.queue_cache = cache;
-        if let Some((index, holder)) = queued {
-            self.tickets.record_claim(holder, self.batch_time_ms);
+        if let Some((index, holder, claimants)) = queued {
+            for claimant in claimants {
+                self.tickets.record_claim(claimant, self.batch_time_ms);
+            }
             let obstacle = Obstacle::Held { holder };
             obstruction = Some(Obstruction { index, obstacle });
             granted_count = extension.count_granted(index);

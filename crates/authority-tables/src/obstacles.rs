@@ -50,24 +50,49 @@ impl Tables {
         (withholding.train != train || !is_same_position).then_some(withholding.train)
     }
 
-    pub(crate) fn build_obstacle_context(
-        &self,
-        train: TrainId,
-        judged_at_ms: u64,
-    ) -> ObstacleContext<'_> {
+    /// Returns the lowest stop that applies to `train` or covers a block of its path.
+    pub(crate) fn find_stop(&self, train: TrainId) -> Option<RestrictionId> {
         let mut stop = self.restrictions.get_stop_order(train);
         for segment in self.trains.read_path(train) {
             if let Some(id) = self.restrictions.find_block_stop(self.get_block(segment)) {
                 stop = Some(stop.map_or(id, |lowest_id| lowest_id.min(id)));
             }
         }
+        stop
+    }
+
+    pub(crate) fn build_obstacle_context(
+        &self,
+        train: TrainId,
+        judged_at_ms: u64,
+    ) -> ObstacleContext<'_> {
         ObstacleContext {
             train,
             judged_at_ms,
             passages: self.passages.get_row(train),
-            stop,
+            stop: self.find_stop(train),
             yield_order: self.yield_orders.get_order(train),
         }
+    }
+
+    /// Returns the first of obstacles 2 to 4 on `block`, on which the train has `passage`.
+    pub(crate) fn find_imposed_obstacle(
+        &self,
+        context: &ObstacleContext,
+        block: BlockId,
+        passage: Option<&Passage>,
+    ) -> Option<Obstacle> {
+        if let Some(id) = self
+            .restrictions
+            .find_closure(block, passage)
+            .or(context.stop)
+            .or_else(|| self.restrictions.find_block_stop(block))
+        {
+            return Some(Obstacle::Closed { id });
+        }
+        let order = context.yield_order.filter(|order| order.block == block)?;
+        let holder = order.leader.unwrap_or(context.train);
+        Some(Obstacle::Held { holder })
     }
 
     pub(crate) fn find_obstacle(
@@ -81,18 +106,8 @@ impl Tables {
         }
         let block = self.get_block(segment);
         let passage = find_passage(context.passages, block);
-        if let Some(id) = self
-            .restrictions
-            .find_closure(block, passage)
-            .or(context.stop)
-        {
-            return Some(Obstacle::Closed { id });
-        }
-        if let Some(order) = context.yield_order
-            && order.block == block
-        {
-            let holder = order.leader.unwrap_or(train);
-            return Some(Obstacle::Held { holder });
+        if let Some(obstacle) = self.find_imposed_obstacle(context, block, passage) {
+            return Some(obstacle);
         }
         match self.blocks.get_detection(block, context.judged_at_ms) {
             Detection::Occupied | Detection::Unknown if passage.is_some() => None,

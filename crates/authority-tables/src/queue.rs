@@ -3,7 +3,9 @@
 use std::collections::HashMap;
 
 use arrayvec::ArrayVec;
-use vumara_authority::{BlockId, MAX_DEPENDENCY_COUNT, Obstacle, SegmentId, Ticket, TrainId};
+use vumara_authority::{
+    BlockId, MAX_DEPENDENCY_COUNT, Obstacle, SegmentId, Ticket, TrainId, TrainStatus,
+};
 
 use crate::Tables;
 use crate::tickets::is_claim_expired;
@@ -33,16 +35,15 @@ impl<'a> QueueSearch<'a> {
         }
     }
 
-    /// Returns the train for which `block` is queued, if it has `rank` in the request.
-    pub fn find_claimant(&mut self, block: BlockId, rank: u64) -> Option<TrainId> {
+    /// Returns the trains whose tickets claim `block`, oldest first, if it has `rank` in the request.
+    pub fn list_claimants(&mut self, block: BlockId, rank: u64) -> Vec<TrainId> {
         let tables = self.tables;
-        let mut oldest: Option<&Ticket> = None;
+        let mut tickets = Vec::new();
         for ticket in tables
             .tickets
             .list_older_tickets(block, rank, tables.batch_time_ms)
         {
             if ticket.train != self.requester
-                && oldest.is_none_or(|oldest| ticket.number < oldest.number)
                 && let Some(mask) = self.find_due_mask(ticket)
                 && let Some(index) = tables
                     .list_ticket_blocks(ticket)
@@ -50,10 +51,11 @@ impl<'a> QueueSearch<'a> {
                 && mask & (1 << index) != 0
                 && self.may_delay_requester(ticket)
             {
-                oldest = Some(ticket);
+                tickets.push(ticket);
             }
         }
-        oldest.map(|ticket| ticket.train)
+        tickets.sort_by_key(|ticket| ticket.number);
+        tickets.iter().map(|ticket| ticket.train).collect()
     }
 
     fn find_due_mask(&mut self, ticket: &Ticket) -> Option<u64> {
@@ -83,6 +85,14 @@ impl<'a> QueueSearch<'a> {
                     if let Some(holder) = tables.find_holder(block) {
                         self.add_dependency(&mut dependencies, holder)?;
                     }
+                }
+                if let Some(order) = tables.yield_orders.get_order(train)
+                    && let Some(leader) = order.leader
+                    && tables
+                        .list_ticket_blocks(ticket)
+                        .any(|block| block == order.block)
+                {
+                    self.add_dependency(&mut dependencies, leader)?;
                 }
                 for older in tables.list_preceding_tickets(ticket) {
                     if self.find_due_mask(older).is_some() {
@@ -127,14 +137,25 @@ impl Tables {
         let context = self.build_obstacle_context(train, self.batch_time_ms);
         let is_expired = is_claim_expired(ticket, self.batch_time_ms);
         let has_rival = |segment: SegmentId| self.find_rival(train, segment).is_some();
+        let may_become_available = |segment: SegmentId| {
+            let block = self.get_block(segment);
+            let passage = self.passages.get_passage(train, block);
+            self.find_imposed_obstacle(&context, block, passage)
+                .is_none()
+                && self.find_holder(block).is_none_or(|holder| {
+                    self.trains.get_status(holder) == TrainStatus::Active
+                        && self.find_stop(holder).is_none()
+                })
+        };
         let mut mask = 0;
         for (index, entry) in ticket.entries.iter().enumerate() {
-            let is_overtaken = entry.is_overtaken && !is_expired;
+            let is_passing =
+                || entry.is_overtaken && !is_expired && may_become_available(entry.segment);
             match self.find_obstacle(&context, entry.segment) {
                 None | Some(Obstacle::AwaitingClear) => mask |= 1 << index,
-                Some(Obstacle::Occupied) if is_overtaken => {}
+                Some(Obstacle::Occupied) if is_passing() => {}
                 // A yield order also gives `Held`, but without a rival.
-                Some(Obstacle::Held { .. }) if is_overtaken && has_rival(entry.segment) => {}
+                Some(Obstacle::Held { .. }) if has_rival(entry.segment) && is_passing() => {}
                 Some(_) => return None,
             }
         }

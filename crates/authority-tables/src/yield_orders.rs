@@ -28,7 +28,19 @@ impl YieldTable {
         self.rows.get(train.0).copied()
     }
 
-    pub fn store_order(&mut self, order: YieldOrder) {
+    /// Stores `order`, and deletes the order of its `leader` if that names the same block.
+    pub fn issue_order(&mut self, order: YieldOrder) {
+        if let Some(leader) = order.leader
+            && self
+                .get_order(leader)
+                .is_some_and(|other| other.block == order.block)
+        {
+            self.delete_order(leader);
+        }
+        self.store_order(order);
+    }
+
+    fn store_order(&mut self, order: YieldOrder) {
         self.delete_order(order.train);
         self.rows.insert(order.train.0, order);
         if let Some(leader) = order.leader {
