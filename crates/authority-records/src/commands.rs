@@ -319,7 +319,17 @@ fn plan_yield(state: &State, order: YieldOrder) -> Plan {
     if leader.is_some_and(|leader| leader == train || state.trains.holds_block(leader, block)) {
         return Err(CommandRefusal::InvalidLeader);
     }
-    plan_changes(vec![Change::ReplaceYieldOrder(train, Some(order))])
+    let mut changes = vec![Change::ReplaceYieldOrder(train, Some(order))];
+    if let Some(leader) = leader
+        && state
+            .trains
+            .get_record(leader)
+            .find_yield_order(block)
+            .is_some()
+    {
+        changes.push(Change::ReplaceYieldOrder(leader, None));
+    }
+    plan_changes(changes)
 }
 
 /// Replaces the retired `blocks` of a stop order by their successors, and returns `removed_blocks`.

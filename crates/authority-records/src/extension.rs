@@ -3,7 +3,7 @@
 use vumara_authority::{AuthorityEnd, Obstacle, SegmentId, TrainId};
 
 use crate::obstacles::TrainView;
-use crate::queue::QueueView;
+use crate::queue::{Claimants, QueueView};
 use crate::sensors::Reading;
 use crate::state::State;
 use crate::tickets::iter_awaited_blocks;
@@ -31,8 +31,8 @@ pub struct Extension<'a> {
     granted_count: usize,
     /// The number of the ticket that the request continues.
     continued_number: Option<u64>,
-    /// The train for which the block in `end` is queued.
-    claimant: Option<TrainId>,
+    /// The trains whose tickets claim the block in `end`.
+    claimants: Claimants,
     ticket_update: TicketUpdate<'a>,
 }
 
@@ -49,7 +49,7 @@ impl<'a> AcceptedMove<'a> {
             end: AuthorityEnd::PathEnd,
             granted_count: retained_count,
             continued_number: None,
-            claimant: None,
+            claimants: Claimants::new(),
             ticket_update: TicketUpdate::Delete,
         };
         if let Some(order) = state.trains.get_record(train).yield_order
@@ -81,15 +81,13 @@ impl<'a> AcceptedMove<'a> {
         let mut queue = QueueView::new(state, train);
         let claim = (retained_count..extension.granted_count).find_map(|index| {
             let rank = self.compute_rank(state, extension.continued_number, index);
-            Some((
-                index,
-                queue.find_claimant(layout.segment_block(path[index]), rank)?,
-            ))
+            let claimants = queue.list_claimants(layout.segment_block(path[index]), rank);
+            Some((index, *claimants.first()?, claimants))
         });
-        if let Some((index, holder)) = claim {
+        if let Some((index, holder, claimants)) = claim {
             obstruction = Some((index, Obstacle::Held { holder }));
             extension.granted_count = self.count_granted(index);
-            extension.claimant = Some(holder);
+            extension.claimants = claimants;
         }
 
         if let Some((index, obstacle)) = obstruction {
@@ -143,7 +141,7 @@ impl<'a> AcceptedMove<'a> {
             state.tickets.record_grant(layout, block, rank, time_ms);
             state.trains.delete_orders_by_leader(train, block..=block);
         }
-        if let Some(claimant) = extension.claimant {
+        for &claimant in &extension.claimants {
             state.tickets.record_claim(claimant, time_ms);
         }
         let tickets = &mut state.tickets;

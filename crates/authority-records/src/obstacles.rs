@@ -52,18 +52,32 @@ impl<'a> TrainView<'a> {
         self.state.restrictions.find_closure(block, exemption)
     }
 
+    pub fn has_stop(&self) -> bool {
+        self.stop.is_some()
+    }
+
+    /// Returns the first of obstacles 2 to 4 whose condition applies to `block`.
+    pub fn find_dispatcher_obstacle(&self, block: BlockId) -> Option<Obstacle> {
+        let restriction = self
+            .find_closure(block)
+            .or(self.stop)
+            .or_else(|| self.state.restrictions.find_block_stop(block));
+        if let Some(id) = restriction {
+            return Some(Obstacle::Closed { id });
+        }
+        let order = self.record.find_yield_order(block)?;
+        let holder = order.leader.unwrap_or(self.train);
+        Some(Obstacle::Held { holder })
+    }
+
     pub fn find_obstacle(&self, segment: SegmentId, judged_at_ms: u64) -> Option<Obstacle> {
         let Self { state, record, .. } = *self;
         if let Some(holder) = self.find_rival(segment) {
             return Some(Obstacle::Held { holder });
         }
         let block = state.configuration.layout.segment_block(segment);
-        if let Some(id) = self.find_closure(block).or(self.stop) {
-            return Some(Obstacle::Closed { id });
-        }
-        if let Some(order) = record.yield_order.filter(|order| order.block == block) {
-            let holder = order.leader.unwrap_or(self.train);
-            return Some(Obstacle::Held { holder });
+        if let Some(obstacle) = self.find_dispatcher_obstacle(block) {
+            return Some(obstacle);
         }
         match state.sensors.read_block(block, judged_at_ms) {
             Reading::Occupied | Reading::Unknown if record.find_passage(block).is_some() => None,

@@ -1,11 +1,14 @@
 //! Decides which blocks are queued against a request (rule 25).
 
 use smallvec::SmallVec;
-use vumara_authority::{BlockId, MAX_DEPENDENCY_COUNT, Obstacle, Ticket, TrainId};
+use vumara_authority::{BlockId, MAX_DEPENDENCY_COUNT, Obstacle, SegmentId, Ticket, TrainId};
 
 use crate::obstacles::TrainView;
 use crate::state::State;
 use crate::tickets::{is_claim_expired, iter_awaited_blocks};
+
+/// The trains whose tickets claim one block, by ascending ticket number.
+pub type Claimants = SmallVec<[TrainId; 8]>;
 
 /// Memoized values by ascending train. It needs no allocation for a short queue.
 #[derive(Default)]
@@ -44,8 +47,8 @@ impl<'a> QueueView<'a> {
         }
     }
 
-    /// Returns the train for which `block` is queued against a request with `rank`.
-    pub fn find_claimant(&mut self, block: BlockId, rank: u64) -> Option<TrainId> {
+    /// Returns the trains whose tickets claim `block` against a request with `rank`.
+    pub fn list_claimants(&mut self, block: BlockId, rank: u64) -> Claimants {
         let Self {
             state, requester, ..
         } = *self;
@@ -63,8 +66,9 @@ impl<'a> QueueView<'a> {
         };
         (state.tickets.iter_older(block, rank, state.time_ms))
             .filter(|ticket| ticket.train != requester)
-            .find(is_claiming)
+            .filter(is_claiming)
             .map(|ticket| ticket.train)
+            .collect()
     }
 }
 
@@ -77,13 +81,22 @@ fn compute_due_mask(state: &State, ticket: &Ticket) -> Option<u64> {
         match view.find_obstacle(entry.segment, state.time_ms) {
             None | Some(Obstacle::AwaitingClear) => mask |= 1 << index,
             _ if is_expired || !entry.is_overtaken => return None,
-            Some(Obstacle::Occupied) => {}
-            // A yield order is reported as `Held` too, but has no rival.
-            Some(Obstacle::Held { .. }) if view.find_rival(entry.segment).is_some() => {}
+            Some(obstacle) if is_passing(state, &view, entry.segment, obstacle) => {}
             Some(_) => return None,
         }
     }
     Some(mask)
+}
+
+/// Tests whether an overtaken entry for `segment`, which has `obstacle`, is passing.
+fn is_passing(state: &State, view: &TrainView, segment: SegmentId, obstacle: Obstacle) -> bool {
+    let block = state.configuration.layout.segment_block(segment);
+    // A yield order is reported as `Held` too, but is a dispatcher obstacle.
+    matches!(obstacle, Obstacle::Held { .. } | Obstacle::Occupied)
+        && view.find_dispatcher_obstacle(block).is_none()
+        && state.find_holder(block).is_none_or(|holder| {
+            state.trains.get_record(holder).is_active() && !TrainView::new(state, holder).has_stop()
+        })
 }
 
 /// Tests whether `waiter` has at most [`MAX_DEPENDENCY_COUNT`] dependencies, none being `requester`.
@@ -110,7 +123,10 @@ fn can_delay(
                 .tickets
                 .iter_older(block, ticket.number, state.time_ms);
             let due_trains = older_tickets.filter(is_due).map(|older| older.train);
-            for dependency in state.find_holder(block).into_iter().chain(due_trains) {
+            let yield_order = state.trains.get_record(train).find_yield_order(block);
+            let leader = yield_order.and_then(|order| order.leader);
+            let holder = state.find_holder(block);
+            for dependency in holder.into_iter().chain(leader).chain(due_trains) {
                 if dependencies.contains(&dependency) {
                     continue;
                 }

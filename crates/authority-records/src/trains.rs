@@ -45,6 +45,11 @@ impl Train {
         index.ok().map(|index| &self.passages[index])
     }
 
+    /// Returns the train's yield order if it names `block`.
+    pub fn find_yield_order(&self, block: BlockId) -> Option<YieldOrder> {
+        self.yield_order.filter(|order| order.block == block)
+    }
+
     /// Deletes the blocks outside `path` from the permit (rule 16).
     pub fn withdraw_permit(&mut self, layout: &Layout) {
         let held_blocks = list_blocks(layout, &self.path);
