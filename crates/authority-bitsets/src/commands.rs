@@ -192,6 +192,11 @@ impl BitsetAuthority {
                     leader,
                 };
                 self.check_yield(order)?;
+                if let Some(leader) = leader
+                    && (self.yield_orders.find_order(leader)).is_some_and(|it| it.block == block)
+                {
+                    self.yield_orders.remove(leader);
+                }
                 self.yield_orders.insert(order);
                 Ok(CommandReply::Applied)
             }

@@ -45,12 +45,16 @@ impl BitsetAuthority {
         };
         let mut search = QueueSearch::new(self, train);
         let claim = (0..count_granted(free_count))
-            .find_map(|index| Some((index, search.find_claimant(blocks[index], get_rank(index))?)));
-        if let Some((index, holder)) = claim {
+            .map(|index| (index, search.list_claimants(blocks[index], get_rank(index))))
+            .find(|(_, claimants)| !claimants.is_empty());
+        if let Some((index, claimants)) = claim {
+            let holder = claimants[0];
             (free_count, obstacle) = (index, Some(Obstacle::Held { holder }));
-            self.tickets.by_train.entry(holder).and_modify(|ticket| {
-                ticket.claimed_at_ms.get_or_insert(self.time_ms);
-            });
+            for claimant in claimants {
+                self.tickets.by_train.entry(claimant).and_modify(|ticket| {
+                    ticket.claimed_at_ms.get_or_insert(self.time_ms);
+                });
+            }
         }
 
         let granted_count = count_granted(free_count);

@@ -37,7 +37,7 @@ impl BitsetAuthority {
 
     /// The stop of `train`. During a request its stored path still lists the released blocks, so
     /// ownership decides which blocks count.
-    fn find_stop(&self, train: TrainId) -> Option<RestrictionId> {
+    pub(crate) fn find_stop(&self, train: TrainId) -> Option<RestrictionId> {
         (self.trains[train.0 as usize].path.iter())
             .map(|segment| self.configuration.layout.segment_block(*segment))
             .filter(|block| self.planes.get_bit(Plane::Stopped, *block))
@@ -63,7 +63,7 @@ impl BitsetAuthority {
         let closed = filter_bits(gather_plane(Plane::Closed), |index| {
             self.find_closure_for(train, blocks[index]).is_some()
         });
-        let stopped = self.find_stop(train).map_or(0, |_| all);
+        let stopped = self.find_stop(train).map_or(0, |_| all) | gather_plane(Plane::Stopped);
         let yielded = (self.yield_orders.find_order(train)).map_or(0, |order| {
             build_mask(&blocks, |block| *block == order.block)
         });
@@ -93,8 +93,9 @@ impl BitsetAuthority {
         let block = self.configuration.layout.segment_block(segment);
         if let Some(holder) = self.find_rival(train, segment) {
             Obstacle::Held { holder }
-        } else if let Some(id) =
-            (self.find_closure_for(train, block)).or_else(|| self.find_stop(train))
+        } else if let Some(id) = (self.find_closure_for(train, block))
+            .or_else(|| self.find_stop(train))
+            .or_else(|| self.restrictions.find_block_stop(block))
         {
             Obstacle::Closed { id }
         } else if let Some(order) = self.yield_orders.find_order(train)

@@ -1,10 +1,11 @@
 //! Decides whether a block is queued against a request (rule 25).
 
 use crate::BitsetAuthority;
+use crate::mask::filter_bits;
 use crate::planes::Plane;
 use arrayvec::ArrayVec;
 use std::collections::BTreeMap;
-use vumara_authority::{BlockId, MAX_DEPENDENCY_COUNT, TrainId};
+use vumara_authority::{BlockId, MAX_DEPENDENCY_COUNT, TrainId, TrainStatus};
 
 #[derive(Clone, Copy)]
 struct DueEntry {
@@ -37,22 +38,25 @@ impl<'a> QueueSearch<'a> {
         }
     }
 
-    /// The train for which `block` is queued against a request with `rank`.
-    pub(crate) fn find_claimant(&mut self, block: BlockId, rank: u64) -> Option<TrainId> {
+    /// The trains whose tickets queue `block` against a request with `rank`, oldest first.
+    pub(crate) fn list_claimants(&mut self, block: BlockId, rank: u64) -> Vec<TrainId> {
+        let mut claimants = Vec::new();
         if !self.authority.planes.get_bit(Plane::Awaited, block) {
-            return None;
+            return claimants;
         }
         // The due ticket at `index` has at least `index` dependencies.
         for index in 0..=MAX_DEPENDENCY_COUNT {
-            let entry = self.find_due_entry(block, rank, index)?;
+            let Some(entry) = self.find_due_entry(block, rank, index) else {
+                break;
+            };
             if entry.is_available
                 && entry.train != self.requester
                 && self.may_delay_requester(entry.train)
             {
-                return Some(entry.train);
+                claimants.push(entry.train);
             }
         }
-        None
+        claimants
     }
 
     /// The due ticket at `index` among those of `block` whose numbers are below `rank`.
@@ -70,8 +74,16 @@ impl<'a> QueueSearch<'a> {
             let ticket = &authority.tickets.by_train[&train];
             let masks = authority.gather_obstacles(train, &ticket.segments, authority.time_ms);
             let unavailable = masks.merge_unavailable();
-            let exempt = ticket.overtaken & (masks.rival | (masks.occupied & !masks.restricted));
-            if unavailable & !exempt == 0 {
+            let candidates = ticket.overtaken & (masks.rival | masks.occupied) & !masks.restricted;
+            let passing = filter_bits(candidates, |index| {
+                authority
+                    .get_holder(ticket.blocks[index])
+                    .is_none_or(|holder| {
+                        authority.trains[holder.0 as usize].status == TrainStatus::Active
+                            && authority.find_stop(holder).is_none()
+                    })
+            });
+            if unavailable & !passing == 0 {
                 let is_available = unavailable & ticket.select_block(block) == 0;
                 scan.entries.push(DueEntry {
                     number,
@@ -90,11 +102,15 @@ impl<'a> QueueSearch<'a> {
         let (mut next, mut visited_count) = (Some(train), 0);
         while let Some(waiting) = next {
             if let Some(ticket) = authority.tickets.by_train.get(&waiting) {
+                let order = authority.yield_orders.find_order(waiting);
                 for &block in ticket.blocks.iter() {
                     let older =
                         (0..).map_while(|index| self.find_due_entry(block, ticket.number, index));
                     let holder = authority.get_holder(block);
-                    for other in holder.into_iter().chain(older.map(|entry| entry.train)) {
+                    let leader = order.and_then(|it| it.leader.filter(|_| it.block == block));
+                    for other in
+                        (holder.into_iter().chain(leader)).chain(older.map(|entry| entry.train))
+                    {
                         if other == requester
                             || (!dependencies.contains(&other)
                                 && dependencies.try_push(other).is_err())
