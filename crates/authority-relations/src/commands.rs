@@ -321,7 +321,7 @@ impl Database {
                 train,
                 block,
                 leader,
-            } => self.yields.upsert(YieldOrder {
+            } => self.yields.apply_order(YieldOrder {
                 train,
                 block,
                 leader,

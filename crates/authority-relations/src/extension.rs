@@ -51,12 +51,14 @@ impl Database {
         let mut queue = QueueView::new(self);
         let claim =
             (tuples.clone().take(count_granted(obstruction))).find_map(|(offset, tuple)| {
-                let claimant = queue.select_claimant(train, tuple.block, compute_rank(offset))?;
-                Some((offset, claimant))
+                let claimants = queue.select_claimants(train, tuple.block, compute_rank(offset));
+                Some((offset, *claimants.first()?, claimants))
             });
-        if let Some((offset, holder)) = claim {
+        if let Some((offset, holder, claimants)) = claim {
             obstruction = Some((offset, Obstacle::Held { holder }));
-            self.tickets.record_claim(holder, self.time_ms);
+            for claimant in claimants {
+                self.tickets.record_claim(claimant, self.time_ms);
+            }
         }
 
         let granted_count = count_granted(obstruction);

@@ -42,10 +42,12 @@ impl Database {
             let block = self.configuration.layout.segment_block(entry.segment);
             let obstacle = self.select_obstacle(&requester, entry.segment, block);
             let is_available = matches!(obstacle, None | Some(Obstacle::AwaitingClear));
-            let is_overtaken = entry.is_overtaken
+            let is_passing = entry.is_overtaken
                 && (obstacle == Some(Obstacle::Occupied)
-                    || (self.select_rival(ticket.train, entry.segment, block)).is_some());
-            (block, is_available, is_available || is_overtaken)
+                    || (self.select_rival(ticket.train, entry.segment, block)).is_some())
+                && self.select_commanded_obstacle(&requester, block).is_none()
+                && (self.select_holder(block)).is_none_or(|holder| self.is_running(holder));
+            (block, is_available, is_available || is_passing)
         })
     }
 }
@@ -59,25 +61,23 @@ impl<'a> QueueView<'a> {
         }
     }
 
-    /// Returns the train for which `block` is queued against a request of `train` with `rank`.
-    pub fn select_claimant(
-        &mut self,
-        train: TrainId,
-        block: BlockId,
-        rank: u64,
-    ) -> Option<TrainId> {
+    /// Returns the trains that claim `block` against a request of `train` with `rank`, oldest first.
+    pub fn select_claimants(&mut self, train: TrainId, block: BlockId, rank: u64) -> Vec<TrainId> {
+        let mut claimants = Vec::new();
         // A due ticket waits for all older ones, so any further one has too many dependencies.
         for index in 0..=MAX_DEPENDENCY_COUNT {
-            let ticket = self.select_due(block, rank, index)?;
+            let Some(ticket) = self.select_due(block, rank, index) else {
+                break;
+            };
             if ticket.train != train
                 && (self.database.classify_entries(ticket))
                     .any(|(entry_block, is_available, _)| entry_block == block && is_available)
                 && self.can_delay_train(ticket, train)
             {
-                return Some(ticket.train);
+                claimants.push(ticket.train);
             }
         }
-        None
+        claimants
     }
 
     /// Returns the ticket at `index` among the due tickets in `block` below `rank`, oldest first.
@@ -131,8 +131,12 @@ impl<'a> QueueView<'a> {
         let database = self.database;
         database.tickets.get(waiter).is_none_or(|ticket| {
             project_blocks(ticket, &database.configuration.layout).all(|block| {
+                let leader = (database.yields.get(waiter))
+                    .filter(|order| order.block == block)
+                    .and_then(|order| order.leader);
                 let older = (0..).map_while(|index| self.select_due(block, ticket.number, index));
                 (database.select_holder(block).into_iter())
+                    .chain(leader)
                     .chain(older.map(|other| other.train))
                     .all(&mut predicate)
             })

@@ -109,13 +109,22 @@ impl Database {
         stop_orders.into_iter().flatten().min().copied()
     }
 
-    pub fn select_requester(&self, train: TrainId, judged_at_ms: u64) -> Requester {
+    fn select_stop(&self, train: TrainId) -> Option<RestrictionId> {
         let block_stops = (self.holds.select(train).iter())
             .filter_map(|tuple| self.select_block_stop(tuple.block));
+        block_stops.chain(self.select_stop_order(train)).min()
+    }
+
+    /// Whether `train` is `Active` and has no stop.
+    pub fn is_running(&self, train: TrainId) -> bool {
+        !self.is_removed(train) && self.select_stop(train).is_none()
+    }
+
+    pub fn select_requester(&self, train: TrainId, judged_at_ms: u64) -> Requester {
         Requester {
             train,
             judged_at_ms,
-            stop: block_stops.chain(self.select_stop_order(train)).min(),
+            stop: self.select_stop(train),
             yield_order: self.yields.get(train),
         }
     }
@@ -125,6 +134,23 @@ impl Database {
             (Effect::Limited { speed_kmh }, _) => Some(speed_kmh),
             _ => None,
         }
+    }
+
+    /// Returns the first of obstacles 2 to 4 of rule 7, which dispatcher commands create.
+    pub fn select_commanded_obstacle(
+        &self,
+        requester: &Requester,
+        block: BlockId,
+    ) -> Option<Obstacle> {
+        let train = requester.train;
+        let leader = (requester.yield_order)
+            .filter(|order| order.block == block)
+            .map(|order| order.leader.unwrap_or(train));
+        self.select_closure(block, self.passages.get(train, block))
+            .or(requester.stop)
+            .or_else(|| self.select_block_stop(block))
+            .map(|id| Obstacle::Closed { id })
+            .or(leader.map(|holder| Obstacle::Held { holder }))
     }
 
     /// Rule 7: the union of the seven obstacle relations, of which the first tuple counts.
@@ -137,12 +163,8 @@ impl Database {
         let Requester {
             train,
             judged_at_ms,
-            stop,
-            yield_order,
+            ..
         } = *requester;
-        let leader = yield_order
-            .filter(|order| order.block == block)
-            .map(|order| order.leader.unwrap_or(train));
         let detection = self.select_detection(block, judged_at_ms);
         let passage = self.passages.get(train, block);
         let is_occupied = detection == Detection::Occupied && passage.is_none();
@@ -156,9 +178,7 @@ impl Database {
         );
         let obstacles = [
             (self.select_rival(train, segment, block)).map(|holder| Obstacle::Held { holder }),
-            (self.select_closure(block, passage)).map(|id| Obstacle::Closed { id }),
-            stop.map(|id| Obstacle::Closed { id }),
-            leader.map(|holder| Obstacle::Held { holder }),
+            self.select_commanded_obstacle(requester, block),
             is_occupied.then_some(Obstacle::Occupied),
             is_unknown.then_some(Obstacle::Unknown),
             is_awaiting_clear.then_some(Obstacle::AwaitingClear),

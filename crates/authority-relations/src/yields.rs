@@ -24,6 +24,16 @@ impl Yields {
         }
     }
 
+    /// Upserts `order`, and deletes the order of its `leader` if that names the same `block`.
+    pub fn apply_order(&mut self, order: YieldOrder) {
+        if let Some(leader) = order.leader
+            && (self.get(leader)).is_some_and(|other| other.block == order.block)
+        {
+            self.delete(leader);
+        }
+        self.upsert(order);
+    }
+
     pub fn delete(&mut self, train: TrainId) {
         if let Some(order) = self.by_train.delete(train)
             && let Some(leader) = order.leader
