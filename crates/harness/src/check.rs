@@ -1,6 +1,5 @@
 //! Checks a recorded history, for `run` and as `vumara-harness check`.
 
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::thread;
@@ -33,7 +32,7 @@ pub fn run_check(arguments: CheckArguments) -> Result<ExitCode> {
     let mut report = Report::new(&load, &outages);
     report.add_check(check_directory(
         &arguments.directory,
-        &report.excluded_us,
+        &report,
         history_file,
         &interrupt,
     )?);
@@ -41,16 +40,17 @@ pub fn run_check(arguments: CheckArguments) -> Result<ExitCode> {
 }
 
 /// Checks safety and reports how long that took. [`Report`] judges timing, so there is no
-/// deadline here: `excluded_us` only annotates the export and the checker's own longest wait.
+/// deadline here.
 pub fn check_directory(
     directory: &Path,
-    excluded_us: &[Range<u64>],
+    report: &Report,
     export_file: Option<OutputFile>,
     interrupt: &Interrupt,
 ) -> Result<(CheckReport, Duration)> {
     let options = CheckOptions {
         deadline_us: None,
-        excluded_intervals: excluded_us.to_vec(),
+        excluded_intervals: report.excluded_us.clone(),
+        restart_intervals: report.restarts_us.clone(),
         ..CheckOptions::default()
     };
     let directory = directory.to_owned();

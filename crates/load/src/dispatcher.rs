@@ -1,13 +1,14 @@
 //! Dispatcher traffic: restrictions are imposed, listed and lifted, and each list is compared with
-//! what the earlier certified replies imply.
+//! what the earlier certified replies imply. Lifts name serials, also stale ones, and one train gets
+//! short-lived yield orders.
 
 use std::collections::BTreeMap;
 
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 use vumara_authority::{
-    BlockId, Command, CommandReply, DispatcherId, Restriction, RestrictionId, RestrictionKind,
-    TrainId,
+    BlockId, Command, CommandRefusal, CommandReply, DispatcherId, Restriction, RestrictionId,
+    RestrictionKind, Serial, TrainId,
 };
 
 /// The identifiers from here on are the generator's.
@@ -16,6 +17,11 @@ const FIRST_ID: RestrictionId = RestrictionId(0xF000_0000);
 const LIVE_RESTRICTION_COUNT: usize = 12;
 /// Every so many commands, one is a list.
 const LIST_INTERVAL: u64 = 3;
+/// Each cycle of so many commands has one lift with a stale serial, and one yield order.
+const CYCLE_LENGTH: u64 = 48;
+const YIELD_INDEX: u64 = 1;
+const STALE_LIFT_INDEX: u64 = 2;
+const WITHDRAWAL_INDEX: u64 = 31;
 const MAX_VIOLATION_COUNT: usize = 100;
 
 pub(crate) struct DispatcherScript {
@@ -25,6 +31,9 @@ pub(crate) struct DispatcherScript {
     random: ChaCha8Rng,
     /// `None` until the first list has shown what an earlier run left in force.
     expected: Option<BTreeMap<RestrictionId, RestrictionKind>>,
+    /// From the last list.
+    serials: BTreeMap<RestrictionId, Serial>,
+    last_lifted_serial: Option<Serial>,
     next_id: RestrictionId,
     command_count: u64,
     outstanding: Option<Command>,
@@ -44,6 +53,8 @@ impl DispatcherScript {
             train_count,
             random: ChaCha8Rng::seed_from_u64(seed),
             expected: None,
+            serials: BTreeMap::new(),
+            last_lifted_serial: None,
             next_id: FIRST_ID,
             command_count: 0,
             outstanding: None,
@@ -51,19 +62,39 @@ impl DispatcherScript {
         }
     }
 
-    /// Returns the next command, or `None` while the previous one has no reply.
-    pub(crate) fn create_command(&mut self) -> Option<&Command> {
+    /// Returns the next command, or `None` while the previous one has no reply. `yield_target` is
+    /// always the same train, with the front block of its path.
+    pub(crate) fn create_command(
+        &mut self,
+        yield_target: Option<(TrainId, BlockId)>,
+    ) -> Option<&Command> {
         if self.outstanding.is_some() {
             return None;
         }
-        let is_list_due = self.command_count.is_multiple_of(LIST_INTERVAL);
+        let index = self.command_count % CYCLE_LENGTH;
         self.command_count += 1;
-        let command = match self.expected.as_ref().filter(|_| !is_list_due) {
-            None => Command::ListRestrictions { first_id: FIRST_ID },
-            Some(expected) if expected.len() >= LIVE_RESTRICTION_COUNT => Command::Lift {
-                id: *expected.keys().next()?,
+        let count = self.expected.as_ref().map_or(0, BTreeMap::len);
+        let oldest_id = self.expected.iter().flat_map(BTreeMap::keys).next();
+        let command = match (index, yield_target, oldest_id, self.last_lifted_serial) {
+            _ if index.is_multiple_of(LIST_INTERVAL) => {
+                Command::ListRestrictionDetails { first_id: FIRST_ID }
+            }
+            (YIELD_INDEX, Some((train, block)), ..) => Command::Yield {
+                train,
+                block,
+                leader: None,
             },
-            Some(_) => Command::Impose {
+            (WITHDRAWAL_INDEX, Some((train, _)), ..) => Command::WithdrawYield { train },
+            (STALE_LIFT_INDEX, _, Some(&id), Some(serial)) => {
+                Command::Lift { id }.with_serial(serial)
+            }
+            (_, _, Some(&id), _) if count >= LIVE_RESTRICTION_COUNT => {
+                match self.serials.get(&id) {
+                    Some(&serial) => Command::Lift { id }.with_serial(serial),
+                    _ => Command::Lift { id },
+                }
+            }
+            _ => Command::Impose {
                 id: self.next_id,
                 restriction: self.draw_restriction(),
             },
@@ -94,13 +125,14 @@ impl DispatcherScript {
         let command = self.outstanding.take();
         let is_first_list = self.expected.is_none();
         let expected = self.expected.get_or_insert_default();
-        let violation = match (&command, &reply) {
-            (
-                Some(Command::ListRestrictions { .. }),
-                Some(CommandReply::Restrictions { entries, .. }),
-            ) => {
-                let own_entries = entries
-                    .iter()
+        let (command, serial) = command.as_ref().map(Command::split_serial).unzip();
+        let serial = serial.flatten();
+        let is_stale = serial.is_some() && serial == self.last_lifted_serial;
+        let violation = match (command, &reply) {
+            (Some(Command::ListRestrictionDetails { .. }), Some(CommandReply::RestrictionDetails { entries, .. })) => {
+                self.serials = entries.iter().map(|it| (it.summary.id, it.serial)).collect();
+                let entries = Vec::from_iter(entries.iter().map(|it| it.summary));
+                let own_entries = entries.iter()
                     .filter(|entry| entry.owner == self.dispatcher);
                 let listed = own_entries.map(|entry| (entry.id, entry.kind)).collect();
                 let previous = std::mem::replace(expected, listed);
@@ -115,11 +147,16 @@ impl DispatcherScript {
                 self.next_id.0 = id.0.saturating_add(1);
                 None
             }
-            (Some(Command::Lift { id }), Some(CommandReply::Applied)) => {
+            (Some(Command::Lift { id }), Some(CommandReply::Applied)) if !is_stale => {
                 expected.remove(id);
+                self.last_lifted_serial = serial.or(self.last_lifted_serial);
                 None
             }
-            _ => Some(format!("command={command:?} got reply={reply:?}")),
+            (_, Some(CommandReply::Refused(CommandRefusal::UnknownRestriction))) if is_stale => None,
+            (Some(Command::Yield { .. } | Command::WithdrawYield { .. }), Some(CommandReply::Applied))
+            // An incident may remove the train.
+            | (Some(Command::Yield { .. }), Some(CommandReply::Refused(CommandRefusal::TrainRemoved))) => None,
+            _ => Some(format!("command={command:?} serial={serial:?} got reply={reply:?}")),
         };
         if self.violations.len() < MAX_VIOLATION_COUNT {
             let describe = |text| format!("dispatcher at height={height}: {text}");

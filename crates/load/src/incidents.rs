@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
-use vumara_authority::{BlockId, Command, CommandRefusal, CommandReply, TrainId};
+use vumara_authority::{BlockId, Command, CommandRefusal, CommandReply, TrainDetails, TrainId};
 use vumara_client::Micros;
 use vumara_railway::{Railway, Rescue};
 
@@ -188,6 +188,7 @@ impl IncidentScript {
         let train = TrainId(rescue.failed_train);
         let commands = vec![
             Command::BeginRemoval { train },
+            Command::ShowTrainDetails { train },
             create_passage(rescue.rescuer, rescue.block, Some(train)),
             Command::CompleteRemoval { train },
         ];
@@ -218,6 +219,16 @@ impl IncidentScript {
             Some(CommandReply::AwaitingConfirmation { .. }) => incident.sender_index ^= 1,
             Some(CommandReply::Refused(CommandRefusal::RemovalTooEarly { remaining_wait_ms })) => {
                 incident.due_us = now.saturating_add(remaining_wait_ms.saturating_mul(1000));
+            }
+            Some(CommandReply::TrainDetails(TrainDetails {
+                removal_serial: Some(serial),
+                ..
+            })) => {
+                incident.commands.pop_front();
+                let completion = incident.commands.pop_back();
+                incident
+                    .commands
+                    .extend(completion.map(|it| it.with_serial(serial)));
             }
             Some(CommandReply::Applied) => _ = incident.commands.pop_front(),
             _ => {

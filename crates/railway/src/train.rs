@@ -43,6 +43,8 @@ pub(crate) struct Train {
     stop_distance_m: f64,
     /// The first position that the train may not enter.
     permitted_end_position: u64,
+    /// While it gives a recalled block back, the position at which its requests end.
+    yield_position: Option<u64>,
     /// The first position of the newest certified authority. It may be behind the rear.
     held_start_position: u64,
     /// Station stops up to this position are complete.
@@ -93,6 +95,7 @@ impl Train {
             speed_limit_m_s: f64::INFINITY,
             stop_distance_m: 0.0,
             permitted_end_position: 0,
+            yield_position: None,
             held_start_position: rear_position,
             served_position: position - u64::from(step.reverses),
             remaining_dwell_s: None,
@@ -125,6 +128,34 @@ impl Train {
                 .min(self.head_position.saturating_sub(head_index as u64));
         }
         self.update_stop_distance(circuit);
+    }
+
+    /// Ends the train's path at the last berth before `recalled_block`, if it can still stop there.
+    pub fn set_recalled_block(&mut self, recalled_block: Option<BlockId>, circuit: &Circuit) {
+        self.yield_position =
+            recalled_block.and_then(|block| self.find_yield_position(block, circuit));
+        if let Some(position) = self.yield_position {
+            self.permitted_end_position = self.permitted_end_position.min(position + 1);
+            self.update_stop_distance(circuit);
+        }
+    }
+
+    fn find_yield_position(&self, block: BlockId, circuit: &Circuit) -> Option<u64> {
+        let head_position = self.head_position;
+        let recalled_position = (self.rear_position..self.rear_position + MAX_PATH_LENGTH)
+            .find(|&position| circuit.get_step(position).block == block)?;
+        let position =
+            (head_position..recalled_position).rfind(|&it| circuit.get_step(it).is_berth)?;
+        let lengths_m =
+            (head_position + 1..=position).map(|it| f64::from(circuit.get_step(it).length_m));
+        let distance_m =
+            self.head_remaining_m - self.specification.margin_m + lengths_m.sum::<f64>();
+        (self.is_standing() || distance_m >= self.compute_approach_distance_m(self.speed_m_s, 0.0))
+            .then_some(position)
+    }
+
+    pub fn is_yielding(&self) -> bool {
+        self.yield_position.is_some()
     }
 
     fn update_stop_distance(&mut self, circuit: &Circuit) {
@@ -236,8 +267,8 @@ impl Train {
         MIN_APPROACH_DISTANCE_M + speed_m_s * lead_time_s + braking_distance_m
     }
 
-    /// The path from the rear, with marks. The path's end never moves backward, so a request
-    /// never releases a block ahead of the train.
+    /// The path from the rear, with marks. Only a recall moves the path's end backward, so no other
+    /// request releases a block ahead of the train.
     pub fn build_request(&self, circuit: &Circuit, motion_speedup: f64) -> Vec<(SegmentId, bool)> {
         let lead_time_s = REQUEST_LEAD_TIME_S * motion_speedup;
         let approach_distance_m = self.compute_approach_distance_m(self.speed_m_s, lead_time_s);
@@ -274,7 +305,10 @@ impl Train {
                 is_marking &= !step.is_stop || position <= self.served_position || is_departing;
                 let is_long_enough = path.len() as u64 >= self.specification.min_path_length
                     && distance_m >= path_distance_m;
-                if step.reverses || step.is_berth && is_long_enough {
+                if step.reverses
+                    || step.is_berth && is_long_enough
+                    || self.yield_position == Some(position)
+                {
                     break;
                 }
             }

@@ -51,6 +51,18 @@ fn assert_safe_and_moving(statistics: Statistics) {
 }
 
 #[test]
+fn trains_give_recalled_blocks_back_only_if_they_can_stop() {
+    let mut model = create_model(100, 5.0);
+    model.policy = Policy::Recalling;
+    assert_safe_and_moving(model.run(600));
+    assert!(
+        model.yield_count > 1000,
+        "yield_count={}",
+        model.yield_count
+    );
+}
+
+#[test]
 fn national_network_hands_over_blocks() {
     for seed in 1..=3 {
         let mut model = Model::new(create_layout(4000, 60_000, seed), 4000, 5.0);

@@ -1,9 +1,10 @@
 //! The client processes, their devices, and the record of what they saw.
 
 use crate::device_network::{Segment, Socket};
+use crate::dispatchers::{RandomDispatcher, RemovalStep};
 use crate::operator::ChangeStep;
 use crate::railway::{
-    self, DISPATCHER_COUNT, LINE_BLOCK_COUNT, REPORT_INTERVAL_MS, Railway, RemovalStep, TRAIN_COUNT,
+    DISPATCHER_COUNT, LINE_BLOCK_COUNT, REPORT_INTERVAL_MS, Railway, TRAIN_COUNT,
 };
 use crate::world::World;
 use crate::{CLIENT_COUNT, Check, Effect, MILLISECOND, Micros, NEVER};
@@ -141,6 +142,7 @@ impl ClientProcess {
 pub(crate) struct Fleet {
     clients: Vec<ClientProcess>,
     pub(crate) railway: Railway,
+    random_dispatcher: RandomDispatcher,
     recorder: Recorder,
     pub(crate) answers: Vec<Answer>,
     pub(crate) removal_step: RemovalStep,
@@ -154,6 +156,7 @@ impl Fleet {
                 .map(|index| ClientProcess::start(index, 0, world))
                 .collect(),
             railway: Railway::new(),
+            random_dispatcher: RandomDispatcher::default(),
             recorder: Recorder::in_memory(),
             answers: Vec::new(),
             removal_step: RemovalStep::None,
@@ -265,7 +268,9 @@ impl Fleet {
                     && world.operator.has_command();
                 let command = match class {
                     _ if last_scheduled_at.is_some() || is_operator_turn => None,
-                    DeviceClass::Dispatcher(0) => Some(railway::draw_command(&mut world.random)),
+                    DeviceClass::Dispatcher(0) => {
+                        Some(self.random_dispatcher.draw_command(&mut world.random))
+                    }
                     _ => {
                         device.removal_step = self.removal_step;
                         device.change_step = ChangeStep::default();
@@ -333,11 +338,9 @@ impl Fleet {
             None => {}
         }
         let client = &mut self.clients[client_index].client;
-        let is_registered =
-            (client.get_train_reply(handle)).is_some_and(|reply| !reply.authority.is_empty());
-        let request = self
-            .railway
-            .draw_request(train, is_registered, &mut world.random);
+        let request =
+            self.railway
+                .draw_request(train, client.get_train_reply(handle), &mut world.random);
         client
             .send_request(world.now, handle, &request)
             .expect("the path is short")
@@ -391,6 +394,7 @@ impl Fleet {
                         && let Ok(reply) = CommandReply::decode(&certificate.answer.decision)
                     {
                         self.removal_step.apply_reply(sender.removal_step, &reply);
+                        self.random_dispatcher.apply_reply(&reply);
                     }
                     if let Some(sender) = process.devices.iter().find(|it| it.handle == device)
                         && let Some(change) = world
@@ -454,6 +458,9 @@ impl Fleet {
             Effect::ObstructedRequest,
             statistics.obstructed_request_count,
         );
+        report.count_effects(Effect::QueuedBlock, statistics.queued_block_count);
+        report.count_effects(Effect::Recall, statistics.recall_count);
+        report.count_effects(Effect::StaleSerial, statistics.stale_serial_count);
         if let Some(violation) = result.violations.first() {
             world.add_violation(Check::History, violation.to_string());
         }

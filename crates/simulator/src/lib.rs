@@ -8,6 +8,7 @@ mod campaign;
 mod config;
 mod deployment;
 mod device_network;
+mod dispatchers;
 mod fault;
 mod fleet;
 mod forgery;

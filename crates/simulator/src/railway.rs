@@ -1,11 +1,9 @@
-//! The workload: trains that shuttle on one line and contend for the blocks between them, a
-//! dispatcher that imposes, lifts and reads restrictions, and two that remove a train on demand.
+//! The workload: trains that shuttle on one line and contend for the blocks between them.
 
 use crate::{Micros, Random, SECOND};
 use rand::RngExt;
 use vumara_authority::{
-    BlockId, Command, CommandReply, Request, Restriction, RestrictionId, SegmentId, SensorState,
-    TrainId,
+    AuthorityEnd, BlockId, Command, Outcome, Request, SegmentId, SensorState, TrainId, TrainReply,
 };
 
 pub(crate) const LINE_BLOCK_COUNT: u32 = 8;
@@ -13,19 +11,28 @@ pub(crate) const TRAIN_COUNT: u32 = 3;
 pub(crate) const DISPATCHER_COUNT: u32 = 3;
 pub(crate) const REPORT_INTERVAL_MS: u64 = 700;
 const MAX_REQUESTED_BLOCK_COUNT: u32 = 4;
-const RESTRICTION_ID_COUNT: u32 = 3;
+
+/// What a train asks for.
+#[derive(Clone, Copy, Default)]
+struct Intention {
+    is_upward: bool,
+    extension_length: usize,
+    marks: u64,
+}
 
 /// Each train stands on one block. Segment `2b` runs up the line through block `b`, `2b + 1` down.
 pub(crate) struct Railway {
     positions: [u32; TRAIN_COUNT as usize],
     /// Every block that the line has had, oldest first, with its position.
     blocks: Vec<(u32, u32)>,
+    intentions: [Intention; TRAIN_COUNT as usize],
 }
 
 impl Railway {
     pub(crate) fn new() -> Self {
         Self {
             positions: [1, 4, 6],
+            intentions: Default::default(),
             blocks: (0..LINE_BLOCK_COUNT).zip(0..).collect(),
         }
     }
@@ -85,20 +92,40 @@ impl Railway {
         }
     }
 
+    /// An obstructed train usually repeats its request. A train can stop at once, so it obeys every recall.
     pub(crate) fn draw_request(
-        &self,
+        &mut self,
         train: u32,
-        is_registered: bool,
+        last_reply: Option<&TrainReply>,
         random: &mut Random,
     ) -> Request {
         let position = self.positions[train as usize];
-        if !is_registered {
+        let Some(reply) = last_reply.filter(|reply| !reply.authority.is_empty()) else {
             return Request::Register {
                 path: vec![SegmentId(2 * self.get_block(position).0)],
             };
+        };
+        let intention = &mut self.intentions[train as usize];
+        let is_obstructed = matches!(
+            reply.outcome,
+            Outcome::Accepted(AuthorityEnd::Obstructed { .. })
+        );
+        if reply.find_recalled_block().is_some() {
+            intention.extension_length = 0;
+        } else if !is_obstructed || random.random_ratio(1, 4) {
+            *intention = Intention {
+                is_upward: random.random(),
+                extension_length: random.random_range(0..MAX_REQUESTED_BLOCK_COUNT) as usize,
+                marks: random.random::<u64>() | random.random::<u64>(),
+            };
         }
-        let length = random.random_range(1..=MAX_REQUESTED_BLOCK_COUNT) as usize;
-        let path = if random.random() {
+        let Intention {
+            is_upward,
+            extension_length,
+            marks,
+        } = *intention;
+        let length = 1 + extension_length;
+        let path = if is_upward {
             (position..LINE_BLOCK_COUNT)
                 .map(|position| SegmentId(2 * self.get_block(position).0))
                 .take(length)
@@ -110,72 +137,6 @@ impl Railway {
                 .take(length)
                 .collect()
         };
-        Request::Move {
-            path,
-            marks: u64::MAX,
-        }
-    }
-}
-
-pub(crate) fn draw_command(random: &mut Random) -> Command {
-    let id = RestrictionId(random.random_range(0..RESTRICTION_ID_COUNT));
-    let block = BlockId(random.random_range(0..LINE_BLOCK_COUNT));
-    let train = TrainId(random.random_range(0..TRAIN_COUNT));
-    let blocks = vec![block];
-    let restriction = match random.random_range(0..10) {
-        0 => Restriction::Closure { blocks },
-        1 => Restriction::StopTrain { train },
-        2 => Restriction::SpeedLimit {
-            blocks,
-            speed_kmh: 40,
-        },
-        3..=6 => return Command::Lift { id },
-        7 => {
-            return Command::ListRestrictions {
-                first_id: RestrictionId(0),
-            };
-        }
-        8 => return Command::ShowTrain { train },
-        _ => return Command::ShowBlock { block },
-    };
-    Command::Impose { id, restriction }
-}
-
-/// The next step of the two dispatchers who remove the last train and then reinstate it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum RemovalStep {
-    #[default]
-    None,
-    Begin,
-    Complete,
-    Reinstate,
-}
-
-impl RemovalStep {
-    pub(crate) fn get_command(self) -> Option<Command> {
-        let train = TrainId(TRAIN_COUNT - 1);
-        match self {
-            Self::None => None,
-            Self::Begin => Some(Command::BeginRemoval { train }),
-            Self::Complete => Some(Command::CompleteRemoval { train }),
-            Self::Reinstate => Some(Command::ReinstateTrain { train }),
-        }
-    }
-
-    /// Moves on if `reply` to the command of step `answered` shows that this step is done.
-    pub(crate) fn apply_reply(&mut self, answered: Self, reply: &CommandReply) {
-        use vumara_authority::CommandRefusal::{NoRemoval, TrainRemoved};
-        if answered == *self
-            && matches!(
-                reply,
-                CommandReply::Applied | CommandReply::Refused(NoRemoval | TrainRemoved)
-            )
-        {
-            *self = match answered {
-                Self::Begin => Self::Complete,
-                Self::Complete => Self::Reinstate,
-                Self::Reinstate | Self::None => Self::None,
-            };
-        }
+        Request::Move { path, marks }
     }
 }

@@ -85,7 +85,7 @@ impl Simulation {
     /// Has two dispatchers remove the last train as early as they can, and then reinstate it.
     pub fn start_removal(&mut self) {
         if !self.is_removing() {
-            self.fleet.removal_step = crate::railway::RemovalStep::Begin;
+            self.fleet.removal_step = crate::dispatchers::RemovalStep::Begin;
         }
     }
 

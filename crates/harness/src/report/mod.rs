@@ -32,6 +32,8 @@ const DEADLINE_MS: f64 = 1_000.0;
 const SECOND_US: u64 = 1_000_000;
 /// The exit code of a valid run without a violation, in which a counted wait exceeded the deadline.
 pub const DEADLINE_MISSED_EXIT_CODE: u8 = 3;
+/// How long before or after its first answers a restarted replica's first set may be ordered.
+const RESTART_MARGIN_US: u64 = 5_000_000;
 
 #[derive(Serialize)]
 pub struct Report {
@@ -60,6 +62,9 @@ pub struct Report {
     /// Start-up, the outages and their allowances, on the recording clock.
     #[serde(skip)]
     pub excluded_us: Vec<Range<u64>>,
+    /// The times around each reconnection to a replica, which may have restarted.
+    #[serde(skip)]
+    pub restarts_us: Vec<Range<u64>>,
 }
 
 /// `offered` and `answered` count all inputs. The percentiles omit `excluded` of them, whose
@@ -233,6 +238,12 @@ impl Report {
                 .collect(),
             check: None,
             timeline: build_timeline(load),
+            restarts_us: (load.replicas.iter().flat_map(|it| &it.catch_ups))
+                .map(|it| {
+                    it.connected_us.saturating_sub(RESTART_MARGIN_US)
+                        ..it.current_us.saturating_add(RESTART_MARGIN_US)
+                })
+                .collect(),
             excluded_us: std::iter::once(0..load.start_us)
                 .chain(excluded_us)
                 .collect(),

@@ -83,7 +83,7 @@ pub fn run_scenario(arguments: RunArguments) -> Result<ExitCode> {
     .with_context(|| arguments.scenario.display().to_string())?;
     report.add_check(check_directory(
         &history_directory,
-        &report.excluded_us,
+        &report,
         history_file,
         &interrupt,
     )?);

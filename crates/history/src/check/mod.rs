@@ -92,6 +92,8 @@ pub fn check_history(
     let steps = &StepBounds::build(&context.batches, &options.excluded_intervals);
     let sensors = Sensors::new(context, steps, sensor_shards);
     serials::match_objects(context, steps, &mut commands);
+    let is_stale = |step: &&CommandStep| step.serial.is_some() && step.is_mismatch == Some(true);
+    statistics.stale_serial_count = commands.iter().filter(is_stale).count() as u64;
     let extensions = directives::list_extensions(context, &commands);
     let directives = Directives::build(context, &commands, &extensions);
     let holdings = Holdings::build(context, steps, &sensors, &directives, &mut trains);

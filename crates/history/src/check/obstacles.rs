@@ -142,7 +142,14 @@ impl ReplyCheck<'_> {
     }
 
     /// Checks that `blocks[index]` is `Held` because of a rival, a yield order or the queue.
-    fn check_held(&self, request: &Request, blocks: &[BlockId], index: usize, holder: TrainId) {
+    fn check_held(
+        &self,
+        request: &Request,
+        blocks: &[BlockId],
+        index: usize,
+        holder: TrainId,
+        statistics: &mut Statistics,
+    ) {
         let (known_state, read_point, block) = (self.known_state, &self.read_point, blocks[index]);
         let may_be_rival = self.may_be_rival(holder, block, paths::get_path(request)[index]);
         if !may_be_rival && let Request::Move { marks, .. } = *request {
@@ -154,6 +161,7 @@ impl ReplyCheck<'_> {
                 && (index..blocks.len()).any(|it| paths::is_marked(marks, it))
             {
                 self.check_first_obstacles_absent(blocks, index);
+                statistics.queued_block_count += 1;
                 self.check_no_yield_order(block);
                 let may_pass = self.get_passage(block, None).exists != Some(false);
                 return self.check_extensible(index, block, may_pass);
@@ -193,11 +201,12 @@ impl ReplyCheck<'_> {
         blocks: &[BlockId],
         index: usize,
         obstacle: Option<Obstacle>,
+        statistics: &mut Statistics,
     ) {
         let (known_state, read_point, block) = (self.known_state, &self.read_point, blocks[index]);
         match obstacle {
             Some(Obstacle::Held { holder }) => {
-                return self.check_held(request, blocks, index, holder);
+                return self.check_held(request, blocks, index, holder, statistics);
             }
             Some(Obstacle::Closed { id }) => return self.check_closed(blocks, index, id),
             Some(_) => self.check_no_yield_order(block),
@@ -248,6 +257,7 @@ impl ReplyCheck<'_> {
             paths::find_obstacle_index(layout, request, reply.outcome).unwrap_or(0);
         let blocks = &paths::list_blocks(layout, path);
         if let Some(block) = reply.find_recalled_block() {
+            statistics.recall_count += 1;
             if self.has_yield_order(block, None) == Some(false) {
                 let reason = format!("no yield order explains the recall of block={}", block.0);
                 self.report_violation(Promise::Justification, reason);
@@ -302,6 +312,6 @@ impl ReplyCheck<'_> {
             Outcome::Refused(RequestRefusal::BlockNotOccupied { .. }) => None,
             _ => return,
         };
-        self.check_obstacle(request, blocks, obstacle_index, obstacle);
+        self.check_obstacle(request, blocks, obstacle_index, obstacle, statistics);
     }
 }

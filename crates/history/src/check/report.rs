@@ -65,6 +65,12 @@ pub struct Statistics {
     pub granted_block_count: u64,
     /// Refused requests, and authorities that ended at an obstacle.
     pub obstructed_request_count: u64,
+    /// Authorities that only the queue can have ended.
+    pub queued_block_count: u64,
+    /// Replies that asked a train to give a block back.
+    pub recall_count: u64,
+    /// Commands whose serial was certainly not that of the newest object.
+    pub stale_serial_count: u64,
     /// The longest wait that overlaps no excluded interval.
     pub max_wait_us: Micros,
     /// The range of batch time minus receive time over all batches. It includes the longest delay.
@@ -82,6 +88,9 @@ impl Statistics {
             granted_block_count: self.granted_block_count + other.granted_block_count,
             obstructed_request_count: self.obstructed_request_count
                 + other.obstructed_request_count,
+            queued_block_count: self.queued_block_count + other.queued_block_count,
+            recall_count: self.recall_count + other.recall_count,
+            stale_serial_count: self.stale_serial_count + other.stale_serial_count,
             max_wait_us: self.max_wait_us.max(other.max_wait_us),
             batch_time_drift_ms: self.batch_time_drift_ms.max(other.batch_time_drift_ms),
         }

@@ -3,9 +3,12 @@
 mod changed_cluster;
 mod degraded_working;
 mod logical_time;
+mod queue;
 mod random_histories;
 mod script;
 mod seeded_violations;
+mod serials;
 mod service;
 mod takeovers;
 mod workload;
+mod yield_orders;

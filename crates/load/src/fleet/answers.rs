@@ -174,13 +174,15 @@ impl Fleet {
             train.is_ready = true;
             self.ready_train_count += 1;
         }
-        // Simulated trains never give up blocks ahead, so another front block means an extension.
+        // Unless the train gives blocks back, another front block means an extension.
         let layout = self.setup.plan.layout();
         let last_segment = reply.authority.last().map(|held| held.segment);
         let last_held_block = (last_segment.filter(|&segment| layout.contains_segment(segment)))
             .map(|segment| layout.segment_block(segment));
         let previous_block = std::mem::replace(&mut train.last_held_block, last_held_block);
-        let is_extended = last_held_block.is_some() && last_held_block != previous_block;
+        let is_extended = last_held_block.is_some()
+            && last_held_block != previous_block
+            && !self.railway.is_yielding(train.index);
         self.result.extended_count += u64::from(is_measured && is_extended);
 
         let occupied: SmallVec<[SegmentId; 8]> =
@@ -198,6 +200,8 @@ impl Fleet {
             .map(|held| held.segment)
             .collect();
         self.railway.set_permitted_path(train.index, &path);
+        self.railway
+            .set_recalled_block(train.index, reply.find_recalled_block());
         let limits = permitted.iter().filter_map(|held| held.speed_limit_kmh);
         self.railway.set_speed_limit(train.index, limits.min());
         let is_on_sight = permitted.iter().any(|held| held.is_on_sight);

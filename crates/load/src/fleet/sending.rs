@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use vumara_authority::{Request, SegmentId, SensorState};
+use vumara_authority::{Request, SegmentId, SensorState, TrainId};
 use vumara_client::{DeviceHandle, Micros, SensorHandle, TrainHandle};
 
 use super::{Fleet, Stage};
@@ -244,7 +244,11 @@ impl Fleet {
             return Ok(Micros::MAX);
         };
         if dispatcher.next_due_us <= now {
-            if let Some(command) = dispatcher.script.create_command() {
+            let yield_target = self
+                .trains
+                .first()
+                .and_then(|train| Some((TrainId(train.index), train.last_held_block?)));
+            if let Some(command) = dispatcher.script.create_command(yield_target) {
                 self.commands.begin_wait(
                     &mut self.pending_commands[dispatcher.handle.0 as usize],
                     dispatcher.next_due_us,

@@ -145,6 +145,18 @@ impl Railway {
         self.trains[offset].set_permitted_path(segments, get_circuit(&self.plan, train));
     }
 
+    /// Sets the block that the newest reply to `train` recalls. Call it after each
+    /// [`Self::set_permitted_path`] for a reply. The train gives the block back if it can stop short of it.
+    pub fn set_recalled_block(&mut self, train: u32, block: Option<BlockId>) {
+        let offset = self.get_offset(train);
+        self.trains[offset].set_recalled_block(block, get_circuit(&self.plan, train));
+    }
+
+    /// Whether the requests of `train` give a recalled block back.
+    pub fn is_yielding(&self, train: u32) -> bool {
+        self.trains[self.get_offset(train)].is_yielding()
+    }
+
     /// Sets or lifts the speed limit of `train`. A faster train brakes down to it.
     pub fn set_speed_limit(&mut self, train: u32, limit_km_h: Option<u16>) {
         let offset = self.get_offset(train);

@@ -16,6 +16,8 @@ pub enum Policy {
     Correct,
     /// Loses half of the requests and half of the replies. A lost reply withdraws the permission.
     Lossy,
+    /// Half of the replies recall a random block of the path.
+    Recalling,
     /// Permits every requested segment.
     IgnoreAuthority,
     /// Grants one block at a time, whether it is marked or not.
@@ -29,6 +31,8 @@ pub struct Model {
     pub held_paths: Vec<Vec<SegmentId>>,
     /// The number of requests of each path length.
     pub path_length_counts: [u64; 65],
+    /// The recalls that a train has obeyed.
+    pub yield_count: u64,
     plan: Arc<Plan>,
     region: Region,
     motion_speedup: f64,
@@ -52,6 +56,7 @@ impl Model {
             policy: Policy::Correct,
             held_paths: vec![Vec::new(); plan.train_count() as usize],
             path_length_counts: [0; 65],
+            yield_count: 0,
             plan: plan.clone(),
             region,
             motion_speedup,
@@ -148,11 +153,23 @@ impl Model {
         if self.policy == Policy::Lossy && self.random.random() {
             return;
         }
+        let held_count = self.held_paths[train as usize].len();
         self.execute_request(train, &path, &marks);
         let is_lost = self.policy == Policy::Lossy && self.random.random();
         let held_path = &self.held_paths[train as usize];
         self.railway
             .set_permitted_path(train, if is_lost { &[] } else { held_path });
+        if self.railway.is_yielding(train) {
+            assert!(
+                held_path.len() < held_count,
+                "train={train} kept its blocks"
+            );
+            self.yield_count += 1;
+        }
+        let recalled_block = (self.policy == Policy::Recalling && self.random.random())
+            .then(|| held_path[self.random.random_range(0..held_path.len())])
+            .map(|segment| self.plan.layout().segment_block(segment));
+        self.railway.set_recalled_block(train, recalled_block);
     }
 
     /// Asserts that the request is valid, and applies it.

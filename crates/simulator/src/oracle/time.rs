@@ -3,7 +3,9 @@
 use crate::world::World;
 use crate::{Check, Effect, MILLISECOND, Micros, SECOND};
 use std::collections::HashMap;
-use vumara_authority::{BlockId, Command, CommandReply, Detection, Encoding, Outcome, TrainReply};
+use vumara_authority::{
+    BlockId, Command, CommandReply, DecodeError, Detection, Encoding, Outcome, TrainReply,
+};
 use vumara_change::{ClusterCommand, ClusterReply};
 use vumara_protocol::{
     Answer, DeviceClass, DeviceId, Digest, Input, InputKind, InputList,
@@ -64,11 +66,18 @@ impl TimeOracle {
     }
 }
 
+fn decode_without_serial(payload: &[u8]) -> Result<Command, DecodeError> {
+    Command::decode(payload).map(|command| command.split_serial().0.clone())
+}
+
 /// Returns whether `answer` shows that `input` has completed a command of two dispatchers.
 fn is_confirmation(input: &Input, answer: &Answer) -> bool {
     let (payload, decision) = (input.payload(), &answer.decision);
     matches!(
-        (Command::decode(payload), CommandReply::decode(decision)),
+        (
+            decode_without_serial(payload),
+            CommandReply::decode(decision)
+        ),
         (
             Ok(Command::CompleteRemoval { .. }),
             Ok(CommandReply::Applied)
@@ -144,7 +153,7 @@ impl World {
                 continue;
             }
             match (
-                Command::decode(input.payload()),
+                decode_without_serial(input.payload()),
                 CommandReply::decode(&answer.decision),
             ) {
                 (

@@ -1,0 +1,96 @@
+//! A dispatcher that sends random commands, and two that remove a train on demand.
+
+use crate::Random;
+use crate::railway::{LINE_BLOCK_COUNT, TRAIN_COUNT};
+use rand::RngExt;
+use std::collections::BTreeMap;
+use vumara_authority::{
+    BlockId, Command, CommandReply, Restriction, RestrictionId, Serial, TrainId,
+};
+
+const RESTRICTION_ID_COUNT: u32 = 3;
+
+#[derive(Default)]
+pub(crate) struct RandomDispatcher {
+    /// The last serial that a list has shown. It is stale once the identifier has been reused.
+    serials: BTreeMap<RestrictionId, Serial>,
+}
+
+impl RandomDispatcher {
+    pub(crate) fn draw_command(&self, random: &mut Random) -> Command {
+        let id = RestrictionId(random.random_range(0..RESTRICTION_ID_COUNT));
+        let block = BlockId(random.random_range(0..LINE_BLOCK_COUNT));
+        let [train, leader] = [(); 2].map(|()| TrainId(random.random_range(0..TRAIN_COUNT)));
+        let (blocks, first_id) = (vec![block], RestrictionId(0));
+        let impose = |restriction| Command::Impose { id, restriction };
+        match (random.random_range(0..22), self.serials.get(&id)) {
+            (0 | 1, _) => impose(Restriction::Closure { blocks }),
+            (2, _) => impose(Restriction::StopTrain { train }),
+            (3, _) => impose(Restriction::StopBlocks { blocks }),
+            (4, _) => impose(Restriction::SpeedLimit {
+                blocks,
+                speed_kmh: 40,
+            }),
+            (5..=7, Some(&serial)) => Command::Lift { id }.with_serial(serial),
+            (5..=12, _) => Command::Lift { id },
+            (13, _) => Command::ListRestrictions { first_id },
+            (14, _) => Command::ListRestrictionDetails { first_id },
+            (15, _) => Command::ShowTrain { train },
+            (16, _) => Command::ShowTrainDetails { train },
+            (17, _) => Command::ShowBlock { block },
+            (18 | 19, _) => Command::Yield {
+                train,
+                block,
+                leader: (leader != train).then_some(leader),
+            },
+            _ => Command::WithdrawYield { train },
+        }
+    }
+
+    pub(crate) fn apply_reply(&mut self, reply: &CommandReply) {
+        if let CommandReply::RestrictionDetails { entries, .. } = reply {
+            self.serials
+                .extend(entries.iter().map(|it| (it.summary.id, it.serial)));
+        }
+    }
+}
+
+/// The next step of the two dispatchers who remove the last train and then reinstate it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum RemovalStep {
+    #[default]
+    None,
+    Begin,
+    ReadSerial,
+    Complete(Serial),
+    Reinstate(Serial),
+}
+
+impl RemovalStep {
+    pub(crate) fn get_command(self) -> Option<Command> {
+        let train = TrainId(TRAIN_COUNT - 1);
+        match self {
+            Self::None => None,
+            Self::Begin => Some(Command::BeginRemoval { train }),
+            Self::ReadSerial => Some(Command::ShowTrainDetails { train }),
+            Self::Complete(serial) => Some(Command::CompleteRemoval { train }.with_serial(serial)),
+            Self::Reinstate(serial) => Some(Command::ReinstateTrain { train }.with_serial(serial)),
+        }
+    }
+
+    /// Moves on if `reply` to the command of step `answered` shows that this step is done.
+    pub(crate) fn apply_reply(&mut self, answered: Self, reply: &CommandReply) {
+        use CommandReply::{Applied, Refused, TrainDetails};
+        use vumara_authority::CommandRefusal::{NoRemoval, TrainRemoved};
+        *self = match (answered, reply) {
+            _ if answered != *self => return,
+            (Self::Begin, Applied | Refused(TrainRemoved)) => Self::ReadSerial,
+            (Self::ReadSerial, TrainDetails(details)) => {
+                details.removal_serial.map_or(Self::None, Self::Complete)
+            }
+            (Self::Complete(serial), Applied | Refused(NoRemoval)) => Self::Reinstate(serial),
+            (Self::Reinstate(_), Applied | Refused(NoRemoval)) => Self::None,
+            _ => return,
+        };
+    }
+}
