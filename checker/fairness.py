@@ -14,7 +14,7 @@ def is_certainly_available(
 ) -> bool:
     """Returns whether no entry of `ticket` can have an obstacle just before `operation`."""
     effects, position, detections = holdings.effects, operation.earliest, DetectionClaims()
-    lifetimes = effects.list_stops(ticket.train, ticket.held_blocks)
+    lifetimes = effects.list_stops(ticket.train, [*ticket.held_blocks, *ticket.entries])
     for block in ticket.entries:
         if holdings.may_have_holder(block, position):
             return False

@@ -245,10 +245,12 @@ class TrainChecker:
         retained_count, free_count = max(retained_counts), len(blocks)
         if end[0] == "Obstructed" and end[1] in blocks[length:]:
             free_count = blocks.index(end[1])
-            may_be_stop = (
-                end[2][0] == "Closed"
-                and free_count == retained_count
-                and self.may_have_stop(operation, blocks[:length], end[2][1])
+            may_be_stop = end[2][0] == "Closed" and (
+                self.may_have_stop(operation, [end[1]], end[2][1])
+                or (
+                    free_count == retained_count
+                    and self.may_have_stop(operation, blocks[:length], end[2][1])
+                )
             )
             self.holdings.claims.append(
                 ObstacleClaim(operation, requested_path[free_count], end[2], True, may_be_stop)
@@ -264,7 +266,8 @@ class TrainChecker:
         if retained_count < free_count or (
             end[0] == "Obstructed" and end[2][0] not in ("Held", "Closed")
         ):
-            stops = self.effects.list_stops(self.train, blocks[: min(retained_counts)])
+            unstopped_blocks = blocks[: min(retained_counts)] + blocks[retained_count:free_count]
+            stops = self.effects.list_stops(self.train, unstopped_blocks)
             check_lowest_value(stops, None, "stop", operation, self.report)
         for block in blocks[1:retained_count]:
             if (self.train, block) in self.holdings.yield_orders.arrivals:

@@ -39,6 +39,7 @@ class YieldOrders:
             requests = self.arrivals[train, block] + self.grants[leader][block]
             undoers = effects.find_effective_commands("Yield", train)
             undoers += effects.find_effective_commands("WithdrawYield", train)
+            undoers += [each for each in self.origins if each.command[2:] == (block, train)]
             for named in (train, leader):
                 requests += deregistrations.get(named, ())
                 undoers += effects.find_effective_commands("BeginRemoval", named)

@@ -174,7 +174,7 @@ impl ReplyCheck<'_> {
         known_state.check_holder(read_point, block, Some(holder), None);
     }
 
-    /// Checks that `blocks[index]` is `Closed` because of a closure or the train's stop.
+    /// Checks that `blocks[index]` is `Closed` because of a closure, or a stop of the train or the block.
     fn check_closed(&self, blocks: &[BlockId], index: usize, id: RestrictionId) {
         let (known_state, read_point, block) = (self.known_state, &self.read_point, blocks[index]);
         known_state.check_holder(read_point, block, None, Some(self.train));
@@ -185,10 +185,11 @@ impl ReplyCheck<'_> {
                 .check_effect(read_point.position, effect, id, &passage)
                 .is_ok()
         };
+        let is_stop = |blocks| is_lowest(Effect::Stop(self.train, blocks), Some(id.0));
         let may_be_stopped = self.step.may_be_accepted_move()
-            && self.step.retained_count == Some(index)
             && is_lowest(Effect::Closure(block), None)
-            && is_lowest(Effect::Stop(self.train, &blocks[..index]), Some(id.0));
+            && (is_stop(&blocks[index..=index])
+                || (self.step.retained_count == Some(index) && is_stop(&blocks[..index])));
         if !may_be_stopped {
             known_state.check_closure(read_point, block, Some(id), &passage);
         }
@@ -288,7 +289,10 @@ impl ReplyCheck<'_> {
             let may_pass = passage.exists != Some(false);
             known_state.check_closure(read_point, block, None, &passage);
             match request {
-                Request::Move { .. } => self.check_extensible(index, block, may_pass),
+                Request::Move { .. } => {
+                    self.check_stop(&[block], None);
+                    self.check_extensible(index, block, may_pass);
+                }
                 Request::Register { .. } if may_pass => {}
                 Request::Register { .. } => {
                     let claim = Claim::from_detections(&[Detection::Occupied]);

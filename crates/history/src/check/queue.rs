@@ -29,6 +29,8 @@ impl KnownState<'_> {
             (self.directives.has_effect(Effect::Closure(block), position))
                 .filter(|is_closed| !is_closed || has_passage == Some(false)),
             self.directives.has_effect(stop, position),
+            self.directives
+                .has_effect(Effect::Stop(ticket.train, &[block]), position),
             self.yield_orders
                 .has_order(ticket.train, position, |it| it.block == block),
         ];

@@ -51,6 +51,18 @@ impl YieldOrders {
                 _ => None,
             });
         let writes = IntervalIndex::new(writes.collect());
+        let orders_by_leader =
+            writes
+                .as_slice()
+                .iter()
+                .filter_map(|write| match write.value.command {
+                    Command::Yield { leader, .. } => Some(Interval {
+                        key: leader?.0,
+                        ..*write
+                    }),
+                    _ => None,
+                });
+        let orders_by_leader = IntervalIndex::new(orders_by_leader.collect());
         let mut intervals = Vec::new();
         for &Interval {
             key,
@@ -88,6 +100,12 @@ impl YieldOrders {
             let later = Window::new(window.from, Position::END);
             for other in writes.iter_overlapping(key, later) {
                 ends.apply_event(window, other.window, other.value.reply.is_some());
+            }
+            for other in orders_by_leader.iter_overlapping(key, later) {
+                if matches!(other.value.command, Command::Yield { block: named, .. } if named == block)
+                {
+                    ends.apply_event(window, other.window, other.value.reply.is_some());
+                }
             }
             for change in &header.changes {
                 let position = Position::after_batch(change.link.height);

@@ -137,6 +137,20 @@ fn extension_of_a_stopped_train_breaks_durability() {
 }
 
 #[test]
+fn extension_into_a_stopped_block_breaks_durability() {
+    assert_detected(
+        Promise::Durability,
+        "[BlockId(1)])=None, which ignores restriction=7",
+        |script| {
+            script.execute_and_forget_command(&build_stop(Restriction::StopBlocks {
+                blocks: vec![BlockId(1)],
+            }));
+            script.execute_move(EASTBOUND_TRAIN, 2);
+        },
+    );
+}
+
+#[test]
 fn closure_is_in_force_exactly_while_its_track_is_clear() {
     for state in [CLEAR, OCCUPIED] {
         assert_detected(

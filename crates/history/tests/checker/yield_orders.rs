@@ -37,7 +37,17 @@ fn lost_yield_order_breaks_durability() {
 
 #[test]
 fn yield_order_that_has_ended_explains_no_obstacle_and_no_recall() {
-    let endings: [fn(&mut Script); 2] = [
+    let endings: [fn(&mut Script); 3] = [
+        |script| {
+            script.execute_command(
+                DISPATCHER,
+                &Command::Yield {
+                    train: TrainId(1),
+                    block: BlockId(2),
+                    leader: Some(TRAIN),
+                },
+            )
+        },
         |script| script.execute_command(DISPATCHER, &Command::WithdrawYield { train: TRAIN }),
         |script| {
             script.execute_move(WESTBOUND_TRAIN, 6);
