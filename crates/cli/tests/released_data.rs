@@ -1,8 +1,9 @@
 //! Opens a whole `vumara dev` directory that version 1 of every format was written to.
 //!
 //! The fixture has 6 trains, and keys that protect nothing. Its last snapshots precede a
-//! `begin-removal 1` and a `stop-train --id 7 2`, which are only in the logs. The two other files
+//! `begin-removal 1` and a `stop-train --id 7 2`, which are only in the logs. The two JSON files
 //! are what that version printed for `audit replay` and `dispatch --json show-train 1`.
+//! The unit tests of `vumara-server` read the copies of its cluster file and genesis.
 
 use std::io::{BufRead, BufReader};
 use std::path::Path;

@@ -3,7 +3,7 @@
 #[path = "support/replicas.rs"]
 mod replicas;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use replicas::LocalCluster;
 use vumara_authority::{
@@ -13,10 +13,30 @@ use vumara_authority::{
 use vumara_client::{ClientError, DispatcherClient, SensorClient, ServiceConfig, TrainClient};
 use vumara_config::ProvisioningKeys;
 use vumara_protocol::DeviceId;
+use vumara_server::fetch_status;
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 const SHORT_TIMEOUT: Duration = Duration::from_millis(300);
 const BLOCK_COUNT: u32 = 4;
+
+/// Waits until a tick has included a set of each replica's current process.
+fn wait_for_new_clock_readings(cluster: &LocalCluster) {
+    /// The most ticks that can have stored sets of an earlier process.
+    const MAX_OPEN_TICKS: u64 = 32;
+    let deadline = Instant::now() + TIMEOUT;
+    for replica in &cluster.config.replicas {
+        let fetch_node_status = || fetch_status(replica.addresses.http, TIMEOUT).unwrap().node;
+        let last_open_tick = fetch_node_status().tick + MAX_OPEN_TICKS;
+        while fetch_node_status().included_tick <= last_open_tick {
+            assert!(
+                Instant::now() < deadline,
+                "no set of replica={} is included",
+                replica.index
+            );
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+}
 
 #[test]
 fn devices_work_across_restarts_of_the_cluster_and_of_a_train() {
@@ -117,13 +137,21 @@ fn devices_work_across_restarts_of_the_cluster_and_of_a_train() {
         (2, Some(RestrictionId(5)))
     );
 
-    // The restart has expired the clients' heights, so the first command of each may count for nothing.
+    // A client dates a command by a height of up to 1 s ago. One from before the restart has an
+    // unknown age, so each dispatcher first obtains a new one with a query.
+    wait_for_new_clock_readings(&cluster);
     let device = Device::Train(TrainId(0));
-    let is_revoked = [0, 1, 0, 1].into_iter().any(|index| {
-        let answer = dispatchers[index].send_command(&Command::RevokeKeys { device }, TIMEOUT);
-        answer.unwrap().reply == CommandReply::KeysRevoked { device }
+    let [proposal, confirmation] = dispatchers.map(|mut dispatcher| {
+        let query = Command::ShowTrain { train: TrainId(0) };
+        dispatcher.send_command_once(&query, TIMEOUT).unwrap();
+        let answer = dispatcher.send_command(&Command::RevokeKeys { device }, TIMEOUT);
+        answer.unwrap().reply
     });
-    assert!(is_revoked);
+    assert!(
+        matches!(proposal, CommandReply::AwaitingConfirmation { .. }),
+        "proposal={proposal:?}"
+    );
+    assert_eq!(confirmation, CommandReply::KeysRevoked { device });
     assert!(matches!(
         connect_train(TIMEOUT),
         Err(ClientError::KeysRevoked(_))

@@ -373,3 +373,27 @@ fn start_threads(
         ordering.run(hooks.peer_interceptor, shutdown)
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_cluster::TestCluster;
+
+    /// Otherwise its first batch could extend the genesis, and so discard every batch of version 1.
+    #[test]
+    fn replica_without_data_knows_whether_its_epoch_began_under_version_1() {
+        let released_file = Path::new(env!("CARGO_MANIFEST_DIR"))
+            .join("../cli/tests/fixtures/released/cluster.toml");
+        let released = ClusterConfig::load(&released_file).unwrap();
+        let current = TestCluster::create();
+        for (cluster, expected) in [(&released, true), (&current.config, false)] {
+            let directory = tempfile::tempdir().unwrap();
+            let config = ReplicaConfig::new(cluster.replicas[0].index)
+                .resolve_paths(&directory.path().join("replica.toml"));
+            let wall_clock = WallClock(Hooks::default().adjust_wall_clock);
+            let (_, _, start) =
+                recover_state(&config, cluster, Arc::new(OsFileSystem), &wall_clock).unwrap();
+            assert_eq!(start.has_version_1_genesis, expected);
+        }
+    }
+}
