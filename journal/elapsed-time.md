@@ -39,3 +39,8 @@ A hypervisor that hides a pause from every clock of 5 guests also hides it from 
 
 With this rule and [link publication](link-publication.md), 2,000 seeds from 70,000,000 pass. Of 300 with changes from 1,070,000,000, two miss the deadline
 while an emptied replica rejoins (154 and 200). Without the rule, the simulator's check reports all 4 schedules with a long outage.
+
+## After a restart
+
+A running client dates a command by a height of up to 1 s ago. If 3 replicas have restarted since, no clock knows that height's age, so the command must be repeated.
+A new console has no such height: in 20 restarts of all replicas, its first proposal was confirmed every time. A client test had allowed repetitions, and now obtains new heights and allows none.

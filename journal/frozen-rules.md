@@ -51,3 +51,11 @@ must write its genesis in the current version. So it happens between two batches
 
 Each release has a recorded cluster under `crates/cli/tests/fixtures`. The earlier one of version 3 had only a grant. The new one has two epochs, four
 changes of which the last is unpublished, and every part of the rules' state. Its replay gives the 706 recorded answers and each replica's snapshot.
+
+## Test on processes
+
+A model that had not written the conversion upgraded 6 clusters of each release, with 120 trains and 3 busy consoles. It paused up to 2 replicas for up to 65 s, and killed the others at different heights.
+Most runs then had 4 power losses in the new program's first 2 s, and all resumed with only 5 replicas. Certified restrictions, held blocks and the old audit log's answers were kept in all 18.
+So was a key replacement of `b7aab04` that the upgrade interrupted, at each of 3 stages.
+
+No test covered the line that recognizes a genesis of version 1, since the simulator sets that flag itself. `replica_without_data_knows_whether_its_epoch_began_under_version_1` now does.

@@ -56,9 +56,10 @@ fn run_overload(config: Config, reports_per_s: u64, recovery_ms: u64) -> Cluster
     let waits = cluster.simulation.take_waits();
     println!("{waits:?}");
     assert!(
-        waits.request_us < SECOND && waits.report_us > 1_500 * MILLISECOND,
-        "{waits:?}"
+        waits.request_us < SECOND,
+        "the deadline is missed during the overload: {waits:?}"
     );
+    assert!(waits.report_us > 1_500 * MILLISECOND, "{waits:?}");
     cluster.run_for_ms(1_000);
     cluster
 }
@@ -77,24 +78,43 @@ fn requests_keep_the_deadline_while_the_processors_are_overloaded() {
     .finish_within(1_000);
 }
 
+fn create_slow_link_config(reports_per_s: u64) -> Config {
+    let mut config = create_national_config(reports_per_s);
+    config.topology.bytes_per_s = Some(1_500_000);
+    config
+}
+
 #[test]
 fn requests_keep_the_deadline_while_the_links_are_overloaded() {
     // A wait over 1 s that starts 3 s after the overload ends after 4 s.
-    let mut config = create_national_config(60_000);
-    config.topology.bytes_per_s = Some(1_500_000);
-    run_overload(config, 600_000, 3_000 + 1_000).finish_within(1_000);
+    run_overload(create_slow_link_config(60_000), 600_000, 3_000 + 1_000).finish_within(1_000);
 }
 
 /// The later load is just under that of a national railway.
-#[test]
-fn reports_keep_the_deadline_3_s_after_an_overload_of_the_links() {
-    let mut config = create_national_config(100_000);
-    config.topology.bytes_per_s = Some(1_500_000);
+#[track_caller]
+fn check_recovery_of_slow_links(config: Config) {
     let waits = run_overload(config, 300_000, 3_000).simulation.take_waits();
     assert!(
         waits.get_longest() <= SECOND,
-        "reports are late after the overload: {waits:?}"
+        "the deadline is missed after the overload: {waits:?}"
     );
+}
+
+#[test]
+fn reports_keep_the_deadline_3_s_after_an_overload_of_the_links() {
+    check_recovery_of_slow_links(create_slow_link_config(100_000));
+}
+
+/// See `journal/bugs/bug-link-overload-misses-deadline.md`.
+#[test]
+#[should_panic(expected = "the deadline is missed")]
+fn every_seed_keeps_the_deadline_in_an_overload_of_the_links() {
+    for seed in 1..40 {
+        check_recovery_of_slow_links(Config {
+            seed,
+            ..create_slow_link_config(100_000)
+        });
+    }
 }
 
 /// Runs single-core replicas just under their capacity, except for 4 s at `peak_factor` times that.
