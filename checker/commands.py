@@ -258,7 +258,7 @@ class CommandEffects:
         name, target = command.command[:2]
         claims: dict[int, bool] = {}
         if reply[0] in ("Restrictions", "RestrictionDetails"):
-            listed = {summary[0] for summary in reply[1]}
+            listed = {entry[0] if reply[0] == "Restrictions" else entry[0][0] for entry in reply[1]}
             end = INFINITY if reply[2] is None else reply[2]
             position = command.operation.earliest
             for identifier, lifetimes in self.restrictions.items():

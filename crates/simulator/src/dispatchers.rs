@@ -14,6 +14,9 @@ const RESTRICTION_ID_COUNT: u32 = 3;
 pub(crate) struct RandomDispatcher {
     /// The last serial that a list has shown. It is stale once the identifier has been reused.
     serials: BTreeMap<RestrictionId, Serial>,
+    /// Whether it has imposed a restriction since its last list of serials.
+    needs_serials: bool,
+    pub(crate) may_omit_serials: bool,
 }
 
 impl RandomDispatcher {
@@ -31,8 +34,11 @@ impl RandomDispatcher {
                 blocks,
                 speed_kmh: 40,
             }),
-            (5..=7, Some(&serial)) => Command::Lift { id }.with_serial(serial),
-            (5..=12, _) => Command::Lift { id },
+            (8..=12, _) if self.may_omit_serials => Command::Lift { id },
+            (6..=12, _) if self.needs_serials => Command::ListRestrictionDetails { first_id },
+            (5..=12, serial) => {
+                Command::Lift { id }.with_serial(serial.copied().unwrap_or_default())
+            }
             (13, _) => Command::ListRestrictions { first_id },
             (14, _) => Command::ListRestrictionDetails { first_id },
             (15, _) => Command::ShowTrain { train },
@@ -48,7 +54,9 @@ impl RandomDispatcher {
     }
 
     pub(crate) fn apply_reply(&mut self, reply: &CommandReply) {
+        self.needs_serials |= matches!(reply, CommandReply::Imposed(_));
         if let CommandReply::RestrictionDetails { entries, .. } = reply {
+            self.needs_serials = false;
             self.serials
                 .extend(entries.iter().map(|it| (it.summary.id, it.serial)));
         }

@@ -142,7 +142,7 @@ impl ClientProcess {
 pub(crate) struct Fleet {
     clients: Vec<ClientProcess>,
     pub(crate) railway: Railway,
-    random_dispatcher: RandomDispatcher,
+    pub(crate) random_dispatcher: RandomDispatcher,
     recorder: Recorder,
     pub(crate) answers: Vec<Answer>,
     pub(crate) removal_step: RemovalStep,

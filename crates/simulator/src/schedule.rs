@@ -92,7 +92,7 @@ impl Scheduler {
         Self {
             faulty: config.faulty,
             has_twins: config.has_twins,
-            simulation: Simulation::new(config),
+            simulation: Simulation::new(config).omit_serials(),
             random,
             expiries: Vec::new(),
         }

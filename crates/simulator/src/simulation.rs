@@ -82,6 +82,12 @@ impl Simulation {
         &self.fleet.answers
     }
 
+    /// Has most lifts omit their serial. The client then probes first, so one wait covers two inputs.
+    pub(crate) fn omit_serials(mut self) -> Self {
+        self.fleet.random_dispatcher.may_omit_serials = true;
+        self
+    }
+
     /// Has two dispatchers remove the last train as early as they can, and then reinstate it.
     pub fn start_removal(&mut self) {
         if !self.is_removing() {
