@@ -5,7 +5,8 @@ connected new block, and needed two work budgets. A change of 5,000 connected bl
 restricted, and a connected line over unrestricted track was accepted (`connected_line_duplicates_track.py` shows that on b7aab04).
 
 **Decision.** The change lists `retired block -> successors, is_complete`, also for blocks whose track an earlier change removed. Replicas check
-totality and topology. `prepare` proposes the list from positions and curves, and refuses what they leave unclear until `--successors` states it.
+totality and topology. For a change that adds blocks, totality includes [each removed block that a restriction covers](bugs/bug-returning-track-loses-restrictions.md).
+`prepare` proposes the list from positions and curves, and refuses what they leave unclear until `--successors` states it.
 
 | Question | Options | Result |
 |---|---|---|

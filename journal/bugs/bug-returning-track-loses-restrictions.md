@@ -19,10 +19,25 @@ would have covered that shape only. Instead, a block's vicinity now includes all
 
 Following only a block's own successions also cut `prepare` from 52.6 s to 3.2 s when 40,000 of 60,000 blocks return (one run each, busy machine).
 
-Not built: refusing every added block while removed track is restricted. That needs no geometry, but refuses unrelated changes.
-What remains undetectable is track that returns over 10 m away *and* with other connections.
-
 **Tests:** the last part of `crates/layout/tests/successions.rs`, and `tests/cases/diversion_hides_returning_track.py`.
+
+## Track that returns over 10 m away and with other connections
+
+No comparison finds it, so it lost its restrictions without a message. That was a regression: b7aab04 refused every added block while removed track
+was restricted. The cause was that a missing succession meant "stays removed".
+
+| Option | Result |
+|---|---|
+| A larger vicinity | Not built. Every distance has a counterexample. |
+| Refuse every addition, as b7aab04 did | Not built. Track could return only after its restrictions were lifted. |
+| `prepare` asks about every removed block | Not built. It would ask forever about unrestricted track, and replicas would not enforce it. |
+| Replicas require a succession for each restricted, removed block | Chosen. "Stays removed" is a recorded statement that both dispatchers read. |
+
+Execution checks the snapshot before `apply_change`, so the voted rules are unchanged. It exports that snapshot only for a change that adds blocks to
+a layout with retired ones. The added pause was not measured. A block with a complete succession needs no statement and can get none, even if a
+restriction of an earlier version still covers it. A succession that `prepare` proposes from the positions counts as stated.
+
+**Tests:** `tests/cases/distant_returning_track_loses_restriction.py`, and `an_addition_needs_a_succession_for_each_restricted_removed_block`.
 
 ## Review of the replaced tests
 

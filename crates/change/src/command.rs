@@ -195,9 +195,14 @@ pub enum ChangeRefusal {
     UnknownChange,
     #[error("no closure has this identifier")]
     UnknownClosure,
-    // These three occur only in audit logs and certificates of earlier versions.
-    #[error("restriction={} covers the removed block={}", id.0, block.0)]
+    #[error(
+        "restriction={} covers the removed block={}, and the change adds blocks without a succession \
+         for it; state one with `change prepare --successors`, or lift the restriction",
+        id.0,
+        block.0
+    )]
     RemovedTrackRestricted { id: RestrictionId, block: BlockId },
+    // These two occur only in audit logs and certificates of earlier versions.
     #[error("new track would lie on the track of block={}", block.0)]
     DuplicateTrack { block: BlockId },
     #[error("too many links overlap")]

@@ -56,7 +56,7 @@ pub struct LayoutChange {
     pub removed_routes: BTreeSet<u32>,
     /// The names and segments of the new routes.
     pub added_routes: Vec<(String, Vec<SegmentId>)>,
-    /// One for each of `retired_blocks`, and for earlier retired blocks whose track returns.
+    /// One for each of `retired_blocks`, and for earlier retired blocks whose track returns or stays removed.
     pub successions: Vec<Succession>,
     /// Pairs of an added block and a lower one that are drawn on each other, but are separate track.
     pub separate_blocks: BTreeSet<(BlockId, BlockId)>,

@@ -1,12 +1,13 @@
 //! Shows a change to the dispatchers who confirm it.
 
+use anyhow::Result;
 use serde::Serialize;
 use serde_json::Value;
 use vumara_change::{Change, ChangeRefusal};
 use vumara_config::ClusterConfig;
 use vumara_layout::{BlockId, BoundaryId, Layout, escape_invisible};
 
-use super::track::Review;
+use super::track::{Review, format_block_name};
 
 /// A configuration with its layout.
 type Side<'a> = (&'a ClusterConfig, &'a Layout);
@@ -159,14 +160,23 @@ fn compare_fields<T: Serialize>(path: &str, old: &T, new: &T, lines: &mut Vec<St
 }
 
 /// Adds the name of the block that `refusal` is about.
-pub fn describe_refusal(refusal: ChangeRefusal, layout: &Layout) -> String {
-    match refusal {
+pub fn describe_refusal(refusal: ChangeRefusal, config: &ClusterConfig) -> Result<String> {
+    let layout = config.load_layout()?;
+    Ok(match refusal {
         ChangeRefusal::BlockNotClosed { block } | ChangeRefusal::BlockHeld { block, .. } => {
             format!(
                 "{refusal} (block={block} is {:?})",
                 layout.block_name(block)
             )
         }
+        ChangeRefusal::RemovedTrackRestricted { block, .. } => {
+            let (name, removed) = (layout.block_name(block), config.load_removed_track()?);
+            format!(
+                "{refusal}. block={block} is {}. If its track stays removed, the statement is \
+                 `removed.{name:?} = []`",
+                format_block_name(name, removed.find_name(block))
+            )
+        }
         _ => refusal.to_string(),
-    }
+    })
 }

@@ -165,7 +165,7 @@ fn confirm_change(
             }
         },
         Err(ConsoleError::Refused(refusal)) => {
-            let cause = difference::describe_refusal(refusal, &*config.load_layout()?);
+            let cause = difference::describe_refusal(refusal, config)?;
             (Status::Refused, format!("Refused: {cause}."))
         }
         Err(error) => {

@@ -141,6 +141,14 @@ pub fn prepare_difference(
     Ok(change)
 }
 
+/// Quotes `name`, and adds the `former_name` of a removed block.
+pub fn format_block_name(name: &str, former_name: Option<&str>) -> String {
+    match former_name {
+        Some(former_name) => format!("{name:?} (formerly {former_name:?})"),
+        None => format!("{name:?}"),
+    }
+}
+
 /// A layout change beside what its positions show.
 pub struct Review<'a> {
     current: &'a Layout,
@@ -180,10 +188,7 @@ impl<'a> Review<'a> {
     }
 
     fn format_name(&self, block: BlockId) -> String {
-        match (self.get_name(block), self.removed.find_name(block)) {
-            (name, Some(former_name)) => format!("{name:?} (formerly {former_name:?})"),
-            (name, None) => format!("{name:?}"),
-        }
+        format_block_name(self.get_name(block), self.removed.find_name(block))
     }
 
     fn join_names(&self, blocks: &[BlockId]) -> String {
@@ -258,13 +263,16 @@ impl<'a> Review<'a> {
         for succession in &self.change.successions {
             let name = self.format_name(succession.retired);
             let names = self.join_names(&succession.successors);
+            let stays_removed = names.is_empty() && self.current.is_retired(succession.retired);
             lines.push(match (succession.is_complete, names.is_empty()) {
+                _ if stays_removed => format!("  the removed track of {name} stays removed: no added block has it"),
                 (true, _) => format!("  the restrictions of {name} extend to {names}"),
                 (false, false) => format!("  the restrictions of {name} extend to {names}; the rest of its track is removed"),
                 (false, true) => format!("  the track of {name} is removed, and has no successor"),
             });
             match self.comparison.successions.get(&succession.retired) {
                 Some(Ok(proposal)) if proposal == succession => {}
+                None if stays_removed => {}
                 result => {
                     let text =
                         result.map_or("does not return".into(), |it| self.describe_result(it));

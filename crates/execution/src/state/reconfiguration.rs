@@ -4,10 +4,11 @@ use super::CurrentState;
 use super::clock::convert_to_logical_time;
 use super::current::list_retired_flags;
 use crate::{ExecutionError, Implementation};
-use vumara_authority::{CommandHeader, SafetyMonitor, Snapshot};
+use vumara_authority::Restriction::{Closure, SpeedLimit, StopBlocks};
+use vumara_authority::{BlockId, CommandHeader, SafetyMonitor, Snapshot};
 use vumara_change::{
-    ChangeRefusal, ClusterCommand, ClusterReply, CommandContext, DEVICE_PAGE_LENGTH, DeviceSummary,
-    Transition,
+    Change, ChangeRefusal, ClusterCommand, ClusterReply, CommandContext, DEVICE_PAGE_LENGTH,
+    DeviceSummary, Transition,
 };
 use vumara_protocol::DeviceId;
 
@@ -49,6 +50,9 @@ impl CurrentState {
         if name.is_some_and(|name| Implementation::find(name).is_err()) {
             return Ok(ClusterReply::Refused(ChangeRefusal::InvalidReplica));
         }
+        if let Err(refusal) = self.check_removed_track(transition.change()) {
+            return Ok(ClusterReply::Refused(refusal));
+        }
         let next = convert_to_logical_time(transition.configuration());
         let successions = &transition.change().layout.successions;
         if let Err(conflict) = self.authority.apply_change(&next, successions) {
@@ -64,6 +68,35 @@ impl CurrentState {
         let answer_count = self.roster.device_count() - self.roster.initial_counts()[0];
         self.last_answers.resize(answer_count as usize, None);
         Ok(self.configurations.show_configuration(self.last_batch))
+    }
+
+    /// Completes the check that the successions of `change` are total. Any added block can be
+    /// removed track that returns, so each removed block of a restriction needs a succession.
+    /// The refusal names the lowest such restriction, and its lowest block without one.
+    fn check_removed_track(&self, change: &Change) -> Result<(), ChangeRefusal> {
+        if change.layout.added_blocks.is_empty() || self.retired_flags.is_empty() {
+            return Ok(());
+        }
+        let (snapshot, successions) =
+            (self.authority.export_snapshot(), &change.layout.successions);
+        // A restriction of an earlier version can cover a block that is replaced completely.
+        let lacks_succession = |block: &&BlockId| {
+            (snapshot
+                .successions
+                .binary_search_by_key(*block, |it| it.retired))
+            .is_ok_and(|index| !snapshot.successions[index].is_complete)
+                && (successions.binary_search_by_key(*block, |it| it.retired)).is_err()
+        };
+        for record in &snapshot.restrictions {
+            if let Closure { blocks } | StopBlocks { blocks } | SpeedLimit { blocks, .. } =
+                &record.restriction
+                && let Some(&block) = blocks.iter().find(lacks_succession)
+            {
+                let id = record.id;
+                return Err(ChangeRefusal::RemovedTrackRestricted { id, block });
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn export_checked_snapshot(&self) -> Result<Snapshot, ExecutionError> {

@@ -776,6 +776,73 @@ fn a_stop_order_covers_the_live_successors_of_its_retired_blocks() {
     }
 }
 
+/// Adds an isolated block that is 1 km from the line.
+fn prepare_addition(fixture: &Fixture, successions: Vec<Succession>) -> Change {
+    let number = fixture.get_state().configuration().layout.boundary_count();
+    let layout = LayoutChange {
+        added_boundaries_dm: vec![[0, 10_000], [2_500, 10_000]],
+        added_blocks: vec![BlockDefinition {
+            name: "distant".into(),
+            length_m: 250,
+            links: vec![(number, number + 1)],
+            labels: Default::default(),
+        }],
+        successions,
+        ..LayoutChange::default()
+    };
+    fixture.prepare_change(layout, |_| {})
+}
+
+#[test]
+fn an_addition_needs_a_succession_for_each_restricted_removed_block() {
+    let (id, blocks) = (RestrictionId(1), [BlockId(6), BlockId(7)]);
+    let removals = blocks.map(|retired| Succession {
+        retired,
+        successors: Vec::new(),
+        is_complete: false,
+    });
+    for implementation in Implementation::list_all() {
+        let mut fixture = Fixture::start(implementation);
+        let speed_limit = Restriction::SpeedLimit {
+            blocks: blocks.into(),
+            speed_kmh: 30,
+        };
+        fixture.impose_restriction(id.0, speed_limit);
+        for removal in &removals {
+            let layout = LayoutChange {
+                retired_blocks: [removal.retired].into(),
+                successions: vec![removal.clone()],
+                ..LayoutChange::default()
+            };
+            fixture.replace_block(removal.retired.0, layout);
+        }
+        for (stated_count, block) in blocks.into_iter().enumerate() {
+            let change = prepare_addition(&fixture, removals[..stated_count].into());
+            assert_eq!(
+                fixture.confirm_change(&change),
+                ClusterReply::Refused(ChangeRefusal::RemovedTrackRestricted { id, block })
+            );
+        }
+        fixture.apply_change(&prepare_addition(&fixture, removals.to_vec()));
+    }
+}
+
+#[test]
+fn an_addition_needs_no_succession_for_a_block_that_version_2_replaced_completely() {
+    let mut fixture = Fixture::start_with_rules(get_tables(), V2);
+    fixture.close_block(1, 1);
+    fixture.replace_block(1, split_block(1));
+    fixture.replica.batch_version = V4;
+    fixture.execute_steps(2);
+    fixture.apply_change(&prepare_addition(&fixture, Vec::new()));
+    let snapshot = fixture.get_state().export_snapshot().unwrap();
+    let blocks = [1, 8, 9].map(BlockId).into();
+    assert_eq!(
+        snapshot.restrictions[0].restriction,
+        Restriction::Closure { blocks }
+    );
+}
+
 #[test]
 fn a_delayed_change_confirms_no_newer_proposal() {
     for version in [V2, V3, V4] {
