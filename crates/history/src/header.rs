@@ -94,6 +94,13 @@ impl Header {
         write_file().map_err(HistoryError::from_io(&path))
     }
 
+    /// Like [`Self::save`], for a `directory` that already has a header.
+    pub fn overwrite(&self, directory: &Path) -> Result<(), HistoryError> {
+        let path = directory.join(FILE_NAME);
+        fs::remove_file(&path).map_err(HistoryError::from_io(&path))?;
+        self.save(directory)
+    }
+
     /// Reads the header that [`Self::save`] wrote into `directory`.
     pub fn load(directory: &Path) -> Result<Self, HistoryError> {
         let path = directory.join(FILE_NAME);

@@ -10,6 +10,7 @@ use anyhow::{Result, ensure};
 use serde::Deserialize;
 use vumara_launcher::{ChildProcess, Interrupt};
 use vumara_load::Share;
+use vumara_railway::Plan;
 
 use crate::check::check_directory;
 use crate::load::{ShareResult, build_header, read_share};
@@ -98,15 +99,30 @@ impl LoadMachine<'_> {
     /// A share's trains use only its own blocks, so its history can be checked alone.
     fn check_share(&self, report: &mut Report) -> Result<()> {
         let (directory, config) = (self.get_path("history"), &self.cluster.config);
-        if self.share.index > 0 {
-            let mut header = build_header(self.scenario, config, config.load_layout()?, true);
-            if self.scenario.load.dispatcher_interval_ms.is_some() {
-                let end = config.roster.device_count();
-                header
-                    .unrecorded_devices
-                    .push(end - config.roster.dispatcher_count..end);
-            }
-            header.save(&directory)?;
+        let mut header = build_header(self.scenario, config, config.load_layout()?, true);
+        let plan = Plan::new(
+            config.load_layout()?,
+            self.scenario.railway.train_count,
+            self.scenario.seed,
+        )?;
+        let mut regions = plan.split_regions(self.share.count);
+        regions.remove(self.share.index);
+        // The dispatcher also closes blocks of other shares, whose reports decide `is_in_force`.
+        let runs = regions
+            .iter()
+            .flat_map(|it| it.blocks.chunk_by(|left, right| left.0 + 1 == right.0));
+        header
+            .unrecorded_devices
+            .extend(runs.map(|run| run[0].0..run[0].0 + run.len() as u32));
+        if self.share.index > 0 && self.scenario.load.dispatcher_interval_ms.is_some() {
+            let end = config.roster.device_count();
+            header
+                .unrecorded_devices
+                .push(end - config.roster.dispatcher_count..end);
+        }
+        match self.share.index {
+            0 => header.overwrite(&directory)?,
+            _ => header.save(&directory)?,
         }
         report.add_check(check_directory(&directory, &report, None, self.interrupt)?);
         if self.share.count > 1 {
