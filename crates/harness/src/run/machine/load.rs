@@ -124,7 +124,7 @@ impl LoadMachine<'_> {
             0 => header.overwrite(&directory)?,
             _ => header.save(&directory)?,
         }
-        report.add_check(check_directory(&directory, &report, None, self.interrupt)?);
+        report.add_check(check_directory(&directory, report, None, self.interrupt)?);
         if self.share.count > 1 {
             report.warnings.push(format!(
                 "this covers only share_index={} of share_count={}",
