@@ -263,10 +263,10 @@ class TrainChecker:
             self.add_violation("justification", operation, message)
         for segment in requested_path[retained_count:free_count]:
             self.holdings.claims.append(ObstacleClaim(operation, segment, None, True))
-        if retained_count < free_count or (
-            end[0] == "Obstructed" and end[2][0] not in ("Held", "Closed")
-        ):
-            unstopped_blocks = blocks[: min(retained_counts)] + blocks[retained_count:free_count]
+        # A stop takes precedence over the obstacles that sensors cause.
+        stop_index = free_count + (end[0] == "Obstructed" and end[2][0] not in ("Held", "Closed"))
+        if retained_count < stop_index:
+            unstopped_blocks = blocks[: min(retained_counts)] + blocks[retained_count:stop_index]
             stops = self.effects.list_stops(self.train, unstopped_blocks)
             check_lowest_value(stops, None, "stop", operation, self.report)
         for block in blocks[1:retained_count]:

@@ -89,6 +89,18 @@ def name_stop_of_other_train(history: HistoryBuilder, is_faulty: bool) -> None:
     history.request_move(0, [0, 1], CLOSED if is_faulty else EXTENDED)
 
 
+def enter_stopped_block(history: HistoryBuilder, is_faulty: bool) -> None:
+    history.impose_restriction(7, b"\x01" + encode_list([1]))
+    grant = encode_reply(PATH_END, REAR, encode_held_block(1, CLEAR, is_stopped=True))
+    history.request_move(0, [0, 1], grant if is_faulty else CLOSED)
+
+
+def keep_reversed_order(history: HistoryBuilder, is_faulty: bool) -> None:
+    history.send_command(YIELD, APPLIED)
+    history.send_command(struct.pack("<BIIBI", 22, 1, 1, 1, 0), APPLIED)
+    invent_ticket(history, is_faulty)
+
+
 def ignore_yield_order(history: HistoryBuilder, is_faulty: bool) -> None:
     history.send_command(YIELD, APPLIED)
     history.request_move(0, [0, 1], EXTENDED if is_faulty else HELD_BY_SECOND_TRAIN)
@@ -143,6 +155,8 @@ CASES: list[tuple[str, Case]] = [
     ("justification", keep_expired_ticket),
     ("durability", extend_stopped_train),
     ("justification", name_stop_of_other_train),
+    ("durability", enter_stopped_block),
+    ("justification", keep_reversed_order),
     ("durability", ignore_yield_order),
     ("durability", omit_recall),
     ("justification", recall_after_withdrawal),

@@ -83,7 +83,8 @@ impl Simulation {
     }
 
     /// Has most lifts omit their serial. The client then probes first, so one wait covers two inputs.
-    pub(crate) fn omit_serials(mut self) -> Self {
+    #[must_use]
+    pub fn omit_serials(mut self) -> Self {
         self.fleet.random_dispatcher.may_omit_serials = true;
         self
     }

@@ -131,11 +131,14 @@ impl ReplyCheck<'_> {
         }
     }
 
-    /// Checks that `blocks[index]` has no rival and no closure, and that a moving train has no stop.
+    /// Checks that `blocks[index]` has no rival and no closure, and that no stop keeps a moving train out.
     fn check_first_obstacles_absent(&self, blocks: &[BlockId], index: usize) {
         let (known_state, read_point, block) = (self.known_state, &self.read_point, blocks[index]);
         known_state.check_holder(read_point, block, None, Some(self.train));
         known_state.check_closure(read_point, block, None, &self.get_passage(block, None));
+        if self.step.may_be_accepted_move() {
+            self.check_stop(&[block], None);
+        }
         if self.step.may_be_accepted_move() && self.step.retained_count == Some(index) {
             self.check_stop(&blocks[..self.step.min_retained_count], None);
         }

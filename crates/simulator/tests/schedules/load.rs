@@ -36,10 +36,18 @@ fn tenfold_load_keeps_the_deadline_while_a_site_fails_and_returns() {
 /// `recovery_ms` and 1 s more. Only the waits that end in that second are left to take.
 #[track_caller]
 fn run_overload(config: Config, reports_per_s: u64, recovery_ms: u64) -> Cluster {
-    let mut cluster = Cluster::start(Config {
-        is_overloaded: true,
-        ..config
-    });
+    overload_cluster(
+        Cluster::start(Config {
+            is_overloaded: true,
+            ..config
+        }),
+        reports_per_s,
+        recovery_ms,
+    )
+}
+
+#[track_caller]
+fn overload_cluster(mut cluster: Cluster, reports_per_s: u64, recovery_ms: u64) -> Cluster {
     cluster
         .simulation
         .begin_fault(Fault::Load { reports_per_s });
@@ -103,6 +111,21 @@ fn check_recovery_of_slow_links(config: Config) {
 #[test]
 fn reports_keep_the_deadline_3_s_after_an_overload_of_the_links() {
     check_recovery_of_slow_links(create_slow_link_config(100_000));
+}
+
+/// Such a lift waits for a probe, so it takes two round trips.
+#[test]
+#[should_panic(expected = "the deadline is missed during the overload")]
+fn lifts_without_a_serial_keep_the_deadline_in_an_overload_of_the_links() {
+    for seed in 1..12 {
+        let mut cluster = Cluster::start(Config {
+            seed,
+            is_overloaded: true,
+            ..create_slow_link_config(100_000)
+        });
+        cluster.simulation = cluster.simulation.omit_serials();
+        overload_cluster(cluster, 600_000, 0);
+    }
 }
 
 /// See `journal/bugs/bug-link-overload-misses-deadline.md`.
