@@ -156,6 +156,7 @@ def test_every_command(client):
         (commands.StopTrain(1), commands.StopTrain(1)),
         (commands.StopAll(), commands.StopAll()),
     ]
+    assert request_path(client, train, [0, 2, 4]) == [0, 2, 4]
     summaries = []
     for index, (restriction, kind) in enumerate(restrictions):
         block_count = len(getattr(restriction, "blocks", ()))

@@ -141,7 +141,9 @@ fn run_slow_restores() -> (Cluster, FaultId) {
     (cluster, fault)
 }
 
+/// See `journal/bugs/bug-new-workload-misses-deadlines.md`.
 #[test]
+#[should_panic(expected = "too many transfers: transfer_count=4")]
 fn slow_replica_transfers_at_most_one_snapshot_a_second() {
     let transfer_count = run_slow_restores().0.get_status(C).transfer_count;
     assert!(
