@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use vumara_authority::{Encoding, Request, RequestRefusal, TrainReply};
 use vumara_protocol::frame::{
-    Acknowledgement, ExecutedReport, KeyResponseFrame, PONG_FRAME, ReplicaFrame, Sealer,
-    write_acknowledgement_group_frame, write_answer_frame, write_answer_group_frames,
+    Acknowledgement, ExecutedReport, KeyResponseFrame, NotificationFrame, PONG_FRAME, ReplicaFrame,
+    Sealer, write_acknowledgement_group_frame, write_answer_frame, write_answer_group_frames,
     write_key_proof_frame,
 };
 use vumara_protocol::{
@@ -151,6 +151,15 @@ impl WrongReplies {
                     KeyResponseFrame::write_frame(output, &frame.secret, frame.iter_entries());
                 }
                 ReplicaFrame::KeyProof(signature) => write_key_proof_frame(output, &signature),
+                ReplicaFrame::Notification(frame) => {
+                    let devices = Vec::from_iter(frame.iter_devices());
+                    NotificationFrame::write_frames(
+                        output,
+                        frame.height,
+                        frame.is_urgent,
+                        &devices,
+                    );
+                }
                 // The driver seals the result.
                 ReplicaFrame::Acknowledgement(..) | ReplicaFrame::Seal(_) => {}
                 ReplicaFrame::AcknowledgementGroup(frame) => {

@@ -7,6 +7,7 @@ mod answer_group;
 mod input_group;
 mod keys;
 mod link;
+mod notification;
 mod seal;
 
 pub use acknowledgement_group::{
@@ -18,6 +19,7 @@ pub use keys::{
     KeyName, KeyRequestFrame, KeyResponseFrame, MAX_REQUESTED_KEY_COUNT, SignedSecretId,
 };
 pub use link::{LinkFrame, MAX_LINK_BYTES, MAX_LINK_FRAME_BYTES, write_link_request_frame};
+pub use notification::{MAX_NOTIFIED_DEVICE_COUNT, NotificationFrame, Subscription};
 pub use seal::{Nonce, NonceFrame, Seal, Sealer, compute_key_digest, write_key_proof_frame};
 
 use crate::mac::compute_tags;
@@ -332,6 +334,8 @@ pub enum DeviceFrame<'a> {
     Nonce(NonceFrame),
     /// Asks for the keys of the replica's present master secret.
     KeyRequest(KeyRequestFrame<'a>),
+    /// Replaces the connection's subscription.
+    Subscribe(Subscription),
 }
 
 impl<'a> DeviceFrame<'a> {
@@ -355,6 +359,7 @@ impl<'a> DeviceFrame<'a> {
             PING_TYPE => Self::Ping,
             seal::NONCE_TYPE => Self::Nonce(NonceFrame::read_body(&mut body)?),
             keys::KEY_REQUEST_TYPE => Self::KeyRequest(KeyRequestFrame::read_body(&mut body)?),
+            notification::SUBSCRIBE_TYPE => Self::Subscribe(Subscription::read_body(&mut body)?),
             link::LINK_REQUEST_TYPE => Self::LinkRequest(body.read_u32()?),
             _ => return Err(DecodeError::invalid_field("frame_type", frame_type)),
         };
@@ -521,6 +526,8 @@ pub enum ReplicaFrame<'a> {
     KeyProof(Signature),
     /// The requested keys.
     KeyResponse(KeyResponseFrame<'a>),
+    /// A hint to repeat inputs, on a subscribed connection.
+    Notification(NotificationFrame<'a>),
 }
 
 impl<'a> ReplicaFrame<'a> {
@@ -552,6 +559,9 @@ impl<'a> ReplicaFrame<'a> {
             seal::SEAL_TYPE => Self::Seal(Seal::read_body(&mut body)?),
             seal::KEY_PROOF_TYPE => Self::KeyProof(Signature(body.read_array()?)),
             keys::KEY_RESPONSE_TYPE => Self::KeyResponse(KeyResponseFrame::read_body(&mut body)?),
+            notification::NOTIFICATION_TYPE => {
+                Self::Notification(NotificationFrame::read_body(&mut body)?)
+            }
             link::LINK_TYPE => Self::Link(LinkFrame {
                 number: body.read_u32()?,
                 encoding: std::mem::take(&mut body.0),

@@ -10,8 +10,8 @@ use vumara_authority::{Command, Encoding, Request};
 use vumara_change::{ClusterCommand, is_cluster_payload};
 use vumara_consensus::Micros;
 use vumara_protocol::frame::{
-    DeviceFrame, ExecutedReport, Grouping, InputGroupFrame, PONG_FRAME, UnverifiedInput,
-    sum_input_tags,
+    DeviceFrame, ExecutedReport, Grouping, InputGroupFrame, PONG_FRAME, Subscription,
+    UnverifiedInput, sum_input_tags,
 };
 use vumara_protocol::{
     Challenge, DecodeError, DeviceId, INPUT_HEADER_BYTES, InputError, InputKind, InputRef,
@@ -60,6 +60,7 @@ pub(super) struct Connection {
     pub(super) is_listed: bool,
     pub(super) limiter: RateLimiter,
     pub(super) grouping: Grouping,
+    pub(super) subscription: Subscription,
     pub(super) seals: SealState,
     /// The answers that wait for `next_write_us`: those in `held_reports`, and some in `output`.
     pub(super) held_count: usize,
@@ -82,6 +83,7 @@ impl Connection {
             is_listed: false,
             limiter: RateLimiter::new(sampling_seed),
             grouping: Grouping::default(),
+            subscription: Subscription::default(),
             seals: SealState::default(),
             held_reports: Vec::new(),
             held_count: 0,
@@ -142,6 +144,10 @@ impl Connection {
                     if self.limiter.admit_ping() {
                         self.grouping = grouping;
                     }
+                }
+                Some(DeviceFrame::Subscribe(subscription)) => {
+                    self.limiter.admit_ping();
+                    self.subscription = subscription;
                 }
                 Some(DeviceFrame::LinkRequest(first_number)) => {
                     let has_room = !self.first_senders.is_empty()

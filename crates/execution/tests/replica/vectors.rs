@@ -5,7 +5,7 @@ use crate::driver::{REPLICA, Replica, get_tables};
 use crate::inputs::{create_move, create_open, create_registration, create_report};
 use crate::keys::get_master_secret;
 use vumara_authority::SensorState;
-use vumara_protocol::frame::ReplicaFrame;
+use vumara_protocol::frame::{DeviceFrame, NotificationFrame, ReplicaFrame, Sealer, Subscription};
 use vumara_protocol::{Challenge, DeviceId, DeviceRoster, Input, SignatureDomain, SigningKey};
 
 /// A vector is its name and hexadecimal fields, continued on indented lines.
@@ -100,4 +100,32 @@ fn replica_produces_the_documented_seals() {
     replica.execute_batch(replica.pool.clone());
     let expected = ["key_proof", "open_seal", "open_acknowledged"].map(read_vector);
     assert_eq!(replica.read_bytes(link), expected.concat());
+}
+
+#[test]
+fn notification_frames_match_the_document() {
+    let mut subscribe = Vec::new();
+    Subscription::NOTIFICATIONS.write_frame(&mut subscribe);
+    assert_eq!(subscribe, read_vector("subscribe"));
+    assert!(matches!(
+        DeviceFrame::parse(&mut &subscribe[..]),
+        Ok(Some(DeviceFrame::Subscribe(Subscription::NOTIFICATIONS)))
+    ));
+
+    let (mut notification, mut sealed) = (Vec::new(), Vec::new());
+    NotificationFrame::write_frames(&mut notification, 3, true, &[DeviceId(1)]);
+    let sealer = Sealer {
+        key: get_master_secret(REPLICA).derive_key(DeviceId(1), 0),
+        challenge: Challenge([0, 1, 2, 3, 4, 5, 6, 7]),
+        nonce: [0xa0, 0xa1, 0xa2, 0xa3, 0xa4, 0xa5, 0xa6, 0xa7],
+    };
+    sealer.write_frames(0, &notification, &mut sealed);
+    let expected = ["notification_seal", "notification"].map(read_vector);
+    assert_eq!(sealed, expected.concat());
+    let Ok(Some(ReplicaFrame::Notification(frame))) = ReplicaFrame::parse(&mut &notification[..])
+    else {
+        panic!("the frame is a notification");
+    };
+    assert_eq!((frame.height, frame.is_urgent), (3, true));
+    assert!(frame.iter_devices().eq([DeviceId(1)]));
 }

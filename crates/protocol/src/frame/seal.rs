@@ -104,8 +104,8 @@ impl Sealer {
         self.key.compute_joint_tag(&prefix, frame)
     }
 
-    /// Appends `frames` to `output`, with a new seal before each answer, acknowledgement and Pong.
-    /// Bytes that are not a whole frame are copied.
+    /// Appends `frames` to `output`, with a new seal before each answer, acknowledgement,
+    /// notification and Pong. Bytes that are not a whole frame are copied.
     pub fn write_frames(&self, configuration_number: u32, mut frames: &[u8], output: &mut Vec<u8>) {
         while let (start, Ok(Some((frame_type, _)))) =
             (frames, split_frame(&mut frames, u16::MAX.into()))

@@ -1,0 +1,92 @@
+//! Subscriptions, and the hints that tell a device to repeat its input.
+
+use super::write_frame;
+use crate::reader::Reader;
+use crate::{DecodeError, DeviceId};
+
+pub(super) const SUBSCRIBE_TYPE: u8 = 16;
+pub(super) const NOTIFICATION_TYPE: u8 = 17;
+
+/// The devices that one [`NotificationFrame`] may name.
+pub const MAX_NOTIFIED_DEVICE_COUNT: usize = 1024;
+
+const DEVICE_BYTES: usize = size_of::<u32>();
+
+/// The optional frames that a connection receives. The default is none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Subscription {
+    /// A [`NotificationFrame`] for any device whose newest input the connection has carried.
+    pub has_notifications: bool,
+}
+
+impl Subscription {
+    /// Asks only for notifications.
+    pub const NOTIFICATIONS: Self = Self {
+        has_notifications: true,
+    };
+
+    /// Appends the Subscribe frame to `output`.
+    pub fn write_frame(self, output: &mut Vec<u8>) {
+        write_frame(output, SUBSCRIBE_TYPE, |body| {
+            body.push(self.has_notifications.into());
+        });
+    }
+
+    /// Ignores reserved bits, which a newer device may set.
+    pub(super) fn read_body(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let kinds = reader.read_u8()?;
+        Ok(Self {
+            has_notifications: kinds & 1 != 0,
+        })
+    }
+}
+
+/// One replica's claim that the answers to some devices' newest inputs are outdated. Only the
+/// preceding seal authenticates it.
+#[derive(Clone, Copy, Debug)]
+pub struct NotificationFrame<'a> {
+    /// The answers were outdated after the final batch at this height.
+    pub height: u64,
+    /// A sensor's repetition has priority under overload.
+    pub is_urgent: bool,
+    devices: &'a [u8],
+}
+
+impl<'a> NotificationFrame<'a> {
+    /// Appends one frame per [`MAX_NOTIFIED_DEVICE_COUNT`] `devices` to `output`.
+    pub fn write_frames(output: &mut Vec<u8>, height: u64, is_urgent: bool, devices: &[DeviceId]) {
+        for chunk in devices.chunks(MAX_NOTIFIED_DEVICE_COUNT) {
+            write_frame(output, NOTIFICATION_TYPE, |body| {
+                body.extend_from_slice(&height.to_le_bytes());
+                body.push(is_urgent.into());
+                body.extend(chunk.iter().flat_map(|device| device.0.to_le_bytes()));
+            });
+        }
+    }
+
+    pub(super) fn read_body(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        let height = reader.read_u64()?;
+        let is_urgent = match reader.read_u8()? {
+            flag @ 0..=1 => flag == 1,
+            flag => return Err(DecodeError::invalid_field("is_urgent", flag)),
+        };
+        let devices = std::mem::take(&mut reader.0);
+        if !devices.len().is_multiple_of(DEVICE_BYTES)
+            || !(1..=MAX_NOTIFIED_DEVICE_COUNT).contains(&(devices.len() / DEVICE_BYTES))
+        {
+            let byte_count = devices.len() as u64;
+            return Err(DecodeError::invalid_field("device_list_bytes", byte_count));
+        }
+        Ok(Self {
+            height,
+            is_urgent,
+            devices,
+        })
+    }
+
+    /// Iterates over the notified devices.
+    pub fn iter_devices(&self) -> impl ExactSizeIterator<Item = DeviceId> + use<'a> {
+        let (devices, _) = self.devices.as_chunks();
+        (devices.iter()).map(|&bytes| DeviceId(u32::from_le_bytes(bytes)))
+    }
+}
