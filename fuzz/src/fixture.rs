@@ -31,6 +31,7 @@ pub static CONFIGURATION: LazyLock<Configuration> = LazyLock::new(|| Configurati
     parameters: Parameters::default(),
     train_count: ROSTER.train_count,
     dispatcher_count: ROSTER.dispatcher_count,
+    guest_dispatchers: Vec::new(),
 });
 pub static GENESIS: LazyLock<Arc<SnapshotImage>> =
     LazyLock::new(|| create_genesis(&CONFIGURATION).into());

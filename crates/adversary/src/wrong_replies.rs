@@ -120,6 +120,7 @@ impl WrongReplies {
                     is_removed: false,
                     stop_order: None,
                     authority: Vec::new(),
+                    unconfirmed_mask: 0,
                 };
                 let answer = Answer {
                     device: header.device,

@@ -167,6 +167,7 @@ impl BitsetAuthority {
             is_removed: record.status != TrainStatus::Active,
             stop_order: self.restrictions.find_stop_order(train),
             authority,
+            unconfirmed_mask: 0,
         }
     }
 }

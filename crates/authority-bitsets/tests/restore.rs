@@ -18,6 +18,7 @@ fn create_overlapping_restrictions() -> (Configuration, Snapshot) {
         },
         train_count: 0,
         dispatcher_count: 1,
+        guest_dispatchers: Vec::new(),
     };
     let create_serial = |number: u32| Serial {
         epoch: 0,

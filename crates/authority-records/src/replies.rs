@@ -46,6 +46,7 @@ pub fn build_train_reply(
         is_removed: !record.is_active(),
         stop_order: state.restrictions.find_stop_order(train),
         authority: record.path.iter().map(describe_segment).collect(),
+        unconfirmed_mask: 0,
     }
 }
 

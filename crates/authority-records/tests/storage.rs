@@ -13,6 +13,7 @@ fn create_configuration(parameters: Parameters) -> Configuration {
         parameters,
         train_count: TRAIN_COUNT,
         dispatcher_count: 2,
+        guest_dispatchers: Vec::new(),
     }
 }
 

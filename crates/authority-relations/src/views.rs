@@ -245,6 +245,7 @@ impl Database {
             is_removed: self.is_removed(train),
             stop_order: self.select_stop_order(train),
             authority,
+            unconfirmed_mask: 0,
         }
     }
 

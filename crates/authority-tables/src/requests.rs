@@ -237,6 +237,7 @@ impl Tables {
             is_removed: self.trains.get_status(train) != TrainStatus::Active,
             stop_order: self.restrictions.get_stop_order(train),
             authority,
+            unconfirmed_mask: 0,
         }
     }
 

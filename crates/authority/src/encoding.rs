@@ -1,5 +1,7 @@
 //! The canonical (borsh) encoding, with a size limit per type.
 
+use std::num::NonZeroU64;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Command, CommandReply, Request, Snapshot, TrainReply};
@@ -27,8 +29,7 @@ pub trait Encoding: BorshSerialize + BorshDeserialize {
 
     /// Appends the encoding to `output`.
     fn encode_into(&self, output: &mut Vec<u8>) {
-        self.serialize(output)
-            .expect("writing to a Vec fails only for a list of 2^32 or more elements");
+        append_borsh(self, output);
     }
 
     /// Returns the encoding.
@@ -40,14 +41,24 @@ pub trait Encoding: BorshSerialize + BorshDeserialize {
 
     /// Decodes all of `bytes`. Memory use is linear in `bytes.len()`, whatever lengths they claim.
     fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        if bytes.len() > Self::MAX_BYTE_COUNT {
-            return Err(DecodeError::TooLong {
-                byte_count: bytes.len(),
-                max_byte_count: Self::MAX_BYTE_COUNT,
-            });
-        }
+        check_length(bytes, Self::MAX_BYTE_COUNT)?;
         Ok(borsh::from_slice(bytes)?)
     }
+}
+
+fn append_borsh(value: &impl BorshSerialize, output: &mut Vec<u8>) {
+    (value.serialize(output))
+        .expect("writing to a Vec fails only for a list of 2^32 or more elements");
+}
+
+fn check_length(bytes: &[u8], max_byte_count: usize) -> Result<(), DecodeError> {
+    if bytes.len() > max_byte_count {
+        return Err(DecodeError::TooLong {
+            byte_count: bytes.len(),
+            max_byte_count,
+        });
+    }
+    Ok(())
 }
 
 impl Encoding for Request {
@@ -60,6 +71,22 @@ impl Encoding for Command {
 
 impl Encoding for TrainReply {
     const MAX_BYTE_COUNT: usize = 1024;
+
+    fn encode_into(&self, output: &mut Vec<u8>) {
+        append_borsh(self, output);
+        if self.unconfirmed_mask != 0 {
+            append_borsh(&self.unconfirmed_mask, output);
+        }
+    }
+
+    fn decode(mut bytes: &[u8]) -> Result<Self, DecodeError> {
+        check_length(bytes, Self::MAX_BYTE_COUNT)?;
+        let mut reply = Self::deserialize(&mut bytes)?;
+        if !bytes.is_empty() {
+            reply.unconfirmed_mask = borsh::from_slice::<NonZeroU64>(bytes)?.get();
+        }
+        Ok(reply)
+    }
 }
 
 impl Encoding for CommandReply {

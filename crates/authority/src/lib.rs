@@ -72,6 +72,9 @@ pub struct Configuration {
     pub train_count: u32,
     /// Dispatcher identifiers are `0..dispatcher_count`.
     pub dispatcher_count: u32,
+    /// The dispatchers of neighbouring areas (rule 30), in strictly ascending order. Each exists, and
+    /// a change adds only dispatchers that it creates.
+    pub guest_dispatchers: Vec<DispatcherId>,
 }
 
 impl Configuration {

@@ -44,9 +44,24 @@ pub struct TrainReply {
     pub stop_order: Option<RestrictionId>,
     /// Every block that the train holds, from its rear forward.
     pub authority: Vec<HeldBlock>,
+    /// Bit `i` is set if `authority[i]` is `Unknown` only because the request's reference height
+    /// does not prove its clear report fresh (rule 9). [`Encoding`](crate::Encoding) appends a
+    /// non-zero mask as a trailer.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub unconfirmed_mask: u64,
+}
+
+fn is_zero(mask: &u64) -> bool {
+    *mask == 0
 }
 
 impl TrainReply {
+    /// Returns whether `authority[index]` is unconfirmed.
+    pub fn is_unconfirmed(&self, index: usize) -> bool {
+        index < 64 && self.unconfirmed_mask >> index & 1 == 1
+    }
+
     /// Returns the held block that a dispatcher asks the train to give back (rule 26), if any.
     pub fn find_recalled_block(&self) -> Option<BlockId> {
         match self.outcome {

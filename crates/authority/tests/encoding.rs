@@ -168,6 +168,7 @@ fn largest_messages_fit_their_limits() {
         is_removed: false,
         stop_order: Some(id),
         authority: vec![held; MAX_PATH_LENGTH],
+        unconfirmed_mask: 0,
     });
 }
 
@@ -228,5 +229,28 @@ fn parameter_errors_name_the_field_and_value() {
         ),
     ] {
         assert_eq!(parameters.validate().unwrap_err().to_string(), expected);
+    }
+}
+
+#[test]
+fn unconfirmed_mask_is_a_trailer_that_is_never_zero() {
+    let mut reply = TrainReply {
+        outcome: Outcome::Described,
+        is_removed: false,
+        stop_order: None,
+        authority: Vec::new(),
+        unconfirmed_mask: 0,
+    };
+    let basic_bytes = reply.encode();
+    assert_eq!(basic_bytes, [2, 0, 0, 0, 0, 0, 0]);
+    reply.unconfirmed_mask = 0x0102;
+    let bytes = reply.encode();
+    assert_eq!(
+        bytes,
+        [&basic_bytes[..], &[2, 1, 0, 0, 0, 0, 0, 0]].concat()
+    );
+    assert_eq!(TrainReply::decode(&bytes).unwrap(), reply);
+    for trailer in [&[0; 8][..], &[1; 7], &[1; 9]] {
+        assert!(TrainReply::decode(&[&basic_bytes, trailer].concat()).is_err());
     }
 }

@@ -81,6 +81,7 @@ impl ChangeLog {
             parameters: amendment.parameters,
             train_count,
             dispatcher_count,
+            guest_dispatchers: Vec::new(),
         })
     }
 

@@ -43,5 +43,6 @@ pub fn derive_configuration<'a>(
         parameters,
         train_count,
         dispatcher_count,
+        guest_dispatchers: Vec::new(),
     })
 }

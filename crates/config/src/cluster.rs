@@ -260,6 +260,7 @@ impl ClusterConfig {
             parameters: self.parameters,
             train_count: self.roster.train_count,
             dispatcher_count: self.roster.dispatcher_count,
+            guest_dispatchers: Vec::new(),
         }
     }
 

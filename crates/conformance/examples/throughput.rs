@@ -67,6 +67,7 @@ impl Workload {
             parameters: Parameters::default(),
             train_count,
             dispatcher_count: 128,
+            guest_dispatchers: Vec::new(),
         };
         let mut start = Snapshot::genesis(&configuration);
         for id in 0..block_count / 200 {

@@ -41,6 +41,7 @@ impl Subject {
             parameters,
             train_count,
             dispatcher_count: 3,
+            guest_dispatchers: Vec::new(),
         };
         let genesis = Snapshot::genesis(&configuration);
         Fixture {

@@ -34,6 +34,7 @@ fn forge_reply(outcome: Outcome, segments: &[u32]) -> TrainReply {
         is_removed: false,
         stop_order: None,
         authority: segments.iter().map(describe_segment).collect(),
+        unconfirmed_mask: 0,
     }
 }
 

@@ -82,6 +82,7 @@ fn run_traffic(seed: u64, has_queue: bool) -> Waits {
         parameters: Parameters::default(),
         train_count: TRAIN_COUNT,
         dispatcher_count: 0,
+        guest_dispatchers: Vec::new(),
     };
     let mut snapshot = Snapshot::genesis(&configuration);
     (snapshot.trains.iter_mut().zip(&trains))

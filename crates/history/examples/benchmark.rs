@@ -96,6 +96,7 @@ fn record_history(
         parameters: header.parameters,
         train_count,
         dispatcher_count: 2,
+        guest_dispatchers: Vec::new(),
     };
     let genesis = create_genesis(&configuration);
     let verifier =

@@ -22,6 +22,9 @@ pub const REPORT_CLEAR_AFTER_OCCUPIED: u8 = 3;
 /// the report's priority under overload.
 pub const REPORT_CHANGED_FLAG: u8 = 0b100;
 
+/// The `value` of a request whose reply may have the trailer of unconfirmed blocks.
+pub const REQUEST_TRAILER_FLAG: u8 = 1;
+
 /// Returns the tag of the layout with `layout_digest`.
 pub fn get_layout_tag(layout_digest: &[u8; 32]) -> LayoutTag {
     std::array::from_fn(|index| layout_digest[index])
@@ -272,7 +275,8 @@ impl InputRef<'_> {
         let is_value_valid = match (kind, class) {
             (InputKind::Report, DeviceClass::Sensor(_))
             | (InputKind::Command, DeviceClass::Dispatcher(_)) => value < 8,
-            (InputKind::Open, _) | (InputKind::Request, DeviceClass::Train(_)) => value == 0,
+            (InputKind::Request, DeviceClass::Train(_)) => value <= REQUEST_TRAILER_FLAG,
+            (InputKind::Open, _) => value == 0,
             _ => return Err(InputError::WrongKind(device, kind)),
         };
         if !is_value_valid {

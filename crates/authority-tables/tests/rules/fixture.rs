@@ -40,6 +40,7 @@ impl Fixture {
             parameters,
             train_count: TRAIN_COUNT,
             dispatcher_count: DISPATCHER_COUNT,
+            guest_dispatchers: Vec::new(),
         };
         let authority = restore(&configuration, &Snapshot::genesis(&configuration));
         Self {

@@ -186,6 +186,7 @@ pub fn create_grant(segments: &[u32]) -> TrainReply {
         is_removed: false,
         stop_order: None,
         authority: segments.iter().map(hold_block).collect(),
+        unconfirmed_mask: 0,
     }
 }
 

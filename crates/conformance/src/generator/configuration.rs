@@ -15,6 +15,7 @@ impl Generator {
                 parameters: Parameters::default(),
                 train_count: self.choose(&[3, 4, 6]),
                 dispatcher_count: 2,
+                guest_dispatchers: Vec::new(),
             };
         }
         let block_count = self.choose(if self.is_sparse {
@@ -31,6 +32,7 @@ impl Generator {
                 &[1, 2, 3, 3, 5, 5, 9, 70]
             }),
             dispatcher_count: self.choose(&[1, 2, 3, 3, 4]),
+            guest_dispatchers: Vec::new(),
         }
     }
 

@@ -320,6 +320,7 @@ impl Model {
             is_removed: record.status != TrainStatus::Active,
             stop_order: stop.map(|stored| stored.id),
             authority: record.path.iter().map(describe_segment).collect(),
+            unconfirmed_mask: 0,
         }
     }
 }

@@ -246,6 +246,7 @@ pub fn reply_has_the_specified_bytes(subject: Subject) {
         is_removed: false,
         stop_order: None,
         authority: Vec::new(),
+        unconfirmed_mask: 0,
     };
     assert_eq!(fixture.open_session(3), unregistered);
 }

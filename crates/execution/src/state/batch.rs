@@ -16,7 +16,7 @@ use vumara_protocol::frame::{Acknowledgement, MAX_DECISION_BYTES};
 use vumara_protocol::prefetch::{prefetch_item, prefetch_value};
 use vumara_protocol::{
     Answer, BatchId, DeviceClass, DeviceId, DeviceRoster, Input, InputKind, LayoutTag, Outcome,
-    REPORT_CLEAR_AFTER_OCCUPIED, REPORT_STATE_MASK,
+    REPORT_CLEAR_AFTER_OCCUPIED, REPORT_STATE_MASK, REQUEST_TRAILER_FLAG,
 };
 
 /// Spreads the first position in the order of requests evenly over the trains.
@@ -365,8 +365,12 @@ impl<'a> BatchRun<'a> {
             return Ok(());
         };
         let timestamp_ms = self.timestamps.date_request(input.header.reference_height);
-        let reply = self.authority.apply_request(train, timestamp_ms, request);
+        let mut reply = self.authority.apply_request(train, timestamp_ms, request);
         (self.monitor).check_request(train, timestamp_ms, request, &reply)?;
+        if input.header.value != REQUEST_TRAILER_FLAG {
+            // The device decodes no trailer, and treats these blocks as any that are `Unknown`.
+            reply.unconfirmed_mask = 0;
+        }
         self.encode_reply(&reply)?;
         self.record_answer(input, verdict);
         Ok(())

@@ -84,6 +84,7 @@ impl Service {
             parameters,
             train_count,
             dispatcher_count: 3,
+            guest_dispatchers: Vec::new(),
         };
         let mut implementations = Implementation::list_all();
         let implementation = implementations.remove(seed as usize % implementations.len());

@@ -17,6 +17,7 @@ fn classify_train(
         parameters: Parameters::default(),
         train_count: 1,
         dispatcher_count: 2,
+        guest_dispatchers: Vec::new(),
     };
     let create_block = |(index, &detection)| HeldBlock {
         segment: SegmentId(2 * index as u32),
@@ -33,6 +34,7 @@ fn classify_train(
         is_removed: false,
         stop_order: None,
         authority: detections.iter().enumerate().map(create_block).collect(),
+        unconfirmed_mask: 0,
     };
     edit(&mut reply);
     let record = TrainRecord {
