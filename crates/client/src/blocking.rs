@@ -318,7 +318,8 @@ impl TrainClient {
         self.driver.wait_for_reply(ticket, timeout)
     }
 
-    /// Serves the connections for `duration`. A train that requests less often than every
+    /// Serves the connections for `duration`, and repeats the last request whenever the cluster has
+    /// notified the train, so the permission can change. A train that requests less often than every
     /// 7/16 of `report_max_age_ms` must wait with this, or it cannot prove every report fresh.
     pub fn run_for(&mut self, duration: Duration) -> Result<(), ClientError> {
         let (driver, deadline) = (&mut self.driver, compute_deadline(duration));
@@ -749,7 +750,9 @@ impl SensorClient {
         let client = &mut self.driver.client;
         let mut refusal = None;
         while let Some(event) = client.poll_event() {
-            if let Event::Acknowledged {
+            if let Event::ObservationRequested { sensor } = event {
+                self.schedule.set_report_time(sensor, 0);
+            } else if let Event::Acknowledged {
                 sensor,
                 acknowledgement,
                 ..

@@ -47,7 +47,8 @@ impl Ticket {
 /// Something that happened in a client.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
-    /// An input was queued for its first transmission. Resends are not reported.
+    /// An input was queued for its first transmission. Resends are not reported. A repetition is a
+    /// new input with the ticket of the previous one.
     Sent {
         /// The sender.
         device: DeviceHandle,
@@ -79,6 +80,12 @@ pub enum Event {
         certificate: Box<AnswerCertificate>,
         /// A newer request has been sent, so the train must not act on this answer.
         is_superseded: bool,
+    },
+    /// A train is waiting for a newer report of `sensor`, whose last observation is too old to be
+    /// repeated. Call [`crate::Client::report_state`] without waiting for the interval.
+    ObservationRequested {
+        /// The sensor.
+        sensor: SensorHandle,
     },
     /// The client has verified and adopted the next configuration. [`crate::LinkStore`] stores it.
     Reconfigured(Box<vumara_change::SignedLink>),

@@ -26,6 +26,9 @@ pub(crate) struct CertifiedHeights {
     newest_height: u64,
     /// When `newest_height` was first certified.
     newest_certified_us: Micros,
+    /// The highest height of a sensor's notification, and when it was counted. No input is known to
+    /// precede it, so it dates only reports.
+    notified: (u64, Micros),
     /// When the latest answered input was first sent, even if that is before the window.
     newest_sent_us: Micros,
     /// When an answer last arrived while the window had none, or after an outage, in which no sensor
@@ -52,6 +55,7 @@ impl CertifiedHeights {
             span_us: min_span_us + call_delay_us,
             newest_height: 0,
             newest_certified_us: 0,
+            notified: (0, 0),
             newest_sent_us: 0,
             resumed_us: 0,
             latency_us: 0,
@@ -72,6 +76,9 @@ impl CertifiedHeights {
     /// Records that an input that was first sent at `first_sent_us` is certified at `height`.
     #[inline]
     pub(crate) fn record_answer(&mut self, now: Micros, first_sent_us: Micros, height: u64) {
+        if first_sent_us > self.notified.1 && height <= self.notified.0 {
+            self.notified = (0, 0);
+        }
         if first_sent_us > self.newest_certified_us && height <= self.newest_height {
             // The cluster has lost batches that it had certified, and uses their heights again.
             self.answered.clear();
@@ -104,8 +111,20 @@ impl CertifiedHeights {
         }
     }
 
+    /// Records that a correct replica has executed `height`.
+    pub(crate) fn record_notification(&mut self, now: Micros, height: u64) {
+        if height > self.notified.0 {
+            self.notified = (height, now);
+        }
+    }
+
     /// The reference height of a report that is observed now.
     #[inline]
+    pub(crate) fn get_report_height(&self) -> u64 {
+        self.newest_height.max(self.notified.0)
+    }
+
+    /// The highest height of a certified answer.
     pub(crate) fn get_newest_height(&self) -> u64 {
         self.newest_height
     }

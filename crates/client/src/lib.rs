@@ -15,6 +15,7 @@ mod link_store;
 mod links;
 mod monitor;
 mod permission;
+mod rate_limit;
 mod renewal_delay;
 mod report_schedule;
 mod resends;

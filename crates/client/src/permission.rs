@@ -17,7 +17,9 @@ pub(crate) struct Permission {
     accepted_sent_us: Micros,
     /// Only an accepted request moves it later.
     lapses_at_us: Micros,
-    /// The shortest lifetime that has applied since the newest request was first sent.
+    /// When the application's newest request was first sent. Its repetitions count as sent then.
+    request_sent_us: Micros,
+    /// The shortest lifetime that has applied since then.
     request_lifetime_us: Micros,
 }
 
@@ -58,9 +60,15 @@ impl Permission {
         *blocks = retained.map(|(held, _)| *held).collect();
     }
 
-    /// Records that a request is first sent while `permission_lifetime_ms` is `lifetime_us`.
-    pub(crate) fn record_request(&mut self, lifetime_us: Micros) {
-        self.request_lifetime_us = lifetime_us;
+    /// Records that the application's request is first sent at `now`, while `permission_lifetime_ms`
+    /// is `lifetime_us`.
+    pub(crate) fn record_request(&mut self, now: Micros, lifetime_us: Micros) {
+        (self.request_sent_us, self.request_lifetime_us) = (now, lifetime_us);
+    }
+
+    /// Returns when a permission that the newest request obtains would lapse.
+    pub(crate) fn get_request_deadline(&self) -> Micros {
+        self.request_sent_us + self.request_lifetime_us
     }
 
     /// Applies a changed lifetime, if it is shorter. A longer one applies only to later requests,
@@ -75,11 +83,11 @@ impl Permission {
         self.limit_lifetime(0);
     }
 
-    /// Adopts the certified `reply` to the newest request, which was first sent at `first_sent_us`.
-    pub(crate) fn adopt_reply(&mut self, reply: TrainReply, first_sent_us: Micros) {
+    /// Adopts the certified `reply` to the newest request, or to a repetition of it.
+    pub(crate) fn adopt_reply(&mut self, reply: TrainReply) {
         if matches!(reply.outcome, Outcome::Accepted(_)) {
-            self.accepted_sent_us = first_sent_us;
-            self.lapses_at_us = first_sent_us + self.request_lifetime_us;
+            self.accepted_sent_us = self.request_sent_us;
+            self.lapses_at_us = self.get_request_deadline();
         }
         self.relied_blocks = (reply.authority.iter())
             .map(|held| derive_on_sight(*held, find_block(&self.relied_blocks, held.segment)))

@@ -28,6 +28,16 @@ struct Observation {
     is_expired: bool,
 }
 
+/// How far a sensor has responded to its notifications.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum NotificationState {
+    Idle,
+    /// The next report is the response.
+    ReportDue,
+    /// The next acknowledgement decides whether another report is needed.
+    AwaitingAcknowledgement,
+}
+
 /// An acknowledgement whose tag has not been checked.
 pub(crate) struct ReceivedAcknowledgement {
     pub(crate) sensor_index: usize,
@@ -55,6 +65,9 @@ pub(crate) struct Sensor {
     unacknowledged_occupied: Option<Ticket>,
     /// The newest observation that differs from the one before, until an acknowledgement covers it.
     unacknowledged_change: Option<Ticket>,
+    /// The reference height of the newest report that was sent.
+    sent_height: u64,
+    notification_state: NotificationState,
 }
 
 impl Sensor {
@@ -73,6 +86,8 @@ impl Sensor {
             is_repeat_due: false,
             unacknowledged_occupied: None,
             unacknowledged_change: None,
+            sent_height: 0,
+            notification_state: NotificationState::Idle,
             acknowledged: None,
         }
     }
@@ -91,7 +106,7 @@ impl Sensor {
         self.newest = Observation {
             state: Some(state),
             observed_us: now,
-            reference_height: outbox.heights.get_newest_height(),
+            reference_height: outbox.heights.get_report_height(),
             ticket,
             is_expired: false,
         };
@@ -124,6 +139,32 @@ impl Sensor {
     pub(crate) fn send_renewal(&mut self, now: Micros, outbox: &mut Outbox) {
         self.defer_renewal();
         self.send_deferred(now, outbox);
+    }
+
+    /// Repeats a `Clear` that was sent with a height below the notified one, or asks the application
+    /// for an observation if the last one is too old for that height.
+    pub(crate) fn repeat_notified_report(&mut self, now: Micros, outbox: &mut Outbox) {
+        let is_outdated = self.newest.state == Some(SensorState::Clear)
+            && self.sent_height < self.session.get_notified_height()
+            && self.session.has_free_sequence();
+        if !is_outdated || self.notification_state == NotificationState::AwaitingAcknowledgement {
+            return;
+        }
+        if self.unacknowledged_occupied.is_some() {
+            // A repetition would state that occupancy again, after the block's release.
+            self.notification_state = NotificationState::AwaitingAcknowledgement;
+            return;
+        }
+        let previous =
+            std::mem::replace(&mut self.notification_state, NotificationState::ReportDue);
+        if self.is_observation_current(now, outbox) {
+            self.is_deferred = true;
+            self.send_deferred(now, outbox);
+        } else if let (NotificationState::Idle, DeviceHandle::Sensor(sensor)) =
+            (previous, self.session.handle)
+        {
+            (outbox.events).push_back(Event::ObservationRequested { sensor });
+        }
     }
 
     pub(crate) fn resend_awaited_report(
@@ -205,10 +246,19 @@ impl Sensor {
         // A first `Clear` has no priority, or a gateway's start would flood the queue of requests.
         let last_state =
             (self.acknowledged).map_or(SensorState::Clear as u8, |(_, state, _)| state);
-        let is_changed = state != last_state || self.unacknowledged_change.is_some();
+        let mut is_changed = state != last_state || self.unacknowledged_change.is_some();
         let heights = &outbox.heights;
         self.is_repeat_due =
             observation.state == Some(SensorState::Clear) && heights.is_newest_stale(now);
+        if self.notification_state == NotificationState::ReportDue {
+            self.notification_state = NotificationState::AwaitingAcknowledgement;
+            self.is_repeat_due = false;
+            is_changed |= (self.session.notifications.as_mut()).is_some_and(|it| it.take_urgency());
+        }
+        self.sent_height = match self.is_observation_current(now, outbox) {
+            true => heights.get_report_height(),
+            false => observation.reference_height,
+        };
         let intent = Intent {
             kind: InputKind::Report,
             value: if is_changed {
@@ -217,11 +267,7 @@ impl Sensor {
                 state
             },
             payload: &[],
-            reference_height: if self.is_observation_current(now, outbox) {
-                heights.get_newest_height()
-            } else {
-                observation.reference_height
-            },
+            reference_height: self.sent_height,
             ticket,
         };
         self.session.send_intent(now, intent, outbox);
@@ -394,5 +440,11 @@ impl Sensor {
         self.session.apply_outcome(now, outcome, session, outbox);
         self.send_deferred(now, outbox);
         self.is_repeat_due &= !is_repeating;
+        if self.notification_state == NotificationState::AwaitingAcknowledgement
+            && self.session.outstanding.is_empty()
+        {
+            self.notification_state = NotificationState::Idle;
+            self.repeat_notified_report(now, outbox);
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! What all devices have in common: the session, and the inputs that wait for an answer.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use rand::Rng;
 use rand::rngs::ChaCha20Rng;
@@ -12,8 +12,8 @@ use vumara_protocol::{
 use crate::heights::CertifiedHeights;
 use crate::links::{Links, SessionKeys, Transmission};
 use crate::resends::{Priority, ResendQueues};
-use crate::voter::Tally;
-use crate::{DeviceHandle, Event, GroupId, Micros, Ticket};
+use crate::voter::{NotificationTally, Tally};
+use crate::{DeviceHandle, Event, GroupId, Micros, Ticket, TrainHandle};
 
 /// The most inputs of one device whose answers are counted: the newest and the superseded ones.
 const MAX_OUTSTANDING_COUNT: usize = 3;
@@ -50,6 +50,8 @@ pub(crate) struct Outbox {
     pub(crate) resends: ResendQueues,
     pub(crate) nonces: ChaCha20Rng,
     pub(crate) probe_budget: ProbeBudget,
+    /// The trains whose repetitions wait for their rate limits, by due time.
+    pub(crate) delayed_repetitions: BTreeSet<(Micros, TrainHandle)>,
     pub(crate) heights: CertifiedHeights,
     pub(crate) layout_tag: LayoutTag,
     pub(crate) permission_lifetime_us: Micros,
@@ -119,7 +121,9 @@ pub(crate) struct Session<T> {
     is_number_certified: bool,
     sequence: u32,
     pub(crate) handle: DeviceHandle,
-    group: GroupId,
+    pub(crate) group: GroupId,
+    /// Allocated by the first notification.
+    pub(crate) notifications: Option<Box<NotificationTally>>,
     pub(crate) keys: SessionKeys,
     /// The key generation and the number of the last session that this client opened.
     own_session: Option<(u16, u32)>,
@@ -154,6 +158,7 @@ impl<T: Tally> Session<T> {
             sequence: 0,
             handle,
             group,
+            notifications: None,
             keys: keys.into(),
             own_session: None,
             is_taken_over: false,
@@ -169,6 +174,16 @@ impl<T: Tally> Session<T> {
             self.send_open(now, outbox);
         }
         self.status == SessionStatus::Open
+    }
+
+    /// Returns whether the session can take an input without opening another.
+    pub(crate) fn has_free_sequence(&self) -> bool {
+        self.status == SessionStatus::Open && self.sequence < u32::MAX
+    }
+
+    /// Returns the height at which 3 replicas have notified the device, or 0.
+    pub(crate) fn get_notified_height(&self) -> u64 {
+        (self.notifications.as_ref()).map_or(0, |tally| tally.get_height())
     }
 
     /// Lets an input that opens the session guess number 0. It has a deadline, for which asking for
@@ -189,7 +204,8 @@ impl<T: Tally> Session<T> {
 
     fn send_open(&mut self, now: Micros, outbox: &mut Outbox) {
         self.status = SessionStatus::Opening;
-        self.probes = Vec::new();
+        // A cluster that has lost a session may use its heights again.
+        (self.probes, self.notifications) = (Vec::new(), None);
         let header = InputHeader {
             sequence: 0,
             ..self.create_header(InputKind::Open, 0, outbox.nonces.next_u64())
@@ -315,6 +331,9 @@ impl<T: Tally> Session<T> {
     pub(crate) fn discard_votes(&mut self, replica: ReplicaId) {
         for entry in self.outstanding.iter_mut().chain(&mut self.probes) {
             entry.tally.discard_votes(replica);
+        }
+        if let Some(tally) = &mut self.notifications {
+            tally.discard_votes(replica);
         }
     }
 

@@ -1,6 +1,6 @@
 //! One train or dispatcher: a device whose answers are signed.
 
-use vumara_authority::{CommandReply, Encoding, TrainReply};
+use vumara_authority::{CommandReply, Encoding, Request, TrainReply};
 use vumara_protocol::frame::AnswerFrame;
 use vumara_protocol::{
     Answer, AnswerProof, DeviceKeys, Digest, InputKind, MAX_MERKLE_PATH_LENGTH, Outcome, ReplicaId,
@@ -9,7 +9,9 @@ use vumara_protocol::{
 use crate::command_date::CommandDate;
 use crate::monitor::AnsweredBatch;
 use crate::permission::Permission;
+use crate::rate_limit::RateLimit;
 use crate::session::{Intent, Outbox, Session, SessionStatus};
+use crate::timing::REPETITION_INTERVAL_US;
 use crate::voter::{AnswerTally, SignatureChecker};
 use crate::{ConnectionError, DeviceHandle, Event, GroupId, Micros, Ticket};
 
@@ -24,6 +26,9 @@ struct CertifiedAnswer {
     encoding: Vec<u8>,
 }
 
+/// How far a train's repetitions may be ahead of their rate: 3 intervals, so 4 repetitions.
+const REPETITION_BURST_US: Micros = 3 * REPETITION_INTERVAL_US;
+
 pub(crate) struct SignedDevice {
     pub(crate) session: Session<AnswerTally>,
     /// Stays empty for a dispatcher.
@@ -36,6 +41,11 @@ pub(crate) struct SignedDevice {
     /// The date of every later command, instead of that of its call.
     pub(crate) fixed_date: Option<CommandDate>,
     certified: CertifiedAnswer,
+    /// The `Move` that repeats `last_ticket`, while that may be repeated.
+    repeatable_payload: Option<Vec<u8>>,
+    /// The last ticket that was repeated.
+    repeated_ticket: Ticket,
+    repetition_limit: RateLimit,
 }
 
 impl SignedDevice {
@@ -48,6 +58,9 @@ impl SignedDevice {
             command_date: None,
             fixed_date: None,
             certified: CertifiedAnswer::default(),
+            repeatable_payload: None,
+            repeated_ticket: Ticket::default(),
+            repetition_limit: RateLimit::default(),
         }
     }
 
@@ -84,6 +97,69 @@ impl SignedDevice {
         tallies.any(|tally| tally.input_digest == *input_digest)
     }
 
+    /// Sends `request`, whose encoding is `payload`.
+    pub(crate) fn send_request(
+        &mut self,
+        now: Micros,
+        request: &Request,
+        payload: Vec<u8>,
+        outbox: &mut Outbox,
+    ) -> Ticket {
+        self.permission.restrict_to_request(request);
+        self.repeatable_payload = match request {
+            Request::Move { path, .. } => (!path.is_empty()).then(|| payload.clone()),
+            Request::Register { path } => {
+                let path = path.clone();
+                Some(Request::Move { path, marks: 0 }.encode())
+            }
+        };
+        self.send_payload(now, payload, outbox)
+    }
+
+    /// Repeats the newest request as a new input, if it was accepted and a notification has
+    /// outdated the last answer.
+    pub(crate) fn repeat_notified_request(&mut self, now: Micros, outbox: &mut Outbox) {
+        let (Some(payload), DeviceHandle::Train(train)) =
+            (&self.repeatable_payload, self.session.handle)
+        else {
+            return;
+        };
+        let is_due = self.session.outstanding.is_empty()
+            && self.session.get_notified_height() >= self.certified.batch.0.max(1)
+            && self.session.has_free_sequence()
+            && now < self.permission.get_request_deadline();
+        if !is_due {
+            return;
+        }
+        if !(self.repetition_limit).try_spend(now, REPETITION_INTERVAL_US, REPETITION_BURST_US) {
+            let due_us = (self.repetition_limit).get_admission_time(REPETITION_BURST_US);
+            outbox.delayed_repetitions.insert((due_us, train));
+            return;
+        }
+        self.repeated_ticket = self.last_ticket;
+        let intent = Intent {
+            kind: InputKind::Request,
+            value: 0,
+            payload,
+            reference_height: outbox.heights.find_oldest_height(now),
+            ticket: self.last_ticket,
+        };
+        self.session.send_intent(now, intent, outbox);
+    }
+
+    /// Prepares a new session, in which the `unanswered` input is sent again. A repetition is not,
+    /// since the new input would renew a permission that the application has not asked for.
+    fn defer_unanswered_input(&mut self, unanswered: Option<(Ticket, Vec<u8>)>) {
+        if let Some((ticket, payload)) = unanswered
+            && ![Ticket::OPEN, self.repeated_ticket].contains(&ticket)
+        {
+            self.deferred_payload.get_or_insert(payload);
+        }
+        if self.deferred_payload.is_none() {
+            self.repeatable_payload = None;
+        }
+    }
+
     pub(crate) fn send_payload(
         &mut self,
         now: Micros,
@@ -106,10 +182,9 @@ impl SignedDevice {
     pub(crate) fn replace_keys(&mut self, now: Micros, keys: DeviceKeys, outbox: &mut Outbox) {
         if !self.is_train() {
             self.deferred_payload = None;
-        } else if let Some(newest) =
-            (self.session.outstanding.last()).filter(|it| it.ticket != Ticket::OPEN)
-        {
-            (self.deferred_payload).get_or_insert_with(|| newest.input.payload().to_vec());
+        } else {
+            let newest = self.session.outstanding.last();
+            self.defer_unanswered_input(newest.map(|it| (it.ticket, it.input.payload().to_vec())));
         }
         self.session.replace_keys(now, keys, outbox);
     }
@@ -139,7 +214,7 @@ impl SignedDevice {
     pub(crate) fn send_deferred(&mut self, now: Micros, outbox: &mut Outbox) {
         if self.session.ensure_open(now, outbox)
             && let Some((reference_height, value)) = self.obtain_reference_height(now, outbox)
-            && let Some(payload) = &self.deferred_payload.take()
+            && let Some(payload) = self.deferred_payload.take()
         {
             let kind = if self.is_train() {
                 InputKind::Request
@@ -149,11 +224,11 @@ impl SignedDevice {
             let intent = Intent {
                 kind,
                 value,
-                payload,
+                payload: &payload,
                 reference_height,
                 ticket: self.last_ticket,
             };
-            (self.permission).record_request(outbox.permission_lifetime_us);
+            (self.permission).record_request(now, outbox.permission_lifetime_us);
             self.session.send_intent(now, intent, outbox);
         }
     }
@@ -196,7 +271,8 @@ impl SignedDevice {
             }
             let answer = (outcome, session, height);
             if let Some(abandoned) = self.session.settle_probe(now, index, answer, outbox) {
-                (self.deferred_payload).get_or_insert_with(|| abandoned.input.payload().to_vec());
+                let payload = abandoned.input.payload().to_vec();
+                self.defer_unanswered_input(Some((abandoned.ticket, payload)));
             }
             if self.get_date_check_time().is_some() {
                 self.send_deferred(now, outbox);
@@ -266,8 +342,16 @@ impl SignedDevice {
             && self.is_train()
             && let Ok(reply) = TrainReply::decode(&answer.decision)
         {
+            // The train relies again on the blocks that a refused request omitted, so a repetition
+            // must not release them.
+            if outcome == Outcome::Executed
+                && settled.ticket != self.repeated_ticket
+                && !matches!(reply.outcome, vumara_authority::Outcome::Accepted(_))
+            {
+                self.repeatable_payload = None;
+            }
             match outcome {
-                Outcome::Executed => self.permission.adopt_reply(reply, settled.first_sent_us),
+                Outcome::Executed => self.permission.adopt_reply(reply),
                 _ => self.permission.adopt_description(reply),
             }
         }
@@ -288,6 +372,7 @@ impl SignedDevice {
         if self.deferred_payload.is_some() {
             self.send_deferred(now, outbox);
         }
+        self.repeat_notified_request(now, outbox);
         Ok(())
     }
 }

@@ -47,6 +47,11 @@ pub(crate) const MAX_IO_BACKOFF_US: Micros = 400_000;
 /// the packets, and adds 1 ms to the mean wait.
 pub(crate) const DEFAULT_ANSWER_INTERVAL_MS: u8 = 4;
 
+/// A train repeats its request at most once per this time, after a burst of 4.
+pub(crate) const REPETITION_INTERVAL_US: Micros = 100_000;
+/// A connection's notifications count up to one per this time and device, after a burst of 1 s.
+pub(crate) const NOTIFICATION_INTERVAL_US: Micros = 20_000;
+
 /// The time between resends, unless two round trips take longer. A replica that restores its state
 /// drops its pool, and a device that reaches only 3 replicas then depends on the next resend.
 pub(crate) const RESEND_TIMEOUT_US: Micros = 250_000;

@@ -409,7 +409,9 @@ impl Fleet {
                     self.answers.push(certificate.answer);
                     (device, ticket)
                 }
-                Event::ReplicaCurrent { .. } | Event::Reconfigured(_) => continue,
+                Event::ReplicaCurrent { .. }
+                | Event::Reconfigured(_)
+                | Event::ObservationRequested { .. } => continue,
             };
             let reachable =
                 ReplicaId::all().filter(|id| !world.faults.is_isolated(client_index, *id));

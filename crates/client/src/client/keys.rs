@@ -57,7 +57,7 @@ impl Client {
         Ok(())
     }
 
-    fn find_device(&self, id: DeviceId) -> Option<DeviceHandle> {
+    pub(super) fn find_device(&self, id: DeviceId) -> Option<DeviceHandle> {
         match self.find_sensor(id) {
             Some(index) => Some(self.sensors[index].session.handle),
             None => Some(self.find_signed_device(id).ok()??.session.handle),

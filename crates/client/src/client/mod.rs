@@ -66,6 +66,7 @@ macro_rules! with_session {
 mod chain;
 mod groups;
 mod keys;
+mod notifications;
 mod traffic;
 
 /// Devices, their connections and their votes. A transport drives it through [`crate::Endpoint`], and the
@@ -122,6 +123,7 @@ impl Client {
                 resends: Default::default(),
                 nonces: ChaCha20Rng::from_seed(nonce_seed),
                 probe_budget: ProbeBudget::default(),
+                delayed_repetitions: Default::default(),
                 heights: CertifiedHeights::new(parameters),
                 layout_tag: get_layout_tag(layout_digest),
                 permission_lifetime_us: parameters.permission_lifetime_ms.saturating_mul(1000),
@@ -351,6 +353,9 @@ impl Client {
 
     /// Sends `request`, which supersedes the earlier ones of `train`. From this call on,
     /// [`Self::get_permitted_blocks`] omits every block that `request` does not retain.
+    ///
+    /// A notification makes the client repeat an accepted request, under its ticket and within its
+    /// lifetime.
     pub fn send_request(
         &mut self,
         now: Micros,
@@ -359,8 +364,7 @@ impl Client {
     ) -> Result<Ticket, UsageError> {
         let payload = encode_payload(request, InputKind::Request)?;
         let train = &mut self.trains[train.0 as usize];
-        train.permission.restrict_to_request(request);
-        Ok(train.send_payload(now, payload, &mut self.outbox))
+        Ok(train.send_request(now, request, payload, &mut self.outbox))
     }
 
     /// Sends `command`. The previous command of `dispatcher` must have been answered.

@@ -195,6 +195,11 @@ impl Client {
             }
             ReplicaFrame::Answer(frame) => self.handle_answer(now, connection, &frame),
             ReplicaFrame::AnswerGroup(frame) => self.handle_answer_group(now, connection, &frame),
+            ReplicaFrame::Notification(frame) => {
+                // These may settle the reports that the notification would supersede.
+                self.handle_acknowledgements(now, connection.replica, run);
+                self.handle_notification(now, connection, &frame)
+            }
             _ => Ok(()),
         }
     }
@@ -325,6 +330,7 @@ impl Endpoint for Client {
     fn handle_timeout(&mut self, now: Micros) {
         self.outbox.links.handle_timeout(now);
         self.discard_votes_of_lost_connections();
+        self.send_delayed_repetitions(now);
         self.refresh_heights(now);
         for dispatcher in &mut self.dispatchers {
             if dispatcher.get_date_check_time().is_some() {
@@ -361,6 +367,7 @@ impl Endpoint for Client {
             .next_deadline()
             .into_iter()
             .chain(resend)
+            .chain(self.outbox.delayed_repetitions.first().map(|entry| entry.0))
             .chain(self.get_height_refresh_time())
             .chain((self.dispatchers.iter()).filter_map(|it| it.get_date_check_time()))
             .min()

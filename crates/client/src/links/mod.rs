@@ -100,6 +100,7 @@ pub(crate) struct Links {
     actions: VecDeque<Action>,
     /// For the groups that are added later. `None` is the default.
     pub(crate) answer_interval_ms: Option<u8>,
+    pub(crate) omits_subscription: bool,
     pub(crate) monitor: Monitor,
     nonce_source: NonceSource,
     key_requests: KeyRequests,
@@ -384,6 +385,20 @@ impl Links {
         let device_count = self.groups[connection.group.0 as usize].device_count;
         (self.find_stream(connection))
             .is_some_and(|stream| stream.flow.admit_answers(answer_count, device_count))
+    }
+
+    /// Returns whether a notification of `notified_count` devices is within the connection's limit.
+    pub(crate) fn admit_notifications(
+        &mut self,
+        now: Micros,
+        connection: ConnectionId,
+        notified_count: usize,
+    ) -> bool {
+        let device_count = self.groups[connection.group.0 as usize].device_count.max(1);
+        let cost_us =
+            (notified_count as Micros * NOTIFICATION_INTERVAL_US).div_ceil(device_count as Micros);
+        (self.find_stream(connection))
+            .is_some_and(|stream| stream.notification_limit.try_spend(now, cost_us, 1_000_000))
     }
 
     /// Closes `connection`, and schedules its replacement.

@@ -1,7 +1,7 @@
 //! Queues inputs on a group's connections: one frame each, or grouped if it has many devices.
 
 use arrayvec::ArrayVec;
-use vumara_protocol::frame::{Grouping, InputGroup, compute_input_tags};
+use vumara_protocol::frame::{Grouping, InputGroup, Subscription, compute_input_tags};
 use vumara_protocol::{
     Input, InputKind, MATCH_QUORUM, MacTag, REPLICA_COUNT, ReplicaId, ReplicaMask,
 };
@@ -103,6 +103,11 @@ impl Links {
                 {
                     super::request_flush(&mut self.actions, stream, (group_id, replica));
                     nonce.write_frame(&mut stream.output);
+                    if !std::mem::replace(&mut stream.is_subscribed, true)
+                        && !self.omits_subscription
+                    {
+                        Subscription::NOTIFICATIONS.write_frame(&mut stream.output);
+                    }
                 }
                 // Without a copy, the nonce and the next ping still keep the replica's vote valid.
                 if is_paced && !CommandTransfer::admit_copy(&mut link.transfer, now, stream, input)

@@ -6,6 +6,7 @@ use vumara_protocol::frame::{MAX_GROUP_LENGTH, PING_FRAME};
 use super::seals::SealState;
 use super::transfer::MAX_SHORT_BYTES;
 use crate::Micros;
+use crate::rate_limit::RateLimit;
 use crate::timing::{CLOSE_TIMEOUT_US, MAX_ROUND_TRIP_US, OVERDUE_US, SWEEP_INTERVAL_US};
 
 /// A correct replica also answers the earlier inputs of a device that did not arrive here.
@@ -55,6 +56,8 @@ pub(super) struct Stream {
     pub(super) has_overflowed: bool,
     /// The replica has been told that it may group answers.
     pub(super) is_grouping: bool,
+    pub(super) is_subscribed: bool,
+    pub(super) notification_limit: RateLimit,
     unanswered_ping_count: u8,
     /// The pongs up to the one that follows the newest long command.
     awaited_pong_count: u8,
@@ -81,6 +84,8 @@ impl Stream {
             partial_frame: Vec::new(),
             has_overflowed: false,
             is_grouping: false,
+            is_subscribed: false,
+            notification_limit: RateLimit::default(),
             unanswered_ping_count: 0,
             awaited_pong_count: 0,
             seals: SealState::default(),

@@ -5,12 +5,14 @@
 
 mod acknowledgement;
 mod answer;
+mod notification;
 mod signatures;
 
 use vumara_protocol::{Input, InputKind, ReplicaId, ReplicaMask};
 
 pub(crate) use acknowledgement::{AcknowledgedResult, AcknowledgementTally};
 pub(crate) use answer::AnswerTally;
+pub(crate) use notification::NotificationTally;
 pub(crate) use signatures::SignatureChecker;
 
 /// The votes on one input.

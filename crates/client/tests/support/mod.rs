@@ -70,6 +70,7 @@ pub struct MockCluster {
     pub behaviours: [Behaviour; REPLICA_COUNT],
     /// The authenticated inputs that each replica has received.
     pub inputs: [Vec<Input>; REPLICA_COUNT],
+    pub subscription_counts: [usize; REPLICA_COUNT],
     pub connect_counts: [usize; REPLICA_COUNT],
     pub ping_counts: [usize; REPLICA_COUNT],
     pub link_request_counts: [usize; REPLICA_COUNT],
@@ -225,6 +226,7 @@ impl MockCluster {
             now: 1000 * MS,
             behaviours: [Behaviour::Responsive; REPLICA_COUNT],
             inputs: Default::default(),
+            subscription_counts: [0; REPLICA_COUNT],
             connect_counts: [0; REPLICA_COUNT],
             ping_counts: [0; REPLICA_COUNT],
             link_request_counts: [0; REPLICA_COUNT],
@@ -351,6 +353,10 @@ impl MockCluster {
                         let pong = self.seal_frames(connection, &PONG_FRAME);
                         self.client.handle_bytes(self.now, connection, &pong);
                     }
+                }
+                DeviceFrame::Subscribe(_) => {
+                    assert!(self.nonces.contains_key(&connection));
+                    self.subscription_counts[index] += 1;
                 }
                 DeviceFrame::LinkRequest { .. } => self.link_request_counts[index] += 1,
                 DeviceFrame::Nonce(frame) => {

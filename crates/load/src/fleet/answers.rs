@@ -112,7 +112,9 @@ impl Fleet {
                     .catch_ups
                     .push(catch_up);
             }
-            Event::ReplicaCurrent { .. } | Event::Reconfigured(_) => {}
+            Event::ReplicaCurrent { .. }
+            | Event::Reconfigured(_)
+            | Event::ObservationRequested { .. } => {}
         }
     }
 
