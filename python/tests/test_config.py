@@ -82,3 +82,12 @@ def test_key_file_with_an_unknown_field_is_refused(cluster_file, key_file, next_
     replace_text(key_file, next_field, f'"note": 1, {next_field}')
     with pytest.raises(ConfigError, match="unknown field"):
         load_device_keys(key_file, load_cluster(cluster_file))
+
+
+def test_key_file_yields_only_the_sections_of_the_cluster(cluster_file, key_file):
+    cluster, section = load_cluster(cluster_file), key_file.read_text()
+    foreign_section = section.replace(cluster.cluster_id.hex(), "0" * 32).replace("ab", "cd")
+    second_section = section.replace('"device": 4', '"device": 5')
+    key_file.write_text(foreign_section + section + foreign_section + second_section)
+    keys = load_device_keys(key_file, cluster)
+    assert {device: each.keys[0][0] for device, each in keys.items()} == {4: 0xAB, 5: 0xAB}

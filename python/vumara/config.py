@@ -29,6 +29,7 @@ CLUSTER_FIELDS = (
     "parameters",
     "genesis",
     "inheritance",
+    "guest_dispatchers",
     "replicas",
 )
 
@@ -180,7 +181,7 @@ def read_layout_digest(path: str | os.PathLike[str]) -> bytes:
 
 
 def load_device_keys(path: str | os.PathLike[str], cluster: Cluster) -> dict[int, DeviceKeys]:
-    """Read a key file of `cluster`. The result is indexed by device identifier."""
+    """Read the sections of `cluster` in a key file. The result is indexed by device identifier."""
     with _locate_errors(str(path)):
         text = _read_text(Path(path))
         # Only POSIX modes describe the access of other users.
@@ -189,18 +190,18 @@ def load_device_keys(path: str | os.PathLike[str], cluster: Cluster) -> dict[int
     lines = [(number, line) for number, line in enumerate(text.splitlines(), 1) if line.strip()]
     if not lines:
         raise ConfigError(f"{path}: the file is empty")
-    with _locate_errors(f"{path}:{lines[0][0]}"):
-        header = json.loads(lines[0][1])
-        _check_format_version(header)
-        _check_fields(header, ("format_version", "cluster_id"))
-        if _parse_hex("cluster_id", header["cluster_id"], 16) != cluster.cluster_id:
-            raise ValueError(
-                f"cluster_id={header['cluster_id']} differs from {cluster.cluster_id.hex()}"
-            )
     devices: dict[int, DeviceKeys] = {}
-    for number, line in lines[1:]:
+    section_ids: list[bytes] = []
+    for number, line in lines:
         with _locate_errors(f"{path}:{number}"):
             entry = json.loads(line)
+            if not section_ids or "cluster_id" in entry:
+                _check_format_version(entry)
+                _check_fields(entry, ("format_version", "cluster_id"))
+                section_ids.append(_parse_hex("cluster_id", entry["cluster_id"], 16))
+                continue
+            if section_ids[-1] != cluster.cluster_id:
+                continue
             _check_fields(entry, ("device", "generation", "keys", "wrapping_key", "wrapped_keys"))
             device = _get_integer(entry, "device")
             keys = tuple(_parse_hex("keys", key, 16) for key in entry["keys"])
@@ -216,6 +217,11 @@ def load_device_keys(path: str | os.PathLike[str], cluster: Cluster) -> dict[int
                 None if wrapping_key is None else _parse_hex("wrapping_key", wrapping_key, 16),
                 tuple(_parse_hex("wrapped_keys", key, 16) for key in entry.get("wrapped_keys", [])),
             )
+    if cluster.cluster_id not in section_ids:
+        raise ConfigError(
+            f"{path}:{lines[0][0]}: cluster_id={section_ids[0].hex()} differs from"
+            f" {cluster.cluster_id.hex()}"
+        )
     return devices
 
 
