@@ -48,14 +48,14 @@ PERMIT = {"detection": Detection.UNKNOWN, "is_on_sight": True}
 CEILING = {"detection": Detection.OCCUPIED, "speed_limit_kmh": 40}
 
 
-def encode_reply(outcome=ACCEPTED, is_removed=False, stop_order=None, changes=None) -> bytes:
+def encode_reply(outcome=ACCEPTED, is_removed=False, stop_order=None, changes=None, mask=0):
     """Grant `PATH` to a train that stands on segment 0. `changes` has fields by segment."""
     changes = {0: {"detection": Detection.OCCUPIED}} | (changes or {})
     blocks = tuple(
         dataclasses.replace(HeldBlock(s, Detection.CLEAR, None, False, False), **changes.get(s, {}))
         for s in PATH
     )
-    return encode_value(TrainReply, TrainReply(outcome, is_removed, stop_order, blocks))
+    return encode_value(TrainReply, TrainReply(outcome, is_removed, stop_order, blocks, mask))
 
 
 def get_permitted_segments(train, occupied_segments=(0,)):

@@ -77,12 +77,15 @@ class MockSocket:
 class MockCluster:
     """A client whose one device waits for the answer to its first open."""
 
-    def __init__(self, is_sensor, cluster=CLUSTER):
+    def __init__(self, is_sensor, cluster=CLUSTER, is_train=False):
         self.clock = ManualClock()
-        self.client = Client(cluster, {0: derive_keys(0), 6: derive_keys(6)}, self.clock)
+        self.client = Client(cluster, {each: derive_keys(each) for each in (0, 4, 6)}, self.clock)
         self.client._selector.close()
         self.client._session_wait_budget_s = 0
-        self.device = self.client.add_sensor(0) if is_sensor else self.client.add_dispatcher(0)
+        if is_train:
+            self.device = self.client.add_train(0, CLUSTER.layout_digest)
+        else:
+            self.device = self.client.add_sensor(0) if is_sensor else self.client.add_dispatcher(0)
         self.sent = self.device.pending.input
         self.sockets = [MockSocket(each, self.clock) for each in self.client._connections]
 

@@ -110,6 +110,8 @@ class ReplicaHandler(socketserver.StreamRequestHandler):
             if frame[0] == FrameType.NONCE:
                 nonce = frame[-8:]
                 continue
+            if frame[0] == FrameType.SUBSCRIBE:
+                continue
             if frame[0] == FrameType.PING:
                 self.wfile.write(encode_frame(FrameType.PONG))
                 continue

@@ -8,6 +8,7 @@ import dataclasses
 import functools
 import types
 import typing
+from collections.abc import Callable
 from enum import IntEnum
 from typing import Annotated, Any, TypeAlias, dataclass_transform, get_args, get_origin
 
@@ -18,6 +19,8 @@ U8: TypeAlias = Annotated[int, 1]
 U16: TypeAlias = Annotated[int, 2]
 U32: TypeAlias = Annotated[int, 4]
 U64: TypeAlias = Annotated[int, 8]
+TrailerU64: TypeAlias = Annotated[int, 8, "trailer"]
+"""The last field of an encoding. It is absent if it is 0."""
 
 
 @dataclass_transform(frozen_default=True)
@@ -44,7 +47,7 @@ def encode_value(schema: Any, value: Any, name: str = "value") -> bytes:
         size: int = members[1]
         if not isinstance(value, int) or not 0 <= value < 256**size:
             raise EncodingError(f"{name}={value!r} must be an integer from 0 to {256**size - 1}")
-        return value.to_bytes(size, "little")
+        return b"" if schema == TrailerU64 and value == 0 else value.to_bytes(size, "little")
     if get_origin(schema) is tuple:
         items = (encode_value(members[0], item, f"{name}[{i}]") for i, item in enumerate(value))
         return encode_value(U32, len(value)) + b"".join(items)
@@ -84,32 +87,55 @@ class _Reader:
             raise EncodingError(f"tag={tag} at offset={self.offset - 1} must be below {tag_count}")
         return tag
 
-    def read_value(self, schema: Any) -> Any:
-        members = get_args(schema)
-        if get_origin(schema) is Annotated:
-            return self.read_integer(members[1])
-        if get_origin(schema) is tuple:
-            return tuple(self.read_value(members[0]) for _ in range(self.read_integer(4)))
-        if _is_union(schema):
-            if types.NoneType in members:
-                return self.read_value(members[0]) if self.read_tag(2) else None
-            return self.read_value(members[self.read_tag(len(members))])
-        if schema is str:
-            try:
-                return bytes(self.read_value(tuple[U8, ...])).decode()
-            except UnicodeDecodeError as error:
-                raise EncodingError(f"the text before offset={self.offset} is not UTF-8") from error
-        if schema is bool:
-            return bool(self.read_tag(2))
-        if issubclass(schema, IntEnum):
-            return schema(self.read_tag(len(schema)))
-        return schema(*(self.read_value(kind) for kind in _get_field_types(schema).values()))
+    def read_trailer(self) -> int:
+        if self.offset == len(self.data):
+            return 0
+        if value := self.read_integer(8):
+            return value
+        raise EncodingError(f"the trailer before offset={self.offset} must not be 0")
+
+    def read_text(self) -> str:
+        length = self.read_integer(4)
+        try:
+            return self.read_integer(length).to_bytes(length, "little").decode()
+        except UnicodeDecodeError as error:
+            raise EncodingError(f"the text before offset={self.offset} is not UTF-8") from error
+
+
+@functools.cache
+def _compile_decoder(schema: Any, _: str) -> Callable[[_Reader], Any]:
+    """The second argument is `repr(schema)`, since unions in different orders compare equal."""
+    members = get_args(schema)
+    if schema == TrailerU64:
+        return _Reader.read_trailer
+    if get_origin(schema) is Annotated:
+        return lambda reader: reader.read_integer(members[1])
+    if get_origin(schema) is tuple:
+        read_item = _get_decoder(members[0])
+        return lambda reader: tuple(read_item(reader) for _ in range(reader.read_integer(4)))
+    if _is_union(schema):
+        if types.NoneType in members:
+            read_present = _get_decoder(members[0])
+            return lambda reader: read_present(reader) if reader.read_tag(2) else None
+        # Variants are compiled on use, since a command can contain a command.
+        return lambda reader: _get_decoder(members[reader.read_tag(len(members))])(reader)
+    if schema is str:
+        return _Reader.read_text
+    if schema is bool or issubclass(schema, IntEnum):
+        values = (False, True) if schema is bool else tuple(schema)
+        return lambda reader: values[reader.read_tag(len(values))]
+    fields = [_get_decoder(kind) for kind in _get_field_types(schema).values()]
+    return lambda reader: schema(*[read_field(reader) for read_field in fields])
+
+
+def _get_decoder(schema: Any) -> Callable[[_Reader], Any]:
+    return _compile_decoder(schema, repr(schema))
 
 
 def decode_value(schema: Any, data: bytes) -> Any:
     """Decode all of `data` as the type `schema`."""
     reader = _Reader(data)
-    value = reader.read_value(schema)
+    value = _get_decoder(schema)(reader)
     if reader.offset != len(data):
         raise EncodingError(f"{len(data) - reader.offset} trailing bytes at offset={reader.offset}")
     return value

@@ -21,7 +21,7 @@ from .link_store import LinkWriter, load_stored_links
 from .sensor import Sensor
 from .train import Train
 from .voter import QUORUM_SIZE
-from .wire import FrameType
+from .wire import FrameType, parse_notification
 
 MAX_POLL_TIMEOUT_S = 0.02
 # Fewer timeouts in a row delay no unchanged report, since a delay makes shorter waits time out.
@@ -316,10 +316,22 @@ class Client:
             self._handle_key_response(connection, body)
         elif frame_type == FrameType.LINK:
             self._handle_link(connection, int.from_bytes(body[:4], "little"), body[4:])
-        elif addressee := self._devices.get(int.from_bytes(body[:4], "little")):
-            now_ms = self._clock()
-            if connection in [each for each in self._connections if each.expire_votes(now_ms)]:
+        elif frame_type == FrameType.NOTIFICATION:
+            height, is_urgent, devices = parse_notification(body)
+            if self._admit_vote(connection):
+                for device_id in self._devices.keys() & devices:
+                    self._devices[device_id].handle_notification(
+                        connection.replica, height, is_urgent
+                    )
+        else:
+            addressee = self._devices.get(int.from_bytes(body[:4], "little"))
+            if addressee and self._admit_vote(connection):
                 certificate = addressee.certificate
                 addressee.handle_frame(connection.replica, frame_type, body)
                 if isinstance(addressee, Sensor) and addressee.certificate is not certificate:
-                    self._acknowledged_ms = now_ms
+                    self._acknowledged_ms = self._clock()
+
+    def _admit_vote(self, voter: Connection) -> bool:
+        """Discard the expired votes of all replicas, and return whether those of `voter` count."""
+        now_ms = self._clock()
+        return voter in [each for each in self._connections if each.expire_votes(now_ms)]

@@ -19,7 +19,7 @@ from .errors import EncodingError
 from .keys import encode_key_requests, may_have_new_secret
 from .seals import SealVerifier
 from .transfer import MAX_SHORT_SIZE, CommandTransfer
-from .wire import FrameType, Input, InputKind, encode_frame, parse_hello, pop_frame
+from .wire import SUBSCRIBE_FRAME, FrameType, Input, InputKind, encode_frame, parse_hello, pop_frame
 
 OVERDUE_MS = 150
 """After this time an unanswered input causes a ping, and an unanswered attempt another attempt."""
@@ -188,6 +188,7 @@ class Connection:
                 return
             if stream.seals is None:
                 stream.seals = SealVerifier(self._cluster, self.replica, stream.challenge, keys)
+                stream.output += stream.seals.poll_nonce(now_ms) + SUBSCRIBE_FRAME
             self.request_seal(now_ms)
             # Without a copy, the nonce and the next ping still keep the replica's vote valid.
             if sent.kind is InputKind.COMMAND:

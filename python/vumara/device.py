@@ -9,6 +9,7 @@ from typing import ClassVar
 from .config import Cluster, DeviceKeys
 from .errors import ConfigError, EncodingError
 from .heights import CertifiedHeights
+from .notifications import NotifiedHeight, RepetitionLimit
 from .voter import Certificate, Voter
 from .wire import LAYOUT_TAG_SIZE, Answer, FrameType, Input, InputKind, SessionOutcome
 
@@ -80,6 +81,8 @@ class Device(ABC):
         # The key generation and the number of the last session that this device opened.
         self._own_session: tuple[int, int] | None = None
         self._is_taken_over = False
+        self._notified, self._urgently_notified = NotifiedHeight(), NotifiedHeight()
+        self._repetition_limit = RepetitionLimit()
         self._guess_session(0)
         self._send_open()
 
@@ -151,6 +154,7 @@ class Device(ABC):
 
         It is not resent within `min_interval_ms` of its last transmission.
         """
+        self._repeat_if_notified()
         return self._poll_input(self.pending, min_interval_ms)
 
     def _poll_input(self, pending: PendingInput | None, min_interval_ms: int) -> Input | None:
@@ -207,14 +211,25 @@ class Device(ABC):
                     self._handle_probe_answer(answer)
                 return
 
+    def handle_notification(self, replica: int, height: int, is_urgent: bool) -> None:
+        """Count the statement of `replica` that the batch at `height` has outdated an answer."""
+        self._notified.add_vote(replica, height)
+        if is_urgent:
+            self._urgently_notified.add_vote(replica, height)
+
     def discard_votes(self, replica: int) -> None:
         """Forget the votes of `replica`, whose connection has ended."""
+        self._notified.discard_votes(replica)
+        self._urgently_notified.discard_votes(replica)
         for sent in filter(None, (self.pending, *self._probes)):
             sent.voter.discard_votes(replica)
 
     @abstractmethod
-    def _handle_answer(self, answered: PendingInput, decision: bytes) -> None:
+    def _handle_answer(self, answered: PendingInput, answer: Answer) -> None:
         """Act on the certified answer to an executed input or a successful open."""
+
+    def _repeat_if_notified(self) -> None:  # noqa: B027 - a dispatcher gets no notification
+        """Send the newest input again as a new one, if notifications have outdated it."""
 
     def _handle_session_end(self) -> None:  # noqa: B027 - only a train reacts
         """Act on a certified answer by which the session was lost, refused or taken over."""
@@ -300,14 +315,17 @@ class Device(ABC):
                 if opened != EARLIEST_SESSION and (own is None or own[0] != opened[0]):
                     self._handle_first_session()
                 self.is_open, self._is_taken_over, self._own_session = True, False, opened
-            self._handle_answer(answered, answer.decision)
+            self._handle_answer(answered, answer)
             self._send_deferred()
 
-    def _submit_input(self, payload: bytes) -> None:
-        """Supersede the pending input, at once or as soon as the session is open."""
+    def _check_payload(self, payload: bytes) -> None:
         limit = MAX_PAYLOAD_SIZES[self._INPUT_KIND]
         if len(payload) > limit:
             raise EncodingError(f"payload of {len(payload)} bytes exceeds the limit of {limit}")
+
+    def _submit_input(self, payload: bytes) -> None:
+        """Supersede the pending input, at once or as soon as the session is open."""
+        self._check_payload(payload)
         self._payload, self._is_deferred = payload, True
         self._send_deferred()
 
@@ -341,6 +359,8 @@ class Device(ABC):
     def _send_open(self) -> None:
         self.is_open = self.is_revoked = self.has_layout_mismatch = False
         self._probes.clear()
+        # A cluster that has lost the session may use its heights again.
+        self._notified, self._urgently_notified = NotifiedHeight(), NotifiedHeight()
         self.pending = self._create_open(self._session)
 
     def _create_open(self, session: int) -> PendingInput:

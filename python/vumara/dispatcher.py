@@ -128,7 +128,7 @@ class Dispatcher(Device):
         super()._handle_probe_answer(answer)
         self._send_deferred()
 
-    def _handle_answer(self, answered: PendingInput, decision: bytes) -> None:
+    def _handle_answer(self, answered: PendingInput, answer: Answer) -> None:
         if answered.input.kind is InputKind.COMMAND:
-            self.reply = decode_value(CommandReply, decision)
+            self.reply = decode_value(CommandReply, answer.decision)
             self._pending_command = None

@@ -3,7 +3,7 @@
 from enum import IntEnum
 from typing import TypeAlias
 
-from .borsh import U8, U16, U32, U64, Record
+from .borsh import U8, U16, U32, U64, Record, TrailerU64
 
 RECALL_HOLDER = 0xFFFF_FFFF
 """The `holder` in a recall. It is no train."""
@@ -206,6 +206,8 @@ class TrainReply(Record):
     is_removed: bool
     stop_order: U32 | None
     authority: tuple[HeldBlock, ...]
+    unconfirmed_mask: TrailerU64 = 0
+    """Bit `i` says that `authority[i]` is unknown only because the request's height is too new."""
 
     @property
     def recalled_block(self) -> int | None:

@@ -6,7 +6,7 @@ from enum import IntEnum
 from .config import DeviceKeys
 from .device import CHANGED_FLAG, FIRST_RESEND_DELAY_MS, Device, DeviceContext, PendingInput
 from .voter import QUORUM_SIZE
-from .wire import InputKind
+from .wire import Answer, InputKind
 
 CLEAR_AFTER_OCCUPIED = 3
 SUFFICIENT_RECIPIENT_COUNT = 2 * QUORUM_SIZE - 1
@@ -52,6 +52,8 @@ class Sensor(Device):
         self._height_age_ms: int | None = None
         self._is_repeating = False
         self._is_observation_unsent = False
+        # The reference height of the newest report that was sent.
+        self._reported_height = 0
 
     def report_state(self, state: SensorState) -> None:
         """Record an observation. Call this on each change, and several times per report interval.
@@ -60,7 +62,7 @@ class Sensor(Device):
         becomes unknown if the calls stop. A `CLEAR` from before the first session makes it unknown
         until the next call, unless the sensor has never had a session.
         """
-        observation = _Observation(SensorState(state), self._clock(), self._heights.newest_height)
+        observation = _Observation(SensorState(state), self._clock(), self._get_newest_height())
         self._is_change_unacknowledged |= observation.state is not self._observed_state
         self._observed_state = observation.state
         self._observation, self._is_observation_unsent = observation, True
@@ -154,6 +156,29 @@ class Sensor(Device):
             for each in (self._observation, self._reported)
         )
 
+    def _get_newest_height(self) -> int:
+        """Return the highest height that is known to be final."""
+        return max(self._heights.newest_height, self._notified.height)
+
+    def _repeat_if_notified(self) -> None:
+        """Report a `CLEAR` again if that gives it the notified height.
+
+        Only an urgent repetition supersedes a report, and only one without priority, which may have
+        been shed. So notifications cannot keep the sensor from being acknowledged.
+        """
+        height, observation, reported = self._notified.height, self._observation, self._reported
+        if height <= self._reported_height or not (self.is_open and observation and reported):
+            return
+        if observation.state is not SensorState.CLEAR or reported.state is not SensorState.CLEAR:
+            return
+        is_urgent = self._urgently_notified.height > self._reported_height
+        if self.pending and (self.pending.input.value & CHANGED_FLAG or not is_urgent):
+            return
+        is_valid = observation.reference_height >= height or self._is_current(observation)
+        if is_valid and self._repetition_limit.claim_repetition(self._clock()):
+            self._reported, self._is_repeating = observation, True
+            self._submit_input(b"")
+
     def _is_due(self, observation: _Observation) -> bool:
         reported = self._reported
         if reported is None or observation.state is not reported.state:
@@ -189,6 +214,8 @@ class Sensor(Device):
         assert observation is not None
         self._is_observation_unsent &= observation.state is not self._observed_state
         is_clear = observation.state is SensorState.CLEAR
+        if is_clear and self._urgently_notified.height > self._reported_height:
+            self._is_change_unacknowledged = True
         may_repeat = is_clear and not self._is_repeating
         self._height_age_ms = now_ms - (heights.newest_sent_ms or 0) if may_repeat else None
         if is_clear and self._is_occupancy_unacknowledged:
@@ -198,9 +225,11 @@ class Sensor(Device):
             is_changed = self._is_change_unacknowledged or observation.state is not last_state
             value = observation.state | CHANGED_FLAG * is_changed
         is_current = self._is_current(observation)
-        return value, heights.newest_height if is_current else observation.reference_height
+        height = self._get_newest_height() if is_current else observation.reference_height
+        self._reported_height = height
+        return value, height
 
-    def _handle_answer(self, answered: PendingInput, decision: bytes) -> None:
+    def _handle_answer(self, answered: PendingInput, answer: Answer) -> None:
         if answered.input.kind is InputKind.REPORT and self._reported is not None:
             self.acknowledged_state = self._reported.state
             self._is_occupancy_unacknowledged = False

@@ -1,17 +1,17 @@
-"""A train: rules 11 and 12."""
+"""A train: its requests, and their repetitions."""
 
 from collections.abc import Collection, Iterable, Sequence
-from dataclasses import replace
-from itertools import dropwhile, takewhile
 
 from .borsh import decode_value, encode_value
 from .config import Cluster, DeviceKeys
 from .device import Device, DeviceContext, PendingInput
 from .errors import EncodingError
-from .movement import Accepted, Detection, HeldBlock, Move, Register, Request, TrainReply
-from .wire import InputKind
+from .movement import Accepted, HeldBlock, Move, Register, Request, TrainReply
+from .permission import Lease, Permission
+from .wire import Answer, InputKind
 
-_PERMIT_CEILING_KMH = 40
+ACCEPTS_UNCONFIRMED = 1
+"""The `value` of a request whose reply may mark blocks as unconfirmed."""
 
 
 class Train(Device):
@@ -23,12 +23,17 @@ class Train(Device):
         super().__init__(context, keys)
         self.reply: TrainReply | None = None
         """The newest certified reply. Only `get_permitted_path` is a permission to move."""
-        # Their `is_on_sight` says how the train moves in a block. Only the reply's flag admits it.
-        self._usable_blocks: tuple[HeldBlock, ...] = ()
-        # When the last accepted request was first sent, and how long its permission lasts.
-        self._accepted_sent_ms = self._accepted_lifetime_ms = 0
-        # The shortest lifetime that has applied since the newest request was first sent.
-        self._request_lifetime_ms = 0
+        self._permission = Permission()
+        # The application's newest request, and its lease, which its repetitions share.
+        self._request: Request | None = None
+        self._lease = Lease()
+        # The height of the newest answer to that request, if it was accepted.
+        self._answer_height: int | None = None
+
+    @property
+    def is_waiting(self) -> bool:
+        """Whether the session or the application's request awaits its answer."""
+        return super().is_waiting and not (self.is_open and self._answer_height is not None)
 
     @property
     def recalled_block(self) -> int | None:
@@ -71,102 +76,55 @@ class Train(Device):
         obey each block's `speed_limit_kmh` and `is_on_sight`, and call this again in every control
         cycle, because the permission lapses.
         """
-        reply, lifetime_ms = self.reply, self._accepted_lifetime_ms
-        if not reply or not lifetime_ms or self._clock() >= self._accepted_sent_ms + lifetime_ms:
-            return ()
-        if reply.is_removed or reply.stop_order is not None:
-            return ()
-        # Segments 2k and 2k + 1 are the two directions of link k.
-        links = {segment // 2 for segment in occupied_segments}
-        blocks = self._usable_blocks
-        indexes = [index for index, block in enumerate(blocks) if block.segment // 2 in links]
-        if not links or len(indexes) != len(links):
-            return ()
-        entered, ahead = blocks[indexes[0] : indexes[-1] + 1], blocks[indexes[-1] + 1 :]
-        if len(entered) != len(links) or any(block.is_stopped for block in entered):
-            return ()
-        admitted_links = {block.segment // 2 for block in reply.authority if block.is_on_sight}
-        return entered + tuple(takewhile(lambda it: _is_enterable(it, admitted_links), ahead))
+        return self._permission.get_path(occupied_segments, self._clock())
 
     def _send_request(self, request: Request) -> None:
-        self._submit_input(encode_value(Request, request))
-        self._retain_blocks(request.path)
+        payload = encode_value(Request, request)
+        self._check_payload(payload)
+        self._request, self._answer_height = request, None
+        self._permission.retain_blocks(request.path)
+        self._submit_input(payload)
 
-    def _retain_blocks(self, path: Sequence[int]) -> None:
-        """Rule 11.1: rely only on the leading held blocks of `path`, before it is transmitted.
+    def _repeat_if_notified(self) -> None:
+        """Repeat an accepted request whose answer is outdated, while its lease lasts.
 
-        The retained blocks are adjacent, even if `path` is disconnected.
+        A refused one is not repeated: it might then release blocks on which the train relies.
         """
-        blocks, first_segment = self._usable_blocks, next(iter(path), None)
-        if any(block.segment ^ 1 == first_segment for block in blocks):
-            blocks = tuple(replace(block, segment=block.segment ^ 1) for block in reversed(blocks))
-        from_rear = dropwhile(lambda block: block.segment != first_segment, blocks)
-        pairs = takewhile(
-            lambda pair: pair[0].segment == pair[1], zip(from_rear, path, strict=False)
-        )
-        self._usable_blocks = tuple(block for block, _ in pairs)
+        request, height = self._request, self._answer_height
+        if height is None or self._notified.height < height or self.pending or not self.is_open:
+            return
+        now_ms = self._clock()
+        if not request or not request.path or not self._lease.is_valid(now_ms):
+            return
+        if self._repetition_limit.claim_repetition(now_ms):
+            move = request if isinstance(request, Move) else Move(request.path, 0)
+            self._permission.retain_blocks(move.path)
+            self._submit_input(encode_value(Request, move))
+
+    def _send_deferred(self) -> None:
+        if self._answer_height is not None and not self._lease.is_valid(self._clock()):
+            self._is_deferred = False
+        super()._send_deferred()
 
     def _prepare_header(self, now_ms: int) -> tuple[int, int]:
-        self._request_lifetime_ms = self.cluster.permission_lifetime_ms
-        return super()._prepare_header(now_ms)
+        if self._answer_height is None:
+            self._lease = Lease(now_ms, self.cluster.permission_lifetime_ms)
+        return ACCEPTS_UNCONFIRMED, self._heights.find_oldest_height(now_ms)
 
     def _limit_lifetime(self, lifetime_ms: int) -> None:
-        self._accepted_lifetime_ms = min(self._accepted_lifetime_ms, lifetime_ms)
-        self._request_lifetime_ms = min(self._request_lifetime_ms, lifetime_ms)
+        self._permission.limit_lifetime(lifetime_ms)
+        self._lease = self._lease.limit_lifetime(lifetime_ms)
 
     def _handle_session_end(self) -> None:
         self._limit_lifetime(0)
 
-    def _handle_answer(self, answered: PendingInput, decision: bytes) -> None:
-        reply: TrainReply = decode_value(TrainReply, decision)
+    def _handle_answer(self, answered: PendingInput, answer: Answer) -> None:
+        reply: TrainReply = decode_value(TrainReply, answer.decision)
         self.reply = reply
         if answered.input.kind is InputKind.OPEN:
-            self._adopt_description(reply)
+            if not self._permission.apply_description(reply):
+                self._limit_lifetime(0)
             return
-        if isinstance(reply.outcome, Accepted):
-            self._accepted_sent_ms = answered.first_sent_ms
-            self._accepted_lifetime_ms = self._request_lifetime_ms
-        previous = {block.segment // 2: block for block in self._usable_blocks}
-        self._usable_blocks = tuple(
-            _derive_on_sight(block, previous.get(block.segment // 2)) for block in reply.authority
-        )
-
-    def _adopt_description(self, reply: TrainReply) -> None:
-        """Update the usable blocks from the reply to an open, which adds none."""
-        held = {block.segment // 2: block for block in reply.authority}
-        if all(block.segment // 2 in held for block in self._usable_blocks):
-            self._usable_blocks = tuple(
-                _update_block(block, held[block.segment // 2]) for block in self._usable_blocks
-            )
-        else:
-            # Another process or a removal has released a block.
-            self._limit_lifetime(0)
-
-
-def _update_block(usable: HeldBlock, described: HeldBlock) -> HeldBlock:
-    """An open shows no block as clear, so a block stays as clear as the last request showed it.
-
-    A hidden `CLEAR` also hides a permit, so an unknown block stays on sight.
-    """
-    if usable.is_on_sight and described.detection is Detection.UNKNOWN:
-        described = replace(described, is_on_sight=True)
-    is_hidden = (usable.detection, described.detection) == (Detection.CLEAR, Detection.UNKNOWN)
-    detection = Detection.CLEAR if is_hidden else described.detection
-    return _derive_on_sight(replace(described, segment=usable.segment, detection=detection), usable)
-
-
-def _derive_on_sight(block: HeldBlock, previous: HeldBlock | None) -> HeldBlock:
-    """Rule 12.1: set `is_on_sight` if `block` has a permit's ceiling.
-
-    A speed limit looks the same, and is told apart by `previous`, the block's last state, which is
-    then not on sight.
-    """
-    is_slow = block.speed_limit_kmh is not None and block.speed_limit_kmh <= _PERMIT_CEILING_KMH
-    if block.detection is Detection.OCCUPIED and is_slow and (not previous or previous.is_on_sight):
-        return replace(block, is_on_sight=True)
-    return block
-
-
-def _is_enterable(block: HeldBlock, admitted_links: Collection[int]) -> bool:
-    is_admitted = block.detection is Detection.CLEAR or block.segment // 2 in admitted_links
-    return is_admitted and not block.is_stopped
+        if isinstance(reply.outcome, Accepted) or self._answer_height is not None:
+            self._answer_height = answer.height
+        self._permission.apply_reply(reply, self._lease, self._clock())

@@ -22,6 +22,9 @@ ANSWER_HEADER = struct.Struct("<I32sBIQQI")
 PROOF_HEADER = struct.Struct("<B64sI")
 NONCE = struct.Struct("<IH?8s")
 SEAL = struct.Struct("<8sI16s")
+NOTIFICATION_HEADER = struct.Struct("<QB")
+MAX_NOTIFIED_DEVICE_COUNT = 1_024
+SUBSCRIBES_TO_NOTIFICATIONS = 1
 
 
 class FrameType(IntEnum):
@@ -38,6 +41,8 @@ class FrameType(IntEnum):
     KEY_PROOF = 13
     KEY_REQUEST = 14
     KEY_RESPONSE = 15
+    SUBSCRIBE = 16
+    NOTIFICATION = 17
     LINK_REQUEST = 32
     LINK = 33
 
@@ -64,6 +69,9 @@ class SessionOutcome(IntEnum):
 def encode_frame(frame_type: FrameType, body: bytes = b"") -> bytes:
     """Prefix `body` with its length and type."""
     return struct.pack("<HB", len(body) + 1, frame_type) + body
+
+
+SUBSCRIBE_FRAME = encode_frame(FrameType.SUBSCRIBE, bytes([SUBSCRIBES_TO_NOTIFICATIONS]))
 
 
 def pop_frame(buffer: bytearray) -> tuple[int, bytes] | None:
@@ -177,6 +185,18 @@ def verify_acknowledgement(body: bytes, sent: Input, key: bytes, epoch: int) -> 
     if not hmac.compare_digest(tag, expected_tag):
         return None
     return Answer(contents, *ACKNOWLEDGEMENT.unpack(contents)[2:])
+
+
+def parse_notification(body: bytes) -> tuple[int, bool, tuple[int, ...]]:
+    """Return the height, the urgency and the devices of a Notification frame."""
+    device_count, remainder = divmod(len(body) - NOTIFICATION_HEADER.size, 4)
+    if remainder or not 1 <= device_count <= MAX_NOTIFIED_DEVICE_COUNT:
+        raise EncodingError(f"Notification has an invalid size of {len(body)} bytes")
+    height, is_urgent = NOTIFICATION_HEADER.unpack_from(body)
+    if is_urgent > 1:
+        raise EncodingError(f"Notification has is_urgent={is_urgent}, expected 0 or 1")
+    devices = struct.unpack_from(f"<{device_count}I", body, NOTIFICATION_HEADER.size)
+    return height, bool(is_urgent), devices
 
 
 def parse_signed_answer(body: bytes) -> tuple[bytes, Answer, Proof]:

@@ -1,0 +1,41 @@
+"""Counts the notifications of one device. This module performs no I/O."""
+
+from .config import REPLICA_COUNT
+from .voter import QUORUM_SIZE
+
+REPETITION_INTERVAL_MS = 100
+MAX_REPETITION_BURST = 8
+"""So many repetitions may follow each other at once, and then one per interval."""
+
+
+class NotifiedHeight:
+    """The highest height that 3 replicas have notified. A correct one has thus executed it."""
+
+    def __init__(self) -> None:
+        self.height = 0
+        self._heights = [0] * REPLICA_COUNT
+
+    def add_vote(self, replica: int, height: int) -> None:
+        """Count a notification from `replica`."""
+        if height > self.height and height > self._heights[replica]:
+            self._heights[replica] = height
+            self.height = max(self.height, sorted(self._heights)[-QUORUM_SIZE])
+
+    def discard_votes(self, replica: int) -> None:
+        """Forget the notifications of `replica`. `height` stays, like a certificate."""
+        self._heights[replica] = 0
+
+
+class RepetitionLimit:
+    """The rate limit on the inputs that notifications cause."""
+
+    def __init__(self) -> None:
+        self._refilled_ms: int | None = None
+
+    def claim_repetition(self, now_ms: int) -> bool:
+        """Return whether a repetition may be sent at `now_ms`, and count it if so."""
+        start_ms = now_ms if self._refilled_ms is None else max(now_ms, self._refilled_ms)
+        if start_ms > now_ms + (MAX_REPETITION_BURST - 1) * REPETITION_INTERVAL_MS:
+            return False
+        self._refilled_ms = start_ms + REPETITION_INTERVAL_MS
+        return True
