@@ -12,7 +12,7 @@ from test_seals import MockCluster, MockSocket
 from vumara import EncodingError, Sensor, SensorState
 from vumara.borsh import decode_value
 from vumara.device import CHANGED_FLAG
-from vumara.movement import Described, Move, Refused, Register, Request, TrainRemoved
+from vumara.movement import Described, Detection, Move, Refused, Register, Request, TrainRemoved
 from vumara.notifications import MAX_REPETITION_BURST, REPETITION_INTERVAL_MS
 from vumara.wire import (
     NOTIFICATION_HEADER,
@@ -273,3 +273,24 @@ def test_notified_height_dates_no_request(mock, train):
     mock.clock.now_ms += 8_000
     sent = notify_device(train, 50)
     assert (sent.kind, sent.reference_height) == (InputKind.REQUEST, 2**64 - 1)
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [
+        ({"stop_order": 1}, []),
+        ({"changes": {4: {"detection": Detection.OCCUPIED}}}, [0, 2]),
+        ({"changes": {4: {"is_stopped": True}}}, [0, 2]),
+        ({"changes": {4: {"detection": Detection.UNKNOWN}}, "mask": 4}, PATH),
+    ],
+)
+def test_superseded_answer_shrinks_the_permission_and_never_extends_it(train, fields, expected):
+    inputs = [notify_device(train, 11)]
+    for _ in range(2):
+        train.send_move(PATH)
+        inputs.append(train.poll_transmission())
+    for sent, reply in zip(inputs, (encode_reply(**fields), encode_reply()), strict=False):
+        certify_input(train, reply, sent=sent, height=10 + sent.sequence)
+        assert get_permitted_segments(train) == expected
+    certify_input(train, encode_reply(), height=20)
+    assert get_permitted_segments(train) == PATH

@@ -22,6 +22,7 @@ CHANGED_FLAG = 4
 PROBE_SESSION = 0xFFFF_FFFF
 EARLIEST_SESSION = (0, 1)
 """The key generation and the number of the session that no other can precede."""
+MAX_SUPERSEDED_COUNT = 8
 MAX_SEQUENCE = 0xFFFF_FFFF
 MAX_PAYLOAD_SIZES = {InputKind.REPORT: 0, InputKind.REQUEST: 512, InputKind.COMMAND: 20_000}
 
@@ -29,12 +30,14 @@ Clock = Callable[[], int]
 """Returns a monotonic time in milliseconds."""
 
 
-@dataclass
+@dataclass(eq=False)
 class PendingInput:
-    """The newest input of a device, until its answer is certified."""
+    """An input, until its answer is certified."""
 
     input: Input
     voter: Voter
+    answer_prefix: bytes
+    """The first bytes of an answer to the input, which name it."""
     first_sent_ms: int
     next_send_ms: int
     poll_delay_ms: int = 0
@@ -78,6 +81,8 @@ class Device(ABC):
         # The unanswered probes, from the oldest.
         self._probes: list[PendingInput] = []
         self._probe_at_ms = 0
+        # The unanswered inputs before `pending`, from the oldest.
+        self._superseded: list[PendingInput] = []
         # The key generation and the number of the last session that this device opened.
         self._own_session: tuple[int, int] | None = None
         self._is_taken_over = False
@@ -140,13 +145,13 @@ class Device(ABC):
     def follow_cluster(self, cluster: Cluster) -> None:
         """Adopt the next configuration."""
         self.cluster = cluster
-        for sent in filter(None, (self.pending, *self._probes)):
+        for sent in self._list_unanswered():
             sent.voter.follow_cluster(cluster)
 
     def update_keys(self, keys: DeviceKeys) -> None:
         """Keep the session, and use `keys`, which include that of a replica's new master secret."""
         self.keys = keys
-        for sent in filter(None, (self.pending, *self._probes)):
+        for sent in self._list_unanswered():
             sent.voter.keys = keys
 
     def poll_transmission(self, min_interval_ms: int = 0) -> Input | None:
@@ -200,12 +205,17 @@ class Device(ABC):
 
     def handle_frame(self, replica: int, frame_type: int, body: bytes) -> None:
         """Count a frame from `replica`. Raises `EncodingError` if it is malformed."""
-        for sent in filter(None, (self.pending, *self._probes)):
+        for sent in self._list_unanswered():
+            if not body.startswith(sent.answer_prefix):
+                continue
             if certificate := self._count_frame(sent.voter, replica, frame_type, body):
                 answer = certificate.answer
                 self._heights.record_answer(self._clock(), sent.first_sent_ms, answer.height)
                 if sent is self.pending:
                     self._handle_certificate(sent, certificate)
+                elif sent.input.kind is not InputKind.OPEN:
+                    del self._superseded[: self._superseded.index(sent) + 1]
+                    self._handle_superseded_answer(sent, answer)
                 else:
                     del self._probes[: self._probes.index(sent) + 1]
                     self._handle_probe_answer(answer)
@@ -221,12 +231,17 @@ class Device(ABC):
         """Forget the votes of `replica`, whose connection has ended."""
         self._notified.discard_votes(replica)
         self._urgently_notified.discard_votes(replica)
-        for sent in filter(None, (self.pending, *self._probes)):
+        for sent in self._list_unanswered():
             sent.voter.discard_votes(replica)
 
     @abstractmethod
     def _handle_answer(self, answered: PendingInput, answer: Answer) -> None:
         """Act on the certified answer to an executed input or a successful open."""
+
+    def _handle_superseded_answer(  # noqa: B027 - a command is never superseded
+        self, answered: PendingInput, answer: Answer
+    ) -> None:
+        """Act on the certified answer to an input that is older than `pending`."""
 
     def _repeat_if_notified(self) -> None:  # noqa: B027 - a dispatcher gets no notification
         """Send the newest input again as a new one, if notifications have outdated it."""
@@ -296,6 +311,7 @@ class Device(ABC):
             return
         self.pending = None
         self._probes.clear()
+        self._superseded.clear()
         self.certificate = certificate
         self._session, self._is_session_certified = answer.session, True
         self._detect_takeover(answer)
@@ -343,10 +359,25 @@ class Device(ABC):
         now_ms = self._clock()
         if self.pending is None:
             self._probe_at_ms = now_ms + PROBE_INTERVAL_MS
+        elif self.pending.last_sent_ms is not None:
+            self._keep_superseded(self.pending, now_ms)
         value, reference_height = self._prepare_header(now_ms)
         device, generation, kind = self.keys.device, self.keys.generation, self._INPUT_KIND
         fields = (value, self._session, self._sequence, reference_height, self._payload)
         self.pending = self._create_pending(Input(device, generation, kind, *fields), now_ms)
+
+    def _keep_superseded(self, sent: PendingInput, now_ms: int) -> None:
+        """Keep counting the votes on `sent`, since inputs may follow faster than their answers."""
+        superseded = self._superseded
+        superseded.append(sent)
+        while superseded and not self._heights.is_in_window(now_ms, superseded[0].first_sent_ms):
+            del superseded[0]
+        if len(superseded) > MAX_SUPERSEDED_COUNT:
+            # The oldest stays, so that some input is answered at any rate of inputs.
+            del superseded[1]
+
+    def _list_unanswered(self) -> list[PendingInput]:
+        return [*([self.pending] if self.pending else []), *self._probes, *self._superseded]
 
     def _is_awaiting_height(self) -> bool:
         """Return whether the deferred input needs a newer reference height before it is sent."""
@@ -359,6 +390,7 @@ class Device(ABC):
     def _send_open(self) -> None:
         self.is_open = self.is_revoked = self.has_layout_mismatch = False
         self._probes.clear()
+        self._superseded.clear()
         # A cluster that has lost the session may use its heights again.
         self._notified, self._urgently_notified = NotifiedHeight(), NotifiedHeight()
         self.pending = self._create_open(self._session)
@@ -369,4 +401,7 @@ class Device(ABC):
         return self._create_pending(sent, self._clock())
 
     def _create_pending(self, sent: Input, now_ms: int) -> PendingInput:
-        return PendingInput(sent, Voter(self.cluster, self.keys, sent), now_ms, now_ms)
+        is_sensor = self._INPUT_KIND is InputKind.REPORT
+        name = sent.sequence.to_bytes(4, "little") if is_sensor else sent.digest
+        prefix = sent.device.to_bytes(4, "little") + name
+        return PendingInput(sent, Voter(self.cluster, self.keys, sent), prefix, now_ms, now_ms)

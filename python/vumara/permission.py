@@ -124,6 +124,17 @@ class Permission:
         if isinstance(reply.outcome, Accepted):
             self._lease = lease
 
+    def apply_restrictions(self, reply: TrainReply) -> None:
+        """Adopt what restricts the train in the certified reply to a superseded request."""
+        self._is_stopped |= _is_stop(reply)
+        indexes = {state.segment // 2: index for index, state in enumerate(reply.authority)}
+        blocks = []
+        for block in takewhile(lambda block: block.link in indexes, self._blocks):
+            index = indexes[block.link]
+            is_unconfirmed = bool(reply.unconfirmed_mask >> index & 1)
+            blocks.append(_restrict_block(block, reply.authority[index], is_unconfirmed))
+        self._blocks = tuple(blocks)
+
     def apply_description(self, reply: TrainReply) -> bool:
         """Adopt the reply to an open, which adds no block.
 
@@ -159,6 +170,22 @@ def _is_stop(reply: TrainReply) -> bool:
 def _create_block(state: HeldBlock, previous: HeldBlock | None) -> _UsableBlock:
     is_admitted = state.detection is Detection.CLEAR or state.is_on_sight
     return _UsableBlock(_derive_on_sight(state, previous), is_admitted)
+
+
+def _restrict_block(usable: _UsableBlock, newer: HeldBlock, is_unconfirmed: bool) -> _UsableBlock:
+    limits_kmh = [each.speed_limit_kmh for each in (usable.state, newer) if each.speed_limit_kmh]
+    state = replace(
+        usable.state,
+        speed_limit_kmh=min(limits_kmh, default=None),
+        is_stopped=usable.state.is_stopped or newer.is_stopped,
+    )
+    if is_unconfirmed:
+        return replace(usable, state=state)
+    block = _create_block(newer, usable.state)
+    detection = state.detection if newer.detection is Detection.CLEAR else newer.detection
+    is_on_sight = state.is_on_sight or block.state.is_on_sight
+    state = replace(state, detection=detection, is_on_sight=is_on_sight)
+    return replace(usable, state=state, is_admitted=usable.is_admitted and block.is_admitted)
 
 
 def _update_block(usable: _UsableBlock, described: HeldBlock) -> _UsableBlock:

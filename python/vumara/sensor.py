@@ -54,6 +54,8 @@ class Sensor(Device):
         self._is_observation_unsent = False
         # The reference height of the newest report that was sent.
         self._reported_height = 0
+        # The first of the consecutive reports that have the state of `_reported`.
+        self._first_equal_sequence = 0
 
     def report_state(self, state: SensorState) -> None:
         """Record an observation. Call this on each change, and several times per report interval.
@@ -185,7 +187,7 @@ class Sensor(Device):
             return True
         if reported.is_expired and not observation.is_expired:
             return True
-        # Only the newest report's votes count, so a repetition leaves them time to arrive.
+        # With a short interval, a repetition leaves the previous report time to be acknowledged.
         is_awaited = self.pending is not None and self._is_current(reported)
         age_ms = observation.observed_ms - self._interval_start_ms
         return age_ms >= self.cluster.report_interval_ms and not is_awaited
@@ -205,6 +207,8 @@ class Sensor(Device):
             if not self._is_due(observation):
                 return
         self._is_occupancy_unacknowledged |= observation.state is SensorState.OCCUPIED
+        if self._reported is None or self._reported.state is not observation.state:
+            self._first_equal_sequence = self._sequence + 1
         self._reported, self._interval_start_ms = observation, observation.observed_ms
         self._is_repeating = self._is_observation_unsent = False
         self._submit_input(b"")
@@ -229,11 +233,19 @@ class Sensor(Device):
         self._reported_height = height
         return value, height
 
+    def _record_acknowledgement(self, state: SensorState) -> None:
+        self.acknowledged_state = state
+        self._is_occupancy_unacknowledged = False
+        self._is_change_unacknowledged = state is not self._observed_state
+
+    def _handle_superseded_answer(self, answered: PendingInput, answer: Answer) -> None:
+        if self._reported is not None and answered.input.sequence >= self._first_equal_sequence:
+            self._record_acknowledgement(self._reported.state)
+            self._send_observation()
+
     def _handle_answer(self, answered: PendingInput, answer: Answer) -> None:
         if answered.input.kind is InputKind.REPORT and self._reported is not None:
-            self.acknowledged_state = self._reported.state
-            self._is_occupancy_unacknowledged = False
-            self._is_change_unacknowledged = self._reported.state is not self._observed_state
+            self._record_acknowledgement(self._reported.state)
             age_ms, newest = self._height_age_ms, self._observation
             self._is_deferred = self._is_repeating = (
                 age_ms is not None

@@ -118,6 +118,9 @@ class Train(Device):
     def _handle_session_end(self) -> None:
         self._limit_lifetime(0)
 
+    def _handle_superseded_answer(self, answered: PendingInput, answer: Answer) -> None:
+        self._permission.apply_restrictions(decode_value(TrainReply, answer.decision))
+
     def _handle_answer(self, answered: PendingInput, answer: Answer) -> None:
         reply: TrainReply = decode_value(TrainReply, answer.decision)
         self.reply = reply
