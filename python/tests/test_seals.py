@@ -15,7 +15,16 @@ from vumara.config import ReplacedKey, Replica
 from vumara.crypto import compute_hash
 from vumara.seals import SealVerifier
 from vumara.voter import MAX_VOTES_PER_REPLICA
-from vumara.wire import HELLO, NONCE, FrameType, Proof, encode_frame, pop_frame
+from vumara.wire import (
+    HELLO,
+    NONCE,
+    SUBSCRIBE_FRAME,
+    FrameType,
+    Proof,
+    encode_frame,
+    parse_notification,
+    pop_frame,
+)
 
 NEW_KEY = SigningKey(bytes([99]) * 32)
 VOTERS = (4, 5, 6)
@@ -237,6 +246,11 @@ def test_documented_frames(monkeypatch):
     seals.record_seal(get_body("open_seal"))
     frame = (FrameType.ACKNOWLEDGEMENT, get_body("open_acknowledged"))
     assert seals.admit_frame(*frame, 0, bytearray()) == [frame]
+    seals.record_seal(get_body("notification_seal"))
+    frame = (FrameType.NOTIFICATION, get_body("notification"))
+    assert seals.admit_frame(*frame, 0, bytearray()) == [frame]
+    assert parse_notification(frame[1]) == (3, True, (1,))
+    assert VECTORS["subscribe"] == SUBSCRIBE_FRAME
 
 
 def test_held_answers_to_one_input_cost_few_verifications(monkeypatch):
