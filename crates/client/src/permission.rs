@@ -6,6 +6,40 @@ use vumara_authority::{
 
 use crate::Micros;
 
+/// How long an accepted request permits movement.
+#[derive(Clone, Copy, Default)]
+struct Validity {
+    /// When the request was first sent.
+    sent_us: Micros,
+    lapses_at_us: Micros,
+}
+
+impl Validity {
+    fn limit_lifetime(&mut self, lifetime_us: Micros) {
+        self.lapses_at_us = self.lapses_at_us.min(self.sent_us + lifetime_us);
+    }
+
+    fn intersect(self, other: Self) -> Self {
+        Self {
+            sent_us: self.sent_us.min(other.sent_us),
+            lapses_at_us: self.lapses_at_us.min(other.lapses_at_us),
+        }
+    }
+}
+
+/// A block that the newest reply leaves unconfirmed, and the terms on which an earlier one permitted it.
+#[derive(Clone, Copy)]
+struct UnconfirmedBlock {
+    segment: SegmentId,
+    validity: Validity,
+    /// The train could enter it on sight, whatever its detection.
+    is_admitted: bool,
+    /// The last block before it that the train could not enter. The earlier reply permitted this
+    /// block only to a train that has reached that one.
+    barrier: Option<SegmentId>,
+}
+
+/// What one cluster's replies permit one train. It depends on no connection or session.
 #[derive(Default)]
 pub(crate) struct Permission {
     /// The certified reply to the newest request that has one.
@@ -13,10 +47,10 @@ pub(crate) struct Permission {
     /// The part of that reply's authority that every later request has retained, rear first. Here
     /// `is_on_sight` says how a train moves in the block. Only the reply's flag admits it.
     relied_blocks: Vec<HeldBlock>,
-    /// When the last accepted request was first sent.
-    accepted_sent_us: Micros,
-    /// Only an accepted request moves it later.
-    lapses_at_us: Micros,
+    /// Those of `relied_blocks` that keep their earlier detection, flag and validity.
+    unconfirmed_blocks: Vec<UnconfirmedBlock>,
+    /// That of the last accepted request.
+    validity: Validity,
     /// When the application's newest request was first sent. Its repetitions count as sent then.
     request_sent_us: Micros,
     /// The shortest lifetime that has applied since then.
@@ -39,8 +73,12 @@ fn derive_on_sight(held: HeldBlock, previous: Option<&HeldBlock>) -> HeldBlock {
     }
 }
 
+fn find_index(blocks: &[HeldBlock], segment: SegmentId) -> Option<usize> {
+    (blocks.iter()).position(|held| is_same_link(held.segment, segment))
+}
+
 fn find_block(blocks: &[HeldBlock], segment: SegmentId) -> Option<&HeldBlock> {
-    (blocks.iter()).find(|held| is_same_link(held.segment, segment))
+    find_index(blocks, segment).map(|index| &blocks[index])
 }
 
 impl Permission {
@@ -75,7 +113,10 @@ impl Permission {
     /// since the train may have been removed under the earlier one.
     pub(crate) fn limit_lifetime(&mut self, lifetime_us: Micros) {
         self.request_lifetime_us = self.request_lifetime_us.min(lifetime_us);
-        self.lapses_at_us = self.lapses_at_us.min(self.accepted_sent_us + lifetime_us);
+        self.validity.limit_lifetime(lifetime_us);
+        for block in &mut self.unconfirmed_blocks {
+            block.validity.limit_lifetime(lifetime_us);
+        }
     }
 
     /// Permits nothing until a request that has not been sent yet is accepted.
@@ -83,15 +124,80 @@ impl Permission {
         self.limit_lifetime(0);
     }
 
-    /// Adopts the certified `reply` to the newest request, or to a repetition of it.
-    pub(crate) fn adopt_reply(&mut self, reply: TrainReply) {
-        if matches!(reply.outcome, Outcome::Accepted(_)) {
-            self.accepted_sent_us = self.request_sent_us;
-            self.lapses_at_us = self.get_request_deadline();
+    fn find_unconfirmed(&self, segment: SegmentId) -> Option<&UnconfirmedBlock> {
+        (self.unconfirmed_blocks.iter()).find(|block| is_same_link(block.segment, segment))
+    }
+
+    /// Returns whether the train may enter `held` on sight, whatever its detection.
+    fn is_admitted(&self, held: &HeldBlock) -> bool {
+        let authority = self.reply.as_ref().map_or(&[][..], |it| &it.authority);
+        find_block(authority, held.segment).is_some_and(|held| held.is_on_sight)
+            || (self.find_unconfirmed(held.segment)).is_some_and(|block| block.is_admitted)
+    }
+
+    fn is_stopped(&self) -> bool {
+        (self.reply.as_ref()).is_none_or(|reply| reply.is_removed || reply.stop_order.is_some())
+    }
+
+    /// Returns the blocks that are permitted so far, and that `reply` leaves unconfirmed.
+    fn list_unconfirmed_blocks(&self, reply: &TrainReply) -> Vec<UnconfirmedBlock> {
+        let mut blocks = Vec::new();
+        if reply.unconfirmed_mask == 0 || self.is_stopped() {
+            return blocks;
         }
-        self.relied_blocks = (reply.authority.iter())
-            .map(|held| derive_on_sight(*held, find_block(&self.relied_blocks, held.segment)))
-            .collect();
+        let (mut validity, mut barrier) = (self.validity, None);
+        for held in self
+            .relied_blocks
+            .iter()
+            .take_while(|held| !held.is_stopped)
+        {
+            if let Some(earlier) = self.find_unconfirmed(held.segment) {
+                validity = validity.intersect(earlier.validity);
+                barrier = std::cmp::max_by_key(barrier, earlier.barrier, |segment| {
+                    find_index(&self.relied_blocks, (*segment)?)
+                });
+            }
+            let is_admitted = self.is_admitted(held);
+            if held.detection != Detection::Clear && !is_admitted {
+                barrier = Some(held.segment);
+            } else if let Some(index) = find_index(&reply.authority, held.segment)
+                && reply.is_unconfirmed(index)
+                && !reply.authority[index].is_on_sight
+            {
+                blocks.push(UnconfirmedBlock {
+                    segment: held.segment,
+                    validity,
+                    is_admitted,
+                    barrier,
+                });
+            }
+        }
+        blocks
+    }
+
+    /// Adopts the certified `reply` to the newest request, or to a repetition of it. An unconfirmed
+    /// block stays as it was permitted, and the reply does not renew it.
+    pub(crate) fn adopt_reply(&mut self, reply: TrainReply) {
+        self.unconfirmed_blocks = self.list_unconfirmed_blocks(&reply);
+        if matches!(reply.outcome, Outcome::Accepted(_)) {
+            self.validity = Validity {
+                sent_us: self.request_sent_us,
+                lapses_at_us: self.get_request_deadline(),
+            };
+        }
+        let update_block = |held: &HeldBlock| match find_block(&self.relied_blocks, held.segment) {
+            Some(previous) if self.find_unconfirmed(held.segment).is_some() => {
+                let ceiling_kmh = previous.speed_limit_kmh.filter(|_| previous.is_on_sight);
+                HeldBlock {
+                    detection: previous.detection,
+                    is_on_sight: previous.is_on_sight,
+                    speed_limit_kmh: ceiling_kmh.into_iter().chain(held.speed_limit_kmh).min(),
+                    ..*held
+                }
+            }
+            previous => derive_on_sight(*held, previous),
+        };
+        self.relied_blocks = reply.authority.iter().map(update_block).collect();
         self.reply = Some(reply);
     }
 
@@ -121,11 +227,14 @@ impl Permission {
             // Another process or a removal has released a block.
             None => self.revoke(),
         }
+        for block in &mut self.unconfirmed_blocks {
+            block.is_admitted = false;
+        }
         self.reply = Some(reply);
     }
 
     pub(crate) fn lapses_at_us(&self) -> Micros {
-        self.lapses_at_us
+        self.validity.lapses_at_us
     }
 
     pub(crate) fn get_permitted_blocks(
@@ -133,10 +242,7 @@ impl Permission {
         now: Micros,
         is_occupying: impl Fn(SegmentId) -> bool,
     ) -> &[HeldBlock] {
-        let Some(reply) = &self.reply else {
-            return &[];
-        };
-        if now >= self.lapses_at_us || reply.is_removed || reply.stop_order.is_some() {
+        if now >= self.validity.lapses_at_us || self.is_stopped() {
             return &[];
         }
         let is_entered = |held: &HeldBlock| is_occupying(held.segment);
@@ -149,10 +255,14 @@ impl Permission {
         if entered.iter().any(|held| held.is_stopped) {
             return &[];
         }
-        let is_admitted =
-            |segment| find_block(&reply.authority, segment).is_some_and(|held| held.is_on_sight);
+        let is_still_permitted = |block: &UnconfirmedBlock| {
+            now < block.validity.lapses_at_us
+                && (block.barrier).is_none_or(|segment| find_block(ahead, segment).is_none())
+        };
         let is_passable = |held: &&HeldBlock| {
-            !held.is_stopped && (held.detection == Detection::Clear || is_admitted(held.segment))
+            !held.is_stopped
+                && (held.detection == Detection::Clear || self.is_admitted(held))
+                && (self.find_unconfirmed(held.segment)).is_none_or(is_still_permitted)
         };
         &blocks[..entered_count + ahead.iter().take_while(is_passable).count()]
     }

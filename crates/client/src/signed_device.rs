@@ -3,7 +3,8 @@
 use vumara_authority::{CommandReply, Encoding, Request, TrainReply};
 use vumara_protocol::frame::AnswerFrame;
 use vumara_protocol::{
-    Answer, AnswerProof, DeviceKeys, Digest, InputKind, MAX_MERKLE_PATH_LENGTH, Outcome, ReplicaId,
+    Answer, AnswerProof, DeviceKeys, Digest, InputKind, MAX_MERKLE_PATH_LENGTH, Outcome,
+    REQUEST_TRAILER_FLAG, ReplicaId,
 };
 
 use crate::command_date::CommandDate;
@@ -139,7 +140,7 @@ impl SignedDevice {
         self.repeated_ticket = self.last_ticket;
         let intent = Intent {
             kind: InputKind::Request,
-            value: 0,
+            value: REQUEST_TRAILER_FLAG,
             payload,
             reference_height: outbox.heights.find_oldest_height(now),
             ticket: self.last_ticket,
@@ -202,7 +203,12 @@ impl SignedDevice {
     /// waits for the answer to a probe.
     fn obtain_reference_height(&mut self, now: Micros, outbox: &mut Outbox) -> Option<(u64, u8)> {
         let Some(date) = &self.command_date else {
-            return Some((outbox.heights.find_oldest_height(now), 0));
+            let value = if self.is_train() {
+                REQUEST_TRAILER_FLAG
+            } else {
+                0
+            };
+            return Some((outbox.heights.find_oldest_height(now), value));
         };
         let height = date.find_height(now, &outbox.heights);
         if height.is_none() {

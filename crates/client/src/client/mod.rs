@@ -423,6 +423,9 @@ impl Client {
     /// Returns the blocks on which `train` may move at `now`, from the one under its rear forward.
     /// The train must brake if there are none, and must obey each block's speed limit and
     /// `is_on_sight`. `is_occupying` tells whether any part of the train is on a segment.
+    ///
+    /// A block that the newest reply leaves unconfirmed is returned as it was last permitted, until
+    /// that permission would have lapsed.
     pub fn get_permitted_blocks(
         &self,
         now: Micros,
