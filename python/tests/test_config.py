@@ -41,6 +41,7 @@ def replace_text(file, old, new):
         ("lifetime_ms = 20000", "lifetime_ms = 200000", "removal_wait_ms=120000 must be between"),
         ("lifetime_ms", "lifetime_s", "unknown field 'permission_lifetime_s'"),
         ("[roster]", "[roster]\nspare_count = 1", "unknown field 'spare_count'"),
+        ("epoch = ", "guest_dispatchers = [1]\nepoch = ", "rules_digest does not match"),
         ("epoch = ", "era = 1\nepoch = ", "unknown field 'era'"),
         ("index = 0", "index = 0\nsite = 1", "unknown field 'site'"),
         ("index = 0", "index = 1", r"replicas\[0\].index=1 must be 0"),

@@ -252,7 +252,11 @@ def _parse_rules(table: Any) -> tuple[dict[str, int], dict[str, int]]:
     }
     check_parameters(parameters)
     expected_digest = _parse_hex("rules_digest", table["rules_digest"], 32)
-    if compute_rules_digest(roster, parameters) != expected_digest:
+    guests = [
+        _get_integer({"guest_dispatchers": guest}, "guest_dispatchers")
+        for guest in table.get("guest_dispatchers", [])
+    ]
+    if compute_rules_digest(roster, parameters, guests) != expected_digest:
         raise ValueError(
             "rules_digest does not match: change roster and parameters with `vumara change`,"
             f" not in this file (found {roster} and {parameters})"

@@ -1,7 +1,7 @@
 """The roster and parameters of a cluster file, and the digest that protects them from edits."""
 
 import struct
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 from .crypto import compute_hash
 
@@ -41,8 +41,13 @@ def check_parameters(parameters: Mapping[str, int]) -> None:
             )
 
 
-def compute_rules_digest(roster: Mapping[str, int], parameters: Mapping[str, int]) -> bytes:
-    """Return the `rules_digest` of a cluster file with `roster` and `parameters`."""
+def compute_rules_digest(
+    roster: Mapping[str, int], parameters: Mapping[str, int], guests: Sequence[int] = ()
+) -> bytes:
+    """Return the `rules_digest` of a cluster file with these `guest_dispatchers`."""
     values = [roster[name] for name in ROSTER_FIELDS]
     values += [parameters[name] for name in DEFAULT_PARAMETERS]
-    return compute_hash(b"vumara cluster rules", struct.pack("<3I7Q2I", *values))
+    message = struct.pack("<3I7Q2I", *values)
+    if guests:
+        message += struct.pack(f"<{len(guests) + 1}I", len(guests), *guests)
+    return compute_hash(b"vumara cluster rules", message)
