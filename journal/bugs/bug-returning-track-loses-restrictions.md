@@ -39,6 +39,15 @@ restriction of an earlier version still covers it. A succession that `prepare` p
 
 **Tests:** `tests/cases/distant_returning_track_loses_restriction.py`, and `an_addition_needs_a_succession_for_each_restricted_removed_block`.
 
+## Track that moves within one change
+
+A proposed "is removed" satisfied that check, so one change could remove a stopped block and add it far away without a question. So could a partial
+return. Now no incomplete succession is proposed while any new track lacks its restrictions, which also replaced the rule for isolated lines.
+The price is a statement for each removed block in a change that also builds track. `confirm` makes each dispatcher name the restrictions that end.
+That check is the console's: replicas cannot tell a statement from a proposal.
+
+**Tests:** `tests/cases/moved_track_loses_restriction.py`, and `missing_track_may_have_moved_to_new_track_at_any_distance`.
+
 ## Review of the replaced tests
 
 | Former test | Successor |
@@ -48,6 +57,6 @@ restriction of an earlier version still covers it. A succession that `prepare` p
 | Renamed lines, overlaid links, random sequences | `successions.rs`, with exact successors after one change |
 | Limits on inherited blocks | The vector `change_limits_inherited_blocks` |
 | Budgets of the geometric comparison | Replicas compare no positions. |
-| Two timeouts for millions of restrictions | None. All four implementations look restrictions up by retired block. |
+| Two timeouts for millions of restrictions | Restored for the frozen rules, and `change_pause.rs` for the four implementations |
 | `reimport.rs`: blocks retire when an import renumbers them | Exact lists of the blocks that keep their names |
 | `reimport.rs`: an import that retires every block gives the origin | `tests/cases/import_replaces_layout_without_origin.py` |

@@ -6,26 +6,16 @@ lifted or inherited, and X is stopped. The control lifts the restrictions first.
 """
 
 from rules_support import (
+    add_block,
     apply_command,
     build_line_layout,
     prepare_change,
     query_block,
     run_dispatch,
     submit_change,
+    write_statements,
 )
 from support import Cluster, require, run_case
-
-
-def add_block(layout, name, start_boundary, end_position):
-    boundary = {"name": f"{name}-end", "x_m": end_position[0], "y_m": end_position[1]}
-    block = {"name": name, "length_m": 400, "links": [[boundary["name"], start_boundary]]}
-    boundaries, blocks = [*layout["boundaries"], boundary], [*layout["blocks"], block]
-    return layout | {"boundaries": boundaries, "blocks": blocks}
-
-
-def write_statements(cluster, statements):
-    (cluster.directory / "track.toml").write_text(statements)
-    return ["--successors=track.toml"]
 
 
 def lift_restriction(cluster, restriction_id):
@@ -64,7 +54,7 @@ def check_stop(arguments):
         output = cluster.run("change", "show", file_name).stdout
         require('"#retired-2" (formerly "B2") stays removed' in output, output)
         require("! check" not in output, output)
-        require_acceptance(submit_change(cluster, extended, options=options))
+        require_acceptance(submit_change(cluster, extended, options=options, ending_ids="6,7"))
         require(not query_block(cluster, "W")["is_stopped"], "the stop covers other track")
 
         # A statement applies to one change only, and the check survives a restart.

@@ -8,9 +8,11 @@ from rules_support import apply_command, build_line_layout, query_block, submit_
 from support import Cluster, require, run_case
 
 
-def change_layout(cluster, layout, statements):
+def change_layout(cluster, layout, statements, ending_ids):
     (cluster.directory / "track.toml").write_text(statements)
-    result = submit_change(cluster, layout, options=["--successors=track.toml"])
+    result = submit_change(
+        cluster, layout, options=["--successors=track.toml"], ending_ids=ending_ids
+    )
     assert result.returncode == 0, result
 
 
@@ -22,11 +24,13 @@ def check_stop(arguments):
         apply_command(cluster, "stop", "B1", "--id=6")
         apply_command(cluster, "close", "B1", "--id=7")
         diversion = [] if arguments.control else [middle | {"name": "D", "length_m": 600}]
-        change_layout(cluster, layout | {"blocks": [west, east, *diversion]}, "removed.B1 = []")
+        change_layout(
+            cluster, layout | {"blocks": [west, east, *diversion]}, "removed.B1 = []", "6,7"
+        )
         if diversion:
             apply_command(cluster, "close", "D", "--id=8")
         restored = layout | {"blocks": [west, east, middle | {"name": "X"}]}
-        change_layout(cluster, restored, "removed.D = []" if diversion else "removed = {}")
+        change_layout(cluster, restored, "removed.D = []" if diversion else "removed = {}", "8")
         require(query_block(cluster, "X")["is_stopped"], "the track has lost its stop")
         (cluster.directory / "track.toml").write_text('replaced."#retired-1" = ["B3"]')
         extended = build_line_layout(4)

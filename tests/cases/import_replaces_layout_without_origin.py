@@ -28,7 +28,9 @@ def check_stop(arguments):
         require(expected in submit_change(cluster, imported).stderr, "the import is not refused")
         statements = 'removed."T/1" = []\nreplaced."T/2" = ["T/1"]'
         (cluster.directory / "track.toml").write_text(statements)
-        result = submit_change(cluster, imported, options=["--successors=track.toml"])
+        result = submit_change(
+            cluster, imported, options=["--successors=track.toml"], ending_ids="7"
+        )
         require(result.returncode == 0, f"the stated change is refused: {result}")
         names = [name for name in ("T/1", "T/2") if query_block(cluster, name)["is_stopped"]]
         require(names == ["T/1"], f"the stop covers {names=}")

@@ -14,7 +14,7 @@ def divert_line(cluster):
     result = submit_change(cluster, layout)
     require('"B1" may have moved to "B1a", "B1b"' in result.stderr, "the diversion is not refused")
     (cluster.directory / "track.toml").write_text("removed.B1 = []")
-    result = submit_change(cluster, layout, options=["--successors=track.toml"])
+    result = submit_change(cluster, layout, options=["--successors=track.toml"], ending_ids="6,7")
     assert result.returncode == 0, result
     require('the track of "B1" is removed' in result.stdout, result.stdout)
     require("! check this statement" in result.stdout, result.stdout)
@@ -36,7 +36,7 @@ def check_stop(arguments):
             divert_line(cluster)
         layout["blocks"][1]["name"] = "X"
         options = [] if arguments.control else ["--successors=track.toml"]
-        result = submit_change(cluster, layout, options=options)
+        result = submit_change(cluster, layout, options=options, ending_ids="8")
         require(result.returncode == 0, f"the track cannot return: {result}")
         require(query_block(cluster, "X")["is_stopped"], "the track has lost its stop")
 

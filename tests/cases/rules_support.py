@@ -47,6 +47,20 @@ def split_block(layout: dict, name: str) -> dict:
     return layout | {"boundaries": [*layout["boundaries"], middle], "blocks": blocks}
 
 
+def add_block(layout, name, start_boundary, end_position, length_m=400):
+    """Return `layout` with a block from `start_boundary` to the new boundary `NAME-end`."""
+    boundary = {"name": f"{name}-end", "x_m": end_position[0], "y_m": end_position[1]}
+    block = {"name": name, "length_m": length_m, "links": [[boundary["name"], start_boundary]]}
+    boundaries, blocks = [*layout["boundaries"], boundary], [*layout["blocks"], block]
+    return layout | {"boundaries": boundaries, "blocks": blocks}
+
+
+def write_statements(cluster, statements):
+    """Return the options of `change prepare` that pass the TOML text `statements`."""
+    (cluster.directory / "track.toml").write_text(statements)
+    return ["--successors=track.toml"]
+
+
 class SensorGateway:
     """Reports `states`, a dict by block identifier, on a thread. A missing block is silent."""
 
@@ -121,13 +135,15 @@ def prepare_change(cluster: Cluster, layout=None, parameters=None, options=()):
     return cluster.run("change", "prepare", *options, f"--output={name}.change"), f"{name}.change"
 
 
-def submit_change(cluster: Cluster, layout=None, parameters=None, options=()):
+def submit_change(cluster: Cluster, layout=None, parameters=None, options=(), ending_ids=None):
     """Prepare a change and confirm it twice. Returns the result of the last step that ran."""
     result, file_name = prepare_change(cluster, layout, parameters, options)
+    command = ["change", "confirm", file_name]
+    command += [f"--ending-restrictions={ending_ids}"] if ending_ids else []
     if result.returncode == 0:
-        result = cluster.run("change", "confirm", file_name, "--dispatcher=0")
+        result = cluster.run(*command, "--dispatcher=0")
     if result.returncode == 4:
-        result = cluster.run("change", "confirm", file_name, "--dispatcher=1")
+        result = cluster.run(*command, "--dispatcher=1")
     return result
 
 

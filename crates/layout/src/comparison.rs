@@ -18,7 +18,8 @@ type Shapes = BTreeMap<BlockId, Shape>;
 /// Why the positions do not determine the successors of a block. Each names added blocks.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Ambiguity {
-    /// Track of the block is missing, and these blocks nearby have new track. At most 8 are listed.
+    /// Track of the block is missing, and these blocks have new track. At most 8 are listed, near ones
+    /// if there are any.
     Moved(Vec<BlockId>),
     /// These blocks are drawn on it, but also on each other, or their lengths or connections disagree,
     /// or the drawing is too small to compare them.
@@ -86,12 +87,11 @@ impl TrackComparison {
             }
         }
 
-        let kept_boundaries =
-            (live.range(..first_added)).flat_map(|it| it.1.boundaries.keys().copied());
         let new_track = NewTrack::new(&survey.added);
         let groups = list_groups(retired.iter().chain(added.clone()));
-        survey.follow_retired_track(&groups, &kept_boundaries.collect(), &new_track, &live);
+        survey.follow_retired_track(&groups, &new_track, &live);
         survey.follow_removed_track(removed, change, &live);
+        survey.reject_incomplete_proposals();
 
         comparison.successions = survey.successions;
         let mut added_names =
@@ -322,38 +322,36 @@ impl Survey<'_> {
         })
     }
 
-    /// `groups` have all retired and added blocks. Track can have moved to any new track in its group.
-    /// A group that touches no remaining block can also have moved to any other such group.
-    fn follow_retired_track(
-        &mut self,
-        groups: &[Group],
-        kept_boundaries: &BTreeSet<u32>,
-        new_track: &NewTrack,
-        live: &Shapes,
-    ) {
-        let is_isolated = |group: &Group| {
-            !(group.values().flat_map(|it| it.boundaries.keys()))
-                .any(|it| kept_boundaries.contains(it))
-        };
-        let list_new_blocks = |group: &Group| {
-            let blocks = group.keys().filter(|&it| self.added.contains_key(it));
-            Vec::from_iter(blocks.take(MAX_CANDIDATE_COUNT).map(|&&it| it))
-        };
-        let isolated_blocks =
-            (groups.iter().filter(|it| is_isolated(it))).flat_map(list_new_blocks);
-        let isolated_blocks = Vec::from_iter(isolated_blocks.take(MAX_CANDIDATE_COUNT));
+    /// `groups` have all retired and added blocks. Missing track has most likely moved to new track
+    /// nearby, or else in its group.
+    fn follow_retired_track(&mut self, groups: &[Group], new_track: &NewTrack, live: &Shapes) {
         for group in groups {
-            let distant_blocks = match is_isolated(group) {
-                true => isolated_blocks.clone(),
-                false => list_new_blocks(group),
-            };
+            let new_blocks = group.keys().filter(|&it| self.added.contains_key(it));
+            let new_blocks =
+                BTreeSet::from_iter(new_blocks.take(MAX_CANDIDATE_COUNT).map(|&&it| it));
             for (&&block, shape) in group.iter().filter(|it| self.retired.contains_key(it.0)) {
                 let result = self.trace_shape(block, shape, live, || {
                     let near_blocks =
                         Some(new_track.list_candidates(shape)).filter(|it| !it.is_empty());
-                    near_blocks.unwrap_or_else(|| distant_blocks.iter().copied().collect())
+                    near_blocks.unwrap_or_else(|| new_blocks.clone())
                 });
                 self.successions.insert(block, result);
+            }
+        }
+    }
+
+    /// No distance proves that new track is not the missing track. So an incomplete succession is
+    /// proposed only if its restrictions pass to all new track.
+    fn reject_incomplete_proposals(&mut self) {
+        for result in self.successions.values_mut() {
+            let Some(succession) = result.as_ref().ok().filter(|it| !it.is_complete) else {
+                continue;
+            };
+            let other_blocks = (self.added.keys().map(|&&it| it))
+                .filter(|it| succession.successors.binary_search(it).is_err());
+            let other_blocks = Vec::from_iter(other_blocks.take(MAX_CANDIDATE_COUNT));
+            if !other_blocks.is_empty() {
+                *result = Err(Ambiguity::Moved(other_blocks));
             }
         }
     }

@@ -142,6 +142,23 @@ fn a_change_can_replace_5_000_connected_blocks() {
 }
 
 #[test]
+fn missing_track_may_have_moved_to_new_track_at_any_distance() {
+    let line = [("A", 10..11), ("B", 11..12), ("C", 12..14)];
+    let distant_block = ("X", 9..10);
+    let mut network = Network::new(create_line(line.clone(), 0));
+    let create_target = |blocks: &[_]| create_line([&line[..2], blocks].concat(), 0);
+    assert_eq!(
+        network.change_layout(&create_target(std::slice::from_ref(&distant_block))),
+        Err(Ambiguity::Moved(vec![BlockId(3)]))
+    );
+    network.change_layout(&create_target(&[])).unwrap();
+    assert_eq!(
+        network.change_layout(&create_target(&[distant_block, ("Y", 12..13)])),
+        Err(Ambiguity::Moved(vec![BlockId(3)]))
+    );
+}
+
+#[test]
 fn removed_track_gets_successors_when_it_returns_in_parts() {
     let ends = [("A", 0..1), ("C", 3..4)];
     let create_target = |blocks: &[_]| create_line([&ends, blocks].concat(), 0);

@@ -2,6 +2,7 @@
 
 mod difference;
 mod prepare;
+mod restrictions;
 mod track;
 
 use std::io::{self, Write};
@@ -42,6 +43,10 @@ enum Action {
     Confirm {
         /// The output of `prepare`
         file: PathBuf,
+        /// The restrictions that cover track which the change removes, and that must not pass to
+        /// the track that it adds. Without this option the command lists them
+        #[arg(long, value_name = "ID,...", value_delimiter = ',')]
+        ending_restrictions: Vec<u32>,
         #[command(flatten)]
         console: ConsoleArguments,
     },
@@ -64,11 +69,21 @@ pub fn run(arguments: Arguments) -> Result<ExitCode> {
     match arguments.action {
         Action::Prepare(arguments) => prepare::run(&config, arguments)?,
         Action::Show { file } => print_change(&config, &read_change_file(&file)?, &file)?,
-        Action::Confirm { file, console } => {
+        Action::Confirm {
+            file,
+            ending_restrictions,
+            console,
+        } => {
             let change = read_change_file(&file)?;
             let mut console = console.connect(&config)?;
             download_changes(&mut console, &mut config)?;
             print_change(&config, &change, &file)?;
+            restrictions::check_ending_restrictions(
+                &mut console,
+                &config,
+                &change,
+                &ending_restrictions,
+            )?;
             return Ok(confirm_change(&mut console, &mut config, &change)?.to_exit_code());
         }
         Action::ExportLayout { output } => export_layout(&config, &output)?,

@@ -187,7 +187,7 @@ impl<'a> Review<'a> {
         }
     }
 
-    fn format_name(&self, block: BlockId) -> String {
+    pub fn format_name(&self, block: BlockId) -> String {
         format_block_name(self.get_name(block), self.removed.find_name(block))
     }
 
@@ -255,6 +255,18 @@ impl<'a> Review<'a> {
             ),
             Err(Ambiguity::NameReused(_)) => "passes its name to other track".into(),
         }
+    }
+
+    /// Returns the blocks whose missing track the change may add elsewhere, without their restrictions.
+    pub fn list_unconfirmed_removals(&self) -> BTreeSet<BlockId> {
+        let is_confirmed = |succession: &Succession| {
+            let result = self.comparison.successions.get(&succession.retired);
+            matches!(result, Some(Ok(proposal)) if proposal == succession)
+        };
+        let successions = self.change.successions.iter();
+        (successions.filter(|it| !it.is_complete && !is_confirmed(it)))
+            .map(|it| it.retired)
+            .collect()
     }
 
     /// Lists the successions and separate blocks for the dispatchers, and marks what rests on a statement.

@@ -250,5 +250,19 @@ impl<'a> Survey<'a> {
                 }
             }
         }
+        // A block that lies wholly on the removed track which it succeeds is no new track.
+        let mut successions = BTreeMap::from_iter(
+            self.successions
+                .values()
+                .flatten()
+                .map(|it| (it.retired, it)),
+        );
+        successions.extend(change.successions.iter().map(|it| (it.retired, it)));
+        successions.retain(|block, _| removed.shapes.contains_key(block));
+        for block in successions.values().flat_map(|it| &it.successors) {
+            if !unexplained.blocks.contains(block) {
+                self.added.remove(block);
+            }
+        }
     }
 }
