@@ -26,7 +26,16 @@ The inner window tolerates different sampling times, and shrinks with the histor
 Arriving inputs do not override a failed probe, because they may come from other devices, or over connections that predate a firewall rule.
 For the same reason the alert now takes the lowest margin of any observer, where it took the highest.
 
+## Devices that reach under 3 replicas
+
+The third greatest count is then 0, so the margin stayed 2 wherever the probe passed. Two rules were added.
+
+- A replica whose count exceeds that of 5 others is not healthy. Either it lies, or those devices are unanswered, and a margin of 2 is false in both cases.
+  Believing it, and blaming the 5, would let one liar report an outage. Now two liars cost what their failure costs.
+- A replica whose steady inputs have ceased does not serve. Counting every idle replica so would fail each new cluster, so it needs 10,000 earlier inputs.
+
 ## What it cannot know
 
+Devices that no replica has heard since its start look like devices that are switched off.
 A route that fails for under a third of the inputs lowers only the margin that is measured on that network. `InputsMissing` warns from a tenth.
 A faulty replica can claim inputs that it lacks. A faulty device that floods only 3 replicas lowers the margin.

@@ -138,7 +138,6 @@ fn the_margin_leaves_3_connected_replicas_that_receive_inputs() {
     for (rates, expected_margin) in [
         ([0; 7], 2),
         ([1, 1, 1, 0, 0, 0, 0], 2),
-        ([9_000, 9_000, 100, 100, 90, 90, 90], 2),
         ([100, 100, 100, 100, 100, 0, 0], 2),
         ([100, 100, 100, 50, 50, 0, 0], 0),
         ([100, 100, 100, 100, 0, 0, 0], 1),
@@ -151,6 +150,56 @@ fn the_margin_leaves_3_connected_replicas_that_receive_inputs() {
     }
     reports[0].disconnected_peers = vec![reports[1].replica];
     assert_eq!(summarize_reports(&cluster, &reports, None).fault_margin, 0);
+}
+
+#[test]
+fn inputs_that_reach_under_3_replicas_reduce_the_margin() {
+    let cluster = TestCluster::create();
+    let mut reports = create_reports(&cluster);
+    for (rates, expected_margin) in [
+        ([100, 0, 0, 0, 0, 0, 0], 1),
+        ([100, 100, 0, 0, 0, 0, 0], 0),
+        ([9_000, 9_000, 100, 100, 90, 90, 90], 0),
+        ([120, 120, 100, 100, 100, 100, 100], 2),
+    ] {
+        for (report, rate) in reports.iter_mut().zip(rates) {
+            set_input_counts(report, &[rate; 11]);
+        }
+        let summary = summarize_reports(&cluster, &reports, None);
+        assert_eq!(summary.fault_margin, expected_margin, "rates={rates:?}");
+        // Two liars lower the margin by no more than their failure would, and accuse nobody.
+        assert!(
+            summary.replicas[2..]
+                .iter()
+                .all(|it| it.is_serving_devices())
+        );
+    }
+}
+
+#[test]
+fn the_margin_is_negative_once_inputs_have_ceased_at_5_replicas() {
+    let cluster = TestCluster::create();
+    for (reached_count, earlier_rate, is_negative) in [
+        (0, 1_000, true),
+        (1, 1_000, true),
+        (2, 1_000, true),
+        (3, 1_000, false),
+        (0, 1, false),
+    ] {
+        let mut reports = create_reports(&cluster);
+        for (index, report) in reports.iter_mut().enumerate() {
+            set_input_counts(
+                report,
+                &[earlier_rate * u64::from(index < reached_count); 11],
+            );
+            let earlier_count = 86_400 * earlier_rate;
+            report.uptime_ms = 86_411_000;
+            report.input_count += earlier_count;
+            (report.input_count_history.iter_mut()).for_each(|it| *it += earlier_count);
+        }
+        let margin = summarize_reports(&cluster, &reports, None).fault_margin;
+        assert_eq!(margin < 0, is_negative, "{reached_count} {earlier_rate}");
+    }
 }
 
 #[test]

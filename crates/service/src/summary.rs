@@ -12,6 +12,9 @@ use crate::{ReplicaStatus, fetch_status};
 /// A console exits after 3 answers, so its few inputs need not reach the other replicas.
 const MAX_MISSED_INPUT_COUNT: u64 = 20;
 
+/// A replica with fewer inputs since its start has served no railway, so its silence proves nothing.
+const MIN_STEADY_INPUT_COUNT: u64 = 10_000;
+
 /// What one replica's HTTP port and device port have shown.
 #[derive(Clone, Debug)]
 pub struct ReplicaReport {
@@ -28,12 +31,17 @@ pub struct ReplicaSummary {
     pub replica: ReplicaId,
     /// Its implementation, from the cluster file.
     pub implementation: String,
-    /// Whether it is ready, has not equivocated, and is not being outvoted.
+    /// Whether it is ready, has not equivocated, is not being outvoted, and has no unmatched inputs.
     pub is_healthy: bool,
     /// Why its device port is unusable from this machine, although `status` is present.
     pub device_port_error: Option<String>,
     /// Whether it has lately received less than about two thirds of the inputs that 3 others have.
     pub is_missing_inputs: bool,
+    /// Whether its inputs, of which it has had a steady stream, have ceased for 10 s.
+    pub have_inputs_ceased: bool,
+    /// Whether 5 others lack many inputs that it claims. So either those devices reach under 3
+    /// replicas, or it is faulty.
+    pub has_unmatched_inputs: bool,
     /// The height that it has executed.
     pub height: Option<u64>,
     /// The final batches that it has not executed.
@@ -60,6 +68,10 @@ impl ReplicaSummary {
     pub fn describe_device_fault(&self) -> Option<String> {
         match &self.device_port_error {
             Some(error) => Some(format!("device port {error}")),
+            None if self.has_unmatched_inputs => Some(
+                "claims inputs that under 3 replicas receive: devices reach too few, or it is faulty".to_owned(),
+            ),
+            None if self.have_inputs_ceased => Some("no longer receives inputs".to_owned()),
             None => (self.is_missing_inputs)
                 .then(|| "receives far fewer inputs than other replicas".to_owned()),
         }
@@ -106,22 +118,32 @@ fn find_third_greatest(values: impl Iterator<Item = u64>) -> u64 {
     values.into_iter().nth_back(MATCH_QUORUM - 1).unwrap_or(0)
 }
 
-/// Returns whether 3 of `reports` have each counted more inputs than `status`, in a part of the time
-/// that its history covers. The part omits at least 1 s at each end, so a burst that the replicas
-/// sample at different times is never counted by the others alone.
-fn is_missing_inputs<'a>(
-    status: &ReplicaStatus,
-    reports: impl Iterator<Item = &'a ReplicaStatus>,
-) -> bool {
+/// Returns whether `other` has counted more inputs than `status`, in a part of the time that the
+/// history of `status` covers. The part omits at least 1 s at each end, so a burst that the replicas
+/// sample at different times is never counted by `other` alone.
+fn lacks_inputs_of(status: &ReplicaStatus, other: &ReplicaStatus) -> bool {
     let [_, inner_samples @ .., _, oldest_count] = &status.input_count_history[..] else {
         return false;
     };
-    let expected_count = find_third_greatest(reports.filter_map(|other| {
-        let mut samples = (other.input_count_history.iter().skip(1)).take(inner_samples.len());
-        Some(samples.next()?.saturating_sub(*samples.next_back()?))
-    }));
+    let mut samples = (other.input_count_history.iter().skip(1)).take(inner_samples.len());
+    let expected_count = (samples.next().zip(samples.next_back()))
+        .map_or(0, |(newest, oldest)| newest.saturating_sub(*oldest));
     let received_count = status.input_count.saturating_sub(*oldest_count);
     expected_count.saturating_sub(received_count) > MAX_MISSED_INPUT_COUNT
+}
+
+/// Returns whether the history of `status` has no more inputs than a console sends, and under a
+/// tenth of its mean since the start.
+fn have_inputs_ceased(status: &ReplicaStatus) -> bool {
+    let history = &status.input_count_history;
+    let Some(&earlier_count) = history.last() else {
+        return false;
+    };
+    let uptime_s = (status.uptime_ms / 1_000).max(1);
+    let mean_count = earlier_count.saturating_mul(history.len() as u64) / uptime_s;
+    earlier_count >= MIN_STEADY_INPUT_COUNT
+        && mean_count > 10 * MAX_MISSED_INPUT_COUNT
+        && status.input_count.saturating_sub(earlier_count) <= MAX_MISSED_INPUT_COUNT
 }
 
 /// Returns the best margin of any group of healthy replicas in which none reports a broken link to
@@ -211,18 +233,31 @@ impl ClusterSummary {
                 .find(|proof| proof.verify(&cluster) == Ok(replica));
             let status = report.as_ref().ok().map(|report| &report.status);
             let height = status.map(|status| status.node.executed_height);
+            let has_unmatched_inputs = status.is_some_and(|status| {
+                let others = statuses
+                    .clone()
+                    .filter(|other| lacks_inputs_of(other, status));
+                others.count() >= AGREEMENT_QUORUM
+            });
             ReplicaSummary {
                 replica,
                 implementation: config.get_replica(replica).implementation.clone(),
                 is_healthy: status.is_some_and(|status| status.is_ready)
                     && equivocation.is_none()
-                    && !is_being_outvoted,
+                    && !is_being_outvoted
+                    && !has_unmatched_inputs,
                 device_port_error: report
                     .as_ref()
                     .ok()
                     .and_then(|report| report.device_port_error.clone()),
-                is_missing_inputs: status
-                    .is_some_and(|status| is_missing_inputs(status, statuses.clone())),
+                is_missing_inputs: status.is_some_and(|status| {
+                    let others = statuses
+                        .clone()
+                        .filter(|other| lacks_inputs_of(status, other));
+                    others.count() >= MATCH_QUORUM
+                }),
+                have_inputs_ceased: status.is_some_and(have_inputs_ceased),
+                has_unmatched_inputs,
                 height,
                 lag: height.map(|height| final_height.saturating_sub(height)),
                 outvoted_count,
