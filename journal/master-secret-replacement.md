@@ -49,8 +49,22 @@ No link, change or replicated state mentions a secret, and verifying an input co
 
 - A renewed `replica.key` has 2 MiB plus 256 bytes per device, and the replica keeps the table in memory.
 - One more round trip per device, renewed replica and client start.
-- `provisioning.key` changes, so there must be one working copy. The 8 generations that every table has limit the harm of an old one.
+- `provisioning.key` changes. The 8 generations that every table has limit the harm of an old one.
 - Released libraries refuse a key file with `wrapping_key`. An upgraded cluster writes none below generation 8, so this affects new clusters.
   No plain format avoids it: both released parsers refuse any further field or line, and the 7 initial replica key files determine every released
   field. Omitting the key would give new clusters the weakness of upgraded ones. A second file would be left behind by whoever copies only the
   first, which locks the device out at a much later replacement. Bits in whitespace or letter case would not survive an editor.
+
+## A stale provisioning file
+
+A backup lacked the unconfirmed renewals, those of earlier epochs, and the issued ranges, so keys from it could not obtain each other's entries.
+None of those records is secret, since a master secret follows from its public key. They are now also in `key-records.toml` beside the cluster file,
+authenticated under the wrapping secret. That check also refuses a backup from before the wrapping secret, which would otherwise draw another one.
+
+| Rejected on paper | Why |
+|---|---|
+| Number each replica's secrets, so that any copy can list them | A stale copy would use a replaced secret again. |
+| Wrap a key for every retired public key of the manifest | It names no replica, so one recovery adds at least 49 entries to each added device. It misses unconfirmed renewals. |
+| Cover all 65,536 generations in a table | 1 MiB per device |
+
+If both files are stale, the offline machine cannot know what it lacks. Only a public-key exchange between device and replica would need no record.

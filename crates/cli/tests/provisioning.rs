@@ -111,3 +111,73 @@ fn key_files_from_before_and_after_a_renewal_obtain_its_keys() {
         }
     }
 }
+
+fn issue_train_keys(cluster: &LocalCluster, generation: u16) -> DeviceKeys {
+    let (directory, name) = (&cluster.directory.0, format!("{generation}.keys"));
+    run_keys(
+        directory,
+        &format!("issue --train 0 --generation {generation} --output {name}"),
+    );
+    (read_device_keys(&directory.join(name), cluster.config.cluster_id).unwrap()).remove(0)
+}
+
+/// Restores the first `provisioning.key`, and deletes `lost_file`, before each command.
+fn check_keys_from_backup(lost_file: &str) {
+    let cluster = LocalCluster::create();
+    let (directory, path) = (
+        &cluster.directory.0,
+        cluster.directory.get_provisioning_file(),
+    );
+    let backup = fs::read(&path).unwrap();
+    let restore_backup = || {
+        fs::write(&path, &backup).unwrap();
+        _ = fs::remove_file(directory.join(lost_file));
+    };
+    let earlier_keys = issue_train_keys(&cluster, 8);
+    restore_backup();
+    // No link names it, as for an unconfirmed renewal, or one of an earlier epoch.
+    let replica = renew_replica(directory, "new.key");
+    restore_backup();
+    for keys in [earlier_keys, issue_train_keys(&cluster, 9)] {
+        let generation = keys.generation;
+        assert!(
+            can_obtain_key(keys, &replica),
+            "generation={generation} gets no key"
+        );
+    }
+}
+
+#[test]
+fn a_stale_provisioning_file_locks_no_device_out() {
+    check_keys_from_backup("unrelated.toml");
+}
+
+#[test]
+#[should_panic(expected = "gets no key")]
+fn a_stale_provisioning_file_without_key_records_locks_no_device_out() {
+    check_keys_from_backup("key-records.toml");
+}
+
+#[test]
+fn altered_records_and_a_copy_without_the_wrapping_secret_are_refused() {
+    for is_altered in [false, true] {
+        let cluster = LocalCluster::create();
+        let directory = &cluster.directory.0;
+        issue_train_keys(&cluster, 60_000);
+        if is_altered {
+            let path = directory.join("key-records.toml");
+            let text = fs::read_to_string(&path).unwrap();
+            fs::write(path, text.replace("start = 60000", "start = 50000")).unwrap();
+        } else {
+            remove_wrapping_secret(&cluster);
+        }
+        let output = Command::new(env!("CARGO_BIN_EXE_vumara"))
+            .current_dir(directory)
+            .args("keys renew-replica --replica 0 --output new.key --cluster .".split(' '))
+            .output()
+            .unwrap();
+        let error = String::from_utf8(output.stderr).unwrap();
+        assert!(error.contains("check_value does not match"), "{error}");
+        assert!(!directory.join("new.key").exists());
+    }
+}

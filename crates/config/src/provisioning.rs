@@ -4,14 +4,15 @@
 //! table covers the default range and all that `issued_ranges` records. A later key file outside the
 //! default range has its own wrapped keys, for the secrets that `renewals` records or the chain has
 //! installed. A secret follows from its public key, so an older copy of the file derives the latter too.
+//! It takes all other records from [`KeyRecords`], which hold no secret and stay with the cluster file.
 
 use std::io::Write;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use vumara_protocol::{
-    ClusterId, DeviceId, DeviceKeys, DeviceRoster, DeviceSecrets, HashDomain, KeyRange, KeyTable,
-    MacKey, MasterSecret, PublicKey, REPLICA_COUNT, ReplicaId, SecretSource, SigningKey,
+    ClusterId, DeviceId, DeviceKeys, DeviceRoster, DeviceSecrets, Digest, HashDomain, KeyRange,
+    KeyTable, MacKey, MasterSecret, PublicKey, REPLICA_COUNT, ReplicaId, SecretSource, SigningKey,
     WrappedKey, WrappingKey,
 };
 
@@ -28,6 +29,7 @@ pub const OBSERVER_DEVICE: DeviceId = DeviceId(u32::MAX);
 const DEFAULT_GENERATION_COUNT: u16 = 8;
 
 const RENEWED_SECRET_DOMAIN: HashDomain = HashDomain::new("vumara renewed secret");
+const KEY_RECORDS_DOMAIN: HashDomain = HashDomain::new("vumara key records");
 
 fn get_default_generation_count() -> u16 {
     DEFAULT_GENERATION_COUNT
@@ -66,6 +68,55 @@ impl Renewal {
             keys.get_wrapping_key().wrap_key(replica, &secret_id, key)
         }
     }
+}
+
+/// The public part of the records of every copy of the provisioning file (`key-records.toml`).
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct KeyRecords {
+    format_version: FormatVersion,
+    /// Authenticates the other fields under the wrapping secret.
+    check_value: Digest,
+    /// The replica and public key of each renewal.
+    renewals: Vec<(ReplicaId, PublicKey)>,
+    issued_ranges: Vec<KeyRange>,
+}
+
+impl KeyRecords {
+    fn compute_check_value(&self, wrapping_secret: &MasterSecret) -> Digest {
+        let mut message = wrapping_secret.0.0.to_vec();
+        message.extend((self.renewals.len() as u64).to_le_bytes());
+        for (replica, public_key) in &self.renewals {
+            message.push(replica.index() as u8);
+            message.extend(public_key.0);
+        }
+        for KeyRange {
+            devices,
+            generations,
+        } in &self.issued_ranges
+        {
+            message.extend(
+                [devices.start(), devices.end()]
+                    .map(|it| it.to_le_bytes())
+                    .as_flattened(),
+            );
+            message.extend(
+                [generations.start(), generations.end()]
+                    .map(|it| it.to_le_bytes())
+                    .as_flattened(),
+            );
+        }
+        KEY_RECORDS_DOMAIN.hash_bytes(&message)
+    }
+}
+
+fn replace_toml(
+    path: &Path,
+    visibility: Visibility,
+    value: &impl Serialize,
+) -> Result<(), ConfigError> {
+    let text = toml::to_string_pretty(value).map_err(|error| ConfigError::new(path, error))?;
+    replace_file(path, visibility, |it| it.write_all(text.as_bytes()))
 }
 
 /// The secrets from which any device's keys follow (`provisioning.key`). No replica needs this file.
@@ -122,8 +173,60 @@ impl ProvisioningKeys {
 
     /// Atomically replaces the provisioning file at `path`.
     pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
-        let text = toml::to_string_pretty(self).map_err(|error| ConfigError::new(path, error))?;
-        replace_file(path, Visibility::Secret, |it| it.write_all(text.as_bytes()))
+        replace_toml(path, Visibility::Secret, self)
+    }
+
+    /// Atomically replaces the public records at `path`. Call [`Self::merge_records`] first.
+    pub fn save_records(&self, path: &Path) -> Result<(), ConfigError> {
+        let Some(wrapping_secret) = &self.wrapping_secret else {
+            return Ok(());
+        };
+        let mut records = KeyRecords {
+            format_version: FormatVersion,
+            check_value: Digest::default(),
+            renewals: (self.renewals.iter().map(|it| (it.replica, it.public_key))).collect(),
+            issued_ranges: self.issued_ranges.clone(),
+        };
+        records.check_value = records.compute_check_value(wrapping_secret);
+        replace_toml(path, Visibility::Public, &records)
+    }
+
+    /// Adds what other copies of this file have recorded at `path`, if that exists.
+    pub fn merge_records(&mut self, path: &Path) -> Result<(), ConfigError> {
+        if !path
+            .try_exists()
+            .map_err(|error| ConfigError::new(path, error))?
+        {
+            return Ok(());
+        }
+        let records: KeyRecords = read_toml(path, Visibility::Public)?;
+        let Some(secret) = (self.wrapping_secret)
+            .filter(|it| records.compute_check_value(it) == records.check_value)
+        else {
+            let message = "check_value does not match: the file was altered, or the provisioning \
+                           file lacks the wrapping_secret of a newer copy. Use that copy";
+            return Err(ConfigError::new(path, message));
+        };
+        for (replica, public_key) in records.renewals {
+            if self.renewals.iter().all(|it| it.public_key != public_key) {
+                (self.renewals).push(Renewal::derive(&secret, replica, public_key));
+            }
+        }
+        records
+            .issued_ranges
+            .into_iter()
+            .for_each(|it| self.add_range(it));
+        Ok(())
+    }
+
+    fn add_range(&mut self, range: KeyRange) {
+        match (self.issued_ranges.iter_mut()).find(|it| it.generations == range.generations) {
+            Some(KeyRange { devices, .. }) => {
+                *devices = *devices.start().min(range.devices.start())
+                    ..=*devices.end().max(range.devices.end());
+            }
+            None => self.issued_ranges.push(range),
+        }
     }
 
     /// Returns a function that derives the keys of any device of `config`, in a key generation.
@@ -210,19 +313,15 @@ impl ProvisioningKeys {
         generation: u16,
     ) -> bool {
         let default_range = self.get_default_range(&config.initial().roster);
-        let ranges = &mut self.issued_ranges;
-        if (ranges.iter().chain([&default_range])).any(|it| it.contains(device, generation)) {
+        if (self.issued_ranges.iter().chain([&default_range]))
+            .any(|it| it.contains(device, generation))
+        {
             return false;
         }
-        match (ranges.iter_mut()).find(|range| range.generations.contains(&generation)) {
-            Some(KeyRange { devices, .. }) => {
-                *devices = device.0.min(*devices.start())..=device.0.max(*devices.end());
-            }
-            None => ranges.push(KeyRange {
-                devices: device.0..=device.0,
-                generations: generation..=generation,
-            }),
-        }
+        self.add_range(KeyRange {
+            devices: device.0..=device.0,
+            generations: generation..=generation,
+        });
         true
     }
 

@@ -18,6 +18,9 @@ use vumara_protocol::{DeviceClass, MacKey, MasterSecret};
 
 use crate::arguments::ClusterArgument;
 
+/// Beside the cluster file.
+const KEY_RECORDS_FILE: &str = "key-records.toml";
+
 #[derive(clap::Subcommand)]
 pub enum Arguments {
     /// Write the key file of a device, or of several that one gateway serves
@@ -61,7 +64,8 @@ struct ProvisioningFile {
     config: ClusterConfig,
     path: PathBuf,
     keys: ProvisioningKeys,
-    _lock: File,
+    /// Of the cluster file, which guards the key records, and of `path`.
+    _locks: [File; 2],
 }
 
 /// Waits for the lock of the file at `path`, which the previous holder may have replaced.
@@ -81,22 +85,31 @@ impl ProvisioningArguments {
         let path = self.provisioning.clone().unwrap_or_else(|| {
             ClusterDirectory(config.path.with_file_name("")).get_provisioning_file()
         });
-        let lock = lock_file(&path).with_context(|| path.display().to_string())?;
+        // If `path` names the cluster file, its second lock would wait forever.
+        ProvisioningKeys::load(&path, config.cluster_id)?;
+        let acquire_lock =
+            |path: &Path| lock_file(path).with_context(|| path.display().to_string());
+        let locks = [acquire_lock(&config.path)?, acquire_lock(&path)?];
         let mut keys = ProvisioningKeys::load(&path, config.cluster_id)?;
+        keys.merge_records(&config.path.with_file_name(KEY_RECORDS_FILE))?;
         // Every output that depends on a new secret also adds a record, which saves it.
         keys.ensure_wrapping_secret(&config, MasterSecret(MacKey(rand::random())));
         Ok(ProvisioningFile {
             keys,
             config,
             path,
-            _lock: lock,
+            _locks: locks,
         })
     }
 }
 
 impl ProvisioningFile {
     fn save_keys(&self) -> Result<()> {
-        (self.keys.save(&self.path)).context("cannot record the keys, so none were written")
+        (self.keys.save(&self.path))
+            .and_then(|()| {
+                (self.keys).save_records(&self.config.path.with_file_name(KEY_RECORDS_FILE))
+            })
+            .context("cannot record the keys, so none were written")
     }
 }
 
