@@ -171,6 +171,22 @@ def test_an_occupancy_ahead_of_a_train_is_an_alarm_that_outlasts_it(cluster, pag
     assert "Bridge" not in page.locator("#alarms").inner_text()
 
 
+@with_long_lifetimes
+def test_every_short_occupancy_ahead_of_a_train_is_an_alarm(cluster, page):
+    with cluster.connect_client() as client:
+        _, sensors, _ = create_running_train(client)
+        # Frames are 250 ms apart, and each occupancy lasts for one round trip.
+        for block in range(2, 6):
+            report_states(client, sensors, {block: SensorState.OCCUPIED})
+            report_states(client, sensors, {block: SensorState.CLEAR})
+        # The train's front enters the next block, which is no alarm.
+        report_states(client, sensors, {1: SensorState.OCCUPIED})
+        report_states(client, sensors, {0: SensorState.CLEAR})
+    alarms = page.locator("#alarms li").filter(has_text="ahead of")
+    expect(alarms).to_have_text([re.compile("Was occupied ahead of a train")] * 4)
+    assert "Bridge" not in page.locator("#alarms").inner_text()
+
+
 def send_move(client, train, path):
     train.send_move(path)
     client.wait_for_answers(train, timeout_s=TIMEOUT_S)

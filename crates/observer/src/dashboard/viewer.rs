@@ -8,6 +8,7 @@ use anyhow::Result;
 use vumara_execution::StateMachine;
 use vumara_service::Shutdown;
 
+use super::frame::OccupancyTracker;
 use super::refusals::RefusedSegments;
 use super::{Dashboard, Frame, View};
 use crate::log::{SegmentFile, SegmentReader};
@@ -51,6 +52,7 @@ fn execute_segment(dashboard: &Dashboard, file: &SegmentFile, shutdown: &Shutdow
     let mut frame_due_at = Instant::now();
     let mut published_number = 0;
     let mut refused_segments = RefusedSegments::default();
+    let (mut tracker, first_height) = (OccupancyTracker::default(), state.last_batch().height);
     while !shutdown.is_requested() {
         if state.chain().published_number() > published_number {
             published_number = state.chain().published_number();
@@ -65,7 +67,13 @@ fn execute_segment(dashboard: &Dashboard, file: &SegmentFile, shutdown: &Shutdow
             for batch in &run.batches {
                 let executed = state.execute_batch(batch)?;
                 (dashboard.activity.lock()).record_batch(&executed, Instant::now());
-                refused_segments.record_batch(&state.chain().current().roster, &executed);
+                let roster = &state.chain().current().roster;
+                refused_segments.record_batch(roster, &executed);
+                if let Some(frame) = &previous
+                    && (first_height..executed.batch.height).contains(&frame.batch.height)
+                {
+                    tracker.record_batch(frame, &state.configuration().layout, roster, &executed);
+                }
             }
             let is_sample_due = previous.as_ref().is_none_or(|frame| {
                 state.last_batch().time_ms
@@ -107,6 +115,7 @@ fn execute_segment(dashboard: &Dashboard, file: &SegmentFile, shutdown: &Shutdow
             &state,
             &refused_segments,
             previous.as_deref(),
+            std::mem::take(&mut tracker),
         )?);
         frame_due_at = Instant::now()
             + FRAME_INTERVAL.max(started_at.elapsed() * EXECUTION_TIME_PER_FRAME_TIME);

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use vumara_authority::{BlockId, BlockRecord, TrainId};
 
-use super::Frame;
+use super::{Frame, OccupancyTracker};
 use crate::dashboard::trains::iter_occupancies_ahead;
 
 /// How long the alarm of an occupancy ahead of a train outlasts it, so that a short one is seen.
@@ -26,27 +26,43 @@ pub enum SensorAlarm {
 }
 
 impl Frame {
+    pub(super) fn list_path(&self, train: TrainId) -> Vec<BlockId> {
+        let segments = self.snapshot.trains[train.0 as usize].path.iter();
+        segments.map(|&it| self.layout.segment_block(it)).collect()
+    }
+
+    fn has_passage(&self, train: TrainId, block: BlockId) -> bool {
+        (self.snapshot.passages)
+            .binary_search_by_key(&(train, block), |it| (it.train, it.block))
+            .is_ok()
+    }
+
+    /// `tracker` has the batches since `previous`.
     pub(super) fn collect_occupancies_ahead(
         &self,
         previous: Option<&Self>,
+        tracker: OccupancyTracker,
     ) -> BTreeMap<BlockId, u64> {
         let now_ms = self.batch.time_ms;
+        let mut occupancies = tracker.occupied_at_ms;
+        // Dispatchers who permit a passage know of the occupancy.
+        occupancies
+            .retain(|&(train, block), _| !previous.is_some_and(|it| it.has_passage(train, block)));
+        for train in (0..self.snapshot.trains.len() as u32).map(TrainId) {
+            let path = self.list_path(train);
+            let indexes = iter_occupancies_ahead(path.iter().map(|&it| self.get_detection(it)));
+            occupancies.extend(indexes.map(|index| ((train, path[index]), now_ms)));
+        }
         let mut times_ms = (previous.map(|it| it.occupied_ahead_at_ms.clone())).unwrap_or_default();
+        for ((train, block), time_ms) in occupancies {
+            if !self.has_passage(train, block) {
+                let last_ms = times_ms.entry(block).or_default();
+                *last_ms = time_ms.max(*last_ms);
+            }
+        }
         times_ms.retain(|&block, time_ms| {
             now_ms.abs_diff(*time_ms) <= ALARM_RETENTION_MS && !self.layout.is_retired(block)
         });
-        for (train, record) in (0..).map(TrainId).zip(&self.snapshot.trains) {
-            let blocks = (record.path.iter()).map(|&segment| self.layout.segment_block(segment));
-            for index in iter_occupancies_ahead(blocks.map(|block| self.get_detection(block))) {
-                let block = self.layout.segment_block(record.path[index]);
-                // Dispatchers who permit a passage know of the occupancy.
-                let passage = (self.snapshot.passages)
-                    .binary_search_by_key(&(train, block), |it| (it.train, it.block));
-                if passage.is_err() {
-                    times_ms.insert(block, now_ms);
-                }
-            }
-        }
         times_ms
     }
 

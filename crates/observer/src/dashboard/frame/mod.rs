@@ -1,6 +1,7 @@
 //! The railway's state after one batch.
 
 mod alarms;
+mod occupancies;
 mod responses;
 
 use std::collections::BTreeMap;
@@ -23,6 +24,7 @@ use super::clock::ClockSamples;
 use super::queue::Queues;
 use super::refusals::RefusedSegments;
 use super::trains::{Reason, Since, TrainCondition, find_cycles, find_front};
+pub use occupancies::OccupancyTracker;
 
 /// A train that has waited in one block for this long is taken to have reached its end.
 const HALT_DELAY_MS: u64 = 60_000;
@@ -73,6 +75,7 @@ impl Frame {
         state: &StateMachine,
         refused_segments: &RefusedSegments,
         previous: Option<&Self>,
+        tracker: OccupancyTracker,
     ) -> Result<Self> {
         let (layout, mut snapshot) = (Arc::clone(&configuration.layout), state.export_snapshot()?);
         state.retain_recent_releases(&mut snapshot);
@@ -120,7 +123,7 @@ impl Frame {
             .collect::<Result<_>>()?;
         let awaited = (frame.trains.iter()).map(|view| frame.find_blocking_train(view));
         frame.cycles = find_cycles(&Vec::from_iter(awaited));
-        frame.occupied_ahead_at_ms = frame.collect_occupancies_ahead(previous);
+        frame.occupied_ahead_at_ms = frame.collect_occupancies_ahead(previous, tracker);
         let alarms = frame.list_alarms();
         frame.map = frame.encode_map(&alarms).into();
         frame.overview = frame.build_overview(&alarms);
