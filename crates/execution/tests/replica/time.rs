@@ -623,3 +623,127 @@ fn lift_of_a_restriction_that_a_recovery_lost_applies_to_no_later_one() {
         }
     }
 }
+
+/// Version 3 answers a fenced command as an expired proposal.
+const RELEASED_FENCED: CommandReply = CommandReply::AwaitingConfirmation { expires_at_ms: 0 };
+
+#[test]
+fn version_3_bounds_its_deletions_and_an_evicted_one_fences_also_after_the_conversion() {
+    let mut machine = Machine::start_with(V3);
+    let image_lengths = [0..4_100, 4_100..4_200].map(|ids| {
+        ids.for_each(|id| machine.impose_and_lift(id));
+        let image = machine.state.begin_checkpoint().unwrap().run().unwrap();
+        image.bytes.len()
+    });
+    assert_eq!(image_lengths[0], image_lengths[1]);
+    machine.restore_checkpoint();
+    machine.impose_closure(0);
+    assert_eq!(machine.send_command(1, &create_lift(0), 3), RELEASED_FENCED);
+    assert_ne!(
+        machine.send_command(1, &create_lift(0), 1_000),
+        RELEASED_FENCED
+    );
+
+    // The deletion of 1 is evicted too. Without an eviction, such a lift passes.
+    machine.version = V4;
+    machine.impose_closure(1);
+    assert_eq!(machine.lift_after_wait(1, 1), FENCED);
+    let snapshot = machine.state.export_snapshot().unwrap();
+    assert_eq!(
+        (snapshot.lifted_buckets.len(), snapshot.removals.len()),
+        (1 << 16, snapshot.trains.len())
+    );
+}
+
+#[test]
+fn version_3_passes_a_fence_only_if_the_reuse_precedes_the_wait() {
+    for (wait_s, step_count) in (0..8).flat_map(|wait_s| (0..10_u8).map(move |it| (wait_s, it))) {
+        let mut machine = Machine::start_with(V3);
+        machine.impose_and_lift(40);
+        machine.execute_steps(u64::from(wait_s % 2) * 70);
+        machine.impose_closure(40);
+        machine.execute_steps(step_count.into());
+        // The first step can follow the reuse at once, so it proves no elapsed time.
+        assert_eq!(
+            machine.lift_after_wait(40, wait_s) == RELEASED_FENCED,
+            wait_s > step_count.max(1) - 1,
+            "wait_s={wait_s} step_count={step_count}"
+        );
+        machine.restore_checkpoint();
+        machine.impose_closure(41);
+        assert_ne!(machine.lift_after_wait(41, wait_s), RELEASED_FENCED);
+    }
+}
+
+#[test]
+fn version_3_fences_a_command_from_before_its_upgrade() {
+    let mut machine = Machine::start_with(V2);
+    machine.impose_closure(41);
+    machine.impose_and_lift(40);
+    let sent_height = machine.get_height();
+    machine.version = V3;
+    machine.execute_batch(0, []);
+    machine.restore_checkpoint();
+    machine.impose_closure(40);
+    machine.restore_checkpoint();
+    assert_eq!(
+        machine.send_command(1, &create_lift(40), sent_height),
+        RELEASED_FENCED
+    );
+    assert_ne!(
+        machine.send_command(1, &create_lift(41), sent_height),
+        RELEASED_FENCED
+    );
+    assert_eq!(machine.lift_after_wait(40, 1), RELEASED_FENCED);
+    machine.execute_steps(2);
+    assert_eq!(machine.lift_after_wait(40, 7), RELEASED_FENCED);
+    assert_ne!(machine.lift_after_wait(40, 1), RELEASED_FENCED);
+    assert_eq!(
+        machine.send_command(1, &create_lift(40), 0),
+        RELEASED_FENCED
+    );
+    // An idle client of version 2 has no height.
+    assert_ne!(
+        machine.send_command(1, &create_lift(40), u64::MAX),
+        RELEASED_FENCED
+    );
+}
+
+#[test]
+fn permit_of_version_2_limits_no_occupied_block_and_is_withdrawn_from_held_ones() {
+    let (train, blocks) = (TrainId(0), vec![BlockId(1)]);
+    let permit = Command::PermitOnSight { train, blocks };
+    let other_permit = Command::PermitOnSight {
+        train,
+        blocks: vec![BlockId(2)],
+    };
+    for version in [V2, V3] {
+        for withdrawal in [
+            &Command::WithdrawOnSight { train },
+            &other_permit,
+            &Command::BeginRemoval { train },
+        ] {
+            let mut machine = Machine::start_with(version);
+            assert!(machine.confirm_command(&permit));
+            assert_eq!(machine.request_blocks(&[0, 1], 1), None);
+            let report = machine.number_input(&create_report(1, 0, SensorState::Occupied), 2);
+            machine.execute_batch(0, [report]);
+            let reply: TrainReply = machine.exchange_input(&create_move(TRAINS[0], 0, &[0, 1]), 1);
+            assert_eq!(
+                reply.authority[1].speed_limit_kmh,
+                (version == V3).then_some(40)
+            );
+
+            assert!(machine.confirm_command(withdrawal));
+            let reply = machine.send_command(0, &Command::ShowTrain { train }, u64::MAX);
+            let CommandReply::Train { record, .. } = reply else {
+                panic!("reply={reply:?}");
+            };
+            assert_eq!(
+                record.permit.contains(&BlockId(1)),
+                version == V3,
+                "{withdrawal:?}"
+            );
+        }
+    }
+}

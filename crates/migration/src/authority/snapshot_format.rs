@@ -65,3 +65,72 @@ impl BorshDeserialize for Snapshot {
         Ok(snapshot)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::authority::*;
+
+    #[test]
+    fn version_1_snapshot_loads_and_keeps_its_bytes() {
+        #[rustfmt::skip]
+        let version_1 = [
+            &[1, 9, 0, 0, 0, 0, 0, 0, 0, 8, 0, 0, 0, 0, 0, 0, 0][..],
+            &[2, 0, 0, 0, 2, 3],
+            &[1, 0, 0, 0, 1, 0, 0, 0, 7, 0, 0, 0, 0, 0, 0, 0],
+            &[1, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 1, 0, 0, 0, 1, 0, 0, 0],
+            &[1, 0, 0, 0, 5, 0, 0, 0, 0, 0, 0, 0, 3],
+            &[1, 0, 0, 0, 1, 0, 0, 0, 1, 5, 0, 0, 0, 60, 0, 0, 0, 0, 0, 0, 0],
+        ]
+        .concat();
+        let id = RestrictionId(5);
+        let mut expected = Snapshot {
+            batch_time_ms: 9,
+            counted_time_ms: 8,
+            blocks: vec![BlockRecord::Occupied, BlockRecord::Disturbed],
+            releases: vec![Release {
+                block: BlockId(1),
+                released_at_ms: 7,
+            }],
+            trains: vec![TrainRecord {
+                status: TrainStatus::Active,
+                path: vec![SegmentId(0)],
+                permit: vec![BlockId(1)],
+            }],
+            restrictions: vec![RestrictionRecord {
+                id,
+                owner: DispatcherId(0),
+                restriction: Restriction::StopAll,
+            }],
+            proposals: vec![Proposal {
+                dispatcher: DispatcherId(1),
+                command: Command::Lift { id },
+                expires_at_ms: 60,
+            }],
+            passages: Vec::new(),
+            names: Vec::new(),
+            reasons: Vec::new(),
+        };
+        assert_eq!(Snapshot::decode(&version_1).unwrap(), expected);
+        assert_eq!(expected.encode(), version_1);
+
+        let build_version =
+            |version, suffix: &[u8]| [&[version], &version_1[1..], &[0; 8], suffix].concat();
+        let version_2 = build_version(2, &[1, 0, 0, 0, 5, 0, 0, 0, 1, 0, 0, 0, b'x']);
+        expected.reasons.push(ReasonRecord {
+            id,
+            reason: "x".into(),
+        });
+        assert_eq!(Snapshot::decode(&version_2).unwrap(), expected);
+        assert_eq!(expected.encode(), version_2);
+
+        for (version, message) in [
+            (0, "version=0"),
+            (1, "Not all bytes"),
+            (2, "no passage"),
+            (3, "version=3"),
+        ] {
+            let error = Snapshot::decode(&build_version(version, &[0; 4])).unwrap_err();
+            assert!(error.to_string().contains(message), "{error}");
+        }
+    }
+}

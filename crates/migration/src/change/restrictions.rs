@@ -159,3 +159,6 @@ pub fn transform_restrictions(
         groups.list_replacements(&budget)
     })
 }
+
+#[cfg(test)]
+mod tests;
