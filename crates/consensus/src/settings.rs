@@ -2,7 +2,6 @@
 
 use crate::timing::{MAX_HOP_BOUND, MAX_TICK_INTERVAL, MIN_TICK_INTERVAL};
 use crate::{MILLISECOND, Micros};
-use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use vumara_protocol::{DeviceRoster, REPLICA_COUNT};
 
@@ -11,7 +10,7 @@ pub const MAX_SET_INPUTS: usize = 131_072;
 
 /// The tunable values of a replica. The defaults suit one machine as well as distant sites.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "StoredSettings")]
+#[serde(deny_unknown_fields, default)]
 pub struct Settings {
     /// The shortest time between two ticks that this replica proposes. Lower values trade processor time for latency.
     pub min_tick_interval_us: Micros,
@@ -28,37 +27,15 @@ pub struct Settings {
     pub report_sharing_device_count: u64,
 }
 
-/// [`Settings`] as a file has them. One of version 1 may also time views, which no longer exist.
-#[derive(Default, Deserialize)]
-#[serde(deny_unknown_fields, default)]
-#[allow(dead_code, reason = "the settings of version 1 are read and ignored")]
-struct StoredSettings {
-    min_tick_interval_us: Option<Micros>,
-    min_hop_bound_us: Option<Micros>,
-    checkpoint_interval_ms: Option<u64>,
-    serving_bytes_per_s: Option<u64>,
-    report_sharing_device_count: Option<u64>,
-    view_interval_us: IgnoredAny,
-    early_set_round_trip_ms: IgnoredAny,
-    min_timeout_ms: IgnoredAny,
-    max_timeout_ms: IgnoredAny,
-}
-
-impl From<StoredSettings> for Settings {
-    fn from(stored: StoredSettings) -> Self {
-        Self {
-            min_tick_interval_us: stored.min_tick_interval_us.unwrap_or(2 * MILLISECOND),
-            min_hop_bound_us: stored.min_hop_bound_us.unwrap_or(5 * MILLISECOND),
-            checkpoint_interval_ms: stored.checkpoint_interval_ms.unwrap_or(8_000),
-            serving_bytes_per_s: stored.serving_bytes_per_s.unwrap_or(32 << 20),
-            report_sharing_device_count: stored.report_sharing_device_count.unwrap_or(200_000),
-        }
-    }
-}
-
 impl Default for Settings {
     fn default() -> Self {
-        StoredSettings::default().into()
+        Self {
+            min_tick_interval_us: 2 * MILLISECOND,
+            min_hop_bound_us: 5 * MILLISECOND,
+            checkpoint_interval_ms: 8_000,
+            serving_bytes_per_s: 32 << 20,
+            report_sharing_device_count: 200_000,
+        }
     }
 }
 
