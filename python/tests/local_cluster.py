@@ -21,10 +21,10 @@ LOCK_PORTS = range(2_100, 7_000, 32)
 
 @functools.cache
 def build_programs() -> dict[str, str]:
-    """Build the workspace's binaries and `scripted_device`, and return their paths by name."""
+    """Build the workspace's binaries and scripted devices, and return their paths by name."""
     # This selection has the features of the Rust tests' build. Another one would replace the
     # binaries while concurrent tests start them.
-    selection = ["--workspace", "--bins", "--example=scripted_device"]
+    selection = ["--workspace", "--bins", "--example=scripted_device", "--example=piped_train"]
     command = ["cargo", "build", *selection, "--message-format=json"]
     output = subprocess.run(command, cwd=REPOSITORY, check=True, stdout=subprocess.PIPE).stdout
     return {

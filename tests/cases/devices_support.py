@@ -1,5 +1,6 @@
 """Shared code of the cases about devices: sensors, requests and commands."""
 
+import tempfile
 import threading
 import time
 from pathlib import Path
@@ -77,3 +78,20 @@ def request_path(client: vumara.Client, train: vumara.Train, path: list[int], ti
         train.send_move(path) if train.reply.authority else train.send_registration(path[:1])
         client.wait_for_answers(train, timeout_s=timeout_s)
         time.sleep(0.05)
+
+
+def list_ring_states(occupied_blocks, block_count: int = 8) -> dict[int, vumara.SensorState]:
+    states = dict.fromkeys(range(block_count), vumara.SensorState.CLEAR)
+    return states | dict.fromkeys(occupied_blocks, OCCUPIED)
+
+
+def issue_keys(cluster: Cluster, *selection) -> Path:
+    """Return a new key file outside `devices/`."""
+    output = Path(tempfile.mkdtemp(dir=cluster.directory)) / "device.keys"
+    run_checked(cluster, "keys", "issue", *selection, f"--output={output}")
+    return output
+
+
+def read_single_keys(cluster: Cluster, key_file: Path) -> vumara.DeviceKeys:
+    (keys,) = vumara.load_device_keys(key_file, vumara.load_cluster(cluster.directory)).values()
+    return keys

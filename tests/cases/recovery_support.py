@@ -147,3 +147,20 @@ def replace_replica_key(cluster: Cluster, index: int) -> None:
     assert confirmed.returncode == 0, confirmed.stderr
     start_with_renewed_key(cluster, index)
     assert wait_until_ready(cluster), describe_replicas(cluster)
+
+
+def stop_survivors(cluster: Cluster) -> None:
+    """Kill replicas 5 and 6, so that `recover_from_survivors` loses all later commands."""
+    assert wait_until_ready(cluster), describe_replicas(cluster)
+    assert cluster.run("dispatch", "list").returncode == 0
+    kill_replicas(cluster, (5, 6))
+
+
+def recover_from_survivors(cluster: Cluster) -> None:
+    """Start an epoch from the disks of replicas 5 and 6, without `changes.bin` or a stop order."""
+    result = recover_cluster(cluster, (5, 6), "--accept-data-loss")
+    assert result.returncode == 0, result.stderr
+    install_epoch(cluster)
+    (cluster.directory / "changes.bin").unlink()
+    cluster.start_replicas()
+    lift_recovery_stop(cluster)
