@@ -148,6 +148,8 @@ impl WrongReplies {
                 ReplicaFrame::Hello(hello) => hello.write_frame(output),
                 ReplicaFrame::Link(link) => link.write_frame(output),
                 ReplicaFrame::Pong => output.extend_from_slice(&PONG_FRAME),
+                ReplicaFrame::Receipt(receipt) => receipt.write_frame(output),
+                ReplicaFrame::SessionHint(hint) => hint.write_frame(output),
                 ReplicaFrame::KeyResponse(frame) => {
                     KeyResponseFrame::write_frame(output, &frame.secret, frame.iter_entries());
                 }

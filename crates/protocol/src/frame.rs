@@ -8,6 +8,7 @@ mod input_group;
 mod keys;
 mod link;
 mod notification;
+mod receipt;
 mod seal;
 
 pub use acknowledgement_group::{
@@ -20,6 +21,7 @@ pub use keys::{
 };
 pub use link::{LinkFrame, MAX_LINK_BYTES, MAX_LINK_FRAME_BYTES, write_link_request_frame};
 pub use notification::{MAX_NOTIFIED_DEVICE_COUNT, NotificationFrame, Subscription};
+pub use receipt::{Receipt, SessionHint, write_receipt_request_frame};
 pub use seal::{Nonce, NonceFrame, Seal, Sealer, compute_key_digest, write_key_proof_frame};
 
 use crate::mac::compute_tags;
@@ -336,6 +338,8 @@ pub enum DeviceFrame<'a> {
     KeyRequest(KeyRequestFrame<'a>),
     /// Replaces the connection's subscription.
     Subscribe(Subscription),
+    /// Asks for a [`Receipt`] with this timestamp.
+    ReceiptRequest(u64),
 }
 
 impl<'a> DeviceFrame<'a> {
@@ -360,6 +364,7 @@ impl<'a> DeviceFrame<'a> {
             seal::NONCE_TYPE => Self::Nonce(NonceFrame::read_body(&mut body)?),
             keys::KEY_REQUEST_TYPE => Self::KeyRequest(KeyRequestFrame::read_body(&mut body)?),
             notification::SUBSCRIBE_TYPE => Self::Subscribe(Subscription::read_body(&mut body)?),
+            receipt::RECEIPT_REQUEST_TYPE => Self::ReceiptRequest(body.read_u64()?),
             link::LINK_REQUEST_TYPE => Self::LinkRequest(body.read_u32()?),
             _ => return Err(DecodeError::invalid_field("frame_type", frame_type)),
         };
@@ -528,6 +533,10 @@ pub enum ReplicaFrame<'a> {
     KeyResponse(KeyResponseFrame<'a>),
     /// A hint to repeat inputs, on a subscribed connection.
     Notification(NotificationFrame<'a>),
+    /// The response to a request for one.
+    Receipt(Receipt),
+    /// The current session of a device, on a subscribed connection.
+    SessionHint(SessionHint),
 }
 
 impl<'a> ReplicaFrame<'a> {
@@ -562,6 +571,8 @@ impl<'a> ReplicaFrame<'a> {
             notification::NOTIFICATION_TYPE => {
                 Self::Notification(NotificationFrame::read_body(&mut body)?)
             }
+            receipt::RECEIPT_TYPE => Self::Receipt(Receipt::read_body(&mut body)?),
+            receipt::SESSION_HINT_TYPE => Self::SessionHint(SessionHint::read_body(&mut body)?),
             link::LINK_TYPE => Self::Link(LinkFrame {
                 number: body.read_u32()?,
                 encoding: std::mem::take(&mut body.0),

@@ -17,18 +17,21 @@ const DEVICE_BYTES: usize = size_of::<u32>();
 pub struct Subscription {
     /// A [`NotificationFrame`] for any device whose newest input the connection has carried.
     pub has_notifications: bool,
+    /// A [`super::SessionHint`] for each open that names a wrong session.
+    pub has_session_hints: bool,
 }
 
 impl Subscription {
     /// Asks only for notifications.
     pub const NOTIFICATIONS: Self = Self {
         has_notifications: true,
+        has_session_hints: false,
     };
 
     /// Appends the Subscribe frame to `output`.
     pub fn write_frame(self, output: &mut Vec<u8>) {
         write_frame(output, SUBSCRIBE_TYPE, |body| {
-            body.push(self.has_notifications.into());
+            body.push(u8::from(self.has_notifications) | u8::from(self.has_session_hints) << 1);
         });
     }
 
@@ -37,6 +40,7 @@ impl Subscription {
         let kinds = reader.read_u8()?;
         Ok(Self {
             has_notifications: kinds & 1 != 0,
+            has_session_hints: kinds & 2 != 0,
         })
     }
 }
