@@ -4,12 +4,12 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 use vumara_change::Chain;
 use vumara_protocol::frame::Acknowledgement;
-use vumara_protocol::{Answer, AnswerTree, InputHeader, InputList, Outcome, Signature};
+use vumara_protocol::{Answer, AnswerTree, DeviceId, InputHeader, InputList, Outcome, Signature};
 
 const SLOT_BITS: u32 = 19;
 const THREAD_BITS: u32 = 8;
-const SERIAL_BITS: u32 = 35;
-/// Keeps the encoding nonzero. The routing table uses bit 63.
+const SERIAL_BITS: u32 = 34;
+/// Keeps the encoding nonzero. The routing table uses bits 62 and 63.
 const PRESENT_BIT: u64 = 1 << (SLOT_BITS + THREAD_BITS + SERIAL_BITS);
 
 /// Names a device connection within one replica process. A newer connection compares greater.
@@ -17,7 +17,7 @@ const PRESENT_BIT: u64 = 1 << (SLOT_BITS + THREAD_BITS + SERIAL_BITS);
 pub struct ConnectionId(pub(crate) NonZeroU64);
 
 impl ConnectionId {
-    /// Returns `None` if `slot_index` is 2^19 or more. `serial` is taken modulo 2^35.
+    /// Returns `None` if `slot_index` is 2^19 or more. `serial` is taken modulo 2^34.
     pub(crate) fn new(serial: u64, thread_index: u8, slot_index: usize) -> Option<Self> {
         let upper_bits = (serial % (1 << SERIAL_BITS)) << THREAD_BITS | u64::from(thread_index);
         NonZeroU64::new(PRESENT_BIT | upper_bits << SLOT_BITS | slot_index as u64)
@@ -82,6 +82,15 @@ impl OutgoingAcknowledgement {
     }
 }
 
+/// One device of a notification frame. Those of one frame sort together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct OutgoingNotification {
+    pub(crate) connection: ConnectionId,
+    pub(crate) height: u64,
+    pub(crate) is_urgent: bool,
+    pub(crate) device: DeviceId,
+}
+
 /// A Merkle tree over answers, and the signature on its root.
 #[derive(Debug)]
 pub(crate) struct SignedTree {
@@ -103,6 +112,7 @@ pub(crate) struct OutgoingAnswers {
 pub struct Outbox {
     pub(crate) acknowledgements: Vec<OutgoingAcknowledgement>,
     pub(crate) answers: Vec<OutgoingAnswers>,
+    pub(crate) notifications: Vec<OutgoingNotification>,
     /// A longer chain. It precedes the answers, and is never discarded.
     pub(crate) chain: Option<Chain>,
 }
@@ -115,6 +125,7 @@ impl Outbox {
         } else {
             self.acknowledgements.append(&mut other.acknowledgements);
             self.answers.append(&mut other.answers);
+            self.notifications.append(&mut other.notifications);
             self.chain = other.chain.take().or(self.chain.take());
         }
     }
@@ -127,12 +138,16 @@ impl Outbox {
 
     /// Returns whether the outbox yields no frame.
     pub fn is_empty(&self) -> bool {
-        self.acknowledgements.is_empty() && self.answers.is_empty() && self.chain.is_none()
+        self.acknowledgements.is_empty()
+            && self.answers.is_empty()
+            && self.notifications.is_empty()
+            && self.chain.is_none()
     }
 
     /// Discards the contents. Devices resend their inputs, so this costs only time.
     pub fn clear(&mut self) {
         self.acknowledgements.clear();
         self.answers.clear();
+        self.notifications.clear();
     }
 }

@@ -26,8 +26,8 @@ pub use device::{
 };
 pub use error::ExecutionError;
 pub use executor::{
-    BatchJob, Executor, ExecutorStatistics, FinishedJob, MAX_ROUTES_PER_DEVICE, Output,
-    RESIGN_INTERVAL_US, VOTE_LIFETIME_US, find_retirement_tick,
+    BatchJob, Executor, ExecutorStatistics, FinishedJob, MAX_ROUTES_PER_DEVICE,
+    NOTIFICATION_INTERVAL_US, Output, RESIGN_INTERVAL_US, VOTE_LIFETIME_US, find_retirement_tick,
 };
 pub use handoff::{Arrival, ConnectionId, Outbox, Received};
 pub use registry::{Implementation, UnknownImplementation};

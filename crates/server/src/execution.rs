@@ -170,10 +170,12 @@ impl ExecutionThread {
         for job in output.checkpoint_jobs.drain(..) {
             self.snapshots.update_work(|work| work.add_job(job));
         }
-        output
-            .events
-            .drain(..)
-            .try_for_each(|event| self.events.send_event(event))
+        for event in output.events.drain(..) {
+            self.events.send_event(event)?;
+        }
+        let counter = &self.metrics.deferred_notification_count;
+        counter.inc_by(self.executor.statistics().deferred_notification_count - counter.get());
+        Ok(())
     }
 }
 

@@ -38,6 +38,7 @@ impl DeviceEndpoint {
                 });
             }
         }
+        self.write_notifications(&mut outbox.notifications);
         outbox.clear();
         let mut holding = std::mem::take(&mut self.holding_connections);
         let mut deadline = None;
@@ -141,9 +142,24 @@ impl DeviceEndpoint {
         answer_count: usize,
         write_frames: impl FnOnce(&mut Vec<u8>),
     ) {
+        if self.write_sealed_frames(id, answer_count, write_frames) {
+            self.statistics.sent_answer_count += answer_count as u64;
+        } else {
+            self.statistics.dropped_answer_count += answer_count as u64;
+        }
+    }
+
+    /// Queues the frames of `item_count` answers or notifications. Returns false if they are dropped.
+    #[inline]
+    pub(super) fn write_sealed_frames(
+        &mut self,
+        id: ConnectionId,
+        item_count: usize,
+        write_frames: impl FnOnce(&mut Vec<u8>),
+    ) -> bool {
         match self.connections.get_mut(id) {
             Some(connection) if connection.grouping.interval_ms > 0 => {
-                if connection.hold_answers(answer_count) {
+                if connection.hold_answers(item_count) {
                     self.holding_connections.push(id);
                 }
             }
@@ -157,9 +173,8 @@ impl DeviceEndpoint {
             let (seals, output) = (&mut connection.seals, &mut connection.output);
             seals.write_key_proof(&self.identity, output);
             seals.write_frames(self.link_frames.count_links(), &self.frame_buffer, output);
-            self.statistics.sent_answer_count += answer_count as u64;
-        } else {
-            self.statistics.dropped_answer_count += answer_count as u64;
+            return true;
         }
+        false
     }
 }

@@ -4,6 +4,7 @@ mod answers;
 mod connection;
 mod keys;
 mod links;
+mod notifications;
 mod rate_limit;
 mod receive_context;
 mod seals;
@@ -80,6 +81,8 @@ pub struct DeviceEndpoint {
     /// Holds the frames of some answers until they are sealed.
     frame_buffer: Vec<u8>,
     senders: SenderTable,
+    /// [`Received::is_shedding`] at the last read.
+    is_shedding: bool,
     statistics: EndpointStatistics,
 }
 
@@ -102,6 +105,7 @@ impl DeviceEndpoint {
             group_buffer: InputList::default(),
             frame_buffer: Vec::new(),
             senders: SenderTable::default(),
+            is_shedding: false,
             statistics: EndpointStatistics::default(),
         }
     }
@@ -155,6 +159,7 @@ impl DeviceEndpoint {
         let connection = (self.connections.get_mut(id)).ok_or(ConnectionError::Closed)?;
         let output_length = connection.get_output().len();
         connection.limiter.advance_clock(now);
+        self.is_shedding = received.is_shedding;
         let mut context = ReceiveContext {
             now,
             identity: &self.identity,

@@ -24,6 +24,8 @@ pub struct EndpointStatistics {
     pub sent_answer_count: u64,
     /// Answers and acknowledgements whose connection was closed or had a full output buffer.
     pub dropped_answer_count: u64,
+    /// Devices named in notifications that were added to an output buffer.
+    pub notification_count: u64,
 }
 
 /// What checking an input requires, besides the connection's challenge.

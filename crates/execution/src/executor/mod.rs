@@ -2,12 +2,14 @@
 
 mod batch_job;
 mod failed_opens;
+mod notifier;
 mod reconfiguration;
 mod relay;
 mod replies;
 mod routes;
 
 pub use batch_job::{BatchJob, FinishedJob};
+pub use notifier::NOTIFICATION_INTERVAL_US;
 pub use reconfiguration::find_retirement_tick;
 pub use relay::VOTE_LIFETIME_US;
 pub use replies::RESIGN_INTERVAL_US;
@@ -17,6 +19,7 @@ use crate::state::get_roster;
 use crate::state::table::DeviceTable;
 use crate::{Arrival, CheckpointJob, Implementation, Outbox, StateMachine};
 use failed_opens::FailedOpens;
+use notifier::Notifier;
 use relay::{Requester, Responder};
 use replies::Replies;
 use routes::Routes;
@@ -58,6 +61,8 @@ pub struct ExecutorStatistics {
     pub relayed_answer_count: u64,
     /// Signed Merkle roots.
     pub signature_count: u64,
+    /// Notifications that waited, because their device had been notified too often.
+    pub deferred_notification_count: u64,
     /// Panics, vetoes and invalid snapshots.
     pub failure_count: u64,
 }
@@ -77,6 +82,7 @@ pub struct Executor {
     routes: Routes,
     failed_opens: FailedOpens,
     replies: Replies,
+    notifier: Notifier,
     requester: Requester,
     responder: Responder,
     output: Output,
@@ -116,6 +122,7 @@ impl Executor {
             retirement_tick: None,
             link_answer: None,
             replies: Replies::new(identity),
+            notifier: Notifier::default(),
             requester: Requester::default(),
             responder: Responder::default(),
             output,
@@ -151,6 +158,7 @@ impl Executor {
             };
             let session = self.table.load_session(arrival.header.device);
             if session.is_last_input(&arrival.header) {
+                self.routes.add_answered_route(arrival);
                 let outboxes = &mut self.output.outboxes;
                 (self.replies).answer_from_state(state, &session, arrival.connection, outboxes);
             } else if !session.is_superseded(&arrival.header) {
@@ -185,17 +193,20 @@ impl Executor {
         }
     }
 
-    /// Signs the stored answers that are due, and returns everything not yet drained.
+    /// Adds the stored answers and notifications that are due, and returns everything not yet drained.
     pub fn poll(&mut self, now: Micros) -> &mut Output {
         self.check_failure();
         self.poll_relay(now);
         self.replies.sign_resends(now, &mut self.output.outboxes);
+        let outboxes = self.is_replying().then_some(&mut self.output.outboxes[..]);
+        (self.notifier).send_notifications(now, &self.routes, outboxes);
         &mut self.output
     }
 
     /// The time by which [`Self::poll`] must be called again. It may be in the past.
     pub fn next_deadline(&self) -> Option<Micros> {
-        self.replies.next_deadline()
+        let deadlines = [self.replies.next_deadline(), self.notifier.next_deadline()];
+        deadlines.into_iter().flatten().min()
     }
 
     /// Returns whether answers are enabled, and the state is restored and has not failed.
@@ -213,6 +224,7 @@ impl Executor {
         ExecutorStatistics {
             stored_answer_count: self.replies.stored_answer_count,
             signature_count: self.replies.signature_count,
+            deferred_notification_count: self.notifier.deferred_count,
             ..self.statistics
         }
     }
@@ -231,6 +243,7 @@ impl Executor {
             image,
         ) {
             Ok(state) => {
+                self.notifier.restore_watches(&state);
                 self.state = Some(state);
                 self.follow_state();
                 self.output.events.push(ExecutionEvent::Restored(batch));

@@ -4,6 +4,8 @@
 //! input that arrived there. So nothing that arrives on one connection, or under other keys,
 //! replaces the route of another, and a probe does not replace that of a request. The last route to
 //! arrive is in the device's record, and the rare earlier ones are in a map.
+//!
+//! An answered route stays in the record as the device's listener, which gets its notifications.
 
 use crate::state::table::{DeviceTable, Record};
 use crate::{Arrival, ConnectionId};
@@ -19,27 +21,65 @@ pub const MAX_ROUTES_PER_DEVICE: usize = 4;
 
 /// Set in `route_connection` if the device has earlier routes for inputs that are no opens.
 const EARLIER_ROUTES_FLAG: u64 = 1 << 63;
+/// Set in `route_connection` if the record's route waits for no answer.
+const ANSWERED_FLAG: u64 = 1 << 62;
 
 pub(super) struct Routes {
     table: Arc<DeviceTable>,
     /// The map's iteration order reaches no result.
     earlier_routes: HashMap<DeviceId, Vec<Arrival>>,
+    /// Per device, the listener with the newest input that is not in the record. So neither an open
+    /// nor an older input, such as one under revoked keys, diverts notifications.
+    displaced_listeners: HashMap<DeviceId, Arrival>,
 }
 
+/// Returns the record's route, also if it is answered.
 #[inline]
-fn load_route(record: &Record, device: DeviceId) -> Option<Arrival> {
-    let bits = record.route_connection.load(Relaxed) & !EARLIER_ROUTES_FLAG;
+fn load_arrival(record: &Record, device: DeviceId) -> Option<Arrival> {
+    let bits = record.route_connection.load(Relaxed) & !(EARLIER_ROUTES_FLAG | ANSWERED_FLAG);
     Some(Arrival {
         connection: ConnectionId(NonZeroU64::new(bits)?),
         header: record.route_input.load(device),
     })
 }
 
+/// Returns the record's route, unless it is answered.
 #[inline]
-fn store_connection(record: &Record, connection: Option<ConnectionId>) {
+fn load_route(record: &Record, device: DeviceId) -> Option<Arrival> {
+    let is_waiting = record.route_connection.load(Relaxed) & ANSWERED_FLAG == 0;
+    is_waiting.then(|| load_arrival(record, device))?
+}
+
+#[inline]
+fn mark_answered(record: &Record) {
+    let bits = record.route_connection.load(Relaxed);
+    record.route_connection.store(bits | ANSWERED_FLAG, Relaxed);
+}
+
+/// Makes `arrival` the record's route. The previous one remains a listener unless it is superseded.
+#[inline]
+fn store_arrival(record: &Record, arrival: &Arrival, listeners: &mut HashMap<DeviceId, Arrival>) {
+    if let Some(previous) = load_arrival(record, arrival.header.device)
+        && previous != *arrival
+        && (arrival.header.kind == InputKind::Open
+            || arrival.header.version() <= previous.header.version())
+    {
+        keep_listener(listeners, &previous);
+    }
     let flag = record.route_connection.load(Relaxed) & EARLIER_ROUTES_FLAG;
-    let bits = connection.map_or(0, |connection| connection.0.get());
-    record.route_connection.store(bits | flag, Relaxed);
+    record.route_input.store(&arrival.header);
+    (record.route_connection).store(arrival.connection.0.get() | flag, Relaxed);
+}
+
+#[cold]
+fn keep_listener(listeners: &mut HashMap<DeviceId, Arrival>, arrival: &Arrival) {
+    if arrival.header.kind != InputKind::Open {
+        let kept = listeners.entry(arrival.header.device).or_insert(*arrival);
+        if (kept.header.version(), kept.connection) < (arrival.header.version(), arrival.connection)
+        {
+            *kept = *arrival;
+        }
+    }
 }
 
 #[inline]
@@ -63,6 +103,7 @@ impl Routes {
         Self {
             table,
             earlier_routes: HashMap::default(),
+            displaced_listeners: HashMap::default(),
         }
     }
 
@@ -103,8 +144,7 @@ impl Routes {
             return false;
         }
         let mut is_resent = previous == Some(*arrival);
-        record.route_input.store(header);
-        store_connection(record, Some(arrival.connection));
+        store_arrival(record, arrival, &mut self.displaced_listeners);
         let displaced = previous.filter(|route| !is_same_source(route));
         if displaced.is_some() || self.has_earlier_routes(record, header) {
             self.edit_earlier_routes(header.device, |routes| {
@@ -116,6 +156,41 @@ impl Routes {
             });
         }
         is_resent
+    }
+
+    /// Makes the connection of `arrival`, whose input is already executed, a listener.
+    #[inline]
+    pub(super) fn add_answered_route(&mut self, arrival: &Arrival) {
+        let record = self.table.get_record(arrival.header.device);
+        match load_route(record, arrival.header.device) {
+            Some(_) => keep_listener(&mut self.displaced_listeners, arrival),
+            None => {
+                store_arrival(record, arrival, &mut self.displaced_listeners);
+                mark_answered(record);
+            }
+        }
+    }
+
+    /// Iterates over at most 2 connections that have carried the newest input of `device`, opens aside.
+    pub(super) fn iter_listeners(&self, device: DeviceId) -> impl Iterator<Item = ConnectionId> {
+        let last = load_arrival(self.table.get_record(device), device)
+            .filter(|arrival| arrival.header.kind != InputKind::Open);
+        let displaced = self.displaced_listeners.get(&device).copied();
+        let get_version = |arrival: Option<Arrival>| arrival.map(|it| it.header.version());
+        let newest_version = get_version(last).max(get_version(displaced));
+        let [last, displaced] = [last, displaced].map(|arrival| {
+            (arrival.filter(|_| get_version(arrival) == newest_version)).map(|it| it.connection)
+        });
+        last.into_iter()
+            .chain(displaced.filter(|_| displaced != last))
+    }
+
+    /// Iterates over `items`, with the record of each one's device prefetched.
+    pub(super) fn iter_prefetched<T>(
+        &self,
+        items: impl Iterator<Item = (DeviceId, T)> + Clone,
+    ) -> impl Iterator<Item = (DeviceId, T)> {
+        self.table.iter_prefetched(items, |(device, _)| device)
     }
 
     /// Calls `deliver` for each route that waits for the answer to `input`. If `input`
@@ -140,7 +215,7 @@ impl Routes {
                 deliver(route);
             }
             if is_finished(route) {
-                store_connection(record, None);
+                mark_answered(record);
             }
         }
         if self.has_earlier_routes(record, input) {

@@ -178,6 +178,14 @@ impl StateMachine {
         }
     }
 
+    /// Returns the logical time of the last batch, or 0 under the rules of an earlier release.
+    pub(crate) fn get_logical_time_ms(&self) -> u64 {
+        match &self.state {
+            State::Released(_) => 0,
+            State::Current(state) => state.clock.get_time_ms(state.last_batch.height),
+        }
+    }
+
     /// The current layout, parameters and device counts.
     pub fn configuration(&self) -> &Configuration {
         self.configurations().current()

@@ -6,6 +6,7 @@ mod failures;
 mod groups;
 mod inputs;
 mod keys;
+mod notifications;
 mod reconfiguration;
 mod relay;
 mod routing;

@@ -208,9 +208,12 @@ impl DeviceThread {
         for (serial, stream) in deliveries.connections.drain(..) {
             self.open_connection(serial, stream, now);
         }
+        let initial_count = self.endpoint.statistics().notification_count;
         self.answer_deadline = self
             .endpoint
             .write_paced_answers(now, &mut deliveries.answers);
+        let notification_count = self.endpoint.statistics().notification_count - initial_count;
+        (self.shared.metrics.notification_count).inc_by(notification_count);
         while let Some(id) = self.endpoint.pop_writable() {
             self.write_output(id, now);
         }

@@ -1,0 +1,136 @@
+//! Finds the trains and sensors that a dispatcher's command concerns.
+
+use super::pacer::Priority;
+use super::watches::Subject;
+use super::{Context, Notifier};
+use vumara_authority::{
+    BlockId, Command, CommandReply, Detection, Encoding, Restriction, RestrictionId, TrainId,
+};
+use vumara_protocol::Input;
+
+impl Notifier {
+    /// Handles the executed command `input`, whose reply is `decision`.
+    pub(super) fn handle_command(&mut self, context: &Context<'_>, input: &Input, decision: &[u8]) {
+        let (Ok(command), Ok(reply)) = (
+            Command::decode(input.payload()),
+            CommandReply::decode(decision),
+        ) else {
+            return;
+        };
+        let command = command.split_serial().0;
+        self.refresh_shown_sensors(context, input, command, &reply);
+        if !matches!(
+            reply,
+            CommandReply::Applied | CommandReply::Imposed(_) | CommandReply::PartlyImposed { .. }
+        ) {
+            return;
+        }
+        match *command {
+            Command::Impose {
+                id,
+                ref restriction,
+            }
+            | Command::ImposeWithReason {
+                id,
+                ref restriction,
+                ..
+            } => self.handle_restriction(context, id, restriction),
+            Command::Lift { id } => {
+                (self.watches).outdate_subject(Subject::Restriction(id), Priority::Command);
+                match self.restricted_blocks.remove(&id) {
+                    Some(blocks) => self.outdate_holders(&blocks),
+                    None => {
+                        (self.watches).outdate_subject(Subject::BlockRestriction, Priority::Command)
+                    }
+                }
+            }
+            Command::CompleteRemoval { train } => {
+                self.watches.set_held_blocks(train, &[]);
+                self.watches.outdate_train(train, Priority::Command);
+            }
+            Command::PermitOnSight { train, .. }
+            | Command::WithdrawOnSight { train }
+            | Command::PermitPassage { train, .. }
+            | Command::BeginRemoval { train }
+            | Command::ReinstateTrain { train }
+            | Command::Yield { train, .. }
+            | Command::WithdrawYield { train } => {
+                self.watches.outdate_train(train, Priority::Command);
+            }
+            _ => return,
+        }
+        (self.watches).outdate_subject(Subject::Command, Priority::Urgent);
+    }
+
+    /// Refreshes the sensors whose age may be why `reply` shows no clear track.
+    fn refresh_shown_sensors(
+        &mut self,
+        context: &Context<'_>,
+        input: &Input,
+        command: &Command,
+        reply: &CommandReply,
+    ) {
+        let blocks = match (command, reply) {
+            (Command::ShowBlock { block }, CommandReply::Block { detection, .. })
+                if *detection == Detection::Unknown =>
+            {
+                std::slice::from_ref(block)
+            }
+            (
+                Command::Impose { restriction, .. } | Command::ImposeWithReason { restriction, .. },
+                CommandReply::Imposed(summary),
+            )
+            | (
+                _,
+                CommandReply::Restriction {
+                    summary,
+                    restriction,
+                },
+            ) => match restriction {
+                Restriction::Closure { blocks } if !summary.is_in_force => blocks,
+                _ => return,
+            },
+            _ => return,
+        };
+        self.refresh_sensors(context, input, blocks.iter().copied());
+    }
+
+    fn handle_restriction(
+        &mut self,
+        context: &Context<'_>,
+        id: RestrictionId,
+        restriction: &Restriction,
+    ) {
+        let mut restricted_blocks = &[][..];
+        match restriction {
+            Restriction::Closure { .. } => {}
+            Restriction::StopTrain { train } => {
+                self.watches.outdate_train(*train, Priority::Command);
+            }
+            Restriction::StopAll => self.outdate_all_trains(),
+            Restriction::StopBlocks { blocks } | Restriction::SpeedLimit { blocks, .. } => {
+                // The rules have replaced a retired block by its successors.
+                if !blocks.iter().all(|&block| context.contains_block(block)) {
+                    return self.outdate_all_trains();
+                }
+                self.outdate_holders(blocks);
+                restricted_blocks = blocks;
+            }
+        }
+        self.restricted_blocks.insert(id, restricted_blocks.into());
+    }
+
+    fn outdate_holders(&mut self, blocks: &[BlockId]) {
+        for &block in blocks {
+            if let Some(holder) = self.watches.get_holder(block) {
+                self.watches.outdate_train(holder, Priority::Command);
+            }
+        }
+    }
+
+    fn outdate_all_trains(&mut self) {
+        for train in (0..self.watches.trains.len() as u32).map(TrainId) {
+            self.watches.outdate_train(train, Priority::Command);
+        }
+    }
+}

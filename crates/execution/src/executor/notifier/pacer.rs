@@ -1,0 +1,71 @@
+//! A token bucket per notified device.
+
+use foldhash::HashMap;
+use std::collections::BTreeSet;
+use vumara_consensus::Micros;
+use vumara_protocol::DeviceId;
+
+/// A device's bucket gains one token per interval.
+pub const NOTIFICATION_INTERVAL_US: Micros = 100_000;
+/// Full buckets are deleted this often.
+const SWEEP_INTERVAL_US: Micros = 1_000_000;
+
+/// A higher priority may take more tokens, so a flood of a lower one does not delay it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Priority {
+    /// A sensor's `Clear` is too old for a request or command.
+    Refresh,
+    /// Caused by a report or a request.
+    Urgent,
+    /// Caused by a dispatcher's command.
+    Command,
+}
+
+impl Priority {
+    /// The notifications that a device with a full bucket gets without delay.
+    fn burst_count(self) -> u64 {
+        match self {
+            Self::Refresh => 4,
+            Self::Urgent => 8,
+            Self::Command => 12,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Pacer {
+    /// When each bucket will be full. The map's iteration order reaches no result.
+    full_times: HashMap<DeviceId, Micros>,
+    /// By due time, which is equal for a device's notifications of one priority, so they merge.
+    deferred: BTreeSet<(Micros, DeviceId, Priority)>,
+    next_sweep_time: Micros,
+}
+
+impl Pacer {
+    /// Takes a token and returns true, or defers the notification until there is one.
+    pub(super) fn take_token(&mut self, now: Micros, device: DeviceId, priority: Priority) -> bool {
+        if now >= self.next_sweep_time {
+            self.next_sweep_time = now.saturating_add(SWEEP_INTERVAL_US);
+            self.full_times.retain(|_, full_time| *full_time > now);
+        }
+        let full_time = self.full_times.entry(device).or_default();
+        let tolerance_us = (priority.burst_count() - 1) * NOTIFICATION_INTERVAL_US;
+        let due_time = full_time.saturating_sub(tolerance_us);
+        if now < due_time {
+            self.deferred.insert((due_time, device, priority));
+            return false;
+        }
+        *full_time = now.max(*full_time).saturating_add(NOTIFICATION_INTERVAL_US);
+        true
+    }
+
+    pub(super) fn next_deadline(&self) -> Option<Micros> {
+        self.deferred.first().map(|&(due_time, ..)| due_time)
+    }
+
+    /// Removes a deferred notification that is due.
+    pub(super) fn pop_due(&mut self, now: Micros) -> Option<(DeviceId, Priority)> {
+        self.next_deadline().filter(|&due_time| due_time <= now)?;
+        (self.deferred.pop_first()).map(|(_, device, priority)| (device, priority))
+    }
+}
