@@ -46,7 +46,11 @@ pub fn list_changes() -> [Change; 2] {
             parameters: CONFIGURATION.parameters,
             replica,
         };
-        let mut change = Change { amendment, layout };
+        let mut change = Change {
+            amendment,
+            layout,
+            added_guest_count: 0,
+        };
         seal_change(&mut change);
         change
     })

@@ -3,7 +3,7 @@
 use crate::ReplicaChange;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
-use vumara_authority::{Encoding, Parameters};
+use vumara_authority::{DispatcherId, Encoding, Parameters};
 use vumara_layout::LayoutChange;
 use vumara_protocol::{ClusterId, Digest, HashDomain, PublicKey, ReplicaId};
 
@@ -54,6 +54,8 @@ pub struct Change {
     pub amendment: Amendment,
     /// The track's difference. It must lead to `amendment.layout_digest`.
     pub layout: LayoutChange,
+    /// How many of the added dispatchers are guests. They have the highest identifiers.
+    pub added_guest_count: u32,
 }
 
 impl Encoding for Change {
@@ -64,6 +66,13 @@ impl Change {
     /// The digest by which two dispatchers recognize that they have the same change.
     pub fn compute_digest(&self) -> Digest {
         CHANGE_DOMAIN.hash_bytes(&self.encode())
+    }
+
+    /// Iterates over the added guests in ascending order.
+    pub fn iter_added_guests(&self) -> impl Iterator<Item = DispatcherId> + use<> {
+        let [.., dispatcher_count] = self.amendment.device_counts;
+        (dispatcher_count.saturating_sub(self.added_guest_count)..dispatcher_count)
+            .map(DispatcherId)
     }
 
     /// Returns whether the layout changes.

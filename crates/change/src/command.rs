@@ -170,7 +170,9 @@ pub enum ChangeRefusal {
          permission_lifetime_ms"
     )]
     RemovalWaitTooShort { minimum_ms: u64 },
-    #[error("a device count shrinks or exceeds its limit, or sensor_count is not block_count")]
+    #[error(
+        "a device count shrinks or exceeds its limit, sensor_count is not block_count, or a guest is no added dispatcher"
+    )]
     InvalidRoster,
     #[error("the replica's implementation is unknown, or its key is invalid or was used before")]
     InvalidReplica,
@@ -213,6 +215,8 @@ pub enum ChangeRefusal {
         vumara_authority::MAX_INHERITED_BLOCK_COUNT
     )]
     TooManyInheritedBlocks,
+    #[error("the dispatcher is a guest in this area, and can neither propose nor confirm a change")]
+    GuestDispatcher,
 }
 
 impl From<ChangeConflict> for ChangeRefusal {

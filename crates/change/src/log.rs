@@ -81,7 +81,9 @@ impl ChangeLog {
             parameters: amendment.parameters,
             train_count,
             dispatcher_count,
-            guest_dispatchers: Vec::new(),
+            guest_dispatchers: (initial.guest_dispatchers.iter().copied())
+                .chain(changes.iter().flat_map(Change::iter_added_guests))
+                .collect(),
         })
     }
 
@@ -150,6 +152,7 @@ impl ChangeLog {
         let change = Change {
             amendment: link.amendment.clone(),
             layout: Default::default(),
+            added_guest_count: 0,
         };
         self.proposals.clear();
         self.changes.push(AppliedChange {
@@ -314,6 +317,14 @@ impl Configurations {
         (byte_count, offset, part): (u32, u32, &[u8]),
     ) -> Result<Transition, Box<ClusterReply>> {
         let refuse = |refusal| Box::new(ClusterReply::Refused(refusal));
+        if (self
+            .current
+            .guest_dispatchers
+            .binary_search(&context.dispatcher))
+        .is_ok()
+        {
+            return Err(refuse(ChangeRefusal::GuestDispatcher));
+        }
         let is_whole = (offset, part.len()) == (0, byte_count as usize);
         let window_ms = match is_whole {
             true => window_ms + self.compute_window_extension_ms(part),

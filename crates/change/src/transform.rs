@@ -35,7 +35,9 @@ pub fn derive_configuration<'a>(
     let [sensor_count, train_count, dispatcher_count] = amendment.device_counts;
     if layout.digest() != amendment.layout_digest.0 {
         return Err(ChangeRefusal::InvalidLayout);
-    } else if layout.block_count() != sensor_count {
+    } else if layout.block_count() != sensor_count
+        || change.added_guest_count > dispatcher_count.saturating_sub(current.dispatcher_count)
+    {
         return Err(ChangeRefusal::InvalidRoster);
     }
     Ok(Configuration {
@@ -43,6 +45,8 @@ pub fn derive_configuration<'a>(
         parameters,
         train_count,
         dispatcher_count,
-        guest_dispatchers: Vec::new(),
+        guest_dispatchers: (current.guest_dispatchers.iter().copied())
+            .chain(change.iter_added_guests())
+            .collect(),
     })
 }

@@ -5,13 +5,17 @@ use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use vumara_config::{ClusterDirectory, ReplicaAddresses, Visibility, read_toml};
-use vumara_layout::{GeneratorConfig, Layout, generate_layout};
+use anyhow::{Context, Result, bail, ensure};
+use vumara_config::{
+    ClusterConfig, ClusterDirectory, NetworkDirectory, ReplicaAddresses, Visibility,
+    is_area_listing, read_toml,
+};
+use vumara_layout::{GeneratorConfig, Layout, Partition};
 use vumara_protocol::{REPLICA_COUNT, ReplicaId};
-use vumara_server::{InitOptions, initialize_cluster};
+use vumara_server::{InitOptions, initialize_cluster, initialize_network};
 
 use crate::arguments::DEFAULT_CLUSTER_DIRECTORY;
+use crate::layout::{DivisionArguments, select_generator};
 
 const DEFAULT_FIRST_PORT: u16 = 7400;
 const PORTS_PER_REPLICA: u16 = 4;
@@ -21,7 +25,7 @@ pub struct Arguments {
     /// The directory to create. It must be missing or empty
     #[arg(long, value_name = "DIR", default_value = DEFAULT_CLUSTER_DIRECTORY)]
     output: PathBuf,
-    /// The 7 replicas. Each uses PORT for peers, +1 for devices, +2 for observers and +3 for HTTP
+    /// The 7 replicas, of one area after another. Each uses PORT for peers, +1 for devices, +2 for observers and +3 for HTTP
     /// [default: 127.0.0.1:7400,127.0.0.1:7404,...]
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = resolve_address)]
     addresses: Vec<SocketAddr>,
@@ -29,9 +33,11 @@ pub struct Arguments {
     /// Prometheus reach it from other machines
     #[arg(long)]
     expose_http: bool,
-    /// The track. Without it, a layout is generated
-    #[arg(long, value_name = "FILE")]
+    /// The track: a layout file, or the output of `vumara layout partition`. Without it, a layout is generated
+    #[arg(long, value_name = "PATH")]
     layout: Option<PathBuf>,
+    #[command(flatten)]
+    division: DivisionArguments,
     /// The number of blocks in the generated layout
     #[arg(
         long,
@@ -49,7 +55,7 @@ pub struct Arguments {
     /// Further train identifiers, which need no change to be used [default: a quarter of the trains, at least 16]
     #[arg(long, value_name = "N")]
     spare_train_count: Option<u32>,
-    /// The number of dispatcher consoles
+    /// The number of dispatcher consoles of each area
     #[arg(long, value_name = "N", default_value_t = 8, value_parser = clap::value_parser!(u32).range(2..=1024))]
     dispatcher_count: u32,
     /// A TOML file that overrides time limits and quotas of the movement-authority rules
@@ -80,22 +86,29 @@ pub fn resolve_address(text: &str) -> Result<SocketAddr> {
     Ok(address)
 }
 
-fn assign_addresses(arguments: &Arguments) -> Result<[ReplicaAddresses; REPLICA_COUNT]> {
-    let bases: [SocketAddr; REPLICA_COUNT] = match arguments.addresses.as_slice() {
-        [] => std::array::from_fn(|index| {
-            (
-                Ipv4Addr::LOCALHOST,
-                DEFAULT_FIRST_PORT + index as u16 * PORTS_PER_REPLICA,
-            )
-                .into()
-        }),
-        addresses => addresses.try_into().map_err(|_| {
-            anyhow!(
-                "--addresses has {} entries, expected {REPLICA_COUNT}",
-                addresses.len()
-            )
-        })?,
+/// Returns the addresses by area.
+fn assign_addresses(
+    arguments: &Arguments,
+    area_count: usize,
+) -> Result<Vec<[ReplicaAddresses; REPLICA_COUNT]>> {
+    let replica_count = area_count * REPLICA_COUNT;
+    let bases: Vec<SocketAddr> = match arguments.addresses.as_slice() {
+        [] => (0..replica_count as u16)
+            .map(|index| {
+                (
+                    Ipv4Addr::LOCALHOST,
+                    DEFAULT_FIRST_PORT + index * PORTS_PER_REPLICA,
+                )
+                    .into()
+            })
+            .collect(),
+        addresses => addresses.to_vec(),
     };
+    ensure!(
+        bases.len() == replica_count,
+        "--addresses has {} entries, expected {replica_count}",
+        bases.len()
+    );
     for (index, base) in bases.iter().enumerate() {
         let overlaps = |other: &&SocketAddr| {
             other.ip() == base.ip() && other.port().abs_diff(base.port()) < PORTS_PER_REPLICA
@@ -106,7 +119,10 @@ fn assign_addresses(arguments: &Arguments) -> Result<[ReplicaAddresses; REPLICA_
             );
         }
     }
-    Ok(bases.map(|base| derive_addresses(base, arguments.expose_http)))
+    let derive_cluster = |bases: &[SocketAddr; REPLICA_COUNT]| {
+        bases.map(|base| derive_addresses(base, arguments.expose_http))
+    };
+    Ok(bases.as_chunks().0.iter().map(derive_cluster).collect())
 }
 
 /// Returns the addresses of a replica whose ports begin at `base`.
@@ -124,42 +140,109 @@ pub fn derive_addresses(base: SocketAddr, exposes_http: bool) -> ReplicaAddresse
     }
 }
 
-pub fn run(arguments: Arguments) -> Result<()> {
-    let addresses = assign_addresses(&arguments)?;
-    let parameters = arguments
-        .parameters
-        .as_deref()
-        .map(|path| read_toml(path, Visibility::Public))
-        .transpose()?;
-    let choose_train_count =
-        |block_count: u32| arguments.train_count.unwrap_or(block_count.div_ceil(15));
-    let layout = match &arguments.layout {
-        Some(path) => Layout::load(path)?,
-        None => generate_layout(&GeneratorConfig {
-            train_count: choose_train_count(arguments.sensor_count),
-            sensor_count: arguments.sensor_count,
-            seed: arguments.seed,
-            ..GeneratorConfig::default()
-        })?,
-    };
-    layout.check_new_layout_rules()?;
-    let train_count = choose_train_count(layout.block_count());
-    let spare_train_count = arguments
-        .spare_train_count
-        .unwrap_or((train_count / 4).max(16));
-    let options = InitOptions {
-        dispatcher_count: arguments.dispatcher_count,
-        parameters: parameters.unwrap_or_default(),
-        writes_device_keys: !arguments.no_device_keys,
-        ..InitOptions::new(
-            Arc::new(layout),
-            train_count.saturating_add(spare_train_count),
-            addresses,
-        )
-    };
-    let cluster = initialize_cluster(&arguments.output, &options)?;
+impl Arguments {
+    /// Returns the numbers of trains and of spare identifiers.
+    fn count_trains(&self, block_count: u32) -> (u32, u32) {
+        let train_count = self.train_count.unwrap_or(block_count.div_ceil(15));
+        let spare_count = self.spare_train_count.unwrap_or((train_count / 4).max(16));
+        (train_count, spare_count)
+    }
 
-    let directory = ClusterDirectory(arguments.output);
+    fn create_layout(&self) -> Result<Layout> {
+        let layout = match &self.layout {
+            Some(path) => Layout::load(path)?,
+            None => select_generator(self.division.is_network())(&GeneratorConfig {
+                train_count: self.count_trains(self.sensor_count).0,
+                sensor_count: self.sensor_count,
+                seed: self.seed,
+                ..GeneratorConfig::default()
+            })?,
+        };
+        layout.check_new_layout_rules()?;
+        Ok(layout)
+    }
+
+    fn create_options(
+        &self,
+        layout: Arc<Layout>,
+        (train_count, spare_count): (u32, u32),
+        addresses: [ReplicaAddresses; REPLICA_COUNT],
+    ) -> Result<InitOptions> {
+        let parameters =
+            (self.parameters.as_deref()).map(|path| read_toml(path, Visibility::Public));
+        Ok(InitOptions {
+            dispatcher_count: self.dispatcher_count,
+            parameters: parameters.transpose()?.unwrap_or_default(),
+            writes_device_keys: !self.no_device_keys,
+            ..InitOptions::new(layout, train_count.saturating_add(spare_count), addresses)
+        })
+    }
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let division = &arguments.division;
+    if let Some(path) = arguments.layout.as_deref().filter(|it| is_area_listing(it)) {
+        return create_network(&arguments, &division.read_partition(path)?);
+    } else if division.is_network() {
+        return create_network(
+            &arguments,
+            &division.divide_layout(&arguments.create_layout()?)?,
+        );
+    }
+    let addresses = assign_addresses(&arguments, 1)?[0];
+    let layout = arguments.create_layout()?;
+    let train_counts = arguments.count_trains(layout.block_count());
+    let options = arguments.create_options(Arc::new(layout), train_counts, addresses)?;
+    let cluster = initialize_cluster(&arguments.output, &options)?;
+    let directory = ClusterDirectory(arguments.output.clone());
+    print_instructions(&arguments, &directory, &cluster, train_counts)
+}
+
+fn create_network(arguments: &Arguments, partition: &Partition) -> Result<()> {
+    let areas = partition.network.areas();
+    let addresses = assign_addresses(arguments, areas.len())?;
+    let block_count = (areas.iter()).fold(0, |sum: u32, it| {
+        sum.saturating_add(it.layout.block_count())
+    });
+    let train_counts = arguments.count_trains(block_count);
+    let network = initialize_network(&arguments.output, partition, |area, layout| {
+        arguments.create_options(layout, train_counts, addresses[area.index()])
+    })?;
+    let mut output = io::stdout();
+    for (directory, cluster) in network.list_directories().iter().zip(&network.clusters) {
+        print_instructions(arguments, directory, cluster, train_counts)?;
+        writeln!(output)?;
+    }
+    writeln!(
+        output,
+        "Created the network {}: {} areas with {} borders.",
+        network.path.display(),
+        areas.len(),
+        partition.network.borders().len()
+    )?;
+    if arguments.no_device_keys {
+        writeln!(
+            output,
+            "Issue each train's keys in every area, and each dispatcher's also where that file lists it under `guests`. Join a device's files with cat."
+        )?;
+    } else {
+        writeln!(
+            output,
+            "{} has the trains' keys for all areas. A dispatcher's file also has its keys as a guest of the neighbouring areas.",
+            NetworkDirectory(arguments.output.clone())
+                .get_train_key_file()
+                .display()
+        )?;
+    }
+    Ok(())
+}
+
+fn print_instructions(
+    arguments: &Arguments,
+    directory: &ClusterDirectory,
+    cluster: &ClusterConfig,
+    (train_count, spare_train_count): (u32, u32),
+) -> Result<()> {
     let mut output = io::stdout().lock();
     writeln!(
         output,
@@ -167,7 +250,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         cluster.cluster_id,
         directory.0.display(),
         cluster.roster.sensor_count,
-        cluster.roster.dispatcher_count
+        arguments.dispatcher_count
     )?;
     writeln!(
         output,
@@ -189,8 +272,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         "\nGive each dispatcher's key file to a different person, and keep no copy: \
          whoever holds two can confirm their own commands."
     )?;
-    for index in 0..cluster.roster.dispatcher_count {
-        if options.writes_device_keys {
+    for index in 0..arguments.dispatcher_count {
+        if !arguments.no_device_keys {
             let file = directory.get_dispatcher_key_file(index);
             writeln!(output, "  Move {} to console {index}", file.display())?;
         } else {

@@ -92,3 +92,36 @@ fn leaves_a_directory_with_other_files_unchanged() {
     assert!(output.contains("is not empty"), "{output}");
     assert_eq!(std::fs::read_dir(directory.path()).unwrap().count(), 1);
 }
+
+#[test]
+fn base_port_sets_every_port_and_refuses_one_in_use() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    // Below the ports that other launchers choose.
+    let reserve_range = |base_port| {
+        let mut ports = PortReservations::from_base_port(base_port);
+        (0..29).all(|_| ports.reserve_address().is_ok())
+    };
+    let first_port = 10_000 + 32 * (std::process::id() % 50) as u16;
+    let mut base_ports = (first_port..11_968)
+        .step_by(32)
+        .filter(|&it| reserve_range(it));
+    // The second run moves the existing cluster.
+    for base_port in base_ports.by_ref().take(2) {
+        let arguments = format!("--train-count 5 --duration-s 0 --base-port {base_port}");
+        let output = collect_output(path, &arguments, true);
+        assert!(
+            output.contains(&format!("http://127.0.0.1:{}/", base_port + 28)),
+            "{output}"
+        );
+        let cluster = ClusterConfig::load(&path.join("vumara-data/replica-2")).unwrap();
+        assert_eq!(cluster.get_device_addresses()[6].port(), base_port + 25);
+    }
+    let base_port = base_ports.next().unwrap();
+    let _listener = TcpListener::bind(("127.0.0.1", base_port + 5)).unwrap();
+    let output = collect_output(path, &format!("--base-port {base_port}"), false);
+    assert!(
+        output.contains(&format!("address=127.0.0.1:{}", base_port + 5)),
+        "{output}"
+    );
+}

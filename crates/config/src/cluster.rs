@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use vumara_authority::{Configuration, Parameters};
+use vumara_authority::{Configuration, DispatcherId, Parameters};
 use vumara_change::{KeySchedule, ReplicaAddresses};
 use vumara_layout::Layout;
 use vumara_protocol::{
@@ -67,6 +67,10 @@ pub struct ClusterConfig {
     /// [`Self::compute_rules_digest`] at creation. An edit of `roster` or `parameters` would make a
     /// replica diverge, so it is refused.
     pub rules_digest: Digest,
+    /// The dispatchers of neighbouring areas that the cluster starts with, in ascending order. Those
+    /// that changes add are only in the replicated state.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub guest_dispatchers: Vec<DispatcherId>,
     /// The devices that may send inputs.
     pub roster: DeviceRoster,
     /// The time limits and quotas of the movement-authority rules.
@@ -151,6 +155,13 @@ impl ClusterConfig {
                 DeviceRoster::MAX_DEVICE_COUNT
             ));
         }
+        let (guests, dispatcher_count) = (&self.guest_dispatchers, self.roster.dispatcher_count);
+        if !guests.is_sorted_by(|a, b| a < b) || guests.iter().any(|it| it.0 >= dispatcher_count) {
+            return refuse(format!(
+                "guest_dispatchers={:?} must ascend, and be less than dispatcher_count={dispatcher_count}",
+                Vec::from_iter(guests.iter().map(|it| it.0))
+            ));
+        }
         let last_link = (self.history.as_ref()).and_then(|it| it.chain.iter_links().next_back());
         let inherited_quota = last_link.map_or(0, |it| {
             it.amendment.parameters.max_restrictions_per_dispatcher
@@ -160,17 +171,20 @@ impl ClusterConfig {
         }
         if self.rules_digest != self.compute_rules_digest() {
             return refuse(format!(
-                "rules_digest does not match: change roster and parameters with `vumara change`, not in this file (found {:?} and {:?})",
+                "rules_digest does not match: change roster, guest_dispatchers and parameters with `vumara change`, not in this file (found {:?} and {:?})",
                 self.roster, self.parameters
             ));
         }
         Ok(())
     }
 
-    /// Returns the digest of `roster` and `parameters`.
+    /// Returns the digest of `roster`, `parameters`, and `guest_dispatchers` if there are any.
     pub fn compute_rules_digest(&self) -> Digest {
-        let bytes =
-            borsh::to_vec(&(self.roster, self.parameters)).expect("writing to a Vec cannot fail");
+        let bytes = match &self.guest_dispatchers[..] {
+            [] => borsh::to_vec(&(self.roster, self.parameters)),
+            guests => borsh::to_vec(&(self.roster, self.parameters, guests)),
+        };
+        let bytes = bytes.expect("writing to a Vec cannot fail");
         HashDomain::new("vumara cluster rules").hash_bytes(&bytes)
     }
 
@@ -253,14 +267,15 @@ impl ClusterConfig {
         Ok(Arc::new(layout))
     }
 
-    /// Returns the configuration of the movement-authority logic for the cluster's `layout`.
+    /// Returns the configuration of the movement-authority logic for the cluster's `layout`. It lacks
+    /// the guests that changes have added.
     pub fn to_authority_configuration(&self, layout: Arc<Layout>) -> Configuration {
         Configuration {
             layout,
             parameters: self.parameters,
             train_count: self.roster.train_count,
             dispatcher_count: self.roster.dispatcher_count,
-            guest_dispatchers: Vec::new(),
+            guest_dispatchers: self.guest_dispatchers.clone(),
         }
     }
 

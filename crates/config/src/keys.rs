@@ -1,6 +1,7 @@
 use std::io::{self, Write};
 use std::path::Path;
 
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use vumara_protocol::{ClusterId, DeviceKeys, KeyTable, MasterSecret, SigningKey};
 
@@ -35,7 +36,7 @@ impl ReplicaKeys {
     }
 }
 
-/// The first line of a device key file. Each further line is one [`DeviceKeys`] as JSON.
+/// The first line of a section of a device key file. Each further line is one [`DeviceKeys`] as JSON.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct DeviceKeyHeader {
@@ -57,7 +58,7 @@ pub(crate) fn check_cluster_id(
     Ok(())
 }
 
-/// Writes the content of a device key file.
+/// Writes one section of a device key file.
 pub fn write_device_keys(
     writer: &mut impl Write,
     cluster_id: ClusterId,
@@ -107,20 +108,38 @@ fn write_hex_strings(
     Ok(())
 }
 
-/// Reads a device key file of the cluster `cluster_id`. It lists at least one device.
+/// What tells a header from a device's line.
+#[derive(Deserialize)]
+struct LineKind {
+    cluster_id: Option<IgnoredAny>,
+}
+
+/// Reads the sections of a device key file that belong to the cluster `cluster_id`. They list at least
+/// one device.
 pub fn read_device_keys(
     path: &Path,
     cluster_id: ClusterId,
 ) -> Result<Vec<DeviceKeys>, ConfigError> {
     let text = read_text(path, Visibility::Secret)?;
     let mut deserializer = serde_json::Deserializer::from_str(&text);
-    let header = DeviceKeyHeader::deserialize(&mut deserializer)
-        .map_err(|error| create_redacted_error(path, error))?;
-    check_cluster_id(path, header.cluster_id, cluster_id)?;
-    let devices: Vec<DeviceKeys> = deserializer
-        .into_iter()
-        .collect::<Result<_, _>>()
-        .map_err(|error| create_redacted_error(path, error))?;
+    let describe_error = |error| create_redacted_error(path, error);
+    let (mut section_ids, mut devices) = (Vec::new(), Vec::new());
+    for kind in serde_json::Deserializer::from_str(&text).into_iter::<LineKind>() {
+        let kind = kind.map_err(describe_error)?;
+        if section_ids.is_empty() || kind.cluster_id.is_some() {
+            let header = DeviceKeyHeader::deserialize(&mut deserializer).map_err(describe_error)?;
+            section_ids.push(header.cluster_id);
+        } else {
+            let keys = DeviceKeys::deserialize(&mut deserializer).map_err(describe_error)?;
+            devices.extend((section_ids.last() == Some(&cluster_id)).then_some(keys));
+        }
+    }
+    if let Some(&found) = section_ids
+        .first()
+        .filter(|_| !section_ids.contains(&cluster_id))
+    {
+        check_cluster_id(path, found, cluster_id)?;
+    }
     if devices.is_empty() {
         return Err(ConfigError::new(path, "device_count=0 must be at least 1"));
     }

@@ -6,6 +6,7 @@ mod directory;
 mod epoch_key;
 mod file;
 mod keys;
+mod network;
 mod observer;
 mod pinned_keys;
 mod prepare;
@@ -20,6 +21,10 @@ pub use file::{
     sync_parent_directory, write_toml,
 };
 pub use keys::{ReplicaKeys, read_device_keys, write_device_keys};
+pub use network::{
+    AreaEntry, NetworkConfig, NetworkDirectory, NetworkFile, is_area_listing, read_partition,
+    write_crossing_routes, write_partition,
+};
 pub use observer::{ObserverKeys, derive_observer_key};
 pub use prepare::{read_change_file, write_change_file};
 pub use provisioning::{OBSERVER_DEVICE, ProvisioningKeys};

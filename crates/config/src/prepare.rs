@@ -74,6 +74,7 @@ impl ClusterConfig {
                 replica: None,
             },
             layout: difference,
+            added_guest_count: 0,
         })
     }
 

@@ -94,3 +94,29 @@ fn an_error_does_not_quote_a_misplaced_key() {
         );
     }
 }
+
+#[test]
+fn reader_takes_all_sections_of_its_cluster() {
+    let provisioning = ProvisioningKeys::new(
+        CLUSTER_ID,
+        [MasterSecret(MacKey([3; 16])); 7],
+        MasterSecret(MacKey([4; 16])),
+    );
+    let mut file = tempfile::NamedTempFile::new().unwrap();
+    for (cluster_number, device) in [(7, 0), (8, 1), (7, 2)] {
+        let keys = provisioning.derive_keys(DeviceId(device), 0);
+        write_device_keys(&mut file, ClusterId([cluster_number; 16]), [keys]).unwrap();
+    }
+    let list_devices = |cluster_number| {
+        let keys = read_device_keys(file.path(), ClusterId([cluster_number; 16]));
+        keys.map(|keys| Vec::from_iter(keys.iter().map(|it| it.device.0)))
+    };
+    assert_eq!(list_devices(7).unwrap(), [0, 2]);
+    assert_eq!(list_devices(8).unwrap(), [1]);
+    assert!(
+        list_devices(9)
+            .unwrap_err()
+            .message
+            .contains("is another cluster's")
+    );
+}

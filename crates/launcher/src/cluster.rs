@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
-use vumara_config::{ClusterConfig, ClusterDirectory, Visibility, write_toml};
+use vumara_config::{ClusterConfig, ClusterDirectory, ReplicaAddresses, Visibility, write_toml};
 use vumara_protocol::ReplicaId;
 
 use crate::PortReservations;
@@ -24,10 +24,7 @@ pub fn reserve_cluster_addresses(
     directory: &ClusterDirectory,
     ports: &mut PortReservations,
 ) -> Result<ClusterConfig> {
-    // The files hold the configuration before all changes.
-    let mut cluster = ClusterConfig::load(&directory.get_cluster_file())?
-        .initial()
-        .clone();
+    let mut cluster = load_local_cluster(directory)?;
     let listeners = cluster.replicas.iter_mut().flat_map(|entry| {
         let addresses = &mut entry.addresses;
         let tcp_addresses = [
@@ -41,11 +38,6 @@ pub fn reserve_cluster_addresses(
     });
     let mut taken_addresses = Vec::new();
     for (address, try_reserve) in listeners {
-        ensure!(
-            address.ip().is_loopback(),
-            "{}: address={address} is not a loopback address, so this is not a local cluster",
-            directory.get_cluster_file().display()
-        );
         if !try_reserve(ports, *address) {
             taken_addresses.push((address, try_reserve));
         }
@@ -53,13 +45,51 @@ pub fn reserve_cluster_addresses(
     for (address, try_reserve) in taken_addresses {
         *address = ports.find_address(try_reserve)?;
     }
+    write_addresses(directory, &cluster)
+}
+
+/// Moves every listener of an existing local cluster to newly reserved ports.
+pub fn move_cluster_addresses(
+    directory: &ClusterDirectory,
+    ports: &mut PortReservations,
+) -> Result<ClusterConfig> {
+    let mut cluster = load_local_cluster(directory)?;
+    for (entry, addresses) in (cluster.replicas.iter_mut()).zip(ports.reserve_replica_addresses()?)
+    {
+        entry.addresses = addresses;
+    }
+    write_addresses(directory, &cluster)
+}
+
+/// Returns the configuration before all changes, which is what the files hold.
+fn load_local_cluster(directory: &ClusterDirectory) -> Result<ClusterConfig> {
+    let cluster = ClusterConfig::load_initial(&directory.get_cluster_file())?;
+    for ReplicaAddresses {
+        peer,
+        device,
+        follower,
+        http,
+    } in cluster.replicas.iter().map(|it| it.addresses)
+    {
+        for address in [peer, device, follower, http] {
+            ensure!(
+                address.ip().is_loopback(),
+                "{}: address={address} is not a loopback address, so this is not a local cluster",
+                cluster.path.display()
+            );
+        }
+    }
+    Ok(cluster)
+}
+
+fn write_addresses(directory: &ClusterDirectory, cluster: &ClusterConfig) -> Result<ClusterConfig> {
     let replica_directories =
         ReplicaId::all().map(|replica| directory.get_replica_directory(replica));
     for parent in replica_directories.chain([directory.0.clone()]) {
         let path = parent.join(ClusterDirectory::CLUSTER_FILE);
         if ClusterConfig::load(&path)?.initial().replicas != cluster.replicas {
             let temporary_path = path.with_extension(format!("{}.tmp", std::process::id()));
-            write_toml(&temporary_path, Visibility::Public, &cluster)?;
+            write_toml(&temporary_path, Visibility::Public, cluster)?;
             fs::rename(&temporary_path, &path)
                 .with_context(|| format!("cannot replace {}", path.display()))?;
         }

@@ -3,9 +3,9 @@
 use std::fs;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::net::{AddressFamily, SocketFlags, SocketType, sockopt};
 use vumara_config::ReplicaAddresses;
 use vumara_protocol::REPLICA_COUNT;
@@ -19,6 +19,8 @@ use vumara_protocol::REPLICA_COUNT;
 pub struct PortReservations {
     udp_locks: Vec<UdpSocket>,
     tcp_locks: Vec<TcpListener>,
+    /// If set, the ports to reserve in order, instead of any free ones.
+    fixed_ports: Option<RangeInclusive<u16>>,
 }
 
 /// Returns the UDP socket of `address` if both protocols' ports are free. TCP is probed first, so
@@ -32,6 +34,14 @@ fn lock_address(address: SocketAddr) -> io::Result<UdpSocket> {
 }
 
 impl PortReservations {
+    /// Returns reservations that take consecutive ports from `base_port` on, and fail at one in use.
+    pub fn from_base_port(base_port: u16) -> Self {
+        Self {
+            fixed_ports: Some(base_port..=u16::MAX),
+            ..Self::default()
+        }
+    }
+
     /// Reserves `address` for TCP, and returns whether it was free.
     pub fn try_reserve(&mut self, address: SocketAddr) -> bool {
         (lock_address(address).map(|lock| self.udp_locks.push(lock))).is_ok()
@@ -57,6 +67,15 @@ impl PortReservations {
         &mut self,
         try_reserve: fn(&mut Self, SocketAddr) -> bool,
     ) -> Result<SocketAddr> {
+        if let Some(ports) = &mut self.fixed_ports {
+            let port = ports.next().context("the consecutive ports exceed 65535")?;
+            let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
+            ensure!(
+                try_reserve(self, address),
+                "cannot bind address={address}: it is in use, or not permitted"
+            );
+            return Ok(address);
+        }
         let range = get_candidate_range();
         let first_port = rand::random_range(range.clone());
         (first_port..range.end)

@@ -39,10 +39,13 @@ impl Layout {
         numbers.map(|it| self.positions_dm[it as usize]).collect()
     }
 
-    fn has_nominal_boundary(&self, block: BlockId) -> bool {
-        let numbers = self.list_boundaries(block);
-        !(numbers.is_disjoint(&self.nominal_boundaries)
-            && numbers.is_disjoint(&self.schematic_boundaries))
+    /// Whether boundary `number` is neither nominal nor schematic.
+    pub(crate) fn is_located(&self, number: u32) -> bool {
+        !self.nominal_boundaries.contains(&number) && !self.schematic_boundaries.contains(&number)
+    }
+
+    pub(crate) fn has_nominal_boundary(&self, block: BlockId) -> bool {
+        !(self.block_links(block)).all(|(from, to)| self.is_located(from) && self.is_located(to))
     }
 
     /// Returns this layout with the origin at which it has the track of `source`, an import. Fails

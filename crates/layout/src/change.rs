@@ -127,6 +127,42 @@ impl Layout {
     }
 }
 
+impl LayoutBuilder {
+    pub(crate) fn add_definition(
+        &mut self,
+        definition: BlockDefinition,
+    ) -> Result<(), LayoutError> {
+        let block = self.add_block(&definition.name, definition.length_m, &definition.links)?;
+        if definition.labels.is_platform {
+            self.mark_platform(block);
+        }
+        if let Some(station) = &definition.labels.station {
+            self.set_station(block, station)?;
+        }
+        self.set_details(block, definition.labels.details)
+    }
+
+    /// Adds boundary `number` of `source` without its border, and returns its new number.
+    pub(crate) fn copy_boundary(
+        &mut self,
+        source: &Layout,
+        number: u32,
+    ) -> Result<u32, LayoutError> {
+        let copy = self.add_boundary(Point::from_dm(source.positions_dm[number as usize]))?;
+        if source.schematic_boundaries.contains(&number) {
+            self.mark_schematic(copy);
+        }
+        if source.nominal_boundaries.contains(&number) {
+            self.mark_nominal(copy);
+        }
+        Ok(copy)
+    }
+}
+
+pub(crate) fn format_retired_name(block: BlockId) -> String {
+    format!("{RETIRED_PREFIX}{block}")
+}
+
 fn is_retired_name(name: &str, block: BlockId) -> bool {
     (name.strip_prefix(RETIRED_PREFIX)).is_some_and(|number| number == block.to_string())
 }
@@ -162,7 +198,7 @@ impl Draft {
             let block = self.get_live_block("retired_blocks", id)?;
             let position_index = block.links[0].0 as usize;
             *block = BlockDefinition {
-                name: format!("{RETIRED_PREFIX}{id}"),
+                name: format_retired_name(id),
                 length_m: 1,
                 links: vec![(first_number, first_number + 1); block.links.len()],
                 labels: BlockLabels::default(),
@@ -224,15 +260,7 @@ impl Draft {
             builder.add_boundary(Point::from_dm(position_dm))?;
         }
         for definition in self.blocks {
-            let block =
-                builder.add_block(&definition.name, definition.length_m, &definition.links)?;
-            if definition.labels.is_platform {
-                builder.mark_platform(block);
-            }
-            if let Some(station) = &definition.labels.station {
-                builder.set_station(block, station)?;
-            }
-            builder.set_details(block, definition.labels.details)?;
+            builder.add_definition(definition)?;
         }
         for (number, border) in self.borders {
             builder.set_border(number, border)?;

@@ -30,6 +30,11 @@ macro_rules! define_id {
 }
 
 define_id! {
+    /// An area's index in its network.
+    AreaId
+}
+
+define_id! {
     /// A train detection section with one sensor, in `0..block_count`.
     BlockId
 }

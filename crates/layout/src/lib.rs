@@ -35,7 +35,9 @@ mod json;
 mod matching;
 mod model;
 mod names;
+mod network;
 mod origin;
+mod partition;
 mod succession;
 mod summary;
 mod text;
@@ -50,11 +52,16 @@ pub use details::{
     MAX_SWITCHES_PER_BLOCK, Switch, SwitchPosition,
 };
 pub use error::{FileError, FormatError, LayoutError};
-pub use generator::{GeneratorConfig, generate_layout};
-pub use ids::{BlockId, BoundaryId, SegmentId};
+pub use generator::{GeneratorConfig, generate_layout, generate_through_layout};
+pub use ids::{AreaId, BlockId, BoundaryId, SegmentId};
 pub use json::parse_json;
 pub use model::{Layout, Point, Route};
+pub use network::{
+    Area, MAX_AREA_COUNT, MergedLayout, Network, NetworkBlock, NetworkBorder, NetworkError,
+    NetworkRoute, NetworkSegment, PathRun, check_area_names,
+};
 pub use origin::{Coordinate, Origin};
+pub use partition::{AreaBlocks, Assignment, Partition};
 pub use succession::{Succession, list_removed_blocks, list_successors};
 pub use summary::LayoutSummary;
 pub use text::{escape_invisible, is_invisible, normalize_name, sanitize_name};

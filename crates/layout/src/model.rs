@@ -32,6 +32,11 @@ impl Point {
         [self.x_m, self.y_m].map(|value_m| (value_m * 10.0).round() as i32)
     }
 
+    /// The straight distance to `other`.
+    pub(crate) fn compute_distance_m(self, other: Self) -> f64 {
+        (other.x_m - self.x_m).hypot(other.y_m - self.y_m)
+    }
+
     /// The point at `fraction` of the way to `other`.
     pub fn interpolate(self, other: Self, fraction: f64) -> Self {
         Self {
@@ -164,11 +169,15 @@ impl Layout {
 
     /// The segments whose entry is the exit of `segment`, in ascending order.
     pub fn successors(&self, segment: SegmentId) -> impl Iterator<Item = SegmentId> + '_ {
-        let exit = self.segment_exit(segment);
-        self.entered_block(exit)
+        self.entered_segments(self.segment_exit(segment))
+    }
+
+    /// The segments whose entry is `boundary`, in ascending order.
+    pub fn entered_segments(&self, boundary: BoundaryId) -> impl Iterator<Item = SegmentId> + '_ {
+        self.entered_block(boundary)
             .into_iter()
             .flat_map(|block| self.block_segments(block))
-            .filter(move |&next| self.segment_entry(next) == exit)
+            .filter(move |&next| self.segment_entry(next) == boundary)
     }
 
     /// The block that `boundary` leads into, or `None` at a track end.

@@ -44,7 +44,7 @@ pub use config::{DeviceSettings, ListenAddresses, ReplicaConfig};
 pub use hooks::{DeviceContext, DeviceInterceptor, Hooks, PeerContext, PeerInterceptor};
 pub use init::{
     InitOptions, assign_implementations, create_cluster_directory, initialize_cluster,
-    write_epoch_files,
+    initialize_network, write_epoch_files,
 };
 pub use peer::{LinkUpdate, PeerLinks};
 pub use persistence::{

@@ -185,7 +185,11 @@ impl World {
             true => Step::Propose,
             false => Step::Close,
         };
-        operator.changes.push(Change { amendment, layout });
+        operator.changes.push(Change {
+            amendment,
+            layout,
+            added_guest_count: 0,
+        });
     }
 
     /// Records the chain that `replica` has executed.

@@ -78,6 +78,13 @@ pub fn format_difference(
     }
     let (current, next) = (current.0, next.0);
     compare_fields("roster", &current.roster, &next.roster, &mut lines);
+    if let Some(first_guest) = change.iter_added_guests().next() {
+        let last_guest = next.roster.dispatcher_count - 1;
+        lines.push(format!(
+            "+ dispatchers {} to {last_guest} are guests",
+            first_guest.0
+        ));
+    }
     compare_fields(
         "parameters",
         &current.parameters,

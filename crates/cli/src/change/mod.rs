@@ -1,6 +1,7 @@
 //! `vumara change`
 
 mod difference;
+mod network;
 mod prepare;
 mod restrictions;
 mod track;
@@ -32,7 +33,7 @@ pub struct Arguments {
 #[derive(clap::Subcommand)]
 enum Action {
     /// Write a change of the layout, the roster, the parameters or one replica, and show it. Offline
-    Prepare(prepare::Arguments),
+    Prepare(Box<prepare::Arguments>),
     /// Check a prepared change, and show its difference. Offline
     Show {
         /// The output of `prepare`
@@ -67,7 +68,7 @@ enum Action {
 pub fn run(arguments: Arguments) -> Result<ExitCode> {
     let mut config = arguments.cluster.load_config()?;
     match arguments.action {
-        Action::Prepare(arguments) => prepare::run(&config, arguments)?,
+        Action::Prepare(arguments) => prepare::run(&config, *arguments)?,
         Action::Show { file } => print_change(&config, &read_change_file(&file)?, &file)?,
         Action::Confirm {
             file,

@@ -28,12 +28,17 @@ pub struct Arguments {
     /// positions leave that unclear
     #[arg(long, value_name = "FILE", requires = "layout")]
     successors: Option<PathBuf>,
+    #[command(flatten)]
+    network: super::network::Arguments,
     /// The number of train identifiers to add
     #[arg(long, value_name = "N", default_value_t = 0)]
     add_trains: u32,
     /// The number of dispatcher consoles to add
     #[arg(long, value_name = "N", default_value_t = 0)]
     add_dispatchers: u32,
+    /// The number of a neighbouring area's dispatchers to add after those, as guests
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    add_guest_dispatchers: u32,
     /// A TOML file with the time limits and quotas that change
     #[arg(long, value_name = "FILE")]
     parameters: Option<PathBuf>,
@@ -94,11 +99,19 @@ pub fn run(config: &ClusterConfig, arguments: Arguments) -> Result<()> {
             .with_context(|| path.display().to_string())?;
         difference.origin = target.origin().filter(|_| !layout.has_origin());
         change = config.create_change(&layout, difference)?;
+        (arguments.network).check_layout(
+            config,
+            &layout,
+            layout.apply_changes([&change.layout])?,
+        )?;
     }
+    change.added_guest_count = arguments.add_guest_dispatchers;
     let amendment = &mut change.amendment;
     let [_, train_count, dispatcher_count] = &mut amendment.device_counts;
     *train_count = train_count.saturating_add(arguments.add_trains);
-    *dispatcher_count = dispatcher_count.saturating_add(arguments.add_dispatchers);
+    *dispatcher_count = dispatcher_count
+        .saturating_add(arguments.add_dispatchers)
+        .saturating_add(arguments.add_guest_dispatchers);
     if let Some(path) = &arguments.parameters {
         amendment.parameters = override_parameters(config.parameters, path)?;
     }

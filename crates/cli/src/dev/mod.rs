@@ -2,7 +2,6 @@
 
 mod display;
 mod observer;
-mod replicas;
 mod setup;
 
 use std::io;
@@ -11,13 +10,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use vumara_client::read_monotonic_us;
-use vumara_launcher::Interrupt;
+use vumara_launcher::{Interrupt, Replicas};
 use vumara_load::{LoadConfig, LoadGenerator};
 
 pub use self::setup::Arguments;
 use display::Display;
 use observer::Observer;
-use replicas::Replicas;
 use setup::LocalCluster;
 
 /// Keeps every process far below a limit of 1,024 open files.
@@ -32,9 +30,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let cluster = LocalCluster::open(&arguments)?;
     let mut display = Display::new(io::stdout());
     display.print_introduction(&cluster)?;
-    let mut replicas = Replicas::start(&cluster.directory)?;
     let directory = &cluster.directory;
-    let mut observer = Observer::start(directory)?;
+    let mut replicas = Replicas::start(&std::env::current_exe()?, std::slice::from_ref(directory))?;
+    let mut observer = Observer::start(directory, cluster.observer_address)?;
     display.print_message(&format!("Dashboard: http://{}/", observer.address))?;
     let mut generator = LoadGenerator::start(LoadConfig {
         train_count: Some(cluster.train_count),

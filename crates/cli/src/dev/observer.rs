@@ -6,9 +6,7 @@ use std::process::{Command, Stdio};
 
 use anyhow::Result;
 use vumara_config::ClusterDirectory;
-use vumara_launcher::{ChildProcess, PortReservations};
-
-use crate::observer::DEFAULT_ADDRESS;
+use vumara_launcher::ChildProcess;
 
 const LOG_FILE: &str = "observer.log";
 /// About an hour of the default load.
@@ -18,16 +16,10 @@ const MAX_AUDIT_LOG_MIB: &str = "1024";
 pub struct Observer {
     pub address: SocketAddr,
     child: Option<ChildProcess>,
-    _ports: PortReservations,
 }
 
 impl Observer {
-    pub fn start(directory: &ClusterDirectory) -> Result<Self> {
-        let mut ports = PortReservations::default();
-        let address = match ports.try_reserve(DEFAULT_ADDRESS) {
-            true => DEFAULT_ADDRESS,
-            false => ports.reserve_address()?,
-        };
+    pub fn start(directory: &ClusterDirectory, address: SocketAddr) -> Result<Self> {
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["observer", "--max-log-mib", MAX_AUDIT_LOG_MIB]);
         command.args(["--listen", &address.to_string()]);
@@ -39,7 +31,6 @@ impl Observer {
         Ok(Self {
             address,
             child: Some(ChildProcess::spawn(command, &log_file, &[])?),
-            _ports: ports,
         })
     }
 

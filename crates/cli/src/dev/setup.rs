@@ -1,6 +1,7 @@
 //! Creates or reopens the directory of `vumara dev`.
 
 use std::fs::{self, File, TryLockError};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -9,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use vumara_config::{
     ClusterConfig, ClusterDirectory, FormatVersion, Visibility, read_toml, write_toml,
 };
-use vumara_launcher::{PortReservations, reserve_cluster_addresses};
+use vumara_launcher::{PortReservations, move_cluster_addresses, reserve_cluster_addresses};
 use vumara_layout::{GeneratorConfig, Layout, generate_layout};
 use vumara_layout_import::{ImportOptions, import_layout};
 use vumara_protocol::{Digest, ReplicaId};
@@ -17,6 +18,7 @@ use vumara_railway::{count_train_capacity, suggest_train_count};
 use vumara_server::{InitOptions, ReplicaConfig, initialize_cluster};
 
 use crate::arguments::DEFAULT_CLUSTER_DIRECTORY;
+use crate::observer::DEFAULT_ADDRESS;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -35,6 +37,10 @@ pub struct Arguments {
     /// How much faster than real time the trains move
     #[arg(long, value_name = "FACTOR", default_value_t = 5, value_parser = clap::value_parser!(u16).range(1..=1_000))]
     pub(super) motion_speedup: u16,
+    /// The first of 29 consecutive loopback ports: 4 for each replica, and then the dashboard's
+    /// [default: any free ones]
+    #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..=65_507))]
+    pub(super) base_port: Option<u16>,
 }
 
 const RAILWAY_FILE: &str = "dev.toml";
@@ -60,6 +66,7 @@ pub struct LocalCluster {
     pub is_new: bool,
     pub train_count: u32,
     pub tick_interval_us: u64,
+    pub observer_address: SocketAddr,
     _ports: PortReservations,
     _lock: File,
 }
@@ -73,12 +80,18 @@ impl LocalCluster {
         fs::create_dir_all(&directory.0)
             .with_context(|| format!("cannot create {}", directory.0.display()))?;
         let lock = lock_directory(&directory.0)?;
-        let mut ports = PortReservations::default();
+        let mut ports = (arguments.base_port)
+            .map_or_else(PortReservations::default, PortReservations::from_base_port);
         let is_new = !directory.get_cluster_file().exists();
         let (config, train_count) = match is_new {
             true => create_cluster(&directory, layout, arguments.train_count, &mut ports)?,
-            false => reopen_cluster(&directory, layout, arguments.train_count, &mut ports)?,
+            false => reopen_cluster(&directory, layout, arguments, &mut ports)?,
         };
+        let observer_address =
+            match arguments.base_port.is_none() && ports.try_reserve(DEFAULT_ADDRESS) {
+                true => DEFAULT_ADDRESS,
+                false => ports.reserve_address()?,
+            };
         let railway_path = directory.0.join(RAILWAY_FILE);
         if !railway_path.exists() {
             let railway = RailwayFile {
@@ -95,6 +108,7 @@ impl LocalCluster {
             directory,
             config,
             is_new,
+            observer_address,
             train_count,
             _ports: ports,
             _lock: lock,
@@ -164,9 +178,10 @@ fn create_cluster(
 fn reopen_cluster(
     directory: &ClusterDirectory,
     layout: Option<Layout>,
-    requested_count: Option<u32>,
+    arguments: &Arguments,
     ports: &mut PortReservations,
 ) -> Result<(ClusterConfig, u32)> {
+    let requested_count = arguments.train_count;
     let config = ClusterConfig::load(&directory.get_cluster_file())?
         .initial()
         .clone();
@@ -211,5 +226,9 @@ fn reopen_cluster(
             lock_directory(&data_directory)?;
         }
     }
-    Ok((reserve_cluster_addresses(directory, ports)?, train_count))
+    let config = match arguments.base_port {
+        Some(_) => move_cluster_addresses(directory, ports)?,
+        None => reserve_cluster_addresses(directory, ports)?,
+    };
+    Ok((config, train_count))
 }

@@ -109,7 +109,11 @@ impl Fixture {
             replica: None,
         };
         edit(&mut amendment);
-        Change { amendment, layout }
+        Change {
+            amendment,
+            layout,
+            added_guest_count: 0,
+        }
     }
 
     /// Returns the commands that propose `change` in the encoding of the fixture's version.
@@ -455,6 +459,32 @@ fn a_bad_change_is_refused_with_its_cause_and_changes_nothing() {
         assert!(state.change_log().is_empty());
         assert_eq!(state.export_snapshot().unwrap().restrictions, restrictions);
     }
+}
+
+#[test]
+fn only_added_dispatchers_become_guests_and_a_snapshot_keeps_them() {
+    let mut fixture = Fixture::start(get_tables());
+    let first_added = fixture.get_state().configuration().dispatcher_count;
+    let mut change = fixture.prepare_change(LayoutChange::default(), |it| it.device_counts[2] += 2);
+    change.added_guest_count = 3;
+    let refusal = ClusterReply::Refused(ChangeRefusal::InvalidRoster);
+    assert_eq!(fixture.confirm_change(&change), refusal);
+    change.added_guest_count = 1;
+    fixture.apply_change(&change);
+    fixture.apply_change(
+        &fixture.prepare_change(LayoutChange::default(), |it| it.device_counts[2] += 1),
+    );
+    let expected = [vumara_authority::DispatcherId(first_added + 1)];
+    assert_eq!(
+        fixture.get_state().configuration().guest_dispatchers,
+        expected
+    );
+    let image = fixture.replica.take_snapshot();
+    fixture.replica.restore_image(image);
+    assert_eq!(
+        fixture.get_state().configuration().guest_dispatchers,
+        expected
+    );
 }
 
 #[test]

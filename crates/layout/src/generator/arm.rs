@@ -19,6 +19,8 @@ enum StageKind {
     Single,
     /// The switch out of single track.
     Split,
+    /// One switch per direction, at which a through track leaves the line.
+    Fork,
 }
 
 struct Stage {
@@ -45,8 +47,8 @@ impl Stage {
     }
 }
 
-/// Lists stages with exactly `block_count` blocks, which must be at least 4.
-fn plan_stages(block_count: u32, random: &mut impl RngExt) -> Vec<Stage> {
+/// Lists stages with exactly `block_count` blocks, which must be at least 4, or 6 with a fork.
+fn plan_stages(block_count: u32, has_fork: bool, random: &mut impl RngExt) -> Vec<Stage> {
     let single_track_block_count = if random.random_bool(SINGLE_TRACK_PROBABILITY) {
         block_count * 2 / 3
     } else {
@@ -54,7 +56,7 @@ fn plan_stages(block_count: u32, random: &mut impl RngExt) -> Vec<Stage> {
     };
     let station_interval = random.random_range(10..18);
     let mut stages = Vec::new();
-    let mut remaining_count = block_count - TERMINUS_BLOCK_COUNT;
+    let mut remaining_count = block_count - TERMINUS_BLOCK_COUNT - 2 * u32::from(has_fork);
     let mut double_count = 0;
     while remaining_count >= 2 {
         let section_count = random.random_range(1..=3);
@@ -73,20 +75,25 @@ fn plan_stages(block_count: u32, random: &mut impl RngExt) -> Vec<Stage> {
         stages.push(Stage::new_plain(StageKind::Double, is_platform, random));
         remaining_count -= 2;
     }
+    stages.extend(has_fork.then(|| Stage::new_switch(StageKind::Fork)));
     stages.extend((0..=remaining_count).map(|_| Stage::new_switch(StageKind::Single)));
     stages.push(Stage::new_plain(StageKind::Single, true, random));
     stages
 }
 
-/// Extends a line's outbound and inbound `tracks` along `curve` to a terminus.
+/// Extends a line's outbound and inbound `tracks` along `curve` to a terminus. Returns the
+/// boundaries at which other track can continue: the outbound and inbound through tracks if it
+/// `has_fork`, and otherwise the end of the terminus.
 pub(super) fn build_arm(
     tracks: &mut [Track],
     curve: &Curve,
     block_count: u32,
+    has_fork: bool,
     writer: &mut TrackWriter,
     random: &mut impl RngExt,
-) -> Result<(), LayoutError> {
-    let stages = plan_stages(block_count, random);
+) -> Result<Vec<u32>, LayoutError> {
+    let stages = plan_stages(block_count, has_fork, random);
+    let mut through_boundaries = Vec::new();
     let total_length_m: f64 = stages.iter().map(|stage| f64::from(stage.length_m)).sum();
     let mut distance_m = 0.0;
     for stage in stages {
@@ -97,6 +104,16 @@ pub(super) fn build_arm(
             StageKind::Double => (1, &[&sides[..1], &sides[1..]]),
             StageKind::Single => (2, &[&[pose.position]]),
             StageKind::Split => (2, &[&sides]),
+            StageKind::Fork => {
+                for (track, side) in tracks.iter_mut().zip([-1.0, 1.0]) {
+                    let ends = [0.5, 1.5].map(|it| pose.offset(0.0, side * it * TRACK_SPACING_M));
+                    let mut legs = [track.clone(), track.clone()];
+                    writer.extend_tracks(&mut legs, &ends, stage.length_m)?;
+                    through_boundaries.push(legs[1].end_boundary);
+                    [*track, _] = legs;
+                }
+                continue;
+            }
         };
         for (tracks, ends) in tracks.chunks_mut(tracks_per_block).zip(ends) {
             let block = writer.extend_tracks(tracks, ends, stage.length_m)?;
@@ -105,5 +122,6 @@ pub(super) fn build_arm(
             }
         }
     }
-    Ok(())
+    through_boundaries.extend((!has_fork).then_some(tracks[0].end_boundary));
+    Ok(through_boundaries)
 }

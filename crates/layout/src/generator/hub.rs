@@ -11,7 +11,7 @@ use crate::{LayoutError, Point, Route, SegmentId};
 
 pub(super) const HUB_SPACING_M: f64 = 36_000.0;
 
-/// The length of the block that joins the termini of two neighbouring hubs.
+/// The length of each block that joins two neighbouring hubs.
 pub(super) const CONNECTION_LENGTH_M: u32 = 400;
 const PLATFORM_LENGTH_M: u32 = 400;
 const SHARED_TRACK_LENGTH_M: u32 = 300;
@@ -24,6 +24,8 @@ pub(super) struct Hub {
     pub block_count: u32,
     /// East, north, west and south.
     pub neighbour_centres: [Option<Point>; 4],
+    /// In the same order: whether double track leads to that neighbour.
+    pub has_double_tracks: [bool; 4],
 }
 
 /// The parallel tracks on one side of the platforms, from right to left when facing outward. Each
@@ -157,12 +159,12 @@ fn build_platforms(
     Ok(throats)
 }
 
-/// Adds exactly `hub.block_count` blocks. Returns the boundary that faces each neighbour.
+/// Adds exactly `hub.block_count` blocks. Returns the boundaries that face each neighbour.
 pub(super) fn build_hub(
     hub: &Hub,
     writer: &mut TrackWriter,
     random: &mut impl RngExt,
-) -> Result<[Option<u32>; 4], LayoutError> {
+) -> Result<[Vec<u32>; 4], LayoutError> {
     let heading = random.random_range(0.0..TAU);
     let mut throats = build_platforms(hub, heading, writer)?;
     throats[0].add_junctions(writer)?;
@@ -184,7 +186,7 @@ pub(super) fn build_hub(
         let arm_index = ((quarter_count * FRAC_PI_2 - first_heading) / arm_angle).round();
         arm_index.rem_euclid(arm_count as f64) as usize
     });
-    let mut end_boundaries = [None; 4];
+    let mut end_boundaries = [const { Vec::new() }; 4];
     let mut routes: Vec<Vec<SegmentId>> = vec![Vec::new(); hub.line_count];
     for arm_index in 0..arm_count {
         let throat = &mut throats[arm_index / hub.line_count];
@@ -208,10 +210,11 @@ pub(super) fn build_hub(
         let control = start.offset(HUB_SPACING_M / 4.0, 0.0).interpolate(end, 0.3);
         let block_count = (hub.block_count - writer.block_count) / (arm_count - arm_index) as u32;
         let tracks = &mut throat.tracks[track_index..track_index + 2];
-        build_arm(
+        let arm_boundaries = build_arm(
             tracks,
             &Curve([start.position, control, end]),
             block_count,
+            direction.is_some_and(|direction| hub.has_double_tracks[direction]),
             writer,
             random,
         )?;
@@ -227,7 +230,7 @@ pub(super) fn build_hub(
                 .map(|&segment| layout.segment_reverse(segment)),
         );
         if let Some(direction) = direction {
-            end_boundaries[direction] = Some(tracks[0].end_boundary);
+            end_boundaries[direction] = arm_boundaries;
         }
     }
     for (index, segments) in routes.into_iter().enumerate() {

@@ -26,6 +26,10 @@ const BLOCKS_PER_LINE: u32 = 180;
 const MEAN_LINES_PER_HUB: u32 = 4;
 const MIN_LINES_PER_HUB: f64 = 2.0;
 const MAX_LINES_PER_HUB: f64 = 48.0;
+/// With it, a fifth of the borders of a partition are on single track.
+const DOUBLE_TRACK_PROBABILITY: f64 = 0.48;
+/// By the number of tracks between two hubs: the blocks of each.
+const CONNECTION_BLOCK_COUNTS: [u32; 3] = [0, 1, 3];
 const MAX_ZIPF_EXPONENT: f64 = 10.0;
 
 /// The parameters of a generated layout.
@@ -80,6 +84,19 @@ impl GeneratorConfig {
 
 /// Generates a layout with exactly `config.sensor_count` blocks, in linear time.
 pub fn generate_layout(config: &GeneratorConfig) -> Result<Layout, LayoutError> {
+    build_layout(config, 0.0)
+}
+
+/// Like [`generate_layout`], but half of the pairs of neighbouring hubs are joined by a double track that passes
+/// their termini. It suits a network of areas.
+pub fn generate_through_layout(config: &GeneratorConfig) -> Result<Layout, LayoutError> {
+    build_layout(config, DOUBLE_TRACK_PROBABILITY)
+}
+
+fn build_layout(
+    config: &GeneratorConfig,
+    double_track_probability: f64,
+) -> Result<Layout, LayoutError> {
     config.validate()?;
     let mut random = ChaCha8Rng::seed_from_u64(config.seed);
     let line_counts = distribute_lines(config);
@@ -99,7 +116,9 @@ pub fn generate_layout(config: &GeneratorConfig) -> Result<Layout, LayoutError> 
         .collect();
 
     let mut builder = LayoutBuilder::with_capacity(config.sensor_count.into());
-    let mut end_boundaries: Vec<[Option<u32>; 4]> = Vec::with_capacity(ranks.len());
+    let mut end_boundaries: Vec<[Vec<u32>; 4]> = Vec::with_capacity(ranks.len());
+    // A separate stream, so that the probability does not affect the other choices.
+    let mut connection_random = ChaCha8Rng::seed_from_u64(!config.seed);
     for (index, &rank) in ranks.iter().enumerate() {
         // East, north, west and south. The last two are built already.
         let neighbours = [
@@ -108,6 +127,19 @@ pub fn generate_layout(config: &GeneratorConfig) -> Result<Layout, LayoutError> 
             index.checked_sub(1).filter(|_| index % column_count != 0),
             index.checked_sub(column_count),
         ];
+        let opposite_ends = [2, 3].map(|direction: usize| {
+            neighbours[direction].map_or(&[][..], |other| &end_boundaries[other][direction - 2])
+        });
+        let has_double_tracks = std::array::from_fn(|direction| match direction {
+            0 | 1 => {
+                neighbours[direction].is_some()
+                    && connection_random.random_bool(double_track_probability)
+            }
+            _ => opposite_ends[direction - 2].len() == 2,
+        });
+        let connection_block_count: u32 = (opposite_ends.iter())
+            .map(|ends| ends.len() as u32 * CONNECTION_BLOCK_COUNTS[ends.len()])
+            .sum();
         let line_count = line_counts[rank];
         let remaining_block_count = u64::from(config.sensor_count - builder.block_count());
         let block_count = (remaining_block_count * line_count as u64 / remaining_line_count) as u32;
@@ -115,16 +147,17 @@ pub fn generate_layout(config: &GeneratorConfig) -> Result<Layout, LayoutError> 
         let hub = Hub {
             centre: centres[index],
             line_count,
-            block_count: block_count - neighbours[2..].iter().flatten().count() as u32,
+            block_count: block_count - connection_block_count,
+            has_double_tracks,
             neighbour_centres: neighbours.map(|neighbour| neighbour.map(|other| centres[other])),
         };
         let mut writer = TrackWriter::new(&mut builder, format!("H{}", rank + 1));
         let ends = build_hub(&hub, &mut writer, &mut random)?;
-        for direction in 2..4 {
-            let opposite_end =
-                neighbours[direction].and_then(|other| end_boundaries[other][direction - 2]);
-            if let Some(link) = opposite_end.zip(ends[direction]) {
-                writer.add_named_block(hub::CONNECTION_LENGTH_M, &[link])?;
+        for (opposite_ends, own_ends) in opposite_ends.into_iter().zip(&ends[2..]) {
+            // One hub's outbound track is the other's inbound one.
+            for (&from, &to) in opposite_ends.iter().zip(own_ends.iter().rev()) {
+                let block_count = CONNECTION_BLOCK_COUNTS[own_ends.len()];
+                writer.join_boundaries((from, to), block_count, hub::CONNECTION_LENGTH_M)?;
             }
         }
         end_boundaries.push(ends);

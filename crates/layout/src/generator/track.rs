@@ -1,10 +1,11 @@
 //! Appends blocks to tracks that grow outward from a hub.
 
-use crate::{BlockId, LayoutBuilder, LayoutError, Point, SegmentId};
+use crate::{BlockId, BoundaryId, LayoutBuilder, LayoutError, Point, SegmentId};
 
 pub(super) const SWITCH_LENGTH_M: u32 = 60;
 
 /// One direction of one line, on one side of a hub.
+#[derive(Clone)]
 pub(super) struct Track {
     pub line_index: usize,
     /// The boundary number at the outer end.
@@ -37,6 +38,27 @@ impl<'a> TrackWriter<'a> {
         self.block_count += 1;
         let name = format!("{}-{}", self.hub_name, self.block_count);
         self.builder.add_block(&name, length_m, links)
+    }
+
+    /// Joins two boundaries with `block_count` plain blocks in a straight line.
+    pub fn join_boundaries(
+        &mut self,
+        (from, to): (u32, u32),
+        block_count: u32,
+        length_m: u32,
+    ) -> Result<(), LayoutError> {
+        let [start, end] =
+            [from, to].map(|it| self.builder.layout.boundary_position(BoundaryId(2 * it)));
+        let mut previous = from;
+        for index in 1..block_count {
+            let fraction = f64::from(index) / f64::from(block_count);
+            let next = self
+                .builder
+                .add_boundary(start.interpolate(end, fraction))?;
+            self.add_named_block(length_m, &[(previous, next)])?;
+            previous = next;
+        }
+        self.add_named_block(length_m, &[(previous, to)]).map(drop)
     }
 
     /// Extends one or two `tracks` through one new block, to one common end or one end each.

@@ -36,6 +36,7 @@ fn convert_log(
         let mut change = current::Change {
             amendment: convert_amendment(&change.amendment),
             layout: convert_layout_change(&change.layout),
+            added_guest_count: 0,
         };
         if let Some(replacements) = replacements.next() {
             change.layout.successions =

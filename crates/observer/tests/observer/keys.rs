@@ -182,7 +182,14 @@ fn shows_the_layout_of_an_unpublished_change() {
         (amendment.layout_digest.0, amendment.replica) = (changed.digest(), None);
         amendment.device_counts[0] = changed.block_count();
         let layout_digest = amendment.layout_digest;
-        apply_unpublished_change(chain, &Change { amendment, layout });
+        apply_unpublished_change(
+            chain,
+            &Change {
+                amendment,
+                layout,
+                added_guest_count: 0,
+            },
+        );
         layout_digest
     };
     let observer = Observer::start(&script);
@@ -199,6 +206,7 @@ fn starts_no_segment_with_the_old_key_of_an_unpublished_link() {
         let change = Change {
             amendment: create_amendment(&script.chain),
             layout: Default::default(),
+            added_guest_count: 0,
         };
         apply_unpublished_change(&mut script.chain, &change);
         script.retained_height = 11;
@@ -246,6 +254,7 @@ fn start_replicas_with_new_key(publication_height: Option<u64>) -> Arc<RwLock<Sc
         let change = Change {
             amendment: create_amendment(chain),
             layout: Default::default(),
+            added_guest_count: 0,
         };
         apply_unpublished_change(chain, &change);
         let (image, cluster) = (&chain.images[&LAST_HEIGHT], chain.config.to_cluster());

@@ -1,16 +1,22 @@
 //! `vumara layout`
 
+mod network;
+
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
+use vumara_config::is_area_listing;
 use vumara_layout::{
-    FileError, GeneratorConfig, Layout, LayoutSummary, escape_invisible, generate_layout,
+    FileError, GeneratorConfig, Layout, LayoutError, LayoutSummary, escape_invisible,
+    generate_layout, generate_through_layout,
 };
 use vumara_layout_import::{ImportOptions, SourceFormat, import_layout};
 use vumara_railway::count_train_capacity;
+
+pub use network::DivisionArguments;
 
 #[derive(clap::Subcommand)]
 pub enum Arguments {
@@ -27,9 +33,9 @@ pub enum Arguments {
         #[arg(long, value_name = "METRES", default_value_t = ImportOptions::default().max_block_length_m)]
         max_block_length_m: u32,
     },
-    /// Validate a layout and print its counts
+    /// Validate a layout or a network of areas, and print its counts
     Check {
-        /// A layout file, or any file that `import` accepts
+        /// A layout file, any file that `import` accepts, or the directory of a partition or a network
         file: PathBuf,
         /// Print the findings as JSON
         #[arg(long)]
@@ -51,7 +57,12 @@ pub enum Arguments {
         /// How much larger the largest hubs are. At 0 all are equal
         #[arg(long, value_name = "X", default_value_t = GeneratorConfig::default().hub_zipf_exponent)]
         hub_zipf_exponent: f64,
+        /// Join half of the neighbouring hubs by double track, as a network of areas needs
+        #[arg(long)]
+        through_lines: bool,
     },
+    /// Divide a layout into areas, by balance or by an assignment
+    Partition(network::PartitionArguments),
 }
 
 #[derive(clap::Args)]
@@ -96,6 +107,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
             import.layout.save(&output.output)?;
             print_findings(&import.layout, import.warnings, output.json)
         }
+        Arguments::Partition(arguments) => network::run_partition(&arguments),
+        Arguments::Check { file, json } if is_area_listing(&file) => {
+            network::check_network(&file, json)
+        }
         Arguments::Check { file, json } => check_file(&file, json),
         Arguments::Generate {
             output,
@@ -103,9 +118,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
             train_count,
             seed,
             hub_zipf_exponent,
+            through_lines,
         } => {
+            let generate = select_generator(through_lines);
             let train_count = train_count.unwrap_or(0);
-            let layout = generate_layout(&GeneratorConfig {
+            let layout = generate(&GeneratorConfig {
                 train_count,
                 sensor_count,
                 seed,
@@ -114,6 +131,15 @@ pub fn run(arguments: Arguments) -> Result<()> {
             layout.save(&output.output)?;
             print_findings(&layout, Vec::new(), output.json)
         }
+    }
+}
+
+pub fn select_generator(
+    has_through_lines: bool,
+) -> fn(&GeneratorConfig) -> Result<Layout, LayoutError> {
+    match has_through_lines {
+        true => generate_through_layout,
+        false => generate_layout,
     }
 }
 

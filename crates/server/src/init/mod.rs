@@ -1,5 +1,7 @@
 //! Creates the files of a new cluster.
 
+mod network;
+
 use std::fs;
 use std::io::{self, Write};
 use std::ops::Range;
@@ -7,7 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use vumara_authority::{Layout, Parameters};
+use vumara_authority::{DispatcherId, Layout, Parameters};
 use vumara_config::{
     ClusterConfig, ClusterDirectory, FormatVersion, ObserverKeys, ProvisioningKeys,
     ReplicaAddresses, ReplicaEntry, ReplicaKeys, Visibility, create_file, write_device_keys,
@@ -20,6 +22,7 @@ use vumara_protocol::{
 };
 use vumara_storage::{DataDirectory, FileSystem, LogOptions, OsFileSystem};
 
+pub use self::network::initialize_network;
 use crate::ReplicaConfig;
 use crate::persistence::get_storage_identity;
 
@@ -30,7 +33,7 @@ pub struct InitOptions {
     pub layout: Arc<Layout>,
     /// The number of train identifiers, including spare ones.
     pub train_count: u32,
-    /// The number of dispatcher consoles.
+    /// The number of dispatcher consoles, without guests.
     pub dispatcher_count: u32,
     /// The time limits and quotas of the movement-authority rules.
     pub parameters: Parameters,
@@ -76,7 +79,14 @@ pub fn assign_implementations() -> [String; REPLICA_COUNT] {
 pub fn initialize_cluster(path: &Path, options: &InitOptions) -> Result<ClusterConfig> {
     let cluster_file = ClusterDirectory(path.to_owned()).get_cluster_file();
     create_cluster_directory(path, |staging| {
-        write_cluster(staging, &cluster_file, options)
+        write_cluster(
+            staging,
+            &cluster_file,
+            options,
+            ClusterId(rand::random()),
+            0,
+        )
+        .map(drop)
     })
 }
 
@@ -85,6 +95,18 @@ pub fn create_cluster_directory(
     path: &Path,
     write_files: impl FnOnce(&ClusterDirectory) -> Result<()>,
 ) -> Result<ClusterConfig> {
+    create_directory(path, ClusterDirectory::CLUSTER_FILE, |staging| {
+        write_files(&ClusterDirectory(staging.to_owned()))
+    })?;
+    Ok(ClusterConfig::load(path)?)
+}
+
+/// The file `last_name` moves last, so its presence shows that the directory is complete.
+fn create_directory(
+    path: &Path,
+    last_name: &str,
+    write_files: impl FnOnce(&Path) -> Result<()>,
+) -> Result<()> {
     match fs::read_dir(path).map(|mut entries| entries.next().is_none()) {
         Ok(true) => {}
         Ok(false) => bail!(
@@ -101,28 +123,27 @@ pub fn create_cluster_directory(
         .prefix(".init-")
         .tempdir_in(path)
         .with_context(|| format!("cannot write to {}", path.display()))?;
-    let directory = ClusterDirectory(path.to_owned());
-    write_files(&ClusterDirectory(staging.path().to_owned()))?;
-    // The cluster file moves last, so its presence shows that the directory is complete.
+    write_files(staging.path())?;
     let mut names = OsFileSystem.list_directory(staging.path())?;
-    names.sort_by_key(|name| name == ClusterDirectory::CLUSTER_FILE);
+    names.sort_by_key(|name| name == last_name);
     for name in names {
-        if name == ClusterDirectory::CLUSTER_FILE {
+        if name == last_name {
             // Renames become durable in no particular order.
             OsFileSystem.sync_directory(path)?;
         }
         fs::rename(staging.path().join(&name), path.join(&name))
             .with_context(|| format!("cannot move {name} to {}", path.display()))?;
     }
-    OsFileSystem.sync_directory(path)?;
-    Ok(ClusterConfig::load(&directory.get_cluster_file())?)
+    Ok(OsFileSystem.sync_directory(path)?)
 }
 
 fn write_cluster(
     directory: &ClusterDirectory,
     final_cluster_file: &Path,
     options: &InitOptions,
-) -> Result<()> {
+    cluster_id: ClusterId,
+    guest_count: u32,
+) -> Result<ProvisioningKeys> {
     for name in &options.implementations {
         Implementation::find(name)?;
     }
@@ -145,19 +166,23 @@ fn write_cluster(
         implementation: options.implementations[index.index()].clone(),
         addresses: options.addresses[index.index()],
     };
+    let dispatcher_count = options.dispatcher_count.saturating_add(guest_count);
     let mut cluster = ClusterConfig {
         history: None,
         path: final_cluster_file.to_owned(),
         format_version: FormatVersion,
-        cluster_id: ClusterId(rand::random()),
+        cluster_id,
         epoch: 0,
         inheritance: None,
         layout_digest: Digest(options.layout.digest()),
         rules_digest: Digest::default(),
+        guest_dispatchers: Vec::from_iter(
+            (options.dispatcher_count..dispatcher_count).map(DispatcherId),
+        ),
         roster: DeviceRoster {
             sensor_count: options.layout.block_count(),
             train_count: options.train_count,
-            dispatcher_count: options.dispatcher_count,
+            dispatcher_count,
             ..DeviceRoster::EMPTY
         },
         parameters: options.parameters,
@@ -196,9 +221,13 @@ fn write_cluster(
         &ObserverKeys::derive(&provisioning, 0),
     )?;
     if options.writes_device_keys {
-        write_device_files(directory, &cluster.roster, &provisioning)?;
+        let roster_without_guests = DeviceRoster {
+            dispatcher_count: options.dispatcher_count,
+            ..cluster.roster
+        };
+        write_device_files(directory, &roster_without_guests, &provisioning)?;
     }
-    Ok(())
+    Ok(provisioning)
 }
 
 /// Writes all that belongs to one epoch: the public files, and for each replica a copy of them

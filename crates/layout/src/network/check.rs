@@ -1,0 +1,149 @@
+//! Finds borders that do not pair up, and track that is in two areas. Two clusters would grant such
+//! track independently.
+
+use std::borrow::Cow;
+use std::collections::HashMap;
+use std::fmt;
+
+use super::Network;
+use crate::change::Draft;
+use crate::drawing::{Drawing, Shape};
+use crate::{AreaId, BlockId, Layout, LayoutError, escape_invisible};
+
+const MAX_LISTED_DEFECT_COUNT: usize = 20;
+/// Covers the rounding of two layouts, and the conversion between their projections.
+const MAX_BORDER_OFFSET_M: f64 = 1.0;
+
+/// Why some areas do not form a network.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub struct NetworkError {
+    /// One sentence for each, with the names of its areas and its border or blocks.
+    pub defects: Vec<String>,
+}
+
+impl fmt::Display for NetworkError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let defect_count = self.defects.len();
+        write!(formatter, "the network has defect_count={defect_count}:")?;
+        for defect in self.defects.iter().take(MAX_LISTED_DEFECT_COUNT) {
+            write!(formatter, "\n  {}", escape_invisible(defect))?;
+        }
+        match defect_count.saturating_sub(MAX_LISTED_DEFECT_COUNT) {
+            0 => Ok(()),
+            omitted_count => write!(formatter, "\n  and {omitted_count} more"),
+        }
+    }
+}
+
+impl From<LayoutError> for NetworkError {
+    fn from(error: LayoutError) -> Self {
+        let defects = vec![error.to_string()];
+        Self { defects }
+    }
+}
+
+impl Network {
+    /// Checks that every border pairs up at one position, and that no block has the name or the
+    /// course of track in another area.
+    pub fn check(&self) -> Result<(), NetworkError> {
+        let layouts = self.align_layouts()?;
+        let mut defects = self.list_shared_names();
+        defects.extend(self.list_unpaired_borders());
+        defects.extend(self.list_displaced_borders(&layouts));
+        defects.extend(self.list_overlapping_blocks(&layouts));
+        match defects.is_empty() {
+            true => Ok(()),
+            false => Err(NetworkError { defects }),
+        }
+    }
+
+    fn list_shared_names(&self) -> Vec<String> {
+        let (mut areas_by_name, mut defects) = (HashMap::new(), Vec::new());
+        for area in &self.areas {
+            for name in (area.layout.iter_live_blocks()).map(|it| area.layout.block_name(it)) {
+                if let Some(other) = areas_by_name.insert(name, &area.name) {
+                    let area = &area.name;
+                    defects.push(format!("block {name:?} is in areas {other:?} and {area:?}"));
+                }
+            }
+        }
+        defects
+    }
+
+    fn list_unpaired_borders(&self) -> Vec<String> {
+        let mut defects = Vec::new();
+        for (id, area) in self.area_ids().zip(&self.areas) {
+            let borders = area.layout.borders();
+            for (_, border) in borders.filter(|it| !self.continuations.contains_key(&(id, it.0))) {
+                let cause = match self.find_cluster(border.cluster_id) {
+                    None => format!("no area has cluster_id={}", hex::encode(border.cluster_id)),
+                    Some(other) if other == id => "it names the area's own cluster_id".into(),
+                    Some(other) => format!(
+                        "area {:?} has no border of that name with cluster_id={}",
+                        self.area_name(other),
+                        hex::encode(area.cluster_id)
+                    ),
+                };
+                defects.push(format!(
+                    "border {:?} of area {:?} does not pair up: {cause}",
+                    border.name, area.name
+                ));
+            }
+        }
+        defects
+    }
+
+    /// Between the two positions of such a border, track is in both areas or in neither.
+    fn list_displaced_borders(&self, layouts: &[Cow<'_, Layout>]) -> Vec<String> {
+        let describe_offset = |border: &super::NetworkBorder| {
+            let [first, second] = border.entries.map(|(area, boundary)| {
+                let layout = &layouts[area.index()];
+                (layout.is_located(boundary.number())).then(|| layout.boundary_position(boundary))
+            });
+            let distance_m = first?.compute_distance_m(second?);
+            let [first, second] = border.entries.map(|(area, _)| self.area_name(area));
+            (distance_m > MAX_BORDER_OFFSET_M).then(|| {
+                format!(
+                    "border {:?} has positions that are distance_m={distance_m:.1} apart in areas {first:?} and {second:?}",
+                    border.name
+                )
+            })
+        };
+        self.borders.iter().filter_map(describe_offset).collect()
+    }
+
+    fn list_overlapping_blocks(&self, layouts: &[Cow<'_, Layout>]) -> Vec<String> {
+        let shapes = Vec::from_iter(layouts.iter().map(|layout| list_shapes(layout)));
+        let mut defects = Vec::new();
+        for other in self.area_ids() {
+            let drawing = Drawing::new(shapes[other.index()].iter().map(|it| (&it.0, &it.1)));
+            let other_layout = self.area_layout(other);
+            for area in self.area_ids().filter(|&area: &AreaId| area != other) {
+                for (_, shape) in &shapes[area.index()] {
+                    let overlap = drawing.compute_overlap(&shape.lines);
+                    // `list_shared_names` reports a block with a namesake.
+                    if overlap.is_total && other_layout.find_block(&shape.name).is_none() {
+                        let names = overlap.blocks.iter().map(|&it| other_layout.block_name(it));
+                        defects.push(format!(
+                            "block {:?} of area {:?} lies on {:?} of area {:?}",
+                            shape.name,
+                            self.area_name(area),
+                            Vec::from_iter(names),
+                            self.area_name(other)
+                        ));
+                    }
+                }
+            }
+        }
+        defects
+    }
+}
+
+/// Lists the live blocks whose positions locate real track.
+fn list_shapes(layout: &Layout) -> Vec<(BlockId, Shape)> {
+    let draft = Draft::new(layout);
+    (layout.iter_live_blocks())
+        .filter(|&block| !layout.has_nominal_boundary(block))
+        .map(|block| (block, Shape::new(&draft.blocks[block.index()], &draft)))
+        .collect()
+}
