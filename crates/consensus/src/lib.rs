@@ -9,6 +9,7 @@ mod confirmation;
 mod elapsed_clock;
 mod finality;
 mod first_batch_budget;
+mod flow;
 mod history;
 mod interface;
 mod ledger;
@@ -36,6 +37,7 @@ mod tick_table;
 pub mod timing;
 mod token_bucket;
 
+pub use flow::FlowStatus;
 pub use history::{MAX_IMAGE_COUNT, transfer};
 pub use interface::{
     Action, ExecutionCommand, ExecutionEvent, LogRecord, RelayCommand, Reservation, StartState,

@@ -115,6 +115,11 @@ impl ListingWindow {
         BURST_FACTOR * self.compute_mean_count(tick_interval)
     }
 
+    /// Returns when the oldest set in flight was listed.
+    pub(crate) fn find_oldest_listing_time(&self) -> Option<Micros> {
+        self.in_flight.front().map(|set| set.listed_at)
+    }
+
     /// Returns how many more inputs may be in flight, if that is limited.
     pub(crate) fn compute_room(&self, now: Micros) -> Option<usize> {
         // Sets that are still this young cannot exceed the target, even at the burst rate.

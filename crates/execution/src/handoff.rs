@@ -3,7 +3,7 @@
 use std::num::NonZeroU64;
 use std::sync::Arc;
 use vumara_change::Chain;
-use vumara_protocol::frame::Acknowledgement;
+use vumara_protocol::frame::{Acknowledgement, SessionHint};
 use vumara_protocol::{Answer, AnswerTree, DeviceId, InputHeader, InputList, Outcome, Signature};
 
 const SLOT_BITS: u32 = 19;
@@ -113,6 +113,7 @@ pub struct Outbox {
     pub(crate) acknowledgements: Vec<OutgoingAcknowledgement>,
     pub(crate) answers: Vec<OutgoingAnswers>,
     pub(crate) notifications: Vec<OutgoingNotification>,
+    pub(crate) session_hints: Vec<(ConnectionId, SessionHint)>,
     /// A longer chain. It precedes the answers, and is never discarded.
     pub(crate) chain: Option<Chain>,
 }
@@ -126,6 +127,7 @@ impl Outbox {
             self.acknowledgements.append(&mut other.acknowledgements);
             self.answers.append(&mut other.answers);
             self.notifications.append(&mut other.notifications);
+            self.session_hints.append(&mut other.session_hints);
             self.chain = other.chain.take().or(self.chain.take());
         }
     }
@@ -141,6 +143,7 @@ impl Outbox {
         self.acknowledgements.is_empty()
             && self.answers.is_empty()
             && self.notifications.is_empty()
+            && self.session_hints.is_empty()
             && self.chain.is_none()
     }
 
@@ -149,5 +152,6 @@ impl Outbox {
         self.acknowledgements.clear();
         self.answers.clear();
         self.notifications.clear();
+        self.session_hints.clear();
     }
 }

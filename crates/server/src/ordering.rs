@@ -11,6 +11,7 @@ use vumara_consensus::{Action, ExecutionCommand, ExecutionEvent, Micros, Node, R
 use vumara_protocol::{BatchId, InputList, REPLICA_COUNT};
 
 use crate::archive::Archive;
+use crate::device::FlowBoard;
 use crate::execution::SnapshotQueue;
 use crate::hooks::{PeerContext, PeerInterceptor};
 use crate::inbox::Inbox;
@@ -39,6 +40,7 @@ pub(crate) struct OrderingThread {
     pub links: PeerLinks,
     pub log: LogQueue,
     pub inputs: Arc<Inbox<InputList>>,
+    pub flow: Arc<FlowBoard>,
     pub commands: Sender<ExecutionCommand>,
     pub relay_commands: Arc<Inbox<Vec<RelayCommand>>>,
     pub execution_events: Receiver<ExecutionEvent>,
@@ -182,6 +184,7 @@ impl OrderingThread {
         now: Micros,
         violation_counts: &mut [u64; REPLICA_COUNT],
     ) -> Result<()> {
+        (self.flow).publish_status(now, self.node.get_flow_status(now));
         let status = self.node.get_status(now);
         for (peer, count) in status.peers.iter().zip(violation_counts) {
             if peer.violation_count.saturating_sub(*count) >= MAX_VIOLATIONS_PER_INTERVAL {

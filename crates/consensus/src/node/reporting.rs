@@ -23,6 +23,11 @@ impl Node {
         self.history.archived_height = height;
     }
 
+    /// Returns the values for receipts at `now`.
+    pub fn get_flow_status(&self, now: Micros) -> crate::FlowStatus {
+        self.lister.compute_flow_status(now)
+    }
+
     /// Describes the ordering state at `now`.
     pub fn get_status(&self, now: Micros) -> NodeStatus {
         let own = self.identity.replica;

@@ -52,6 +52,11 @@ impl Pool {
         self.arrivals.find_arrival_time(input_count)
     }
 
+    /// Returns a time before which the oldest shed report arrived.
+    pub(crate) fn find_oldest_shed_time(&self) -> Option<Micros> {
+        (self.shed_runs.front()).map(|run| run.0 - SHED_DURATION)
+    }
+
     /// Ends the turns that began up to `tick`, and begins the next with `next_tick` for the slots that
     /// are still unserved. A newer report takes over its slot's turn, so that no sensor loses one.
     pub(crate) fn end_turns(&mut self, tick: u64, next_tick: u64) {

@@ -39,6 +39,7 @@ impl DeviceEndpoint {
             }
         }
         self.write_notifications(&mut outbox.notifications);
+        self.write_session_hints(&outbox.session_hints);
         outbox.clear();
         let mut holding = std::mem::take(&mut self.holding_connections);
         let mut deadline = None;
@@ -149,7 +150,7 @@ impl DeviceEndpoint {
         }
     }
 
-    /// Queues the frames of `item_count` answers or notifications. Returns false if they are dropped.
+    /// Queues the frames of `item_count` answers or hints. Returns false if they are dropped.
     #[inline]
     pub(super) fn write_sealed_frames(
         &mut self,

@@ -10,7 +10,7 @@ use vumara_authority::{Command, Encoding, Request};
 use vumara_change::{ClusterCommand, is_cluster_payload};
 use vumara_consensus::Micros;
 use vumara_protocol::frame::{
-    DeviceFrame, ExecutedReport, Grouping, InputGroupFrame, PONG_FRAME, Receipt, Subscription,
+    DeviceFrame, ExecutedReport, Grouping, InputGroupFrame, PONG_FRAME, Subscription,
     UnverifiedInput, sum_input_tags,
 };
 use vumara_protocol::{
@@ -174,15 +174,10 @@ impl Connection {
                 }
                 Some(DeviceFrame::ReceiptRequest(timestamp)) => {
                     if self.limiter.admit_ping() && self.reserve_output().is_some() {
-                        let (link_count, mut frame) =
-                            (context.link_frames.count_links(), Vec::new());
-                        let receipt = Receipt {
-                            timestamp,
-                            delay_ms: 0,
-                            report_share: u8::MAX,
-                        };
-                        receipt.write_frame(&mut frame);
-                        (self.seals).write_frames(link_count, &frame, &mut self.output);
+                        let (link_count, frame) =
+                            (context.link_frames.count_links(), &mut Vec::new());
+                        context.create_receipt(timestamp).write_frame(frame);
+                        (self.seals).write_frames(link_count, frame, &mut self.output);
                     }
                 }
                 Some(DeviceFrame::Nonce(frame)) => {

@@ -2,9 +2,9 @@
 
 mod answers;
 mod connection;
+mod hints;
 mod keys;
 mod links;
-mod notifications;
 mod rate_limit;
 mod receive_context;
 mod seals;
@@ -24,7 +24,7 @@ use links::LinkFrames;
 use receive_context::{ReceiveContext, Verifier};
 use senders::SenderTable;
 use std::collections::VecDeque;
-use vumara_consensus::Micros;
+use vumara_consensus::{FlowStatus, Micros};
 use vumara_protocol::frame::{Hello, PROTOCOL_VERSION};
 use vumara_protocol::{
     Challenge, DeviceId, DeviceSecrets, HashDomain, Identity, InputList, MasterSecret,
@@ -83,6 +83,7 @@ pub struct DeviceEndpoint {
     senders: SenderTable,
     /// [`Received::is_shedding`] at the last read.
     is_shedding: bool,
+    flow_status: FlowStatus,
     statistics: EndpointStatistics,
 }
 
@@ -106,6 +107,7 @@ impl DeviceEndpoint {
             frame_buffer: Vec::new(),
             senders: SenderTable::default(),
             is_shedding: false,
+            flow_status: FlowStatus::default(),
             statistics: EndpointStatistics::default(),
         }
     }
@@ -147,6 +149,11 @@ impl DeviceEndpoint {
         }
     }
 
+    /// Sets the values of later receipts.
+    pub fn set_flow_status(&mut self, status: FlowStatus) {
+        self.flow_status = status;
+    }
+
     /// Handles the next `bytes` of the connection's stream. An error closes the connection, and
     /// the inputs before the invalid frame remain in `received`.
     pub fn handle_bytes(
@@ -162,6 +169,7 @@ impl DeviceEndpoint {
         self.is_shedding = received.is_shedding;
         let mut context = ReceiveContext {
             now,
+            flow_status: self.flow_status,
             identity: &self.identity,
             verifier: &self.verifier,
             link_frames: &self.link_frames,

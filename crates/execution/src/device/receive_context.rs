@@ -5,9 +5,12 @@ use super::senders::SenderTable;
 use crate::Received;
 use std::cell::OnceCell;
 use std::sync::Arc;
-use vumara_consensus::Micros;
-use vumara_protocol::frame::SignedSecretId;
+use vumara_consensus::{FlowStatus, Micros};
+use vumara_protocol::frame::{Receipt, SignedSecretId};
 use vumara_protocol::{DeviceRoster, DeviceSecrets, Identity, InputList, KeyTable};
+
+/// The least delay in a receipt while unchanged reports are dropped on arrival.
+const SHEDDING_DELAY_US: Micros = 500_000;
 
 /// Totals since the endpoint was created.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -39,6 +42,7 @@ pub(super) struct Verifier {
 /// The parts of the endpoint that a connection uses while it handles received bytes.
 pub(super) struct ReceiveContext<'a> {
     pub(super) now: Micros,
+    pub(super) flow_status: FlowStatus,
     pub(super) identity: &'a Identity,
     pub(super) verifier: &'a Verifier,
     pub(super) link_frames: &'a LinkFrames,
@@ -46,4 +50,16 @@ pub(super) struct ReceiveContext<'a> {
     pub(super) received: &'a mut Received,
     pub(super) group_buffer: &'a mut InputList,
     pub(super) statistics: &'a mut EndpointStatistics,
+}
+
+impl ReceiveContext<'_> {
+    pub(super) fn create_receipt(&self, timestamp: u64) -> Receipt {
+        let min_delay = SHEDDING_DELAY_US * Micros::from(self.received.is_shedding);
+        let delay_ms = self.flow_status.delay.max(min_delay).div_ceil(1000);
+        Receipt {
+            timestamp,
+            delay_ms: delay_ms.try_into().unwrap_or(u16::MAX),
+            report_share: self.flow_status.report_share,
+        }
+    }
 }

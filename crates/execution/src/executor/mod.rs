@@ -164,6 +164,10 @@ impl Executor {
             } else if !session.is_superseded(&arrival.header) {
                 let is_resent = self.routes.add_route(arrival);
                 self.requester.record_arrival(arrival, is_resent);
+                if let Some(hint) = session.create_hint(&arrival.header) {
+                    let outbox = &mut self.output.outboxes[arrival.connection.thread_index()];
+                    outbox.session_hints.push((arrival.connection, hint));
+                }
             }
         }
         arrivals.clear();

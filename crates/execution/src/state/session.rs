@@ -1,5 +1,6 @@
 //! The session rules of one device.
 
+use vumara_protocol::frame::SessionHint;
 use vumara_protocol::{BatchId, DeviceId, InputHeader, InputKind, Outcome};
 
 /// A device that reaches this key generation is disabled, because it could not be revoked again.
@@ -85,6 +86,19 @@ impl Session {
         let last = &self.last_input;
         input.kind != InputKind::Open
             && input.version() <= (last.generation, self.number(), last.sequence)
+    }
+
+    /// Returns the hint for `input` if it is an open, but no probe, that names another session.
+    #[inline]
+    pub(crate) fn create_hint(&self, input: &InputHeader) -> Option<SessionHint> {
+        let is_mismatch = input.kind == InputKind::Open
+            && input.generation == self.last_input.generation
+            && ![self.number(), u32::MAX].contains(&input.session);
+        is_mismatch.then(|| SessionHint {
+            device: input.device,
+            generation: input.generation,
+            session: self.number(),
+        })
     }
 
     /// Returns the outcome of executing `input` and the session number that its answer states, or

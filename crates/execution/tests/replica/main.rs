@@ -7,6 +7,7 @@ mod groups;
 mod inputs;
 mod keys;
 mod notifications;
+mod receipts;
 mod reconfiguration;
 mod relay;
 mod routing;

@@ -5,7 +5,10 @@ use crate::driver::{REPLICA, Replica, get_tables};
 use crate::inputs::{create_move, create_open, create_registration, create_report};
 use crate::keys::get_master_secret;
 use vumara_authority::SensorState;
-use vumara_protocol::frame::{DeviceFrame, NotificationFrame, ReplicaFrame, Sealer, Subscription};
+use vumara_protocol::frame::{
+    DeviceFrame, NotificationFrame, Receipt, ReplicaFrame, Sealer, SessionHint, Subscription,
+    write_receipt_request_frame,
+};
 use vumara_protocol::{Challenge, DeviceId, DeviceRoster, Input, SignatureDomain, SigningKey};
 
 /// A vector is its name and hexadecimal fields, continued on indented lines.
@@ -128,4 +131,24 @@ fn notification_frames_match_the_document() {
     };
     assert_eq!((frame.height, frame.is_urgent), (3, true));
     assert!(frame.iter_devices().eq([DeviceId(1)]));
+}
+
+#[test]
+fn flow_control_frames_match_the_document() {
+    let (timestamp, mut frames) = (0x0102_0304_0506_0708, Vec::new());
+    write_receipt_request_frame(&mut frames, timestamp);
+    let receipt = Receipt {
+        timestamp,
+        delay_ms: 300,
+        report_share: 128,
+    };
+    receipt.write_frame(&mut frames);
+    let hint = SessionHint {
+        device: DeviceId(4),
+        generation: 0,
+        session: 1,
+    };
+    hint.write_frame(&mut frames);
+    let expected = ["receipt_request", "receipt", "session_hint"].map(read_vector);
+    assert_eq!(frames, expected.concat());
 }

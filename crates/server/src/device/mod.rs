@@ -1,5 +1,6 @@
 //! Device connections: one thread accepts them, and hands each to the least loaded device thread.
 
+mod flow;
 mod read_queue;
 mod superseded;
 mod worker;
@@ -15,6 +16,7 @@ use parking_lot::{Condvar, Mutex};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use vumara_execution::Outbox;
 
+pub(crate) use self::flow::FlowBoard;
 pub(crate) use self::worker::{DeviceShared, DeviceThread};
 use crate::lifecycle::Shutdown;
 use crate::metrics::Metrics;

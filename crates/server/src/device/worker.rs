@@ -14,7 +14,7 @@ use vumara_protocol::{Challenge, Input, InputList};
 
 use super::read_queue::ReadQueue;
 use super::superseded::ConnectionIndex;
-use super::{Deliveries, DeviceMailbox};
+use super::{Deliveries, DeviceMailbox, FlowBoard};
 use crate::hooks::{DeviceContext, DeviceInterceptor};
 use crate::inbox::Inbox;
 use crate::lifecycle::Shutdown;
@@ -45,6 +45,7 @@ pub(crate) struct DeviceShared {
     pub clock: Clock,
     pub inputs: Arc<Inbox<InputList>>,
     pub arrivals: Arc<Inbox<Vec<Arrival>>>,
+    pub flow: Arc<FlowBoard>,
     pub max_connection_count: usize,
     pub connection_index: Arc<Mutex<ConnectionIndex>>,
     pub poll_interval: Duration,
@@ -266,6 +267,7 @@ impl DeviceThread {
         let (mut byte_count, mut received_bytes, mut read_count) = (0, 0, 0);
         let initial_shed_count = self.endpoint.statistics().shed_input_count;
         self.ready.start_round();
+        (self.endpoint).set_flow_status(self.shared.flow.read_status(now));
         self.received.is_shedding =
             self.shared.inputs.is_half_full() || self.shared.arrivals.is_half_full();
         while !self.is_congested()

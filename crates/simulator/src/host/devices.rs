@@ -95,6 +95,7 @@ impl Process {
                 Segment::Reset => thread.close_connection(&socket),
                 Segment::Bytes(bytes) => {
                     let mut received = Received::default();
+                    (thread.endpoint).set_flow_status(self.ordering.node.get_flow_status(now));
                     let is_open = thread.connections.get(&socket).is_some_and(|id| {
                         thread
                             .endpoint

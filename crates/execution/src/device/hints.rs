@@ -1,10 +1,19 @@
-//! Writes the executor's notifications to the connections that have subscribed.
+//! Writes the executor's notifications and session hints to the connections that have subscribed.
 
 use super::DeviceEndpoint;
+use crate::ConnectionId;
 use crate::handoff::OutgoingNotification;
-use vumara_protocol::frame::NotificationFrame;
+use vumara_protocol::frame::{NotificationFrame, SessionHint};
 
 impl DeviceEndpoint {
+    pub(super) fn write_session_hints(&mut self, hints: &[(ConnectionId, SessionHint)]) {
+        for &(id, hint) in hints {
+            if (self.connections.get(id)).is_some_and(|it| it.subscription.has_session_hints) {
+                self.write_sealed_frames(id, 1, |output| hint.write_frame(output));
+            }
+        }
+    }
+
     /// Writes one frame per connection, height and urgency, after the answers in its buffer.
     pub(super) fn write_notifications(&mut self, notifications: &mut Vec<OutgoingNotification>) {
         notifications.retain(|outgoing| {
