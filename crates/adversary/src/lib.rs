@@ -2,6 +2,7 @@
 //! not link this crate. `docs/testing.md` describes each behaviour.
 
 mod defect;
+mod false_notifications;
 mod false_seals;
 mod faulty_device;
 pub mod peer;

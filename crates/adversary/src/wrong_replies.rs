@@ -2,16 +2,16 @@
 //!
 //! Each input is answered falsely as soon as it is read, and again in place of the true answer.
 //! Both lies depend only on the input and the true answer, so all colluders sign the same ones. The
-//! second is the grant that [`crate::Defect::DoubleGrant`] makes.
+//! second is the grant that [`crate::Defect::DoubleGrant`] makes. No variant sends a true notification,
+//! and those that are named after notifications leave the answers true.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use vumara_authority::{Encoding, Request, RequestRefusal, TrainReply};
 use vumara_protocol::frame::{
-    Acknowledgement, ExecutedReport, KeyResponseFrame, NotificationFrame, PONG_FRAME, ReplicaFrame,
-    Sealer, write_acknowledgement_group_frame, write_answer_frame, write_answer_group_frames,
-    write_key_proof_frame,
+    Acknowledgement, ExecutedReport, ReplicaFrame, Sealer, write_acknowledgement_group_frame,
+    write_answer_frame, write_answer_group_frames,
 };
 use vumara_protocol::{
     Answer, AnswerTree, DeviceClass, DeviceId, Identity, Input, InputKind, MasterSecret, Outcome,
@@ -20,6 +20,7 @@ use vumara_protocol::{
 
 use crate::FaultSwitch;
 use crate::defect::grant_whole_path;
+use crate::false_notifications::{write_flood, write_forgery};
 use crate::false_seals::write_false_seals;
 
 /// A client that counted a signer twice would certify this many copies.
@@ -28,7 +29,7 @@ const COPY_COUNT: usize = vumara_protocol::MATCH_QUORUM;
 /// The consecutive writes that have one kind of false seal.
 const WRITES_PER_SEAL_KIND: u64 = 64;
 
-/// What is wrong with the answer that replaces a true one.
+/// What is wrong with the answer that replaces a true one, or with the notifications.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum ReplyFault {
     /// It grants the whole path, or refuses a request that was granted in whole.
@@ -40,6 +41,12 @@ pub enum ReplyFault {
     UnsharedRoots,
     /// Its contents are false, and its seal is missing, invalid, or names a false nonce or link.
     FalseSeals,
+    /// It is true, and no notification follows.
+    WithheldNotifications,
+    /// It is true. Each input causes a notification with a false height, also for other devices.
+    ForgedNotifications,
+    /// It is true. Each input causes many notifications with rising heights.
+    FloodedNotifications,
 }
 
 impl ReplyFault {
@@ -49,7 +56,18 @@ impl ReplyFault {
         ("invalid_signatures", Self::InvalidSignatures),
         ("unshared_roots", Self::UnsharedRoots),
         ("false_seals", Self::FalseSeals),
+        ("withheld_notifications", Self::WithheldNotifications),
+        ("forged_notifications", Self::ForgedNotifications),
+        ("flooded_notifications", Self::FloodedNotifications),
     ];
+
+    /// Returns whether only the notifications are wrong.
+    pub fn has_true_answers(self) -> bool {
+        matches!(
+            self,
+            Self::WithheldNotifications | Self::ForgedNotifications | Self::FloodedNotifications
+        )
+    }
 }
 
 /// Rewrites what one replica sends to devices, while `switch` is active.
@@ -60,6 +78,7 @@ pub struct WrongReplies {
     switch: Arc<FaultSwitch>,
     last_requests: HashMap<DeviceId, Input>,
     sealed_write_count: u64,
+    read_count: u64,
 }
 
 /// Returns `reply` with the whole requested path granted, or else with a refusal.
@@ -88,14 +107,26 @@ impl WrongReplies {
             switch,
             last_requests: HashMap::new(),
             sealed_write_count: 0,
+            read_count: 0,
         }
     }
 
-    /// Appends false answers to `inputs`, which have just been authenticated, to `output`.
+    /// Appends false responses to `inputs`, which have just been authenticated, to `output`.
     pub fn answer_inputs(&mut self, inputs: &[Input], output: &mut Vec<u8>) {
-        if !self.switch.is_active() {
+        if !self.switch.is_active() || inputs.is_empty() {
             return;
         }
+        let frame_count = match self.variant {
+            ReplyFault::WithheldNotifications => 0,
+            ReplyFault::ForgedNotifications => write_forgery(self.read_count, inputs, output),
+            ReplyFault::FloodedNotifications => write_flood(self.read_count, inputs, output),
+            _ => return self.write_early_answers(inputs, output),
+        };
+        self.read_count += 1;
+        self.switch.record_effects(frame_count);
+    }
+
+    fn write_early_answers(&mut self, inputs: &[Input], output: &mut Vec<u8>) {
         for input in inputs {
             let header = &input.header;
             let is_open = header.kind == InputKind::Open;
@@ -138,33 +169,30 @@ impl WrongReplies {
         }
     }
 
-    /// Appends `frames`, which the replica sends, to `output`, without any true answer.
+    /// Appends `frames`, which the replica sends, to `output`, without any true notification or,
+    /// unless the variant has true answers, any true answer.
     pub fn rewrite_frames(&mut self, mut frames: &[u8], output: &mut Vec<u8>) {
         if !self.switch.is_active() {
             return output.extend_from_slice(frames);
         }
-        while let Ok(Some(frame)) = ReplicaFrame::parse(&mut frames) {
+        while let (unread, Ok(Some(frame))) = (frames, ReplicaFrame::parse(&mut frames)) {
+            let bytes = &unread[..unread.len() - frames.len()];
             match frame {
-                ReplicaFrame::Hello(hello) => hello.write_frame(output),
-                ReplicaFrame::Link(link) => link.write_frame(output),
-                ReplicaFrame::Pong => output.extend_from_slice(&PONG_FRAME),
-                ReplicaFrame::Receipt(receipt) => receipt.write_frame(output),
-                ReplicaFrame::SessionHint(hint) => hint.write_frame(output),
-                ReplicaFrame::KeyResponse(frame) => {
-                    KeyResponseFrame::write_frame(output, &frame.secret, frame.iter_entries());
-                }
-                ReplicaFrame::KeyProof(signature) => write_key_proof_frame(output, &signature),
-                ReplicaFrame::Notification(frame) => {
-                    let devices = Vec::from_iter(frame.iter_devices());
-                    NotificationFrame::write_frames(
-                        output,
-                        frame.height,
-                        frame.is_urgent,
-                        &devices,
-                    );
-                }
                 // The driver seals the result.
-                ReplicaFrame::Acknowledgement(..) | ReplicaFrame::Seal(_) => {}
+                ReplicaFrame::Seal(_) => {}
+                ReplicaFrame::Notification(_) => self.switch.record_effects(1),
+                _ if self.variant.has_true_answers() => output.extend_from_slice(bytes),
+                ReplicaFrame::Acknowledgement(..) => {}
+                // It asks for no reports, and either for resends at once or for none.
+                ReplicaFrame::Receipt(mut receipt) => {
+                    receipt.report_share = 0;
+                    receipt.delay_ms = [0, u16::MAX][receipt.timestamp as usize >> 20 & 1];
+                    receipt.write_frame(output);
+                }
+                ReplicaFrame::SessionHint(mut hint) => {
+                    hint.session = hint.session.wrapping_add(1);
+                    hint.write_frame(output);
+                }
                 ReplicaFrame::AcknowledgementGroup(frame) => {
                     let reports = frame.decode().expect("the replica encoded this frame");
                     self.write_false_acknowledgements(reports, output);
@@ -180,16 +208,17 @@ impl WrongReplies {
                         ReplyFault::Contents | ReplyFault::FalseSeals => {
                             self.write_answer(&self.falsify_answer(answer), output)
                         }
-                        ReplyFault::UnsharedRoots => self.write_answer(&answer, output),
                         ReplyFault::InvalidSignatures => {
                             let mut signature = proof.signature;
                             signature.0[40] ^= 1;
                             let path = proof.path.iter();
                             write_answer_frame(output, &answer, proof.replica, &signature, path);
                         }
+                        _ => self.write_answer(&answer, output),
                     }
                     self.repeat_frame(start, output);
                 }
+                _ => output.extend_from_slice(bytes),
             }
         }
     }
