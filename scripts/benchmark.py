@@ -1,16 +1,36 @@
 #!/usr/bin/env python3
 """Runs the cases of docs/performance.md, and prints one line of figures per case.
 
-A case is `NETWORK` or `NETWORK:FAULT`. NETWORK is `direct`, `four_sites`, `slow_disks` (four sites
-with 20 ms per sync) or `distant` (a 150 ms round trip), all at 1x with one connection set per
-train, or a load factor such as `50x` (64 connection sets). FAULT is a fault kind. It hits replicas
-0 and 1 a third into the run, and a crash or pause ends after another third. Kinds that are joined
-by `+` follow each other, and each gets its own longest wait. `catch_up` wipes replica 2 while
-replicas 0 and 1 lie in state transfer.
+A case is NAME or NAME:FAULT.
 
-`one_core_22x` has four sites, one core per replica and the devices of 10x, which send at the rate
-of 22x. `overload_22x` is the same for 6 s, then twice that load for --duration-s, then 22x again
-for 10 s. Its `after_ms` is the longest wait of the inputs scheduled from 3 s after the overload.
+NAME
+  direct, four_sites    1x, with one connection set per train
+  slow_disks, distant   four_sites with 20 ms per sync, or with a 150 ms round trip
+  stop_all              four_sites, and all trains are stopped as each fault begins
+  junction              200 saturated junctions in real time; use --duration-s 120
+  idle, disk            a 1x cluster without devices, or at 1x direct, with its disk writes
+  32x                   that load, on 64 connection sets
+  one_core_22x          four sites and one core per replica; the devices of 10x send at 22x
+  ramp_12x              the same, from 12x, and 10% more every 3 s
+  overload_22x          the same: 90% of 22x for 6 s, 44x for --duration-s, then 90% for 10 s
+
+FAULT
+  A fault kind, or withheld_, forged_ or flooded_notifications. It hits replicas 0 and 1 a third
+  into the run, and a crash or pause ends after another third. Kinds that are joined by `+` follow
+  each other, and `by_fault` has the longest wait of each.
+  attacked              pause+late_proposal+adaptive+flood
+  notifications         the three faults of notifications
+  catch_up              wipes replica 2 while replicas 0 and 1 lie in state transfer
+
+Figures
+  wait, handover, stop  median/longest in ms, and in brackets the number of events
+  km                    the trains' distance, and its share of an earlier case without the fault
+  cores, us, MiB        of the costliest replica: cores, CPU time per input, and peak memory.
+                        Replicas 0 and 1 count only in the second MiB.
+  GB                    the disk's writes per replica and day, on an otherwise idle disk
+  capacity              the last step of a ramp before the first with a wait over 1 s
+  answered              the inputs with an answer of their own during an overload
+  after_ms              the longest wait from 3 s after an overload
 """
 
 import argparse
@@ -21,23 +41,20 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 from typing import Any
 
-FOUR_SITES = """[network]
-sites = [[0, 1], [2, 3], [4, 5], [6]]
-site_round_trip_ms = 20
-device_round_trip_ms = 10
-"""
-NETWORKS = {
-    "direct": "",
-    "four_sites": FOUR_SITES,
-    "slow_disks": FOUR_SITES + '[[faults]]\nkind = "slow_disk"\nreplicas = [0, 1, 2, 3, 4, 5, 6]\n',
-    "distant": FOUR_SITES.replace("= 20", "= 150"),
-}
+from benchmark_disk import measure_replicas
+from benchmark_scenarios import (
+    AFTER_OVERLOAD_S,
+    BEFORE_OVERLOAD_S,
+    JUNCTION_COUNT,
+    RAMP_STEP_S,
+    Case,
+    format_scenario,
+)
+
 INPUT_CLASSES = ["requests", "reports", "commands"]
 INPUTS_PER_S_AT_1X = 32_000
-ONE_CORE_DEVICE_FACTOR = 10
-BEFORE_OVERLOAD_S = 6
-AFTER_OVERLOAD_S = 10
 RECOVERY_S = 3
+DEADLINE_MS = 1_000
 
 
 @dataclass(frozen=True)
@@ -72,86 +89,35 @@ def compute_run(reports: list[dict[str, Any]]) -> Run:
     )
 
 
-def parse_load_factor(network: str) -> int:
-    return int(network.rpartition("_")[2].removesuffix("x"))
-
-
-def format_one_core(steps: list[tuple[float, int]]) -> str:
-    """Formats a scenario whose `steps` are pairs of a start time and a multiple of 1x."""
-    entries = ", ".join(
-        f"{{ at_s = {at_s}, factor = {load / ONE_CORE_DEVICE_FACTOR} }}" for at_s, load in steps
-    )
-    return (
-        f"{format_gateways(ONE_CORE_DEVICE_FACTOR)}{FOUR_SITES}"
-        f"[replicas]\ncores_per_replica = 1\n[load]\nsteps = [{entries}]\n"
-    )
-
-
-def format_network(network: str, duration_s: float) -> str:
-    if network in NETWORKS:
-        return NETWORKS[network]
-    factor = parse_load_factor(network)
-    if network.startswith("one_core_"):
-        return format_one_core([(0, factor)])
-    if network.startswith("overload_"):
-        end_s = duration_s - AFTER_OVERLOAD_S
-        return format_one_core([(0, factor), (BEFORE_OVERLOAD_S, 2 * factor), (end_s, factor)])
-    return format_gateways(factor)
-
-
-def format_gateways(factor: int) -> str:
-    return f"""[railway]
-train_count = {4_000 * factor}
-sensor_count = {60_000 * factor}
-[connections]
-trains_per_connection = {250 * factor}
-sensors_per_connection = {1_250 * factor}
-"""
-
-
-def list_intervals(fault: str, duration_s: float) -> list[tuple[str, int, int]]:
-    """Divides the run after its first 2 s among the kinds of a joined `fault`."""
-    kinds = fault.split("+")
-    length_s = int(duration_s - 2) // len(kinds)
-    return [(kind, 2 + index * length_s, length_s) for index, kind in enumerate(kinds)]
-
-
-def format_interval_waits(fault: str, report: dict[str, Any]) -> str:
-    waits_ms = [get_wait_ms(row) for row in report["timeline"]]
-    return " ".join(
-        f"{kind}={max(waits_ms[start_s - 1 : start_s - 1 + length_s]):.0f}"
-        for kind, start_s, length_s in list_intervals(fault, report["duration_s"])
-    )
-
-
-def compute_startup_timeout_s(network: str) -> int:
-    """Returns a timeout that grows with the number of sessions to open."""
-    return 30 + (0 if network in NETWORKS else parse_load_factor(network))
-
-
-def format_faults(fault: str, duration_s: float) -> str:
-    if "+" in fault:
-        return "".join(
-            f'[[faults]]\nkind = "{kind}"\nreplicas = [0, 1]\nat_s = {start_s}\n'
-            f"duration_s = {length_s - 3}\n" + 'variant = "withheld"\n' * (kind == "late_proposal")
-            for kind, start_s, length_s in list_intervals(fault, duration_s)
-        )
-    start = f"at_s = {duration_s / 3}\n"
-    if fault == "catch_up":
-        return (
-            '[[faults]]\nkind = "lying_state_transfer"\nreplicas = [0, 1]\n'
-            f'[[faults]]\nkind = "wipe_disk"\nreplicas = [2]\n{start}duration_s = 0.5\n'
-        )
-    end = f"duration_s = {duration_s / 3}\n" if fault in ("crash", "pause") else ""
-    return f'[[faults]]\nkind = "{fault}"\nreplicas = [0, 1]\n{start}{end}' if fault else ""
-
-
-def format_ordering(replica: dict[str, Any]) -> list[str]:
-    node = (replica["last_status"] or {}).get("node", {})
-    if "split_tick_count" not in node:
+def format_interval_waits(case: Case, report: dict[str, Any]) -> list[str]:
+    if "+" not in case.fault:
         return []
-    excluded_count = sum(peer["excluded_set_count"] for peer in node["peers"][2:])
-    return [f"split={node['split_tick_count']}", f"excluded={excluded_count}"]
+    waits_ms = [get_wait_ms(row) for row in report["timeline"]]
+    longest_ms = [
+        f"{max(waits_ms[start_s - 1 : start_s - 1 + length_s]):.0f}"
+        for _, start_s, length_s in case.list_intervals()
+    ]
+    return ["by_fault=" + ",".join(longest_ms)]
+
+
+def format_reactions(report: dict[str, Any]) -> list[str]:
+    """Earlier releases report none of these figures."""
+    fields = []
+    for name, key in [("handover", "handovers"), ("stop", "stops"), ("stop_all", "stop_all")]:
+        waits = report.get(key)
+        if waits and waits["offered"]:
+            missed_count = waits["offered"] - waits["answered"]
+            counts = f"{waits['offered']}" + f",{missed_count}_MISSED" * bool(missed_count)
+            fields.append(f"{name}={waits['p50_ms']:.0f}/{waits['max_ms']:.0f}({counts})")
+    return fields
+
+
+def format_distance(report: dict[str, Any], fault_free: dict[str, Any] | None) -> list[str]:
+    distance_m = report["railway"].get("distance_m")
+    if distance_m is None:
+        return []
+    share = f"({distance_m / fault_free['railway']['distance_m']:.1%})" if fault_free else ""
+    return [f"km={distance_m / 1e3:.0f}{share}"]
 
 
 def format_device_bytes(replica: dict[str, Any]) -> list[str]:
@@ -159,25 +125,33 @@ def format_device_bytes(replica: dict[str, Any]) -> list[str]:
     status = replica["last_status"] or {}
     if not status.get("device_received_bytes") or not status["input_count"]:
         return []
+    received, sent = (status[f"device_{name}_bytes"] for name in ("received", "sent"))
+    return [f"bytes={received / status['input_count']:.1f}/{sent / status['input_count']:.1f}"]
+
+
+def format_usage(replicas: list[dict[str, Any]], duration_s: float) -> list[str]:
+    def find_maximum(field: str, first_index: int = 2) -> float:
+        return float(max(replica.get(field, 0) for replica in replicas[first_index:]))
+
+    written_gb = find_maximum("written_bytes") / duration_s * 86_400 / 1e9
+    memory_mib = [find_maximum("peak_rss_bytes", index) / 2**20 for index in (2, 0)]
     return [
-        f"bytes_{name}={status[field] / status['input_count']:.1f}"
-        for name, field in [("in", "device_received_bytes"), ("out", "device_sent_bytes")]
+        f"cores={find_maximum('cpu_s') / duration_s:.2f}",
+        *([f"GB={written_gb:.0f}"] if written_gb else []),
+        f"MiB={memory_mib[0]:.0f}/{memory_mib[1]:.0f}",
     ]
 
 
 def format_costs(report: dict[str, Any]) -> list[str]:
-    requests, reports, replicas = report["requests"], report["reports"], report["replicas"]
-    cpu_s = max(replica["cpu_s"] for replica in replicas[2:])
+    replicas = report["replicas"]
+    input_count = sum(
+        report[name]["offered"] + report[name].get("repeated", 0) for name in INPUT_CLASSES
+    )
     catch_ups_ms = [replica["catch_up_ms"] for replica in replicas if replica["catch_up_ms"]]
     return [
-        f"p50={requests['p50_ms']:.1f}",
-        f"p999={get_wait_ms(report, 'p999_ms'):.0f}",
-        f"max={get_wait_ms(report):.0f}",
-        f"cores={cpu_s / report['duration_s']:.2f}",
-        f"us={cpu_s * 1e6 / (requests['offered'] + reports['offered']):.2f}",
-        f"MiB={max(replica['peak_rss_bytes'] for replica in replicas) >> 20}",
+        *format_usage(replicas, report["duration_s"]),
+        f"us={max(replica['cpu_s'] for replica in replicas[2:]) * 1e6 / input_count:.2f}",
         *format_device_bytes(replicas[-1]),
-        *format_ordering(replicas[-1]),
         *([f"catch_up={max(catch_ups_ms):.0f}"] if catch_ups_ms else []),
     ]
 
@@ -188,65 +162,104 @@ def format_run(report: dict[str, Any]) -> list[str]:
     return [f"{name}={value:.1f}" for name, value in asdict(compute_run([report])).items()]
 
 
-def format_recovery(report: dict[str, Any]) -> list[str]:
-    recovered_s = round(report["duration_s"]) - AFTER_OVERLOAD_S + RECOVERY_S
-    timeline = report["timeline"]
-    phases = {"before": timeline[:BEFORE_OVERLOAD_S], "after": timeline[recovered_s:]}
-    return [f"{name}_ms={max(map(get_wait_ms, rows)):.0f}" for name, rows in phases.items()]
+def format_overload(report: dict[str, Any]) -> list[str]:
+    timeline, end_s = report["timeline"], round(report["duration_s"]) - AFTER_OVERLOAD_S
+    phases = {"before": timeline[:BEFORE_OVERLOAD_S], "after": timeline[end_s + RECOVERY_S :]}
+    fields = [f"{name}_ms={max(map(get_wait_ms, rows)):.0f}" for name, rows in phases.items()]
+    if "changed_reports" in report:
+        first, last = (timeline[at_s]["certified_count"] for at_s in (BEFORE_OVERLOAD_S, end_s))
+        answered = (last - first) / (end_s - BEFORE_OVERLOAD_S) / INPUTS_PER_S_AT_1X
+        fields.append(f"changed_ms={report['changed_reports']['max_ms']:.0f}")
+        fields.append(f"answered={answered:.1f}x")
+    return fields
 
 
-def summarize_report(case: str, report: dict[str, Any]) -> str:
-    network, _, fault = case.partition(":")
-    if network.startswith("one_core_"):
-        fields = [case, *format_run(report)]
-    elif network.startswith("overload_"):
-        fields = [case, *format_run(report), *format_recovery(report)]
-    elif "+" in fault:
-        fields = [network, *format_costs(report), format_interval_waits(fault, report)]
+def format_ramp(case: Case, report: dict[str, Any]) -> list[str]:
+    capacity, steps = 0.0, []
+    for at_s, load in case.list_steps():
+        wait_ms = max(map(get_wait_ms, report["timeline"][int(at_s) : int(at_s) + RAMP_STEP_S]))
+        steps.append(f"{load:.0f}x:{wait_ms:.0f}")
+        if wait_ms > DEADLINE_MS:
+            break
+        capacity = load
+    return [f"capacity={capacity:.1f}x", *steps[-4:]]
+
+
+def summarize_report(
+    case: Case, report: dict[str, Any], fault_free: dict[str, Any] | None
+) -> list[str]:
+    if case.name.startswith("one_core_"):
+        fields = format_run(report)
+    elif case.name.startswith("overload_"):
+        fields = [*format_run(report), *format_overload(report)]
+    elif case.name.startswith("ramp_"):
+        fields = format_ramp(case, report)
+    elif case.name == "junction":
+        entry_count = report["railway"]["junction_entry_count"]
+        rate = entry_count / JUNCTION_COUNT / report["duration_s"] * 3600
+        fields = [f"trains_per_hour={rate:.1f}", *format_reactions(report)]
     else:
-        fields = [case, *format_costs(report)]
-    return " ".join(
-        [
-            *fields,
-            *([] if report["check"] else ["UNCHECKED"]),
-            *(f"VIOLATION({violation})" for violation in report["violations"][:1]),
-            *(f"INVALID({reason[:32]})" for reason in report["invalid_reasons"][:1]),
+        fields = [
+            f"wait={report['requests']['p50_ms']:.1f}/{get_wait_ms(report):.0f}",
+            *format_interval_waits(case, report),
+            *format_reactions(report),
+            *format_distance(report, fault_free),
+            *format_costs(report),
         ]
-    )
+    return [
+        *fields,
+        *([] if report["check"] else ["UNCHECKED"]),
+        *(f"VIOLATION({violation})" for violation in report["violations"][:1]),
+        *(f"INVALID({reason[:32]})" for reason in report["invalid_reasons"][:1]),
+    ]
 
 
-def main() -> None:
+def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("cases", nargs="+")
     parser.add_argument("--harness", type=Path, default=Path("target/release/vumara-harness"))
+    parser.add_argument("--vumara", type=Path, help="default: `vumara` beside the harness")
     parser.add_argument("--duration-s", type=float, default=30)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--append", default="", help="TOML to add to each scenario")
     parser.add_argument("--output-directory", type=Path, help="keep scenarios and reports here")
-    arguments = parser.parse_args()
+    return parser.parse_args()
+
+
+def run_cases(arguments: argparse.Namespace, directory: Path) -> None:
+    binary = arguments.vumara or arguments.harness.with_name("vumara")
+    fault_free_reports: dict[str, dict[str, Any]] = {}
+    for text in arguments.cases:
+        case = Case.parse(text, arguments.duration_s)
+        if case.name in ("idle", "disk"):
+            harness = arguments.harness if case.name == "disk" else None
+            usages, exit_status = measure_replicas(binary, harness, case.duration_s)
+            fields = format_usage(list(map(asdict, usages)), case.duration_s)
+            print(text, *fields, *[f"INVALID(exit={exit_status})"] * bool(exit_status), flush=True)
+            continue
+        scenario_file, report_file = directory / f"{text}.toml", directory / f"{text}.json"
+        scenario = format_scenario(case, arguments.seed, directory)
+        scenario_file.write_text(f"{scenario}{arguments.append}\n")
+        command = [arguments.harness, "run", scenario_file, "--report", report_file]
+        command += ["--vumara", binary]
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        if result.returncode not in (0, 1, 3):
+            print(text, f"exit={result.returncode}", result.stderr.strip()[-160:], flush=True)
+            continue
+        report = json.loads(report_file.read_text())
+        print(text, *summarize_report(case, report, fault_free_reports.get(case.name)), flush=True)
+        if not case.fault:
+            fault_free_reports[case.name] = report
+
+
+def main() -> None:
+    arguments = parse_arguments()
     with tempfile.TemporaryDirectory() as temporary_directory:
         directory = arguments.output_directory or Path(temporary_directory)
         directory.mkdir(parents=True, exist_ok=True)
-        for case in arguments.cases:
-            network, _, fault = case.partition(":")
-            scenario, report = directory / f"{case}.toml", directory / f"{case}.json"
-            duration_s = arguments.duration_s
-            if network.startswith("overload_"):
-                duration_s += BEFORE_OVERLOAD_S + AFTER_OVERLOAD_S
-            scenario.write_text(
-                f"seed = {arguments.seed}\nduration_s = {duration_s}\n"
-                f"startup_timeout_s = {compute_startup_timeout_s(network)}\n"
-                f"{format_network(network, duration_s)}"
-                f"{format_faults(fault, duration_s)}{arguments.append}\n"
-            )
-            command = [arguments.harness, "run", scenario, "--report", report]
-            result = subprocess.run(command, capture_output=True, text=True, check=False)
-            if result.returncode in (0, 1, 3):
-                print(summarize_report(case, json.loads(report.read_text())), flush=True)
-            else:
-                print(case, result.stderr.strip().splitlines()[-1][-120:], flush=True)
+        run_cases(arguments, directory)
 
 
 if __name__ == "__main__":

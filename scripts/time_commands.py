@@ -16,7 +16,7 @@ import tomllib
 import urllib.request
 from pathlib import Path
 
-from benchmark import format_gateways
+from benchmark_scenarios import format_gateways
 
 START_TIMEOUT_S = 60
 

@@ -1,6 +1,6 @@
 //! What to offer, and to which cluster.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
@@ -9,6 +9,10 @@ use vumara_protocol::{DeviceRoster, REPLICA_COUNT, ReplicaId};
 use crate::LoadError;
 
 const MAX_THREAD_COUNT: usize = 1024;
+/// The dispatchers before it are left to operators.
+pub(crate) const STOP_ALL_DISPATCHER: u32 = 2;
+/// So many dispatchers at the end of the roster send restrictions and resolve incidents.
+pub(crate) const SCRIPTED_DISPATCHER_COUNT: u32 = 3;
 const MAX_TIME_S: f64 = 1e9;
 const LOAD_FACTORS: RangeInclusive<f64> = 0.01..=1000.0;
 
@@ -63,6 +67,22 @@ pub struct LoadStep {
     pub factor: f64,
 }
 
+/// An interval in which a dispatcher stops all trains.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StopAll {
+    /// From the start of the measurement to the dispatcher's call.
+    pub at_s: f64,
+    /// From that call to the call that lifts the stop.
+    pub duration_s: f64,
+}
+
+impl StopAll {
+    pub(crate) fn to_interval_us(self, start_us: u64) -> Range<u64> {
+        start_us + convert_to_us(self.at_s)..start_us + convert_to_us(self.at_s + self.duration_s)
+    }
+}
+
 /// The settings of a load generator.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -109,6 +129,12 @@ pub struct LoadConfig {
     /// With it, a standing train fails once per interval. The same dispatchers remove it and hand
     /// its block over to the next train, which couples to it. Such a run cannot be resumed.
     pub rescue_interval_ms: Option<u64>,
+    /// With it, one train per interval is stopped until its permission has shrunk: by an `Occupied`
+    /// observation ahead of it, or as often by a dispatcher of share 0. Up to 8 dispatchers take
+    /// turns, from index 3 and without the roster's last 3.
+    pub stop_interval_ms: Option<u64>,
+    /// Dispatcher 2 stops all trains in these intervals, which must ascend and not overlap.
+    pub stop_alls: Vec<StopAll>,
     /// With it, each thread records a history stream there. The caller writes the header.
     pub history_directory: Option<PathBuf>,
     /// How far this machine's clock may be from the history's reference clock.
@@ -140,6 +166,8 @@ impl LoadConfig {
             dispatcher_interval_ms: None,
             stuck_sensor_interval_ms: None,
             rescue_interval_ms: None,
+            stop_interval_ms: None,
+            stop_alls: Vec::new(),
             history_directory: None,
             clock_uncertainty_us: 0,
             history_clock_offset_us: 0,
@@ -194,6 +222,14 @@ impl LoadConfig {
             let duration_s = isolation.duration_s.unwrap_or(0.0);
             check_range("isolations.duration_s", duration_s, 0.0..=MAX_TIME_S)?;
         }
+        let mut earliest_s = 0.0;
+        for stop in &self.stop_alls {
+            check_range("stop_all.at_s", stop.at_s, earliest_s..=MAX_TIME_S)?;
+            check_range("stop_all.duration_s", stop.duration_s, 0.0..=MAX_TIME_S)?;
+            let counts = STOP_ALL_DISPATCHER + 1 + SCRIPTED_DISPATCHER_COUNT..=u32::MAX;
+            check_range("roster.dispatcher_count", roster.dispatcher_count, counts)?;
+            earliest_s = stop.at_s + stop.duration_s;
+        }
         if let Some(reach) = &self.partial_reach {
             let replicas = vumara_protocol::ReplicaMask::from_iter(reach.replicas.iter().copied());
             let counts = vumara_protocol::MATCH_QUORUM..=REPLICA_COUNT;
@@ -203,6 +239,7 @@ impl LoadConfig {
             ("dispatcher_interval_ms", self.dispatcher_interval_ms, 1),
             ("stuck_sensor_interval_ms", self.stuck_sensor_interval_ms, 3),
             ("rescue_interval_ms", self.rescue_interval_ms, 3),
+            ("stop_interval_ms", self.stop_interval_ms, 0),
         ] {
             if let Some(interval_ms) = interval_ms {
                 check_range(field, interval_ms, 1..=3_600_000)?;

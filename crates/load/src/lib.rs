@@ -12,6 +12,7 @@ mod generator;
 mod incidents;
 mod member;
 mod network;
+mod reactions;
 mod result;
 mod schedule;
 mod setup;
@@ -19,7 +20,9 @@ mod wait_log;
 mod wait_recorder;
 mod worker;
 
-pub use config::{Isolation, LoadConfig, LoadStep, PartialReach, Phase, Share, convert_to_us};
+pub use config::{
+    Isolation, LoadConfig, LoadStep, PartialReach, Phase, Share, StopAll, convert_to_us,
+};
 pub use error::LoadError;
 pub use generator::{LoadGenerator, serve_stdio};
 pub use result::{CatchUp, LoadResult, Progress, ReplicaObservation, ScheduleLag};

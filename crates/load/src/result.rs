@@ -22,6 +22,8 @@ pub struct Progress {
     pub request_count: u64,
     /// The reports acknowledged so far.
     pub report_count: u64,
+    /// The inputs that got an answer of their own so far, repetitions included.
+    pub certified_count: u64,
     /// The waits of requests and reports that ended since the previous call.
     pub recent_waits: WaitSlot,
     /// How often a train entered a block that another train occupied.
@@ -43,6 +45,7 @@ impl Progress {
         self.ready_device_count += other.ready_device_count;
         self.request_count += other.request_count;
         self.report_count += other.report_count;
+        self.certified_count += other.certified_count;
         self.recent_waits.merge(&other.recent_waits);
         self.collision_count += other.collision_count;
         self.blocks_entered += other.blocks_entered;
@@ -123,15 +126,29 @@ pub struct LoadResult {
     pub requests: WaitLog,
     /// The sensors' reports.
     pub reports: WaitLog,
+    /// Those of them that state a change.
+    pub changed_reports: WaitLog,
     /// The dispatchers' commands.
     pub commands: WaitLog,
+    /// The handovers that ended with a permission, or never.
+    pub handovers: WaitLog,
+    /// The handovers that ended at another obstacle, with their waits until then.
+    pub interrupted_handovers: WaitLog,
+    /// The stops of single trains.
+    pub stops: WaitLog,
+    /// One wait per train and `StopAll`.
+    pub stop_all: WaitLog,
+    /// The requests that the clients repeated by themselves during the measurement.
+    pub repeated_request_count: u64,
+    /// The reports that they repeated.
+    pub repeated_report_count: u64,
     /// The measured requests whose answer granted at least one more block.
     pub extended_count: u64,
     /// The stuck sensors that a train passed.
     pub passed_sensor_count: u64,
     /// The failed trains that a rescuer coupled to.
     pub rescued_train_count: u64,
-    /// The physical railway at the end.
+    /// The physical railway at the end. Its distance and junction count cover the measurement.
     pub railway: Statistics,
     /// By replica index.
     pub replicas: [ReplicaObservation; REPLICA_COUNT],
@@ -153,13 +170,29 @@ impl LoadResult {
         lag.late_count * 1000 > lag.input_count || lag.max_us > 1_000_000
     }
 
+    /// Returns all wait logs.
+    pub fn get_logs_mut(&mut self) -> [&mut WaitLog; 8] {
+        [
+            &mut self.requests,
+            &mut self.reports,
+            &mut self.changed_reports,
+            &mut self.commands,
+            &mut self.handovers,
+            &mut self.interrupted_handovers,
+            &mut self.stops,
+            &mut self.stop_all,
+        ]
+    }
+
     /// Adds the result of another part of the railway, measured on the same clock.
-    pub fn merge(&mut self, other: Self) {
+    pub fn merge(&mut self, mut other: Self) {
         self.start_us = self.start_us.max(other.start_us);
         self.end_us = self.end_us.max(other.end_us);
-        self.requests.merge(&other.requests);
-        self.reports.merge(&other.reports);
-        self.commands.merge(&other.commands);
+        for (total, part) in self.get_logs_mut().into_iter().zip(other.get_logs_mut()) {
+            total.merge(part);
+        }
+        self.repeated_request_count += other.repeated_request_count;
+        self.repeated_report_count += other.repeated_report_count;
         self.extended_count += other.extended_count;
         self.passed_sensor_count += other.passed_sensor_count;
         self.rescued_train_count += other.rescued_train_count;

@@ -23,6 +23,8 @@ const TARGET_UTILIZATION: f64 = 0.45;
 /// Open files besides sockets: per process, and per thread.
 const RESERVED_FILE_COUNT: u64 = 64;
 const THREAD_FILE_COUNT: u64 = 4;
+/// The most connection sets of one thread's dispatchers.
+const DISPATCHER_SET_COUNT: u64 = 3;
 
 /// The resources of one share of the load.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -135,7 +137,7 @@ impl Setup {
                 region.trains.len() as u32,
                 region.blocks.len() as u32,
             );
-            (set_count + 1) * REPLICA_COUNT as u64 + THREAD_FILE_COUNT
+            (set_count + DISPATCHER_SET_COUNT) * REPLICA_COUNT as u64 + THREAD_FILE_COUNT
         };
         let socket_count = regions.iter().map(count_sockets).sum::<u64>() + RESERVED_FILE_COUNT;
         let open_file_limit = raise_open_file_limit()?;

@@ -1,5 +1,7 @@
 //! Measures the waits of one class of inputs on one thread.
 
+use std::ops::Range;
+
 use hdrhistogram::Histogram;
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -69,8 +71,8 @@ impl PendingWaits {
 }
 
 pub(crate) struct WaitRecorder {
-    /// Earlier inputs count only in the live figures.
-    pub(crate) measure_from_us: Micros,
+    /// Inputs that are scheduled outside it count only in the live figures.
+    pub(crate) measured_us: Range<Micros>,
     recent_slots: FxHashMap<Micros, DenseSlot>,
     log: WaitLog,
     /// The waits that ended since the last [`Self::take_live_waits`].
@@ -82,7 +84,7 @@ pub(crate) struct WaitRecorder {
 impl WaitRecorder {
     pub(crate) fn new() -> Self {
         Self {
-            measure_from_us: Micros::MAX,
+            measured_us: Micros::MAX..Micros::MAX,
             recent_slots: FxHashMap::default(),
             log: WaitLog::default(),
             live: DenseSlot::default(),
@@ -111,9 +113,15 @@ impl WaitRecorder {
         }
     }
 
+    /// Records a wait that has no ticket.
     #[inline]
-    fn record_wait(&mut self, scheduled_us: Micros, ended_us: Micros, is_answered: bool) {
-        if scheduled_us >= self.measure_from_us {
+    pub(crate) fn record_wait(
+        &mut self,
+        scheduled_us: Micros,
+        ended_us: Micros,
+        is_answered: bool,
+    ) {
+        if self.measured_us.contains(&scheduled_us) {
             let slot = self
                 .recent_slots
                 .entry(scheduled_us - scheduled_us % SLOT_US)
@@ -149,6 +157,10 @@ impl WaitRecorder {
         for &scheduled_us in unanswered.flat_map(|pending| &pending.scheduled_us) {
             self.record_wait(scheduled_us, now, false);
         }
+        self.into_log()
+    }
+
+    pub(crate) fn into_log(mut self) -> WaitLog {
         self.compact_slots(Micros::MAX);
         self.log
     }

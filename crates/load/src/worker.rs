@@ -64,7 +64,7 @@ impl Worker {
                     end_us,
                     drain_deadline_us,
                 }) => {
-                    fleet.end_measurement(end_us);
+                    fleet.end_measurement(end_us, drain_deadline_us);
                     drain_deadline = Some(drain_deadline_us);
                 }
                 Err(TryRecvError::Disconnected) => return Ok(()),

@@ -4,11 +4,16 @@ use serde::{Deserialize, Serialize};
 
 /// Counts for one region. Those of several regions add up with `sum`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Statistics {
     /// All trains.
     pub train_count: u64,
     /// How often a train's head crossed into a block.
     pub blocks_entered: u64,
+    /// The distance that all trains have covered since their odometers were reset.
+    pub distance_m: u64,
+    /// How often a train's head has crossed from a berth into shared track since then.
+    pub junction_entry_count: u64,
     /// How often a train entered a block that another train physically occupied, other than to
     /// couple on sight, or ran into the train that it was to couple to.
     pub collision_count: u64,
@@ -27,6 +32,8 @@ impl std::iter::Sum for Statistics {
         parts.fold(Self::default(), |total, part| Self {
             train_count: total.train_count + part.train_count,
             blocks_entered: total.blocks_entered + part.blocks_entered,
+            distance_m: total.distance_m + part.distance_m,
+            junction_entry_count: total.junction_entry_count + part.junction_entry_count,
             collision_count: total.collision_count + part.collision_count,
             moved_train_count: total.moved_train_count + part.moved_train_count,
             handover_train_count: total.handover_train_count + part.handover_train_count,

@@ -53,6 +53,8 @@ pub(crate) struct Train {
     /// The simulated time since the train last moved.
     pub standstill_s: f64,
     pub entered_block_count: u64,
+    pub distance_m: f64,
+    pub junction_entry_count: u64,
     pub has_handover: bool,
 }
 
@@ -101,6 +103,8 @@ impl Train {
             remaining_dwell_s: None,
             standstill_s: 0.0,
             entered_block_count: 0,
+            distance_m: 0.0,
+            junction_entry_count: 0,
             has_handover: false,
         }
     }
@@ -212,6 +216,7 @@ impl Train {
     }
 
     fn move_forward(&mut self, distance_m: f64, circuit: &Circuit, occupancy: &mut Occupancy) {
+        self.distance_m += distance_m;
         self.stop_distance_m -= distance_m;
         self.head_remaining_m -= distance_m;
         self.rear_remaining_m -= distance_m;
@@ -220,6 +225,8 @@ impl Train {
             let step = circuit.get_step(self.head_position);
             self.head_remaining_m += f64::from(step.length_m);
             self.entered_block_count += 1;
+            self.junction_entry_count +=
+                u64::from(!step.is_berth && circuit.get_step(self.head_position - 1).is_berth);
             let sighted_train = self.sighted_train.map(|(train, _)| train);
             self.has_handover |= occupancy.enter_block(step.block, self.index, sighted_train);
         }

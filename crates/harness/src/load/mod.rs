@@ -58,6 +58,8 @@ pub fn build_load_config(
         dispatcher_interval_ms: scenario.load.dispatcher_interval_ms,
         stuck_sensor_interval_ms: scenario.load.stuck_sensor_interval_ms,
         rescue_interval_ms: scenario.load.rescue_interval_ms,
+        stop_interval_ms: scenario.get_stop_interval_ms(),
+        stop_alls: scenario.load.stop_all.clone(),
         history_directory: Some(history_directory.to_owned()),
         ..LoadConfig::new(
             directory.get_cluster_file(),

@@ -123,7 +123,7 @@ pub fn run_load(arguments: LoadArguments) -> Result<ExitCode> {
 fn shift_times(load: &mut LoadResult, offset_us: u64) {
     load.start_us += offset_us;
     load.end_us += offset_us;
-    for WaitLog { slots } in [&mut load.requests, &mut load.reports, &mut load.commands] {
+    for WaitLog { slots } in load.get_logs_mut() {
         let shifted = std::mem::take(slots)
             .into_iter()
             .map(|(start_us, mut slot)| {

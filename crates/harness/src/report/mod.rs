@@ -40,7 +40,11 @@ pub struct Report {
     pub valid: bool,
     pub violations: Vec<String>,
     pub requests: RequestReport,
-    pub reports: WaitReport,
+    pub reports: SensorReport,
+    pub changed_reports: WaitReport,
+    pub handovers: HandoverReport,
+    pub stops: WaitReport,
+    pub stop_all: WaitReport,
     pub railway: RailwayReport,
     pub recovery_ms: Option<f64>,
     pub replicas: Vec<ReplicaReport>,
@@ -81,6 +85,22 @@ pub struct RequestReport {
     #[serde(flatten)]
     pub inputs: WaitReport,
     pub extended: u64,
+    pub repeated: u64,
+}
+
+#[derive(Serialize)]
+pub struct SensorReport {
+    #[serde(flatten)]
+    pub inputs: WaitReport,
+    pub repeated: u64,
+}
+
+/// The `interrupted` handovers count only in `max_ms`, with their waits until the interruption.
+#[derive(Serialize)]
+pub struct HandoverReport {
+    #[serde(flatten)]
+    pub events: WaitReport,
+    pub interrupted: u64,
 }
 
 #[derive(Serialize)]
@@ -166,6 +186,11 @@ pub struct TimelineEntry {
     pub at_s: u64,
     pub requests: WaitSummary,
     pub reports: WaitSummary,
+    pub handovers: WaitSummary,
+    pub stops: WaitSummary,
+    pub stop_all: WaitSummary,
+    /// The inputs that had an answer of their own by the start of this second, since start-up.
+    pub certified_count: u64,
     pub replicas: Vec<ReplicaSample>,
 }
 
@@ -204,8 +229,16 @@ impl Report {
             requests: RequestReport {
                 inputs: summarize_waits(&load.requests, outages),
                 extended: load.extended_count,
+                repeated: load.repeated_request_count,
             },
-            reports: summarize_waits(&load.reports, outages),
+            reports: SensorReport {
+                inputs: summarize_waits(&load.reports, outages),
+                repeated: load.repeated_report_count,
+            },
+            changed_reports: summarize_waits(&load.changed_reports, outages),
+            handovers: summarize_handovers(load, outages),
+            stops: summarize_waits(&load.stops, outages),
+            stop_all: summarize_waits(&load.stop_all, outages),
             railway: RailwayReport {
                 statistics: railway,
                 passed_sensor_count: load.passed_sensor_count,
@@ -254,7 +287,11 @@ impl Report {
                 load.schedule_lag.late_count, report.max_schedule_lag_ms
             ));
         }
-        let classes = [&report.requests.inputs, &report.reports, &report.commands];
+        let classes = [
+            &report.requests.inputs,
+            &report.reports.inputs,
+            &report.commands,
+        ];
         let unanswered_count: u64 = classes
             .iter()
             .map(|class| class.waits.offered - class.waits.answered)
@@ -287,7 +324,7 @@ impl Report {
     }
 
     fn compute_max_wait_ms(&self) -> f64 {
-        [&self.requests.inputs, &self.reports, &self.commands]
+        [&self.requests.inputs, &self.reports.inputs, &self.commands]
             .iter()
             .fold(0.0, |max_ms, class| class.waits.max_ms.max(max_ms))
     }
@@ -362,6 +399,16 @@ fn summarize_waits(log: &WaitLog, outages: &[Outage]) -> WaitReport {
     }
 }
 
+fn summarize_handovers(load: &LoadResult, outages: &[Outage]) -> HandoverReport {
+    let mut events = summarize_waits(&load.handovers, outages);
+    let interrupted = summarize_waits(&load.interrupted_handovers, outages).waits;
+    events.waits.max_ms = events.waits.max_ms.max(interrupted.max_ms);
+    HandoverReport {
+        events,
+        interrupted: interrupted.offered,
+    }
+}
+
 fn build_timeline(load: &LoadResult) -> Vec<TimelineEntry> {
     let second_count = ((load.end_us - load.start_us + SECOND_US / 2) / SECOND_US).max(1);
     // The first and the last entry also take the slots that start outside the measurement.
@@ -375,7 +422,11 @@ fn build_timeline(load: &LoadResult) -> Vec<TimelineEntry> {
         TimelineEntry {
             at_s,
             requests: load.requests.summarize_range(start_us.clone()),
-            reports: load.reports.summarize_range(start_us),
+            reports: load.reports.summarize_range(start_us.clone()),
+            handovers: load.handovers.summarize_range(start_us.clone()),
+            stops: load.stops.summarize_range(start_us.clone()),
+            stop_all: load.stop_all.summarize_range(start_us),
+            certified_count: 0,
             replicas: Vec::new(),
         }
     };

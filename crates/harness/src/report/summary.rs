@@ -14,12 +14,15 @@ pub(super) fn print_summary(report: &Report) -> io::Result<()> {
     let output = &mut io::stdout().lock();
     writeln!(
         output,
-        "input        offered   answered   excluded    p50 ms    p99 ms  p99.9 ms    max ms"
+        "wait         offered   answered   excluded    p50 ms    p99 ms  p99.9 ms    max ms"
     )?;
     for (name, inputs) in [
         ("requests", &report.requests.inputs),
-        ("reports", &report.reports),
+        ("reports", &report.reports.inputs),
         ("commands", &report.commands),
+        ("handovers", &report.handovers.events),
+        ("stops", &report.stops),
+        ("stop-all", &report.stop_all),
     ] {
         let WaitReport { waits, excluded } = inputs;
         if waits.offered > 0 {
@@ -40,7 +43,8 @@ pub(super) fn print_summary(report: &Report) -> io::Result<()> {
     let railway = &report.railway.statistics;
     writeln!(
         output,
-        "railway: {} blocks entered, {} collisions, {} deadlocked trains, {:.1}% of trains entered a released block",
+        "railway: {} km, {} blocks entered, {} collisions, {} deadlocked trains, {:.1}% of trains entered a released block",
+        railway.distance_m / 1000,
         railway.blocks_entered,
         railway.collision_count,
         railway.deadlocked_train_count,

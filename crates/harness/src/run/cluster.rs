@@ -23,6 +23,9 @@ use crate::scenario::{
     Behaviour, FaultKind, Occurrence, Scenario, expand_faults, find_affected_replicas,
 };
 
+/// Enough for the operators and for every dispatcher of the load generator.
+const DISPATCHER_COUNT: u32 = 14;
+
 /// A start of a replica's process during the measurement.
 #[derive(Clone, Copy, Debug)]
 pub struct Restart {
@@ -58,6 +61,7 @@ impl TestCluster {
         let mut ports = PortReservations::default();
         let options = InitOptions {
             writes_device_keys: false,
+            dispatcher_count: DISPATCHER_COUNT,
             ..InitOptions::new(
                 layout,
                 scenario.railway.train_count + scenario.count_faulty_devices(),

@@ -27,6 +27,8 @@ pub fn restart_devices(
         trains_per_connection: DEVICES_PER_CONNECTION,
         sensors_per_connection: DEVICES_PER_CONNECTION,
         partial_reach: None,
+        stop_interval_ms: None,
+        stop_alls: Vec::new(),
         history_directory: Some(history_directory.with_extension("restart")),
         ..config
     })?;

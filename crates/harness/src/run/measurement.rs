@@ -34,8 +34,8 @@ pub struct Observations {
     pub outages: Vec<Outage>,
     /// The resource use during the measured interval, by replica.
     pub usages: Vec<Usage>,
-    /// One entry per second.
-    pub samples: Vec<Vec<ReplicaSample>>,
+    /// Per second: the replicas, and the generator's `certified_count`.
+    pub samples: Vec<(Vec<ReplicaSample>, u64)>,
     /// The last status of each replica.
     pub statuses: [Option<ReplicaStatus>; REPLICA_COUNT],
     /// For each of the cluster's restarts, the batches finalized since the replica's last status.
@@ -316,8 +316,9 @@ impl<'a> Measurement<'a> {
                 .map_or(0, |status| status.node.executed_height),
         };
         let samples = ReplicaId::all().map(sample_replica).collect();
-        self.observations.samples.push(samples);
-        let waits = generator.get_progress()?.recent_waits.summarize();
+        let progress = generator.get_progress()?;
+        (self.observations.samples).push((samples, progress.certified_count));
+        let waits = progress.recent_waits.summarize();
         if std::io::stderr().is_terminal() {
             let running_count = self
                 .cluster

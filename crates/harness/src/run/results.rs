@@ -19,7 +19,7 @@ pub fn build_report(
 ) -> Report {
     let mut report = Report::new(load, &observations.outages);
     for (second, sample) in report.timeline.iter_mut().zip(&observations.samples) {
-        second.replicas.clone_from(sample);
+        (second.replicas, second.certified_count) = sample.clone();
     }
     report.replicas = ReplicaId::all()
         .map(|replica| describe_replica(replica, cluster, load, observations))

@@ -16,7 +16,7 @@ use vumara_config::{Visibility, read_toml};
 use vumara_consensus::Settings;
 use vumara_layout::{GeneratorConfig, Layout, generate_layout};
 use vumara_layout_import::{ImportOptions, import_layout};
-use vumara_load::{LoadStep, Phase};
+use vumara_load::{LoadStep, Phase, StopAll};
 use vumara_protocol::{MATCH_QUORUM, ReplicaId, ReplicaMask};
 use vumara_railway::suggest_train_count;
 use vumara_server::DeviceSettings;
@@ -28,6 +28,9 @@ pub use schedule::{Occurrence, expand_faults, find_affected_replicas, find_exces
 const MAX_DURATION_S: f64 = 86_400.0;
 pub const SENSORS_PER_TRAIN: u32 = 15;
 const MIN_DEFAULT_SENSOR_COUNT: u32 = 64;
+/// By default each train is stopped this often on average, unless that exceeds the highest rate.
+const STOP_INTERVAL_PER_TRAIN_MS: u64 = 250_000;
+const MIN_DEFAULT_STOP_INTERVAL_MS: u64 = 63;
 
 /// One benchmark or fault test.
 #[derive(Clone, Debug, Deserialize)]
@@ -171,6 +174,9 @@ pub struct Load {
     pub dispatcher_interval_ms: Option<u64>,
     pub stuck_sensor_interval_ms: Option<u64>,
     pub rescue_interval_ms: Option<u64>,
+    /// 0 disables the stops.
+    stop_interval_ms: Option<u64>,
+    pub stop_all: Vec<StopAll>,
     pub steps: Vec<LoadStep>,
 }
 
@@ -226,6 +232,13 @@ impl Scenario {
         .context("railway")
     }
 
+    /// Returns the interval between stops of single trains, if there are any.
+    pub fn get_stop_interval_ms(&self) -> Option<u64> {
+        let default_ms = (STOP_INTERVAL_PER_TRAIN_MS / u64::from(self.railway.train_count))
+            .max(MIN_DEFAULT_STOP_INTERVAL_MS);
+        Some(self.load.stop_interval_ms.unwrap_or(default_ms)).filter(|&it| it > 0)
+    }
+
     /// Returns the train identifiers that `faulty_devices` faults need beyond the railway's.
     pub fn count_faulty_devices(&self) -> u32 {
         self.faults.iter().map(Fault::get_device_count).sum()
@@ -269,6 +282,16 @@ impl Scenario {
             ("load.rescue_interval_ms", self.load.rescue_interval_ms),
         ] {
             check_option(name, interval_ms, 1..=3_600_000)?;
+        }
+        let interval_ms = self.load.stop_interval_ms;
+        check_option("load.stop_interval_ms", interval_ms, 0..=3_600_000)?;
+        let mut previous_s = 0.0;
+        for (index, stop) in self.load.stop_all.iter().enumerate() {
+            let name = |field| format!("load.stop_all[{index}].{field}");
+            check_range(&name("at_s"), stop.at_s, previous_s..=self.duration_s)?;
+            let durations_s = 0.0..=self.duration_s - stop.at_s;
+            check_range(&name("duration_s"), stop.duration_s, durations_s)?;
+            previous_s = stop.at_s + stop.duration_s;
         }
         let mut previous_s = 0.0;
         for (index, step) in self.load.steps.iter().enumerate() {

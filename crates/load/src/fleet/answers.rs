@@ -1,13 +1,12 @@
 //! What happens when an input is sent or certified: history, waits, and permission to move.
 
-use smallvec::SmallVec;
-use vumara_authority::{CommandReply, Encoding, SegmentId};
+use vumara_authority::{CommandReply, Encoding};
 use vumara_client::{
     Client, DeviceHandle, DispatcherHandle, Event, Micros, SensorHandle, Ticket, TrainHandle,
     read_monotonic_us,
 };
 use vumara_protocol::prefetch::prefetch_item;
-use vumara_protocol::{Answer, DeviceId, Outcome};
+use vumara_protocol::{Answer, DeviceId, InputKind, Outcome};
 
 use super::Fleet;
 use crate::CatchUp;
@@ -51,8 +50,15 @@ impl Fleet {
                     DeviceHandle::Train(handle) => &self.trains[handle.0 as usize].pending,
                     DeviceHandle::Dispatcher(handle) => &self.pending_commands[handle.0 as usize],
                 };
+                let scheduled_us = pending.get_scheduled_time(ticket);
+                if scheduled_us.is_none() && self.reports.measured_us.contains(&now) {
+                    match input.header.kind {
+                        InputKind::Request => self.result.repeated_request_count += 1,
+                        InputKind::Report => self.result.repeated_report_count += 1,
+                        _ => {}
+                    }
+                }
                 if let Some((recorder, _)) = &mut self.history {
-                    let scheduled_us = pending.get_scheduled_time(ticket);
                     recorder.record_input(&input, scheduled_us.unwrap_or(now), now);
                 }
             }
@@ -63,6 +69,7 @@ impl Fleet {
                 acknowledgement,
                 ..
             } => {
+                self.certified_count += 1;
                 if let Some((recorder, _)) = &mut self.history {
                     recorder.record_acknowledgement(&input, &acknowledgement, now);
                 }
@@ -79,6 +86,7 @@ impl Fleet {
                 certificate,
                 is_superseded,
             } => {
+                self.certified_count += 1;
                 if let Some((recorder, _)) = &mut self.history {
                     recorder.record_certificate(&certificate, now);
                 }
@@ -151,6 +159,17 @@ impl Fleet {
             self.ready_sensor_count += 1;
             self.undetected_block_count -= usize::from(sensor.is_initially_occupied);
         }
+        if sensor.has_pending_change {
+            let changes = (self.pending_changes.get_mut(&handle)).expect("the sensor has an entry");
+            let count = changes.partition_point(|change| change.0 <= ticket);
+            for (_, scheduled_us) in changes.drain(..count) {
+                self.changed_reports.record_wait(scheduled_us, now, true);
+            }
+            if changes.is_empty() {
+                sensor.has_pending_change = false;
+                self.pending_changes.remove(&handle);
+            }
+        }
     }
 
     fn handle_train_answer(
@@ -162,7 +181,7 @@ impl Fleet {
     ) {
         let train = &mut self.trains[handle.0 as usize];
         let is_measured = (train.pending.get_scheduled_time(ticket))
-            .is_some_and(|scheduled_us| scheduled_us >= self.result.start_us);
+            .is_some_and(|scheduled_us| self.requests.measured_us.contains(&scheduled_us));
         self.requests.end_waits(now, &mut train.pending, ticket);
         let Some(reply) = self
             .client
@@ -177,37 +196,14 @@ impl Fleet {
             self.ready_train_count += 1;
         }
         // Unless the train gives blocks back, another front block means an extension.
-        let layout = self.setup.plan.layout();
-        let last_segment = reply.authority.last().map(|held| held.segment);
-        let last_held_block = (last_segment.filter(|&segment| layout.contains_segment(segment)))
-            .map(|segment| layout.segment_block(segment));
+        let last_held_block = (reply.authority.last()).and_then(|it| self.find_block(it.segment));
+        let train = &mut self.trains[handle.0 as usize];
         let previous_block = std::mem::replace(&mut train.last_held_block, last_held_block);
         let is_extended = last_held_block.is_some()
             && last_held_block != previous_block
             && !self.railway.is_yielding(train.index);
         self.result.extended_count += u64::from(is_measured && is_extended);
-
-        let occupied: SmallVec<[SegmentId; 8]> =
-            self.railway.occupied_segments(train.index).collect();
-        let permitted = self
-            .client
-            .get_permitted_blocks(now, handle, |segment| occupied.contains(&segment));
-        // The railway expects the path from the start of the authority, even behind the train.
-        let end_index = permitted
-            .last()
-            .and_then(|last| reply.authority.iter().rposition(|held| held == last));
-        let path: SmallVec<[SegmentId; 64]> = reply.authority
-            [..end_index.map_or(0, |index| index + 1)]
-            .iter()
-            .map(|held| held.segment)
-            .collect();
-        self.railway.set_permitted_path(train.index, &path);
-        self.railway
-            .set_recalled_block(train.index, reply.find_recalled_block());
-        let limits = permitted.iter().filter_map(|held| held.speed_limit_kmh);
-        self.railway.set_speed_limit(train.index, limits.min());
-        let is_on_sight = permitted.iter().any(|held| held.is_on_sight);
-        self.railway.set_on_sight(train.index, is_on_sight);
+        self.apply_permission(now, handle, now);
     }
 
     fn handle_dispatcher_answer(
@@ -221,6 +217,10 @@ impl Fleet {
         let reply = CommandReply::decode(&answer.decision).ok();
         if let Some(dispatcher) = self.dispatcher.as_mut().filter(|it| it.handle == handle) {
             dispatcher.script.handle_reply(answer.height, reply);
+        } else if let Some(dispatcher) =
+            (self.stop_sources.dispatchers.iter_mut()).find(|it| it.handle == handle)
+        {
+            dispatcher.script.handle_reply(reply);
         } else if let Some(incidents) = &mut self.incidents {
             incidents.script.handle_reply(now, reply);
         }

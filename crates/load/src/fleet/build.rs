@@ -11,15 +11,20 @@ use vumara_history::Recorder;
 use vumara_protocol::{DeviceId, ReplicaMask};
 use vumara_railway::Railway;
 
+use super::stops::{Duty, ScheduledDispatcher, StopSources, StopTimer};
 use super::{
     Fleet, IncidentDispatchers, SimulatedDispatcher, SimulatedSensor, SimulatedTrain, Stage,
 };
+use crate::config::{SCRIPTED_DISPATCHER_COUNT, STOP_ALL_DISPATCHER};
 use crate::dispatcher::DispatcherScript;
 use crate::incidents::IncidentScript;
+use crate::reactions::{HandoverTracker, StopAllTracker, StopDispatcher, StopTracker};
 use crate::schedule::Schedule;
 use crate::setup::{IndexedRegion, REQUEST_PERIOD_US, Setup};
 use crate::wait_recorder::{PendingWaits, WaitRecorder};
 use crate::{LoadError, LoadResult, Phase};
+
+const MAX_STOP_DISPATCHER_COUNT: usize = 8;
 
 /// Where one device sends, and when.
 struct Assignment {
@@ -77,6 +82,50 @@ fn create_schedule(assignments: &[Assignment], period_us: Micros) -> Schedule {
             .collect(),
         period_us,
     )
+}
+
+/// Every region has unexpected occupancies. The dispatchers are spread over the regions of share 0.
+fn create_stop_sources(
+    setup: &Setup,
+    client: &mut Client,
+    random: ChaCha8Rng,
+    region_index: usize,
+) -> Result<StopSources, LoadError> {
+    let (config, roster) = (&setup.config, setup.cluster.roster);
+    let interval_us = config.stop_interval_ms.map(|ms| 2 * ms * 1000);
+    let mut duties = Vec::new();
+    if region_index == 0 && !config.stop_alls.is_empty() {
+        let duty = Duty::StopAll {
+            calls_us: VecDeque::new(),
+            imposed_id: None,
+        };
+        duties.push((STOP_ALL_DISPATCHER, duty));
+    }
+    if let Some(interval_us) = interval_us {
+        let end_id = (roster.dispatcher_count).saturating_sub(SCRIPTED_DISPATCHER_COUNT);
+        let ids = (STOP_ALL_DISPATCHER + 1..end_id).take(MAX_STOP_DISPATCHER_COUNT);
+        let (count, thread_count) = (ids.len(), setup.region_count / config.share.count);
+        let own_ids = (ids.enumerate()).filter(|(index, _)| index % thread_count == region_index);
+        duties.extend(own_ids.map(|(index, id)| {
+            let timer = StopTimer::new(interval_us, index, count);
+            (id, Duty::StopTrains(timer))
+        }));
+    }
+    let (mut dispatchers, mut group) = (Vec::new(), None);
+    for (id, duty) in duties {
+        let group = *group.get_or_insert_with(|| client.add_group(ReplicaMask::ALL));
+        let device = DeviceId(roster.device_count() - roster.dispatcher_count + id);
+        dispatchers.push(ScheduledDispatcher {
+            handle: client.add_dispatcher(group, setup.keys.derive_keys(device, 0))?,
+            script: StopDispatcher::new(DispatcherId(id)),
+            duty,
+        });
+    }
+    Ok(StopSources {
+        random,
+        occupancy_timer: interval_us.map(|it| StopTimer::new(it, region_index, setup.region_count)),
+        dispatchers,
+    })
 }
 
 impl Fleet {
@@ -138,6 +187,7 @@ impl Fleet {
                 pending: PendingWaits::default(),
                 is_occupied: false,
                 is_acknowledged: false,
+                has_pending_change: false,
                 is_initially_occupied: false,
             });
         }
@@ -173,6 +223,9 @@ impl Fleet {
             });
         }
 
+        let stop_sources = create_stop_sources(&setup, &mut client, random, region_index)?;
+        let dispatcher_count = SCRIPTED_DISPATCHER_COUNT as usize + stop_sources.dispatchers.len();
+
         let mut history = None;
         if let Some(directory) = &config.history_directory {
             // The random part keeps a resumed run from colliding with an earlier one.
@@ -185,6 +238,9 @@ impl Fleet {
 
         Ok(Self {
             railway: Railway::new(setup.plan.clone(), &region, config.motion_speedup)?,
+            handovers: HandoverTracker::new(&region),
+            stops: StopTracker::new(),
+            stop_alls: StopAllTracker::new(trains.len()),
             client,
             region,
             sensors,
@@ -192,7 +248,10 @@ impl Fleet {
             trains,
             dispatcher,
             incidents,
-            pending_commands: Default::default(),
+            stop_sources,
+            pending_commands: Vec::from_iter(
+                (0..dispatcher_count).map(|_| PendingWaits::default()),
+            ),
             stage: Stage::Opening,
             opening_count: 0,
             opened_count: 0,
@@ -204,7 +263,11 @@ impl Fleet {
             load_steps: VecDeque::new(),
             simulated_until_us: 0,
             stop_at_us: Micros::MAX,
+            reaction_deadline_us: None,
             reports: WaitRecorder::new(),
+            changed_reports: WaitRecorder::new(),
+            pending_changes: Default::default(),
+            certified_count: 0,
             requests: WaitRecorder::new(),
             commands: WaitRecorder::new(),
             history,

@@ -2,15 +2,20 @@
 
 mod answers;
 mod build;
+mod drain;
+mod permission;
 mod sending;
+mod stops;
 
 use std::collections::VecDeque;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 use vumara_authority::BlockId;
 use vumara_client::{
-    Client, DispatcherHandle, Micros, ReplicaStatus, SensorHandle, read_monotonic_us,
+    Client, DispatcherHandle, Micros, ReplicaStatus, SensorHandle, Ticket, read_monotonic_us,
 };
 use vumara_history::Recorder;
 use vumara_protocol::REPLICA_COUNT;
@@ -19,10 +24,12 @@ use vumara_railway::{Railway, Region};
 use crate::config::convert_to_us;
 use crate::dispatcher::DispatcherScript;
 use crate::incidents::IncidentScript;
+use crate::reactions::{HandoverTracker, StopAllTracker, StopTracker};
 use crate::schedule::Schedule;
 use crate::setup::Setup;
 use crate::wait_recorder::{PendingWaits, WaitRecorder};
 use crate::{LoadError, LoadResult, Progress};
+use stops::StopSources;
 
 /// The steps of start-up, in order.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,6 +48,8 @@ struct SimulatedSensor {
     pending: PendingWaits,
     is_occupied: bool,
     is_acknowledged: bool,
+    /// Whether `Fleet::pending_changes` has an entry for it.
+    has_pending_change: bool,
     /// The sensor's first report must be acknowledged before trains register.
     is_initially_occupied: bool,
 }
@@ -79,8 +88,9 @@ pub(crate) struct Fleet {
     trains: Vec<SimulatedTrain>,
     dispatcher: Option<SimulatedDispatcher>,
     incidents: Option<IncidentDispatchers>,
+    stop_sources: StopSources,
     /// By dispatcher handle.
-    pending_commands: [PendingWaits; 3],
+    pending_commands: Vec<PendingWaits>,
 
     stage: Stage,
     /// The trains and then sensors whose open has been sent.
@@ -97,10 +107,19 @@ pub(crate) struct Fleet {
     simulated_until_us: Micros,
     /// No input is scheduled from this time on.
     stop_at_us: Micros,
+    /// Until this time the drain also waits for unfinished handovers and stops.
+    reaction_deadline_us: Option<Micros>,
 
     reports: WaitRecorder,
+    changed_reports: WaitRecorder,
+    /// The ticket and the scheduled time of each unacknowledged change.
+    pending_changes: FxHashMap<SensorHandle, SmallVec<[(Ticket, Micros); 2]>>,
+    certified_count: u64,
     requests: WaitRecorder,
     commands: WaitRecorder,
+    handovers: HandoverTracker,
+    stops: StopTracker,
+    stop_alls: StopAllTracker,
     history: Option<(Recorder, PathBuf)>,
     /// The client's counters at the start of the measurement.
     initial_statuses: [ReplicaStatus; REPLICA_COUNT],
@@ -117,11 +136,25 @@ impl Fleet {
         self.block_sensors[index]
     }
 
+    fn get_recorders(&mut self) -> [&mut WaitRecorder; 8] {
+        [
+            &mut self.reports,
+            &mut self.changed_reports,
+            &mut self.requests,
+            &mut self.commands,
+            &mut self.handovers.completed,
+            &mut self.handovers.interrupted,
+            &mut self.stops.waits,
+            &mut self.stop_alls.waits,
+        ]
+    }
+
     pub(crate) fn begin_measurement(&mut self, start_us: Micros) {
         self.result.start_us = start_us;
-        for recorder in [&mut self.reports, &mut self.requests, &mut self.commands] {
-            recorder.measure_from_us = start_us;
+        for recorder in self.get_recorders() {
+            recorder.measured_us.start = start_us;
         }
+        self.schedule_stops(start_us);
         self.initial_statuses = self.client.get_replica_statuses().clone();
         let steps = self.setup.config.load_steps.iter();
         self.load_steps = steps
@@ -133,21 +166,6 @@ impl Fleet {
         if let Some(dispatcher) = &mut self.dispatcher {
             dispatcher.next_due_us = start_us;
         }
-    }
-
-    pub(crate) fn end_measurement(&mut self, end_us: Micros) {
-        self.result.start_us = self.result.start_us.min(end_us);
-        self.result.end_us = end_us;
-        self.stop_at_us = end_us;
-    }
-
-    /// Returns whether every scheduled input has been sent and answered.
-    pub(crate) fn is_drained(&self) -> bool {
-        self.get_next_due_time() >= self.stop_at_us
-            && self.reports.pending_count
-                + self.requests.pending_count
-                + self.commands.pending_count
-                == 0
     }
 
     fn get_next_due_time(&self) -> Micros {
@@ -170,6 +188,7 @@ impl Fleet {
             ready_device_count: (self.ready_sensor_count + self.ready_train_count) as u64,
             request_count: self.requests.answered_count,
             report_count: self.reports.answered_count,
+            certified_count: self.certified_count,
             recent_waits,
             collision_count: statistics.collision_count,
             blocks_entered: statistics.blocks_entered,
@@ -178,7 +197,8 @@ impl Fleet {
         }
     }
 
-    pub(crate) fn finish(self) -> Result<LoadResult, LoadError> {
+    pub(crate) fn finish(mut self) -> Result<LoadResult, LoadError> {
+        self.end_reactions(read_monotonic_us());
         let has_unsent_inputs = self.get_next_due_time() < self.stop_at_us;
         let (now, mut result) = (read_monotonic_us(), self.result);
         if has_unsent_inputs {
@@ -188,12 +208,23 @@ impl Fleet {
         result.reports = self
             .reports
             .finish(now, self.sensors.iter().map(|sensor| &sensor.pending));
+        for &(_, scheduled_us) in self.pending_changes.values().flatten() {
+            self.changed_reports.record_wait(scheduled_us, now, false);
+        }
+        result.changed_reports = self.changed_reports.into_log();
         result.requests = self
             .requests
             .finish(now, self.trains.iter().map(|train| &train.pending));
         result.commands = self.commands.finish(now, self.pending_commands.iter());
+        result.handovers = self.handovers.completed.into_log();
+        result.interrupted_handovers = self.handovers.interrupted.into_log();
+        result.stops = self.stops.waits.into_log();
+        result.stop_all = self.stop_alls.waits.into_log();
         if let Some(dispatcher) = self.dispatcher {
             result.violations = dispatcher.script.violations;
+        }
+        for dispatcher in self.stop_sources.dispatchers {
+            result.violations.extend(dispatcher.script.violations);
         }
         if let Some(IncidentDispatchers { script, .. }) = self.incidents {
             result.passed_sensor_count = script.passed_sensor_count;

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use vumara_authority::{Request, SegmentId, SensorState, TrainId};
-use vumara_client::{DeviceHandle, Micros, SensorHandle, TrainHandle};
+use vumara_authority::{BlockId, Command, Request, SegmentId, SensorState, TrainId};
+use vumara_client::{DeviceHandle, DispatcherHandle, Micros, SensorHandle, Ticket, TrainHandle};
 
 use super::{Fleet, Stage};
 use crate::LoadError;
@@ -35,11 +35,17 @@ impl Fleet {
                 next_due_us = now + START_UP_POLL_INTERVAL_US;
             }
             if self.stage != Stage::Opening {
-                self.advance_simulation(now);
+                self.advance_simulation(now)?;
                 next_due_us = next_due_us.min(self.simulated_until_us + SIMULATION_STEP_US);
             }
             next_due_us = next_due_us.min(self.send_due_command(now)?);
             self.advance_incidents(now)?;
+        } else {
+            self.advance_drain(now)?;
+            next_due_us = now + SIMULATION_STEP_US;
+        }
+        if self.stage != Stage::Opening {
+            next_due_us = next_due_us.min(self.send_stop_commands(now)?);
         }
 
         let next_step = self.load_steps.front().copied();
@@ -145,41 +151,56 @@ impl Fleet {
                 let sensor = &mut self.sensors[handle.0 as usize];
                 (sensor.is_occupied, sensor.is_initially_occupied) = (true, true);
                 self.undetected_block_count += 1;
+                (self.handovers).handle_observation(now, self.region.blocks[offset], true);
                 self.send_report(now, handle, now);
             }
         }
     }
 
     /// Moves the trains by all whole steps up to `now`, and reports each change of a sensor.
-    fn advance_simulation(&mut self, now: Micros) {
+    fn advance_simulation(&mut self, now: Micros) -> Result<(), LoadError> {
         let elapsed_us = (now - self.simulated_until_us) / SIMULATION_STEP_US * SIMULATION_STEP_US;
         if elapsed_us == 0 {
-            return;
+            return Ok(());
         }
         // Counting from the first step keeps a stall of this thread in the waits.
         let scheduled_us = self.simulated_until_us + SIMULATION_STEP_US;
         self.simulated_until_us += elapsed_us;
+        if scheduled_us <= self.result.start_us {
+            self.railway.reset_odometers();
+        }
         self.railway.advance(Duration::from_micros(elapsed_us));
+        (self.stops).follow_trains(|block| self.railway.get_occupant(block));
+        self.begin_due_occupancy(now, scheduled_us);
         let changes: Vec<_> = self.railway.drain_sensor_changes().collect();
         for (block, is_occupied) in changes {
             let handle = self.get_sensor(block);
-            self.sensors[handle.0 as usize].is_occupied = is_occupied;
-            self.send_report(now, handle, scheduled_us);
+            let sensor = &mut self.sensors[handle.0 as usize];
+            (sensor.is_occupied, sensor.has_pending_change) = (is_occupied, true);
+            let ticket = self.send_report(now, handle, scheduled_us);
+            (self.pending_changes.entry(handle).or_default()).push((ticket, scheduled_us));
+            (self.handovers).handle_observation(scheduled_us, block, is_occupied);
         }
-        for recorder in [&mut self.reports, &mut self.requests, &mut self.commands] {
+        for recorder in self.get_recorders() {
             recorder.compact_slots(now);
         }
+        Ok(())
     }
 
     #[inline]
     fn record_lag(&mut self, now: Micros, scheduled_us: Micros) {
-        if scheduled_us >= self.result.start_us {
+        if self.reports.measured_us.contains(&scheduled_us) {
             self.result.schedule_lag.record_delay(now - scheduled_us);
         }
     }
 
     #[inline]
-    fn send_report(&mut self, now: Micros, handle: SensorHandle, scheduled_us: Micros) {
+    pub(super) fn send_report(
+        &mut self,
+        now: Micros,
+        handle: SensorHandle,
+        scheduled_us: Micros,
+    ) -> Ticket {
         self.record_lag(now, scheduled_us);
         let sensor = &mut self.sensors[handle.0 as usize];
         let state = if sensor.is_occupied {
@@ -188,16 +209,16 @@ impl Fleet {
             SensorState::Clear
         };
         self.reports.begin_wait(&mut sensor.pending, scheduled_us);
-        self.client.report_state(now, handle, state);
+        self.client.report_state(now, handle, state)
     }
 
-    fn send_request(
+    pub(super) fn send_request(
         &mut self,
         now: Micros,
         handle: TrainHandle,
         scheduled_us: Micros,
     ) -> Result<(), LoadError> {
-        let train = &mut self.trains[handle.0 as usize];
+        let train = &self.trains[handle.0 as usize];
         let request = match self.stage {
             Stage::Registering if !train.is_ready => Request::Register {
                 path: self.railway.occupied_segments(train.index).collect(),
@@ -213,11 +234,20 @@ impl Fleet {
             }
             _ => return Ok(()),
         };
-        // This is the last look at the train before its permission could lapse.
-        if self.client.get_permission_deadline(handle) <= now + self.train_schedule.period_us() {
-            self.railway.set_permitted_path(train.index, &[]);
+        let (path, marks) = match &request {
+            Request::Register { path } => (path, 0),
+            Request::Move { path, marks } => (path, *marks),
+        };
+        let blocks: SmallVec<[BlockId; 64]> =
+            path.iter().map_while(|&it| self.find_block(it)).collect();
+        (self.handovers).handle_request(scheduled_us, train.index, &blocks, marks);
+        // This may be the last look at the train before its permission lapses.
+        let next_request_us = now + self.train_schedule.period_us();
+        if self.client.get_permission_deadline(handle) <= next_request_us {
+            self.apply_permission(now, handle, next_request_us);
         }
-        self.requests.begin_wait(&mut train.pending, scheduled_us);
+        let pending = &mut self.trains[handle.0 as usize].pending;
+        self.requests.begin_wait(pending, scheduled_us);
         self.client.send_request(now, handle, &request)?;
         self.record_lag(now, scheduled_us);
         Ok(())
@@ -231,10 +261,20 @@ impl Fleet {
         };
         incidents.script.advance_incidents(now, &mut self.railway);
         if let Some((index, command)) = incidents.script.create_command(now) {
-            let handle = incidents.handles[index];
-            (self.commands).begin_wait(&mut self.pending_commands[handle.0 as usize], now);
-            self.client.send_command(now, handle, command)?;
+            let (handle, command) = (incidents.handles[index], command.clone());
+            self.send_command(now, handle, &command)?;
         }
+        Ok(())
+    }
+
+    pub(super) fn send_command(
+        &mut self,
+        now: Micros,
+        handle: DispatcherHandle,
+        command: &Command,
+    ) -> Result<(), LoadError> {
+        (self.commands).begin_wait(&mut self.pending_commands[handle.0 as usize], now);
+        self.client.send_command(now, handle, command)?;
         Ok(())
     }
 

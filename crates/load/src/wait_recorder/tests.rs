@@ -3,7 +3,7 @@ use super::*;
 #[test]
 fn newer_answer_ends_older_waits_and_unanswered_inputs_count_until_the_end() {
     let (mut recorder, mut pending) = (WaitRecorder::new(), PendingWaits::default());
-    recorder.measure_from_us = 1_000_000;
+    recorder.measured_us.start = 1_000_000;
     for scheduled_us in [900_000, 1_000_000, 3_010_000, 5_000_000] {
         recorder.begin_wait(&mut pending, scheduled_us);
     }
@@ -43,7 +43,7 @@ fn merged_percentiles_are_at_most_one_percent_above_the_exact_ones() {
     let mut merged = WaitLog::default();
     for thread_index in 0..4 {
         let (mut recorder, mut pending) = (WaitRecorder::new(), PendingWaits::default());
-        recorder.measure_from_us = 0;
+        recorder.measured_us.start = 0;
         for index in 1..=25_000 {
             recorder.begin_wait(&mut pending, 10 * index);
             recorder.end_waits(14 * index - thread_index, &mut pending, Ticket(index));

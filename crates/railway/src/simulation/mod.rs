@@ -95,6 +95,13 @@ impl Railway {
         }
     }
 
+    /// Restarts [`Statistics::distance_m`] and [`Statistics::junction_entry_count`] at 0.
+    pub fn reset_odometers(&mut self) {
+        for train in &mut self.trains {
+            (train.distance_m, train.junction_entry_count) = (0.0, 0);
+        }
+    }
+
     /// Whether any part of a train is in `block`.
     pub fn is_occupied(&self, block: BlockId) -> bool {
         self.occupancy.get_occupant(block).is_some()
@@ -254,6 +261,8 @@ impl Railway {
                 .iter()
                 .map(|train| train.entered_block_count)
                 .sum(),
+            distance_m: self.trains.iter().map(|it| it.distance_m).sum::<f64>() as u64,
+            junction_entry_count: self.trains.iter().map(|it| it.junction_entry_count).sum(),
             collision_count: self.occupancy.collision_count,
             moved_train_count: count_trains(&|train| train.entered_block_count > 0),
             handover_train_count: count_trains(&|train| train.has_handover),

@@ -114,7 +114,10 @@ impl LoadMachine<'_> {
         header
             .unrecorded_devices
             .extend(runs.map(|run| run[0].0..run[0].0 + run.len() as u32));
-        if self.share.index > 0 && self.scenario.load.dispatcher_interval_ms.is_some() {
+        let load = &self.scenario.load;
+        let has_global_commands =
+            load.dispatcher_interval_ms.is_some() || !load.stop_all.is_empty();
+        if self.share.index > 0 && has_global_commands {
             let end = config.roster.device_count();
             header
                 .unrecorded_devices
@@ -162,7 +165,8 @@ impl LoadMachine<'_> {
 }
 
 fn print_timeline(report: &Report) {
-    let answered_count = report.requests.inputs.waits.answered + report.reports.waits.answered;
+    let answered_count =
+        report.requests.inputs.waits.answered + report.reports.inputs.waits.answered;
     println!(
         "answered: {:.0} inputs/s",
         answered_count as f64 / report.duration_s

@@ -1,0 +1,88 @@
+//! Passes a train's permission from the client to the simulated train and to the measurements.
+
+use smallvec::SmallVec;
+use vumara_authority::{
+    AuthorityEnd, BlockId, Detection, Obstacle, Outcome, SegmentId, TrainReply,
+};
+use vumara_client::{Micros, TrainHandle};
+
+use super::Fleet;
+use crate::reactions::Impediment;
+
+impl Fleet {
+    /// Returns the block of `segment`, unless a change has added it.
+    pub(super) fn find_block(&self, segment: SegmentId) -> Option<BlockId> {
+        let layout = self.setup.plan.layout();
+        (layout.contains_segment(segment)).then(|| layout.segment_block(segment))
+    }
+
+    /// Lets the train move on the blocks that will still be permitted at `valid_until_us`.
+    pub(super) fn apply_permission(
+        &mut self,
+        now: Micros,
+        handle: TrainHandle,
+        valid_until_us: Micros,
+    ) {
+        let Some(reply) = self.client.get_train_reply(handle) else {
+            return;
+        };
+        let train = self.trains[handle.0 as usize].index;
+        let occupied: SmallVec<[SegmentId; 8]> = self.railway.occupied_segments(train).collect();
+        let permitted =
+            (self.client).get_permitted_blocks(valid_until_us, handle, |it| occupied.contains(&it));
+        let segments: SmallVec<[SegmentId; 64]> =
+            reply.authority.iter().map(|held| held.segment).collect();
+        // A reversal that no reply has confirmed yet gives the permitted blocks other segments.
+        let end_index = (permitted.last())
+            .and_then(|last| {
+                segments
+                    .iter()
+                    .rposition(|it| it.0 | 1 == last.segment.0 | 1)
+            })
+            .map_or(0, |index| index + 1);
+        // The railway expects the path from the start of the authority, even behind the train.
+        (self.railway).set_permitted_path(train, &segments[..end_index]);
+        (self.railway).set_recalled_block(train, reply.find_recalled_block());
+        let limits = permitted.iter().filter_map(|held| held.speed_limit_kmh);
+        self.railway.set_speed_limit(train, limits.min());
+        let is_on_sight = permitted.iter().any(|held| held.is_on_sight);
+        self.railway.set_on_sight(train, is_on_sight);
+
+        let held_blocks: SmallVec<[BlockId; 64]> =
+            (segments.iter().map_while(|&it| self.find_block(it))).collect();
+        let permitted_blocks =
+            (held_blocks.get(end_index.saturating_sub(permitted.len())..end_index)).unwrap_or(&[]);
+        let impediment = self.find_impediment(reply, end_index);
+        (self.handovers).handle_permission(now, train, &held_blocks, permitted_blocks, impediment);
+        self.stops.handle_permission(now, train, permitted_blocks);
+        (self.stop_alls).handle_permission(now, handle.0, !permitted.is_empty());
+    }
+
+    /// `end_index` is the end of the permitted blocks within the authority of `reply`. An `Unknown`
+    /// block is no impediment, since a late report is the service's delay.
+    fn find_impediment(&self, reply: &TrainReply, end_index: usize) -> Impediment {
+        let is_occupied_ahead = end_index > 0
+            && (reply.authority.get(end_index))
+                .is_some_and(|it| it.detection == Detection::Occupied);
+        if reply.is_removed
+            || reply.stop_order.is_some()
+            || is_occupied_ahead
+            || reply.authority.iter().any(|held| held.is_stopped)
+            || reply.find_recalled_block().is_some()
+        {
+            return Impediment::Stop;
+        }
+        let Outcome::Accepted(AuthorityEnd::Obstructed { block, obstacle }) = reply.outcome else {
+            return Impediment::None;
+        };
+        match obstacle {
+            Obstacle::Closed { .. } => Impediment::Block(block),
+            Obstacle::Held { holder }
+                if self.handovers.get_last_holder(block) != Some(holder.0) =>
+            {
+                Impediment::Block(block)
+            }
+            _ => Impediment::None,
+        }
+    }
+}
