@@ -83,6 +83,16 @@ def decode_wrapped_command(data: bytes, offset: int) -> tuple[Any, int]:
     return COMMAND(data, offset)
 
 
+def decode_reply_and_trailer(data: bytes, offset: int) -> tuple[Any, int]:
+    reply, offset = TRAIN_REPLY(data, offset)
+    if offset == len(data):
+        return (*reply, 0), offset
+    mask, offset = U64(data, offset)
+    if mask == 0 or mask >> len(reply[3]):
+        raise DecodeError(f"unconfirmed_mask={mask:#x} must name only held blocks, at least one")
+    return (*reply, mask), offset
+
+
 def decode_message(decode_value: Decoder, data: bytes) -> Variant:
     try:
         value, offset = decode_value(data, 0)
@@ -165,4 +175,5 @@ def decode_request(data: bytes) -> Variant:
 
 @lru_cache(maxsize=16)
 def decode_train_reply(data: bytes) -> Variant:
-    return decode_message(TRAIN_REPLY, data)
+    """Returns (outcome, is_removed, stop_order, authority, unconfirmed_mask)."""
+    return decode_message(decode_reply_and_trailer, data)

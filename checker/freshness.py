@@ -18,13 +18,15 @@ from .model import (
     Report,
 )
 from .order import Order
-from .steps import StepBounds
+from .steps import STEP_MS, StepBounds
 
 COLUMN_COUNT = 9
 CLEAR_AFTER_OCCUPIED = 3
 # Bounds the memory of the temporary columns.
 SLICE_ROW_COUNT = 1 << 20
-DETECTION_NAMES = ("Clear", "Occupied", "Unknown")
+# The block is `Unknown` to the request, but `Clear` at the batch's logical time.
+UNCONFIRMED = UNKNOWN + 1
+DETECTION_NAMES = ("Clear", "Occupied", "Unknown", "unconfirmed")
 
 
 class DetectionClaims:
@@ -97,6 +99,11 @@ class SensorReports:
             np.minimum(expiries_ms, expiry_ms, out=expiries_ms, where=applies)
         return max_ages_ms, expiries_ms
 
+    def find_expiry_heights(self, reference_heights: Integers) -> Integers:
+        """Returns heights from which clear reports with `reference_heights` have expired."""
+        limit_ms = max(each.parameters.age_limit_ms for each in self.header.configurations)
+        return self.steps.find_heights_after(reference_heights + 1, -(-limit_ms // STEP_MS) + 1)
+
     def match_reports(self, rows: Integers, claims: Integers) -> Mask:
         """Returns whether each claim holds if the report in `rows` is the stored one."""
         _, block, phase, fresh_height, sent_us, decided_us, allowed, min_height, max_height = claims
@@ -125,6 +132,15 @@ class SensorReports:
             ~exists | (state == UNKNOWN) | (says_clear & (is_unproven | may_have_expired))
         )
         detections = may_be_clear << CLEAR | is_occupied << OCCUPIED | may_be_unknown << UNKNOWN
+        may_be_unconfirmed = (
+            (allowed >> UNCONFIRMED == 1)
+            & says_clear
+            & (reference_height < np.minimum(distinct_height, latest_height))
+        )
+        may_be_unconfirmed[may_be_unconfirmed] = phase[may_be_unconfirmed] // 2 < (
+            self.find_expiry_heights(reference_height[may_be_unconfirmed])
+        )
+        detections |= may_be_unconfirmed << UNCONFIRMED
         is_match: Mask = detections & allowed != 0
         return is_match
 

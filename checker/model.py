@@ -199,8 +199,9 @@ class Operation(NamedTuple):
     # Real times: it was not sent before the first, and its answer was decided by the second.
     sent_from_us: int
     decided_by_us: int
-    # The stated time from a command's call to the certification of `reference_height`.
-    wait_us: int
+    # The header's field. For a command, the stated seconds from its call to the certification of
+    # `reference_height`.
+    value: int
 
     def describe(self) -> str:
         return (

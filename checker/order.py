@@ -62,7 +62,7 @@ class Order:
         ]  # fmt: skip
         compute_rank = history.header.compute_rank
         for row in zip(*(column.tolist() for column in columns), strict=True):
-            device, generation, kind, session, sequence, reference_height, wait_s = row[:7]
+            device, generation, kind, session, sequence, reference_height, value = row[:7]
             payload_index, decision_index, earliest, latest, sent_from_us, decided_by_us = row[7:]
             yield Operation(
                 device,
@@ -77,7 +77,7 @@ class Order:
                 latest << RANK_BITS | compute_rank(device, kind, latest),
                 sent_from_us,
                 decided_by_us,
-                wait_s * 1_000_000,
+                value,
             )
 
 

@@ -98,14 +98,15 @@ class SerialChecker:
         if len({(each.device, each.generation, each.session) for each in (operation, origin)}) == 1:
             return False
         heights = range(origin.earliest >> RANK_BITS, operation.earliest >> RANK_BITS)
-        is_called_earlier = operation.decided_by_us - operation.wait_us < origin.sent_from_us
+        wait_us = operation.value * 1_000_000
+        is_called_earlier = operation.decided_by_us - wait_us < origin.sent_from_us
         if operation.reference_height not in heights or (
             creation.is_certainly_reused and is_called_earlier
         ):
             return True
         height = origin.latest >> RANK_BITS
-        if creation.may_be_reused and operation.wait_us:
-            min_height = self.steps.find_height_after(height, operation.wait_us // 1_000_000 + 3)
+        if creation.may_be_reused and operation.value:
+            min_height = self.steps.find_height_after(height, operation.value + 3)
         else:
             min_height = int(self.steps.find_last_simultaneous_heights(np.array(height)))
         dated_us = self.order.get_earliest_decision(np.array(operation.reference_height + 1))

@@ -28,10 +28,14 @@ class StepBounds:
 
     def find_height_after(self, height: int, step_count: int) -> int:
         """Returns a height by which `step_count` steps have followed `height`, or INFINITY."""
-        index = np.searchsorted(self.heights, height)
+        return int(self.find_heights_after(np.array([height]), step_count)[0])
+
+    def find_heights_after(self, heights: Integers, step_count: int) -> Integers:
+        indexes = np.searchsorted(self.heights, np.minimum(heights, INFINITY))
         for _ in range(step_count):
-            index = self.next_indexes[index]
-        return int(self.heights[index])
+            indexes = self.next_indexes[indexes]
+        later_heights: Integers = self.heights[indexes]
+        return later_heights
 
     def find_last_simultaneous_heights(self, heights: Integers) -> Integers:
         """Returns the greatest heights that may have the logical times of `heights`.

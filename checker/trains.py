@@ -5,7 +5,7 @@ from itertools import product
 
 from .commands import CommandEffects, check_lowest_value
 from .encoding import UNKNOWN, DecodeError, Variant, decode_request, decode_train_reply
-from .freshness import DetectionClaims
+from .freshness import UNCONFIRMED, DetectionClaims
 from .holdings import Holdings, ObstacleClaim
 from .model import INFINITY, RANK_BITS, Holding, Kind, Operation, Promise, Report
 from .paths import Path, judge_request, list_results
@@ -14,6 +14,7 @@ from .tickets import Ticket
 # The refusals of a registration that depend on a block's state, as obstacles.
 BLOCK_REFUSALS = {"BlockHeld": "Held", "BlockClosed": "Closed", "BlockNotOccupied": "NotOccupied"}
 PATH_END = ("Accepted", ("PathEnd",))
+TRAILER_FLAG = 1
 RECALL = ("Held", 2**32 - 1)
 
 
@@ -112,7 +113,9 @@ class TrainChecker:
                 self.possible.setdefault(block, operation.earliest)
 
     def check_reply(self, operation: Operation, reply: Variant) -> None:
-        outcome, is_removed, stop_order, authority = reply
+        outcome, is_removed, stop_order, authority, unconfirmed_mask = reply
+        if unconfirmed_mask and (operation.kind, operation.value) != (Kind.REQUEST, TRAILER_FLAG):
+            self.add_violation("rules", operation, "the input did not ask for a trailer")
         path = tuple(held_block[0] for held_block in authority)
         try:
             blocks = self.collect_blocks(path)
@@ -128,7 +131,7 @@ class TrainChecker:
         removals = self.effects.removals.get(self.train, ())
         check_lowest_value(removals, is_removed or None, "is_removed", operation, self.report)
         check_lowest_value(self.stops, stop_order, "stop_order", operation, self.report)
-        self.check_held_blocks(operation, authority)
+        self.check_held_blocks(operation, authority, unconfirmed_mask)
 
         self.last_position = position = operation.earliest
         self.candidates = {path}
@@ -156,12 +159,18 @@ class TrainChecker:
                 message = f"it may move until time_us={lapses_us}, after {completion.describe()}"
                 self.add_violation("exclusion", renewal, f"{message} has removed it")
 
-    def check_held_blocks(self, operation: Operation, authority: Iterable[Variant]) -> None:
+    def check_held_blocks(
+        self, operation: Operation, authority: Iterable[Variant], unconfirmed_mask: int
+    ) -> None:
         effects, report = self.effects, self.report
-        for held_block in authority:
+        for index, held_block in enumerate(authority):
             segment, detection, speed_limit_kmh, is_stopped, is_on_sight = held_block
             block = self.header.segment_blocks[segment]
-            self.detections.add_claim(operation, block, 1 << min(detection, UNKNOWN + 1))
+            if unconfirmed_mask >> index & 1:
+                allowed = (detection == UNKNOWN) << UNCONFIRMED
+            else:
+                allowed = 1 << detection if detection <= UNKNOWN else 0
+            self.detections.add_claim(operation, block, allowed)
             if block in self.on_sight_blocks:
                 self.holdings.passages.deferred_blocks.append((operation, block, held_block))
             elif is_on_sight or speed_limit_kmh is not None or block in effects.speed_limits:
