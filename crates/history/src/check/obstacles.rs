@@ -46,6 +46,7 @@ impl ReplyCheck<'_> {
                 ),
             clear_heights: may_have(Detection::Clear)
                 .then_some(release_height.unwrap_or(0)..=u64::MAX),
+            allows_unconfirmed: false,
         };
         let description = "said to be grantable, which needs a permit, a passage or a clear report dated after its last release,";
         self.check_claim(block, claim, Promise::Rules, description);

@@ -316,6 +316,19 @@ impl ReplyCheck<'_> {
         }
     }
 
+    fn check_unconfirmed(&self, block: BlockId, detection: Detection) {
+        let observation = Observation {
+            block,
+            claim: Claim {
+                allows_unconfirmed: detection == Detection::Unknown,
+                ..Claim::from_detections(&[])
+            },
+            promise: Promise::Freshness,
+            description: "said to be unconfirmed, which needs `Unknown` and an unexpired clear report,",
+        };
+        (self.known_state.sensors).check_observation(&self.read_point, observation);
+    }
+
     fn check_held_blocks(&self, retained_count: Option<usize>) {
         let Self {
             known_state,
@@ -335,7 +348,11 @@ impl ReplyCheck<'_> {
                 .header
                 .layout
                 .segment_block(held.segment);
-            known_state.check_detection(read_point, block, held.detection);
+            if self.reply.is_unconfirmed(index) {
+                self.check_unconfirmed(block, held.detection);
+            } else {
+                known_state.check_detection(read_point, block, held.detection);
+            }
             let mut passage = self.get_passage(block, Some(held));
             if held.detection == Detection::Occupied {
                 let is_permitted = self.is_permitted(block);

@@ -4,7 +4,7 @@ use super::context::compute_age_limit_ms;
 use super::position::{Position, Window};
 use super::report::Subject;
 use super::sessions::Chain;
-use super::steps::StepBounds;
+use super::steps::{STEP_MS, StepBounds};
 use super::{Context, MAX_LOGICAL_LEAD_MS, Promise};
 use crate::Micros;
 use rayon::prelude::*;
@@ -116,6 +116,8 @@ pub(super) struct ReadPoint {
 pub(super) struct Claim {
     pub allows_occupied: bool,
     pub allows_unknown: bool,
+    /// A clear report that has not expired, but that the reference height does not prove fresh.
+    pub allows_unconfirmed: bool,
     /// The allowed reference heights of a fresh clear report.
     pub clear_heights: Option<RangeInclusive<u64>>,
 }
@@ -125,6 +127,7 @@ impl Claim {
         Self {
             allows_occupied: detections.contains(&Detection::Occupied),
             allows_unknown: detections.contains(&Detection::Unknown),
+            allows_unconfirmed: false,
             clear_heights: detections
                 .contains(&Detection::Clear)
                 .then_some(0..=u64::MAX),
@@ -217,6 +220,15 @@ impl<'a> Sensors<'a> {
                 || may_have_expired()
                 || may_share_time()
         };
+        let may_be_unconfirmed = || {
+            let limit_ms = (header.iter_parameters(0..=height).map(compute_age_limit_ms)).max();
+            let step_count = limit_ms.unwrap_or(0).div_ceil(STEP_MS) + 1;
+            let expiry_height =
+                (self.steps).find_height_after(max_height.saturating_add(1), step_count);
+            (min_height < read_point.min_reference_height || may_share_time())
+                && min_height < height
+                && expiry_height.is_none_or(|it| height < it)
+        };
         // The promise in real time, which holds whatever the heights say.
         let min_age_us = read_point
             .earliest_sent_us
@@ -225,6 +237,7 @@ impl<'a> Sensors<'a> {
         let may_be_fresh = (header.iter_parameters(0..=height))
             .any(|it| min_age_us <= it.report_max_age_ms * 1000);
         claim.allows_unknown && may_be_unknown()
+            || claim.allows_unconfirmed && may_be_unconfirmed()
             || may_be_fresh
                 && claim.clear_heights.as_ref().is_some_and(|heights| {
                     min_height

@@ -13,7 +13,7 @@ use std::ops::RangeInclusive;
 use vumara_authority::{
     BlockId, Encoding, MAX_PATH_LENGTH, Outcome, Request, SegmentId, TrainId, TrainReply,
 };
-use vumara_protocol::InputKind;
+use vumara_protocol::{InputKind, REQUEST_TRAILER_FLAG};
 
 /// With more candidate paths than this, a train's path is unknown until its next answer.
 const MAX_CANDIDATE_COUNT: usize = 1024;
@@ -56,8 +56,10 @@ pub(super) struct Train {
 impl Train {
     pub fn decode_chain(context: &Context<'_>, index: u32, chain: Chain) -> Self {
         let layout = &context.header.layout;
-        let is_well_formed = |reply: &TrainReply| {
-            reply.authority.len() <= MAX_PATH_LENGTH
+        let is_well_formed = |reply: &TrainReply, allows_trailer: bool| {
+            let named_count = (u64::BITS - reply.unconfirmed_mask.leading_zeros()) as usize;
+            (named_count..=MAX_PATH_LENGTH).contains(&reply.authority.len())
+                && (allows_trailer || named_count == 0)
                 && (reply.authority.iter()).all(|held| layout.contains_segment(held.segment))
         };
         let steps = chain.into_iter().filter_map(|(window, operation)| {
@@ -66,12 +68,13 @@ impl Train {
                 .ok()
                 .filter(|_| !is_open);
             let subject = operation.get_subject();
+            let header = &operation.input.header;
+            let allows_trailer = !is_open && header.value & REQUEST_TRAILER_FLAG != 0;
             let reply = (operation.response.as_ref()).map(|response| {
                 TrainReply::decode(&response.decision)
                     .ok()
-                    .filter(is_well_formed)
+                    .filter(|reply| is_well_formed(reply, allows_trailer))
             });
-            let header = &operation.input.header;
             let session = header.session.saturating_add(is_open.into());
             let is_decoded = is_open || request.is_some();
             if reply

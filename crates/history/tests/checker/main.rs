@@ -10,5 +10,6 @@ mod seeded_violations;
 mod serials;
 mod service;
 mod takeovers;
+mod unconfirmed;
 mod workload;
 mod yield_orders;
