@@ -59,6 +59,7 @@ fn report_has_the_documented_fields_and_the_history_is_exported() {
     let positive_fields = "/requests/extended /requests/p50_ms /requests/p99_ms /requests/p999_ms \
         /requests/max_ms /reports/p50_ms /reports/p99_ms /reports/p999_ms /reports/max_ms \
         /railway/blocks_entered /replicas/6/cpu_s /replicas/6/peak_rss_bytes /replicas/6/sent_bytes \
+        /railway/distance_m /changed_reports/max_ms /timeline/1/certified_count \
         /timeline/1/replicas/6/disk_bytes";
     for pointer in positive_fields.split_whitespace() {
         assert!(

@@ -99,6 +99,9 @@ pub struct LoadConfig {
     pub motion_speedup: f64,
     /// When devices send.
     pub phase: Phase,
+    /// Without notifications the devices only poll, which delays each step of a handover or stop by
+    /// up to a period. Disable them to measure their gain, as `journal/handover.md` does.
+    pub uses_notifications: bool,
     /// The most trains on one set of 7 connections.
     pub trains_per_connection: u32,
     /// The most sensors on one set of 7 connections.
@@ -153,6 +156,7 @@ impl LoadConfig {
             train_count: None,
             motion_speedup: 1.0,
             phase: Phase::Uniform,
+            uses_notifications: true,
             trains_per_connection: 1,
             sensors_per_connection: 100,
             thread_count: None,

@@ -30,6 +30,10 @@ pub struct Progress {
     pub collision_count: u64,
     /// How often a train entered a block.
     pub blocks_entered: u64,
+    /// The trains that have a permission.
+    pub permitted_train_count: u64,
+    /// The handovers that ended with a permission.
+    pub handover_count: u64,
     /// The stuck sensors that a train passed.
     pub passed_sensor_count: u64,
     /// The failed trains that a rescuer coupled to.
@@ -49,6 +53,8 @@ impl Progress {
         self.recent_waits.merge(&other.recent_waits);
         self.collision_count += other.collision_count;
         self.blocks_entered += other.blocks_entered;
+        self.permitted_train_count += other.permitted_train_count;
+        self.handover_count += other.handover_count;
         self.passed_sensor_count += other.passed_sensor_count;
         self.rescued_train_count += other.rescued_train_count;
         for (total, count) in self.connected_counts.iter_mut().zip(other.connected_counts) {

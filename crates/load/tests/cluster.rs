@@ -12,7 +12,7 @@ use vumara_history::{CheckOptions, Header, History, check_history};
 use vumara_layout::{GeneratorConfig, generate_layout};
 use vumara_load::{
     Isolation, LoadConfig, LoadGenerator, LoadResult, LoadStep, PartialReach, Phase, Progress,
-    Share,
+    Share, StopAll,
 };
 use vumara_protocol::ReplicaId;
 
@@ -115,13 +115,15 @@ fn second_run_resumes_the_railway_after_a_restart_of_the_cluster() {
         assert!(count_inputs(&result.commands) > 0);
         assert!(result.history_files.iter().all(|path| path.exists()));
         if phase == Phase::Synchronized {
-            assert!(
-                result
-                    .requests
-                    .slots
-                    .keys()
-                    .all(|start_us| start_us % 2_000_000 == 0)
-            );
+            // Outside the synchronized tick, a train only releases a block that it has left.
+            let is_on_tick = |start_us: u64| start_us.is_multiple_of(2_000_000);
+            let (periodic, releases) = (result.requests.slots.iter())
+                .partition::<Vec<_>, _>(|(start_us, _)| is_on_tick(**start_us));
+            let tick_count = (result.end_us - 1) / 2_000_000 - (result.start_us - 1) / 2_000_000;
+            assert_eq!(periodic.len() as u64, tick_count);
+            assert!((periodic.iter()).all(|(_, slot)| slot.offered >= u64::from(TRAIN_COUNT)));
+            let release_count: u64 = releases.iter().map(|(_, slot)| slot.offered).sum();
+            assert!(release_count <= result.railway.blocks_entered);
         }
     }
     assert_history_is_valid(&cluster);
@@ -179,6 +181,37 @@ fn trains_pass_a_stuck_sensor_and_rescue_a_failed_train_without_a_collision() {
         progress.passed_sensor_count > 0 && progress.rescued_train_count > 0
     });
     assert!(result.passed_sensor_count > 0 && result.rescued_train_count > 0);
+    assert_history_is_valid(&cluster);
+}
+
+#[test]
+fn handovers_and_stops_take_effect_and_every_stop_is_lifted() {
+    let (mut cluster, mut config) = create_cluster();
+    (config.stop_interval_ms, config.motion_speedup) = (Some(200), 10.0);
+    config.thread_count = Some(1);
+    config.stop_alls = vec![StopAll {
+        at_s: 3.0,
+        duration_s: 600.0,
+    }];
+    cluster.start_replicas();
+    let mut generator = LoadGenerator::start(config.clone()).unwrap();
+    wait_until(&mut generator, |progress| {
+        progress.handover_count > 0 && progress.permitted_train_count == 12
+    });
+    generator.begin_measurement(read_monotonic_us()).unwrap();
+    std::thread::sleep(Duration::from_secs(3));
+    wait_until(&mut generator, |it| it.permitted_train_count == 0);
+    let result = generator.finish(TIMEOUT).unwrap();
+    let summarize = |log: &vumara_load::WaitLog| log.summarize(|_, _| true);
+    let (stops, stop_all) = (summarize(&result.stops), summarize(&result.stop_all));
+    assert!(stops.answered > 0 && stops.p50_ms > 0.0, "stops={stops:?}");
+    assert_eq!((stop_all.offered, stop_all.answered), (12, 12));
+    assert!(result.violations.is_empty() && result.railway.distance_m > 0);
+
+    (config.stop_interval_ms, config.stop_alls) = (None, Vec::new());
+    let mut generator = LoadGenerator::start(config).unwrap();
+    wait_until(&mut generator, |it| it.permitted_train_count == 12);
+    generator.finish(TIMEOUT).unwrap();
     assert_history_is_valid(&cluster);
 }
 

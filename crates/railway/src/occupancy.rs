@@ -20,6 +20,8 @@ pub(crate) struct Occupancy {
     first_block_index: usize,
     blocks: Vec<BlockState>,
     pub sensor_changes: Vec<(BlockId, bool)>,
+    /// The trains whose rear has left a block.
+    pub releasing_trains: Vec<u32>,
     pub collision_count: u64,
 }
 
@@ -32,6 +34,7 @@ impl Occupancy {
             first_block_index,
             blocks: vec![BlockState::default(); end_index - first_block_index],
             sensor_changes: Vec::new(),
+            releasing_trains: Vec::new(),
             collision_count: 0,
         }
     }

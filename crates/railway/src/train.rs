@@ -230,6 +230,9 @@ impl Train {
             let sighted_train = self.sighted_train.map(|(train, _)| train);
             self.has_handover |= occupancy.enter_block(step.block, self.index, sighted_train);
         }
+        if self.rear_remaining_m < 0.0 {
+            occupancy.releasing_trains.push(self.index);
+        }
         while self.rear_remaining_m < 0.0 {
             occupancy.leave_block(circuit.get_step(self.rear_position).block);
             self.rear_position += 1;

@@ -46,6 +46,7 @@ pub fn build_load_config(
         phase: scenario.railway.phase,
         trains_per_connection: connections.trains_per_connection,
         sensors_per_connection: connections.sensors_per_connection,
+        uses_notifications: connections.uses_notifications,
         thread_count: scenario.load.thread_count,
         send_interval_us: scenario.load.send_interval_us,
         device_round_trip_ms: scenario.network.device_round_trip_ms,

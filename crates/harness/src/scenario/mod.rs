@@ -110,6 +110,7 @@ impl Railway {
 pub struct Connections {
     pub trains_per_connection: u32,
     pub sensors_per_connection: u32,
+    pub uses_notifications: bool,
     /// The connection sets that reach only `partial_reach_replicas`.
     pub partial_reach_count: u32,
     pub partial_reach_replicas: Vec<ReplicaId>,
@@ -120,6 +121,7 @@ impl Default for Connections {
         Self {
             trains_per_connection: 1,
             sensors_per_connection: 100,
+            uses_notifications: true,
             partial_reach_count: 0,
             partial_reach_replicas: Vec::new(),
         }
@@ -331,6 +333,7 @@ impl Scenario {
             sensors_per_connection,
             partial_reach_count,
             ref partial_reach_replicas,
+            ..
         } = self.connections;
         for (name, count) in [
             ("connections.trains_per_connection", trains_per_connection),

@@ -120,9 +120,8 @@ impl Fleet {
                     .catch_ups
                     .push(catch_up);
             }
-            Event::ReplicaCurrent { .. }
-            | Event::Reconfigured(_)
-            | Event::ObservationRequested { .. } => {}
+            Event::ObservationRequested { sensor } => _ = self.send_report(now, sensor, now),
+            Event::ReplicaCurrent { .. } | Event::Reconfigured(_) => {}
         }
     }
 
@@ -203,7 +202,7 @@ impl Fleet {
             && last_held_block != previous_block
             && !self.railway.is_yielding(train.index);
         self.result.extended_count += u64::from(is_measured && is_extended);
-        self.apply_permission(now, handle, now);
+        self.apply_permission(now, handle);
     }
 
     fn handle_dispatcher_answer(

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 use vumara_authority::DispatcherId;
-use vumara_client::{Client, GroupId, Micros, SensorHandle};
+use vumara_client::{Client, GroupId, Micros, SensorHandle, TrainHandle};
 use vumara_history::Recorder;
 use vumara_protocol::{DeviceId, ReplicaMask};
 use vumara_railway::Railway;
@@ -142,6 +142,7 @@ impl Fleet {
             rand::random(),
         );
         client.set_answer_interval(u8::try_from(setup.send_interval_us / 1000).unwrap_or(u8::MAX));
+        client.set_notifications_enabled(config.uses_notifications);
         let mut random = ChaCha8Rng::seed_from_u64(config.seed);
         random.set_stream(region_index as u64);
         let derive_keys = |device| setup.keys.derive_keys(DeviceId(device), 0);
@@ -161,9 +162,11 @@ impl Fleet {
         let assignments = assign_devices(&setup, &mut client, &mut random, sizes, partial_count);
         let train_schedule = create_schedule(&assignments, REQUEST_PERIOD_US);
         let mut trains = Vec::with_capacity(assignments.len());
+        let mut train_handles = vec![TrainHandle(0); assignments.len()];
         for Assignment { offset, group, .. } in assignments {
             let index = region.trains.start + offset;
-            client.add_train(group, derive_keys(roster.sensor_count + index))?;
+            train_handles[offset as usize] =
+                client.add_train(group, derive_keys(roster.sensor_count + index))?;
             let pending = PendingWaits::default();
             trains.push(SimulatedTrain {
                 index,
@@ -246,6 +249,7 @@ impl Fleet {
             sensors,
             block_sensors,
             trains,
+            train_handles,
             dispatcher,
             incidents,
             stop_sources,

@@ -15,7 +15,8 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use vumara_authority::BlockId;
 use vumara_client::{
-    Client, DispatcherHandle, Micros, ReplicaStatus, SensorHandle, Ticket, read_monotonic_us,
+    Client, DispatcherHandle, Micros, ReplicaStatus, SensorHandle, Ticket, TrainHandle,
+    read_monotonic_us,
 };
 use vumara_history::Recorder;
 use vumara_protocol::REPLICA_COUNT;
@@ -86,6 +87,8 @@ pub(crate) struct Fleet {
     /// In the order of `region.blocks`.
     block_sensors: Vec<SensorHandle>,
     trains: Vec<SimulatedTrain>,
+    /// In the order of `region.trains`.
+    train_handles: Vec<TrainHandle>,
     dispatcher: Option<SimulatedDispatcher>,
     incidents: Option<IncidentDispatchers>,
     stop_sources: StopSources,
@@ -190,6 +193,8 @@ impl Fleet {
             report_count: self.reports.answered_count,
             certified_count: self.certified_count,
             recent_waits,
+            permitted_train_count: self.stop_alls.count_permitted_trains(),
+            handover_count: self.handovers.completed.answered_count,
             collision_count: statistics.collision_count,
             blocks_entered: statistics.blocks_entered,
             connected_counts: statuses.each_ref().map(|status| status.connected_count),

@@ -16,13 +16,10 @@ impl Fleet {
         (layout.contains_segment(segment)).then(|| layout.segment_block(segment))
     }
 
-    /// Lets the train move on the blocks that will still be permitted at `valid_until_us`.
-    pub(super) fn apply_permission(
-        &mut self,
-        now: Micros,
-        handle: TrainHandle,
-        valid_until_us: Micros,
-    ) {
+    /// Lets the train move on the blocks that stay permitted until its next request, which calls
+    /// this again if they may lapse.
+    pub(super) fn apply_permission(&mut self, now: Micros, handle: TrainHandle) {
+        let valid_until_us = now + self.train_schedule.period_us();
         let Some(reply) = self.client.get_train_reply(handle) else {
             return;
         };

@@ -157,7 +157,8 @@ impl Fleet {
         }
     }
 
-    /// Moves the trains by all whole steps up to `now`, and reports each change of a sensor.
+    /// Moves the trains by all whole steps up to `now`, reports each change of a sensor, and releases
+    /// each block that a train has left.
     fn advance_simulation(&mut self, now: Micros) -> Result<(), LoadError> {
         let elapsed_us = (now - self.simulated_until_us) / SIMULATION_STEP_US * SIMULATION_STEP_US;
         if elapsed_us == 0 {
@@ -180,6 +181,10 @@ impl Fleet {
             let ticket = self.send_report(now, handle, scheduled_us);
             (self.pending_changes.entry(handle).or_default()).push((ticket, scheduled_us));
             (self.handovers).handle_observation(scheduled_us, block, is_occupied);
+        }
+        for train in self.railway.list_releasing_trains() {
+            let handle = self.train_handles[(train - self.region.trains.start) as usize];
+            self.send_request(now, handle, scheduled_us)?;
         }
         for recorder in self.get_recorders() {
             recorder.compact_slots(now);
@@ -241,10 +246,11 @@ impl Fleet {
         let blocks: SmallVec<[BlockId; 64]> =
             path.iter().map_while(|&it| self.find_block(it)).collect();
         (self.handovers).handle_request(scheduled_us, train.index, &blocks, marks);
-        // This may be the last look at the train before its permission lapses.
-        let next_request_us = now + self.train_schedule.period_us();
-        if self.client.get_permission_deadline(handle) <= next_request_us {
-            self.apply_permission(now, handle, next_request_us);
+        let reply = self.client.get_train_reply(handle);
+        if self.client.get_permission_deadline(handle) <= now + self.train_schedule.period_us()
+            || reply.is_some_and(|it| it.unconfirmed_mask != 0)
+        {
+            self.apply_permission(now, handle);
         }
         let pending = &mut self.trains[handle.0 as usize].pending;
         self.requests.begin_wait(pending, scheduled_us);

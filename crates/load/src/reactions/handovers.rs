@@ -178,6 +178,7 @@ impl HandoverTracker {
                     .remove(&block)
                     .expect("the train waits in it");
                 self.completed.record_wait(handover.start_us, now, true);
+                self.completed.answered_count += 1;
                 for train in handover.waiting_trains {
                     (self.get_train_mut(train).handover_blocks).retain(|it| *it != block);
                 }

@@ -32,6 +32,10 @@ impl StopAllTracker {
         *loss_us = (!is_permitted).then(|| loss_us.unwrap_or(now));
     }
 
+    pub(crate) fn count_permitted_trains(&self) -> u64 {
+        self.losses_us.iter().filter(|it| it.is_none()).count() as u64
+    }
+
     /// Counts the stops that are lifted by `now`. A train that still has a permission is unanswered.
     pub(crate) fn end_intervals(&mut self, now: Micros) {
         while let Some(interval) = self.intervals_us.pop_front_if(|it| it.end <= now) {

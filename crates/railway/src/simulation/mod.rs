@@ -85,6 +85,7 @@ impl Railway {
     /// Simulates `elapsed` real time.
     pub fn advance(&mut self, elapsed: Duration) {
         let simulated_s = elapsed.as_secs_f64() * self.motion_speedup;
+        self.occupancy.releasing_trains.clear();
         let interval_count = (simulated_s / MAX_INTERVAL_S).ceil();
         for _ in 0..interval_count as u64 {
             self.advance_rescues();
@@ -125,6 +126,15 @@ impl Railway {
     /// Removes the changes of [`Railway::is_reported_occupied`] since the last call, oldest first.
     pub fn drain_sensor_changes(&mut self) -> std::vec::Drain<'_, (BlockId, bool)> {
         self.occupancy.sensor_changes.drain(..)
+    }
+
+    /// The trains whose rear left a block in the last [`Self::advance`], ascending. Their next
+    /// request releases it.
+    pub fn list_releasing_trains(&self) -> Vec<u32> {
+        let mut trains = self.occupancy.releasing_trains.clone();
+        trains.sort_unstable();
+        trains.dedup();
+        trains
     }
 
     /// The segments on which `train` is, from its rear. This is the path that it registers.
