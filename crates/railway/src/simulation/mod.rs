@@ -271,7 +271,7 @@ impl Railway {
                 .iter()
                 .map(|train| train.entered_block_count)
                 .sum(),
-            distance_m: self.trains.iter().map(|it| it.distance_m).sum::<f64>() as u64,
+            distance_m: self.trains.iter().map(|it| it.distance_m as u64).sum(),
             junction_entry_count: self.trains.iter().map(|it| it.junction_entry_count).sum(),
             collision_count: self.occupancy.collision_count,
             moved_train_count: count_trains(&|train| train.entered_block_count > 0),
