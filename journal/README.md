@@ -11,6 +11,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [ordering-candidate-a](ordering-candidate-a.md): the leader-based design that lost to parallel sets.
 - [agreement](agreement.md) †: how the first protocol ordered inputs with a leader.
 - [input-voting](input-voting.md) †: how replicas know that an input came from its device.
+- [tick-pace](tick-pace.md): why the tick interval follows the load, and what a tick costs.
 - [signatures](signatures.md) †: the cost of signing and verifying, and the choice of scheme.
 - [peer-transport](peer-transport.md): why peer links use QUIC.
 - [unlanded-ordering-fixes](unlanded-ordering-fixes.md): which fixes were taken from a refused submission.

@@ -1,9 +1,11 @@
-//! Collects the votes that prove the last batch of a period final.
+//! Collects the votes that prove a batch final: the last of a period, or an interim one.
 //!
 //! A replica casts one only when its disk holds everything that leads to that batch. With 5 of them,
 //! 3 correct replicas can serve it, so nobody needs the ticks before it again.
 
+use crate::ledger::is_period_end;
 use crate::live_votes::{VoteId, compute_vote_id};
+use crate::timing::{FINALITY_TICKS, FIRST_TICK};
 use std::collections::VecDeque;
 use vumara_protocol::{
     AGREEMENT_QUORUM, Certificate, REPLICA_COUNT, ReplicaId, ReplicaMask, Statement, Vote,
@@ -13,6 +15,11 @@ use vumara_protocol::{
 const MAX_VOTES_PER_REPLICA: usize = 4;
 /// A heartbeat repeats this many votes, so that 5 replicas in adjacent periods have one in common.
 pub(crate) const REPEATED_VOTE_COUNT: usize = 2;
+
+/// Returns whether the batch of `tick` gets a certificate that serves only observers.
+pub(crate) fn is_interim_tick(tick: u64) -> bool {
+    tick >= FIRST_TICK && tick.is_multiple_of(FINALITY_TICKS) && !is_period_end(tick)
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct FinalityVotes {

@@ -19,6 +19,7 @@ pub mod live_votes;
 pub mod message;
 mod node;
 mod outbox;
+mod pace;
 mod parallel;
 mod peers;
 mod pool;

@@ -148,6 +148,12 @@ impl Lister {
         inputs
     }
 
+    /// Lets the inputs of this replica's `set` wait again.
+    pub(crate) fn requeue_set(&mut self, set: &InputSet) {
+        let inputs = (set.inputs.unpack(MAX_SET_INPUTS)).expect("this replica packed them");
+        (self.pool).requeue_inputs(inputs.iter().map(|input| input.header), false);
+    }
+
     /// Lets the inputs wait again that `applied` did not count. With `is_committed` its batch is
     /// already marked final. Otherwise earlier batches are missing, and every input would seem unserved.
     pub(crate) fn record_applied(
@@ -175,11 +181,7 @@ impl Lister {
             self.included_tick = tick;
         }
         if let Some(set) = own_set.filter(|set| !applied.counted_owners.contains(set.owner)) {
-            let inputs = set
-                .inputs
-                .unpack(MAX_SET_INPUTS)
-                .expect("this replica packed them");
-            (self.pool).requeue_inputs(inputs.iter().map(|input| input.header), false);
+            self.requeue_set(set);
         }
         (self.pool).requeue_inputs(applied.displaced_inputs.into_iter(), false);
         (self.pool).requeue_inputs(applied.unmatched_inputs.into_iter(), true);

@@ -174,6 +174,8 @@ pub struct OwnerStatement {
     pub elapsed_clock_ms: u64,
     /// Whether the ticks that the owner has applied lack recent readings of 5 such clocks.
     pub is_stalled: bool,
+    /// If 3 included sets state this, the tick has a batch even without inputs.
+    pub requests_batch: bool,
     /// Present from the activation of a change until its link has a certificate.
     pub link_signature: Option<Arc<LinkSignature>>,
 }

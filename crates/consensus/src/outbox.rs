@@ -27,6 +27,8 @@ pub(crate) struct Outbox {
     deadline: Micros,
     /// Each with the sequence number of the [`Action::Persist`] that releases it.
     deferred: VecDeque<(u64, Deferred)>,
+    /// An effect that joins the next one of `deferred`, so that it causes no sync of its own.
+    optional: Option<Deferred>,
     /// The sequence number of the next `Persist`.
     sequence: u64,
     persisted_sequence: u64,
@@ -39,6 +41,7 @@ impl Outbox {
             actions: Vec::new(),
             deadline: 0,
             deferred: VecDeque::new(),
+            optional: None,
             sequence: 1,
             persisted_sequence: 0,
         }
@@ -71,7 +74,13 @@ impl Outbox {
     }
 
     pub(crate) fn defer_until_persisted(&mut self, effect: Deferred) {
-        self.deferred.push_back((self.sequence, effect));
+        let effects = [effect].into_iter().chain(self.optional.take());
+        (self.deferred).extend(effects.map(|effect| (self.sequence, effect)));
+    }
+
+    /// Defers `effect` until a sync that something else needs, unless a later call replaces it.
+    pub(crate) fn defer_until_next_sync(&mut self, effect: Deferred) {
+        self.optional = Some(effect);
     }
 
     /// Returns whether this poll will end with a `Persist`.

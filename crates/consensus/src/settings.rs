@@ -12,8 +12,14 @@ pub const MAX_SET_INPUTS: usize = 131_072;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Settings {
-    /// The shortest time between two ticks that this replica proposes. Lower values trade processor time for latency.
+    /// The shortest time between two ticks that this replica proposes. It applies while a replica
+    /// starts or a key is replaced, which takes a fixed number of ticks.
     pub min_tick_interval_us: Micros,
+    /// The time between two ticks while devices send inputs. Lower values trade processor time and
+    /// disk writes for latency.
+    pub tick_interval_us: Micros,
+    /// The same while no device sends any.
+    pub idle_tick_interval_us: Micros,
     /// The hop bound on links without delay. It should exceed the scheduling delays of correct replicas.
     pub min_hop_bound_us: Micros,
     /// A checkpoint follows the first period that ends in each such interval of batch time. It must
@@ -31,6 +37,8 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             min_tick_interval_us: 2 * MILLISECOND,
+            tick_interval_us: 8 * MILLISECOND,
+            idle_tick_interval_us: MAX_TICK_INTERVAL,
             min_hop_bound_us: 5 * MILLISECOND,
             checkpoint_interval_ms: 8_000,
             serving_bytes_per_s: 32 << 20,
@@ -46,6 +54,16 @@ impl Settings {
             (
                 "min_tick_interval_us",
                 self.min_tick_interval_us,
+                MIN_TICK_INTERVAL..=MAX_TICK_INTERVAL,
+            ),
+            (
+                "tick_interval_us",
+                self.tick_interval_us,
+                MIN_TICK_INTERVAL..=MAX_TICK_INTERVAL,
+            ),
+            (
+                "idle_tick_interval_us",
+                self.idle_tick_interval_us,
                 MIN_TICK_INTERVAL..=MAX_TICK_INTERVAL,
             ),
             (

@@ -70,7 +70,7 @@ pub(crate) fn create_set_with_clock(
         version: SetVersion::V4(OwnerStatement {
             elapsed_clock_ms,
             is_stalled,
-            link_signature: None,
+            ..OwnerStatement::default()
         }),
         ..create_set(owner, inputs)
     }

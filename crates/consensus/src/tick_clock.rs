@@ -5,8 +5,8 @@
 use crate::message::Heartbeat;
 use crate::peers::{Peers, ReplicaList, find_third_highest};
 use crate::timing::{
-    MAX_HOP_BOUND, MAX_OPEN_TICKS, MAX_TICK_INTERVAL, MIN_TICK_INTERVAL, TICKS_IN_FLIGHT,
-    compute_hop_bound,
+    EMPTY_BATCH_INTERVAL, MAX_HOP_BOUND, MAX_OPEN_TICKS, MAX_TICK_INTERVAL, MIN_TICK_INTERVAL,
+    TICKS_IN_FLIGHT, compute_hop_bound,
 };
 use crate::{MILLISECOND, Micros, Settings};
 use std::ops::RangeInclusive;
@@ -18,6 +18,10 @@ const FRACTION_BITS: u32 = 20;
 const LATENCY_WEIGHT: Micros = 8;
 /// The interval follows the latency within about this many exchanges of heartbeats.
 const INTERVAL_WEIGHT: Micros = 4;
+/// A new pace pulls the interval toward at most this fraction more, or this many times less. Replicas
+/// adopt an interval up to a heartbeat apart, so a large step would skew their clocks by several ticks.
+const PACE_RISE_DIVISOR: Micros = 8;
+const PACE_FALL_FACTOR: Micros = 4;
 /// The extension of the hop bound decays over about this many heartbeats.
 const EXTENSION_WEIGHT: Micros = 256;
 /// An extension adds this fraction of the bound, so 3 latencies reach its limit.
@@ -53,6 +57,8 @@ pub(crate) struct TickClock {
     extended_tick: u64,
     /// The committed batches that wait for execution.
     pub(crate) queued_batch_count: u64,
+    /// The interval that [`crate::pace::Pace`] has chosen.
+    pub(crate) paced_interval: Micros,
     pub(crate) interval: Micros,
     /// The current tick lasts `interval` times 2 to this power.
     doubling_count: u64,
@@ -78,6 +84,7 @@ impl TickClock {
             excess_round_trip: 0,
             extended_tick: 0,
             queued_batch_count: 0,
+            paced_interval: settings.min_tick_interval_us,
             interval: settings.min_tick_interval_us,
             hop_bound: settings.min_hop_bound_us,
             doubling_count: 0,
@@ -126,6 +133,12 @@ impl TickClock {
         self.updated_at + remainder.div_ceil(1 << FRACTION_BITS) + 1
     }
 
+    /// Returns whether `tick` needs a batch even without inputs. The distances are powers of 2, so
+    /// replicas whose intervals differ a little still name common ticks.
+    pub(crate) fn is_batch_due(&self, tick: u64) -> bool {
+        tick.is_multiple_of((EMPTY_BATCH_INTERVAL / self.interval).next_power_of_two())
+    }
+
     pub(crate) fn record_latency(&mut self, latency: Micros) {
         let sample = latency.min(TICKS_IN_FLIGHT * MAX_TICK_INTERVAL);
         self.latency = (self.latency * (LATENCY_WEIGHT - 1) + sample) / LATENCY_WEIGHT;
@@ -141,14 +154,19 @@ impl TickClock {
         }
     }
 
-    /// Returns the common interval, moved a little toward the one that the latency calls for. Faulty
-    /// replicas can choose among these values, and unequal intervals make the clocks drift apart.
+    /// Returns the common interval, moved a little toward the one that the pace and the latency call for.
+    /// Faulty replicas can choose among these values, and unequal intervals make the clocks drift apart.
     fn compute_own_interval(&self) -> Micros {
         // A distant peer learns of a decision late, and must send its next sets early.
         let distant_interval = self.excess_round_trip / (MAX_OPEN_TICKS - TICKS_IN_FLIGHT);
         // Each tick can add a batch, so execution is also given at most `TICKS_IN_FLIGHT` at once.
         let latency = self.latency.max(self.queued_batch_count * self.interval);
-        let target = self.limit_interval(distant_interval.max(latency / TICKS_IN_FLIGHT));
+        let paced_interval = self.paced_interval.clamp(
+            self.interval / PACE_FALL_FACTOR,
+            self.interval + self.interval / PACE_RISE_DIVISOR,
+        );
+        let target = self
+            .limit_interval((paced_interval.max(distant_interval)).max(latency / TICKS_IN_FLIGHT));
         (self.interval * (INTERVAL_WEIGHT - 1) + target) / INTERVAL_WEIGHT
     }
 

@@ -28,14 +28,23 @@ pub const WINDOW_TICKS: u64 = 128;
 /// A returning replica waits for at most this many ticks, and 5 signatures cost under 2% of a period.
 pub const PERIOD_TICKS: u64 = 64;
 
-/// The tick interval is the latency of a tick divided by this, so waiting for the next tick adds
-/// 5% to the mean wait, and a machine that is short of processor time gets fewer ticks.
+/// A batch of such a tick gets a certificate for observers, who so wait 128 ms under load.
+pub const FINALITY_TICKS: u64 = PERIOD_TICKS / 4;
+
+/// Logical time advances only with batches, so without inputs they are 1 to 2 times this far apart.
+pub const EMPTY_BATCH_INTERVAL: Micros = 96 * MILLISECOND;
+
+/// The tick interval is at least the latency of a tick divided by this, so a machine that is short
+/// of processor time gets fewer ticks.
 pub const TICKS_IN_FLIGHT: u64 = 10;
 
 /// The shortest tick interval that a replica may propose.
 pub const MIN_TICK_INTERVAL: Micros = 500;
 /// The longest tick interval. The open ticks then cover the deadline.
 pub const MAX_TICK_INTERVAL: Micros = 32 * MILLISECOND;
+
+/// A cluster without an input for this long is idle. Every running device sends more often.
+pub const IDLE_TIMEOUT: Micros = 3 * SECOND;
 
 /// Heartbeats align the tick clocks and measure the links. The last `ROUND_TRIP_SAMPLE_COUNT` of
 /// them decide the hop bound, so it follows a change within about 100 ms.

@@ -16,11 +16,27 @@ pub(crate) struct RandomDispatcher {
     serials: BTreeMap<RestrictionId, Serial>,
     /// Whether it has imposed a restriction since its last list of serials.
     needs_serials: bool,
+    /// The block of its last `ShowBlock`, and then that block's holder, which it orders to yield.
+    shown_block: BlockId,
+    shown_holder: Option<TrainId>,
+    /// The train whose order it withdraws next, so that the railway keeps moving.
+    yielding_train: Option<TrainId>,
     pub(crate) may_omit_serials: bool,
 }
 
 impl RandomDispatcher {
-    pub(crate) fn draw_command(&self, random: &mut Random) -> Command {
+    pub(crate) fn draw_command(&mut self, random: &mut Random) -> Command {
+        if let Some(train) = self.yielding_train.take() {
+            return Command::WithdrawYield { train };
+        }
+        if let Some(train) = self.shown_holder.take() {
+            self.yielding_train = Some(train);
+            return Command::Yield {
+                train,
+                block: self.shown_block,
+                leader: None,
+            };
+        }
         let id = RestrictionId(random.random_range(0..RESTRICTION_ID_COUNT));
         let block = BlockId(random.random_range(0..LINE_BLOCK_COUNT));
         let [train, leader] = [(); 2].map(|()| TrainId(random.random_range(0..TRAIN_COUNT)));
@@ -43,7 +59,10 @@ impl RandomDispatcher {
             (14, _) => Command::ListRestrictionDetails { first_id },
             (15, _) => Command::ShowTrain { train },
             (16, _) => Command::ShowTrainDetails { train },
-            (17, _) => Command::ShowBlock { block },
+            (17, _) => {
+                self.shown_block = block;
+                Command::ShowBlock { block }
+            }
             (18 | 19, _) => Command::Yield {
                 train,
                 block,
@@ -55,6 +74,9 @@ impl RandomDispatcher {
 
     pub(crate) fn apply_reply(&mut self, reply: &CommandReply) {
         self.needs_serials |= matches!(reply, CommandReply::Imposed(_));
+        if let CommandReply::Block { holder, .. } = reply {
+            self.shown_holder = *holder;
+        }
         if let CommandReply::RestrictionDetails { entries, .. } = reply {
             self.needs_serials = false;
             self.serials

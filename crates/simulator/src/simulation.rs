@@ -65,11 +65,16 @@ impl Simulation {
 
     /// Returns the longest waits that have ended since the last call, or still last.
     pub fn take_waits(&mut self) -> Waits {
+        let load_wait_us = self.measure_load_wait();
         let world = &mut self.world;
         self.fleet.check_waits(world);
-        let load_wait_us = world.now.saturating_sub(world.load.find_oldest_wait());
         world.waits.report_us = world.waits.report_us.max(load_wait_us);
         std::mem::take(&mut world.waits)
+    }
+
+    /// Returns for how long the oldest unanswered report of [`crate::Fault::Load`] has waited.
+    pub fn measure_load_wait(&self) -> Micros {
+        (self.world.now).saturating_sub(self.world.load.find_oldest_wait())
     }
 
     /// The highest batch that a correct replica has passed to execution.

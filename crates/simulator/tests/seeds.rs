@@ -72,7 +72,6 @@ fn seed_with_a_backlog_of_small_batches_keeps_the_deadline() {
 /// Liars raised the hop bound during a partition, and one exclusion kept it doubled afterwards.
 /// See `journal/bugs/bug-new-workload-misses-deadlines.md`.
 #[test]
-#[should_panic(expected = "left: [Violation { check: Deadline")]
 fn seed_with_an_exclusion_under_a_raised_hop_bound_keeps_the_deadline() {
     assert_eq!(run_seed(36_002_922).violations, []);
 }

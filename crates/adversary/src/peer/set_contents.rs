@@ -62,6 +62,7 @@ fn falsify_statement(set: &InputSet) -> OwnerStatement {
     OwnerStatement {
         elapsed_clock_ms: (set.tick << 32) * (set.tick / 512 % 2),
         is_stalled: set.tick.is_multiple_of(2),
+        requests_batch: true,
         link_signature,
     }
 }

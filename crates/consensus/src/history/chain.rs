@@ -1,5 +1,6 @@
 //! The final batches that a replica holds, and those that it knows of and lacks.
 
+use crate::finality::is_interim_tick;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use vumara_protocol::{Batch, BatchId, Certificate};
@@ -67,7 +68,13 @@ impl Chain {
         &self.certificates
     }
 
-    /// The tick of the highest batch that has had a certificate.
+    /// The tick of the highest certificate that is held, or that [`Self::get_certified_tick`] counts.
+    pub(crate) fn get_last_certificate_tick(&self) -> u64 {
+        let last = self.certificates.values().next_back();
+        (last.map_or(0, |certificate| certificate.statement.view())).max(self.certified_tick)
+    }
+
+    /// The tick of the highest batch that has had a certificate, other than an interim one.
     pub(crate) fn get_certified_tick(&self) -> u64 {
         self.certified_tick
     }
@@ -104,7 +111,9 @@ impl Chain {
 
     pub(crate) fn add_certificate(&mut self, batch: BatchId, certificate: Certificate) {
         self.certificates.insert(batch.height, certificate);
-        self.certified_tick = self.certified_tick.max(batch.view);
+        if !is_interim_tick(batch.view) {
+            self.certified_tick = self.certified_tick.max(batch.view);
+        }
         self.mark_final(batch);
     }
 

@@ -140,6 +140,15 @@ impl History {
             + KEY_ACTIVATION_TICKS
     }
 
+    /// Returns the tick by which every known key counts, and the replaced one no longer
+    /// does for observers. It is 0 if there is no such key.
+    pub(crate) fn find_last_key_change_tick(&self) -> u64 {
+        let verifier = &self.identity.cluster.verifier;
+        let first_ticks = ReplicaId::all().map(|id| *verifier.find_key_ticks(id, u32::MAX).start());
+        let last_tick = first_ticks.max().filter(|tick| *tick > 0);
+        last_tick.map_or(0, |tick| tick + KEY_ACTIVATION_TICKS)
+    }
+
     /// Returns the highest tick that this replica may sign: it must know that tick's keys, and its
     /// batches must not outgrow their limit while a checkpoint can become stable.
     pub(crate) fn get_max_tick(&self) -> u64 {

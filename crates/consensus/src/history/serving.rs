@@ -1,6 +1,7 @@
 //! Answers requests for certificates, batches and snapshots.
 
 use super::History;
+use crate::finality::is_interim_tick;
 use crate::message::{Request, Response};
 use std::sync::Arc;
 use vumara_protocol::{Batch, BatchId, CHUNK_BYTES, CheckpointVote};
@@ -16,6 +17,7 @@ impl History {
             Request::Certificates { min_height } => {
                 let mut certificates = (self.chain.get_certificates())
                     .range(min_height.saturating_add(1)..)
+                    .filter(|(_, certificate)| !is_interim_tick(certificate.statement.view()))
                     .map(|(_, certificate)| certificate.clone());
                 let highest = certificates.next_back();
                 let selected = highest.into_iter().chain(certificates);

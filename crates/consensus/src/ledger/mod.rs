@@ -158,7 +158,10 @@ impl Ledger {
         };
         let ends_period = is_period_end(self.applied_tick);
         let link_signatures = collect_link_signatures(sets);
-        if ends_period || is_first_batch || inputs.input_count > 0 || link_signatures.is_some() {
+        let requests =
+            (sets.iter().filter_map(|set| set.get_statement())).filter(|it| it.requests_batch);
+        let is_batch_due = ends_period || requests.count() >= MATCH_QUORUM;
+        if is_batch_due || is_first_batch || inputs.input_count > 0 || link_signatures.is_some() {
             let has_clocks = ends_period || has_command || !stalled_owners.is_empty();
             let header = BatchHeader {
                 parent: self.tip,

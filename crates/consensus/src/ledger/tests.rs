@@ -88,6 +88,21 @@ fn period_ends_with_a_batch_from_which_another_ledger_continues_alike() {
 }
 
 #[test]
+fn tick_without_inputs_has_a_batch_if_3_owners_request_one() {
+    for (request_count, expected) in [(2, false), (3, true)] {
+        let sets = (0..7).map(|owner| InputSet {
+            version: SetVersion::V4(OwnerStatement {
+                requests_batch: owner < request_count,
+                ..OwnerStatement::default()
+            }),
+            ..create_set(owner, &[])
+        });
+        let batch = apply_sets(&mut create_ledger(1), sets).batch;
+        assert_eq!(batch.is_some(), expected, "request_count={request_count}");
+    }
+}
+
+#[test]
 fn two_owners_choose_neither_the_time_nor_the_aged_height() {
     for lie in [0, u64::MAX] {
         let sets = [lie, lie, 10, 11, 12]

@@ -2,6 +2,7 @@
 
 use super::Node;
 use crate::confirmation::{MAX_DECISION_COUNT, TickReport};
+use crate::finality::is_interim_tick;
 use crate::ledger::is_period_end;
 use crate::live_votes::compute_vote_id;
 use crate::outbox::Deferred;
@@ -107,6 +108,9 @@ impl Node {
         tick.append_to_log(&mut self.outbox);
         if let Some(batch) = applied.batch.take() {
             tracing::trace!(tick = number, stage = "applied");
+            if batch.inputs().input_count > 0 {
+                self.pace.record_input(now);
+            }
             self.history.add_batch(batch, &mut self.outbox);
             self.commit_batches();
         }
@@ -170,23 +174,32 @@ impl Node {
         }
     }
 
-    /// Commits the batches that have become consecutive, and votes on each that ends a period.
+    /// Commits the batches that have become consecutive, and votes on those that get a certificate.
     fn commit_batches(&mut self) {
         while let Some((batch, headers)) = self.history.commit_next() {
             self.lister.pool.mark_final(&headers);
             if is_period_end(batch.view) {
                 self.cursors.unsigned_batch = Some(batch);
             }
+            let is_interim =
+                is_interim_tick(batch.view) && batch == self.history.chain.get_highest();
+            if is_interim && self.may_finalize(batch) {
+                self.outbox.defer_until_next_sync(Deferred::Finalize(batch));
+            }
         }
-        let is_due = |batch: &mut BatchId| {
-            self.history.is_complete_through(batch.height)
-                && batch.view <= self.history.get_known_key_tick()
-        };
-        if let Some(batch) = self.cursors.unsigned_batch.take_if(is_due)
-            && batch.view > self.participation.get_base().view
+        if let Some(batch) = self.cursors.unsigned_batch
+            && self.may_finalize(batch)
         {
-            self.outbox.defer_until_persisted(Deferred::Finalize(batch));
+            self.cursors.unsigned_batch = None;
+            if batch.view > self.participation.get_base().view {
+                self.outbox.defer_until_persisted(Deferred::Finalize(batch));
+            }
         }
+    }
+
+    fn may_finalize(&self, batch: BatchId) -> bool {
+        self.history.is_complete_through(batch.height)
+            && batch.view <= self.history.get_known_key_tick()
     }
 
     pub(super) fn advance_history(&mut self, now: Micros, live: &[ReplicaId]) {
@@ -225,11 +238,42 @@ impl Node {
         ticks.into_iter().nth_back(peer_count - 1).unwrap_or(0)
     }
 
-    /// Counts a verified vote on the last batch of a period.
+    /// Returns whether `vote` is new, and can lead to a new certificate.
+    pub(super) fn needs_finality_vote(&self, vote: &Vote) -> bool {
+        let (chain, tick) = (&self.history.chain, vote.statement.view());
+        let (votes, certified_tick) = match is_interim_tick(tick) {
+            true => (&self.interim_finality, chain.get_last_certificate_tick()),
+            false => (&self.finality, chain.get_certified_tick()),
+        };
+        tick > certified_tick && !votes.has_vote(vote.signer, &vote.statement)
+    }
+
+    /// Counts a verified vote.
     pub(super) fn add_finality_vote(&mut self, now: Micros, vote: Vote) {
-        if !self.finality.has_vote(vote.signer, &vote.statement) {
-            self.finality.add_vote(vote);
+        let votes = match is_interim_tick(vote.statement.view()) {
+            true => &mut self.interim_finality,
+            false => &mut self.finality,
+        };
+        if !votes.has_vote(vote.signer, &vote.statement) {
+            votes.add_vote(vote);
             self.count_finality_votes(now);
+            self.count_interim_votes();
+        }
+    }
+
+    /// Only a held batch gets an interim certificate, so that votes need not be live, nor be logged.
+    fn count_interim_votes(&mut self) {
+        let chain = &mut self.history.chain;
+        let find_voters = |statement: &Statement| match statement {
+            Statement::Finalize(batch) if chain.has_final_batch(batch) => ReplicaMask::ALL,
+            _ => ReplicaMask::default(),
+        };
+        let certified_tick = chain.get_last_certificate_tick();
+        if let Some(certificate) =
+            (self.interim_finality).find_certificate(certified_tick, find_voters)
+            && let Statement::Finalize(batch) = certificate.statement
+        {
+            chain.add_certificate(batch, certificate);
         }
     }
 

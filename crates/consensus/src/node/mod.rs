@@ -26,6 +26,7 @@ use crate::lister::Lister;
 use crate::live_votes::{Challenges, LiveVotes, VoteId};
 use crate::message::{Request, Response};
 use crate::outbox::Outbox;
+use crate::pace::Pace;
 use crate::peers::Peers;
 use crate::relay::RelayBudgets;
 use crate::reservation::Participation;
@@ -56,6 +57,8 @@ struct Cursors {
     is_applied_tick_short: bool,
     /// The highest tick that was started early, because a needed replica abstains from it.
     skipped_tick: u64,
+    /// The highest tick from which a needed replica abstains.
+    abstained_tick: u64,
     heartbeat_at: Micros,
     repaired_at: Micros,
     /// By peer, when its next proof of a checkpoint may be verified.
@@ -81,6 +84,7 @@ pub struct Node {
     syncs: SyncMeter,
     peers: Peers,
     clock: TickClock,
+    pace: Pace,
     wall_clock: WallClock,
     height_ages: HeightAges,
     elapsed_clock: ElapsedClock,
@@ -91,6 +95,8 @@ pub struct Node {
     participation: Participation,
     ledger: Ledger,
     finality: FinalityVotes,
+    /// The votes on batches within a period. Their certificates serve only observers.
+    interim_finality: FinalityVotes,
     challenges: Challenges,
     confirmations: Confirmations,
     /// By peer, the votes that its last heartbeat repeated.
@@ -148,6 +154,7 @@ impl Node {
             syncs: SyncMeter::default(),
             peers,
             clock: TickClock::new(settings, now),
+            pace: Pace::new(settings, now),
             wall_clock: WallClock::new(now, start.wall_clock_ms),
             height_ages: HeightAges::new(now),
             elapsed_clock: ElapsedClock::new(own, start.restart_nonce),
@@ -157,6 +164,7 @@ impl Node {
             participation: Participation::new(reservation, start.restart_nonce, own_statements),
             ledger: Ledger::new(reservation.base, seed, start.has_version_1_genesis),
             finality: FinalityVotes::default(),
+            interim_finality: FinalityVotes::default(),
             challenges: Challenges::new(seed),
             confirmations: Confirmations::default(),
             live_votes: LiveVotes::default(),

@@ -380,10 +380,7 @@ impl Node {
         let is_well_formed =
             vote.signer == sender && matches!(vote.statement, Statement::Finalize(_));
         require(is_well_formed, "a malformed vote")?;
-        if vote.statement.view() > self.history.chain.get_certified_tick()
-            && !self.finality.has_vote(sender, &vote.statement)
-            && self.charge_signatures(now, sender, 1)
-        {
+        if self.needs_finality_vote(&vote) && self.charge_signatures(now, sender, 1) {
             require(
                 vote.is_valid(&self.identity.cluster),
                 "an invalid signature",

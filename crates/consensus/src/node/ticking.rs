@@ -4,10 +4,10 @@ use super::Node;
 use crate::message::{Heartbeat, InputSet, Message, NO_BATCH_VOTE_ID, OwnerStatement, SetVersion};
 use crate::outbox::Deferred;
 use crate::peers::{ReplicaList, find_third_highest};
-use crate::tick::{Context, Role};
+use crate::tick::{Context, Role, Tick};
 use crate::timing::{
-    ANSWER_TIMEOUT, HEARTBEAT_INTERVAL, MAX_EXECUTION_LAG, TICKS_IN_FLIGHT, WINDOW_TICKS,
-    compute_repair_interval, compute_stall_timeout,
+    ANSWER_TIMEOUT, HEARTBEAT_INTERVAL, MAX_EXECUTION_LAG, MAX_OPEN_TICKS, TICKS_IN_FLIGHT,
+    WINDOW_TICKS, compute_repair_interval, compute_stall_timeout,
 };
 use crate::{Action, LogRecord, Micros, RelayCommand};
 use std::sync::Arc;
@@ -118,6 +118,18 @@ impl Node {
         if tick > self.cursors.started_tick {
             self.cursors.skipped_tick = self.cursors.skipped_tick.max(tick);
         }
+        // The sets that were sent in those ticks are excluded only after all timeouts.
+        for number in self
+            .cursors
+            .abstained_tick
+            .max(self.ledger.get_applied_tick())
+            + 1..=tick
+        {
+            self.cursors.abstained_tick = number;
+            if let Some(set) = self.ticks.get_tick(number).and_then(Tick::get_own_set) {
+                self.lister.requeue_set(set);
+            }
+        }
     }
 
     pub(super) fn advance_clock(&mut self, now: Micros, live: &[ReplicaId]) {
@@ -136,6 +148,7 @@ impl Node {
                 .history
                 .execution
                 .count_queued_batches(committed_height);
+            self.choose_pace(now);
             (self.clock).synchronize(now, &self.peers, self.peers.compute_quorum_round_trip(live));
             self.clock.advance(now, ticks);
             self.send_heartbeats(now);
@@ -153,6 +166,18 @@ impl Node {
         }
         self.cursors.started_tick = self.cursors.started_tick.max(started_tick);
         self.outbox.wake_at(self.clock.get_next_listing_time());
+    }
+
+    fn choose_pace(&mut self, now: Micros) {
+        let applied_tick = self.ledger.get_applied_tick();
+        let is_starting = self.participation.get_nonce().is_some()
+            || (self.peers.iter_heartbeats(now)).any(|(_, it)| it.restart_nonce.is_some());
+        if is_starting || self.ledger.get_tip().is_none() {
+            self.pace.accelerate_through(applied_tick + MAX_OPEN_TICKS);
+        }
+        (self.pace).record_voters(applied_tick, self.peers.find_voters(now));
+        (self.pace).accelerate_through(self.history.find_last_key_change_tick());
+        self.clock.paced_interval = self.pace.choose_interval(now, applied_tick);
     }
 
     fn send_heartbeats(&mut self, now: Micros) {
@@ -223,6 +248,7 @@ impl Node {
                 version: SetVersion::V4(OwnerStatement {
                     elapsed_clock_ms: self.elapsed_clock.read_ms(now),
                     is_stalled: self.elapsed_clock.is_stalled(now),
+                    requests_batch: self.clock.is_batch_due(tick),
                     link_signature: self.link_signature.clone(),
                 }),
                 restart_nonces: nonces.collect(),
@@ -237,6 +263,9 @@ impl Node {
                     false => PackedInputs::default(),
                 },
             });
+            if set.get_input_count() > 0 {
+                self.pace.record_input(now);
+            }
             self.outbox.broadcast(Message::Set(set.clone()));
             self.ticks.update_tick(tick).add_set(now, own, 0, set);
         }

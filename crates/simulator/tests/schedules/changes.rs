@@ -234,7 +234,7 @@ fn equivocation_ends_with_its_key_and_the_new_key_gets_its_own_proof() {
 /// Its commands include a proposal and a read of the configuration.
 #[test]
 fn layout_change_does_not_stop_a_slow_replica_in_a_quorum_of_five() {
-    let mut cluster = Cluster::start_loaded(create_config_with_checkpoints(60_000));
+    let mut cluster = Cluster::start_loaded(disable_pacing(create_config_with_checkpoints(60_000)));
     let fault = cluster.slow_down_execution(C, 100);
     cluster.run_for_ms(1_000);
     cluster.stop_replicas(&[X, Y]);

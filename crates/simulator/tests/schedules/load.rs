@@ -112,7 +112,12 @@ fn check_recovery_of_slow_links(config: Config) {
 #[test]
 #[should_panic(expected = "the deadline is missed after the overload")]
 fn reports_keep_the_deadline_3_s_after_an_overload_of_the_links() {
-    check_recovery_of_slow_links(create_slow_link_config(100_000));
+    for seed in 0..8 {
+        check_recovery_of_slow_links(Config {
+            seed,
+            ..create_slow_link_config(100_000)
+        });
+    }
 }
 
 /// Such a lift waits for a probe, so it takes two round trips.

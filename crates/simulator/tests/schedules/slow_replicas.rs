@@ -141,9 +141,7 @@ fn run_slow_restores() -> (Cluster, FaultId) {
     (cluster, fault)
 }
 
-/// See `journal/bugs/bug-new-workload-misses-deadlines.md`.
 #[test]
-#[should_panic(expected = "too many transfers: transfer_count=4")]
 fn slow_replica_transfers_at_most_one_snapshot_a_second() {
     let transfer_count = run_slow_restores().0.get_status(C).transfer_count;
     assert!(
@@ -316,7 +314,7 @@ fn two_lagging_replicas_in_a_quorum_of_five_relay_results() {
 /// C still applies every tick, but cannot be one of the only 5.
 #[test]
 fn status_shows_that_the_sets_of_a_replica_are_not_included() {
-    let mut cluster = Cluster::start(create_config());
+    let mut cluster = Cluster::start(disable_pacing(create_config()));
     let first_tick = cluster.find_future_tick();
     cluster.set_filter(&[], |from, _, message| {
         drop_if(from == C && matches!(message, Message::Set(_)))

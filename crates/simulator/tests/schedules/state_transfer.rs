@@ -173,7 +173,7 @@ fn replica_with_a_transient_defect_returns_to_the_correct_state_and_keeps_it() {
 /// Every peer holds a lost request for the only chunk, and no newer checkpoint comes.
 #[test]
 fn lost_chunk_requests_are_repeated_soon() {
-    let mut cluster = Cluster::start(create_config_with_checkpoints(4_000));
+    let mut cluster = Cluster::start(disable_pacing(create_config_with_checkpoints(4_000)));
     cluster.simulation.run_for(3_200 * MILLISECOND);
     let lost_count = Rc::new(Cell::new(0));
     let counter = lost_count.clone();

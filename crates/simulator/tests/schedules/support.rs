@@ -43,6 +43,12 @@ pub fn create_config_with_checkpoints(interval_ms: u64) -> Config {
     config
 }
 
+/// For a test whose durations stand for numbers of ticks.
+pub fn disable_pacing(mut config: Config) -> Config {
+    config.settings.tick_interval_us = config.settings.min_tick_interval_us;
+    config
+}
+
 /// Four sites with default settings and processor costs.
 pub fn create_site_config(round_trip_ms: u64, faulty: &[ReplicaId]) -> Config {
     Config {

@@ -1,0 +1,91 @@
+//! Chooses the tick interval that the load calls for. A tick costs the same with and without inputs.
+//!
+//! Some windows are counted in ticks: a rejoin, the activation of a key, and the time for which a
+//! repaired liar counts as faulty. While one may be open, ticks run at the minimum interval. Faulty
+//! replicas can cause that, which only costs processor time. They cannot lengthen the interval.
+
+use crate::timing::{IDLE_TIMEOUT, MAX_LEAD_TICKS, PERIOD_TICKS, WINDOW_TICKS};
+use crate::{MILLISECOND, Micros, Settings};
+use vumara_protocol::ReplicaMask;
+
+/// A process can lie about ticks up to its lead, and counts as faulty for a window after those.
+const REPAIR_TICKS: u64 = MAX_LEAD_TICKS + WINDOW_TICKS;
+
+#[derive(Debug)]
+pub(crate) struct Pace {
+    settings: Settings,
+    /// When an input was last listed or ordered.
+    input_at: Micros,
+    /// The replicas that were neither silent nor starting at the last heartbeat.
+    voters: ReplicaMask,
+    /// The last tick that runs at the minimum interval.
+    last_fast_tick: u64,
+}
+
+impl Pace {
+    pub(crate) fn new(settings: Settings, now: Micros) -> Self {
+        Self {
+            settings,
+            input_at: now,
+            voters: ReplicaMask::default(),
+            last_fast_tick: 0,
+        }
+    }
+
+    pub(crate) fn record_input(&mut self, now: Micros) {
+        self.input_at = now;
+    }
+
+    /// Records the `voters` at `tick`. One that leaves or returns may be a liar under repair.
+    pub(crate) fn record_voters(&mut self, tick: u64, voters: ReplicaMask) {
+        if std::mem::replace(&mut self.voters, voters) != voters {
+            self.accelerate_through(tick + REPAIR_TICKS);
+        }
+    }
+
+    pub(crate) fn accelerate_through(&mut self, tick: u64) {
+        self.last_fast_tick = self.last_fast_tick.max(tick);
+    }
+
+    /// Returns the interval for the ticks after `applied_tick`.
+    pub(crate) fn choose_interval(&self, now: Micros, applied_tick: u64) -> Micros {
+        let settings = &self.settings;
+        let interval = if applied_tick < self.last_fast_tick {
+            0
+        } else if now < self.input_at + IDLE_TIMEOUT {
+            settings.tick_interval_us
+        } else {
+            settings.idle_tick_interval_us
+        };
+        // Only the end of a period can have a checkpoint.
+        (interval.min(settings.checkpoint_interval_ms * MILLISECOND / PERIOD_TICKS))
+            .max(settings.min_tick_interval_us)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn interval_follows_the_load_and_is_minimal_after_a_change_of_the_voters() {
+        let mut pace = Pace::new(Settings::default(), 0);
+        assert_eq!(pace.choose_interval(IDLE_TIMEOUT, 10), 32_000);
+        pace.record_input(1);
+        assert_eq!(pace.choose_interval(IDLE_TIMEOUT, 10), 8_000);
+        pace.record_voters(10, ReplicaMask::ALL);
+        pace.record_voters(100, ReplicaMask::ALL);
+        assert_eq!(pace.choose_interval(0, 9 + REPAIR_TICKS), 2_000);
+        assert_eq!(pace.choose_interval(0, 10 + REPAIR_TICKS), 8_000);
+    }
+
+    #[test]
+    fn period_is_no_longer_than_the_checkpoint_interval() {
+        let settings = Settings {
+            checkpoint_interval_ms: 640,
+            ..Settings::default()
+        };
+        let interval = Pace::new(settings, 0).choose_interval(IDLE_TIMEOUT, 0);
+        assert_eq!(interval, 10_000);
+    }
+}
