@@ -29,6 +29,8 @@ def decode_frames(cluster: Cluster, stream: bytearray) -> None:
         elif frame_type == wire.FrameType.ANSWER:
             _, answer, proof = wire.parse_signed_answer(body)
             assert not proof.verify_contents(cluster, answer.contents)
+        elif frame_type == wire.FrameType.RECEIPT:
+            wire.parse_receipt(body)
         elif frame_type == wire.FrameType.NOTIFICATION:
             wire.parse_notification(body)
         else:

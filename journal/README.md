@@ -39,6 +39,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 - [output-voting](output-voting.md): how each replica answers every input cheaply.
 - [gateway-frames](gateway-frames.md): fewer bytes per input for gateways.
 - [radio](radio.md): slow links, outages and overload at the device.
+- [python-reactions](python-reactions.md): notifications and receipts in the Python client.
 - [outside-client](outside-client.md): a client built from the protocol documents, and SUMO as a check.
 
 ## Storage, recovery and changes
@@ -61,7 +62,6 @@ Each entry records one design decision: the problem, the options tried, their nu
 
 - [overload](overload.md): what a cluster sheds above its capacity.
 - [slow-execution](slow-execution.md): a correct replica that executes slowly.
-- [notifications](notifications.md): how a replica finds the devices whose answers are outdated.
 - [slow-disks](slow-disks.md) †: disks with few operations per second.
 - [deadline-tail](deadline-tail.md): the simulator's seeds that missed the deadline.
 - [longest-wait](longest-wait.md) †: the faults that exceeded 1 s.

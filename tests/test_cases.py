@@ -16,7 +16,6 @@ CASE_DIRECTORY = Path(__file__).parent / "cases"
 # The cases that are expected to fail, with the reasons.
 OPEN_BUGS = {
     "old_disk_votes_twice": "no peer exposes the old disk",
-    "reconnects_keep_link_congested": "attempts have no backoff",
     "replaced_keys_forge_answer_for_offline_device": "an offline device misses the replacement",
     "third_empty_disk_halts_cluster": "a rejoin needs 5 replicas that can vote",
 }
@@ -24,7 +23,6 @@ OPEN_BUGS = {
 RACY_CASES = {
     "consecutive_pauses_misdate_grant",
     "old_disk_votes_twice",
-    "reconnects_keep_link_congested",
     "replaced_keys_forge_answer_for_offline_device",
     "slow_uplink_never_delivers_area_stop",
 }

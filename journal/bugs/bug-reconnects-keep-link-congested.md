@@ -5,8 +5,8 @@
   2 answers in 8 s, and recovered on 4 times. The trains brake once their permissions lapse.
 - **Cause:** A long queue makes all 7 connections suspect, and each starts an attempt every 150 ms. The handshakes alone fill the link. Each new or resumed
   connection also gets every pending input again.
-- **Open.** Two backoffs were tried in Python, in one run each. With a limit of 500 ms, the link stayed saturated. With 4.8 s the train recovered at once,
+- **Failed:** Two backoffs were tried in Python, in one run each. With a limit of 500 ms, the link stayed saturated. With 4.8 s the train recovered at once,
   but a connection then returned up to 3.5 s after a partition instead of 600 ms, and 10 tests in `test_connection.py` failed. That misses the deadline
   on every link. A queue that outlasts an attempt looks like a partition, so a fix must first measure the link, for example by one long-lived attempt.
-  That was not tried.
-- **Test:** `tests/cases/reconnects_keep_link_congested.py`, an expected failure. It showed the bug in 8 of 20 runs on 2 busy cores.
+- **Fix:** [Receipts measure the link](../python-reactions.md#receipts), and timeouts and attempts follow its queue.
+- **Test:** `tests/cases/reconnects_keep_link_congested.py`.

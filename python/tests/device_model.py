@@ -9,7 +9,7 @@ from dataclasses import replace
 
 from vumara import SensorState, commands
 from vumara.borsh import decode_value, encode_value
-from vumara.device import CHANGED_FLAG, PROBE_SESSION
+from vumara.device import PROBE_SESSION
 from vumara.movement import (
     Accepted,
     Described,
@@ -22,7 +22,7 @@ from vumara.movement import (
     TrainReply,
 )
 from vumara.sensor import CLEAR_AFTER_OCCUPIED
-from vumara.wire import InputKind
+from vumara.wire import CHANGED_FLAG, InputKind
 from vumara.wire import SessionOutcome as Outcome
 
 OBSERVATION_LIFETIME_MS = 1_000

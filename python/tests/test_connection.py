@@ -10,6 +10,7 @@ from mock_replicas import CLUSTER, ManualClock, derive_keys
 
 from vumara import Client
 from vumara.connection import READ_SIZE, Connection
+from vumara.flow import RoundTrips
 from vumara.wire import HELLO, FrameType, encode_frame
 
 STEP_MS = 20
@@ -29,7 +30,7 @@ def measure_connection_time_ms(partition_ms, handshake_ms):
         selector = stack.enter_context(selectors.DefaultSelector())
         replica = dataclasses.replace(CLUSTER.replicas[0], address=listener.getsockname())
         cluster = dataclasses.replace(CLUSTER, replicas=(replica,))
-        connection = Connection(cluster, 0, selector, lambda *_: None, lambda _: None)
+        connection = Connection(cluster, 0, selector, lambda *_: None, lambda _: None, RoundTrips())
         stack.callback(connection.close)
         client_sockets, server_sockets_by_time = set(), {}
         for now_ms in range(0, partition_ms + 10_000, STEP_MS):

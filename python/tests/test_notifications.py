@@ -11,10 +11,10 @@ from test_seals import MockCluster, MockSocket
 
 from vumara import EncodingError, Sensor, SensorState
 from vumara.borsh import decode_value
-from vumara.device import CHANGED_FLAG
 from vumara.movement import Described, Detection, Move, Refused, Register, Request, TrainRemoved
 from vumara.notifications import MAX_REPETITION_BURST, REPETITION_INTERVAL_MS
 from vumara.wire import (
+    CHANGED_FLAG,
     NOTIFICATION_HEADER,
     FrameType,
     InputKind,

@@ -19,7 +19,7 @@ from vumara import Client, Sensor, SensorState
 class ImmediateReplica:
     """Replaces a `Connection`. It executes what is written at once, with the time as the height."""
 
-    is_ready, ready_since_ms, seal_lag_ms = True, 0, 0
+    is_ready, receipt = True, None
 
     def __init__(self, replica, sensor):
         self.replica, self.sensor = replica, sensor
@@ -28,7 +28,7 @@ class ImmediateReplica:
     def queue_input(self, sent, *_):
         self.output.append(sent)
 
-    def write_output(self, now_ms):
+    def write_output(self, now_ms, _):
         while self.output:
             sent = self.output.pop(0)
             self.answers.append((now_ms, sign_answer(self.replica, sent, height=now_ms)))

@@ -155,17 +155,6 @@ def test_newer_reports_delay_no_probe_and_occupancy_survives_the_reopening(senso
     assert (report.value, report.reference_height) == (CLEAR_AFTER_OCCUPIED, 1)
 
 
-def test_same_input_is_resent_after_250_ms_and_then_every_500_ms(train, clock):
-    start_ms, expected = clock.now_ms, get_pending_input(train)
-    send_times_ms = []
-    for elapsed_ms in range(1_500):
-        clock.now_ms = start_ms + elapsed_ms
-        if sent := train.poll_transmission():
-            assert sent == expected
-            send_times_ms.append(elapsed_ms)
-    assert send_times_ms == [0, 250, 750, 1_250]
-
-
 def test_clear_is_sent_at_once_and_states_an_unacknowledged_occupancy(sensor):
     sensor.report_state(SensorState.OCCUPIED)
     sensor.report_state(SensorState.CLEAR)
@@ -378,10 +367,9 @@ def test_idle_dispatcher_probes_before_a_command_that_needs_confirmation(idle_di
     idle_dispatcher.send_command(commands.BeginRemoval(0))
     assert idle_dispatcher.poll_transmission() is None
     assert idle_dispatcher.is_waiting
-    assert idle_dispatcher.poll_probe() is not None
+    probe, outcome = idle_dispatcher.poll_probe(), SessionOutcome.SESSION_MISMATCH
     assert idle_dispatcher.poll_probe() is None
     clock.now_ms += 300
-    probe, outcome = idle_dispatcher.poll_probe(), SessionOutcome.SESSION_MISMATCH
     certify_input(idle_dispatcher, sent=probe, outcome=outcome, session=1, height=500)
     assert idle_dispatcher.poll_transmission().reference_height == 500
 

@@ -95,7 +95,7 @@ class MockCluster:
             self.device = self.client.add_train(0, CLUSTER.layout_digest)
         else:
             self.device = self.client.add_sensor(0) if is_sensor else self.client.add_dispatcher(0)
-        self.sent = self.device.pending.input
+        self.sent = self.device.poll_transmission()
         self.sockets = [MockSocket(each, self.clock) for each in self.client._connections]
 
     @property

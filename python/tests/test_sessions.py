@@ -13,8 +13,7 @@ from mock_replicas import (
 )
 
 from vumara import Dispatcher, Sensor, SensorState, commands
-from vumara.device import CHANGED_FLAG
-from vumara.wire import SessionOutcome
+from vumara.wire import CHANGED_FLAG, SessionOutcome
 
 
 @pytest.mark.parametrize("outcome", [SessionOutcome.KEYS_REVOKED, SessionOutcome.LAYOUT_MISMATCH])

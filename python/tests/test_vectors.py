@@ -10,10 +10,12 @@ from vumara import EncodingError, commands, movement
 from vumara.borsh import decode_value, encode_value
 from vumara.crypto import compute_mac
 from vumara.wire import (
+    RECEIPT_REQUEST,
     Input,
     InputKind,
     SessionOutcome,
     parse_hello,
+    parse_receipt,
     parse_signed_answer,
     pop_frame,
     verify_acknowledgement,
@@ -54,6 +56,12 @@ def test_keys():
     assert CLUSTER.replicas[0].public_key == VECTORS["public_key"]
     assert derive_keys(1).keys[0] == VECTORS["sensor_key"]
     assert derive_keys(4).keys[0] == VECTORS["train_key"]
+
+
+def test_receipt():
+    timestamp = 0x0102030405060708
+    assert get_body("receipt_request") == RECEIPT_REQUEST.pack(timestamp)
+    assert parse_receipt(get_body("receipt")) == (timestamp, 300, 128)
 
 
 def test_hello():

@@ -112,6 +112,9 @@ class ReplicaHandler(socketserver.StreamRequestHandler):
                 continue
             if frame[0] == FrameType.SUBSCRIBE:
                 continue
+            if frame[0] == FrameType.RECEIPT_REQUEST:
+                self.wfile.write(encode_frame(FrameType.RECEIPT, frame[1:] + b"\0\0\xff"))
+                continue
             if frame[0] == FrameType.PING:
                 self.wfile.write(encode_frame(FrameType.PONG))
                 continue

@@ -12,9 +12,10 @@ from .chain import follow_link
 from .commands import Command, CommandReply
 from .config import Cluster, DeviceKeys, read_layout_digest
 from .connection import Connection
-from .device import Clock, Device, DeviceContext
+from .device import Clock, Device, DeviceContext, PendingInput
 from .dispatcher import Dispatcher, may_lack_reports
 from .errors import ConfigError, KeysRevokedError, LayoutMismatchError
+from .flow import RoundTrips, compute_backoff_ms, compute_report_share, find_third_highest
 from .heights import CertifiedHeights
 from .keys import parse_key_response, unwrap_key
 from .link_store import LinkWriter, load_stored_links
@@ -47,6 +48,13 @@ def read_monotonic_ms() -> int:
     return time.clock_gettime_ns(getattr(time, name)) // 1_000_000
 
 
+def _get_due_ms(sent: PendingInput) -> int:
+    """Return the time that a horizon must pass for `sent` to be resent."""
+    assert sent.last_sent_ms is not None
+    is_unchanged = sent.input.is_unchanged
+    return sent.last_sent_ms + (compute_backoff_ms(sent.resend_count) if is_unchanged else 0)
+
+
 class Client:
     """One set of 7 connections, which only its methods serve. It is not thread-safe."""
 
@@ -62,11 +70,17 @@ class Client:
         self._session_wait_budget_s = SESSION_WAIT_BUDGET_S
         self._next_renewal_ms = clock()
         self._renewal_timeout_count = 0
-        # When the last certified answer to any sensor arrived.
-        self._acknowledged_ms = clock()
+        self._round_trips = RoundTrips()
         self._selector = selectors.DefaultSelector()
         self._connections = [
-            Connection(cluster, replica, self._selector, self._handle_frame, self._discard_votes)
+            Connection(
+                cluster,
+                replica,
+                self._selector,
+                self._handle_frame,
+                self._discard_votes,
+                self._round_trips,
+            )
             for replica in range(len(cluster.replicas))
         ]
 
@@ -215,27 +229,46 @@ class Client:
                 self.poll(MAX_POLL_TIMEOUT_S)
 
     def _send_inputs(self, now_ms: int) -> None:
-        # On a congested link the last copy or its answer still queues. A copy adds 7 answers.
-        delay_ms, is_resend_delayed = 2 * self._compute_seal_lag_ms(), False
-        ready_times_ms = sorted(each.ready_since_ms for each in self._connections if each.is_ready)
+        connections, round_trip_ms = self._connections, self._round_trips.round_trip_ms
+        self._heights.round_trip_ms = round_trip_ms
+        receipts = [receipt for each in connections if (receipt := each.receipt)]
+        report_share = compute_report_share(receipts, now_ms)
+        unanswered: list[tuple[Device, PendingInput]] = []
         for device in self._devices.values():
-            if device.pending and isinstance(device, Sensor):
-                device.advance_resend(ready_times_ms, self._acknowledged_ms, delay_ms)
-            inputs = (device.poll_transmission(delay_ms), device.poll_probe(delay_ms))
-            for sent in filter(None, inputs):
-                for connection in self._connections:
-                    connection.queue_input(sent, device.keys, now_ms)
+            sent = device.poll_transmission(report_share)
+            probe = device.poll_probe(2 * round_trip_ms)
             awaited = device.awaited_input
-            is_resend_delayed |= awaited is not None and awaited.next_send_ms <= now_ms
-        for connection in self._connections:
-            if is_resend_delayed:
-                connection.request_seal(now_ms)
-            connection.write_output(now_ms)
+            for each in (sent, probe):
+                if each and awaited:
+                    copies = awaited.copies if each is awaited.input else {}
+                    for connection in connections:
+                        connection.queue_input(each, device.keys, copies, now_ms)
+            if awaited and awaited.last_sent_ms is not None:
+                unanswered.append((device, awaited))
+        if unanswered and receipts:
+            self._resend_lost_inputs(unanswered, now_ms)
+        unanswered_ms = min((_get_due_ms(awaited) for _, awaited in unanswered), default=None)
+        for connection in connections:
+            connection.write_output(now_ms, unanswered_ms)
 
-    def _compute_seal_lag_ms(self) -> int:
-        """Return the ready connections' third shortest lag, which a correct replica's bounds."""
-        lags_ms = sorted(each.seal_lag_ms for each in self._connections if each.is_ready)
-        return lags_ms[QUORUM_SIZE - 1] if len(lags_ms) >= QUORUM_SIZE else 0
+    def _resend_lost_inputs(
+        self, unanswered: list[tuple[Device, PendingInput]], now_ms: int
+    ) -> None:
+        """Resend the inputs that 3 receipts show as lost."""
+        horizons_ms = [self._compute_horizon_ms(is_unchanged) for is_unchanged in (False, True)]
+        for device, awaited in unanswered:
+            is_unchanged = awaited.input.is_unchanged
+            horizon_ms = horizons_ms[is_unchanged]
+            if horizon_ms is not None and horizon_ms > _get_due_ms(awaited):
+                awaited.last_sent_ms = now_ms
+                awaited.resend_count += 1
+                for connection in self._connections:
+                    if not connection.is_copy_queued(awaited.copies):
+                        connection.queue_input(awaited.input, device.keys, awaited.copies, now_ms)
+
+    def _compute_horizon_ms(self, is_unchanged: bool) -> int | None:
+        horizons_ms = (each.compute_horizon_ms(is_unchanged) for each in self._connections)
+        return find_third_highest(each for each in horizons_ms if each is not None)
 
     def _wait_for_roster(self, class_index: int, index: int) -> None:
         """Follow the chain until it adds a device that has keys, and that the roster lacks.
@@ -305,8 +338,10 @@ class Client:
                     connection.report_missing_key(entry.device)
 
     def _resend_input(self, connection: Connection, device: Device) -> None:
-        if awaited := device.awaited_input or device.newest_probe:
-            connection.queue_input(awaited.input, device.keys, self._clock())
+        """Give `connection` the unanswered input of `device`, unless it has a copy."""
+        awaited = device.awaited_input
+        if awaited and awaited.last_sent_ms is not None and not connection.has_copy(awaited.copies):
+            connection.queue_input(awaited.input, device.keys, awaited.copies, self._clock())
 
     def _handle_frame(self, connection: Connection, frame_type: int, body: bytes) -> None:
         if frame_type == FrameType.HELLO:
@@ -326,10 +361,7 @@ class Client:
         else:
             addressee = self._devices.get(int.from_bytes(body[:4], "little"))
             if addressee and self._admit_vote(connection):
-                certificate = addressee.certificate
                 addressee.handle_frame(connection.replica, frame_type, body)
-                if isinstance(addressee, Sensor) and addressee.certificate is not certificate:
-                    self._acknowledged_ms = self._clock()
 
     def _admit_vote(self, voter: Connection) -> bool:
         """Discard the expired votes of all replicas, and return whether those of `voter` count."""

@@ -1,4 +1,4 @@
-"""A non-blocking TCP connection to one replica, with pings and reconnection.
+"""A non-blocking TCP connection to one replica, with receipts and reconnection.
 
 No timeout discards what might still succeed on a slow network. A silent connection and a slow
 handshake stay open beside their replacements, and the first to deliver a byte is kept.
@@ -16,17 +16,46 @@ from dataclasses import dataclass, field
 
 from .config import Cluster, DeviceKeys
 from .errors import EncodingError
+from .flow import (
+    MAX_PRIORITY_DELAY_MS,
+    MAX_ROUND_TRIP_MS,
+    RESEND_MARGIN_MS,
+    Copies,
+    Receipt,
+    RoundTrips,
+)
 from .keys import encode_key_requests, may_have_new_secret
 from .seals import SealVerifier
-from .transfer import MAX_SHORT_SIZE, CommandTransfer
-from .wire import SUBSCRIBE_FRAME, FrameType, Input, InputKind, encode_frame, parse_hello, pop_frame
+from .wire import (
+    RECEIPT_REQUEST,
+    SUBSCRIBE_FRAME,
+    FrameType,
+    Input,
+    InputKind,
+    encode_frame,
+    parse_hello,
+    parse_receipt,
+    pop_frame,
+)
 
 OVERDUE_MS = 150
-"""After this time an unanswered input causes a ping, and an unanswered attempt another attempt."""
-IDLE_PING_DELAY_MS = 20_000
-PONG_TIMEOUT_MS = 200
-"""A connection is suspected if its pong takes this much longer than its last round trip."""
-MAX_ROUND_TRIP_MS = 1_000
+"""Silence for this time plus a round trip, after an input, causes a request for a receipt."""
+IDLE_REQUEST_DELAY_MS = 20_000
+RECEIPT_TIMEOUT_MS = 200
+"""A connection is suspected if a request has no response for this time plus two round trips."""
+MIN_REQUEST_INTERVAL_MS = 100
+REQUEST_SLACK_MS = 50
+"""A request is this much later than needed, since its round trip may exceed the last."""
+REQUEST_REPEAT_MS = 3_000
+"""A replica drops requests for receipts above its limits."""
+MAX_UNREQUESTED_INPUT_COUNT = 256
+LINK_REQUEST_INTERVAL_MS = 1_000
+MAX_READ_DELAY_MS = 40
+"""Of a pause between two polls, at most this much counts toward a round trip."""
+MAX_SHORT_SIZE = 1_024
+"""A payload or frame with more bytes than this is long."""
+TRANSFER_TIMEOUT_MS = 20_000
+"""7 copies of the longest frame take 17.5 s at 64 kbit/s."""
 LINK_TIMEOUT_MS = 3_000
 """How long a connection to a replica's former address may take for each link that it announced."""
 MAX_ATTEMPT_RANK = 5
@@ -51,8 +80,8 @@ class _Stream:
     socket: socket.socket
     input: bytearray
     output: bytearray
-    waiting_since_ms: int | None
-    """When the unanswered ping was sent, or the incomplete Hello began."""
+    silent_since_ms: int | None
+    """Present while a receipt or the rest of the Hello is awaited."""
     challenge: bytes | None = None
     is_suspected: bool = False
     requested_number: int = 0
@@ -71,32 +100,24 @@ class _Stream:
     """The devices and generations of the next KeyRequest."""
     key_request_count: int = 0
     """The KeyRequests that have had no response."""
-    unanswered_ping_count: int = 0
-    awaited_pong_count: int = 0
-    """The pongs up to the one that follows the newest long command."""
+    receipt: Receipt | None = None
+    receipt_round_trip_ms: int = 0
+    request_at_ms: int = 0
+    """When silence causes a request for a receipt."""
+    requested_ms: int | None = None
+    """When the oldest unanswered request was written."""
+    last_requested_ms: int | None = None
+    unrequested_input_count: int = 0
+    is_late: bool = False
+    """The request queues, so the connection gets no unchanged reports."""
+    long_copy_ms: int | None = None
+    """When a long input was written that no receipt has covered."""
 
     @property
     def is_transferring(self) -> bool:
         """Whether a long frame is crossing in either direction."""
         length = int.from_bytes(self.input[:2], "little")
-        return self.awaited_pong_count > 0 or length > MAX_SHORT_SIZE
-
-    def write_ping(self) -> None:
-        """Append a Ping."""
-        self.output += encode_frame(FrameType.PING)
-        self.unanswered_ping_count += 1
-
-    def write_transfer_ping(self) -> None:
-        """Append the Ping whose Pong shows that the long command before it has arrived."""
-        # A replica drops pongs above its limits, so those of the previous copy count as lost.
-        self.unanswered_ping_count -= self.awaited_pong_count
-        self.write_ping()
-        self.awaited_pong_count = self.unanswered_ping_count
-
-    def count_pong(self) -> None:
-        """Record the response to the oldest Ping."""
-        self.unanswered_ping_count = max(self.unanswered_ping_count - 1, 0)
-        self.awaited_pong_count = max(self.awaited_pong_count - 1, 0)
+        return self.long_copy_ms is not None or length > MAX_SHORT_SIZE
 
 
 class Connection:
@@ -109,23 +130,29 @@ class Connection:
         selector: selectors.BaseSelector,
         handle_frame: Callable[["Connection", int, bytes], None],
         handle_loss: Callable[[int], None],
+        round_trips: RoundTrips,
     ) -> None:
         """`handle_frame` also gets an empty Hello when the replica has missed earlier inputs."""
         self.replica = replica
         self.last_error: str | None = None
-        self.ready_since_ms = 0
-        """When `is_ready` last became true. The replica may have missed the earlier inputs."""
+        self._ready_since_ms = 0
         self._cluster = cluster
         self._selector = selector
         self._handle_frame = handle_frame
         self._handle_loss = handle_loss
         self._stream: _Stream | None = None
         self._attempts: dict[int, socket.socket] = {}
+        self._attempt_times_ms: dict[socket.socket, int] = {}
         self._attempt_count = 0
         self._connect_at_ms: int | None = None
-        self._ping_at_ms = 0
-        self._round_trip_ms = 0
-        self._transfer = CommandTransfer()
+        self._round_trips = round_trips
+        self._shortest_round_trip_ms = MAX_ROUND_TRIP_MS
+        self._checked_ms: int | None = None
+        # The header of the newest command, and when it was last written.
+        self._command_header, self._command_sent_ms = b"", 0
+        # A connection was suspected during a long frame of that command. If the replica responds
+        # afterwards, the link is slow, and another replacement would only restart the frame.
+        self._was_interrupted = False
         self._may_have_new_secret = may_have_new_secret(cluster, replica)
         # By device, the key that the replica has supplied under its newest public key.
         self._confirmed_keys: dict[int, bytes] = {}
@@ -138,16 +165,28 @@ class Connection:
         return stream is not None and stream.challenge is not None and not stream.is_suspected
 
     @property
-    def seal_lag_ms(self) -> int:
-        """A lower bound on the round trip. Unlike a ping, it measures a connection that is busy."""
-        return self._stream.seals.lag_ms if self._stream and self._stream.seals else 0
+    def receipt(self) -> Receipt | None:
+        """The newest receipt of the ready connection."""
+        return self._stream.receipt if self._stream and self.is_ready else None
 
-    def request_seal(self, now_ms: int) -> None:
-        """Renew the nonce if that is due, and ping unless a frame arrives soon."""
-        stream = self._stream
-        if stream and stream.seals and self.is_ready and len(stream.output) < MAX_OUTPUT_SIZE:
-            stream.output += stream.seals.poll_nonce(now_ms)
-            self._ping_at_ms = min(self._ping_at_ms, now_ms + OVERDUE_MS)
+    def compute_horizon_ms(self, is_unchanged: bool) -> int | None:
+        """Return the time before which an unanswered input was lost, if a receipt shows one."""
+        if (receipt := self.receipt) is None:
+            return None
+        horizon_ms = receipt.compute_horizon_ms(is_unchanged)
+        return horizon_ms if horizon_ms > self._ready_since_ms else None
+
+    def has_copy(self, copies: Copies) -> bool:
+        """Return whether the present connection got one of `copies`."""
+        copy = copies.get(self.replica)
+        return copy is not None and self._stream is not None and copy[0] == self._stream.challenge
+
+    def is_copy_queued(self, copies: Copies) -> bool:
+        """Return whether the replica may not yet have read this connection's copy."""
+        receipt = self.receipt
+        return self.has_copy(copies) and (
+            receipt is None or receipt.requested_ms <= copies[self.replica][1]
+        )
 
     def lacks_key(self, keys: DeviceKeys) -> bool:
         """Return whether the replica must supply a key before the device of `keys` can send."""
@@ -178,41 +217,42 @@ class Connection:
             " so issue the file again"
         )
 
-    def queue_input(self, sent: Input, keys: DeviceKeys, now_ms: int) -> None:
-        """Queue `sent`, or drop it if the connection is down or full. Devices resend."""
+    def queue_input(self, sent: Input, keys: DeviceKeys, copies: Copies, now_ms: int) -> None:
+        """Queue `sent` and record that in `copies`, unless the connection is down or full."""
         stream = self._stream
-        if stream and stream.challenge and self.is_ready and len(stream.output) < MAX_OUTPUT_SIZE:
-            if self.lacks_key(keys):
-                stream.missing_keys.add((keys.device, keys.generation))
-                self._ping_at_ms = min(self._ping_at_ms, now_ms + OVERDUE_MS)
-                return
-            if stream.seals is None:
-                stream.seals = SealVerifier(self._cluster, self.replica, stream.challenge, keys)
-                stream.output += stream.seals.poll_nonce(now_ms) + SUBSCRIBE_FRAME
-            self.request_seal(now_ms)
-            # Without a copy, the nonce and the next ping still keep the replica's vote valid.
-            if sent.kind is InputKind.COMMAND:
-                is_busy = stream.is_transferring or stream.seals.has_held_frames
-                if not self._transfer.admit_copy(sent.header, stream.challenge, is_busy, now_ms):
-                    return
-            is_long = len(sent.payload) > MAX_SHORT_SIZE
-            if is_long:
-                stream.write_ping()
-            stream.output += sent.encode_frame(keys.keys[self.replica], stream.challenge)
-            stream.answer_credit = min(stream.answer_credit + 1, MAX_ANSWER_CREDIT)
-            if is_long:
-                stream.write_transfer_ping()
+        if not (stream and stream.challenge) or stream.is_suspected:
+            return
+        if len(stream.output) >= MAX_OUTPUT_SIZE or (stream.is_late and sent.is_unchanged):
+            return
+        overdue_ms = now_ms + OVERDUE_MS + self._get_round_trip_ms()
+        stream.request_at_ms = min(stream.request_at_ms, overdue_ms)
+        if self.lacks_key(keys):
+            stream.missing_keys.add((keys.device, keys.generation))
+            return
+        if stream.seals is None:
+            stream.seals = SealVerifier(self._cluster, self.replica, stream.challenge, keys)
+            stream.output += stream.seals.poll_nonce(now_ms) + SUBSCRIBE_FRAME
+        stream.output += stream.seals.poll_nonce(now_ms)
+        stream.output += sent.encode_frame(keys.keys[self.replica], stream.challenge)
+        stream.answer_credit = min(stream.answer_credit + 1, MAX_ANSWER_CREDIT)
+        stream.unrequested_input_count += 1
+        copies[self.replica] = (stream.challenge, now_ms)
+        if sent.kind is InputKind.COMMAND:
+            self._was_interrupted &= sent.header == self._command_header
+            self._command_header, self._command_sent_ms = sent.header, now_ms
+        if len(sent.payload) > MAX_SHORT_SIZE:
+            stream.long_copy_ms = now_ms
 
     def request_links(self, first_number: int, now_ms: int) -> None:
         """Ask for the links from `first_number` on.
 
-        A replica drops requests above its limits, so one is repeated after the longest round trip.
+        A replica drops requests above its limits, so one is repeated after an interval.
         """
         if (stream := self._stream) and (
             stream.requested_number != first_number or now_ms >= stream.next_link_request_ms
         ):
             stream.requested_number = first_number
-            stream.next_link_request_ms = now_ms + MAX_ROUND_TRIP_MS
+            stream.next_link_request_ms = now_ms + LINK_REQUEST_INTERVAL_MS
             stream.output += encode_frame(
                 FrameType.LINK_REQUEST, first_number.to_bytes(4, "little")
             )
@@ -248,8 +288,11 @@ class Connection:
             self._handle_loss(self.replica)
         return seals.expiry_ms is not None
 
-    def write_output(self, now_ms: int) -> None:
-        """Connect or ping if that is due, and write what the socket accepts."""
+    def write_output(self, now_ms: int, unanswered_ms: int | None = None) -> None:
+        """Connect or request a receipt if that is due, and write what the socket accepts.
+
+        `unanswered_ms` is the earliest time that a horizon must pass to cause a resend.
+        """
         stream = self._stream
         if (stream is None or stream.is_suspected) and (
             self._connect_at_ms is None or now_ms >= self._connect_at_ms
@@ -264,9 +307,15 @@ class Connection:
                 stream.output += frame
                 stream.key_request_count += 1
             stream.missing_keys.clear()
-        if stream.waiting_since_ms is None and now_ms >= self._ping_at_ms:
-            stream.write_ping()
-            stream.waiting_since_ms = now_ms
+        if stream.requested_ms is not None:
+            if now_ms >= (stream.last_requested_ms or 0) + REQUEST_REPEAT_MS:
+                self._request_receipt(stream, now_ms)
+        elif stream.challenge and (
+            now_ms >= stream.request_at_ms
+            or stream.unrequested_input_count >= MAX_UNREQUESTED_INPUT_COUNT
+            or (unanswered_ms is not None and self._could_show_loss(stream, unanswered_ms, now_ms))
+        ):
+            self._request_receipt(stream, now_ms)
         try:
             if stream.output:
                 with contextlib.suppress(BlockingIOError):
@@ -287,7 +336,8 @@ class Connection:
             if not data:
                 raise ConnectionError("the replica closed the connection; check the device keys")
             stream, frame_count = self._keep_socket(source, now_ms), 0
-            self._transfer.record_response(now_ms, stream.is_transferring)
+            if stream.silent_since_ms is not None:
+                stream.silent_since_ms = now_ms
             stream.input += data
             while stream is self._stream and (frame := pop_frame(stream.input)):
                 frame_count += frame[0] != FrameType.SEAL
@@ -303,28 +353,87 @@ class Connection:
         return is_full and stream.answer_credit > 0
 
     def check_timeout(self, now_ms: int) -> None:
-        """Suspect a connection whose Hello or Pong is overdue. Call this after reading."""
-        stream, timeout_ms = self._stream, PONG_TIMEOUT_MS + self._round_trip_ms
+        """Suspect a connection whose Hello or receipt is overdue. Call this after reading."""
+        stream, self._checked_ms = self._stream, now_ms
         if stream and stream.closes_at_ms is not None and now_ms >= stream.closes_at_ms:
             self.close()
             return
-        if stream is None or stream.waiting_since_ms is None:
+        if stream is None or stream.silent_since_ms is None or stream.is_suspected:
             return
-        if now_ms - stream.waiting_since_ms >= timeout_ms:
-            if stream.is_transferring and not stream.is_suspected:
-                if self._transfer.explains_silence(now_ms):
-                    return
-                self._transfer.was_interrupted = True
-                # Closing then resets it, so that its unsent bytes do not delay its replacement.
-                with contextlib.suppress(OSError):
-                    stream.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, ZERO_LINGER)
-            stream.is_suspected = True
-            self.last_error = f"no frame within timeout_ms={timeout_ms}"
+        if stream.requested_ms is not None:
+            late_ms = stream.requested_ms + OVERDUE_MS + 3 * self._shortest_round_trip_ms
+            stream.is_late = now_ms >= late_ms
+        timeout_ms = RECEIPT_TIMEOUT_MS + 2 * self._get_round_trip_ms()
+        if now_ms - stream.silent_since_ms < timeout_ms:
+            return
+        if stream.is_transferring:
+            if self._was_interrupted and now_ms < self._command_sent_ms + TRANSFER_TIMEOUT_MS:
+                return
+            self._was_interrupted = True
+            # Closing then resets it, so that its unsent bytes do not delay its replacement.
+            with contextlib.suppress(OSError):
+                stream.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, ZERO_LINGER)
+        stream.is_suspected = True
+        self.last_error = f"no frame within timeout_ms={timeout_ms}"
 
     def close(self) -> None:
         """Close the sockets and discard their buffers."""
         for closed in self._list_sockets():
             self._discard_socket(closed, self.last_error)
+
+    def _get_round_trip_ms(self) -> int:
+        round_trips = self._round_trips
+        return max(round_trips.round_trip_ms, round_trips.get_sample_ms(self.replica))
+
+    def _measure_round_trip(self, sent_ms: int, now_ms: int) -> int:
+        """Record the time since `sent_ms`, without that for which the response lay unread."""
+        if self._checked_ms is not None:
+            now_ms = min(now_ms, max(self._checked_ms, sent_ms) + MAX_READ_DELAY_MS)
+        self._record_round_trip(now_ms - sent_ms)
+        return now_ms - sent_ms
+
+    def _record_round_trip(self, sample_ms: int) -> None:
+        self._round_trips.record_sample(self.replica, sample_ms)
+        self._shortest_round_trip_ms = min(self._shortest_round_trip_ms, sample_ms)
+
+    def _could_show_loss(self, stream: _Stream, sent_ms: int, now_ms: int) -> bool:
+        """Return whether the horizon of a request at `now_ms` would probably pass `sent_ms`."""
+        last_ms, receipt = stream.last_requested_ms, stream.receipt
+        if last_ms is not None and now_ms < last_ms + MIN_REQUEST_INTERVAL_MS:
+            return False
+        wait_ms = self._round_trips.get_sample_ms(self.replica) + RESEND_MARGIN_MS
+        wait_ms += min(receipt.delay_ms, MAX_PRIORITY_DELAY_MS) if receipt else 0
+        return now_ms >= max(sent_ms, self._ready_since_ms) + wait_ms + REQUEST_SLACK_MS
+
+    def _request_receipt(self, stream: _Stream, now_ms: int) -> None:
+        if stream.seals:
+            stream.output += stream.seals.poll_nonce(now_ms)
+        stream.output += encode_frame(FrameType.RECEIPT_REQUEST, RECEIPT_REQUEST.pack(now_ms))
+        stream.last_requested_ms, stream.unrequested_input_count = now_ms, 0
+        stream.request_at_ms = now_ms + IDLE_REQUEST_DELAY_MS
+        if stream.requested_ms is None:
+            stream.requested_ms = stream.silent_since_ms = now_ms
+
+    def _receive_receipt(self, stream: _Stream, body: bytes, now_ms: int) -> None:
+        """It needs no seal: whoever can forge it can also drop frames, and it grants nothing."""
+        requested_ms, delay_ms, report_share = parse_receipt(body)
+        first_ms, last_ms = stream.requested_ms, stream.last_requested_ms
+        if first_ms is None or last_ms is None or not first_ms <= requested_ms <= last_ms:
+            raise EncodingError(f"Receipt has timestamp={requested_ms}, which no request awaits")
+        expected_ms = self._round_trips.get_sample_ms(self.replica)
+        sample_ms = self._measure_round_trip(requested_ms, now_ms)
+        queue_ms = max(sample_ms, stream.receipt_round_trip_ms) - self._shortest_round_trip_ms
+        stream.receipt = Receipt(requested_ms, now_ms, queue_ms, delay_ms, report_share)
+        stream.receipt_round_trip_ms, stream.is_late = sample_ms, False
+        if stream.long_copy_ms is not None and requested_ms > stream.long_copy_ms:
+            stream.long_copy_ms = None
+        if requested_ms < last_ms:
+            stream.requested_ms = requested_ms + 1
+        else:
+            stream.requested_ms = stream.silent_since_ms = None
+        if sample_ms >= RECEIPT_TIMEOUT_MS + 2 * expected_ms:
+            # Only another request tells an outage from a queue.
+            stream.request_at_ms = now_ms
 
     def _list_sockets(self) -> list[socket.socket]:
         return [*self._attempts.values(), *([self._stream.socket] if self._stream else [])]
@@ -334,6 +443,7 @@ class Connection:
             self._stream = None
             self._handle_loss(self.replica)
         self._attempts = {rank: kept for rank, kept in self._attempts.items() if kept is not closed}
+        self._attempt_times_ms.pop(closed, None)
         self._selector.unregister(closed)
         closed.close()
         self.last_error = error
@@ -345,21 +455,26 @@ class Connection:
                 if closed is not kept:
                     self._discard_socket(closed, self.last_error)
             self._attempts.clear()
-            self._stream = _Stream(kept, bytearray(), bytearray(), now_ms)
+            stream = self._stream = _Stream(kept, bytearray(), bytearray(), now_ms)
+            started_ms = self._attempt_times_ms.pop(kept, now_ms)
+            # A slow handshake may have waited for an outage to end, so a request measures again.
+            is_slow = self._measure_round_trip(started_ms, now_ms) >= RECEIPT_TIMEOUT_MS
+            stream.request_at_ms = now_ms + (0 if is_slow else IDLE_REQUEST_DELAY_MS)
         return self._stream
 
     def _start_attempt(self, now_ms: int) -> None:
         number = self._attempt_count | 1 << MAX_ATTEMPT_RANK
         rank = (number & -number).bit_length() - 1
         self._attempt_count += 1
-        self._connect_at_ms = now_ms + OVERDUE_MS
+        # Handshakes would keep a congested link full. An outage does not lengthen the queue.
+        self._connect_at_ms = now_ms + OVERDUE_MS + self._round_trips.queue_ms
         if rank in self._attempts:
             self._discard_socket(self._attempts[rank], "no Hello before the attempt was replaced")
         address = self._cluster.replicas[self.replica].address
         try:
             attempt = socket.socket(socket.AF_INET6 if ":" in address[0] else socket.AF_INET)
             self._selector.register(attempt, selectors.EVENT_READ, self)
-            self._attempts[rank] = attempt
+            self._attempts[rank], self._attempt_times_ms[attempt] = attempt, now_ms
             attempt.setblocking(False)
             attempt.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             # The source port may be that of a replica on this host, which must be able to restart.
@@ -377,23 +492,19 @@ class Connection:
             raise EncodingError(f"frame type={frame_type}: Hello must be the first frame, once")
         if frame_type == FrameType.HELLO:
             stream.challenge = parse_hello(self._cluster, self.replica, body)
-        elif stream.waiting_since_ms is not None:
-            self._round_trip_ms = min(now_ms - stream.waiting_since_ms, MAX_ROUND_TRIP_MS)
-        elif self._ping_at_ms <= now_ms + OVERDUE_MS:
-            input_sent_ms = self._ping_at_ms - OVERDUE_MS
-            self._round_trip_ms = min(self._round_trip_ms, now_ms - input_sent_ms)
-        if frame_type == FrameType.PONG:
-            stream.count_pong()
-        for attempt in list(self._attempts.values()):
-            self._discard_socket(attempt, None)
-        was_suspected, stream.is_suspected = stream.is_suspected, False
-        self.last_error = stream.waiting_since_ms = None
-        self._attempt_count = 0
-        self._ping_at_ms = now_ms + IDLE_PING_DELAY_MS
-        if was_suspected or frame_type == FrameType.HELLO:
-            self.ready_since_ms = now_ms
-        if was_suspected and frame_type != FrameType.HELLO:
+            stream.silent_since_ms = None
+        elif frame_type == FrameType.RECEIPT:
+            self._receive_receipt(stream, body, now_ms)
+        if stream.is_suspected or frame_type == FrameType.HELLO:
+            for attempt in list(self._attempts.values()):
+                self._discard_socket(attempt, None)
+            stream.is_suspected, self.last_error = False, None
+            self._attempt_count, self._ready_since_ms = 0, now_ms
             self._handle_frame(self, FrameType.HELLO, b"")
+        elif (
+            frame_type not in (FrameType.SEAL, FrameType.RECEIPT) and stream.request_at_ms > now_ms
+        ):
+            stream.request_at_ms = now_ms + IDLE_REQUEST_DELAY_MS
         if frame_type == FrameType.LINK:
             number = int.from_bytes(body[:4], "little")
             stream.announced_number = max(stream.announced_number, number)
@@ -401,9 +512,9 @@ class Connection:
             if stream.key_request_count == 0:
                 raise EncodingError("KeyResponse follows no KeyRequest")
             stream.key_request_count -= 1
-        if frame_type in (FrameType.HELLO, FrameType.LINK, FrameType.KEY_RESPONSE):
+        if frame_type in (FrameType.LINK, FrameType.KEY_RESPONSE):
             self._handle_frame(self, frame_type, body)
-        elif stream.seals:
+        elif stream.seals and frame_type != FrameType.HELLO:
             self._receive_sealed_frame(stream, stream.seals, (frame_type, body), now_ms)
 
     def _receive_sealed_frame(
@@ -416,5 +527,8 @@ class Connection:
         else:
             for admitted in seals.admit_frame(*frame, now_ms, stream.output):
                 self._handle_frame(self, *admitted)
+            age_ms = seals.nonce_age_ms
+            if age_ms is not None and age_ms < self._round_trips.get_sample_ms(self.replica):
+                self._record_round_trip(age_ms)
             if seals.is_behind:
                 self.request_links(self._cluster.configuration_number + 1, now_ms)

@@ -1,24 +1,20 @@
-"""What all devices share: sessions and resending. This module performs no I/O."""
+"""What all devices share: sessions and unanswered inputs. This module performs no I/O."""
 
 import secrets
 from abc import ABC, abstractmethod
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import ClassVar
 
 from .config import Cluster, DeviceKeys
 from .errors import ConfigError, EncodingError
+from .flow import FULL_SHARE, Copies
 from .heights import CertifiedHeights
 from .notifications import NotifiedHeight, RepetitionLimit
 from .voter import Certificate, Voter
 from .wire import LAYOUT_TAG_SIZE, Answer, FrameType, Input, InputKind, SessionOutcome
 
-FIRST_RESEND_DELAY_MS = 250
-RESEND_INTERVAL_MS = 500
-UNCHANGED_RESEND_INTERVAL_MS = 10_000
-"""Resends of unchanged reports would multiply an overload. See `Sensor.advance_resend`."""
 PROBE_INTERVAL_MS = 5_000
-CHANGED_FLAG = 4
 PROBE_SESSION = 0xFFFF_FFFF
 EARLIEST_SESSION = (0, 1)
 """The key generation and the number of the session that no other can precede."""
@@ -39,10 +35,11 @@ class PendingInput:
     answer_prefix: bytes
     """The first bytes of an answer to the input, which name it."""
     first_sent_ms: int
-    next_send_ms: int
     poll_delay_ms: int = 0
     """How long after `first_sent_ms` a poll first transmitted the input."""
     last_sent_ms: int | None = None
+    resend_count: int = 0
+    copies: Copies = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -98,13 +95,8 @@ class Device(ABC):
 
     @property
     def awaited_input(self) -> PendingInput | None:
-        """What is resent until it is answered: `pending`, or a probe that a command waits for."""
-        return self.pending
-
-    @property
-    def newest_probe(self) -> PendingInput | None:
-        """The newest unanswered probe."""
-        return self._probes[-1] if self._probes else None
+        """What is resent until it is answered: `pending`, or else the newest probe."""
+        return self.pending or (self._probes[-1] if self._probes else None)
 
     @property
     def is_idle(self) -> bool:
@@ -154,26 +146,17 @@ class Device(ABC):
         for sent in self._list_unanswered():
             sent.voter.keys = keys
 
-    def poll_transmission(self, min_interval_ms: int = 0) -> Input | None:
-        """Return the input that is due to be sent to all replicas, if any.
-
-        It is not resent within `min_interval_ms` of its last transmission.
-        """
+    def poll_transmission(self, report_share: int = FULL_SHARE) -> Input | None:
+        """Return the input that is due for its first transmission, if any."""
         self._repeat_if_notified()
-        return self._poll_input(self.pending, min_interval_ms)
-
-    def _poll_input(self, pending: PendingInput | None, min_interval_ms: int) -> Input | None:
-        now_ms = self._clock()
-        if pending is None or now_ms < pending.next_send_ms:
+        pending = self.pending
+        if pending is None or pending.last_sent_ms is not None:
             return None
-        if pending.last_sent_ms is not None and now_ms < pending.last_sent_ms + min_interval_ms:
+        if pending.input.is_unchanged and not self._admit_report(pending, report_share):
+            self._probe_at_ms = self._clock() + PROBE_INTERVAL_MS
             return None
-        is_first, pending.last_sent_ms = pending.last_sent_ms is None, now_ms
-        if is_first:
-            pending.poll_delay_ms = now_ms - pending.first_sent_ms
-        pending.next_send_ms = now_ms + (FIRST_RESEND_DELAY_MS if is_first else RESEND_INTERVAL_MS)
-        if pending.input.kind is InputKind.REPORT and not pending.input.value & CHANGED_FLAG:
-            pending.next_send_ms = now_ms + UNCHANGED_RESEND_INTERVAL_MS
+        pending.last_sent_ms = self._clock()
+        pending.poll_delay_ms = pending.last_sent_ms - pending.first_sent_ms
         return pending.input
 
     def poll_probe(self, delay_ms: int = 0) -> Input | None:
@@ -200,8 +183,13 @@ class Device(ABC):
         else:
             self._probes.clear()
         self._probe_at_ms = now_ms + PROBE_INTERVAL_MS
-        self._probes.append(self._create_open(PROBE_SESSION))
-        return self._probes[-1].input
+        return self._start_probe()
+
+    def _start_probe(self) -> Input:
+        probe = self._create_open(PROBE_SESSION)
+        probe.last_sent_ms = probe.first_sent_ms
+        self._probes.append(probe)
+        return probe.input
 
     def handle_frame(self, replica: int, frame_type: int, body: bytes) -> None:
         """Count a frame from `replica`. Raises `EncodingError` if it is malformed."""
@@ -228,11 +216,12 @@ class Device(ABC):
             self._urgently_notified.add_vote(replica, height)
 
     def discard_votes(self, replica: int) -> None:
-        """Forget the votes of `replica`, whose connection has ended."""
+        """Forget the votes of `replica`, which must get the inputs again to repeat them."""
         self._notified.discard_votes(replica)
         self._urgently_notified.discard_votes(replica)
         for sent in self._list_unanswered():
             sent.voter.discard_votes(replica)
+            sent.copies.pop(replica, None)
 
     @abstractmethod
     def _handle_answer(self, answered: PendingInput, answer: Answer) -> None:
@@ -242,6 +231,10 @@ class Device(ABC):
         self, answered: PendingInput, answer: Answer
     ) -> None:
         """Act on the certified answer to an input that is older than `pending`."""
+
+    def _admit_report(self, pending: PendingInput, report_share: int) -> bool:
+        """Return whether the unchanged report `pending` may be sent under `report_share`."""
+        return True
 
     def _repeat_if_notified(self) -> None:  # noqa: B027 - a dispatcher gets no notification
         """Send the newest input again as a new one, if notifications have outdated it."""
@@ -404,4 +397,4 @@ class Device(ABC):
         is_sensor = self._INPUT_KIND is InputKind.REPORT
         name = sent.sequence.to_bytes(4, "little") if is_sensor else sent.digest
         prefix = sent.device.to_bytes(4, "little") + name
-        return PendingInput(sent, Voter(self.cluster, self.keys, sent), prefix, now_ms, now_ms)
+        return PendingInput(sent, Voter(self.cluster, self.keys, sent), prefix, now_ms)

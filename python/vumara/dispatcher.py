@@ -4,8 +4,9 @@ from . import commands
 from .borsh import decode_value, encode_value
 from .commands import Command, CommandReply
 from .config import DeviceKeys
-from .device import PROBE_SESSION, Device, DeviceContext, PendingInput
+from .device import Device, DeviceContext, PendingInput
 from .errors import CommandPendingError
+from .flow import FULL_SHARE
 from .movement import Detection
 from .wire import Answer, Input, InputKind
 
@@ -63,11 +64,6 @@ class Dispatcher(Device):
         # How long before `_called_ms` the input behind the reference height may have been sent.
         self._max_height_age_ms = MAX_HEIGHT_AGE_MS
 
-    @property
-    def awaited_input(self) -> PendingInput | None:
-        """The pending input, or the probe that a command waits for."""
-        return next(iter(self._probes), None) if self._is_awaiting_probe() else self.pending
-
     def send_command(self, command: Command) -> None:
         """Send `command`, once the previous one has a reply or `reopen_session` abandoned it."""
         if self._pending_command is not None:
@@ -88,17 +84,16 @@ class Dispatcher(Device):
         super().reopen_session()
         self._pending_command = None
 
-    def poll_transmission(self, min_interval_ms: int = 0) -> Input | None:
-        """Return the input that is due to be sent to all replicas, if any."""
+    def poll_transmission(self, report_share: int = FULL_SHARE) -> Input | None:
+        """Return the input that is due for its first transmission, if any."""
         self._send_deferred()
-        return super().poll_transmission(min_interval_ms)
+        return super().poll_transmission(report_share)
 
     def poll_probe(self, delay_ms: int = 0) -> Input | None:
         """Return a probe to send to all replicas, also for a command that awaits a height."""
         if not self._is_awaiting_probe():
             return super().poll_probe(delay_ms)
-        self._probes = self._probes or [self._create_open(PROBE_SESSION)]
-        return self._poll_input(self._probes[0], delay_ms)
+        return None if self._probes else self._start_probe()
 
     def _is_awaiting_probe(self) -> bool:
         return self._called_ms is not None and self.is_open and self._is_deferred

@@ -21,8 +21,8 @@ class CertifiedHeights:
         # When an answer last arrived while the window had none, or after an outage, in which no
         # sensor may have been able to report.
         self._resumed_ms = 0
-        # Of the last answer. Only an increase shows an outage, since the link may be slow.
-        self._latency_ms = 0
+        self.round_trip_ms = 0
+        """Of the link. An answer that takes much longer shows an outage."""
         # (first_sent_ms, height) of answered inputs. Both ascend.
         self._answered: deque[tuple[int, int]] = deque()
 
@@ -49,9 +49,8 @@ class CertifiedHeights:
             self.newest_height = 0
         self._discard_expired(now_ms)
         latency_ms = now_ms - first_sent_ms
-        if not self._answered or latency_ms > self._latency_ms + self.observation_lifetime_ms:
+        if not self._answered or latency_ms > self.round_trip_ms + self.observation_lifetime_ms:
             self._resumed_ms = now_ms
-        self._latency_ms = latency_ms
         if self.newest_sent_ms is None or first_sent_ms > self.newest_sent_ms:
             self.newest_sent_ms = first_sent_ms
         if height > self.newest_height:

@@ -3,8 +3,6 @@
 They count while the process that cast them is known to be running: for `VOTE_LIFETIME_MS` after the
 client chose a nonce that the process has sealed. So the replicas of a certificate have all run
 within that time, however long the network has held their frames.
-
-A seal also measures the queues of both directions: its frame precedes the next nonce's arrival.
 """
 
 import hmac
@@ -35,9 +33,8 @@ class SealVerifier:
         """When the connection's votes stop counting. `None` if it has none that count."""
         self.is_behind = False
         """The last valid seal stated a link that the client lacks."""
-        self.lag_ms = 0
-        """How long the nonce after the last valid seal's had been on its way when that arrived."""
-        self._received_ms: int | None = None
+        self.nonce_age_ms: int | None = None
+        """The age of the last valid seal's nonce, which is an upper bound on the round trip."""
         self._cluster, self._replica, self._keys = cluster, replica, keys
         self._prefix = bytes([FrameType.SEAL]) + challenge
         self._needs_key_proof = any(each.replica == replica for each in cluster.replaced_keys)
@@ -48,11 +45,6 @@ class SealVerifier:
         # are kept per input, which bounds the signatures that their release has verified.
         self._held_frames: dict[bytes, deque[tuple[int, bytes]]] = {}
         self._held_size = 0
-
-    @property
-    def has_held_frames(self) -> bool:
-        """Whether frames wait for a recent seal."""
-        return bool(self._held_frames)
 
     @property
     def unproven_names(self) -> set[tuple[int, int]]:
@@ -119,18 +111,18 @@ class SealVerifier:
         expected_tag = compute_mac(self._keys.keys[self._replica], self._prefix + seal[:12] + frame)
         if not hmac.compare_digest(tag, expected_tag):
             return []
-        self._measure_lag(nonce, now_ms)
+        chosen_ms = self._nonce_times_ms.get(nonce)
+        self.nonce_age_ms = None if chosen_ms is None else now_ms - chosen_ms
         self.is_behind = number > self._cluster.configuration_number
         if self.is_behind or self._needs_key_proof:
             return []
-        chosen_ms = self._nonce_times_ms.get(nonce)
         if chosen_ms is not None and now_ms < chosen_ms + VOTE_LIFETIME_MS:
             self.expiry_ms = max(self.expiry_ms or now_ms, chosen_ms + VOTE_LIFETIME_MS)
         if self.expiry_ms is not None and now_ms < self.expiry_ms:
             frames = [*chain.from_iterable(self._held_frames.values()), (frame_type, body)]
             self._held_frames, self._held_size = {}, 0
             return frames
-        if frame_type == FrameType.PONG and not self._held_frames:
+        if frame_type in (FrameType.PONG, FrameType.RECEIPT) and not self._held_frames:
             return []
         # A resend could be as slow as the input was, but a ping is short.
         if (nonce_frame := self.poll_nonce(now_ms)) or not self._held_frames:
@@ -142,11 +134,3 @@ class SealVerifier:
             frames_of_input.append((frame_type, body))
             self._held_size += len(frame) + len(seal)
         return []
-
-    def _measure_lag(self, nonce: bytes, now_ms: int) -> None:
-        times_ms, chosen_ms = self._nonce_times_ms.values(), self._nonce_times_ms.get(nonce)
-        next_ms = next((each for each in times_ms if chosen_ms is None or each > chosen_ms), now_ms)
-        if chosen_ms is None and self._received_ms is not None:
-            # The queues are longer than the nonces are kept, so they count as growing.
-            next_ms = min(next_ms, self._received_ms - self.lag_ms)
-        self.lag_ms, self._received_ms = now_ms - next_ms, now_ms

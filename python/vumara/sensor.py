@@ -1,16 +1,15 @@
 """A trackside sensor: rules 1 and 2."""
 
+import secrets
 from dataclasses import dataclass, replace
 from enum import IntEnum
 
 from .config import DeviceKeys
-from .device import CHANGED_FLAG, FIRST_RESEND_DELAY_MS, Device, DeviceContext, PendingInput
-from .voter import QUORUM_SIZE
-from .wire import Answer, InputKind
+from .device import Device, DeviceContext, PendingInput
+from .flow import FULL_SHARE
+from .wire import CHANGED_FLAG, Answer, InputKind
 
 CLEAR_AFTER_OCCUPIED = 3
-SUFFICIENT_RECIPIENT_COUNT = 2 * QUORUM_SIZE - 1
-"""So many recipients include `QUORUM_SIZE` correct replicas."""
 
 
 class SensorState(IntEnum):
@@ -56,6 +55,10 @@ class Sensor(Device):
         self._reported_height = 0
         # The first of the consecutive reports that have the state of `_reported`.
         self._first_equal_sequence = 0
+        # A random start spreads the skipped reports of many sensors.
+        self._share_credit = secrets.randbelow(FULL_SHARE)
+        self._skipped: PendingInput | None = None
+        self._next_offer_ms = 0
 
     def report_state(self, state: SensorState) -> None:
         """Record an observation. Call this on each change, and several times per report interval.
@@ -105,33 +108,19 @@ class Sensor(Device):
         self._reported = None
         self._send_observation()
 
-    def advance_resend(
-        self, ready_times_ms: list[int], acknowledged_ms: int, min_interval_ms: int
-    ) -> None:
-        """Make the resend of an unchanged report due if it cannot rely on the next report.
-
-        Replicas list a report together only if they receive it together. So it is due if it reached
-        fewer than 5 and would now reach more, and after each `report_interval_ms` without an
-        observation. That interval also follows `acknowledged_ms`, since acknowledgements of other
-        sensors show a queue that is still draining.
-
-        `ready_times_ms` holds `ready_since_ms` of the ready connections, in ascending order.
-        """
-        pending, now_ms = self.pending, self._clock()
-        if pending is None or pending.last_sent_ms is None or len(ready_times_ms) < QUORUM_SIZE:
-            return
-        if pending.input.kind is not InputKind.REPORT or pending.input.value & CHANGED_FLAG:
-            return
-        sent_ms = pending.last_sent_ms
-        # Each connection got a copy when it became ready, whose answer may still queue.
-        copied_ms = max(sent_ms, ready_times_ms[QUORUM_SIZE - 1])
-        if now_ms < copied_ms + max(FIRST_RESEND_DELAY_MS, min_interval_ms):
-            return
-        has_more_recipients = sent_ms <= max(ready_times_ms[:SUFFICIENT_RECIPIENT_COUNT])
-        observed_ms = self._observation.observed_ms if self._observation else sent_ms
-        active_ms = max(sent_ms, observed_ms, acknowledged_ms)
-        if has_more_recipients or now_ms >= active_ms + self.cluster.report_interval_ms:
-            pending.next_send_ms = now_ms
+    def _admit_report(self, pending: PendingInput, report_share: int) -> bool:
+        """Send `report_share` of the unchanged reports, evenly, and offer a skipped one again."""
+        now_ms = self._clock()
+        if self._skipped is pending and now_ms < self._next_offer_ms:
+            return False
+        self._share_credit += FULL_SHARE if self.acknowledged_state is None else report_share
+        if self._share_credit >= FULL_SHARE:
+            self._share_credit -= FULL_SHARE
+            return True
+        # Its successor is due after one interval.
+        self._skipped = pending
+        self._next_offer_ms = now_ms + self.cluster.report_interval_ms * 5 // 4
+        return False
 
     def _handle_takeover(self) -> None:
         observation = self._observation
@@ -174,7 +163,7 @@ class Sensor(Device):
         if observation.state is not SensorState.CLEAR or reported.state is not SensorState.CLEAR:
             return
         is_urgent = self._urgently_notified.height > self._reported_height
-        if self.pending and (self.pending.input.value & CHANGED_FLAG or not is_urgent):
+        if self.pending and (not self.pending.input.is_unchanged or not is_urgent):
             return
         is_valid = observation.reference_height >= height or self._is_current(observation)
         if is_valid and self._repetition_limit.claim_repetition(self._clock()):

@@ -15,6 +15,7 @@ PROTOCOL_VERSION = 2
 LAYOUT_TAG_SIZE = 8
 MAX_MERKLE_PATH_LENGTH = 32
 MAX_LINK_SIZE = 4_096
+CHANGED_FLAG = 4
 HELLO = struct.Struct("<H16sIB8s")
 INPUT_HEADER = struct.Struct("<IHBBIIQ")
 ACKNOWLEDGEMENT = struct.Struct("<IIBIQQ")
@@ -23,6 +24,8 @@ PROOF_HEADER = struct.Struct("<B64sI")
 NONCE = struct.Struct("<IH?8s")
 SEAL = struct.Struct("<8sI16s")
 NOTIFICATION_HEADER = struct.Struct("<QB")
+RECEIPT_REQUEST = struct.Struct("<q")
+RECEIPT = struct.Struct("<qHB")
 MAX_NOTIFIED_DEVICE_COUNT = 1_024
 SUBSCRIBES_TO_NOTIFICATIONS = 1
 
@@ -43,6 +46,8 @@ class FrameType(IntEnum):
     KEY_RESPONSE = 15
     SUBSCRIBE = 16
     NOTIFICATION = 17
+    RECEIPT_REQUEST = 18
+    RECEIPT = 19
     LINK_REQUEST = 32
     LINK = 33
 
@@ -114,6 +119,11 @@ class Input:
     sequence: int
     reference_height: int
     payload: bytes = b""
+
+    @property
+    def is_unchanged(self) -> bool:
+        """Whether it is a report without priority, which an overloaded cluster may drop."""
+        return self.kind is InputKind.REPORT and not self.value & CHANGED_FLAG
 
     @cached_property
     def header(self) -> bytes:
@@ -197,6 +207,14 @@ def parse_notification(body: bytes) -> tuple[int, bool, tuple[int, ...]]:
         raise EncodingError(f"Notification has is_urgent={is_urgent}, expected 0 or 1")
     devices = struct.unpack_from(f"<{device_count}I", body, NOTIFICATION_HEADER.size)
     return height, bool(is_urgent), devices
+
+
+def parse_receipt(body: bytes) -> tuple[int, int, int]:
+    """Return `timestamp`, `delay_ms` and `report_share` of a Receipt frame."""
+    if len(body) != RECEIPT.size:
+        raise EncodingError(f"Receipt has {len(body)} bytes, expected {RECEIPT.size}")
+    timestamp, delay_ms, report_share = RECEIPT.unpack(body)
+    return timestamp, delay_ms, report_share
 
 
 def parse_signed_answer(body: bytes) -> tuple[bytes, Answer, Proof]:

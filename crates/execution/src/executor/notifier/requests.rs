@@ -70,9 +70,7 @@ impl Notifier {
             (self.watches).outdate_subject(Subject::Command, Priority::Urgent);
         }
         let is_repeatable = match end {
-            AuthorityEnd::Obstructed { block, obstacle }
-                if context.layout.contains_block(block) =>
-            {
+            AuthorityEnd::Obstructed { block, obstacle } if context.contains_block(block) => {
                 self.watch_obstacle(context, train, (request, held.len()), block, obstacle)
             }
             _ => {
