@@ -32,7 +32,14 @@ NETWORKS: dict[str, dict[str, Any]] = {
 }
 # Each kind that 2 replicas can have, with its variants.
 KINDS = {
-    "wrong_replies": ["invalid_signatures", "unshared_roots", "false_seals"],
+    "wrong_replies": [
+        "invalid_signatures",
+        "unshared_roots",
+        "false_seals",
+        "withheld_notifications",
+        "forged_notifications",
+        "flooded_notifications",
+    ],
     "equivocate": [],
     "late_proposal": ["maximum", "tolerated", "withheld"],
     "partial_proposal": [],

@@ -1,43 +1,80 @@
 //! A header with its streams.
 
-use crate::format::{self, Decoder, Event, STREAM_MAGIC};
+use crate::format::{self, Contents, Decoder, Event, STREAM_MAGIC};
 use crate::recorder::{STREAM_EXTENSION, StreamLocation};
 use crate::{Header, HistoryError, Micros, Stream};
 use rayon::prelude::*;
-use std::fs;
+use std::borrow::Cow;
+use std::fs::{self, File};
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use vumara_config::{ClusterDirectory, read_published_changes};
 
-/// A stream in memory, still encoded.
+const TASK_COUNT: usize = 128;
+
+enum StreamContents {
+    Memory(Vec<u8>),
+    /// With its length.
+    File(File, usize),
+}
+
+impl Contents for StreamContents {
+    fn get_length(&self) -> usize {
+        match self {
+            Self::Memory(bytes) => bytes.len(),
+            Self::File(_, length) => *length,
+        }
+    }
+
+    fn read_range(&self, range: Range<usize>) -> Result<Cow<'_, [u8]>, String> {
+        match self {
+            Self::Memory(bytes) => bytes.read_range(range),
+            Self::File(file, _) => {
+                let mut bytes = vec![0; range.len()];
+                (file.read_exact_at(&mut bytes, range.start as u64))
+                    .map_err(|error| error.to_string())?;
+                Ok(bytes.into())
+            }
+        }
+    }
+}
+
+/// An open stream, whose chunks are read on demand.
 pub(crate) struct LoadedStream {
     pub name: String,
     pub clock_uncertainty_us: Micros,
     pub end_us: Micros,
     pub chunks: Vec<Range<usize>>,
-    contents: Vec<u8>,
+    contents: StreamContents,
 }
 
 impl LoadedStream {
     fn load(index: usize, stream: Stream) -> Result<Self, HistoryError> {
         let (name, contents) = match stream.0 {
-            StreamLocation::Memory(contents) => (format!("stream {index}"), contents),
-            StreamLocation::File(path) => (
-                path.display().to_string(),
-                fs::read(&path).map_err(HistoryError::from_io(&path))?,
-            ),
+            StreamLocation::Memory(bytes) => {
+                (format!("stream {index}"), StreamContents::Memory(bytes))
+            }
+            StreamLocation::File(path) => {
+                let file = File::open(&path).map_err(HistoryError::from_io(&path))?;
+                let metadata = file.metadata().map_err(HistoryError::from_io(&path))?;
+                let contents = StreamContents::File(file, metadata.len() as usize);
+                (path.display().to_string(), contents)
+            }
         };
         Self::parse(name.clone(), contents)
             .map_err(|reason| HistoryError::from_reason(name, reason))
     }
 
-    fn parse(name: String, contents: Vec<u8>) -> Result<Self, String> {
+    fn parse(name: String, contents: StreamContents) -> Result<Self, String> {
         let mut chunks = format::split_chunks(&contents, STREAM_MAGIC)?;
-        let mut pop_body = || (chunks.pop()).map(|range| format::verify_chunk(&contents[range]));
-        let (trailer, separator) = (pop_body().transpose()?, pop_body().transpose()?);
+        let read_body =
+            |range| format::verify_chunk(&contents.read_range(range)?).map(<[u8]>::to_vec);
+        let mut pop_body = || chunks.pop().map(read_body).transpose();
+        let (trailer, separator) = (pop_body()?, pop_body()?);
         let (clock_uncertainty_us, end_us) = trailer
-            .filter(|_| separator == Some(&[]))
-            .and_then(|trailer| borsh::from_slice(trailer).ok())
+            .filter(|_| separator.is_some_and(|it| it.is_empty()))
+            .and_then(|trailer| borsh::from_slice(&trailer).ok())
             .ok_or("the stream has no trailer: its recorder did not finish")?;
         Ok(Self {
             name,
@@ -54,8 +91,8 @@ impl LoadedStream {
         chunk: &Range<usize>,
         visit: impl FnMut(Event<'_>),
     ) -> Result<(), HistoryError> {
-        format::verify_chunk(&self.contents[chunk.clone()])
-            .and_then(|body| Decoder::visit_events(body, visit))
+        (self.contents.read_range(chunk.clone()))
+            .and_then(|bytes| Decoder::visit_events(format::verify_chunk(&bytes)?, visit))
             .map_err(|reason| HistoryError::from_reason(&self.name, reason))
     }
 }
@@ -93,6 +130,22 @@ impl History {
         paths.sort();
         let streams = paths.into_iter().map(StreamLocation::File).map(Stream);
         Self::new(header, streams.collect())
+    }
+
+    /// Divides the chunks into about `TASK_COUNT` runs, each with its stream and that one's index.
+    pub(crate) fn list_tasks(&self) -> Vec<(usize, &LoadedStream, &[Range<usize>])> {
+        let chunk_count: usize = self.streams.iter().map(|it| it.chunks.len()).sum();
+        let mut tasks = Vec::new();
+        for (index, stream) in self.streams.iter().enumerate() {
+            let runs = stream.chunks.chunks(chunk_count / TASK_COUNT + 1);
+            tasks.extend(runs.map(|chunks| (index, stream, chunks)));
+        }
+        tasks
+    }
+
+    /// Returns the recorded size of all streams.
+    pub(crate) fn count_bytes(&self) -> usize {
+        self.streams.iter().map(|it| it.contents.get_length()).sum()
     }
 
     /// Passes every event to `visit` with the index of its stream, stream by stream.

@@ -86,6 +86,7 @@ fn assert_history_is_valid(cluster: &LocalCluster) {
     header.save(&directory).unwrap();
     let options = CheckOptions {
         deadline_us: None,
+        max_pass_bytes: 4096,
         ..CheckOptions::default()
     };
     let report = check_history(&History::load(&directory).unwrap(), &options).unwrap();

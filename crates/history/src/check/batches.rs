@@ -100,7 +100,7 @@ impl BatchTable {
         }
     }
 
-    /// Call it after the last [`Self::record_input`].
+    /// Call it after each pass's last [`Self::record_input`].
     pub fn accumulate_sent_times(&self) {
         for pair in self.sent_times_us.windows(2) {
             pair[1].fetch_max(pair[0].load(Relaxed), Relaxed);

@@ -21,7 +21,7 @@ pub(super) struct KnownState<'a> {
     pub(super) context: &'a Context<'a>,
     pub steps: &'a StepBounds,
     pub(super) sensors: Sensors<'a>,
-    pub(super) directives: Directives<'a>,
+    pub(super) directives: &'a Directives<'a>,
     pub(super) holdings: Holdings,
     pub(super) passages: Passages,
     pub(super) yield_orders: YieldOrders,

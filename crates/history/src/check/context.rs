@@ -36,6 +36,9 @@ pub struct CheckOptions {
     pub verifier: Option<Arc<dyn Verifier>>,
     /// The most violations to list per promise: 20 by default.
     pub max_violation_count: usize,
+    /// A history with more recorded bytes is checked in several passes if it can be divided, each
+    /// of which takes about 8 times this much memory: 128 MiB by default.
+    pub max_pass_bytes: usize,
 }
 
 impl Default for CheckOptions {
@@ -48,6 +51,7 @@ impl Default for CheckOptions {
             recovered_keys: Vec::new(),
             verifier: None,
             max_violation_count: 20,
+            max_pass_bytes: 128 << 20,
         }
     }
 }

@@ -61,6 +61,8 @@ pub struct Statistics {
     pub signature_count: u64,
     /// Distinct heights in the answers.
     pub batch_count: u64,
+    /// The parts in which the history was checked.
+    pub pass_count: u64,
     /// Blocks that answered requests newly took.
     pub granted_block_count: u64,
     /// Refused requests, and authorities that ended at an obstacle.
@@ -85,6 +87,7 @@ impl Statistics {
             certificate_count: self.certificate_count + other.certificate_count,
             signature_count: self.signature_count + other.signature_count,
             batch_count: self.batch_count + other.batch_count,
+            pass_count: self.pass_count + other.pass_count,
             granted_block_count: self.granted_block_count + other.granted_block_count,
             obstructed_request_count: self.obstructed_request_count
                 + other.obstructed_request_count,

@@ -103,9 +103,11 @@ impl Train {
                 min_retained_count: 0,
             })
         });
+        let mut steps = Vec::from_iter(steps);
+        steps.shrink_to_fit();
         Self {
             id: TrainId(index),
-            steps: steps.collect(),
+            steps,
         }
     }
 }

@@ -7,6 +7,7 @@ pub(crate) use decoder::Decoder;
 pub(crate) use encoder::Encoder;
 
 use crate::Micros;
+use std::borrow::Cow;
 use std::ops::Range;
 use vumara_protocol::{AnswerCertificate, DeviceId, InputHeader, InputVersion, Outcome};
 
@@ -123,24 +124,44 @@ pub(crate) fn encode_chunk(body: &[u8]) -> Vec<u8> {
     [&length.to_le_bytes(), checksum, body].concat()
 }
 
+/// The bytes of a header or a stream.
+pub(crate) trait Contents {
+    fn get_length(&self) -> usize;
+    /// `range` ends at or before the length.
+    fn read_range(&self, range: Range<usize>) -> Result<Cow<'_, [u8]>, String>;
+}
+
+impl Contents for [u8] {
+    fn get_length(&self) -> usize {
+        self.len()
+    }
+
+    fn read_range(&self, range: Range<usize>) -> Result<Cow<'_, [u8]>, String> {
+        Ok(self[range].into())
+    }
+}
+
 /// Checks the preamble, and returns the range of each chunk's checksum and body.
-pub(crate) fn split_chunks(contents: &[u8], magic: &[u8; 8]) -> Result<Vec<Range<usize>>, String> {
-    let read_u32 = |offset: usize| {
-        let bytes = contents.get(offset..)?.first_chunk()?;
-        Some(u32::from_le_bytes(*bytes))
+pub(crate) fn split_chunks(
+    contents: &(impl Contents + ?Sized),
+    magic: &[u8; 8],
+) -> Result<Vec<Range<usize>>, String> {
+    let read_from = |offset: usize, length: usize| {
+        contents.read_range(offset..contents.get_length().min(offset + length))
     };
-    let version = read_u32(magic.len()).filter(|_| contents.starts_with(magic));
+    let decode_u32 = |bytes: &[u8]| Some(u32::from_le_bytes(*bytes.first_chunk()?));
+    let version = (read_from(0, PREAMBLE_BYTES)?.strip_prefix(magic)).and_then(decode_u32);
     let version = version.ok_or_else(|| format!("expected magic={}", magic.escape_ascii()))?;
     if version != FORMAT_VERSION {
         return Err(format!("format_version={version} must be {FORMAT_VERSION}"));
     }
     let mut chunks = Vec::new();
     let mut offset = PREAMBLE_BYTES;
-    while offset < contents.len() {
+    while offset < contents.get_length() {
         let start = offset + LENGTH_BYTES;
-        offset = read_u32(offset)
+        offset = decode_u32(&read_from(offset, LENGTH_BYTES)?)
             .map(|length| start + CHECKSUM_BYTES + length as usize)
-            .filter(|end| *end <= contents.len())
+            .filter(|end| *end <= contents.get_length())
             .ok_or_else(|| format!("the chunk at offset={offset} is truncated"))?;
         chunks.push(start..offset);
     }

@@ -10,13 +10,16 @@ use vumara_history::{History, Promise, Recorder, check_history, export_history};
 use vumara_protocol::{AnswerCertificate, InputHeader, InputKind};
 
 /// Asserts that `scenario` passes on a correct service, and breaks `promise` on a faulty one with a
-/// message that contains `expected`.
+/// message that contains `expected`, in one pass as in many.
 #[track_caller]
 pub fn assert_detected(promise: Promise, expected: &str, scenario: impl Fn(&mut Script)) {
     let [correct, faulty] = [false, true].map(|is_faulty| {
         let mut script = Script::new(is_faulty);
         scenario(&mut script);
-        script.service.check_history().violations
+        let violations = script.service.check_history().violations;
+        script.service.options.max_pass_bytes = 1;
+        assert_eq!(script.service.check_history().violations, violations);
+        violations
     });
     assert_eq!(correct, []);
     let is_found = (faulty.iter()).any(|it| it.promise == promise && it.message.contains(expected));
@@ -61,6 +64,22 @@ fn double_grant_after_a_lost_answer_breaks_exclusion() {
             script.execute_move(EASTBOUND_TRAIN, 5);
         },
     );
+}
+
+#[test]
+fn trains_share_a_pass_once_a_block_or_a_command_connects_them() {
+    let mut script = Script::new(false);
+    script.service.options.max_pass_bytes = 1;
+    let count_passes = |script: &Script| script.service.check_history().statistics.pass_count;
+    // The dispatchers, 2 trains with their blocks, and 6 other blocks
+    assert_eq!(count_passes(&script), 9);
+    script.execute_move(EASTBOUND_TRAIN, 4);
+    script.execute_move(WESTBOUND_TRAIN, 4);
+    assert_eq!(count_passes(&script), 3);
+    script.send_move(EASTBOUND_TRAIN, 5);
+    assert_eq!(count_passes(&script), 2);
+    script.send_command(DISPATCHER, Command::ShowBlock { block: BlockId(1) });
+    assert_eq!(count_passes(&script), 1);
 }
 
 #[test]
