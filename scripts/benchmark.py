@@ -27,6 +27,7 @@ Figures
   km                    the trains' distance, and its share of an earlier case without the fault
   cores, us, MiB        of the costliest replica: cores, CPU time per input, and peak memory.
                         Replicas 0 and 1 count only in the second MiB.
+  load_us               the load generator's CPU time per input
   GB                    the disk's writes per replica and day, on an otherwise idle disk
   capacity              the last step of a ramp before the first with a wait over 1 s
   answered              the inputs with an answer of their own during an overload
@@ -147,10 +148,12 @@ def format_costs(report: dict[str, Any]) -> list[str]:
     input_count = sum(
         report[name]["offered"] + report[name].get("repeated", 0) for name in INPUT_CLASSES
     )
+    load_cpu_s = report.get("load_cpu_s")
     catch_ups_ms = [replica["catch_up_ms"] for replica in replicas if replica["catch_up_ms"]]
     return [
         *format_usage(replicas, report["duration_s"]),
         f"us={max(replica['cpu_s'] for replica in replicas[2:]) * 1e6 / input_count:.2f}",
+        *([f"load_us={load_cpu_s * 1e6 / input_count:.1f}"] if load_cpu_s else []),
         *format_device_bytes(replicas[-1]),
         *([f"catch_up={max(catch_ups_ms):.0f}"] if catch_ups_ms else []),
     ]

@@ -160,6 +160,8 @@ pub struct LoadResult {
     pub replicas: [ReplicaObservation; REPLICA_COUNT],
     /// The generator's own delay.
     pub schedule_lag: ScheduleLag,
+    /// The CPU time of its threads, from the call that begins the measurement to its end.
+    pub cpu_us: u64,
     /// The bytes that isolations discarded.
     pub dropped_byte_count: u64,
     /// The history streams that were written.
@@ -210,6 +212,7 @@ impl LoadResult {
             total.catch_ups.sort_by_key(|catch_up| catch_up.current_us);
         }
         self.schedule_lag.merge(&other.schedule_lag);
+        self.cpu_us += other.cpu_us;
         self.dropped_byte_count += other.dropped_byte_count;
         self.history_files.extend(other.history_files);
         self.violations.extend(other.violations);

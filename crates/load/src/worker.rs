@@ -5,6 +5,7 @@ use std::thread;
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender, TryRecvError};
+use rustix::time::{ClockId, clock_gettime};
 use vumara_client::{Micros, Transport, read_monotonic_us};
 
 use crate::LoadError;
@@ -17,6 +18,11 @@ use crate::setup::{IndexedRegion, Setup};
 const COMMAND_POLL_INTERVAL_US: Micros = 20_000;
 /// How often sockets are read within one send interval.
 const READS_PER_SEND: Micros = 6;
+
+fn read_thread_cpu_us() -> Micros {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    time.tv_sec as Micros * 1_000_000 + time.tv_nsec as Micros / 1_000
+}
 
 pub(crate) struct Worker {
     setup: Arc<Setup>,
@@ -48,6 +54,7 @@ impl Worker {
         send_response(Response::Done);
         let mut drain_deadline = None;
         let mut next_send_us = 0;
+        let (mut initial_cpu_us, mut cpu_us) = (None, 0);
         loop {
             let fleet = &mut self.network.application;
             match commands.try_recv() {
@@ -56,6 +63,7 @@ impl Worker {
                 }
                 Ok(Command::BeginMeasurement { start_us }) => {
                     fleet.begin_measurement(start_us);
+                    initial_cpu_us = Some(read_thread_cpu_us());
                     self.network
                         .schedule_isolations(start_us, &self.setup.config.isolations);
                     send_response(Response::Done);
@@ -65,6 +73,7 @@ impl Worker {
                     drain_deadline_us,
                 }) => {
                     fleet.end_measurement(end_us, drain_deadline_us);
+                    cpu_us = initial_cpu_us.map_or(0, |it| read_thread_cpu_us() - it);
                     drain_deadline = Some(drain_deadline_us);
                 }
                 Err(TryRecvError::Disconnected) => return Ok(()),
@@ -95,6 +104,7 @@ impl Worker {
             self.transport.run_once(&mut self.network, deadline)?;
         }
         let mut result = self.network.application.finish()?;
+        result.cpu_us = cpu_us;
         result.dropped_byte_count = self.network.dropped_byte_count;
         send_response(Response::Finished(Box::new(result)));
         Ok(())

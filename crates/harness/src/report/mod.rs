@@ -60,6 +60,7 @@ pub struct Report {
     pub duration_s: f64,
     pub commands: WaitReport,
     pub max_schedule_lag_ms: f64,
+    pub load_cpu_s: f64,
     pub outages: Vec<OutageReport>,
     pub check: Option<CheckSummary>,
     pub timeline: Vec<TimelineEntry>,
@@ -264,6 +265,7 @@ impl Report {
             duration_s: get_offset_s(load.end_us),
             commands: summarize_waits(&load.commands, outages),
             max_schedule_lag_ms: convert_to_ms(load.schedule_lag.max_us),
+            load_cpu_s: convert_to_s(load.cpu_us),
             outages: outages
                 .iter()
                 .zip(&recoveries)

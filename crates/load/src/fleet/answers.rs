@@ -182,6 +182,10 @@ impl Fleet {
         let is_measured = (train.pending.get_scheduled_time(ticket))
             .is_some_and(|scheduled_us| self.requests.measured_us.contains(&scheduled_us));
         self.requests.end_waits(now, &mut train.pending, ticket);
+        let was_yielding = self.railway.is_yielding(train.index);
+        // A superseded answer may shrink the permission too.
+        self.apply_permission(now, handle);
+        let train = &mut self.trains[handle.0 as usize];
         let Some(reply) = self
             .client
             .get_train_reply(handle)
@@ -198,11 +202,9 @@ impl Fleet {
         let last_held_block = (reply.authority.last()).and_then(|it| self.find_block(it.segment));
         let train = &mut self.trains[handle.0 as usize];
         let previous_block = std::mem::replace(&mut train.last_held_block, last_held_block);
-        let is_extended = last_held_block.is_some()
-            && last_held_block != previous_block
-            && !self.railway.is_yielding(train.index);
+        let is_extended =
+            last_held_block.is_some() && last_held_block != previous_block && !was_yielding;
         self.result.extended_count += u64::from(is_measured && is_extended);
-        self.apply_permission(now, handle);
     }
 
     fn handle_dispatcher_answer(
