@@ -63,6 +63,8 @@ pub struct Ticket {
     pub claimed_at_ms: Option<u64>,
     /// How often its claim has expired.
     pub expiry_count: u8,
+    /// Whether it claims nothing, because the train also waits in another area (rule 29).
+    pub is_paused: bool,
 }
 
 /// One segment for which a train waits.

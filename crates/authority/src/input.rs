@@ -55,6 +55,38 @@ pub enum Request {
     /// Asks to hold exactly `path`. Bit `i` of `marks` (value `1 << i`) says that an extension may
     /// end with `path[i]`. An empty path deregisters.
     Move { path: Vec<SegmentId>, marks: u64 },
+    /// A `Move` whose path may start at a border, and may leave and return at borders (rule 29).
+    Enter { path: Vec<SegmentId>, marks: u64 },
+    /// An `Enter` that takes no block, but queues for those up to its next mark.
+    Claim { path: Vec<SegmentId>, marks: u64 },
+    /// A `Claim` whose ticket delays no other train.
+    Wait { path: Vec<SegmentId>, marks: u64 },
+}
+
+impl Request {
+    /// Returns the segments that the request names.
+    #[inline]
+    pub fn get_path(&self) -> &[SegmentId] {
+        match self {
+            Self::Register { path }
+            | Self::Move { path, .. }
+            | Self::Enter { path, .. }
+            | Self::Claim { path, .. }
+            | Self::Wait { path, .. } => path,
+        }
+    }
+
+    /// Returns the marks, or `None` for a registration.
+    #[inline]
+    pub fn get_marks(&self) -> Option<u64> {
+        match *self {
+            Self::Register { .. } => None,
+            Self::Move { marks, .. }
+            | Self::Enter { marks, .. }
+            | Self::Claim { marks, .. }
+            | Self::Wait { marks, .. } => Some(marks),
+        }
+    }
 }
 
 /// A closure, stop or speed limit. Block lists are in strictly ascending order.

@@ -85,7 +85,7 @@ impl Configuration {
         requests: &[(TrainId, Request)],
     ) -> impl Iterator<Item = SegmentId> {
         (requests.iter())
-            .flat_map(|(_, Request::Register { path } | Request::Move { path, .. })| path)
+            .flat_map(|(_, request)| request.get_path())
             .copied()
             .filter(|&segment| self.layout.contains_segment(segment))
     }

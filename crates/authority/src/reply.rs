@@ -121,6 +121,22 @@ pub enum AuthorityEnd {
     Unmarked,
     /// The first block of the path that could not be granted, and its obstacle.
     Obstructed { block: BlockId, obstacle: Obstacle },
+    /// An `Enter` would be granted the blocks that this `Claim` or `Wait` queues for.
+    Ready,
+    /// A `Claim` or `Wait` is obstructed, but by no earlier holder, restriction or failed sensor.
+    Due { block: BlockId, obstacle: Obstacle },
+}
+
+impl AuthorityEnd {
+    /// Returns the block that the train waits for, and its obstacle.
+    pub fn get_obstruction(self) -> Option<(BlockId, Obstacle)> {
+        match self {
+            Self::Obstructed { block, obstacle } | Self::Due { block, obstacle } => {
+                Some((block, obstacle))
+            }
+            Self::PathEnd | Self::Unmarked | Self::Ready => None,
+        }
+    }
 }
 
 /// Why a block cannot be granted, in order of precedence.
@@ -423,4 +439,6 @@ pub enum CommandRefusal {
     NameInUse { train: TrainId },
     #[error("the leader is the yielding train, or already holds the block")]
     InvalidLeader,
+    #[error("a dispatcher of another area may only query, impose stops and lift its own")]
+    NotAuthorized,
 }

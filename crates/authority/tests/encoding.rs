@@ -85,7 +85,7 @@ fn decoder_rejects_truncated_extended_and_oversized_input() {
         );
     }
     assert!(Request::decode(&[0, 255, 255, 255, 255]).is_err());
-    assert!(Request::decode(&[2, 0, 0, 0, 0]).is_err());
+    assert!(Request::decode(&[5, 0, 0, 0, 0]).is_err());
 }
 
 #[test]

@@ -153,7 +153,6 @@ fn each_defect_is_rejected() {
         ("train_count=1", |state| state.trains.truncate(1)),
         ("path_length=65", |state| state.trains[0].path.push(SegmentId(128))),
         ("unknown segment=200", |state| state.trains[1].path.push(SegmentId(200))),
-        ("disconnected at segment=3", |state| state.trains[0].path[1].0 = 3),
         ("block=63, which is already held", |state| state.trains[1].path.push(SegmentId(127))),
         ("status=Active", |state| state.trains[0].path.clear()),
         ("status=Active", |state| state.trains[0].permit[0].0 = 99),

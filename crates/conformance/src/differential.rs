@@ -296,6 +296,8 @@ impl Run<'_> {
             .record_passage_request(&before, &self.model, train, &reply);
         self.coverage
             .record_claim_request(&before, &self.model, train, &reply);
+        self.coverage
+            .record_border_request(&before, &self.model, train, &request, &reply);
         self.run_monitor(|monitor| monitor.check_request(train, timestamp_ms, &request, &reply))
     }
 

@@ -8,6 +8,7 @@ use vumara_authority::{
     Recovery, Report, Request, RequestRefusal, Restriction, RestrictionId, RestrictionSummary,
     SafetyMonitor, SegmentId, SensorState, Snapshot, Succession, TrainId, TrainReply, Violation,
 };
+use vumara_layout::{Border, LayoutChange};
 
 use crate::model::serials::find_creation;
 
@@ -98,6 +99,19 @@ pub struct Fixture {
     pub configuration: Configuration,
     /// The newest batch time, and the default timestamp.
     pub time_ms: u64,
+}
+
+/// Returns `layout` with a border at each of the track ends `boundary_numbers`.
+pub fn add_borders(layout: &Layout, boundary_numbers: &[u32]) -> Layout {
+    let create_border = |&number: &u32| {
+        let (name, cluster_id) = (format!("border {number}"), [1; 16]);
+        (number, Some(Border { name, cluster_id }))
+    };
+    let change = LayoutChange {
+        borders: boundary_numbers.iter().map(create_border).collect(),
+        ..LayoutChange::default()
+    };
+    (layout.apply_changes([&change])).expect("each boundary adjoins one block")
 }
 
 /// Converts segment numbers.

@@ -4,7 +4,7 @@
 use vumara_authority::SensorState::{Clear, Disturbed, Occupied};
 use vumara_authority::*;
 use vumara_conformance::fixture::{
-    Fixture, START_MS, Subject, build_blocks, build_move, build_registration,
+    Fixture, START_MS, Subject, add_borders, build_blocks, build_move, build_registration,
 };
 use vumara_conformance::model;
 
@@ -569,4 +569,61 @@ fn grant_of_a_retired_block_is_vetoed() {
             block: BLOCK,
         },
     );
+}
+
+#[test]
+fn entry_must_start_at_a_border_and_claims_take_nothing() {
+    let fixture = SUBJECT.start(add_borders(&Layout::straight_line(4), &[4]));
+    let wrong_authority = Violation::WrongAuthority { train: TRAIN };
+    let (entering, inner, marks) = (vec![SegmentId(7)], vec![SegmentId(2)], 1);
+    let gap = vec![SegmentId(7), SegmentId(2)];
+    for request in [
+        Request::Enter { path: inner, marks },
+        Request::Enter { path: gap, marks },
+        Request::Claim {
+            path: entering.clone(),
+            marks,
+        },
+        Request::Wait {
+            path: entering,
+            marks,
+        },
+    ] {
+        let segments = Vec::from_iter(request.get_path().iter().map(|it| it.0));
+        let reply = forge_reply(ACCEPTED, &segments);
+        expect_veto(&fixture, 0, &request, &reply, &wrong_authority);
+    }
+}
+
+#[test]
+fn disturbed_block_is_not_unconfirmed() {
+    let mut fixture = SUBJECT.start_line();
+    let request = build_move(&[0, 2]);
+    fixture.send_request(0, &request);
+    fixture.report([1], Disturbed);
+    let mut reply = fixture.send_request(0, &request);
+    reply.unconfirmed_mask = 0b10;
+    let expected = Violation::WrongOutcome { train: TRAIN };
+    expect_veto(&fixture, 0, &request, &reply, &expected);
+}
+
+#[test]
+fn guest_cannot_lift_a_closure_or_remove_a_train() {
+    let mut fixture = SUBJECT.start_line();
+    let blocks = vec![BLOCK];
+    let id = fixture
+        .impose_restriction(0, Restriction::Closure { blocks })
+        .id;
+    let configuration = Configuration {
+        guest_dispatchers: vec![DispatcherId(2)],
+        ..fixture.configuration.clone()
+    };
+    for command in [Command::Lift { id }, Command::BeginRemoval { train: TRAIN }] {
+        for (dispatcher, is_vetoed) in [(1, false), (2, true)] {
+            let mut monitor = SafetyMonitor::restore(&configuration, &fixture.export_snapshot());
+            let result =
+                monitor.check_command(DispatcherId(dispatcher), &command, &CommandReply::Applied);
+            assert_eq!(result.is_err(), is_vetoed, "{command:?}");
+        }
+    }
 }

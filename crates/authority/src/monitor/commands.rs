@@ -22,10 +22,27 @@ impl SafetyMonitor {
         ) {
             return Ok(());
         }
-        self.apply_command(command.split_serial().0)
+        let command = command.split_serial().0;
+        let is_guest = self.configuration.guest_dispatchers.contains(&dispatcher);
+        require(!is_guest || self.is_stop_command(command))
+            .and_then(|()| self.apply_command(command))
             .ok_or(Violation::WrongCommandEffect {
                 dispatcher: dispatcher.0,
             })
+    }
+
+    /// Whether `command` imposes a stop, or lifts a restriction that is no closure.
+    fn is_stop_command(&self, command: &Command) -> bool {
+        match command {
+            Command::Impose { restriction, .. } | Command::ImposeWithReason { restriction, .. } => {
+                !matches!(
+                    restriction,
+                    Restriction::Closure { .. } | Restriction::SpeedLimit { .. }
+                )
+            }
+            Command::Lift { id } => !self.closures.contains_key(id),
+            _ => false,
+        }
     }
 
     /// Returns `None` if a precondition of `command` does not hold.

@@ -86,8 +86,9 @@ impl SafetyMonitor {
         {
             return Err(Violation::WrongAuthority { train });
         }
+        let mut unconfirmed_mask = 0;
         let has_passages = self.passages.iter_train_passages(train).next().is_some();
-        for held in &reply.authority {
+        for (index, held) in reply.authority.iter().enumerate() {
             let block = self.configuration.layout.segment_block(held.segment);
             let detection = self.get_detection(block, judged_at_ms);
             let passage = has_passages.then(|| self.passages.get_passage(train, block));
@@ -100,6 +101,11 @@ impl SafetyMonitor {
             };
             if (held.detection, held.is_on_sight) != (stated_detection, is_on_sight) {
                 return Err(Violation::WrongDetection { train, block });
+            }
+            if detection == Detection::Unknown
+                && self.get_detection(block, self.batch_time_ms) == Detection::Clear
+            {
+                unconfirmed_mask |= 1_u64.unbounded_shl(index as u32);
             }
             let has_permit_ceiling =
                 detection == Detection::Occupied && record.permit.contains(&block);
@@ -114,6 +120,9 @@ impl SafetyMonitor {
                 });
             }
         }
+        if reply.unconfirmed_mask != unconfirmed_mask {
+            return Err(Violation::WrongOutcome { train });
+        }
         Ok(())
     }
 
@@ -124,13 +133,15 @@ impl SafetyMonitor {
         request: &Request,
         authority: &[HeldBlock],
     ) -> Result<(), Violation> {
-        let (Request::Register { path: requested }
-        | Request::Move {
-            path: requested, ..
-        }) = request;
+        let requested = request.get_path();
         let is_registration = matches!(request, Request::Register { .. });
         let record = &self.trains[train.0 as usize];
-        if record.status != TrainStatus::Active || is_registration != record.path.is_empty() {
+        let is_move = matches!(request, Request::Move { .. });
+        let is_registered = !record.path.is_empty();
+        if record.status != TrainStatus::Active
+            || (is_registration && is_registered)
+            || (is_move && !is_registered)
+        {
             return Err(Violation::WrongOutcome { train });
         }
         let Some((new_path, remainder)) = requested.split_at_checked(authority.len()) else {
@@ -140,7 +151,7 @@ impl SafetyMonitor {
         if new_path == record.path {
             return Ok(());
         }
-        if !self.is_connected(requested) {
+        if !self.is_connected(requested, !is_move) {
             return Err(Violation::WrongAuthority { train });
         }
         let mut path = std::mem::take(&mut self.trains[train.0 as usize].path);
@@ -155,7 +166,9 @@ impl SafetyMonitor {
                 if !path.iter().any(|&held| held == segment || held == reverse) {
                     return Err(Violation::WrongAuthority { train });
                 }
-            } else if index == 0 && !is_registration {
+            } else if matches!(request, Request::Claim { .. } | Request::Wait { .. })
+                || (index == 0 && !is_registration && (is_move || !self.is_entering(segment)))
+            {
                 return Err(Violation::WrongAuthority { train });
             } else {
                 self.check_grant(train, segment, judged_at_ms, is_registration)?;
@@ -181,7 +194,7 @@ impl SafetyMonitor {
         path.clear();
         path.extend_from_slice(new_path);
         let record = &mut self.trains[train.0 as usize];
-        if path.is_empty() {
+        if requested.is_empty() {
             record.permit.clear();
             self.passages.retain_passages(train, |_| false);
         }
@@ -247,12 +260,20 @@ impl SafetyMonitor {
         }
     }
 
-    fn is_connected(&self, path: &[SegmentId]) -> bool {
+    fn is_connected(&self, path: &[SegmentId], allows_borders: bool) -> bool {
         let layout = &self.configuration.layout;
         path.iter().all(|&segment| layout.contains_segment(segment))
-            && path
-                .windows(2)
-                .all(|pair| layout.segment_exit(pair[0]) == layout.segment_entry(pair[1]))
+            && path.windows(2).all(|pair| {
+                layout.segment_exit(pair[0]) == layout.segment_entry(pair[1])
+                    || (allows_borders
+                        && self.is_entering(layout.segment_reverse(pair[0]))
+                        && self.is_entering(pair[1]))
+            })
+    }
+
+    fn is_entering(&self, segment: SegmentId) -> bool {
+        let layout = &self.configuration.layout;
+        (layout.boundary_border(layout.segment_entry(segment))).is_some()
     }
 
     fn get_block(&self, segment: SegmentId) -> BlockId {

@@ -40,7 +40,7 @@ impl Snapshot {
         let mut numbers = BTreeSet::new();
         for ticket in &self.tickets {
             require!(
-                self.is_running(ticket.train)
+                self.is_active(ticket.train)
                     && ticket.number < self.ticket_count
                     && numbers.insert(ticket.number),
                 "{ticket:?} has an invalid train or number"
@@ -60,7 +60,7 @@ impl Snapshot {
                 .collect();
             require!(
                 blocks.len() == ticket.entries.len()
-                    && (1..MAX_PATH_LENGTH).contains(&blocks.len()),
+                    && (1..=MAX_PATH_LENGTH).contains(&blocks.len()),
                 "{ticket:?} has an unknown or repeated block, or an invalid length"
             );
         }
@@ -74,19 +74,19 @@ impl Snapshot {
         );
         for order in &self.yield_orders {
             require!(
-                self.is_running(order.train)
+                self.is_active(order.train)
                     && order.block.index() < self.blocks.len()
                     && !self.is_retired(order.block)
-                    && (order.leader).is_none_or(|it| it != order.train && self.is_running(it)),
+                    && (order.leader).is_none_or(|it| it != order.train && self.is_active(it)),
                 "{order:?} has an invalid train, block or leader"
             );
         }
         Ok(())
     }
 
-    fn is_running(&self, train: TrainId) -> bool {
+    fn is_active(&self, train: TrainId) -> bool {
         (self.trains.get(train.0 as usize))
-            .is_some_and(|record| record.status == TrainStatus::Active && !record.path.is_empty())
+            .is_some_and(|record| record.status == TrainStatus::Active)
     }
 
     fn is_recent(&self, time_ms: u64, max_age_ms: u64) -> bool {

@@ -108,7 +108,6 @@ impl Snapshot {
                 "train={train} has path_length={}",
                 path.len()
             );
-            let mut previous_exit = None;
             for &id in path {
                 require!(
                     layout.contains_segment(id),
@@ -116,12 +115,6 @@ impl Snapshot {
                     id.0
                 );
                 let block = layout.segment_block(id);
-                require!(
-                    previous_exit.is_none_or(|exit| exit == layout.segment_entry(id)),
-                    "train={train} has a path that is disconnected at segment={}",
-                    id.0
-                );
-                previous_exit = Some(layout.segment_exit(id));
                 let was_held = std::mem::replace(&mut is_held[block.index()], true);
                 require!(
                     !was_held && !self.is_retired(block),
@@ -131,8 +124,7 @@ impl Snapshot {
             }
             let is_consistent = match *status {
                 TrainStatus::Active => {
-                    permit.is_empty()
-                        || (!path.is_empty() && self.is_block_list(permit, MAX_PATH_LENGTH))
+                    permit.is_empty() || self.is_block_list(permit, MAX_PATH_LENGTH)
                 }
                 TrainStatus::Removing { since_counted_ms } => {
                     let is_own =

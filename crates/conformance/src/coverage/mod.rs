@@ -1,5 +1,6 @@
 //! Counts the cases that generated histories reach.
 
+mod areas;
 mod claims;
 mod passages;
 
@@ -109,9 +110,12 @@ impl Coverage {
             list_variants::<CommandRefusal>("command refusal"),
             list_variants::<RestrictionKind>("imposed"),
             list_variants::<Device>("revoked"),
-            (SITUATIONS.iter().chain(claims::SITUATIONS))
-                .map(|&name| ((name, 0), format!("rule {name}")))
-                .collect(),
+            (SITUATIONS
+                .iter()
+                .chain(claims::SITUATIONS)
+                .chain(areas::SITUATIONS))
+            .map(|&name| ((name, 0), format!("rule {name}")))
+            .collect(),
         ];
         cases
             .into_iter()
@@ -221,7 +225,7 @@ impl Coverage {
                 .take_while(|held| was_held(held.segment))
                 .count(),
         );
-        self.count_if(authority.is_empty(), "6: deregistration");
+        self.count_if(request.get_path().is_empty(), "6: deregistration");
         self.count_if(retained.len() < old_path.len(), "6: release");
         self.count_if(
             retained

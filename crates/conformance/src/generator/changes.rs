@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use vumara_authority::{BlockId, Configuration, Layout, Succession};
+use vumara_authority::{BlockId, Configuration, DispatcherId, Layout, Succession};
 
 use super::Generator;
 use crate::model::Model;
@@ -14,7 +14,12 @@ impl Generator {
             next.parameters = self.generate_parameters();
         }
         next.train_count += self.choose(&[0, 0, 0, 1]);
-        next.dispatcher_count += self.choose(&[0, 0, 0, 1]);
+        if self.draw_bool(0.25) {
+            let is_guest = self.has_borders && self.draw_bool(0.5);
+            (next.guest_dispatchers)
+                .extend(is_guest.then_some(DispatcherId(next.dispatcher_count)));
+            next.dispatcher_count += 1;
+        }
         let layout = &model.configuration.layout;
         let added_count = self.choose(&[0, 1, 3, 3, 70]);
         let mut blocks = Vec::from_iter(
@@ -28,7 +33,8 @@ impl Generator {
                 .map(|it| vec![(it, it + 1)]),
         );
         let blocks = Vec::from_iter(blocks.iter().map(Vec::as_slice));
-        next.layout = Arc::new(Layout::from_links(&blocks).expect("the added line is separate"));
+        let next_layout = Layout::from_links(&blocks).expect("the added line is separate");
+        next.layout = Arc::new(self.generate_borders(next_layout));
         let added_blocks = (layout.block_count()..next.layout.block_count()).map(BlockId);
         let max_count = self.choose(&[0, 1, 1, 2, 4]);
         let mut successions = Vec::new();

@@ -3,15 +3,16 @@
 use std::sync::Arc;
 
 use rand::seq::SliceRandom;
-use vumara_authority::{Configuration, Layout, Parameters};
+use vumara_authority::{Configuration, DispatcherId, Layout, Parameters};
 
 use super::Generator;
 
 impl Generator {
     pub fn generate_configuration(&mut self) -> Configuration {
         if self.is_orderly {
+            let layout = self.generate_crossing_rings();
             return Configuration {
-                layout: Arc::new(self.generate_crossing_rings()),
+                layout: Arc::new(self.generate_borders(layout)),
                 parameters: Parameters::default(),
                 train_count: self.choose(&[3, 4, 6]),
                 dispatcher_count: 2,
@@ -23,16 +24,21 @@ impl Generator {
         } else {
             &[1, 3, 6, 12, 12, 24, 24, 40, 63, 64, 65, 129, 200, 600, 4200]
         });
+        let layout = self.generate_layout(block_count);
+        let dispatcher_count = self.choose(&[1, 2, 3, 3, 4]);
         Configuration {
-            layout: Arc::new(self.generate_layout(block_count)),
+            layout: Arc::new(self.generate_borders(layout)),
             parameters: self.generate_parameters(),
             train_count: self.choose(if self.is_sparse {
                 &[1, 2]
             } else {
                 &[1, 2, 3, 3, 5, 5, 9, 70]
             }),
-            dispatcher_count: self.choose(&[1, 2, 3, 3, 4]),
-            guest_dispatchers: Vec::new(),
+            dispatcher_count,
+            guest_dispatchers: (0..dispatcher_count)
+                .filter(|_| self.has_borders && self.draw_bool(0.3))
+                .map(DispatcherId)
+                .collect(),
         }
     }
 

@@ -1,6 +1,7 @@
 //! Seeded hostile inputs. The generator reads the model's state, so that most inputs are valid or
 //! nearly valid, and it prefers times and lengths at the limits of the rules.
 
+mod borders;
 mod changes;
 mod commands;
 mod configuration;
@@ -27,6 +28,8 @@ pub(crate) struct Generator {
     is_sparse: bool,
     /// Whether the history has mostly orderly traffic over crossings, and few other inputs.
     is_orderly: bool,
+    /// Whether the history has borders, mostly border requests, and guests.
+    has_borders: bool,
     /// The probability that an orderly request releases a block.
     release_probability: f64,
     /// The probability that a new command permits a passage.
@@ -45,6 +48,7 @@ impl Generator {
             restriction_id_count: 0,
             is_sparse: false,
             is_orderly: false,
+            has_borders: false,
             release_probability: 0.0,
             passage_probability: 0.0,
             confirmation_probability: 0.0,
@@ -52,6 +56,7 @@ impl Generator {
         };
         generator.is_sparse = generator.draw_bool(0.06);
         generator.is_orderly = !generator.is_sparse && generator.draw_bool(0.2);
+        generator.has_borders = generator.draw_bool(0.35);
         generator.release_probability = generator.choose(&[0.03, 0.2, 0.5]);
         generator.fault_probability = if generator.is_sparse || generator.is_orderly {
             0.002

@@ -4,12 +4,23 @@ use rand::RngExt;
 use vumara_authority::{Detection, Layout, Request, SegmentId, TrainId};
 
 use super::Generator;
+use super::borders::list_next_segments;
 use crate::model::Model;
 
 impl Generator {
     pub fn generate_request(&mut self, model: &Model, train: TrainId) -> Request {
+        let request = self.generate_registration_or_move(model, train);
+        self.convert_move(request)
+    }
+
+    fn generate_registration_or_move(&mut self, model: &Model, train: TrainId) -> Request {
         let layout = &model.configuration.layout;
         let held_path = &model.get_train(train).path;
+        if self.draw_bool(if held_path.is_empty() { 0.8 } else { 0.03 })
+            && let Some(request) = self.generate_entry(model, train)
+        {
+            return request;
+        }
         if self.is_orderly && !held_path.is_empty() && self.draw_bool(0.995) {
             return self.generate_orderly_move(model, train);
         }
@@ -18,7 +29,7 @@ impl Generator {
         {
             let awaited_segments = ticket.entries.iter().map(|entry| entry.segment);
             let mut path = Vec::from_iter(held_path.iter().copied().chain(awaited_segments));
-            path.drain(..self.choose(&[0, held_path.len() - 1]));
+            path.drain(..self.choose(&[0, held_path.len().saturating_sub(1)]));
             let marks = u64::MAX << (path.len().min(64) - 1);
             let length = path.len() + self.choose(&[0, 0, 2]);
             self.extend_path(layout, &mut path, length);
@@ -109,7 +120,8 @@ impl Generator {
                         layout.segment_block(segment) != layout.segment_block(*next)
                     })
             };
-            let successors: Vec<_> = layout.successors(last).filter(is_allowed).collect();
+            let mut successors = list_next_segments(layout, last);
+            successors.retain(is_allowed);
             if successors.is_empty() {
                 return;
             }

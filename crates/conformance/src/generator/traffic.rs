@@ -21,7 +21,8 @@ impl Generator {
                 ring.insert(index, blocks.len());
                 blocks.push(Vec::new());
             }
-            let length = ring.len() as u32;
+            // With borders, a ring is open, and its trains return at any border.
+            let length = ring.len() as u32 + u32::from(self.has_borders);
             for (offset, block) in (0..).zip(ring) {
                 blocks[block].push((
                     boundary_count + offset,

@@ -73,7 +73,7 @@ impl Model {
 
     pub(super) fn check_yield_order(&self, order: YieldOrder) -> Result<(), Refusal> {
         let trains = std::iter::once(order.train).chain(order.leader);
-        let records: Vec<_> = trains
+        let records: Vec<_> = (trains.clone())
             .map(|train| self.find_train(train))
             .collect::<Result<_, _>>()?;
         self.check_block_list(&[order.block], 1)?;
@@ -82,7 +82,7 @@ impl Model {
             Refusal::TrainRemoved,
         )?;
         refuse_if(
-            records.iter().any(|it| it.path.is_empty()),
+            trains.clone().any(|it| !self.is_present(it)),
             Refusal::NotRegistered,
         )?;
         refuse_if(

@@ -18,6 +18,7 @@ impl Model {
     ) -> Result<CommandReply, Refusal> {
         let (sender, timestamp_ms) = (header.session.dispatcher, header.timestamp_ms);
         let (command, serial) = command.split_serial();
+        self.check_role(sender, command)?;
         let needs_confirmation = self.check_command(sender, command)?;
         self.check_object(header, command, serial)?;
         let await_confirmation = |expires_at_ms| CommandReply::AwaitingConfirmation {
@@ -57,13 +58,15 @@ impl Model {
             }
             Command::Lift { id } => {
                 return Ok(self.find_restriction(*id)?.owner != sender
-                    && configuration.dispatcher_count > 1);
+                    && configuration.dispatcher_count as usize
+                        - configuration.guest_dispatchers.len()
+                        > 1);
             }
             Command::PermitOnSight { train, blocks } => {
                 let record = self.find_train(*train)?;
                 self.check_block_list(blocks, MAX_PATH_LENGTH)?;
                 refuse_if(record.status != TrainStatus::Active, Refusal::TrainRemoved)?;
-                refuse_if(record.path.is_empty(), Refusal::NotRegistered)?;
+                refuse_if(!self.is_present(*train), Refusal::NotRegistered)?;
                 for &block in blocks {
                     refuse_if(
                         self.get_detection(block, 0) != Detection::Unknown,

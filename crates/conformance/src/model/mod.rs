@@ -1,6 +1,7 @@
 //! The reference model. Its state is the canonical snapshot itself, and every lookup is a scan, so it
 //! is easy to compare with the specification and far too slow for a replica.
 
+mod areas;
 mod changes;
 mod claims;
 mod commands;

@@ -9,13 +9,15 @@ use vumara_authority::{
 
 use super::Model;
 
-/// What an obstructed request waits for.
+/// What a request waits for.
 pub(super) struct Wait<'a> {
     /// `path[e..=m]`.
     pub segments: &'a [SegmentId],
-    /// The block of `path[b]`.
-    pub block: BlockId,
-    pub obstacle: Obstacle,
+    /// The block of `path[b]`, and its obstacle.
+    pub obstruction: Option<(BlockId, Obstacle)>,
+    pub is_paused: bool,
+    /// Whether the request is a `Claim`.
+    pub starts_claim: bool,
 }
 
 impl Model {
@@ -24,6 +26,16 @@ impl Model {
             .tickets
             .iter()
             .find(|ticket| ticket.train == train)
+    }
+
+    /// Returns the ticket of `train` if a request whose `path[k]` is `next` continues it.
+    pub(super) fn find_continued_ticket(
+        &self,
+        train: TrainId,
+        next: Option<&SegmentId>,
+    ) -> Option<Ticket> {
+        let block = self.get_block(*next?);
+        (self.find_ticket(train).cloned()).filter(|it| self.list_awaited_blocks(it)[0] == block)
     }
 
     pub(super) fn replace_ticket(&mut self, train: TrainId, ticket: Option<Ticket>) {
@@ -80,6 +92,10 @@ impl Model {
     }
 
     pub fn is_due(&self, ticket: &Ticket) -> bool {
+        !ticket.is_paused && self.is_due_if_active(ticket)
+    }
+
+    pub(super) fn is_due_if_active(&self, ticket: &Ticket) -> bool {
         ticket
             .entries
             .iter()
@@ -158,8 +174,8 @@ impl Model {
         continued: Option<Ticket>,
         wait: Wait<'_>,
     ) -> Option<Ticket> {
-        if wait.obstacle == Obstacle::Unknown
-            && self.get_detection(wait.block, 0) == Detection::Clear
+        if let Some((block, Obstacle::Unknown)) = wait.obstruction
+            && self.get_detection(block, 0) == Detection::Clear
         {
             return continued;
         }
@@ -172,6 +188,7 @@ impl Model {
                 entries: Vec::new(),
                 claimed_at_ms: None,
                 expiry_count: 0,
+                is_paused: false,
             }
         });
         let create_entry = |&segment: &SegmentId| TicketEntry {
@@ -182,6 +199,9 @@ impl Model {
         Some(Ticket {
             renewed_at_ms: self.state.batch_time_ms,
             entries: wait.segments.iter().map(create_entry).collect(),
+            claimed_at_ms: (previous.claimed_at_ms)
+                .or(wait.starts_claim.then_some(self.state.batch_time_ms)),
+            is_paused: wait.is_paused,
             ..previous
         })
     }

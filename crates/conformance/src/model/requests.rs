@@ -29,7 +29,8 @@ impl Model {
         lead_ms: u64,
         request: &Request,
     ) -> Result<AuthorityEnd, Refusal> {
-        let (Request::Register { path } | Request::Move { path, .. }) = request;
+        let path = request.get_path();
+        let is_move = matches!(request, Request::Move { .. });
         let is_registration = matches!(request, Request::Register { .. });
         let (record, layout) = (self.get_train(train), &self.configuration.layout);
         refuse_if(record.status != TrainStatus::Active, Refusal::TrainRemoved)?;
@@ -38,10 +39,7 @@ impl Model {
             is_registration && !record.path.is_empty(),
             Refusal::AlreadyRegistered,
         )?;
-        refuse_if(
-            !is_registration && record.path.is_empty(),
-            Refusal::NotRegistered,
-        )?;
+        refuse_if(is_move && record.path.is_empty(), Refusal::NotRegistered)?;
         refuse_if(is_registration && path.is_empty(), Refusal::EmptyPath)?;
         refuse_any(
             0..path.len(),
@@ -53,7 +51,11 @@ impl Model {
         )?;
         refuse_any(
             1..path.len(),
-            |index| layout.segment_entry(path[index]) != layout.segment_exit(path[index - 1]),
+            |index| {
+                let (previous, next) = (path[index - 1], path[index]);
+                layout.segment_entry(next) != layout.segment_exit(previous)
+                    && (is_move || !self.is_leaving(previous) || !self.is_entering(next))
+            },
             |index| Refusal::Disconnected { index },
         )?;
         let blocks: Vec<_> = path
@@ -74,15 +76,14 @@ impl Model {
                     .iter()
                     .for_each(|&block| self.record_grant(train, block, 0));
             }
-            Request::Move { .. } if path.is_empty() => {
+            _ if path.is_empty() && record.path.is_empty() => self.replace_ticket(train, None),
+            _ if path.is_empty() => {
                 self.replace_path(train, &[]);
                 self.get_train_mut(train).permit.clear();
                 self.withdraw_passages(train);
                 self.leave_queue(train);
             }
-            Request::Move { marks, .. } => {
-                return self.move_train(train, lead_ms, path, &blocks, *marks);
-            }
+            _ => return self.move_train(train, lead_ms, request, &blocks),
         }
         Ok(AuthorityEnd::PathEnd)
     }
@@ -106,10 +107,12 @@ impl Model {
         &mut self,
         train: TrainId,
         lead_ms: u64,
-        path: &[SegmentId],
+        request: &Request,
         blocks: &[BlockId],
-        marks: u64,
     ) -> Result<AuthorityEnd, Refusal> {
+        let (path, marks) = (request.get_path(), request.get_marks().unwrap_or(0));
+        let starts_at_border =
+            !matches!(request, Request::Move { .. }) && self.is_entering(path[0]);
         let held_path = &self.get_train(train).path;
         let is_held = |index: usize| {
             held_path
@@ -117,7 +120,10 @@ impl Model {
                 .any(|&segment| self.get_block(segment) == blocks[index])
         };
         let retained_count = (0..path.len()).take_while(|&index| is_held(index)).count();
-        refuse_if(retained_count == 0, Refusal::FirstBlockNotHeld)?;
+        refuse_if(
+            retained_count == 0 && !starts_at_border,
+            Refusal::FirstBlockNotHeld,
+        )?;
         refuse_any(retained_count..path.len(), is_held, |index| {
             Refusal::HeldBlockAfterGap { index }
         })?;
@@ -131,9 +137,13 @@ impl Model {
             |index| Refusal::SegmentMismatch { index },
         )?;
         self.replace_path(train, &path[..retained_count]);
-        self.state
-            .yield_orders
-            .retain(|order| (order.train, order.block) != (train, blocks[0]));
+        let is_before_border =
+            starts_at_border && self.get_detection(blocks[0], 0) == Detection::Clear;
+        if retained_count > 0 && !is_before_border {
+            self.state
+                .yield_orders
+                .retain(|order| (order.train, order.block) != (train, blocks[0]));
+        }
         if let Some(order) = self.find_yield_order(train)
             && self.is_in_path(train, order.block)
         {
@@ -145,7 +155,11 @@ impl Model {
                 },
             });
         }
-        Ok(self.extend_path(train, lead_ms, path, blocks, marks))
+        Ok(match request {
+            Request::Claim { .. } => self.queue_train(train, lead_ms, path, marks, false),
+            Request::Wait { .. } => self.queue_train(train, lead_ms, path, marks, true),
+            _ => self.extend_path(train, lead_ms, path, blocks, marks),
+        })
     }
 
     /// Rule 7, once the train's path is the retained one.
@@ -165,9 +179,7 @@ impl Model {
                 .rfind(is_marked)
                 .map_or(retained_count, |index| index + 1)
         };
-        let continued = (self.find_ticket(train).cloned()).filter(|ticket| {
-            blocks.get(retained_count) == self.list_awaited_blocks(ticket).first()
-        });
+        let continued = self.find_continued_ticket(train, path.get(retained_count));
         let ticket_count = self.state.ticket_count;
         let get_rank = |index: usize| match &continued {
             Some(ticket) if !(retained_count..index).any(|it| is_marked(&it)) => ticket.number,
@@ -197,8 +209,9 @@ impl Model {
                 continued,
                 Wait {
                     segments,
-                    block: blocks[index],
-                    obstacle,
+                    obstruction: Some((blocks[index], obstacle)),
+                    is_paused: false,
+                    starts_claim: false,
                 },
             )
         });
@@ -320,7 +333,12 @@ impl Model {
             is_removed: record.status != TrainStatus::Active,
             stop_order: stop.map(|stored| stored.id),
             authority: record.path.iter().map(describe_segment).collect(),
-            unconfirmed_mask: 0,
+            unconfirmed_mask: (record.path.iter().rev()).fold(0, |mask, &segment| {
+                let block = self.get_block(segment);
+                let is_unconfirmed = self.get_detection(block, lead_ms) == Detection::Unknown
+                    && self.get_detection(block, 0) == Detection::Clear;
+                mask << 1 | u64::from(is_unconfirmed)
+            }),
         }
     }
 }

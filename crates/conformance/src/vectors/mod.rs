@@ -2,6 +2,7 @@
 //!
 //! On a straight line, block `i` has the forward segment `2i` and the backward segment `2i + 1`.
 
+mod areas;
 mod dispatchers;
 mod events;
 mod faults;
@@ -13,6 +14,7 @@ mod sensors;
 mod serials;
 mod trains;
 
+pub use areas::*;
 pub use dispatchers::*;
 pub use events::*;
 pub use faults::*;
@@ -107,6 +109,12 @@ macro_rules! for_all_vectors {
             outage_expires_proposals
             released_block_goes_to_the_oldest_ticket
             ticket_lapses_unless_it_is_renewed
+            only_a_working_sensor_is_unconfirmed
+            train_enters_only_at_a_border
+            path_leaves_and_returns_at_borders
+            claim_delays_later_trains_and_wait_does_not
+            dispatchers_direct_a_train_that_waits_at_a_border
+            guest_only_queries_stops_and_lifts_its_own_stops
             overtaken_train_claims_its_free_blocks
             claim_expires_behind_a_parked_train
             restricted_train_claims_nothing

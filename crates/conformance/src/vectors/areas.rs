@@ -1,0 +1,222 @@
+//! Rules 29 and 30, and unconfirmed blocks.
+
+use vumara_authority::AuthorityEnd::{PathEnd, Ready};
+use vumara_authority::SensorState::{Clear, Disturbed, Occupied};
+use vumara_authority::{
+    AuthorityEnd, BlockId, Command, CommandRefusal, CommandReply, Configuration, DispatcherId,
+    Layout, Obstacle, Outcome, Request, RequestRefusal, Restriction, RestrictionId, TrainId,
+};
+
+use super::{close_blocks, lift_restriction, obstruct, obstruct_by_train, permit_on_sight};
+use crate::fixture::{Fixture, Subject, add_borders, assert_reply, build_move, build_path};
+
+/// Starts with two lines, of blocks 0 to 2 and 3 to 5. Only the end of block 5 is no border.
+fn start_area(subject: Subject) -> Fixture {
+    let links = [(0, 1), (1, 2), (2, 3), (4, 5), (5, 6), (6, 7)].map(|link| [link]);
+    let layout = Layout::from_links(&links.each_ref().map(|it| &it[..]));
+    subject.start(add_borders(
+        &layout.expect("the layout is valid"),
+        &[0, 3, 4],
+    ))
+}
+
+/// Each builder marks only the last segment.
+macro_rules! define_builder {
+    ($name:ident, $variant:ident) => {
+        fn $name(segments: &[u32]) -> Request {
+            Request::$variant {
+                path: build_path(segments),
+                marks: 1 << segments.len().saturating_sub(1),
+            }
+        }
+    };
+}
+define_builder!(build_entry, Enter);
+define_builder!(build_claim, Claim);
+define_builder!(build_wait, Wait);
+
+#[track_caller]
+fn expect_end(
+    fixture: &mut Fixture,
+    train: u32,
+    request: &Request,
+    end: AuthorityEnd,
+    held_segments: &[u32],
+) {
+    let reply = fixture.send_request(train, request);
+    assert_reply(&reply, Outcome::Accepted(end), held_segments);
+}
+
+fn build_due(block: u32, holder: u32) -> AuthorityEnd {
+    AuthorityEnd::Due {
+        block: BlockId(block),
+        obstacle: Obstacle::Held {
+            holder: TrainId(holder),
+        },
+    }
+}
+
+/// Rule 9.
+pub fn only_a_working_sensor_is_unconfirmed(subject: Subject) {
+    let mut fixture = subject.start_line();
+    let request = build_move(&[0, 2, 4, 6]);
+    assert_eq!(fixture.send_request(0, &request).unconfirmed_mask, 0);
+    fixture.run_seconds(6);
+    fixture.report([1, 2], Clear);
+    fixture.report([2], Disturbed);
+    let reply = fixture.send_request_at(0, u64::MAX, &request);
+    assert_eq!(reply.unconfirmed_mask, 0b1010);
+    fixture.advance_time(1);
+    let reply = fixture.send_request_at(0, u64::MAX, &request);
+    assert_eq!(reply.unconfirmed_mask, 0b0010);
+    assert_eq!(fixture.open_session(0).unconfirmed_mask, 0);
+}
+
+/// Rule 29.
+pub fn train_enters_only_at_a_border(subject: Subject) {
+    let mut fixture = start_area(subject);
+    fixture.expect_request_refusal(0, &build_move(&[0]), RequestRefusal::NotRegistered);
+    for segments in [&[2, 4][..], &[11]] {
+        for build_request in [build_entry, build_claim, build_wait] {
+            let request = build_request(segments);
+            fixture.expect_request_refusal(0, &request, RequestRefusal::FirstBlockNotHeld);
+        }
+    }
+    fixture.report([1], Occupied);
+    let occupied = obstruct(1, Obstacle::Occupied);
+    expect_end(&mut fixture, 0, &build_entry(&[0, 2]), occupied, &[]);
+    assert_eq!(fixture.export_snapshot().tickets.len(), 1);
+    fixture.report([1], Clear);
+    let queued = obstruct_by_train(1, 0);
+    expect_end(&mut fixture, 1, &build_entry(&[5, 3]), queued, &[]);
+    expect_end(&mut fixture, 0, &build_entry(&[0, 2]), PathEnd, &[0, 2]);
+    expect_end(&mut fixture, 1, &build_entry(&[]), PathEnd, &[]);
+    assert_eq!(fixture.export_snapshot().tickets, []);
+    // The train has left, and returns at another border.
+    expect_end(&mut fixture, 0, &build_entry(&[6]), PathEnd, &[6]);
+    let released = obstruct(0, Obstacle::AwaitingClear);
+    expect_end(&mut fixture, 1, &build_entry(&[0]), released, &[]);
+}
+
+/// Rule 29.
+pub fn path_leaves_and_returns_at_borders(subject: Subject) {
+    let mut fixture = start_area(subject);
+    fixture.register(0, &[2]);
+    let disconnected = |index| RequestRefusal::Disconnected { index };
+    fixture.expect_request_refusal(0, &build_move(&[2, 4, 6]), disconnected(2));
+    fixture.expect_request_refusal(0, &build_entry(&[2, 6]), disconnected(1));
+    fixture.expect_request_refusal(0, &build_entry(&[2, 4, 11]), disconnected(2));
+    let path = [2, 4, 6, 8];
+    expect_end(&mut fixture, 0, &build_entry(&path), PathEnd, &path);
+    let gap = RequestRefusal::HeldBlockAfterGap { index: 1 };
+    fixture.expect_request_refusal(0, &build_entry(&[0, 2]), gap);
+    expect_end(&mut fixture, 0, &build_entry(&[7, 5]), PathEnd, &[7, 5]);
+    expect_end(&mut fixture, 0, &build_entry(&[]), PathEnd, &[]);
+    fixture.register(1, &[1, 6]);
+}
+
+/// Rule 29.
+pub fn claim_delays_later_trains_and_wait_does_not(subject: Subject) {
+    let mut fixture = start_area(subject);
+    let (forward, backward) = ([0, 2, 4], [5, 3, 1]);
+    expect_end(&mut fixture, 0, &build_claim(&forward), Ready, &[]);
+    let queued = obstruct_by_train(2, 0);
+    expect_end(&mut fixture, 1, &build_entry(&backward), queued, &[]);
+    expect_end(
+        &mut fixture,
+        2,
+        &build_wait(&backward),
+        build_due(2, 0),
+        &[],
+    );
+    expect_end(&mut fixture, 0, &build_wait(&forward), Ready, &[]);
+    expect_end(&mut fixture, 1, &build_entry(&backward), PathEnd, &backward);
+    // Train 1 asked after train 0 and before train 2.
+    expect_end(
+        &mut fixture,
+        0,
+        &build_claim(&forward),
+        build_due(0, 1),
+        &[],
+    );
+    let held = obstruct_by_train(2, 1);
+    expect_end(&mut fixture, 2, &build_claim(&backward), held, &[]);
+    // The claim expires although it has delayed no train of this area.
+    for _ in 0..60 {
+        fixture.advance_time(1000);
+        expect_end(
+            &mut fixture,
+            0,
+            &build_claim(&forward),
+            build_due(0, 1),
+            &[],
+        );
+    }
+    fixture.advance_time(1);
+    let held = obstruct_by_train(0, 1);
+    expect_end(&mut fixture, 0, &build_claim(&forward), held, &[]);
+}
+
+/// Rules 16, 26 and 29.
+pub fn dispatchers_direct_a_train_that_waits_at_a_border(subject: Subject) {
+    let mut fixture = start_area(subject);
+    fixture.report([1], Disturbed);
+    let permit = permit_on_sight(0, [1]);
+    fixture.expect_command_refusal(0, &permit, CommandRefusal::NotRegistered);
+    let (request, unknown) = (build_entry(&[0, 2]), obstruct(1, Obstacle::Unknown));
+    expect_end(&mut fixture, 0, &request, unknown, &[]);
+    fixture.confirm_command(&permit);
+    let order = Command::Yield {
+        train: TrainId(0),
+        block: BlockId(0),
+        leader: None,
+    };
+    fixture.expect_applied(0, &order);
+    expect_end(&mut fixture, 0, &request, obstruct_by_train(0, 0), &[]);
+    expect_end(&mut fixture, 0, &build_entry(&[]), PathEnd, &[]);
+    expect_end(&mut fixture, 0, &request, obstruct_by_train(0, 0), &[]);
+    fixture.expect_applied(0, &Command::WithdrawYield { train: TrainId(0) });
+    expect_end(&mut fixture, 0, &request, PathEnd, &[0, 2]);
+    fixture.expect_applied(0, &order);
+    let recall = obstruct_by_train(0, TrainId::RECALL.0);
+    expect_end(&mut fixture, 0, &request, recall, &[0, 2]);
+    fixture.report([0], Occupied);
+    expect_end(&mut fixture, 0, &request, PathEnd, &[0, 2]);
+    assert_eq!(fixture.export_snapshot().yield_orders, []);
+}
+
+/// Rule 30.
+pub fn guest_only_queries_stops_and_lifts_its_own_stops(subject: Subject) {
+    const GUEST: u32 = 3;
+    let mut fixture = subject.start_line();
+    let next = Configuration {
+        dispatcher_count: GUEST + 1,
+        guest_dispatchers: vec![DispatcherId(GUEST)],
+        ..fixture.configuration.clone()
+    };
+    assert_eq!(fixture.apply_change(next, &[]), Ok(()));
+    fixture.impose_restriction(0, Restriction::StopAll);
+    let removal = Command::BeginRemoval { train: TrainId(0) };
+    fixture.expect_proposal(0, &removal);
+    let impose = |restriction| Command::Impose {
+        id: RestrictionId(1),
+        restriction,
+    };
+    let unknown_train = Command::WithdrawYield { train: TrainId(99) };
+    for command in [
+        removal,
+        lift_restriction(0),
+        impose(close_blocks([1])),
+        unknown_train,
+    ] {
+        fixture.expect_command_refusal(GUEST, &command, CommandRefusal::NotAuthorized);
+    }
+    let lift = lift_restriction(1);
+    fixture.expect_command_refusal(GUEST, &lift, CommandRefusal::UnknownRestriction);
+    let reply = fixture.send_command(GUEST, &impose(Restriction::StopAll));
+    assert!(matches!(reply, CommandReply::Imposed(_)), "{reply:?}");
+    fixture.expect_proposal(0, &lift);
+    fixture.expect_applied(GUEST, &lift);
+    let reply = fixture.send_command(GUEST, &Command::ShowTrain { train: TrainId(0) });
+    assert!(matches!(reply, CommandReply::Train { .. }), "{reply:?}");
+}
