@@ -196,14 +196,16 @@ impl Model {
             is_overtaken: (previous.entries.iter())
                 .any(|it| it.is_overtaken && self.get_block(it.segment) == self.get_block(segment)),
         };
-        Some(Ticket {
+        let mut ticket = Ticket {
             renewed_at_ms: self.state.batch_time_ms,
             entries: wait.segments.iter().map(create_entry).collect(),
-            claimed_at_ms: (previous.claimed_at_ms)
-                .or(wait.starts_claim.then_some(self.state.batch_time_ms)),
             is_paused: wait.is_paused,
             ..previous
-        })
+        };
+        if wait.starts_claim && self.is_due(&ticket) {
+            (ticket.claimed_at_ms).get_or_insert(self.state.batch_time_ms);
+        }
+        Some(ticket)
     }
 
     pub(super) fn expire_tickets(&mut self) {

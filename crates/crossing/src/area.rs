@@ -1,0 +1,130 @@
+//! What a train has asked one area, and what the area has answered.
+
+use vumara_authority::{AuthorityEnd, HeldBlock, Outcome, Request, SegmentId, TrainReply};
+
+/// What the newest reply to a `Claim` or `Wait` says about a part.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum PartState {
+    #[default]
+    Obstructed,
+    Due,
+    Ready {
+        is_claimed: bool,
+    },
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct AreaState {
+    /// The position of the area's `cluster_id` in ascending order.
+    pub(crate) rank: usize,
+    /// Whether the area has answered the first session opening.
+    pub(crate) has_answered: bool,
+    /// The blocks of the newest reply that no later request has omitted.
+    pub(crate) held_blocks: Vec<HeldBlock>,
+    /// The part of an attempt that is open, or that has failed and may not have been given back.
+    pub(crate) provisional_segments: Vec<SegmentId>,
+    pub(crate) last_request: Option<Request>,
+    /// When the first request since the last reply was sent.
+    pub(crate) unanswered_since_us: Option<u64>,
+    pub(crate) part_state: PartState,
+    /// Whether the newest request was obstructed or refused, so that the train may have a ticket.
+    is_pending: bool,
+    is_recalled: bool,
+    is_removed: bool,
+    has_stop_order: bool,
+}
+
+/// Segments 2k and 2k + 1 are each other's reverse.
+fn is_same_link(first: SegmentId, second: SegmentId) -> bool {
+    first.0 | 1 == second.0 | 1
+}
+
+fn contains_link(segments: &[SegmentId], segment: SegmentId) -> bool {
+    segments.iter().any(|&it| is_same_link(it, segment))
+}
+
+impl AreaState {
+    pub(crate) fn new(rank: usize) -> Self {
+        Self {
+            rank,
+            ..Self::default()
+        }
+    }
+
+    fn iter_usable_blocks(&self) -> impl DoubleEndedIterator<Item = &HeldBlock> {
+        (self.held_blocks.iter())
+            .filter(|held| !contains_link(&self.provisional_segments, held.segment))
+    }
+
+    /// Returns the block of `segment` if it is held and not provisional.
+    pub(crate) fn find_usable_block(&self, segment: SegmentId) -> Option<&HeldBlock> {
+        (self.iter_usable_blocks()).find(|held| is_same_link(held.segment, segment))
+    }
+
+    /// Returns the segment that the train keeps while this area's stop order applies.
+    pub(crate) fn find_stopped_segment(&self) -> Option<SegmentId> {
+        let last_block = self.iter_usable_blocks().next_back();
+        Some(last_block.filter(|_| self.has_stop_order)?.segment)
+    }
+
+    pub(crate) fn is_stopping(&self) -> bool {
+        self.is_removed || self.find_stopped_segment().is_some()
+    }
+
+    pub(crate) fn count_granted_provisional_segments(&self) -> usize {
+        self.held_blocks.len() - self.iter_usable_blocks().count()
+    }
+
+    /// Whether a stop or a recall of this area rules out an extension in any area.
+    pub(crate) fn bars_extension(&self) -> bool {
+        self.is_stopping() || self.is_recalled || self.iter_usable_blocks().any(|it| it.is_stopped)
+    }
+
+    /// Whether the train is known to hold exactly `path` here, and to have no ticket.
+    pub(crate) fn is_settled_at(&self, path: &[SegmentId]) -> bool {
+        self.has_answered
+            && !self.is_pending
+            && self.unanswered_since_us.is_none()
+            && self.held_blocks.iter().map(|held| &held.segment).eq(path)
+    }
+
+    /// Whether the area is known to have no block, ticket or removal of the train.
+    pub(crate) fn is_idle(&self) -> bool {
+        !self.is_removed && self.is_settled_at(&[])
+    }
+
+    pub(crate) fn record_request(&mut self, now_us: u64, request: &Request) {
+        self.last_request = Some(request.clone());
+        self.unanswered_since_us.get_or_insert(now_us);
+        self.drop_omitted_blocks();
+    }
+
+    fn drop_omitted_blocks(&mut self) {
+        if let Some(request) = &self.last_request {
+            (self.held_blocks).retain(|held| contains_link(request.get_path(), held.segment));
+        }
+    }
+
+    pub(crate) fn record_reply(&mut self, reply: &TrainReply) {
+        self.has_answered = true;
+        self.held_blocks.clone_from(&reply.authority);
+        (self.is_removed, self.has_stop_order) = (reply.is_removed, reply.stop_order.is_some());
+        if reply.outcome == Outcome::Described {
+            // The last request may still execute.
+            return self.drop_omitted_blocks();
+        }
+        self.unanswered_since_us = None;
+        self.is_recalled = reply.find_recalled_block().is_some();
+        self.is_pending = !matches!(
+            reply.outcome,
+            Outcome::Accepted(AuthorityEnd::PathEnd | AuthorityEnd::Unmarked)
+        );
+        self.part_state = match reply.outcome {
+            Outcome::Accepted(AuthorityEnd::Ready) => PartState::Ready {
+                is_claimed: matches!(self.last_request, Some(Request::Claim { .. })),
+            },
+            Outcome::Accepted(AuthorityEnd::Due { .. }) => PartState::Due,
+            _ => PartState::Obstructed,
+        };
+    }
+}

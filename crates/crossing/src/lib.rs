@@ -1,0 +1,10 @@
+//! Turns a train's path through a network into requests to its areas, and joins their replies into one
+//! permission. `docs/crossing.md` is the specification. Sessions, votes and lifetimes are the client's.
+
+mod area;
+mod permission;
+mod planner;
+mod stretch;
+
+pub use permission::{AreaPermission, PermittedBlock};
+pub use planner::{Planner, SILENCE_TIMEOUT_US};

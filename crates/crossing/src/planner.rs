@@ -1,0 +1,269 @@
+//! Decides what to ask each area.
+
+use vumara_authority::{MAX_PATH_LENGTH, Outcome, Request, SegmentId, TrainReply};
+use vumara_layout::{AreaId, NetworkSegment};
+
+use crate::area::{AreaState, PartState};
+use crate::stretch::{Part, Stretch, find_stretch};
+
+/// How long an area may leave requests unanswered before the train stops claiming track for it.
+pub const SILENCE_TIMEOUT_US: u64 = 1_000_000;
+
+/// The state of one train's process in all areas.
+///
+/// Send every returned request at once, and in place of the area's previous one. Those that a reply
+/// causes must renew no permission beyond that of the application's newest request.
+#[derive(Clone, Debug)]
+pub struct Planner {
+    /// By [`AreaId`].
+    pub(crate) areas: Vec<AreaState>,
+    /// The application's newest path.
+    pub(crate) path: Vec<NetworkSegment>,
+    /// Its marks, or `None` for a registration and before the first request.
+    pub(crate) marks: Option<u64>,
+    /// The parts to which the areas' states refer.
+    parts: Vec<Part>,
+    is_attempt_open: bool,
+}
+
+impl Planner {
+    /// Starts without any area's answer. `cluster_ids` are in the order of [`AreaId`].
+    pub fn new(cluster_ids: &[[u8; 16]]) -> Self {
+        let get_rank = |id| cluster_ids.iter().filter(|&other| other < id).count();
+        Self {
+            areas: (cluster_ids.iter().map(get_rank).map(AreaState::new)).collect(),
+            path: Vec::new(),
+            marks: None,
+            parts: Vec::new(),
+            is_attempt_open: false,
+        }
+    }
+
+    /// Returns the requests for the application's registration on `path`.
+    ///
+    /// # Panics
+    /// If `path` has an unknown area, or over [`MAX_PATH_LENGTH`] segments.
+    pub fn plan_registration(
+        &mut self,
+        now_us: u64,
+        path: &[NetworkSegment],
+    ) -> Vec<(AreaId, Request)> {
+        self.replace_path(path, None);
+        self.end_attempt();
+        let mut requests = Vec::new();
+        for (area, state) in (0..).map(AreaId).zip(&mut self.areas) {
+            let segments = path.iter().filter(|it| it.area == area);
+            let path = Vec::from_iter(segments.map(|it| it.segment));
+            if !path.is_empty() {
+                let request = Request::Register { path };
+                state.provisional_segments.clear();
+                state.record_request(now_us, &request);
+                requests.push((area, request));
+            }
+        }
+        requests
+    }
+
+    /// Returns the requests for the application's move on `path`, whose `marks` are as in
+    /// [`Request::Move`].
+    ///
+    /// # Panics
+    /// If `path` has an unknown area, or over [`MAX_PATH_LENGTH`] segments.
+    pub fn plan_move(
+        &mut self,
+        now_us: u64,
+        path: &[NetworkSegment],
+        marks: u64,
+    ) -> Vec<(AreaId, Request)> {
+        self.replace_path(path, Some(marks));
+        for index in 0..self.parts.len() {
+            let state = &mut self.areas[self.parts[index].area.index()];
+            if (state.unanswered_since_us).is_some_and(|it| now_us - it >= SILENCE_TIMEOUT_US) {
+                state.part_state = PartState::Obstructed;
+                self.is_attempt_open = false;
+            }
+        }
+        self.plan_requests(now_us, true)
+    }
+
+    /// Records the certified `reply` of `area` to a session opening, or to the newest request or a
+    /// repetition of it, and returns the requests that follow from it.
+    pub fn handle_reply(
+        &mut self,
+        now_us: u64,
+        area: AreaId,
+        reply: &TrainReply,
+    ) -> Vec<(AreaId, Request)> {
+        let state = &mut self.areas[area.index()];
+        state.record_reply(reply);
+        if reply.outcome != Outcome::Described {
+            let granted_count = state.count_granted_provisional_segments();
+            self.is_attempt_open &= granted_count == state.provisional_segments.len();
+            if granted_count == 0 {
+                state.provisional_segments.clear();
+            }
+        }
+        let is_complete = |state: &AreaState| {
+            state.count_granted_provisional_segments() == state.provisional_segments.len()
+        };
+        if self.is_attempt_open && (self.parts.iter()).all(|it| is_complete(self.get_area(it.area)))
+        {
+            for part in &self.parts {
+                self.areas[part.area.index()].provisional_segments.clear();
+            }
+        }
+        self.plan_requests(now_us, false)
+    }
+
+    /// Returns whether the train needs its connections to `area`.
+    pub fn needs_area(&self, area: AreaId) -> bool {
+        !self.get_area(area).is_idle() || self.path.iter().any(|it| it.area == area)
+    }
+
+    /// Returns an area whose stop order or removal applies to the train.
+    pub fn find_stopping_area(&self) -> Option<AreaId> {
+        let index = self.areas.iter().position(AreaState::is_stopping)?;
+        Some(AreaId(index as u32))
+    }
+
+    /// Returns the first area that the train is waiting for, if its path has a stretch.
+    pub fn find_awaited_area(&self) -> Option<AreaId> {
+        let is_ready = |part: &&Part| {
+            matches!(self.get_area(part.area).part_state, PartState::Ready { .. })
+        };
+        let part = self.parts.iter().find(|part| !is_ready(part));
+        Some(part.or(self.parts.first())?.area)
+    }
+
+    /// Iterates over the segments that the train may rely on holding, by area.
+    pub fn iter_held_segments(&self) -> impl Iterator<Item = NetworkSegment> {
+        (0..).map(AreaId).zip(&self.areas).flat_map(|(area, state)| {
+            (state.held_blocks.iter())
+                .filter(|held| state.find_usable_block(held.segment).is_some())
+                .map(move |held| (area, held.segment).into())
+        })
+    }
+
+    pub(crate) fn get_area(&self, area: AreaId) -> &AreaState {
+        &self.areas[area.index()]
+    }
+
+    fn replace_path(&mut self, path: &[NetworkSegment], marks: Option<u64>) {
+        assert!(path.len() <= MAX_PATH_LENGTH, "path_length={}", path.len());
+        path.clone_into(&mut self.path);
+        self.marks = marks;
+    }
+
+    /// Blocks that are still provisional are then given back.
+    fn end_attempt(&mut self) {
+        self.is_attempt_open = false;
+        self.parts.clear();
+        (self.areas.iter_mut()).for_each(|state| state.part_state = PartState::Obstructed);
+    }
+
+    fn plan_requests(&mut self, now_us: u64, is_renewal: bool) -> Vec<(AreaId, Request)> {
+        let Some(marks) = self.marks else {
+            return Vec::new();
+        };
+        let stretch = if self.areas.iter().any(AreaState::bars_extension) {
+            Stretch::default()
+        } else {
+            find_stretch(&self.areas, &self.path, marks)
+        };
+        let is_new_stretch = stretch.parts != self.parts;
+        if is_new_stretch {
+            self.end_attempt();
+            self.parts.clone_from(&stretch.parts);
+        }
+        self.begin_attempt();
+        let mut requests = Vec::new();
+        for area in (0..self.areas.len() as u32).map(AreaId) {
+            if !self.get_area(area).has_answered || !self.needs_area(area) {
+                continue;
+            }
+            let request = self.build_request(area, &stretch, marks);
+            let state = &mut self.areas[area.index()];
+            let is_due = match &state.last_request {
+                _ if state.is_idle() => !request.get_path().is_empty(),
+                _ if is_renewal => true,
+                None => true,
+                Some(_) if state.is_settled_at(request.get_path()) => false,
+                Some(Request::Wait { .. }) if is_new_stretch => true,
+                Some(last_request) => *last_request != request,
+            };
+            if is_due {
+                state.record_request(now_us, &request);
+                requests.push((area, request));
+            }
+        }
+        requests
+    }
+
+    fn begin_attempt(&mut self) {
+        let [first, others @ ..] = &self.parts[..] else {
+            return;
+        };
+        let get_state = |part: &Part| self.get_area(part.area).part_state;
+        if others.is_empty()
+            || get_state(first) != (PartState::Ready { is_claimed: true })
+            || !(others.iter()).all(|part| matches!(get_state(part), PartState::Ready { .. }))
+        {
+            return;
+        }
+        self.is_attempt_open = true;
+        for part in &self.parts {
+            let state = &mut self.areas[part.area.index()];
+            state.provisional_segments.clone_from(&part.segments);
+            state.part_state = PartState::Obstructed;
+        }
+    }
+
+    fn build_request(&self, area: AreaId, stretch: &Stretch, path_marks: u64) -> Request {
+        let (state, is_own) = (self.get_area(area), |it: &NetworkSegment| it.area == area);
+        let usable_end = (self.path.iter())
+            .rposition(|it| is_own(it) && state.find_usable_block(it.segment).is_some())
+            .map_or(0, |index| index + 1);
+        let is_giving_back = !self.is_attempt_open && !state.provisional_segments.is_empty();
+        let part_index = (stretch.parts.iter()).position(|part| part.area == area);
+        let Some(part_index) = part_index.filter(|_| !is_giving_back) else {
+            let (mut path, marks) = self.select_segments(area, usable_end, 0);
+            if path.is_empty() {
+                path.extend(state.find_stopped_segment());
+            }
+            return Request::Enter { path, marks };
+        };
+        let mark_index = (self.path[..=stretch.mark_index].iter().rposition(is_own))
+            .expect("the area has a part");
+        let (mut end, mut marks) = (mark_index + 1, 1 << mark_index);
+        if stretch.parts.len() == 1 && mark_index == stretch.mark_index {
+            end += self.path[end..].iter().take_while(|it| is_own(it)).count();
+            marks = path_marks;
+        }
+        let (path, marks) = self.select_segments(area, end.max(usable_end), marks);
+        if stretch.parts.len() == 1 || self.is_attempt_open {
+            Request::Enter { path, marks }
+        } else if self.may_claim(part_index) {
+            Request::Claim { path, marks }
+        } else {
+            Request::Wait { path, marks }
+        }
+    }
+
+    fn may_claim(&self, part_index: usize) -> bool {
+        let mut states = self.parts.iter().map(|it| self.get_area(it.area).part_state);
+        (states.by_ref().take(part_index)).all(|it| matches!(it, PartState::Ready { .. }))
+            && states.skip(1).all(|it| it != PartState::Obstructed)
+    }
+
+    /// Returns the segments of `area` before index `end` of the path, with their share of `marks`.
+    fn select_segments(&self, area: AreaId, end: usize, marks: u64) -> (Vec<SegmentId>, u64) {
+        let (mut segments, mut selected_marks) = (Vec::new(), 0);
+        for (index, it) in self.path[..end].iter().enumerate() {
+            if it.area == area {
+                selected_marks |= (marks >> index & 1) << segments.len();
+                segments.push(it.segment);
+            }
+        }
+        (segments, selected_marks)
+    }
+}

@@ -1,0 +1,5 @@
+//! The planner against the reference model of the rules, in virtual time.
+
+mod scripts;
+mod traffic;
+mod world;

@@ -1,0 +1,285 @@
+//! Areas, sensors and trains' clients. A step is one round: an input and its reply.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use vumara_authority::*;
+use vumara_conformance::fixture::add_borders;
+use vumara_crossing::{AreaPermission, Planner};
+use vumara_layout::{AreaId, NetworkSegment};
+
+pub const STEP_MS: u64 = 50;
+pub const LIFETIME_MS: u64 = 20_000;
+
+/// A block with its area and its links between the boundaries of the whole network.
+pub type Block = (u32, Vec<(u32, u32)>);
+
+pub struct Area {
+    authority: Box<dyn Authority>,
+    monitor: SafetyMonitor,
+    /// The network's index of each block.
+    blocks: Vec<usize>,
+    /// It neither executes nor answers before this time.
+    pub dead_until_ms: u64,
+    reported_states: Vec<SensorState>,
+    has_released: bool,
+}
+
+/// One train's client of one area.
+#[derive(Clone, Default)]
+pub struct Session {
+    /// `None` is an open.
+    unsent: Option<Option<Request>>,
+    unread: Option<TrainReply>,
+    last_request: Option<Request>,
+    is_notified: bool,
+    pub reply: Option<TrainReply>,
+    lapses_at_ms: u64,
+}
+
+pub struct Train {
+    pub planner: Planner,
+    pub sessions: Vec<Session>,
+    pub occupied: Vec<NetworkSegment>,
+    requested_at_ms: u64,
+    pub request_count: u64,
+}
+
+pub struct World {
+    pub time_ms: u64,
+    pub areas: Vec<Area>,
+    pub trains: Vec<Train>,
+    /// By the entry and the exit boundary.
+    segments: BTreeMap<(u32, u32), NetworkSegment>,
+    block_indexes: BTreeMap<NetworkSegment, usize>,
+}
+
+impl Train {
+    fn send_requests(&mut self, requests: Vec<(AreaId, Request)>) {
+        for (area, request) in requests {
+            let session = &mut self.sessions[area.index()];
+            session.last_request = Some(request.clone());
+            (session.unsent, session.unread) = (Some(Some(request)), None);
+            self.request_count += 1;
+        }
+    }
+}
+
+impl World {
+    pub fn new(blocks: &[Block], train_count: u32) -> Self {
+        let mut world = Self {
+            time_ms: 100_000,
+            areas: Vec::new(),
+            trains: Vec::new(),
+            segments: BTreeMap::new(),
+            block_indexes: BTreeMap::new(),
+        };
+        for area in 0..=blocks.iter().map(|block| block.0).max().unwrap() {
+            world.add_area(blocks, area, train_count);
+        }
+        world.trains = (0..train_count).map(|_| world.create_train()).collect();
+        world
+    }
+
+    fn add_area(&mut self, blocks: &[Block], area: u32, train_count: u32) {
+        let list_boundaries = |is_own: bool| {
+            let blocks = blocks.iter().filter(|it| (it.0 == area) == is_own);
+            BTreeSet::from_iter(blocks.flat_map(|it| &it.1).flat_map(|it| [it.0, it.1]))
+        };
+        let own_boundaries = list_boundaries(true);
+        let get_number = |boundary: &u32| own_boundaries.range(..boundary).count() as u32;
+        let own_blocks = Vec::from_iter((0..blocks.len()).filter(|&it| blocks[it].0 == area));
+        let links = Vec::from_iter(own_blocks.iter().map(|&index| {
+            Vec::from_iter((blocks[index].1.iter()).map(|it| (get_number(&it.0), get_number(&it.1))))
+        }));
+        let layout = Layout::from_links(&Vec::from_iter(links.iter().map(Vec::as_slice))).unwrap();
+        let borders = Vec::from_iter((&own_boundaries & &list_boundaries(false)).iter().map(get_number));
+        let layout = add_borders(&layout, &borders);
+        for (block, &index) in layout.blocks().zip(&own_blocks) {
+            let ends = (blocks[index].1.iter()).flat_map(|&(from, to)| [(from, to), (to, from)]);
+            for (ends, segment) in ends.zip(layout.block_segments(block)) {
+                self.segments.insert(ends, (AreaId(area), segment).into());
+                self.block_indexes.insert(self.segments[&ends], index);
+            }
+        }
+        let configuration = Configuration {
+            layout: Arc::new(layout),
+            parameters: Parameters {
+                removal_wait_ms: LIFETIME_MS + 1_000,
+                ..Parameters::default()
+            },
+            train_count,
+            dispatcher_count: 1,
+            guest_dispatchers: Vec::new(),
+        };
+        let genesis = Snapshot::genesis(&configuration);
+        self.areas.push(Area {
+            authority: vumara_conformance::model::restore(&configuration, &genesis),
+            monitor: SafetyMonitor::restore(&configuration, &genesis),
+            blocks: own_blocks,
+            dead_until_ms: 0,
+            reported_states: Vec::new(),
+            has_released: false,
+        });
+    }
+
+    fn create_train(&self) -> Train {
+        let opening = Session {
+            unsent: Some(None),
+            ..Session::default()
+        };
+        Train {
+            planner: Planner::new(&Vec::from_iter((0..self.areas.len()).map(|it| [it as u8; 16]))),
+            sessions: vec![opening; self.areas.len()],
+            occupied: Vec::new(),
+            requested_at_ms: 0,
+            request_count: 0,
+        }
+    }
+
+    pub fn restart_train(&mut self, train: usize) {
+        self.trains[train] = Train {
+            occupied: self.trains[train].occupied.clone(),
+            ..self.create_train()
+        };
+    }
+
+    /// Returns the path through `boundaries`.
+    pub fn build_path(&self, boundaries: impl IntoIterator<Item = u32>) -> Vec<NetworkSegment> {
+        let boundaries = Vec::from_iter(boundaries);
+        (boundaries.windows(2).map(|it| self.segments[&(it[0], it[1])])).collect()
+    }
+
+    pub fn get_block_index(&self, segment: NetworkSegment) -> usize {
+        self.block_indexes[&segment]
+    }
+
+    pub fn register(&mut self, train: usize, path: &[NetworkSegment]) {
+        self.trains[train].occupied = path.to_vec();
+        self.run_steps(2);
+        let train = &mut self.trains[train];
+        train.requested_at_ms = self.time_ms;
+        let requests = train.planner.plan_registration(1000 * self.time_ms, path);
+        train.send_requests(requests);
+        self.run_steps(2);
+    }
+
+    pub fn send_move(&mut self, train: usize, path: &[NetworkSegment], marks: u64) {
+        let train = &mut self.trains[train];
+        train.requested_at_ms = self.time_ms;
+        let requests = train.planner.plan_move(1000 * self.time_ms, path, marks);
+        train.send_requests(requests);
+    }
+
+    pub fn send_command(&mut self, area: usize, command: &Command) {
+        let header = CommandHeader::new(DispatcherId(0), self.time_ms + 1);
+        let reply = self.areas[area].authority.apply_command(&header, command);
+        assert!(!matches!(reply, CommandReply::Refused(_)), "{reply:?}");
+        let monitor = &mut self.areas[area].monitor;
+        (monitor.check_command(DispatcherId(0), command, &reply)).unwrap();
+        self.areas[area].has_released = true;
+    }
+
+    pub fn list_permitted_segments(&self, train: usize) -> Vec<NetworkSegment> {
+        let train = &self.trains[train];
+        let find_permission = |segment: NetworkSegment| {
+            let session = &train.sessions[segment.area.index()];
+            let reply = (session.reply.as_ref()).filter(|_| self.time_ms < session.lapses_at_ms)?;
+            let held = *(reply.authority.iter()).find(|it| it.segment.0 / 2 == segment.segment.0 / 2)?;
+            let is_passable = held.detection == Detection::Clear && !held.is_stopped;
+            Some(AreaPermission { held, is_passable })
+        };
+        let is_occupying = |segment| {
+            (train.occupied.iter()).any(|&it| self.get_block_index(it) == self.get_block_index(segment))
+        };
+        let blocks = train.planner.get_permitted_blocks(is_occupying, find_permission);
+        (blocks.iter().map(|it| (it.area, it.held.segment).into())).collect()
+    }
+
+    /// Returns the number of blocks that `train` holds in each area.
+    pub fn count_held_blocks(&self, train: usize) -> Vec<usize> {
+        let snapshots = self.areas.iter().map(|it| it.authority.export_snapshot());
+        snapshots.map(|it| it.trains[train].path.len()).collect()
+    }
+
+    pub fn run_steps(&mut self, step_count: u64) {
+        for _ in 0..step_count {
+            self.time_ms += STEP_MS;
+            for index in 0..self.areas.len() {
+                if self.time_ms >= self.areas[index].dead_until_ms {
+                    self.run_batch(index);
+                }
+            }
+            (0..self.areas.len()).for_each(|index| self.deliver_replies(index));
+        }
+    }
+
+    fn deliver_replies(&mut self, area_index: usize) {
+        for train in &mut self.trains {
+            let session = &mut train.sessions[area_index];
+            if let Some(reply) = session.unread.take() {
+                if matches!(reply.outcome, Outcome::Accepted(_)) {
+                    session.lapses_at_ms = train.requested_at_ms + LIFETIME_MS;
+                }
+                let area = AreaId(area_index as u32);
+                let requests = train.planner.handle_reply(1000 * self.time_ms, area, &reply);
+                session.reply = Some(reply);
+                train.send_requests(requests);
+            }
+            let session = &mut train.sessions[area_index];
+            if std::mem::take(&mut session.is_notified)
+                && let Some(request @ (Request::Enter { .. } | Request::Claim { .. } | Request::Wait { .. })) =
+                    &session.last_request
+                && !request.get_path().is_empty()
+            {
+                session.unsent.get_or_insert(Some(request.clone()));
+            }
+        }
+    }
+
+    /// Sensors report each change, each release and every 2 s. Both notify all trains.
+    fn run_batch(&mut self, area_index: usize) {
+        let occupied_blocks = BTreeSet::from_iter(
+            (self.trains.iter().flat_map(|it| &it.occupied)).map(|&it| self.get_block_index(it)),
+        );
+        let (area, time_ms) = (&mut self.areas[area_index], self.time_ms);
+        area.authority.begin_batch(time_ms);
+        area.monitor.begin_batch(time_ms);
+        let states = Vec::from_iter(area.blocks.iter().map(|it| {
+            [SensorState::Clear, SensorState::Occupied][usize::from(occupied_blocks.contains(it))]
+        }));
+        let mut notifies = std::mem::take(&mut area.has_released) || states != area.reported_states;
+        if notifies || time_ms % 2_000 == 0 {
+            let reports = Vec::from_iter((0..).zip(&states).map(|(block, &state)| Report {
+                block: BlockId(block),
+                state,
+                timestamp_ms: time_ms,
+            }));
+            area.authority.apply_reports(&reports);
+            area.monitor.apply_reports(&reports);
+            area.reported_states = states;
+        }
+        for offset in 0..self.trains.len() {
+            let index = (offset + (time_ms / STEP_MS) as usize) % self.trains.len();
+            let (train, session) = (TrainId(index as u32), &mut self.trains[index].sessions[area_index]);
+            session.unread = match session.unsent.take() {
+                None => continue,
+                Some(None) => {
+                    let reply = area.authority.open_session(train);
+                    area.monitor.check_opening(train, &reply).unwrap();
+                    Some(reply)
+                }
+                Some(Some(request)) => {
+                    let reply = area.authority.apply_request(train, time_ms, &request);
+                    (area.monitor.check_request(train, time_ms, &request, &reply)).unwrap();
+                    assert!(!matches!(reply.outcome, Outcome::Refused(it) if it != RequestRefusal::TrainRemoved), "{request:?} got {reply:?}");
+                    let mut earlier_blocks = session.reply.iter().flat_map(|it| &it.authority);
+                    area.has_released |= earlier_blocks.any(|it| !request.get_path().contains(&it.segment));
+                    Some(reply)
+                }
+            };
+        }
+        notifies |= area.has_released;
+        (self.trains.iter_mut()).for_each(|it| it.sessions[area_index].is_notified |= notifies);
+    }
+}
