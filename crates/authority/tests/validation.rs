@@ -80,6 +80,7 @@ fn build_snapshot() -> Snapshot {
         }],
         claimed_at_ms: Some(0),
         expiry_count: 4,
+        is_paused: false,
     });
     snapshot.successions.push(Succession {
         retired: BlockId(80),

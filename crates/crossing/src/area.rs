@@ -19,13 +19,17 @@ pub(crate) struct AreaState {
     pub(crate) rank: usize,
     /// Whether the area has answered the first session opening.
     pub(crate) has_answered: bool,
+    /// The segments that this process has held without a gap before them, and has not omitted since.
+    pub(crate) reached_segments: Vec<SegmentId>,
     /// The blocks of the newest reply that no later request has omitted.
     pub(crate) held_blocks: Vec<HeldBlock>,
-    /// The part of an attempt that is open, or that has failed and may not have been given back.
+    /// The part of an attempt that is open, or the segments that the train is giving back.
     pub(crate) provisional_segments: Vec<SegmentId>,
     pub(crate) last_request: Option<Request>,
     /// When the first request since the last reply was sent.
     pub(crate) unanswered_since_us: Option<u64>,
+    /// Whether the newest reply is to a request that was refused, and that omits a held block.
+    pub(crate) has_failed_release: bool,
     pub(crate) part_state: PartState,
     /// Whether the newest request was obstructed or refused, so that the train may have a ticket.
     is_pending: bool,
@@ -39,7 +43,7 @@ fn is_same_link(first: SegmentId, second: SegmentId) -> bool {
     first.0 | 1 == second.0 | 1
 }
 
-fn contains_link(segments: &[SegmentId], segment: SegmentId) -> bool {
+pub(crate) fn contains_link(segments: &[SegmentId], segment: SegmentId) -> bool {
     segments.iter().any(|&it| is_same_link(it, segment))
 }
 
@@ -99,9 +103,14 @@ impl AreaState {
         self.drop_omitted_blocks();
     }
 
+    pub(crate) fn is_claiming(&self) -> bool {
+        matches!(self.last_request, Some(Request::Claim { .. }))
+    }
+
     fn drop_omitted_blocks(&mut self) {
         if let Some(request) = &self.last_request {
             (self.held_blocks).retain(|held| contains_link(request.get_path(), held.segment));
+            (self.reached_segments).retain(|&it| contains_link(request.get_path(), it));
         }
     }
 
@@ -114,6 +123,12 @@ impl AreaState {
             return self.drop_omitted_blocks();
         }
         self.unanswered_since_us = None;
+        let path = self
+            .last_request
+            .as_ref()
+            .map_or(&[][..], Request::get_path);
+        self.has_failed_release =
+            !(reply.authority.iter()).all(|held| contains_link(path, held.segment));
         self.is_recalled = reply.find_recalled_block().is_some();
         self.is_pending = !matches!(
             reply.outcome,
@@ -121,7 +136,7 @@ impl AreaState {
         );
         self.part_state = match reply.outcome {
             Outcome::Accepted(AuthorityEnd::Ready) => PartState::Ready {
-                is_claimed: matches!(self.last_request, Some(Request::Claim { .. })),
+                is_claimed: self.is_claiming(),
             },
             Outcome::Accepted(AuthorityEnd::Due { .. }) => PartState::Due,
             _ => PartState::Obstructed,

@@ -3,7 +3,7 @@
 use vumara_authority::{MAX_PATH_LENGTH, Outcome, Request, SegmentId, TrainReply};
 use vumara_layout::{AreaId, NetworkSegment};
 
-use crate::area::{AreaState, PartState};
+use crate::area::{AreaState, PartState, contains_link};
 use crate::stretch::{Part, Stretch, find_stretch};
 
 /// How long an area may leave requests unanswered before the train stops claiming track for it.
@@ -76,8 +76,8 @@ impl Planner {
         marks: u64,
     ) -> Vec<(AreaId, Request)> {
         self.replace_path(path, Some(marks));
-        for index in 0..self.parts.len() {
-            let state = &mut self.areas[self.parts[index].area.index()];
+        for part in &self.parts {
+            let state = &mut self.areas[part.area.index()];
             if (state.unanswered_since_us).is_some_and(|it| now_us - it >= SILENCE_TIMEOUT_US) {
                 state.part_state = PartState::Obstructed;
                 self.is_attempt_open = false;
@@ -128,20 +128,22 @@ impl Planner {
 
     /// Returns the first area that the train is waiting for, if its path has a stretch.
     pub fn find_awaited_area(&self) -> Option<AreaId> {
-        let is_ready = |part: &&Part| {
-            matches!(self.get_area(part.area).part_state, PartState::Ready { .. })
-        };
+        let is_ready =
+            |part: &&Part| matches!(self.get_area(part.area).part_state, PartState::Ready { .. });
         let part = self.parts.iter().find(|part| !is_ready(part));
         Some(part.or(self.parts.first())?.area)
     }
 
     /// Iterates over the segments that the train may rely on holding, by area.
     pub fn iter_held_segments(&self) -> impl Iterator<Item = NetworkSegment> {
-        (0..).map(AreaId).zip(&self.areas).flat_map(|(area, state)| {
-            (state.held_blocks.iter())
-                .filter(|held| state.find_usable_block(held.segment).is_some())
-                .map(move |held| (area, held.segment).into())
-        })
+        (0..)
+            .map(AreaId)
+            .zip(&self.areas)
+            .flat_map(|(area, state)| {
+                (state.held_blocks.iter())
+                    .filter(|held| state.find_usable_block(held.segment).is_some())
+                    .map(move |held| (area, held.segment).into())
+            })
     }
 
     pub(crate) fn get_area(&self, area: AreaId) -> &AreaState {
@@ -165,6 +167,7 @@ impl Planner {
         let Some(marks) = self.marks else {
             return Vec::new();
         };
+        self.mark_stale_segments();
         let stretch = if self.areas.iter().any(AreaState::bars_extension) {
             Stretch::default()
         } else {
@@ -199,14 +202,29 @@ impl Planner {
         requests
     }
 
+    /// Makes the blocks after a gap provisional if they would obstruct the train or others: those that
+    /// it failed to release, and those of an earlier process's attempt.
+    fn mark_stale_segments(&mut self) {
+        let mut has_gap = false;
+        for (index, &NetworkSegment { area, segment }) in self.path.iter().enumerate() {
+            let state = &mut self.areas[area.index()];
+            let is_reached = contains_link(&state.reached_segments, segment);
+            match state.find_usable_block(segment) {
+                // The gap may be behind the train, or no gap at all.
+                None if index == 0 || !state.has_answered => return,
+                None => has_gap = true,
+                Some(_) if is_reached => {}
+                Some(_) if has_gap => state.provisional_segments.push(segment),
+                Some(_) => state.reached_segments.push(segment),
+            }
+        }
+    }
+
     fn begin_attempt(&mut self) {
-        let [first, others @ ..] = &self.parts[..] else {
-            return;
-        };
-        let get_state = |part: &Part| self.get_area(part.area).part_state;
-        if others.is_empty()
-            || get_state(first) != (PartState::Ready { is_claimed: true })
-            || !(others.iter()).all(|part| matches!(get_state(part), PartState::Ready { .. }))
+        let mut states = self.parts.iter().map(|part| self.get_area(part.area));
+        let first_claim = (states.clone()).find(|state| state.is_claiming());
+        if first_claim.is_none_or(|it| it.part_state != PartState::Ready { is_claimed: true })
+            || !states.all(|state| matches!(state.part_state, PartState::Ready { .. }))
         {
             return;
         }
@@ -223,7 +241,8 @@ impl Planner {
         let usable_end = (self.path.iter())
             .rposition(|it| is_own(it) && state.find_usable_block(it.segment).is_some())
             .map_or(0, |index| index + 1);
-        let is_giving_back = !self.is_attempt_open && !state.provisional_segments.is_empty();
+        let is_giving_back = (!self.is_attempt_open && !state.provisional_segments.is_empty())
+            || state.has_failed_release;
         let part_index = (stretch.parts.iter()).position(|part| part.area == area);
         let Some(part_index) = part_index.filter(|_| !is_giving_back) else {
             let (mut path, marks) = self.select_segments(area, usable_end, 0);
@@ -250,7 +269,10 @@ impl Planner {
     }
 
     fn may_claim(&self, part_index: usize) -> bool {
-        let mut states = self.parts.iter().map(|it| self.get_area(it.area).part_state);
+        let mut states = self
+            .parts
+            .iter()
+            .map(|it| self.get_area(it.area).part_state);
         (states.by_ref().take(part_index)).all(|it| matches!(it, PartState::Ready { .. }))
             && states.skip(1).all(|it| it != PartState::Obstructed)
     }

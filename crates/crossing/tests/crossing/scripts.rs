@@ -14,7 +14,9 @@ const LIFT: Command = Command::Lift {
 
 /// Returns a line whose blocks lie in `areas`, with train 0 registered in block 0.
 fn start_line(areas: &[u32]) -> World {
-    let blocks = (0..).zip(areas).map(|(it, &area)| (area, vec![(it, it + 1)]));
+    let blocks = (0..)
+        .zip(areas)
+        .map(|(it, &area)| (area, vec![(it, it + 1)]));
     let mut world = World::new(&Vec::from_iter(blocks), 2);
     world.register(0, &world.build_path(0..=1));
     world
@@ -67,7 +69,9 @@ fn count_handover_rounds(areas: &[u32]) -> u64 {
         world.run_steps(1);
         world.list_permitted_segments(0).len() == 4
     };
-    (1..20).find(has_permission).expect("the train is permitted")
+    (1..20)
+        .find(has_permission)
+        .expect("the train is permitted")
 }
 
 #[test]
@@ -142,7 +146,14 @@ fn recall_in_one_area_prevents_an_extension_in_the_next() {
     let mut world = start_line(&[0, 0, 1]);
     assert_eq!(run_move(&mut world, 0, 0..=1, 0..=2, u64::MAX), 2);
     let (train, block, leader) = (TrainId(0), vumara_layout::BlockId(1), None);
-    world.send_command(0, &Command::Yield { train, block, leader });
+    world.send_command(
+        0,
+        &Command::Yield {
+            train,
+            block,
+            leader,
+        },
+    );
     world.run_steps(2);
     assert_eq!(run_move(&mut world, 0, 0..=1, 0..=3, u64::MAX), 2);
     world.send_command(0, &Command::WithdrawYield { train });
@@ -160,7 +171,8 @@ fn restart_or_outage_at_any_step_of_a_crossing_strands_no_block() {
                 Some(area) => world.areas[area].dead_until_ms = world.time_ms + 5_000,
                 None => world.restart_train(0),
             }
-            let counts = Vec::from_iter((0..4).map(|_| run_move(&mut world, 0, 0..=1, 0..=4, 0b1001)));
+            let counts =
+                Vec::from_iter((0..4).map(|_| run_move(&mut world, 0, 0..=1, 0..=4, 0b1001)));
             assert!(counts.iter().all(|it| [1, 4].contains(it)), "{counts:?}");
             assert_eq!(counts[3], 4, "step_count={step_count} {dead_area:?}");
         }

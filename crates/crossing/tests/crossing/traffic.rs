@@ -4,11 +4,13 @@
 use rand::rngs::ChaCha8Rng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
+use vumara_authority::CLAIM_DURATION_MS;
 use vumara_layout::NetworkSegment;
 
 use crate::world::{Block, STEP_MS, World};
 
 const SHARED_BLOCK_COUNT: usize = 4;
+const OWN_BLOCK_COUNT: usize = 4;
 const TRAIN_COUNT: usize = 6;
 const DURATION_MS: u64 = 600_000;
 const PERIOD_MS: u64 = 2_000;
@@ -38,13 +40,16 @@ struct Totals {
 }
 
 fn generate_railway(random: &mut ChaCha8Rng, options: Options) -> (World, Vec<Journey>) {
-    let mut blocks: Vec<Block> = vec![(0, Vec::new()); SHARED_BLOCK_COUNT + 3 * TRAIN_COUNT];
+    let mut blocks: Vec<Block> =
+        vec![(0, Vec::new()); SHARED_BLOCK_COUNT + OWN_BLOCK_COUNT * TRAIN_COUNT];
     let (mut rings, mut boundary_count) = (Vec::new(), 0);
     for train in 0..TRAIN_COUNT {
-        let mut ring = Vec::from_iter((0..3).map(|it| SHARED_BLOCK_COUNT + 3 * train + it));
+        let mut ring = Vec::from_iter(
+            (0..OWN_BLOCK_COUNT).map(|it| SHARED_BLOCK_COUNT + OWN_BLOCK_COUNT * train + it),
+        );
         ring.extend((0..SHARED_BLOCK_COUNT).filter(|_| train == 0 || random.random_bool(0.4)));
         if !options.has_chains {
-            ring[3..].shuffle(random);
+            ring[OWN_BLOCK_COUNT..].shuffle(random);
         }
         let boundaries = (boundary_count..).take(ring.len());
         let boundaries = Vec::from_iter(boundaries.chain([boundary_count]));
@@ -55,7 +60,8 @@ fn generate_railway(random: &mut ChaCha8Rng, options: Options) -> (World, Vec<Jo
         // A train that stops in its first block would leave its rear in a shared one.
         let marks = Vec::from_iter(ring.iter().enumerate().map(|(index, &block)| {
             let is_shared = block < SHARED_BLOCK_COUNT;
-            (random.random_bool(0.3) && is_shared && options.has_chains) || (!is_shared && index > 0)
+            (random.random_bool(0.3) && is_shared && options.has_chains)
+                || (!is_shared && index > 0)
         }));
         rings.push((boundaries, marks));
     }
@@ -64,17 +70,20 @@ fn generate_railway(random: &mut ChaCha8Rng, options: Options) -> (World, Vec<Jo
         block.0 = area % options.area_count;
     }
     let mut world = World::new(&blocks, TRAIN_COUNT as u32);
-    let journeys = rings.into_iter().enumerate().map(|(train, (boundaries, marks))| {
-        let path = world.build_path(boundaries);
-        world.register(train, &path[1..2]);
-        Journey {
-            ring: path.into_iter().zip(marks).collect(),
-            rear_index: 1,
-            next_request_ms: 0,
-            next_advance_ms: 0,
-            advanced_at_ms: world.time_ms,
-        }
-    });
+    let journeys = rings
+        .into_iter()
+        .enumerate()
+        .map(|(train, (boundaries, marks))| {
+            let path = world.build_path(boundaries);
+            world.register(train, &path[1..2]);
+            Journey {
+                ring: path.into_iter().zip(marks).collect(),
+                rear_index: 1,
+                next_request_ms: 0,
+                next_advance_ms: 0,
+                advanced_at_ms: world.time_ms,
+            }
+        });
     let journeys = journeys.collect();
     (world, journeys)
 }
@@ -142,15 +151,28 @@ fn run_traffic(seed: u64, options: Options) -> Totals {
             }
         }
         used_blocks.sort_unstable();
-        assert!(used_blocks.is_sorted_by(|it, next| it < next), "seed={seed}");
+        assert!(
+            used_blocks.is_sorted_by(|it, next| it < next),
+            "seed={seed}"
+        );
     }
     for (train, journey) in journeys.iter().enumerate() {
-        assert!(world.time_ms - journey.advanced_at_ms < 150_000, "seed={seed}");
+        assert!(
+            world.time_ms - journey.advanced_at_ms < 4 * CLAIM_DURATION_MS,
+            "seed={seed}"
+        );
         world.send_move(train, &[], 0);
     }
     world.run_steps(2);
+    assert!(
+        options.has_faults || world.refusal_count == 0,
+        "seed={seed}"
+    );
     for train in 0..TRAIN_COUNT {
-        assert!(world.count_held_blocks(train).iter().all(|&it| it == 0), "seed={seed}");
+        assert!(
+            world.count_held_blocks(train).iter().all(|&it| it == 0),
+            "seed={seed}"
+        );
     }
     totals
 }
@@ -173,20 +195,21 @@ fn sum_traffic(area_count: u32, has_chains: bool, has_faults: bool) -> Totals {
 }
 
 /// Compares 3 areas with one, on the same railways.
-fn compare_traffic(has_chains: bool) {
+fn compare_traffic(has_chains: bool, max_wait_ms: u64) {
     let [single, divided] = [1, 3].map(|count| sum_traffic(count, has_chains, false));
     assert!(10 * divided.advance_count >= 9 * single.advance_count);
-    assert!(divided.max_wait_ms < 150_000);
+    assert!(divided.max_wait_ms < max_wait_ms);
 }
 
 #[test]
 fn opposing_trains_neither_deadlock_nor_starve() {
-    compare_traffic(false);
+    compare_traffic(false, CLAIM_DURATION_MS);
 }
 
 #[test]
 fn chains_of_waiting_trains_neither_deadlock_nor_starve() {
-    compare_traffic(true);
+    // A cycle through two areas ends when a claim expires. A train can meet two, of 1 and 2 durations.
+    compare_traffic(true, 4 * CLAIM_DURATION_MS);
 }
 
 #[test]

@@ -49,6 +49,7 @@ pub struct World {
     pub time_ms: u64,
     pub areas: Vec<Area>,
     pub trains: Vec<Train>,
+    pub refusal_count: u64,
     /// By the entry and the exit boundary.
     segments: BTreeMap<(u32, u32), NetworkSegment>,
     block_indexes: BTreeMap<NetworkSegment, usize>,
@@ -71,6 +72,7 @@ impl World {
             time_ms: 100_000,
             areas: Vec::new(),
             trains: Vec::new(),
+            refusal_count: 0,
             segments: BTreeMap::new(),
             block_indexes: BTreeMap::new(),
         };
@@ -90,10 +92,16 @@ impl World {
         let get_number = |boundary: &u32| own_boundaries.range(..boundary).count() as u32;
         let own_blocks = Vec::from_iter((0..blocks.len()).filter(|&it| blocks[it].0 == area));
         let links = Vec::from_iter(own_blocks.iter().map(|&index| {
-            Vec::from_iter((blocks[index].1.iter()).map(|it| (get_number(&it.0), get_number(&it.1))))
+            Vec::from_iter(
+                (blocks[index].1.iter()).map(|it| (get_number(&it.0), get_number(&it.1))),
+            )
         }));
         let layout = Layout::from_links(&Vec::from_iter(links.iter().map(Vec::as_slice))).unwrap();
-        let borders = Vec::from_iter((&own_boundaries & &list_boundaries(false)).iter().map(get_number));
+        let borders = Vec::from_iter(
+            (&own_boundaries & &list_boundaries(false))
+                .iter()
+                .map(get_number),
+        );
         let layout = add_borders(&layout, &borders);
         for (block, &index) in layout.blocks().zip(&own_blocks) {
             let ends = (blocks[index].1.iter()).flat_map(|&(from, to)| [(from, to), (to, from)]);
@@ -129,7 +137,9 @@ impl World {
             ..Session::default()
         };
         Train {
-            planner: Planner::new(&Vec::from_iter((0..self.areas.len()).map(|it| [it as u8; 16]))),
+            planner: Planner::new(&Vec::from_iter(
+                (0..self.areas.len()).map(|it| [it as u8; 16]),
+            )),
             sessions: vec![opening; self.areas.len()],
             occupied: Vec::new(),
             requested_at_ms: 0,
@@ -147,7 +157,10 @@ impl World {
     /// Returns the path through `boundaries`.
     pub fn build_path(&self, boundaries: impl IntoIterator<Item = u32>) -> Vec<NetworkSegment> {
         let boundaries = Vec::from_iter(boundaries);
-        (boundaries.windows(2).map(|it| self.segments[&(it[0], it[1])])).collect()
+        (boundaries
+            .windows(2)
+            .map(|it| self.segments[&(it[0], it[1])]))
+        .collect()
     }
 
     pub fn get_block_index(&self, segment: NetworkSegment) -> usize {
@@ -185,14 +198,18 @@ impl World {
         let find_permission = |segment: NetworkSegment| {
             let session = &train.sessions[segment.area.index()];
             let reply = (session.reply.as_ref()).filter(|_| self.time_ms < session.lapses_at_ms)?;
-            let held = *(reply.authority.iter()).find(|it| it.segment.0 / 2 == segment.segment.0 / 2)?;
+            let held =
+                *(reply.authority.iter()).find(|it| it.segment.0 / 2 == segment.segment.0 / 2)?;
             let is_passable = held.detection == Detection::Clear && !held.is_stopped;
             Some(AreaPermission { held, is_passable })
         };
         let is_occupying = |segment| {
-            (train.occupied.iter()).any(|&it| self.get_block_index(it) == self.get_block_index(segment))
+            (train.occupied.iter())
+                .any(|&it| self.get_block_index(it) == self.get_block_index(segment))
         };
-        let blocks = train.planner.get_permitted_blocks(is_occupying, find_permission);
+        let blocks = train
+            .planner
+            .get_permitted_blocks(is_occupying, find_permission);
         (blocks.iter().map(|it| (it.area, it.held.segment).into())).collect()
     }
 
@@ -208,6 +225,8 @@ impl World {
             for index in 0..self.areas.len() {
                 if self.time_ms >= self.areas[index].dead_until_ms {
                     self.run_batch(index);
+                } else {
+                    self.areas[index].reported_states.clear();
                 }
             }
             (0..self.areas.len()).for_each(|index| self.deliver_replies(index));
@@ -222,14 +241,18 @@ impl World {
                     session.lapses_at_ms = train.requested_at_ms + LIFETIME_MS;
                 }
                 let area = AreaId(area_index as u32);
-                let requests = train.planner.handle_reply(1000 * self.time_ms, area, &reply);
+                let requests = train
+                    .planner
+                    .handle_reply(1000 * self.time_ms, area, &reply);
                 session.reply = Some(reply);
                 train.send_requests(requests);
             }
             let session = &mut train.sessions[area_index];
             if std::mem::take(&mut session.is_notified)
-                && let Some(request @ (Request::Enter { .. } | Request::Claim { .. } | Request::Wait { .. })) =
-                    &session.last_request
+                && let Some(
+                    request
+                    @ (Request::Enter { .. } | Request::Claim { .. } | Request::Wait { .. }),
+                ) = &session.last_request
                 && !request.get_path().is_empty()
             {
                 session.unsent.get_or_insert(Some(request.clone()));
@@ -261,7 +284,10 @@ impl World {
         }
         for offset in 0..self.trains.len() {
             let index = (offset + (time_ms / STEP_MS) as usize) % self.trains.len();
-            let (train, session) = (TrainId(index as u32), &mut self.trains[index].sessions[area_index]);
+            let (train, session) = (
+                TrainId(index as u32),
+                &mut self.trains[index].sessions[area_index],
+            );
             session.unread = match session.unsent.take() {
                 None => continue,
                 Some(None) => {
@@ -272,9 +298,10 @@ impl World {
                 Some(Some(request)) => {
                     let reply = area.authority.apply_request(train, time_ms, &request);
                     (area.monitor.check_request(train, time_ms, &request, &reply)).unwrap();
-                    assert!(!matches!(reply.outcome, Outcome::Refused(it) if it != RequestRefusal::TrainRemoved), "{request:?} got {reply:?}");
+                    self.refusal_count += u64::from(matches!(reply.outcome, Outcome::Refused(_)));
                     let mut earlier_blocks = session.reply.iter().flat_map(|it| &it.authority);
-                    area.has_released |= earlier_blocks.any(|it| !request.get_path().contains(&it.segment));
+                    area.has_released |=
+                        earlier_blocks.any(|it| !request.get_path().contains(&it.segment));
                     Some(reply)
                 }
             };
