@@ -123,17 +123,19 @@ pub enum AuthorityEnd {
     Obstructed { block: BlockId, obstacle: Obstacle },
     /// An `Enter` would be granted the blocks that this `Claim` or `Wait` queues for.
     Ready,
-    /// A `Claim` or `Wait` is obstructed, but by no earlier holder, restriction or failed sensor.
+    /// A `Claim` or `Wait` is obstructed only by trains that asked later, or by a recent release.
     Due { block: BlockId, obstacle: Obstacle },
+    /// A `Claim` or `Wait` is obstructed only by the claim of a train that asked earlier.
+    Queued { block: BlockId, obstacle: Obstacle },
 }
 
 impl AuthorityEnd {
     /// Returns the block that the train waits for, and its obstacle.
     pub fn get_obstruction(self) -> Option<(BlockId, Obstacle)> {
         match self {
-            Self::Obstructed { block, obstacle } | Self::Due { block, obstacle } => {
-                Some((block, obstacle))
-            }
+            Self::Obstructed { block, obstacle }
+            | Self::Due { block, obstacle }
+            | Self::Queued { block, obstacle } => Some((block, obstacle)),
             Self::PathEnd | Self::Unmarked | Self::Ready => None,
         }
     }

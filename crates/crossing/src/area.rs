@@ -1,13 +1,20 @@
 //! What a train has asked one area, and what the area has answered.
 
-use vumara_authority::{AuthorityEnd, HeldBlock, Outcome, Request, SegmentId, TrainReply};
+use vumara_authority::{
+    AuthorityEnd, HeldBlock, Obstacle, Outcome, Request, SegmentId, TrainReply,
+};
 
 /// What the newest reply to a `Claim` or `Wait` says about a part.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum PartState {
     #[default]
     Obstructed,
-    Due,
+    /// A train that asked later is in the way.
+    Passing,
+    /// A block waits for its sensor's report after a release.
+    Released,
+    /// A train that asked earlier claims a block.
+    Queued,
     Ready {
         is_claimed: bool,
     },
@@ -138,7 +145,11 @@ impl AreaState {
             Outcome::Accepted(AuthorityEnd::Ready) => PartState::Ready {
                 is_claimed: self.is_claiming(),
             },
-            Outcome::Accepted(AuthorityEnd::Due { .. }) => PartState::Due,
+            Outcome::Accepted(AuthorityEnd::Due { obstacle, .. }) => match obstacle {
+                Obstacle::AwaitingClear => PartState::Released,
+                _ => PartState::Passing,
+            },
+            Outcome::Accepted(AuthorityEnd::Queued { .. }) => PartState::Queued,
             _ => PartState::Obstructed,
         };
     }

@@ -222,7 +222,7 @@ impl Planner {
 
     fn begin_attempt(&mut self) {
         let mut states = self.parts.iter().map(|part| self.get_area(part.area));
-        let first_claim = (states.clone()).find(|state| state.is_claiming());
+        let first_claim = (states.clone().filter(|it| it.is_claiming())).min_by_key(|it| it.rank);
         if first_claim.is_none_or(|it| it.part_state != PartState::Ready { is_claimed: true })
             || !states.all(|state| matches!(state.part_state, PartState::Ready { .. }))
         {
@@ -268,13 +268,19 @@ impl Planner {
         }
     }
 
+    /// A claim must delay neither the trains that the train waits for, nor one that has won its queue.
     fn may_claim(&self, part_index: usize) -> bool {
-        let mut states = self
-            .parts
-            .iter()
-            .map(|it| self.get_area(it.area).part_state);
-        (states.by_ref().take(part_index)).all(|it| matches!(it, PartState::Ready { .. }))
-            && states.skip(1).all(|it| it != PartState::Obstructed)
+        let rank = self.get_area(self.parts[part_index].area).rank;
+        self.parts.iter().enumerate().all(|(index, part)| {
+            let other = self.get_area(part.area);
+            match other.part_state {
+                _ if index == part_index => true,
+                PartState::Obstructed => false,
+                PartState::Passing => index > part_index,
+                PartState::Queued => other.rank > rank,
+                PartState::Released | PartState::Ready { .. } => true,
+            }
+        })
     }
 
     /// Returns the segments of `area` before index `end` of the path, with their share of `marks`.

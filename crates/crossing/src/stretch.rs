@@ -14,7 +14,7 @@ pub(crate) struct Part {
 
 #[derive(Default)]
 pub(crate) struct Stretch {
-    /// In the order of areas.
+    /// In the order in which the train first enters their areas.
     pub(crate) parts: Vec<Part>,
     /// The index in the path of the mark that ends it.
     pub(crate) mark_index: usize,
@@ -42,6 +42,5 @@ pub(crate) fn find_stretch(areas: &[AreaState], path: &[NetworkSegment], marks: 
             }),
         }
     }
-    parts.sort_by_key(|part| areas[part.area.index()].rank);
     Stretch { parts, mark_index }
 }

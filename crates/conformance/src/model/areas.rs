@@ -46,16 +46,16 @@ impl Model {
         let continued = self.find_continued_ticket(train, segments.first());
         let rank = (continued.as_ref()).map_or(self.state.ticket_count, |it| it.number);
         let blocks: Vec<BlockId> = segments.iter().map(|&it| self.get_block(it)).collect();
-        let obstruction = (segments.iter().zip(&blocks))
-            .find_map(|(&it, &block)| Some((block, self.find_obstacle(train, it, lead_ms)?)))
-            .or_else(|| {
-                blocks.iter().find_map(|&block| {
-                    let claimants = self.list_claimants(train, block, rank);
-                    claimants.iter().for_each(|&it| self.start_claim(it));
-                    let holder = *claimants.first()?;
-                    Some((block, Obstacle::Held { holder }))
-                })
-            });
+        let first_obstacle = (segments.iter().zip(&blocks))
+            .find_map(|(&it, &block)| Some((block, self.find_obstacle(train, it, lead_ms)?)));
+        let obstruction = first_obstacle.or_else(|| {
+            blocks.iter().find_map(|&block| {
+                let claimants = self.list_claimants(train, block, rank);
+                claimants.iter().for_each(|&it| self.start_claim(it));
+                let holder = *claimants.first()?;
+                Some((block, Obstacle::Held { holder }))
+            })
+        });
         let wait = Wait {
             segments,
             obstruction,
@@ -67,6 +67,9 @@ impl Model {
         self.replace_ticket(train, ticket);
         match obstruction {
             None => AuthorityEnd::Ready,
+            Some((block, obstacle)) if first_obstacle.is_none() => {
+                AuthorityEnd::Queued { block, obstacle }
+            }
             Some((block, obstacle)) if is_due => AuthorityEnd::Due { block, obstacle },
             Some((block, obstacle)) => AuthorityEnd::Obstructed { block, obstacle },
         }

@@ -122,11 +122,12 @@ pub fn claim_delays_later_trains_and_wait_does_not(subject: Subject) {
     expect_end(&mut fixture, 0, &build_claim(&forward), Ready, &[]);
     let queued = obstruct_by_train(2, 0);
     expect_end(&mut fixture, 1, &build_entry(&backward), queued, &[]);
+    let (block, obstacle) = queued.get_obstruction().expect("the end is obstructed");
     expect_end(
         &mut fixture,
         2,
         &build_wait(&backward),
-        build_due(2, 0),
+        AuthorityEnd::Queued { block, obstacle },
         &[],
     );
     expect_end(&mut fixture, 0, &build_wait(&forward), Ready, &[]);
