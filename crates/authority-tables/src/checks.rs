@@ -15,6 +15,49 @@ pub(crate) enum Quorum {
 }
 
 impl Tables {
+    /// Refuses `command`, which has no serial, if `sender` is a guest that may not send it (rule 30).
+    pub(crate) fn check_role(
+        &self,
+        sender: DispatcherId,
+        command: &Command,
+    ) -> Result<(), CommandRefusal> {
+        if self
+            .configuration
+            .guest_dispatchers
+            .binary_search(&sender)
+            .is_err()
+        {
+            return Ok(());
+        }
+        let is_authorized = match command {
+            Command::Impose { restriction, .. } | Command::ImposeWithReason { restriction, .. } => {
+                matches!(
+                    restriction,
+                    Restriction::StopBlocks { .. }
+                        | Restriction::StopTrain { .. }
+                        | Restriction::StopAll
+                )
+            }
+            Command::Lift { id } => {
+                (self.restrictions.get_record(*id)).is_none_or(|record| record.owner == sender)
+            }
+            Command::ListRestrictions { .. }
+            | Command::ListReasons { .. }
+            | Command::ListRestrictionDetails { .. }
+            | Command::ListTrains { .. }
+            | Command::ListPassages { .. }
+            | Command::ListProposals { .. }
+            | Command::ShowRestriction { .. }
+            | Command::ShowTrain { .. }
+            | Command::ShowTrainDetails { .. }
+            | Command::ShowBlock { .. } => true,
+            _ => false,
+        };
+        is_authorized
+            .then_some(())
+            .ok_or(CommandRefusal::NotAuthorized)
+    }
+
     /// Runs the checks that belong to `command` itself. Impositions, `NameTrain` and
     /// `ShowRestriction` need one dispatcher, and complete their checks when they are performed.
     pub(crate) fn check_command(
@@ -45,8 +88,10 @@ impl Tables {
                 Ok(Quorum::OneDispatcher)
             }
             Command::Lift { id } => {
+                // A guest that is not the owner has failed `check_role`.
+                let guest_count = self.configuration.guest_dispatchers.len();
                 if self.find_restriction(id)?.owner == sender
-                    || self.configuration.dispatcher_count == 1
+                    || self.configuration.dispatcher_count as usize == guest_count + 1
                 {
                     Ok(Quorum::OneDispatcher)
                 } else {
@@ -103,13 +148,18 @@ impl Tables {
         }
     }
 
+    fn is_registered_or_waiting(&self, train: TrainId) -> bool {
+        self.trains.is_registered(train)
+            || self.tickets.get_ticket(train, self.batch_time_ms).is_some()
+    }
+
     fn check_permit(&self, train: TrainId, blocks: &[BlockId]) -> Result<(), CommandRefusal> {
         let status = self.find_train_status(train)?;
         self.check_existing_blocks(blocks, MAX_PATH_LENGTH)?;
         if status != TrainStatus::Active {
             return Err(CommandRefusal::TrainRemoved);
         }
-        if !self.trains.is_registered(train) {
+        if !self.is_registered_or_waiting(train) {
             return Err(CommandRefusal::NotRegistered);
         }
         for &block in blocks {
@@ -194,7 +244,7 @@ impl Tables {
         if statuses != [TrainStatus::Active; 2] {
             return Err(CommandRefusal::TrainRemoved);
         }
-        if !self.trains.is_registered(train) || !self.trains.is_registered(other) {
+        if !self.is_registered_or_waiting(train) || !self.is_registered_or_waiting(other) {
             return Err(CommandRefusal::NotRegistered);
         }
         if leader.is_some_and(|leader| leader == train || self.trains.is_in_path(leader, block)) {

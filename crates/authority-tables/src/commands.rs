@@ -17,6 +17,7 @@ impl Tables {
         let sender = header.session.dispatcher;
         let (command, serial) = command.split_serial();
         self.check_device(Device::Dispatcher(sender))?;
+        self.check_role(sender, command)?;
         let quorum = self.check_command(sender, command)?;
         self.check_serial(header, command, serial)?;
         if quorum == Quorum::TwoDispatchers {

@@ -1,19 +1,21 @@
-//! The extension of a path (rule 7), and the ticket that results from it (rule 25).
+//! The extension of a path (rule 7), claims (rule 29), and the resulting ticket (rule 25).
 
 use std::ops::Range;
 
-use vumara_authority::{AuthorityEnd, Detection, Obstacle, SegmentId, TrainId};
+use vumara_authority::{AuthorityEnd, BlockId, Detection, Obstacle, SegmentId, TrainId};
 
 use crate::Tables;
 use crate::queue::QueueSearch;
 
-/// A valid `Move` whose `path` is longer than `retained_count`.
+/// A valid `Move` or border request whose `path` is longer than `retained_count`.
 pub(crate) struct Extension<'a> {
     pub train: TrainId,
     pub judged_at_ms: u64,
     pub path: &'a [SegmentId],
     pub marks: u64,
     pub retained_count: usize,
+    /// The `is_paused` of a ticket that the request creates or renews.
+    pub is_paused: bool,
 }
 
 impl Extension<'_> {
@@ -52,24 +54,13 @@ impl Tables {
             _ => issued_count,
         };
 
-        let mut obstruction = self.find_obstruction(extension);
+        let mut obstruction = self.find_obstruction(extension, path.len());
         let free_count = obstruction.map_or(path.len(), |obstruction| obstruction.index);
         let mut granted_count = extension.count_granted(free_count);
 
-        let mut cache = std::mem::take(&mut self.queue_cache);
-        let mut search = QueueSearch::new(self, train, &mut cache);
-        let queued = (retained_count..granted_count).find_map(|index| {
-            let claimants = search.list_claimants(self.get_block(path[index]), get_rank(index));
-            Some((index, *claimants.first()?, claimants))
-        });
-        self.queue_cache = cache;
-        if let Some((index, holder, claimants)) = queued {
-            for claimant in claimants {
-                self.tickets.record_claim(claimant, self.batch_time_ms);
-            }
-            let obstacle = Obstacle::Held { holder };
-            obstruction = Some(Obstruction { index, obstacle });
-            granted_count = extension.count_granted(index);
+        if let Some(queued) = self.consult_queue(extension, granted_count, get_rank) {
+            obstruction = Some(queued);
+            granted_count = extension.count_granted(queued.index);
         }
 
         if granted_count > retained_count {
@@ -86,18 +77,9 @@ impl Tables {
 
         let block = self.get_block(path[index]);
         let keeps_ticket = granted_count == retained_count && continued_number.is_some();
-        let is_request_too_new = obstacle == Obstacle::Unknown
-            && self.blocks.get_detection(block, self.batch_time_ms) == Detection::Clear;
         match extension.list_marks(index..path.len()).next() {
-            Some(mark) if !is_request_too_new => {
-                let segments = &path[granted_count..=mark];
-                if keeps_ticket {
-                    self.tickets
-                        .renew_ticket(train, segments, self.batch_time_ms);
-                } else {
-                    self.tickets
-                        .issue_ticket(train, segments, self.batch_time_ms);
-                }
+            Some(mark) if !self.is_unconfirmed(block, obstacle) => {
+                self.store_ticket(extension, &path[granted_count..=mark], keeps_ticket);
             }
             Some(_) if keeps_ticket => {}
             _ => {
@@ -105,6 +87,90 @@ impl Tables {
             }
         }
         AuthorityEnd::Obstructed { block, obstacle }
+    }
+
+    /// Executes `extension` as a `Claim` or `Wait`, which takes no block.
+    pub(crate) fn claim_path(&mut self, extension: &Extension) -> AuthorityEnd {
+        let &Extension {
+            train,
+            path,
+            retained_count,
+            ..
+        } = extension;
+        let Some(mark) = extension.list_marks(retained_count..path.len()).next() else {
+            self.tickets.remove_ticket(train);
+            return AuthorityEnd::Unmarked;
+        };
+        let continued_number = self.find_continued_number(extension);
+        let keeps_ticket = continued_number.is_some();
+        let rank = continued_number.unwrap_or(self.tickets.get_issued_count());
+        let obstruction = self
+            .find_obstruction(extension, mark + 1)
+            .or_else(|| self.consult_queue(extension, mark + 1, |_| rank))
+            .map(|Obstruction { index, obstacle }| (self.get_block(path[index]), obstacle));
+
+        let is_unconfirmed =
+            obstruction.is_some_and(|(block, obstacle)| self.is_unconfirmed(block, obstacle));
+        if !is_unconfirmed {
+            self.store_ticket(extension, &path[retained_count..=mark], keeps_ticket);
+        } else if !keeps_ticket {
+            self.tickets.remove_ticket(train);
+        }
+        let is_due_unless_paused = (self.tickets.get_ticket(train, self.batch_time_ms))
+            .is_some_and(|ticket| self.compute_available_mask(ticket).is_some());
+        if is_due_unless_paused && !extension.is_paused && !is_unconfirmed {
+            self.tickets.record_claim(train, self.batch_time_ms);
+        }
+        match obstruction {
+            None => AuthorityEnd::Ready,
+            Some((block, obstacle)) if is_due_unless_paused => {
+                AuthorityEnd::Due { block, obstacle }
+            }
+            Some((block, obstacle)) => AuthorityEnd::Obstructed { block, obstacle },
+        }
+    }
+
+    /// Returns the first queued block below `end_index`, and records the claims on it.
+    fn consult_queue(
+        &mut self,
+        extension: &Extension,
+        end_index: usize,
+        get_rank: impl Fn(usize) -> u64,
+    ) -> Option<Obstruction> {
+        let mut cache = std::mem::take(&mut self.queue_cache);
+        let mut search = QueueSearch::new(self, extension.train, &mut cache);
+        let queued = (extension.retained_count..end_index).find_map(|index| {
+            let block = self.get_block(extension.path[index]);
+            let claimants = search.list_claimants(block, get_rank(index));
+            Some((index, *claimants.first()?, claimants))
+        });
+        self.queue_cache = cache;
+        let (index, holder, claimants) = queued?;
+        for claimant in claimants {
+            self.tickets.record_claim(claimant, self.batch_time_ms);
+        }
+        let obstacle = Obstacle::Held { holder };
+        Some(Obstruction { index, obstacle })
+    }
+
+    /// Whether `obstacle` is `Unknown`, although `block` is `Clear` at the batch time.
+    fn is_unconfirmed(&self, block: BlockId, obstacle: Obstacle) -> bool {
+        obstacle == Obstacle::Unknown
+            && self.blocks.get_detection(block, self.batch_time_ms) == Detection::Clear
+    }
+
+    /// Renews the train's ticket with `segments` if `keeps_ticket`, and otherwise issues a new one.
+    fn store_ticket(&mut self, extension: &Extension, segments: &[SegmentId], keeps_ticket: bool) {
+        let &Extension {
+            train, is_paused, ..
+        } = extension;
+        if keeps_ticket {
+            self.tickets
+                .renew_ticket(train, segments, is_paused, self.batch_time_ms);
+        } else {
+            self.tickets
+                .issue_ticket(train, segments, is_paused, self.batch_time_ms);
+        }
     }
 
     /// Returns the number of the ticket that `extension` continues.
@@ -116,9 +182,10 @@ impl Tables {
         (self.list_ticket_blocks(ticket).next()? == first_block).then_some(ticket.number)
     }
 
-    fn find_obstruction(&self, extension: &Extension) -> Option<Obstruction> {
+    /// Returns the first obstacle after the retained segments and below `end_index`.
+    fn find_obstruction(&self, extension: &Extension, end_index: usize) -> Option<Obstruction> {
         let context = self.build_obstacle_context(extension.train, extension.judged_at_ms);
-        (extension.retained_count..extension.path.len()).find_map(|index| {
+        (extension.retained_count..end_index).find_map(|index| {
             let obstacle = self.find_obstacle(&context, extension.path[index])?;
             Some(Obstruction { index, obstacle })
         })

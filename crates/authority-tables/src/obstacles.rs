@@ -31,16 +31,15 @@ impl Tables {
             })
     }
 
-    /// Returns the rival on `segment`, whose block `train` does not hold.
+    /// Returns the rival on `segment`. `train` itself holds the block only if it has registered on
+    /// an entry of its own ticket.
     pub(crate) fn find_rival(&self, train: TrainId, segment: SegmentId) -> Option<TrainId> {
         let block = self.get_block(segment);
-        if let Some(holder) = self.trains.get_holder(block) {
-            return Some(holder);
-        }
-        if let Some(receiver) = self.passages.get_receiver(block)
-            && receiver != train
+        let holder = self.trains.get_holder(block);
+        if let Some(holder) = holder.or_else(|| self.passages.get_receiver(block))
+            && holder != train
         {
-            return Some(receiver);
+            return Some(holder);
         }
         let withholding = self
             .withholdings

@@ -58,9 +58,13 @@ impl<'a> QueueSearch<'a> {
         tickets.iter().map(|ticket| ticket.train).collect()
     }
 
+    /// Returns the mask of the available entries of `ticket`, or `None` unless it is due.
     fn find_due_mask(&mut self, ticket: &Ticket) -> Option<u64> {
+        if ticket.is_paused {
+            return None;
+        }
         let entry = self.cache.due_masks.entry(ticket.train);
-        *entry.or_insert_with(|| self.tables.compute_due_mask(ticket))
+        *entry.or_insert_with(|| self.tables.compute_available_mask(ticket))
     }
 
     fn may_delay_requester(&mut self, ticket: &Ticket) -> bool {
@@ -131,8 +135,9 @@ impl Tables {
         })
     }
 
-    /// Returns `None` unless `ticket` is due. Bit `i` of the mask is set if entry `i` is available.
-    fn compute_due_mask(&self, ticket: &Ticket) -> Option<u64> {
+    /// Returns `None` unless each entry of `ticket` is available or passing. Bit `i` of the mask is
+    /// set if entry `i` is available.
+    pub(crate) fn compute_available_mask(&self, ticket: &Ticket) -> Option<u64> {
         let train = ticket.train;
         let context = self.build_obstacle_context(train, self.batch_time_ms);
         let is_expired = is_claim_expired(ticket, self.batch_time_ms);

@@ -1,4 +1,5 @@
-//! Train requests and their replies (rules 4 to 9), with the effects of passages (rules 20 and 21).
+//! Train requests and their replies (rules 4 to 9), with passages (rules 20 and 21) and
+//! borders (rule 29).
 
 use vumara_authority::{
     AuthorityEnd, BlockId, Detection, HeldBlock, MAX_PASSAGE_SPEED_KMH, MAX_PATH_LENGTH, Obstacle,
@@ -18,7 +19,7 @@ impl Tables {
         judged_at_ms: u64,
         request: &Request,
     ) -> Result<AuthorityEnd, RequestRefusal> {
-        let (Request::Register { path } | Request::Move { path, .. }) = request;
+        let path = request.get_path();
         if self.trains.get_status(train) != TrainStatus::Active {
             return Err(RequestRefusal::TrainRemoved);
         }
@@ -29,9 +30,11 @@ impl Tables {
             (Request::Register { .. }, true) => Err(RequestRefusal::AlreadyRegistered),
             (Request::Register { .. }, false) => self.register_train(train, judged_at_ms, path),
             (Request::Move { .. }, false) => Err(RequestRefusal::NotRegistered),
-            (Request::Move { marks, .. }, true) => {
-                self.move_train(train, judged_at_ms, path, *marks)
+            (_, false) if path.is_empty() => {
+                self.tickets.remove_ticket(train);
+                Ok(AuthorityEnd::PathEnd)
             }
+            _ => self.move_train(train, judged_at_ms, request),
         }
     }
 
@@ -44,7 +47,7 @@ impl Tables {
         if path.is_empty() {
             return Err(RequestRefusal::EmptyPath);
         }
-        for (&segment, block) in path.iter().zip(self.validate_path(path)?) {
+        for (&segment, block) in path.iter().zip(self.validate_path(path, true)?) {
             let passage = self.passages.get_passage(train, block);
             if let Some(holder) = self.find_rival(train, segment) {
                 return Err(RequestRefusal::BlockHeld { block, holder });
@@ -63,34 +66,44 @@ impl Tables {
         Ok(AuthorityEnd::PathEnd)
     }
 
+    /// Executes a `Move` or a border request.
     fn move_train(
         &mut self,
         train: TrainId,
         judged_at_ms: u64,
-        path: &[SegmentId],
-        marks: u64,
+        request: &Request,
     ) -> Result<AuthorityEnd, RequestRefusal> {
+        let path = request.get_path();
+        let is_border_request = !matches!(request, Request::Move { .. });
         if path.is_empty() {
             self.deregister_train(train);
             return Ok(AuthorityEnd::PathEnd);
         }
-        let blocks = self.validate_path(path)?;
+        let blocks = self.validate_path(path, is_border_request)?;
+        let starts_at_border = is_border_request && self.is_entering(path[0]);
+        if !starts_at_border && !self.trains.is_in_path(train, blocks[0]) {
+            return Err(RequestRefusal::FirstBlockNotHeld);
+        }
         let retained_count = self.count_retained_blocks(train, &blocks)?;
         let held_path = self.trains.read_path(train);
-        for (index, &segment) in path[..retained_count].iter().enumerate() {
-            let reverse = self.configuration.layout.segment_reverse(segment);
-            if !held_path.contains(&segment) && !held_path.contains(&reverse) {
-                return Err(RequestRefusal::SegmentMismatch { index: index as u8 });
-            }
-        }
-
         if held_path[..] != path[..retained_count] {
+            for (index, &segment) in path[..retained_count].iter().enumerate() {
+                let reverse = self.configuration.layout.segment_reverse(segment);
+                if !held_path.contains(&segment) && !held_path.contains(&reverse) {
+                    return Err(RequestRefusal::SegmentMismatch { index: index as u8 });
+                }
+            }
             self.retain_path(train, &held_path, &path[..retained_count]);
         }
-        if let Some(order) = self.yield_orders.get_order(train) {
-            if order.block == blocks[0] {
+
+        if let Some(order) = self.yield_orders.get_order(train)
+            && self.trains.is_in_path(train, order.block)
+        {
+            let is_before_border = starts_at_border
+                && self.blocks.get_detection(blocks[0], self.batch_time_ms) == Detection::Clear;
+            if order.block == blocks[0] && !is_before_border {
                 self.yield_orders.delete_order(train);
-            } else if self.trains.is_in_path(train, order.block) {
+            } else {
                 self.tickets.remove_ticket(train);
                 return Ok(AuthorityEnd::Obstructed {
                     block: order.block,
@@ -104,13 +117,34 @@ impl Tables {
             self.tickets.remove_ticket(train);
             return Ok(AuthorityEnd::PathEnd);
         }
-        Ok(self.extend_path(&Extension {
+        let extension = Extension {
             train,
             judged_at_ms,
             path,
-            marks,
+            marks: request.get_marks().unwrap_or(0),
             retained_count,
-        }))
+            is_paused: matches!(request, Request::Wait { .. }),
+        };
+        Ok(match request {
+            Request::Claim { .. } | Request::Wait { .. } => self.claim_path(&extension),
+            _ => self.extend_path(&extension),
+        })
+    }
+
+    /// Whether the entry of `segment` is a border.
+    fn is_entering(&self, segment: SegmentId) -> bool {
+        let layout = &self.configuration.layout;
+        layout
+            .boundary_border(layout.segment_entry(segment))
+            .is_some()
+    }
+
+    /// Whether the exit of `segment` is a border.
+    fn is_leaving(&self, segment: SegmentId) -> bool {
+        let layout = &self.configuration.layout;
+        layout
+            .boundary_border(layout.segment_exit(segment))
+            .is_some()
     }
 
     /// Counts the leading `blocks` that `train` holds, and checks that it holds no later one.
@@ -126,8 +160,6 @@ impl Tables {
                     return Err(RequestRefusal::HeldBlockAfterGap { index: index as u8 });
                 }
                 retained_count += 1;
-            } else if index == 0 {
-                return Err(RequestRefusal::FirstBlockNotHeld);
             }
         }
         Ok(retained_count)
@@ -146,7 +178,7 @@ impl Tables {
         for (index, &segment) in path.iter().enumerate().skip(retained_count) {
             let block = self.get_block(segment);
             self.tickets
-                .record_grant(block, get_rank(index), self.batch_time_ms);
+                .record_grant(train, block, get_rank(index), self.batch_time_ms);
             self.yield_orders.delete_by_leader(train, block..=block);
         }
         self.passages
@@ -209,9 +241,15 @@ impl Tables {
         let path = self.trains.read_path(train);
         let passages = self.passages.get_row(train);
         let mut authority = Vec::with_capacity(path.len());
-        for &segment in &path {
+        let mut unconfirmed_mask = 0;
+        for (index, &segment) in path.iter().enumerate() {
             let block = self.get_block(segment);
             let detection = self.blocks.get_detection(block, judged_at_ms);
+            if detection == Detection::Unknown
+                && self.blocks.get_detection(block, self.batch_time_ms) == Detection::Clear
+            {
+                unconfirmed_mask |= 1 << index;
+            }
             let effect = self.restrictions.get_effect(block);
             let mut held_block = HeldBlock {
                 segment,
@@ -237,12 +275,17 @@ impl Tables {
             is_removed: self.trains.get_status(train) != TrainStatus::Active,
             stop_order: self.restrictions.get_stop_order(train),
             authority,
-            unconfirmed_mask: 0,
+            unconfirmed_mask,
         }
     }
 
     /// Checks that `path`, of at most `MAX_PATH_LENGTH` segments, is a path, and returns its blocks.
-    fn validate_path(&self, path: &[SegmentId]) -> Result<PathBuffer<BlockId>, RequestRefusal> {
+    /// With `may_have_gaps`, a segment that enters may follow any that leaves.
+    fn validate_path(
+        &self,
+        path: &[SegmentId],
+        may_have_gaps: bool,
+    ) -> Result<PathBuffer<BlockId>, RequestRefusal> {
         let layout = &self.configuration.layout;
         let mut blocks = PathBuffer::new();
         for (index, &segment) in path.iter().enumerate() {
@@ -254,7 +297,11 @@ impl Tables {
             blocks.push(layout.segment_block(segment));
         }
         for index in 1..path.len() {
-            if layout.segment_entry(path[index]) != layout.segment_exit(path[index - 1]) {
+            if layout.segment_entry(path[index]) != layout.segment_exit(path[index - 1])
+                && !(may_have_gaps
+                    && self.is_leaving(path[index - 1])
+                    && self.is_entering(path[index]))
+            {
                 return Err(RequestRefusal::Disconnected { index: index as u8 });
             }
         }

@@ -10,7 +10,7 @@ use vumara_authority::{
 use crate::paged::PagedArray;
 use crate::trains::PathBuffer;
 
-/// An expired ticket stays stored until its train's next `Move`, and is skipped on reading. An
+/// An expired ticket stays stored until its train's next request, and is skipped on reading. An
 /// expired claim is reset by the next write to its ticket, so readers check [`is_claim_expired`].
 #[derive(Clone)]
 pub(crate) struct TicketTable {
@@ -93,7 +93,13 @@ impl TicketTable {
     }
 
     /// Replaces any ticket of `train` with a new one for `segments`.
-    pub fn issue_ticket(&mut self, train: TrainId, segments: &[SegmentId], batch_time_ms: u64) {
+    pub fn issue_ticket(
+        &mut self,
+        train: TrainId,
+        segments: &[SegmentId],
+        is_paused: bool,
+        batch_time_ms: u64,
+    ) {
         self.remove_ticket(train);
         let entries = segments.iter().map(|&segment| TicketEntry {
             segment,
@@ -106,16 +112,24 @@ impl TicketTable {
             entries: entries.collect(),
             claimed_at_ms: None,
             expiry_count: 0,
+            is_paused,
         });
         self.issued_count = self.issued_count.saturating_add(1);
     }
 
     /// Renews the unexpired ticket of `train`, and makes `segments` its entries.
-    pub fn renew_ticket(&mut self, train: TrainId, segments: &[SegmentId], batch_time_ms: u64) {
+    pub fn renew_ticket(
+        &mut self,
+        train: TrainId,
+        segments: &[SegmentId],
+        is_paused: bool,
+        batch_time_ms: u64,
+    ) {
         let Some(ticket) = get_writable_ticket(&mut self.rows, train, batch_time_ms) else {
             return;
         };
         ticket.renewed_at_ms = batch_time_ms;
+        ticket.is_paused = is_paused;
         if ticket
             .entries
             .iter()
@@ -147,10 +161,12 @@ impl TicketTable {
         }
     }
 
-    /// Sets `is_overtaken` in each entry in `block`, which a train has taken with `rank`.
-    pub fn record_grant(&mut self, block: BlockId, rank: u64, batch_time_ms: u64) {
+    /// Sets `is_overtaken` in other trains' entries in `block`, which `holder` has taken with `rank`.
+    pub fn record_grant(&mut self, holder: TrainId, block: BlockId, rank: u64, batch_time_ms: u64) {
         for &train in self.waiters.get(block.0).into_iter().flatten() {
-            if let Some(ticket) = get_writable_ticket(&mut self.rows, train, batch_time_ms) {
+            if train != holder
+                && let Some(ticket) = get_writable_ticket(&mut self.rows, train, batch_time_ms)
+            {
                 for entry in &mut ticket.entries {
                     if self.layout.segment_block(entry.segment) == block {
                         entry.is_overtaken = ticket.number < rank;
