@@ -104,8 +104,8 @@ impl Tables {
         let continued_number = self.find_continued_number(extension);
         let keeps_ticket = continued_number.is_some();
         let rank = continued_number.unwrap_or(self.tickets.get_issued_count());
-        let obstruction = self
-            .find_obstruction(extension, mark + 1)
+        let first_obstacle = self.find_obstruction(extension, mark + 1);
+        let obstruction = first_obstacle
             .or_else(|| self.consult_queue(extension, mark + 1, |_| rank))
             .map(|Obstruction { index, obstacle }| (self.get_block(path[index]), obstacle));
 
@@ -123,6 +123,9 @@ impl Tables {
         }
         match obstruction {
             None => AuthorityEnd::Ready,
+            Some((block, obstacle)) if first_obstacle.is_none() => {
+                AuthorityEnd::Queued { block, obstacle }
+            }
             Some((block, obstacle)) if is_due_unless_paused => {
                 AuthorityEnd::Due { block, obstacle }
             }
