@@ -1,4 +1,5 @@
-//! One bit per block and property. The words of 64 neighbouring blocks share two cache lines.
+//! One bit per block and property. The dense planes of 64 neighbouring blocks share one cache line.
+//! The sparse planes are stored separately, so that a report reads only that line.
 
 use crate::mask::{build_mask, has_bit};
 use vumara_authority::BlockId;
@@ -8,24 +9,34 @@ pub(crate) enum Plane {
     ReportedClear,
     ReportedOccupied,
     ReportedDisturbed,
-    Withheld,
     /// A train holds the block, or it is reserved.
     Held,
     Released,
     Closed,
     Stopped,
     Limited,
+    // The sparse planes start here.
+    Withheld,
     /// A ticket has an entry in the block.
     Awaited,
     Retired,
 }
 
+const DENSE_PLANE_COUNT: usize = Plane::Withheld as usize;
+const SPARSE_PLANE_COUNT: usize = Plane::Retired as usize + 1 - DENSE_PLANE_COUNT;
+
 #[derive(Clone, Copy, Default)]
 #[repr(align(64))]
-struct Words([u64; Plane::Retired as usize + 1]);
+struct DenseWords([u64; DENSE_PLANE_COUNT]);
 
-#[derive(Clone)]
-pub(crate) struct Planes(Vec<Words>);
+const _: () = assert!(size_of::<DenseWords>() == 64);
+
+#[derive(Clone, Default)]
+pub(crate) struct Planes {
+    dense: Vec<DenseWords>,
+    /// Per plane, the words up to the last one that has been written.
+    sparse: [Vec<u64>; SPARSE_PLANE_COUNT],
+}
 
 /// The index of the word of `block`, and of its bit in that word.
 pub(crate) fn locate_block(block: BlockId) -> (usize, usize) {
@@ -34,26 +45,44 @@ pub(crate) fn locate_block(block: BlockId) -> (usize, usize) {
 
 impl Planes {
     pub(crate) fn new(block_count: usize) -> Self {
-        Self(vec![Words::default(); block_count.div_ceil(64)])
+        let mut planes = Self::default();
+        planes.resize(block_count);
+        planes
     }
 
     pub(crate) fn resize(&mut self, block_count: usize) {
-        self.0.resize(block_count.div_ceil(64), Words::default());
+        self.dense
+            .resize(block_count.div_ceil(64), DenseWords::default());
     }
 
+    #[inline]
     pub(crate) fn get_word(&self, plane: Plane, word_index: usize) -> u64 {
-        self.0[word_index].0[plane as usize]
+        match (plane as usize).checked_sub(DENSE_PLANE_COUNT) {
+            None => self.dense[word_index].0[plane as usize],
+            Some(index) => self.sparse[index].get(word_index).copied().unwrap_or(0),
+        }
     }
 
+    #[inline]
     pub(crate) fn set_word(&mut self, plane: Plane, word_index: usize, word: u64) {
-        self.0[word_index].0[plane as usize] = word;
+        let Some(index) = (plane as usize).checked_sub(DENSE_PLANE_COUNT) else {
+            self.dense[word_index].0[plane as usize] = word;
+            return;
+        };
+        let words = &mut self.sparse[index];
+        if words.len() <= word_index {
+            words.resize(word_index + 1, 0);
+        }
+        words[word_index] = word;
     }
 
+    #[inline]
     pub(crate) fn get_bit(&self, plane: Plane, block: BlockId) -> bool {
         let (word_index, bit) = locate_block(block);
         has_bit(self.get_word(plane, word_index), bit)
     }
 
+    #[inline]
     pub(crate) fn set_bit(&mut self, plane: Plane, block: BlockId, value: bool) {
         let (word_index, bit) = locate_block(block);
         let others = self.get_word(plane, word_index) & !(1 << bit);
