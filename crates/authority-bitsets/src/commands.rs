@@ -1,4 +1,4 @@
-//! Dispatcher commands (rules 13 to 26) and queries.
+//! Dispatcher commands (rules 13 to 26, and 30) and queries.
 
 use crate::mask::{build_mask, build_prefix, iter_bits};
 use crate::passages::PassageOrder;
@@ -10,7 +10,7 @@ use crate::{BitsetAuthority, Train};
 use std::collections::BTreeSet;
 use vumara_authority::CommandRefusal as Refusal;
 use vumara_authority::{
-    BlockId, Command, CommandHeader, CommandReply, Creation, Device, MAX_PATH_LENGTH,
+    BlockId, Command, CommandHeader, CommandReply, Creation, Device, DispatcherId, MAX_PATH_LENGTH,
     MAX_RESTRICTION_BLOCK_COUNT, Restriction, RestrictionId, RestrictionKind, RestrictionRecord,
     Texts, TrainDetails, TrainId, TrainStatus, YieldOrder,
 };
@@ -38,6 +38,7 @@ impl BitsetAuthority {
         command: &Command,
     ) -> Result<CommandReply, Refusal> {
         let (command, serial) = command.split_serial();
+        self.check_authorization(header.session.dispatcher, command)?;
         let judged_ms = self.time_ms.max(header.detection_timestamp_ms);
         let check_creation = |creation: &Creation, refusal| {
             require(matches_creation(header, serial, creation), refusal)
@@ -71,8 +72,9 @@ impl BitsetAuthority {
                 };
                 let entry = self.get_restriction(id)?;
                 check_creation(&entry.creation, Refusal::UnknownRestriction)?;
+                let guest_count = self.configuration.guest_dispatchers.len();
                 if entry.owner == header.session.dispatcher
-                    || self.configuration.dispatcher_count == 1
+                    || self.configuration.dispatcher_count as usize == guest_count + 1
                 {
                     return Ok(lift(self));
                 }
@@ -250,6 +252,45 @@ impl BitsetAuthority {
         }
     }
 
+    /// The check of rule 30. `command` has no serial.
+    fn check_authorization(&self, sender: DispatcherId, command: &Command) -> Result<(), Refusal> {
+        if self
+            .configuration
+            .guest_dispatchers
+            .binary_search(&sender)
+            .is_err()
+        {
+            return Ok(());
+        }
+        let is_authorized = match command {
+            Command::Impose { restriction, .. } | Command::ImposeWithReason { restriction, .. } => {
+                matches!(
+                    restriction,
+                    Restriction::StopBlocks { .. }
+                        | Restriction::StopTrain { .. }
+                        | Restriction::StopAll
+                )
+            }
+            Command::Lift { id } => self
+                .restrictions
+                .entries
+                .get(id)
+                .is_none_or(|entry| entry.owner == sender),
+            Command::ListRestrictions { .. }
+            | Command::ListReasons { .. }
+            | Command::ListRestrictionDetails { .. }
+            | Command::ListTrains { .. }
+            | Command::ListPassages { .. }
+            | Command::ListProposals { .. }
+            | Command::ShowRestriction { .. }
+            | Command::ShowTrain { .. }
+            | Command::ShowTrainDetails { .. }
+            | Command::ShowBlock { .. } => true,
+            _ => false,
+        };
+        require(is_authorized, Refusal::NotAuthorized)
+    }
+
     fn describe_train(&self, train: TrainId) -> Result<TrainDetails, Refusal> {
         let record = self.get_train(train)?;
         let ticket = self.tickets.by_train.get(&train);
@@ -355,7 +396,7 @@ impl BitsetAuthority {
         let record = self.get_train(train)?;
         self.check_blocks(blocks, MAX_PATH_LENGTH)?;
         require(record.status == TrainStatus::Active, Refusal::TrainRemoved)?;
-        require(!record.path.is_empty(), Refusal::NotRegistered)?;
+        require(self.is_registered_or_waiting(train), Refusal::NotRegistered)?;
         let detected = !self.detect_blocks(blocks, self.time_ms).unknown();
         refuse_first_block(blocks, detected, |block| Refusal::BlockNotUnknown { block })?;
         require(

@@ -58,7 +58,8 @@ impl BitsetAuthority {
             self.yield_orders.remove_by_leader(train, block..=block);
         }
         for index in iter_bits(self.planes.gather_mask(Plane::Awaited, blocks)) {
-            self.tickets.record_grant(blocks[index], get_rank(index));
+            self.tickets
+                .record_grant(train, blocks[index], get_rank(index));
         }
     }
 

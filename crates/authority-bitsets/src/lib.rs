@@ -160,6 +160,15 @@ impl BitsetAuthority {
         }
     }
 
+    fn is_clear_at_batch_time(&self, block: BlockId) -> bool {
+        self.detect_blocks(&[block], self.time_ms).clear != 0
+    }
+
+    /// Whether `train` is registered or has a ticket (rules 16 and 26).
+    fn is_registered_or_waiting(&self, train: TrainId) -> bool {
+        !self.trains[train.0 as usize].path.is_empty() || self.tickets.by_train.contains_key(&train)
+    }
+
     fn store_report(&mut self, block: BlockId, state: SensorState, date_ms: u64) {
         (self.planes).set_bit(Plane::ReportedClear, block, state == SensorState::Clear);
         (self.planes).set_bit(

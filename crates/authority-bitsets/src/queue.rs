@@ -3,9 +3,26 @@
 use crate::BitsetAuthority;
 use crate::mask::filter_bits;
 use crate::planes::Plane;
+use crate::tickets::PackedTicket;
 use arrayvec::ArrayVec;
 use std::collections::BTreeMap;
 use vumara_authority::{BlockId, MAX_DEPENDENCY_COUNT, TrainId, TrainStatus};
+
+impl BitsetAuthority {
+    /// Returns the mask of the passing entries in the `ticket` of `train`, or `None` if an entry is
+    /// neither available nor passing.
+    pub(crate) fn evaluate_entries(&self, train: TrainId, ticket: &PackedTicket) -> Option<u64> {
+        let masks = self.gather_obstacles(train, &ticket.segments, self.time_ms);
+        let candidates = ticket.overtaken & (masks.rival | masks.occupied) & !masks.restricted;
+        let passing = filter_bits(candidates, |index| {
+            self.get_holder(ticket.blocks[index]).is_none_or(|holder| {
+                self.trains[holder.0 as usize].status == TrainStatus::Active
+                    && self.find_stop(holder).is_none()
+            })
+        });
+        (masks.merge_unavailable() == passing).then_some(passing)
+    }
+}
 
 #[derive(Clone, Copy)]
 struct DueEntry {
@@ -72,19 +89,10 @@ impl<'a> QueueSearch<'a> {
             let (number, train) = find_next(scan.next_number)?;
             scan.next_number = number + 1;
             let ticket = &authority.tickets.by_train[&train];
-            let masks = authority.gather_obstacles(train, &ticket.segments, authority.time_ms);
-            let unavailable = masks.merge_unavailable();
-            let candidates = ticket.overtaken & (masks.rival | masks.occupied) & !masks.restricted;
-            let passing = filter_bits(candidates, |index| {
-                authority
-                    .get_holder(ticket.blocks[index])
-                    .is_none_or(|holder| {
-                        authority.trains[holder.0 as usize].status == TrainStatus::Active
-                            && authority.find_stop(holder).is_none()
-                    })
-            });
-            if unavailable & !passing == 0 {
-                let is_available = unavailable & ticket.select_block(block) == 0;
+            if !ticket.is_paused
+                && let Some(passing) = authority.evaluate_entries(train, ticket)
+            {
+                let is_available = passing & ticket.select_block(block) == 0;
                 scan.entries.push(DueEntry {
                     number,
                     train,

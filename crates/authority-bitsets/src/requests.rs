@@ -1,7 +1,7 @@
-//! Train requests (rules 4 to 9).
+//! Train requests (rules 4 to 9, and 29).
 
-use crate::extension::Extension;
-use crate::mask::{build_mask, build_prefix, find_lowest, has_bit, iter_bits};
+use crate::extension::{Extension, ExtensionMode};
+use crate::mask::{build_mask, build_prefix, filter_bits, find_lowest, has_bit, iter_bits};
 use crate::planes::Plane;
 use crate::{BitsetAuthority, PathBlocks};
 use vumara_authority::{
@@ -22,34 +22,37 @@ impl BitsetAuthority {
         request: &Request,
     ) -> Result<AuthorityEnd, RequestRefusal> {
         let record = &self.trains[train.0 as usize];
-        let (path, marks) = match request {
-            Request::Register { path } => (path, None),
-            Request::Move { path, marks } => (path, Some(*marks)),
-        };
+        let (path, marks) = (request.get_path(), request.get_marks());
+        let is_move = matches!(request, Request::Move { .. });
         match (record.status, marks, record.path.len(), path.len()) {
             (TrainStatus::Removing { .. } | TrainStatus::Removed, ..) => {
                 Err(RequestRefusal::TrainRemoved)
             }
             (.., length) if length > MAX_PATH_LENGTH => Err(RequestRefusal::PathTooLong),
             (_, None, 1.., _) => Err(RequestRefusal::AlreadyRegistered),
-            (_, Some(_), 0, _) => Err(RequestRefusal::NotRegistered),
+            (_, _, 0, _) if is_move => Err(RequestRefusal::NotRegistered),
             (_, None, _, 0) => Err(RequestRefusal::EmptyPath),
             _ => Ok(()),
         }?;
-        let blocks = self.validate_path(path)?;
+        let blocks = self.validate_path(path, !is_move)?;
         let Some(marks) = marks else {
             self.check_registration(train, path, &blocks)?;
             self.register_train(train, path);
             return Ok(AuthorityEnd::PathEnd);
         };
         if path.is_empty() {
-            self.deregister_train(train);
+            if record.path.is_empty() {
+                self.tickets.remove(train, &mut self.planes);
+            } else {
+                self.deregister_train(train);
+            }
             return Ok(AuthorityEnd::PathEnd);
         }
-        let retained_count = self.count_retained(train, path, &blocks)?;
+        let is_entering = !is_move && self.starts_at_border(path[0]);
+        let retained_count = self.count_retained(train, path, &blocks, is_entering)?;
         let (retained, ahead) = blocks.split_at(retained_count);
         self.release_blocks(train, retained);
-        let recall = self.apply_yield_order(train, retained);
+        let recall = self.apply_yield_order(train, retained, is_entering);
         let (granted_count, end) = if recall.is_some() || ahead.is_empty() {
             self.tickets.remove(train, &mut self.planes);
             (0, recall.unwrap_or(AuthorityEnd::PathEnd))
@@ -59,6 +62,11 @@ impl BitsetAuthority {
                 segments: &path[retained_count..],
                 blocks: ahead,
                 marks: (marks >> retained_count) & build_prefix(ahead.len()),
+                mode: match request {
+                    Request::Claim { .. } => ExtensionMode::Claim,
+                    Request::Wait { .. } => ExtensionMode::Wait,
+                    _ => ExtensionMode::Grant,
+                },
             };
             self.extend_authority(extension, judged_ms)
         };
@@ -66,7 +74,18 @@ impl BitsetAuthority {
         Ok(end)
     }
 
-    fn validate_path(&self, path: &[SegmentId]) -> Result<PathBlocks, RequestRefusal> {
+    fn starts_at_border(&self, segment: SegmentId) -> bool {
+        let layout = &self.configuration.layout;
+        layout
+            .boundary_border(layout.segment_entry(segment))
+            .is_some()
+    }
+
+    fn validate_path(
+        &self,
+        path: &[SegmentId],
+        allows_border_gaps: bool,
+    ) -> Result<PathBlocks, RequestRefusal> {
         let layout = &self.configuration.layout;
         let unknown = build_mask(path, |&segment| {
             !layout.contains_segment(segment)
@@ -75,9 +94,17 @@ impl BitsetAuthority {
                     .get_bit(Plane::Retired, layout.segment_block(segment))
         });
         refuse_lowest(unknown, |index| RequestRefusal::UnknownSegment { index })?;
-        let gaps = build_mask(path.windows(2), |pair| {
+        let mut gaps = build_mask(path.windows(2), |pair| {
             layout.segment_exit(pair[0]) != layout.segment_entry(pair[1])
         });
+        if allows_border_gaps {
+            gaps &= !filter_bits(gaps, |index| {
+                layout
+                    .boundary_border(layout.segment_exit(path[index]))
+                    .is_some()
+                    && self.starts_at_border(path[index + 1])
+            });
+        }
         refuse_lowest(gaps << 1, |index| RequestRefusal::Disconnected { index })?;
         let blocks = self.list_blocks(path);
         let repeats = build_mask(0..blocks.len(), |index| {
@@ -111,12 +138,13 @@ impl BitsetAuthority {
         train: TrainId,
         path: &[SegmentId],
         blocks: &[BlockId],
+        is_entering: bool,
     ) -> Result<usize, RequestRefusal> {
         let record = &self.trains[train.0 as usize];
         let owned = build_mask(blocks, |block| self.get_owner(*block) == Some(train))
             & !record.gather_passages(blocks, |passage| passage.is_handover);
         let retained_count = owned.trailing_ones() as usize;
-        if retained_count == 0 {
+        if retained_count == 0 && !is_entering {
             return Err(RequestRefusal::FirstBlockNotHeld);
         }
         let after_gap = owned & !build_prefix(retained_count);
@@ -142,6 +170,10 @@ impl BitsetAuthority {
         let record = &self.trains[train.0 as usize];
         let blocks = self.list_blocks(&record.path);
         let detection = self.detect_blocks(&blocks, judged_ms);
+        let unconfirmed_mask =
+            filter_bits(detection.unknown() & build_prefix(blocks.len()), |index| {
+                self.is_clear_at_batch_time(blocks[index])
+            });
         let stopped = self.planes.gather_mask(Plane::Stopped, &blocks);
         let passages = record.gather_passages(&blocks, |_| true);
         let permitted = record.gather_permitted(&blocks);
@@ -167,7 +199,7 @@ impl BitsetAuthority {
             is_removed: record.status != TrainStatus::Active,
             stop_order: self.restrictions.find_stop_order(train),
             authority,
-            unconfirmed_mask: 0,
+            unconfirmed_mask,
         }
     }
 }

@@ -93,6 +93,7 @@ pub fn restore(configuration: &Configuration, snapshot: &Snapshot) -> Box<dyn Au
             overtaken: build_mask(&ticket.entries, |entry| entry.is_overtaken),
             claimed_at_ms: ticket.claimed_at_ms,
             expiry_count: ticket.expiry_count,
+            is_paused: ticket.is_paused,
             deadline_ms: 0,
         };
         (authority.tickets).insert(ticket.train, packed, &mut authority.planes);

@@ -19,6 +19,7 @@ pub(crate) struct PackedTicket {
     pub(crate) overtaken: u64,
     pub(crate) claimed_at_ms: Option<u64>,
     pub(crate) expiry_count: u8,
+    pub(crate) is_paused: bool,
     /// Its key in `Tickets::deadlines`, which `Tickets::insert` sets.
     pub(crate) deadline_ms: u64,
 }
@@ -89,14 +90,21 @@ impl Tickets {
         Some(ticket)
     }
 
-    /// Records that a train has taken `block` with `rank`.
-    pub(crate) fn record_grant(&mut self, block: BlockId, rank: u64) {
+    /// Records that `holder` has taken `block` with `rank`, in the tickets of the other trains.
+    pub(crate) fn record_grant(&mut self, holder: TrainId, block: BlockId, rank: u64) {
         let keys = (block, 0, TrainId(0))..=(block, u64::MAX, TrainId(u32::MAX));
-        for &(_, number, train) in self.by_block.range(keys) {
+        for &(_, number, train) in self.by_block.range(keys).filter(|key| key.2 != holder) {
             self.by_train.entry(train).and_modify(|ticket| {
                 let bit = ticket.select_block(block);
                 ticket.overtaken = (ticket.overtaken & !bit) | (bit * u64::from(number < rank));
             });
+        }
+    }
+
+    /// Sets `claimed_at_ms` in the ticket of `train`, unless it is set.
+    pub(crate) fn record_claim(&mut self, train: TrainId, time_ms: u64) {
+        if let Some(ticket) = self.by_train.get_mut(&train) {
+            ticket.claimed_at_ms.get_or_insert(time_ms);
         }
     }
 
@@ -139,6 +147,7 @@ impl Tickets {
                     .collect(),
                 claimed_at_ms: ticket.claimed_at_ms,
                 expiry_count: ticket.expiry_count,
+                is_paused: ticket.is_paused,
             }
         }))
     }

@@ -59,8 +59,9 @@ impl BitsetAuthority {
         self.check_blocks(&[order.block], 1)?;
         let are_active = records.iter().all(|it| it.status == TrainStatus::Active);
         require(are_active, Refusal::TrainRemoved)?;
-        let are_registered = records.iter().all(|it| !it.path.is_empty());
-        require(are_registered, Refusal::NotRegistered)?;
+        let are_present =
+            self.is_registered_or_waiting(order.train) && self.is_registered_or_waiting(leader);
+        require(are_present, Refusal::NotRegistered)?;
         let is_valid_leader =
             leader != order.train && !self.list_blocks(&records[1].path).contains(&order.block);
         require(
@@ -70,13 +71,17 @@ impl BitsetAuthority {
     }
 
     /// Returns the recall of a `Move` that keeps the blocks `retained`, if it gets one.
+    /// `is_entering` is true for a border request whose first segment enters the area.
     pub(crate) fn apply_yield_order(
         &mut self,
         train: TrainId,
         retained: &[BlockId],
+        is_entering: bool,
     ) -> Option<AuthorityEnd> {
         let block = self.yield_orders.find_order(train)?.block;
-        if retained.iter().position(|other| *other == block)? == 0 {
+        if retained.iter().position(|other| *other == block)? == 0
+            && !(is_entering && self.is_clear_at_batch_time(block))
+        {
             self.yield_orders.remove(train);
             return None;
         }
