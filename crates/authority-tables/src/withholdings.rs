@@ -13,8 +13,6 @@ pub(crate) struct WithholdingTable {
     lifetime_ms: u64,
     /// Indexed by block.
     rows: PagedArray<Withholding>,
-    /// One bit per block, set if it has a row. Most lookups find none, and avoid a cache miss on `rows`.
-    row_bits: Vec<u64>,
 }
 
 impl WithholdingTable {
@@ -24,7 +22,6 @@ impl WithholdingTable {
             wait_ms,
             lifetime_ms: wait_ms + parameters.report_max_age_ms,
             rows: PagedArray::default(),
-            row_bits: Vec::new(),
         };
         for &withholding in records {
             table.store_withholding(withholding);
@@ -32,42 +29,27 @@ impl WithholdingTable {
         table
     }
 
-    fn get_row(&self, block: BlockId) -> Option<&Withholding> {
-        let (word_index, mask) = locate_bit(block);
-        if self.row_bits.get(word_index)? & mask == 0 {
-            return None;
-        }
-        self.rows.get(block.0)
-    }
-
     fn is_live(&self, withholding: &Withholding, batch_time_ms: u64) -> bool {
         batch_time_ms.saturating_sub(withholding.since_ms) <= self.lifetime_ms
     }
 
     pub fn get_withholding(&self, block: BlockId, batch_time_ms: u64) -> Option<&Withholding> {
-        self.get_row(block)
+        self.rows
+            .get(block.0)
             .filter(|row| self.is_live(row, batch_time_ms))
     }
 
     pub fn store_withholding(&mut self, withholding: Withholding) {
-        let (word_index, mask) = locate_bit(withholding.block);
-        if word_index >= self.row_bits.len() {
-            self.row_bits.resize(word_index + 1, 0);
-        }
-        self.row_bits[word_index] |= mask;
         self.rows.insert(withholding.block.0, withholding);
     }
 
     pub fn delete_withholding(&mut self, block: BlockId) {
-        if self.rows.remove(block.0).is_some() {
-            let (word_index, mask) = locate_bit(block);
-            self.row_bits[word_index] &= !mask;
-        }
+        self.rows.remove(block.0);
     }
 
     /// Deletes the withholding of the block of `report`, if the report is dated after the wait.
     pub fn apply_report(&mut self, report: &Report, batch_time_ms: u64) {
-        if let Some(withholding) = self.get_row(report.block)
+        if let Some(withholding) = self.rows.get(report.block.0)
             && report.timestamp_ms <= batch_time_ms
             && report.timestamp_ms.saturating_sub(withholding.since_ms) > self.wait_ms
         {
@@ -81,9 +63,4 @@ impl WithholdingTable {
         rows.filter(|row| self.is_live(row, batch_time_ms))
             .collect()
     }
-}
-
-/// Returns the word index and the mask of `block` in `row_bits`.
-fn locate_bit(block: BlockId) -> (usize, u64) {
-    (block.index() / 64, 1 << (block.0 % 64))
 }
