@@ -91,6 +91,16 @@ pub enum Outcome {
     Described,
 }
 
+impl Outcome {
+    /// Returns the block that an accepted request waits for, and its obstacle.
+    pub fn get_obstruction(self) -> Option<(BlockId, Obstacle)> {
+        match self {
+            Self::Accepted(end) => end.get_obstruction(),
+            Self::Refused(_) | Self::Described => None,
+        }
+    }
+}
+
 /// One block of a train's authority.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,

@@ -86,7 +86,7 @@ impl Permission {
     ///
     /// The retained blocks are adjacent, even if the path is disconnected.
     pub(crate) fn restrict_to_request(&mut self, request: &Request) {
-        let (Request::Register { path } | Request::Move { path, .. }) = request;
+        let path = request.get_path();
         let blocks = &mut self.relied_blocks;
         if (blocks.iter()).any(|held| path.first() == Some(&SegmentId(held.segment.0 ^ 1))) {
             blocks.reverse();

@@ -108,11 +108,11 @@ impl SignedDevice {
     ) -> Ticket {
         self.permission.restrict_to_request(request);
         self.repeatable_payload = match request {
-            Request::Move { path, .. } => (!path.is_empty()).then(|| payload.clone()),
             Request::Register { path } => {
                 let path = path.clone();
                 Some(Request::Move { path, marks: 0 }.encode())
             }
+            _ => (!request.get_path().is_empty()).then(|| payload.clone()),
         };
         self.send_payload(now, payload, outbox)
     }

@@ -293,10 +293,6 @@ impl ReplyCheck<'_> {
             let may_pass = passage.exists != Some(false);
             known_state.check_closure(read_point, block, None, &passage);
             match request {
-                Request::Move { .. } => {
-                    self.check_stop(&[block], None);
-                    self.check_extensible(index, block, may_pass);
-                }
                 Request::Register { .. } if may_pass => {}
                 Request::Register { .. } => {
                     let claim = Claim::from_detections(&[Detection::Occupied]);
@@ -306,6 +302,10 @@ impl ReplyCheck<'_> {
                         Promise::Rules,
                         "said to be fit for a registration",
                     );
+                }
+                _ => {
+                    self.check_stop(&[block], None);
+                    self.check_extensible(index, block, may_pass);
                 }
             }
         }

@@ -7,8 +7,7 @@ use vumara_authority::{
 };
 
 pub(super) fn get_path(request: &Request) -> &[SegmentId] {
-    let (Request::Register { path } | Request::Move { path, .. }) = request;
-    path
+    request.get_path()
 }
 
 /// The index of the segment of `path` that is in `block`. `path` may have unknown segments.

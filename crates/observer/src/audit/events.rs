@@ -300,11 +300,9 @@ impl<'a> EventDecoder<'a> {
                     .map(|held| self.layout.segment_block(held.segment));
                 holding = Some((train, held.collect()));
                 subjects.trains.push(train);
-                if let Outcome::Accepted(AuthorityEnd::Obstructed {
-                    obstacle: Obstacle::Held { holder },
-                    ..
-                })
-                | Outcome::Refused(RequestRefusal::BlockHeld { holder, .. }) = reply.outcome
+                if let (Some((_, Obstacle::Held { holder })), _)
+                | (_, Outcome::Refused(RequestRefusal::BlockHeld { holder, .. })) =
+                    (reply.outcome.get_obstruction(), reply.outcome)
                     && holder != TrainId::RECALL
                 {
                     subjects.trains.push(holder);
@@ -318,8 +316,7 @@ impl<'a> EventDecoder<'a> {
                     }
                 } else {
                     let request = Request::decode(input.payload())?;
-                    let (Request::Register { path } | Request::Move { path, .. }) = &request;
-                    let segments = path
+                    let segments = (request.get_path())
                         .iter()
                         .filter(|&&segment| self.layout.contains_segment(segment));
                     subjects

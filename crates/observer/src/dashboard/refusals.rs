@@ -16,9 +16,9 @@ impl RefusedSegments {
             if let Some(DeviceClass::Train(_)) = roster.classify_device(answer.device)
                 && let Ok(reply) = TrainReply::decode(&answer.decision)
                 && let Outcome::Refused(RequestRefusal::UnknownSegment { index }) = reply.outcome
-                && let Ok(Request::Register { path } | Request::Move { path, .. }) =
+                && let Ok(request) =
                     Request::decode(input.payload())
-                && let Some(&segment) = path.get(usize::from(index))
+                && let Some(&segment) = request.get_path().get(usize::from(index))
             {
                 self.0.insert(answer.device, segment);
             }

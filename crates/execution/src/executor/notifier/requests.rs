@@ -62,22 +62,22 @@ impl Notifier {
         let Outcome::Accepted(end) = reply.outcome else {
             return false;
         };
+        let obstruction = (end.get_obstruction()).filter(|it| context.contains_block(it.0));
+        let is_waiting = obstruction.is_some() || end == AuthorityEnd::Ready;
+        let path = request.filter(|_| is_waiting).map(|it| decode_path(context, it));
+        let path = path.unwrap_or_default();
         if request.is_some() {
             self.watches.trains[train.0 as usize].renewed_at_ms = context.time_ms;
-        }
-        if request.is_some() && held.is_empty() {
-            // A deregistration deletes the yield orders that name the train.
-            (self.watches).outdate_subject(Subject::Command, Priority::Urgent);
-        }
-        let is_repeatable = match end {
-            AuthorityEnd::Obstructed { block, obstacle } if context.contains_block(block) => {
-                self.watch_obstacle(context, train, (request, held.len()), block, obstacle)
+            if held.is_empty() && !is_waiting {
+                // A deregistration deletes the yield orders that name the train.
+                (self.watches).outdate_subject(Subject::Command, Priority::Urgent);
             }
-            _ => {
-                self.set_awaited_blocks(train, &[]);
-                true
-            }
-        };
+            let first_block = obstruction.map(|it| it.0);
+            self.set_awaited_blocks(train, path.get_claimed_blocks(held.len(), first_block));
+        }
+        let is_repeatable = obstruction.is_none_or(|(block, obstacle)| {
+            self.watch_obstacle(context, train, (request, &path.blocks), block, obstacle)
+        });
         is_repeatable && unknown.count() == 0
     }
 
@@ -86,18 +86,11 @@ impl Notifier {
         &mut self,
         context: &Context<'_>,
         train: TrainId,
-        (request, held_count): (Option<&Input>, usize),
+        (request, path): (Option<&Input>, &[BlockId]),
         block: BlockId,
         obstacle: Obstacle,
     ) -> bool {
-        let (path, marks) = decode_path(context, request);
         let obstacle_index = path.iter().position(|&it| it == block);
-        let mark_index = obstacle_index
-            .and_then(|index| (index..path.len()).find(|index| marks >> index & 1 != 0));
-        let awaited_blocks = mark_index.and_then(|index| path.get(held_count..=index));
-        if request.is_some() {
-            self.set_awaited_blocks(train, awaited_blocks.unwrap_or_default());
-        }
         let (states, is_repeatable) = match obstacle {
             Obstacle::Held { holder } if self.watches.get_holder(block) == Some(holder) => {
                 (StateSet::default(), true)
@@ -157,13 +150,34 @@ impl Notifier {
     }
 }
 
-/// Returns the blocks and marks of an accepted `Move`, and no blocks for any other request.
-fn decode_path(context: &Context<'_>, request: Option<&Input>) -> (BlockList, u64) {
-    let Some(Ok(Request::Move { path, marks })) = request.map(|it| Request::decode(it.payload()))
-    else {
-        return Default::default();
+/// The blocks of an accepted request.
+#[derive(Default)]
+struct RequestedPath {
+    blocks: BlockList,
+    /// 0 if the request can claim no block.
+    claim_marks: u64,
+}
+
+impl RequestedPath {
+    /// Returns the blocks from `held_count` to the first mark at or after `obstacle_block`.
+    fn get_claimed_blocks(&self, held_count: usize, obstacle_block: Option<BlockId>) -> &[BlockId] {
+        let obstacle_index = (self.blocks.iter()).position(|&it| Some(it) == obstacle_block);
+        let mark_index = (obstacle_index.unwrap_or(held_count)..self.blocks.len())
+            .find(|index| self.claim_marks >> index & 1 != 0);
+        (mark_index.and_then(|index| self.blocks.get(held_count..=index))).unwrap_or_default()
+    }
+}
+
+fn decode_path(context: &Context<'_>, request: &Input) -> RequestedPath {
+    let Ok(request) = Request::decode(request.payload()) else {
+        return RequestedPath::default();
     };
-    let segments = path.into_iter().take(MAX_PATH_LENGTH);
-    let blocks = segments.map_while(|segment| context.find_block(segment));
-    (blocks.collect(), marks)
+    let segments = request.get_path().iter().take(MAX_PATH_LENGTH);
+    RequestedPath {
+        blocks: segments.map_while(|&it| context.find_block(it)).collect(),
+        claim_marks: match request {
+            Request::Wait { .. } => 0,
+            _ => request.get_marks().unwrap_or(0),
+        },
+    }
 }

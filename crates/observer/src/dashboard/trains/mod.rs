@@ -267,7 +267,7 @@ fn find_limit(
         };
         return (Some(reason), index <= front_index + 1);
     }
-    let Outcome::Accepted(AuthorityEnd::Obstructed { block, obstacle }) = reply.outcome else {
+    let Some((block, obstacle)) = reply.outcome.get_obstruction() else {
         return (None, false);
     };
     let reason = match obstacle {
