@@ -72,6 +72,7 @@ impl Model {
                 path.iter()
                     .try_for_each(|&segment| self.check_registration(train, segment))?;
                 self.replace_path(train, path);
+                self.replace_ticket(train, None);
                 blocks
                     .iter()
                     .for_each(|&block| self.record_grant(train, block, 0));

@@ -96,6 +96,8 @@ pub fn train_enters_only_at_a_border(subject: Subject) {
     expect_end(&mut fixture, 0, &build_entry(&[6]), PathEnd, &[6]);
     let released = obstruct(0, Obstacle::AwaitingClear);
     expect_end(&mut fixture, 1, &build_entry(&[0]), released, &[]);
+    fixture.register(1, &[0]);
+    assert_eq!(fixture.export_snapshot().tickets, []);
 }
 
 /// Rule 29.

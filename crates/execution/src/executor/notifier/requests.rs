@@ -64,7 +64,9 @@ impl Notifier {
         };
         let obstruction = (end.get_obstruction()).filter(|it| context.contains_block(it.0));
         let is_waiting = obstruction.is_some() || end == AuthorityEnd::Ready;
-        let path = request.filter(|_| is_waiting).map(|it| decode_path(context, it));
+        let path = request
+            .filter(|_| is_waiting)
+            .map(|it| decode_path(context, it));
         let path = path.unwrap_or_default();
         if request.is_some() {
             self.watches.trains[train.0 as usize].renewed_at_ms = context.time_ms;
