@@ -37,6 +37,7 @@ impl BitsetAuthority {
         let blocks = self.validate_path(path, !is_move)?;
         let Some(marks) = marks else {
             self.check_registration(train, path, &blocks)?;
+            self.tickets.remove(train, &mut self.planes);
             self.register_train(train, path);
             return Ok(AuthorityEnd::PathEnd);
         };

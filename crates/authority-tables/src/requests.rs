@@ -61,6 +61,7 @@ impl Tables {
                 return Err(RequestRefusal::BlockNotOccupied { block });
             }
         }
+        self.tickets.remove_ticket(train);
         // No ticket number is below rank 0, so a registration overtakes no train.
         self.grant_path(train, path, 0, |_| 0);
         Ok(AuthorityEnd::PathEnd)
