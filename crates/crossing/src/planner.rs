@@ -270,14 +270,25 @@ impl Planner {
 
     /// A claim must delay neither the trains that the train waits for, nor one that has won its queue.
     fn may_claim(&self, part_index: usize) -> bool {
-        let rank = self.get_area(self.parts[part_index].area).rank;
+        let own_part = &self.parts[part_index];
+        let own = self.get_area(own_part.area);
+        let find_index = |part: &Part, segment: SegmentId| {
+            (self.path.iter()).position(|&it| it == (part.area, segment).into())
+        };
+        // A part that must itself be cleared keeps further trains out of its first blocks.
+        let own_segment = match own.part_state {
+            PartState::Passing => own_part.segments[0],
+            _ => own_part.segments[own_part.segments.len() - 1],
+        };
         self.parts.iter().enumerate().all(|(index, part)| {
             let other = self.get_area(part.area);
             match other.part_state {
                 _ if index == part_index => true,
                 PartState::Obstructed => false,
-                PartState::Passing => index > part_index,
-                PartState::Queued => other.rank > rank,
+                PartState::Passing => {
+                    find_index(part, part.segments[0]) > find_index(own_part, own_segment)
+                }
+                PartState::Queued => other.rank > own.rank,
                 PartState::Released | PartState::Ready { .. } => true,
             }
         })

@@ -1,0 +1,38 @@
+# Crossing a border
+
+## Problem
+
+With two clusters, a train's authority ended at the border, and a border block in both layouts was granted to opposing trains.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Who joins the areas | One area asks its neighbour, as in ETCS; the train's client | The client. Areas would have to track each other's keys, epochs and releases, and a request between them needs its own vote in both directions, so 2 more rounds. Not prototyped. |
+| Several runs in one area | A list of runs per train; one path with gaps at borders | Gaps. Only the connectivity check changes, and retention, release and the queue stay as they are. |
+| Both parts or neither | Take each part and give it back on a refusal; tickets that take nothing | Tickets. A part that is given back loses its position in the queue, and two opposing trains that the same release wakes each win one part. |
+| A stop after braking across the border, and a restart | A file on the train; keeping one block in the area | The block. The area then has the fact, and the client needs no latch. |
+| Unconfirmed blocks after a tunnel | A grace period in the client; a second, shrink-only request; a voted flag | The flag. A grace period would also hide a disturbed sensor. |
+
+## When a part claims
+
+The traffic test has 6 trains on rings over 4 shared blocks, with every block in a random one of 3 areas, for 600 s. In *chains*, trains also stop in shared blocks.
+One area has a longest wait of 36 s in 960 such runs.
+
+| Rule | Result with chains |
+|---|---|
+| Claim in ascending order of area, each once the lower ones are `Ready` | A train starved for 525 s: while one area drained, later trains entered the other. |
+| Claim everywhere, except after a part with a passing train, or above a part that is `Queued` | 20 of 240 runs had a wait over 60 s, and two had one of 599 s. Where no stretch returns to an area: 8, and at most 162 s. |
+| Also pause a part that ends after such a part begins | 22 of 240, and two of over 590 s: two parts paused each other. |
+| The same, unless that part has a passing train itself (chosen) | 15 of 240, and at most 322 s. |
+
+Without chains, which is the case of single track, the second rule had a longest wait of 58 s in 960 runs against 33 s in one area, and 99.5% of the distance.
+
+The remaining waits are cycles through two areas, which last until a claim expires. An exact rule would return the last holder in a part, and exempt it from the claims in the other areas. It needs a field in
+`Claim` and in the ticket, and was not built.
+
+## What the test found
+
+- A release that is lost in an outage can be superseded by a request that names the block again. The train then held a block beyond a gap, and deadlocked with the train in the gap.
+- A restart during an attempt left the same state. Giving back every block beyond a gap would be unsafe after a recovery that loses an area in the middle of a path, so the planner records what it has reached.
+- Waiting for the lowest area's claim before every attempt cost two more rounds than a handover within an area. The lowest *claimed* part suffices, which costs one.
