@@ -1,4 +1,4 @@
-//! Computes the transition of a dispatcher's command (rules 13 to 27 and the queries).
+//! Computes the transition of a dispatcher's command (rules 13 to 27, rule 30 and the queries).
 
 use vumara_authority::{
     BlockId, Command, CommandHeader, CommandRefusal, CommandReply, Device, DispatcherId,
@@ -58,6 +58,10 @@ pub fn execute_command(
 fn plan_command(state: &State, header: &CommandHeader, command: &Command) -> Plan {
     let (command, serial) = command.split_serial();
     let (sender, timestamp_ms) = (header.session.dispatcher, header.timestamp_ms);
+    let guests = &state.configuration.guest_dispatchers;
+    if guests.binary_search(&sender).is_ok() && !is_allowed_for_guest(state, sender, command) {
+        return Err(CommandRefusal::NotAuthorized);
+    }
     let mut transition = plan_effect(state, header, command)?;
     validate_target(state, header, command, serial)?;
     if !needs_two_dispatchers(state, sender, command) {
@@ -80,6 +84,36 @@ fn plan_command(state: &State, header: &CommandHeader, command: &Command) -> Pla
         .changes
         .push(Change::DeleteProposalsByCommand(command.clone()));
     Ok(transition)
+}
+
+/// Tests `command`, without its serial, against the list of rule 30.
+fn is_allowed_for_guest(state: &State, guest: DispatcherId, command: &Command) -> bool {
+    match command {
+        Command::Impose { restriction, .. } | Command::ImposeWithReason { restriction, .. } => {
+            matches!(
+                restriction,
+                Restriction::StopBlocks { .. }
+                    | Restriction::StopTrain { .. }
+                    | Restriction::StopAll
+            )
+        }
+        Command::Lift { id } => !has_other_owner(state, *id, guest),
+        Command::ListRestrictions { .. }
+        | Command::ListReasons { .. }
+        | Command::ListRestrictionDetails { .. }
+        | Command::ListTrains { .. }
+        | Command::ListPassages { .. }
+        | Command::ListProposals { .. }
+        | Command::ShowRestriction { .. }
+        | Command::ShowTrain { .. }
+        | Command::ShowTrainDetails { .. }
+        | Command::ShowBlock { .. } => true,
+        _ => false,
+    }
+}
+
+fn has_other_owner(state: &State, id: RestrictionId, sender: DispatcherId) -> bool {
+    find_restriction(state, id).is_ok_and(|record| record.owner != sender)
 }
 
 /// Checks that the restriction or removal which `command` names is the one that its sender saw.
@@ -110,8 +144,9 @@ fn validate_target(
 fn needs_two_dispatchers(state: &State, sender: DispatcherId, command: &Command) -> bool {
     match command {
         Command::Lift { id } => {
-            state.configuration.dispatcher_count > 1
-                && find_restriction(state, *id).is_ok_and(|record| record.owner != sender)
+            let guest_count = state.configuration.guest_dispatchers.len();
+            state.configuration.dispatcher_count as usize > guest_count + 1
+                && has_other_owner(state, *id, sender)
         }
         Command::PermitOnSight { .. }
         | Command::PermitPassage { .. }
@@ -313,7 +348,9 @@ fn plan_yield(state: &State, order: YieldOrder) -> Plan {
     if !records.into_iter().all(Train::is_active) {
         return Err(CommandRefusal::TrainRemoved);
     }
-    if !records.into_iter().all(Train::is_registered) {
+    if !state.is_registered_or_waiting(train)
+        || leader.is_some_and(|leader| !state.is_registered_or_waiting(leader))
+    {
         return Err(CommandRefusal::NotRegistered);
     }
     if leader.is_some_and(|leader| leader == train || state.trains.holds_block(leader, block)) {
@@ -501,7 +538,7 @@ fn plan_permit(state: &State, train: TrainId, blocks: &[BlockId]) -> Plan {
     if !before.is_active() {
         return Err(CommandRefusal::TrainRemoved);
     }
-    if !before.is_registered() {
+    if !state.is_registered_or_waiting(train) {
         return Err(CommandRefusal::NotRegistered);
     }
     for &block in blocks {

@@ -4,6 +4,7 @@
 //! from them. Pure `plan_` functions compute a transition from `&State`, which is then
 //! committed. A refusal has no transition, so it cannot change anything.
 
+mod borders;
 mod commands;
 mod extension;
 mod obstacles;

@@ -74,6 +74,14 @@ impl<'a> QueueView<'a> {
 
 /// Returns a mask in which bit `i` is set if entry `i` is available, or `None` unless `ticket` is due.
 fn compute_due_mask(state: &State, ticket: &Ticket) -> Option<u64> {
+    if ticket.is_paused {
+        return None;
+    }
+    compute_available_mask(state, ticket)
+}
+
+/// Like [`compute_due_mask`], but ignores `is_paused`.
+pub fn compute_available_mask(state: &State, ticket: &Ticket) -> Option<u64> {
     let view = TrainView::new(state, ticket.train);
     let is_expired = is_claim_expired(ticket, state.time_ms);
     let mut mask = 0;

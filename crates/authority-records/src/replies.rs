@@ -20,9 +20,13 @@ pub fn build_train_reply(
     outcome: Outcome,
 ) -> TrainReply {
     let record = state.trains.get_record(train);
-    let describe_segment = |&segment| {
+    let mut unconfirmed_mask = 0;
+    let describe_segment = |(index, &segment): (usize, _)| {
         let block = state.configuration.layout.segment_block(segment);
         let detection = state.sensors.read_block(block, judged_at_ms).into();
+        if detection == Detection::Unknown && state.sensors.is_clear(block, state.time_ms) {
+            unconfirmed_mask |= 1 << index;
+        }
         let mut held_block = HeldBlock {
             segment,
             detection,
@@ -45,8 +49,13 @@ pub fn build_train_reply(
         outcome,
         is_removed: !record.is_active(),
         stop_order: state.restrictions.find_stop_order(train),
-        authority: record.path.iter().map(describe_segment).collect(),
-        unconfirmed_mask: 0,
+        authority: record
+            .path
+            .iter()
+            .enumerate()
+            .map(describe_segment)
+            .collect(),
+        unconfirmed_mask,
     }
 }
 

@@ -1,11 +1,12 @@
-//! Checks a train's request, and commits it if it passes (rules 4 to 6).
+//! Checks a train's request, and commits it if it passes (rules 4 to 6 and 29).
 
 use smallvec::SmallVec;
 use vumara_authority::{
     AuthorityEnd, BlockId, Layout, MAX_PATH_LENGTH, Request, RequestRefusal, SegmentId, TrainId,
 };
 
-use crate::extension::AcceptedMove;
+use crate::borders::{enters_area, leaves_area};
+use crate::extension::{AcceptedMove, MoveKind};
 use crate::obstacles::TrainView;
 use crate::sensors::Reading;
 use crate::state::{Change, State};
@@ -15,6 +16,8 @@ use crate::trains::{Train, list_blocks};
 pub enum AcceptedRequest<'a> {
     Registration(&'a [SegmentId]),
     Deregistration,
+    /// A border request with an empty path, from a train that is not registered.
+    TicketCancellation,
     Move(AcceptedMove<'a>),
 }
 
@@ -22,24 +25,31 @@ type Plan<'a> = Result<AcceptedRequest<'a>, RequestRefusal>;
 
 pub fn plan_request<'a>(state: &State, train: TrainId, request: &'a Request) -> Plan<'a> {
     let record = state.trains.get_record(train);
-    let (Request::Register { path } | Request::Move { path, .. }) = request;
+    let path = request.get_path();
     if !record.is_active() {
         return Err(RequestRefusal::TrainRemoved);
     }
     if path.len() > MAX_PATH_LENGTH {
         return Err(RequestRefusal::PathTooLong);
     }
-    match (request, record.is_registered(), path.is_empty()) {
-        (Request::Register { .. }, true, _) => Err(RequestRefusal::AlreadyRegistered),
-        (Request::Register { .. }, false, true) => Err(RequestRefusal::EmptyPath),
-        (Request::Register { .. }, false, false) => plan_registration(state, train, record, path),
-        (Request::Move { .. }, false, _) => Err(RequestRefusal::NotRegistered),
-        (Request::Move { .. }, true, true) => Ok(AcceptedRequest::Deregistration),
-        (&Request::Move { marks, .. }, true, false) => {
-            let blocks = validate_path(state, path)?;
-            let retained_count =
-                count_retained(&state.configuration.layout, record, path, &blocks)?;
+    let (kind, marks) = match *request {
+        Request::Register { .. } => return plan_registration(state, train, record, path),
+        Request::Move { marks, .. } => (MoveKind::Move, marks),
+        Request::Enter { marks, .. } => (MoveKind::Enter, marks),
+        Request::Claim { marks, .. } => (MoveKind::Claim, marks),
+        Request::Wait { marks, .. } => (MoveKind::Wait, marks),
+    };
+    let allows_borders = kind != MoveKind::Move;
+    match (record.is_registered(), path.is_empty()) {
+        (false, _) if !allows_borders => Err(RequestRefusal::NotRegistered),
+        (false, true) => Ok(AcceptedRequest::TicketCancellation),
+        (true, true) => Ok(AcceptedRequest::Deregistration),
+        (_, false) => {
+            let layout = &state.configuration.layout;
+            let blocks = validate_path(state, path, allows_borders)?;
+            let retained_count = count_retained(layout, record, path, &blocks, allows_borders)?;
             Ok(AcceptedRequest::Move(AcceptedMove {
+                kind,
                 train,
                 path,
                 marks,
@@ -61,7 +71,7 @@ pub fn commit_request(
             state.trains.replace_path(train, path, time_ms);
             for block in list_blocks(layout, path) {
                 // Rank 0 overtakes no ticket.
-                state.tickets.record_grant(layout, block, 0, time_ms);
+                state.record_grant(train, block, 0);
             }
             AuthorityEnd::PathEnd
         }
@@ -70,18 +80,21 @@ pub fn commit_request(
             state.commit_change(Change::DequeueTrain(train));
             AuthorityEnd::PathEnd
         }
+        AcceptedRequest::TicketCancellation => {
+            state.tickets.remove_ticket(layout, train);
+            AuthorityEnd::PathEnd
+        }
         AcceptedRequest::Move(request) => {
             // The extension is computed from the state after the releases.
             let retained_path = &request.path[..request.retained_count];
             state.trains.replace_path(train, retained_path, time_ms);
             if let Some(order) = state.trains.get_record(train).yield_order
-                && order.block == layout.segment_block(request.path[0])
+                && request.has_run_into(state, order.block)
             {
                 state.trains.replace_yield_order(train, None);
             }
             let extension = request.plan_extension(state, judged_at_ms);
-            request.commit_extension(state, &extension);
-            extension.end
+            request.commit_extension(state, &extension)
         }
     }
 }
@@ -90,6 +103,7 @@ pub fn commit_request(
 fn validate_path(
     state: &State,
     path: &[SegmentId],
+    allows_borders: bool,
 ) -> Result<SmallVec<[BlockId; 32]>, RequestRefusal> {
     let layout = &state.configuration.layout;
     let find_index = |first_index: usize, is_invalid: &dyn Fn(usize) -> bool| {
@@ -106,8 +120,11 @@ fn validate_path(
     if let Some(index) = find_index(0, &is_unknown) {
         return Err(RequestRefusal::UnknownSegment { index });
     }
-    let is_disconnected =
-        |index: usize| layout.segment_exit(path[index - 1]) != layout.segment_entry(path[index]);
+    let is_disconnected = |index: usize| {
+        let (previous, next) = (path[index - 1], path[index]);
+        layout.segment_exit(previous) != layout.segment_entry(next)
+            && !(allows_borders && leaves_area(layout, previous) && enters_area(layout, next))
+    };
     if let Some(index) = find_index(1, &is_disconnected) {
         return Err(RequestRefusal::Disconnected { index });
     }
@@ -124,8 +141,14 @@ fn plan_registration<'a>(
     record: &Train,
     path: &'a [SegmentId],
 ) -> Plan<'a> {
+    if record.is_registered() {
+        return Err(RequestRefusal::AlreadyRegistered);
+    }
+    if path.is_empty() {
+        return Err(RequestRefusal::EmptyPath);
+    }
     let view = TrainView::new(state, train);
-    for (&segment, block) in path.iter().zip(validate_path(state, path)?) {
+    for (&segment, block) in path.iter().zip(validate_path(state, path, true)?) {
         if let Some(holder) = view.find_rival(segment) {
             return Err(RequestRefusal::BlockHeld { block, holder });
         }
@@ -148,11 +171,12 @@ fn count_retained(
     record: &Train,
     path: &[SegmentId],
     blocks: &[BlockId],
+    allows_borders: bool,
 ) -> Result<usize, RequestRefusal> {
     let held_blocks = list_blocks(layout, &record.path);
     let is_held = |block: &BlockId| held_blocks.contains(block);
     let retained_count = blocks.iter().take_while(|block| is_held(block)).count();
-    if retained_count == 0 {
+    if retained_count == 0 && !(allows_borders && enters_area(layout, path[0])) {
         return Err(RequestRefusal::FirstBlockNotHeld);
     }
     if let Some(index) = (retained_count..blocks.len()).find(|&index| is_held(&blocks[index])) {

@@ -100,6 +100,10 @@ impl SensorStore {
         }
     }
 
+    pub fn is_clear(&self, block: BlockId, judged_at_ms: u64) -> bool {
+        matches!(self.read_block(block, judged_at_ms), Reading::Clear { .. })
+    }
+
     pub fn store_report(&mut self, report: &Report, time_ms: u64) {
         let index = report.block.index();
         let lead_ms = report.timestamp_ms.saturating_sub(time_ms);

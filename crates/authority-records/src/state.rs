@@ -117,6 +117,20 @@ impl State {
             .or_else(|| Some(self.withholdings.find_record(block, self.time_ms)?.train))
     }
 
+    /// Tests whether `train` is registered or has a ticket (rules 16 and 26).
+    pub fn is_registered_or_waiting(&self, train: TrainId) -> bool {
+        self.trains.get_record(train).is_registered()
+            || self.tickets.find_ticket(train, self.time_ms).is_some()
+    }
+
+    /// Applies rules 25 and 26 to `block`, which has entered the path of `train` with `rank`.
+    pub fn record_grant(&mut self, train: TrainId, block: BlockId, rank: u64) {
+        let layout = &self.configuration.layout;
+        self.tickets
+            .record_grant(layout, train, block, rank, self.time_ms);
+        self.trains.delete_orders_by_leader(train, block..=block);
+    }
+
     /// Returns the creation of the next object. Committing that object consumes the serial.
     pub fn build_creation(&self, session: Option<DispatcherSession>, is_reused: bool) -> Creation {
         Creation {

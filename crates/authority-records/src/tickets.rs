@@ -97,6 +97,7 @@ impl TicketStore {
         layout: &Layout,
         train: TrainId,
         segments: &[SegmentId],
+        is_paused: bool,
         time_ms: u64,
     ) {
         let ticket = Ticket {
@@ -106,6 +107,7 @@ impl TicketStore {
             entries: build_entries(layout, segments, &[]),
             claimed_at_ms: None,
             expiry_count: 0,
+            is_paused,
         };
         self.ticket_count = self.ticket_count.saturating_add(1);
         self.replace_ticket(layout, ticket);
@@ -116,12 +118,14 @@ impl TicketStore {
         layout: &Layout,
         train: TrainId,
         segments: &[SegmentId],
+        is_paused: bool,
         time_ms: u64,
     ) {
         let Some(ticket) = &mut self.records[train.0 as usize] else {
             return;
         };
         ticket.renewed_at_ms = time_ms;
+        ticket.is_paused = is_paused;
         if ticket
             .entries
             .iter()
@@ -142,9 +146,18 @@ impl TicketStore {
         }
     }
 
-    /// Sets `is_overtaken` in each entry in `block`, which a request has taken with `rank`.
-    pub fn record_grant(&mut self, layout: &Layout, block: BlockId, rank: u64, time_ms: u64) {
-        for (number, train) in iter_block(&self.block_index, block) {
+    /// Records that `holder` has taken `block` with `rank`, in each other train's entry in `block`.
+    pub fn record_grant(
+        &mut self,
+        layout: &Layout,
+        holder: TrainId,
+        block: BlockId,
+        rank: u64,
+        time_ms: u64,
+    ) {
+        for (number, train) in
+            iter_block(&self.block_index, block).filter(|&(_, train)| train != holder)
+        {
             let Some(ticket) = &mut self.records[train.0 as usize] else {
                 continue;
             };
