@@ -1,4 +1,4 @@
-//! The checks and effects of commands: rules 13 to 20, 22 and 26.
+//! The checks and effects of commands: rules 13 to 20, 22, 26 and 30.
 
 use std::collections::BTreeSet;
 
@@ -42,6 +42,7 @@ impl Database {
     ) -> Result<CommandReply, Refusal> {
         let sender = header.session.dispatcher;
         let (command, serial) = command.split_serial();
+        self.check_authorization(sender, command)?;
         self.check_command(sender, command)?;
         self.check_creation(header, command, serial)?;
         if self.needs_confirmation(sender, command)
@@ -56,10 +57,50 @@ impl Database {
         self.select_command_reply(header, command)
     }
 
+    /// Rule 30, for a `command` without its serial.
+    fn check_authorization(&self, sender: DispatcherId, command: &Command) -> Check {
+        if self
+            .configuration
+            .guest_dispatchers
+            .binary_search(&sender)
+            .is_err()
+        {
+            return Ok(());
+        }
+        let is_authorized = match command {
+            Command::Impose { restriction, .. } | Command::ImposeWithReason { restriction, .. } => {
+                matches!(
+                    restriction,
+                    Restriction::StopBlocks { .. }
+                        | Restriction::StopTrain { .. }
+                        | Restriction::StopAll
+                )
+            }
+            Command::Lift { id } => {
+                (self.restrictions.get(id)).is_none_or(|record| record.owner == sender)
+            }
+            Command::ListRestrictions { .. }
+            | Command::ListReasons { .. }
+            | Command::ListRestrictionDetails { .. }
+            | Command::ListTrains { .. }
+            | Command::ListPassages { .. }
+            | Command::ListProposals { .. }
+            | Command::ShowRestriction { .. }
+            | Command::ShowTrain { .. }
+            | Command::ShowTrainDetails { .. }
+            | Command::ShowBlock { .. } => true,
+            _ => false,
+        };
+        refuse_first([(!is_authorized, Refusal::NotAuthorized)])
+    }
+
     fn needs_confirmation(&self, sender: DispatcherId, command: &Command) -> bool {
         match command {
             Command::Lift { id } => {
-                self.configuration.dispatcher_count > 1 && !self.owns.contains(sender, id)
+                // A guest passes rule 30 only as the owner.
+                let guest_count = self.configuration.guest_dispatchers.len();
+                self.configuration.dispatcher_count as usize > guest_count + 1
+                    && !self.owns.contains(sender, id)
             }
             Command::PermitOnSight { .. }
             | Command::PermitPassage { .. }
@@ -227,7 +268,10 @@ impl Database {
         self.check_block_list(blocks, MAX_PATH_LENGTH)?;
         refuse_first([
             (self.is_removed(train), Refusal::TrainRemoved),
-            (!self.is_registered(train), Refusal::NotRegistered),
+            (
+                !self.is_registered_or_waiting(train),
+                Refusal::NotRegistered,
+            ),
         ])?;
         let detected = (blocks.iter().copied())
             .filter(|&block| self.select_detection(block, self.time_ms) != Detection::Unknown)
@@ -288,12 +332,14 @@ impl Database {
             .try_for_each(|&train| self.check_train(train))?;
         self.check_block_list(&[block], 1)?;
         let is_removed = trains.iter().any(|&train| self.is_removed(train));
-        let is_registered = trains.iter().all(|&train| self.is_registered(train));
+        let is_present = trains
+            .iter()
+            .all(|&train| self.is_registered_or_waiting(train));
         let is_invalid_leader = leader
             .is_some_and(|leader| leader == train || self.held_by.get(block) == Some(&leader));
         refuse_first([
             (is_removed, Refusal::TrainRemoved),
-            (!is_registered, Refusal::NotRegistered),
+            (!is_present, Refusal::NotRegistered),
             (is_invalid_leader, Refusal::InvalidLeader),
         ])
     }

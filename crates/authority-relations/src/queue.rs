@@ -35,6 +35,11 @@ impl Dependencies {
 }
 
 impl Database {
+    /// Whether each entry of `ticket` is available or passing, whatever its `is_paused`.
+    pub fn has_due_entries(&self, ticket: &Ticket) -> bool {
+        self.classify_entries(ticket).all(|(_, _, is_due)| is_due)
+    }
+
     /// Returns `(block, is_available, is_due)` for each entry of `ticket`.
     fn classify_entries(&self, ticket: &Ticket) -> impl Iterator<Item = (BlockId, bool, bool)> {
         let requester = self.select_requester(ticket.train, self.time_ms);
@@ -90,11 +95,7 @@ impl<'a> QueueView<'a> {
             let &(_, train) = older.get(*examined_count)?;
             *examined_count += 1;
             let ticket = database.tickets.get(train)?;
-            let is_due = || {
-                database
-                    .classify_entries(ticket)
-                    .all(|(_, _, is_due)| is_due)
-            };
+            let is_due = || !ticket.is_paused && database.has_due_entries(ticket);
             if *self.is_due.entry(train).or_insert_with(is_due) {
                 due_tickets.push(ticket);
             }

@@ -1,4 +1,4 @@
-//! Rules 4 to 6. A violation tuple is ranked by check number and path index.
+//! Rules 4 to 6, also for border requests (rule 29). A violation tuple is ranked by check number and path index.
 
 use vumara_authority::{
     AuthorityEnd, BlockId, Detection, MAX_PATH_LENGTH, Request, RequestRefusal as Refusal,
@@ -7,7 +7,7 @@ use vumara_authority::{
 
 use crate::{
     relation::{refuse_first, refuse_minimum},
-    schema::{Database, PathTuple},
+    schema::{Database, PathTuple, RequestKind},
 };
 
 impl Database {
@@ -17,14 +17,23 @@ impl Database {
         judged_at_ms: u64,
         request: &Request,
     ) -> Result<AuthorityEnd, Refusal> {
-        let (Request::Register { path } | Request::Move { path, .. }) = request;
-        let is_registration = matches!(request, Request::Register { .. });
+        let (kind, path, marks) = match *request {
+            Request::Register { ref path } => (RequestKind::Register, path, 0),
+            Request::Move { ref path, marks } => (RequestKind::Move, path, marks),
+            Request::Enter { ref path, marks } => (RequestKind::Enter, path, marks),
+            Request::Claim { ref path, marks } => (RequestKind::Claim, path, marks),
+            Request::Wait { ref path, marks } => (RequestKind::Wait, path, marks),
+        };
+        let is_registration = kind == RequestKind::Register;
         let is_registered = self.is_registered(train);
         refuse_first([
             (self.is_removed(train), Refusal::TrainRemoved),
             (path.len() > MAX_PATH_LENGTH, Refusal::PathTooLong),
             (is_registration && is_registered, Refusal::AlreadyRegistered),
-            (!is_registration && !is_registered, Refusal::NotRegistered),
+            (
+                kind == RequestKind::Move && !is_registered,
+                Refusal::NotRegistered,
+            ),
             (is_registration && path.is_empty(), Refusal::EmptyPath),
         ])?;
         let mut buffer = [PathTuple {
@@ -33,27 +42,32 @@ impl Database {
             block: BlockId(0),
         }; MAX_PATH_LENGTH];
         let requested = &mut buffer[..path.len()];
-        self.validate_path(path, requested)?;
-        match *request {
-            Request::Register { .. } => {
+        self.validate_path(kind, path, requested)?;
+        match kind {
+            RequestKind::Register => {
                 self.check_registration(train, requested, judged_at_ms)?;
                 self.replace_holds(train, requested);
+                self.tickets.delete(train, &self.configuration.layout);
                 for tuple in requested {
                     // No ticket is below rank 0, so a registration overtakes none.
                     self.record_grant(train, tuple.block, 0);
                 }
                 Ok(AuthorityEnd::PathEnd)
             }
-            Request::Move { .. } if requested.is_empty() => {
+            _ if requested.is_empty() && !is_registered => {
+                self.tickets.delete(train, &self.configuration.layout);
+                Ok(AuthorityEnd::PathEnd)
+            }
+            _ if requested.is_empty() => {
                 self.replace_holds(train, &[]);
                 self.withdraw_on_sight(train);
                 self.dequeue_train(train);
                 Ok(AuthorityEnd::PathEnd)
             }
-            Request::Move { marks, .. } => {
-                let retained_count = self.count_retained(train, requested)?;
+            _ => {
+                let retained_count = self.count_retained(train, kind, requested)?;
                 self.replace_holds(train, &requested[..retained_count]);
-                Ok(self.extend_path(train, requested, marks, judged_at_ms))
+                Ok(self.extend_path(train, kind, requested, marks, judged_at_ms))
             }
         }
     }
@@ -63,6 +77,7 @@ impl Database {
     /// Checks 6 to 8: an anti-join with the layout, and self-joins on adjacent index and on block.
     fn validate_path(
         &self,
+        kind: RequestKind,
         path: &[SegmentId],
         requested: &mut [PathTuple],
     ) -> Result<(), Refusal> {
@@ -82,6 +97,12 @@ impl Database {
             .filter(|(rear, front)| {
                 layout.segment_exit(rear.segment) != layout.segment_entry(front.segment)
             })
+            .filter(|(rear, front)| {
+                !(self.is_border_entry(kind, front.segment)
+                    && layout
+                        .boundary_border(layout.segment_exit(rear.segment))
+                        .is_some())
+            })
             .map(|(_, &PathTuple { index, .. })| ((7, index), Refusal::Disconnected { index }));
         let repeated = (requested.iter())
             .filter(|front| {
@@ -90,6 +111,15 @@ impl Database {
             })
             .map(|&PathTuple { index, .. }| ((8, index), Refusal::RepeatedBlock { index }));
         refuse_minimum(disconnected.chain(repeated))
+    }
+
+    /// Whether `segment` enters the area, and a request of `kind` may cross a border (rule 29).
+    pub fn is_border_entry(&self, kind: RequestKind, segment: SegmentId) -> bool {
+        let layout = &self.configuration.layout;
+        kind != RequestKind::Move
+            && layout
+                .boundary_border(layout.segment_entry(segment))
+                .is_some()
     }
 
     /// Rule 4, the one rule in which the path index ranks before the check number.
@@ -122,7 +152,12 @@ impl Database {
     }
 
     /// Rule 6: returns `k`, from the join of `requested` with the train's `holds` on block.
-    fn count_retained(&self, train: TrainId, requested: &[PathTuple]) -> Result<usize, Refusal> {
+    fn count_retained(
+        &self,
+        train: TrainId,
+        kind: RequestKind,
+        requested: &[PathTuple],
+    ) -> Result<usize, Refusal> {
         let layout = &self.configuration.layout;
         let held = self.holds.select(train);
         let joined = requested.iter().filter_map(|tuple| {
@@ -143,7 +178,8 @@ impl Database {
             (!is_matching).then_some(((3, index), Refusal::SegmentMismatch { index }))
         });
         let result = refuse_minimum(violations);
-        refuse_first([(retained_count == 0, Refusal::FirstBlockNotHeld)])?;
+        let is_detached = retained_count == 0 && !self.is_border_entry(kind, requested[0].segment);
+        refuse_first([(is_detached, Refusal::FirstBlockNotHeld)])?;
         result.map(|()| retained_count)
     }
 }

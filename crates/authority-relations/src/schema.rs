@@ -63,6 +63,16 @@ pub struct PathTuple {
     pub block: BlockId,
 }
 
+/// The variant of a request, without its fields.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum RequestKind {
+    Register,
+    Move,
+    Enter,
+    Claim,
+    Wait,
+}
+
 /// What a restriction does to a block that it covers.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Effect {

@@ -75,9 +75,11 @@ impl Tickets {
         }
     }
 
-    pub fn record_renewal(&mut self, train: TrainId, time_ms: u64) {
+    pub fn record_renewal(&mut self, train: TrainId, time_ms: u64, is_paused: bool) {
         if let Some((ticket, _)) = self.by_train.get_mut(train) {
-            Arc::make_mut(ticket).renewed_at_ms = time_ms;
+            let ticket = Arc::make_mut(ticket);
+            ticket.renewed_at_ms = time_ms;
+            ticket.is_paused = is_paused;
         }
     }
 

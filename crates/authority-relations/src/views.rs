@@ -47,6 +47,11 @@ impl Database {
         }
     }
 
+    /// Whether the detection of `block` at `T` is `Clear`.
+    pub fn is_clear(&self, block: BlockId) -> bool {
+        self.select_detection(block, self.time_ms) == Detection::Clear
+    }
+
     /// Returns the least tuple of `covers` for `block` whose effect is at least `effect`.
     fn select_cover_from(&self, block: BlockId, effect: Effect) -> Option<(Effect, RestrictionId)> {
         let lower_bound = (effect, RestrictionId(0));
@@ -194,6 +199,11 @@ impl Database {
         !self.holds.select(train).is_empty()
     }
 
+    /// Whether `train` is registered or has a ticket (check 4 of rules 16 and 26).
+    pub fn is_registered_or_waiting(&self, train: TrainId) -> bool {
+        self.is_registered(train) || self.tickets.get(train).is_some()
+    }
+
     /// Rule 17. The result is `None` unless `train` has the status `Removing`.
     pub fn select_remaining_wait(&self, train: TrainId) -> Option<u64> {
         let &TrainStatus::Removing { since_counted_ms } = self.statuses.get(train)? else {
@@ -212,8 +222,16 @@ impl Database {
         outcome: Outcome,
     ) -> TrainReply {
         let held = self.holds.select(train);
-        let join_block = |&PathTuple { segment, block, .. }| {
+        let mut unconfirmed_mask = 0;
+        let join_block = |&PathTuple {
+                              index,
+                              segment,
+                              block,
+                          }| {
             let detection = self.select_detection(block, judged_at_ms);
+            if detection == Detection::Unknown && self.is_clear(block) {
+                unconfirmed_mask |= 1 << index;
+            }
             let has_ceiling =
                 detection == Detection::Occupied && self.permits.contains(train, &block);
             let ceiling_kmh = has_ceiling.then_some(MAX_PASSAGE_SPEED_KMH);
@@ -245,7 +263,7 @@ impl Database {
             is_removed: self.is_removed(train),
             stop_order: self.select_stop_order(train),
             authority,
-            unconfirmed_mask: 0,
+            unconfirmed_mask,
         }
     }
 
