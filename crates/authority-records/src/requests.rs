@@ -69,6 +69,7 @@ pub fn commit_request(
     match request {
         AcceptedRequest::Registration(path) => {
             state.trains.replace_path(train, path, time_ms);
+            state.tickets.remove_ticket(layout, train);
             for block in list_blocks(layout, path) {
                 // Rank 0 overtakes no ticket.
                 state.record_grant(train, block, 0);

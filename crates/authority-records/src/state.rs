@@ -126,8 +126,8 @@ impl State {
     /// Applies rules 25 and 26 to `block`, which has entered the path of `train` with `rank`.
     pub fn record_grant(&mut self, train: TrainId, block: BlockId, rank: u64) {
         let layout = &self.configuration.layout;
-        self.tickets
-            .record_grant(layout, train, block, rank, self.time_ms);
+        // This also writes to the train's own ticket, which a grant always deletes or replaces.
+        self.tickets.record_grant(layout, block, rank, self.time_ms);
         self.trains.delete_orders_by_leader(train, block..=block);
     }
 

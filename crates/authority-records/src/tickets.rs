@@ -146,18 +146,9 @@ impl TicketStore {
         }
     }
 
-    /// Records that `holder` has taken `block` with `rank`, in each other train's entry in `block`.
-    pub fn record_grant(
-        &mut self,
-        layout: &Layout,
-        holder: TrainId,
-        block: BlockId,
-        rank: u64,
-        time_ms: u64,
-    ) {
-        for (number, train) in
-            iter_block(&self.block_index, block).filter(|&(_, train)| train != holder)
-        {
+    /// Sets `is_overtaken` in each entry in `block`, which a request has taken with `rank`.
+    pub fn record_grant(&mut self, layout: &Layout, block: BlockId, rank: u64, time_ms: u64) {
+        for (number, train) in iter_block(&self.block_index, block) {
             let Some(ticket) = &mut self.records[train.0 as usize] else {
                 continue;
             };
