@@ -239,10 +239,7 @@ impl Fleet {
             }
             _ => return Ok(()),
         };
-        let (path, marks) = match &request {
-            Request::Register { path } => (path, 0),
-            Request::Move { path, marks } => (path, *marks),
-        };
+        let (path, marks) = (request.get_path(), request.get_marks().unwrap_or(0));
         let blocks: SmallVec<[BlockId; 64]> =
             path.iter().map_while(|&it| self.find_block(it)).collect();
         (self.handovers).handle_request(scheduled_us, train.index, &blocks, marks);

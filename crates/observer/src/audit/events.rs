@@ -6,8 +6,8 @@ use serde_json::json;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use vumara_authority::{
-    AuthorityEnd, BlockId, Command, CommandReply, Device, DispatcherId, Encoding, Layout, Obstacle,
-    Outcome, Request, RequestRefusal, Restriction, RestrictionId, SensorState, TrainId, TrainReply,
+    BlockId, Command, CommandReply, Device, DispatcherId, Encoding, Layout, Obstacle, Outcome,
+    Request, RequestRefusal, Restriction, RestrictionId, SensorState, TrainId, TrainReply,
     YieldOrder,
 };
 use vumara_change::{ClusterCommand, ClusterReply, StoredClusterCommand, is_cluster_payload};

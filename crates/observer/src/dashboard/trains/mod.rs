@@ -5,8 +5,8 @@ mod tests;
 
 use serde::Serialize;
 use vumara_authority::{
-    AuthorityEnd, BlockId, Configuration, Detection, HeldBlock, Layout, Obstacle, Outcome,
-    RequestRefusal, RestrictionId, TrainId, TrainRecord, TrainReply, TrainStatus,
+    BlockId, Configuration, Detection, HeldBlock, Layout, Obstacle, Outcome, RequestRefusal,
+    RestrictionId, TrainId, TrainRecord, TrainReply, TrainStatus,
 };
 
 /// A train's state on the map. `assets/painter.js` relies on the values.

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use vumara_authority::Detection::{Clear, Occupied, Unknown};
-use vumara_authority::{HeldBlock, Layout, Parameters, SegmentId};
+use vumara_authority::{AuthorityEnd, HeldBlock, Layout, Parameters, SegmentId};
 
 use super::TrainState::{Running, Silent, Stopped, Waiting};
 use super::*;
