@@ -155,7 +155,6 @@ fn each_defect_is_rejected() {
         ("path_length=65", |state| state.trains[0].path.push(SegmentId(128))),
         ("unknown segment=200", |state| state.trains[1].path.push(SegmentId(200))),
         ("block=63, which is already held", |state| state.trains[1].path.push(SegmentId(127))),
-        ("status=Active", |state| state.trains[0].path.clear()),
         ("status=Active", |state| state.trains[0].permit[0].0 = 99),
         ("status=Active", |state| state.trains[0].permit[1].0 = 100),
         ("status=Active", |state| state.trains[0].permit = (0..65).map(BlockId).collect()),

@@ -181,7 +181,13 @@ pub(super) fn check_transition(
                 Promise::Justification,
                 "the path ends before a marked segment without an obstacle",
             )?;
-            let is_end_named = (end == AuthorityEnd::PathEnd) == (length == path.len());
+            let is_end_named = (end == AuthorityEnd::PathEnd) == (length == path.len())
+                && matches!(
+                    end,
+                    AuthorityEnd::PathEnd
+                        | AuthorityEnd::Unmarked
+                        | AuthorityEnd::Obstructed { .. }
+                );
             require(
                 is_end_named,
                 Promise::Justification,
