@@ -29,6 +29,7 @@ Figures
                         Replicas 0 and 1 count only in the second MiB.
   load_us               the load generator's CPU time per input
   GB                    the disk's writes per replica and day, on an otherwise idle disk
+  radio_up, radio_down  one train's TCP payload per second, and in brackets its writes or reads
   capacity              the last step of a ramp before the first with a wait over 1 s
   answered              the inputs with an answer of their own during an overload
   after_ms              the longest wait from 3 s after an overload
@@ -130,6 +131,20 @@ def format_device_bytes(replica: dict[str, Any]) -> list[str]:
     return [f"bytes={received / status['input_count']:.1f}/{sent / status['input_count']:.1f}"]
 
 
+def format_radio(report: dict[str, Any]) -> list[str]:
+    traffic = report.get("train_traffic")
+    if not traffic:
+        return []
+    train_s = report["railway"]["train_count"] * report["duration_s"]
+    return [
+        f"{name}={traffic[byte_field] / train_s:.0f}({traffic[count_field] / train_s:.1f})"
+        for name, byte_field, count_field in [
+            ("radio_up", "sent_bytes", "write_count"),
+            ("radio_down", "received_bytes", "read_count"),
+        ]
+    ]
+
+
 def format_usage(replicas: list[dict[str, Any]], duration_s: float) -> list[str]:
     def find_maximum(field: str, first_index: int = 2) -> float:
         return float(max(replica.get(field, 0) for replica in replicas[first_index:]))
@@ -200,7 +215,7 @@ def summarize_report(
     elif case.name == "junction":
         entry_count = report["railway"]["junction_entry_count"]
         rate = entry_count / JUNCTION_COUNT / report["duration_s"] * 3600
-        fields = [f"trains_per_hour={rate:.1f}", *format_reactions(report)]
+        fields = [f"trains_per_hour={rate:.1f}", *format_reactions(report), *format_radio(report)]
     else:
         fields = [
             f"wait={report['requests']['p50_ms']:.1f}/{get_wait_ms(report):.0f}",
@@ -208,6 +223,7 @@ def summarize_report(
             *format_reactions(report),
             *format_distance(report, fault_free),
             *format_costs(report),
+            *(format_radio(report) if (case.name, case.fault) == ("direct", "") else []),
         ]
     return [
         *fields,

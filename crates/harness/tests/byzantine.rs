@@ -68,6 +68,16 @@ fn true_answers_with_costly_signatures_are_tolerated() {
 }
 
 #[test]
+fn forged_and_flooded_notifications_are_tolerated() {
+    let report = assert_tolerated(&[
+        ("wrong_replies", "0", "variant = 'forged_notifications'"),
+        ("wrong_replies", "1", "variant = 'flooded_notifications'"),
+    ]);
+    assert_ne!(report["requests"]["repeated"], 0);
+    assert_ne!(report["handovers"]["answered"], 0);
+}
+
+#[test]
 fn an_equivocating_replica_is_identified_by_a_proof_that_verifies_offline() {
     let workspace = Workspace::new(DURATION_S, &format_fault("equivocate", "0, 1", TIMING));
     let mut command = workspace.build_run_command();

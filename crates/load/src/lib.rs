@@ -25,5 +25,5 @@ pub use config::{
 };
 pub use error::LoadError;
 pub use generator::{LoadGenerator, serve_stdio};
-pub use result::{CatchUp, LoadResult, Progress, ReplicaObservation, ScheduleLag};
+pub use result::{CatchUp, LoadResult, Progress, ReplicaObservation, ScheduleLag, Traffic};
 pub use wait_log::{SLOT_US, WaitHistogram, WaitLog, WaitSlot, WaitSummary};

@@ -9,13 +9,14 @@ use vumara_client::{
 };
 use vumara_protocol::ReplicaMask;
 
-use crate::Isolation;
 use crate::config::convert_to_us;
+use crate::{Isolation, Traffic};
 
 /// The application above the emulated network.
 pub(crate) trait Application {
     fn client(&self) -> &Client;
     fn client_mut(&mut self) -> &mut Client;
+    fn carries_trains(&self, connection: ConnectionId) -> bool;
     /// Called after each delivery, so that a wait ends before the next socket is read.
     fn process_events(&mut self);
 }
@@ -33,6 +34,7 @@ pub(crate) struct EmulatedNetwork<A> {
     /// Connections that have lost bytes. They stay silent, like TCP in a long backoff.
     silenced: FxHashSet<ConnectionId>,
     pub(crate) dropped_byte_count: u64,
+    pub(crate) train_traffic: Traffic,
 }
 
 impl<A: Application> EmulatedNetwork<A> {
@@ -44,6 +46,7 @@ impl<A: Application> EmulatedNetwork<A> {
             isolations: Vec::new(),
             silenced: FxHashSet::default(),
             dropped_byte_count: 0,
+            train_traffic: Traffic::default(),
         }
     }
 
@@ -117,6 +120,10 @@ impl<A: Application> Endpoint for EmulatedNetwork<A> {
     }
 
     fn consume_output(&mut self, now: Micros, connection: ConnectionId, byte_count: usize) {
+        if self.application.carries_trains(connection) {
+            self.train_traffic.sent_bytes += byte_count as u64;
+            self.train_traffic.write_count += 1;
+        }
         self.application
             .client_mut()
             .consume_output(now, connection, byte_count);
@@ -131,6 +138,10 @@ impl<A: Application> Endpoint for EmulatedNetwork<A> {
     }
 
     fn handle_bytes(&mut self, now: Micros, connection: ConnectionId, bytes: &[u8]) {
+        if self.application.carries_trains(connection) {
+            self.train_traffic.received_bytes += bytes.len() as u64;
+            self.train_traffic.read_count += 1;
+        }
         if self.check_loss(connection) {
             self.dropped_byte_count += bytes.len() as u64;
         } else if self.round_trip_us == 0 {

@@ -120,6 +120,25 @@ impl ScheduleLag {
     }
 }
 
+/// The TCP payload on the trains' connections, to and from all replicas.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the names state the units")]
+pub struct Traffic {
+    pub sent_bytes: u64,
+    pub write_count: u64,
+    pub received_bytes: u64,
+    pub read_count: u64,
+}
+
+impl Traffic {
+    fn merge(&mut self, other: &Self) {
+        self.sent_bytes += other.sent_bytes;
+        self.write_count += other.write_count;
+        self.received_bytes += other.received_bytes;
+        self.read_count += other.read_count;
+    }
+}
+
 /// The outcome of a run. Waits cover the inputs that were scheduled during the measurement.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
@@ -162,6 +181,8 @@ pub struct LoadResult {
     pub schedule_lag: ScheduleLag,
     /// The CPU time of its threads, from the call that begins the measurement to its end.
     pub cpu_us: u64,
+    /// The traffic of all trains in that time.
+    pub train_traffic: Traffic,
     /// The bytes that isolations discarded.
     pub dropped_byte_count: u64,
     /// The history streams that were written.
@@ -212,6 +233,7 @@ impl LoadResult {
             total.catch_ups.sort_by_key(|catch_up| catch_up.current_us);
         }
         self.schedule_lag.merge(&other.schedule_lag);
+        self.train_traffic.merge(&other.train_traffic);
         self.cpu_us += other.cpu_us;
         self.dropped_byte_count += other.dropped_byte_count;
         self.history_files.extend(other.history_files);

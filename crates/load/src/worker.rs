@@ -8,11 +8,11 @@ use crossbeam_channel::{Receiver, Sender, TryRecvError};
 use rustix::time::{ClockId, clock_gettime};
 use vumara_client::{Micros, Transport, read_monotonic_us};
 
-use crate::LoadError;
 use crate::control::{Command, Response};
 use crate::fleet::Fleet;
 use crate::network::EmulatedNetwork;
 use crate::setup::{IndexedRegion, Setup};
+use crate::{LoadError, Traffic};
 
 /// The longest that a thread sleeps without looking for a command.
 const COMMAND_POLL_INTERVAL_US: Micros = 20_000;
@@ -54,6 +54,7 @@ impl Worker {
         send_response(Response::Done);
         let mut drain_deadline = None;
         let mut next_send_us = 0;
+        let mut train_traffic = Traffic::default();
         let (mut initial_cpu_us, mut cpu_us) = (None, 0);
         loop {
             let fleet = &mut self.network.application;
@@ -63,6 +64,7 @@ impl Worker {
                 }
                 Ok(Command::BeginMeasurement { start_us }) => {
                     fleet.begin_measurement(start_us);
+                    self.network.train_traffic = Traffic::default();
                     initial_cpu_us = Some(read_thread_cpu_us());
                     self.network
                         .schedule_isolations(start_us, &self.setup.config.isolations);
@@ -73,6 +75,7 @@ impl Worker {
                     drain_deadline_us,
                 }) => {
                     fleet.end_measurement(end_us, drain_deadline_us);
+                    train_traffic = self.network.train_traffic;
                     cpu_us = initial_cpu_us.map_or(0, |it| read_thread_cpu_us() - it);
                     drain_deadline = Some(drain_deadline_us);
                 }
@@ -104,7 +107,7 @@ impl Worker {
             self.transport.run_once(&mut self.network, deadline)?;
         }
         let mut result = self.network.application.finish()?;
-        result.cpu_us = cpu_us;
+        (result.cpu_us, result.train_traffic) = (cpu_us, train_traffic);
         result.dropped_byte_count = self.network.dropped_byte_count;
         send_response(Response::Finished(Box::new(result)));
         Ok(())

@@ -14,7 +14,7 @@ use std::time::Duration;
 use anyhow::Result;
 use serde::Serialize;
 use vumara_history::CheckReport;
-use vumara_load::{LoadResult, WaitLog, WaitSummary};
+use vumara_load::{LoadResult, Traffic, WaitLog, WaitSummary};
 use vumara_protocol::ReplicaId;
 use vumara_server::ReplicaStatus;
 
@@ -61,6 +61,7 @@ pub struct Report {
     pub commands: WaitReport,
     pub max_schedule_lag_ms: f64,
     pub load_cpu_s: f64,
+    pub train_traffic: Traffic,
     pub outages: Vec<OutageReport>,
     pub check: Option<CheckSummary>,
     pub timeline: Vec<TimelineEntry>,
@@ -265,6 +266,7 @@ impl Report {
             duration_s: get_offset_s(load.end_us),
             commands: summarize_waits(&load.commands, outages),
             max_schedule_lag_ms: convert_to_ms(load.schedule_lag.max_us),
+            train_traffic: load.train_traffic,
             load_cpu_s: convert_to_s(load.cpu_us),
             outages: outages
                 .iter()

@@ -2,8 +2,8 @@
 
 use vumara_authority::{CommandReply, Encoding};
 use vumara_client::{
-    Client, DeviceHandle, DispatcherHandle, Event, Micros, SensorHandle, Ticket, TrainHandle,
-    read_monotonic_us,
+    Client, ConnectionId, DeviceHandle, DispatcherHandle, Event, Micros, SensorHandle, Ticket,
+    TrainHandle, read_monotonic_us,
 };
 use vumara_protocol::prefetch::prefetch_item;
 use vumara_protocol::{Answer, DeviceId, InputKind, Outcome};
@@ -19,6 +19,12 @@ impl Application for Fleet {
 
     fn client_mut(&mut self) -> &mut Client {
         &mut self.client
+    }
+
+    /// The trains' groups were added first.
+    fn carries_trains(&self, connection: ConnectionId) -> bool {
+        let trains_per_group = self.setup.config.trains_per_connection as usize;
+        connection.group.0 as usize * trains_per_group < self.trains.len()
     }
 
     /// The clock is read after the answers were verified and before the inputs are written.
