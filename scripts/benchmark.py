@@ -242,6 +242,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--vumara", type=Path, help="default: `vumara` beside the harness")
     parser.add_argument("--duration-s", type=float, default=30)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--motion-speedup", type=float, default=5, help="1 is real time")
     parser.add_argument("--append", default="", help="TOML to add to each scenario")
     parser.add_argument("--output-directory", type=Path, help="keep scenarios and reports here")
     return parser.parse_args()
@@ -259,7 +260,7 @@ def run_cases(arguments: argparse.Namespace, directory: Path) -> None:
             print(text, *fields, *[f"INVALID(exit={exit_status})"] * bool(exit_status), flush=True)
             continue
         scenario_file, report_file = directory / f"{text}.toml", directory / f"{text}.json"
-        scenario = format_scenario(case, arguments.seed, directory)
+        scenario = format_scenario(case, arguments.seed, arguments.motion_speedup, directory)
         scenario_file.write_text(f"{scenario}{arguments.append}\n")
         command = [arguments.harness, "run", scenario_file, "--report", report_file]
         command += ["--vumara", binary]

@@ -125,7 +125,7 @@ def format_junction(directory: Path) -> str:
     layout_file = directory.resolve() / "junction-layout.json"
     layout_file.write_text(json.dumps(build_junction_layout()))
     return (
-        f'[railway]\nlayout = "{layout_file}"\nmotion_speedup = 1\n'
+        f'[railway]\nlayout = "{layout_file}"\n'
         f"train_count = {2 * JUNCTION_COUNT * TRAINS_PER_LOOP}\n"
         f"{FOUR_SITES}[load]\nstop_interval_ms = 0\n"
     )
@@ -170,10 +170,12 @@ def format_faults(case: Case) -> str:
     return format_fault(case.fault, third_s, duration_s) if case.fault else ""
 
 
-def format_scenario(case: Case, seed: int, directory: Path) -> str:
+def format_scenario(case: Case, seed: int, motion_speedup: float, directory: Path) -> str:
     """Returns the scenario, and writes the files that it names into `directory`."""
+    railway_table, tables = "[railway]\n", format_load(case, directory)
     return (
         f"seed = {seed}\nduration_s = {case.duration_s}\ndrain_s = 10\n"
         f"startup_timeout_s = {30 + case.get_load_factor()}\n"
-        f"{format_load(case, directory)}{format_faults(case)}"
+        f"{railway_table}motion_speedup = {1 if case.name == 'junction' else motion_speedup}\n"
+        f"{tables.removeprefix(railway_table)}{format_faults(case)}"
     )
