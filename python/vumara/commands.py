@@ -376,6 +376,10 @@ class InvalidLeader(Record):
     """`leader` equals `train`, or already holds the block."""
 
 
+class NotAuthorized(Record):
+    """A guest may only query, impose stops and lift its own."""
+
+
 CommandRefusal: TypeAlias = (
     UnknownTrain
     | UnknownDevice
@@ -402,6 +406,7 @@ CommandRefusal: TypeAlias = (
     | UnprintableText
     | NameInUse
     | InvalidLeader
+    | NotAuthorized
 )
 
 

@@ -5,6 +5,7 @@ from typing import TypeAlias
 
 from .borsh import U8, U16, U32, U64, Record, TrailerU64
 
+MAX_PATH_LENGTH = 64
 RECALL_HOLDER = 0xFFFF_FFFF
 """The `holder` in a recall. It is no train."""
 
@@ -30,7 +31,28 @@ class Move(Record):
     marks: U64
 
 
-Request: TypeAlias = Register | Move
+class Enter(Record):
+    """A `Move` whose path may start at a border, and have gaps between borders."""
+
+    path: tuple[U32, ...]
+    marks: U64
+
+
+class Claim(Record):
+    """Queues for the blocks up to the next mark, without taking them."""
+
+    path: tuple[U32, ...]
+    marks: U64
+
+
+class Wait(Record):
+    """Keeps the position in the queue like `Claim`, but delays no other train."""
+
+    path: tuple[U32, ...]
+    marks: U64
+
+
+Request: TypeAlias = Register | Move | Enter | Claim | Wait
 
 
 class Held(Record):
@@ -75,7 +97,25 @@ class Obstructed(Record):
     obstacle: Obstacle
 
 
-AuthorityEnd: TypeAlias = PathEnd | Unmarked | Obstructed
+class Ready(Record):
+    """An `Enter` would be granted the blocks of this `Claim` or `Wait` now."""
+
+
+class Due(Record):
+    """Only running trains that asked later, or a missing report, are in the way at `block`."""
+
+    block: U32
+    obstacle: Obstacle
+
+
+class Queued(Record):
+    """`block` is free, but an older ticket claims it."""
+
+    block: U32
+    obstacle: Obstacle
+
+
+AuthorityEnd: TypeAlias = PathEnd | Unmarked | Obstructed | Ready | Due | Queued
 
 
 class TrainRemoved(Record):
