@@ -4,6 +4,8 @@ use vumara_authority::{
     AuthorityEnd, HeldBlock, Obstacle, Outcome, Request, SegmentId, TrainReply,
 };
 
+use crate::SILENCE_TIMEOUT_US;
+
 /// What the newest reply to a `Claim` or `Wait` says about a part.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) enum PartState {
@@ -114,11 +116,29 @@ impl AreaState {
         matches!(self.last_request, Some(Request::Claim { .. }))
     }
 
+    /// Whether the last request queues for a part without taking it.
+    pub(crate) fn is_queueing(&self) -> bool {
+        self.is_claiming() || matches!(self.last_request, Some(Request::Wait { .. }))
+    }
+
+    /// Whether the area has left requests unanswered for [`SILENCE_TIMEOUT_US`].
+    pub(crate) fn is_silent(&self, now_us: u64) -> bool {
+        (self.unanswered_since_us).is_some_and(|since_us| now_us >= since_us + SILENCE_TIMEOUT_US)
+    }
+
+    /// An area refuses a `Register` or a `Move` of the planner if the train holds a block there.
     fn drop_omitted_blocks(&mut self) {
-        if let Some(request) = &self.last_request {
+        if let Some(request) = &self.last_request
+            && !matches!(request, Request::Register { .. } | Request::Move { .. })
+        {
             (self.held_blocks).retain(|held| contains_link(request.get_path(), held.segment));
             (self.reached_segments).retain(|&it| contains_link(request.get_path(), it));
         }
+    }
+
+    pub(crate) fn record_stops(&mut self, reply: &TrainReply) {
+        self.is_removed |= reply.is_removed;
+        self.has_stop_order |= reply.stop_order.is_some();
     }
 
     pub(crate) fn record_reply(&mut self, reply: &TrainReply) {

@@ -3,7 +3,7 @@
 use vumara_authority::HeldBlock;
 use vumara_layout::{AreaId, NetworkSegment};
 
-use crate::Planner;
+use crate::{Planner, SILENCE_TIMEOUT_US};
 
 /// What one area's replies and lifetime allow in a block, by rules 11 and 12.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,13 +27,21 @@ impl Planner {
     /// Returns the blocks on which the train may move, from its rear forward. It must brake if there
     /// are none.
     ///
-    /// `is_occupying` tells whether any part of the train is on a segment. `find_permission` returns
-    /// `None` for a segment that the client of its area does not rely on, or whose lifetime has lapsed.
+    /// `is_occupying` tells whether any part of the train is on a segment. `find_permission` takes a
+    /// segment and the path beyond the train's front. It returns `None` for a segment that the client
+    /// of its area does not rely on, or whose lifetime has lapsed.
     pub fn get_permitted_blocks(
         &self,
+        now_us: u64,
         is_occupying: impl Fn(NetworkSegment) -> bool,
-        find_permission: impl Fn(NetworkSegment) -> Option<AreaPermission>,
+        find_permission: impl Fn(NetworkSegment, &[NetworkSegment]) -> Option<AreaPermission>,
     ) -> Vec<PermittedBlock> {
+        // An area that is only slower than the first may be about to show a stop.
+        if self.areas.iter().any(|state| !state.has_answered)
+            && (self.first_answer_us).is_none_or(|it| now_us < it + SILENCE_TIMEOUT_US)
+        {
+            return Vec::new();
+        }
         let path = &self.path;
         let (None, Some(rear_index)) = (
             self.find_stopping_area(),
@@ -47,7 +55,8 @@ impl Planner {
         let mut end = rear_index;
         for (index, &NetworkSegment { area, segment }) in path.iter().enumerate().skip(rear_index) {
             let usable = self.get_area(area).find_usable_block(segment);
-            let permission = usable.and_then(|_| find_permission(path[index]));
+            let permission =
+                usable.and_then(|_| find_permission(path[index], &path[front_index + 1..]));
             let held = match permission {
                 Some(it) if index <= front_index || it.is_passable => Some(it.held),
                 None if index < front_index => usable.copied(),

@@ -1,6 +1,6 @@
 //! Decides what to ask each area.
 
-use vumara_authority::{MAX_PATH_LENGTH, Outcome, Request, SegmentId, TrainReply};
+use vumara_authority::{Detection, MAX_PATH_LENGTH, Outcome, Request, SegmentId, TrainReply};
 use vumara_layout::{AreaId, NetworkSegment};
 
 use crate::area::{AreaState, PartState, contains_link};
@@ -24,6 +24,8 @@ pub struct Planner {
     /// The parts to which the areas' states refer.
     parts: Vec<Part>,
     is_attempt_open: bool,
+    /// When the first area answered its session opening.
+    pub(crate) first_answer_us: Option<u64>,
 }
 
 impl Planner {
@@ -36,6 +38,7 @@ impl Planner {
             marks: None,
             parts: Vec::new(),
             is_attempt_open: false,
+            first_answer_us: None,
         }
     }
 
@@ -78,7 +81,7 @@ impl Planner {
         self.replace_path(path, Some(marks));
         for part in &self.parts {
             let state = &mut self.areas[part.area.index()];
-            if (state.unanswered_since_us).is_some_and(|it| now_us - it >= SILENCE_TIMEOUT_US) {
+            if state.is_silent(now_us) {
                 state.part_state = PartState::Obstructed;
                 self.is_attempt_open = false;
             }
@@ -96,6 +99,16 @@ impl Planner {
     ) -> Vec<(AreaId, Request)> {
         let state = &mut self.areas[area.index()];
         state.record_reply(reply);
+        self.first_answer_us.get_or_insert(now_us);
+        if state.is_queueing() {
+            // An earlier `Enter`, or a repetition of it, may have obtained this part alone.
+            let part = self.parts.iter().filter(|part| part.area == area);
+            for &segment in part.flat_map(|part| &part.segments) {
+                if state.find_usable_block(segment).is_some() {
+                    state.provisional_segments.push(segment);
+                }
+            }
+        }
         if reply.outcome != Outcome::Described {
             let granted_count = state.count_granted_provisional_segments();
             self.is_attempt_open &= granted_count == state.provisional_segments.len();
@@ -115,9 +128,30 @@ impl Planner {
         self.plan_requests(now_us, false)
     }
 
+    /// Records the certified `reply` of `area` to an earlier request, which can only impose a stop.
+    pub fn handle_superseded_reply(&mut self, area: AreaId, reply: &TrainReply) {
+        self.areas[area.index()].record_stops(reply);
+    }
+
     /// Returns whether the train needs its connections to `area`.
     pub fn needs_area(&self, area: AreaId) -> bool {
         !self.get_area(area).is_idle() || self.path.iter().any(|it| it.area == area)
+    }
+
+    /// Returns whether `area` has not answered the first session opening or the newest request.
+    pub fn is_unanswered(&self, area: AreaId) -> bool {
+        let state = self.get_area(area);
+        !state.has_answered || state.unanswered_since_us.is_some()
+    }
+
+    /// Returns from when `area` counts as silent, unless it answers first.
+    pub fn find_silence_deadline(&self, area: AreaId) -> Option<u64> {
+        let state = self.get_area(area);
+        let since_us = match state.has_answered {
+            true => state.unanswered_since_us,
+            false => self.first_answer_us,
+        };
+        Some(since_us? + SILENCE_TIMEOUT_US)
     }
 
     /// Returns an area whose stop order or removal applies to the train.
@@ -167,7 +201,11 @@ impl Planner {
         let Some(marks) = self.marks else {
             return Vec::new();
         };
-        self.mark_stale_segments();
+        self.mark_stale_segments(marks);
+        if self.is_path_unheld() {
+            self.end_attempt();
+            return Vec::from_iter(self.plan_refused_move(now_us, is_renewal));
+        }
         let stretch = if self.areas.iter().any(AreaState::bars_extension) {
             Stretch::default()
         } else {
@@ -202,20 +240,72 @@ impl Planner {
         requests
     }
 
-    /// Makes the blocks after a gap provisional if they would obstruct the train or others: those that
-    /// it failed to release, and those of an earlier process's attempt.
-    fn mark_stale_segments(&mut self) {
-        let mut has_gap = false;
-        for (index, &NetworkSegment { area, segment }) in self.path.iter().enumerate() {
-            let state = &mut self.areas[area.index()];
-            let is_reached = contains_link(&state.reached_segments, segment);
-            match state.find_usable_block(segment) {
-                // The gap may be behind the train, or no gap at all.
-                None if index == 0 || !state.has_answered => return,
-                None => has_gap = true,
-                Some(_) if is_reached => {}
-                Some(_) if has_gap => state.provisional_segments.push(segment),
-                Some(_) => state.reached_segments.push(segment),
+    /// Returns whether the train is known to hold no segment of a path that is not empty.
+    fn is_path_unheld(&self) -> bool {
+        let is_unheld = |it: &NetworkSegment| {
+            let state = self.get_area(it.area);
+            state.has_answered && state.find_usable_block(it.segment).is_none()
+        };
+        !self.path.is_empty() && self.path.iter().all(is_unheld)
+    }
+
+    /// Obtains a certified refusal of such a path. An `Enter` would release the train's blocks.
+    fn plan_refused_move(&mut self, now_us: u64, is_renewal: bool) -> Option<(AreaId, Request)> {
+        let area = self.path[0].area;
+        let (path, marks) = self.select_segments(area, self.path.len(), 0);
+        let (request, state) = (Request::Move { path, marks }, &mut self.areas[area.index()]);
+        (is_renewal || state.last_request.as_ref() != Some(&request)).then(|| {
+            state.record_request(now_us, &request);
+            (area, request)
+        })
+    }
+
+    /// Makes the blocks provisional that would obstruct the train or others without being of use: those
+    /// that it failed to release, and those of an earlier process's attempt.
+    fn mark_stale_segments(&mut self, marks: u64) {
+        let (path, areas) = (&self.path, &mut self.areas);
+        let find_detection = |areas: &[AreaState], it: &NetworkSegment| {
+            Some(
+                areas[it.area.index()]
+                    .find_usable_block(it.segment)?
+                    .detection,
+            )
+        };
+        let is_reached = |areas: &[AreaState], it: &NetworkSegment| {
+            contains_link(&areas[it.area.index()].reached_segments, it.segment)
+        };
+        let gap_index = (path.iter())
+            .position(|it| find_detection(areas, it).is_none())
+            .unwrap_or(path.len());
+        if gap_index == 0 {
+            // The gap may be behind the train.
+            return;
+        }
+        let is_at_border =
+            (path.get(gap_index)).is_some_and(|it| it.area != path[gap_index - 1].area);
+        let reached_end = (0..gap_index)
+            .rfind(|index| is_at_border && marks >> index & 1 == 1)
+            .map_or(gap_index, |index| index + 1);
+        for it in &path[..reached_end] {
+            if !is_reached(areas, it) {
+                areas[it.area.index()].reached_segments.push(it.segment);
+            }
+        }
+        let is_near_part_stale = path[reached_end..gap_index].iter().all(|it| {
+            !is_reached(areas, it) && find_detection(areas, it) == Some(Detection::Clear)
+        });
+        let answered_count = (path[gap_index..].iter())
+            .take_while(|it| areas[it.area.index()].has_answered)
+            .count();
+        let start = match is_near_part_stale && answered_count > 0 {
+            true => reached_end,
+            false => gap_index,
+        };
+        for it in &path[start..gap_index + answered_count] {
+            if !is_reached(areas, it)
+                && find_detection(areas, it).is_some_and(|it| it != Detection::Occupied)
+            {
+                areas[it.area.index()].provisional_segments.push(it.segment);
             }
         }
     }
@@ -246,7 +336,7 @@ impl Planner {
         let part_index = (stretch.parts.iter()).position(|part| part.area == area);
         let Some(part_index) = part_index.filter(|_| !is_giving_back) else {
             let (mut path, marks) = self.select_segments(area, usable_end, 0);
-            if path.is_empty() {
+            if path.is_empty() && !self.path.is_empty() {
                 path.extend(state.find_stopped_segment());
             }
             return Request::Enter { path, marks };

@@ -1,6 +1,9 @@
 //! Scripted crossings on a line, whose block `i` lies between the boundaries `i` and `i + 1`.
 
-use vumara_authority::{Command, Restriction, RestrictionId, TrainId};
+use vumara_authority::{
+    Command, Outcome, Request, RequestRefusal, Restriction, RestrictionId, TrainId,
+};
+use vumara_layout::AreaId;
 
 use crate::world::{LIFETIME_MS, STEP_MS, World};
 
@@ -55,7 +58,7 @@ fn train_within_one_area_sends_one_request_per_move() {
     let request_count = world.trains[0].request_count;
     assert_eq!(run_move(&mut world, 0, 0..=1, 0..=4, 0b0100), 3);
     assert_eq!(world.trains[0].request_count, request_count + 1);
-    assert!(!world.trains[0].planner.needs_area(vumara_layout::AreaId(1)));
+    assert!(!world.trains[0].planner.needs_area(AreaId(1)));
 }
 
 /// Returns the rounds from the release of block 3 until train 0 is permitted blocks 1 to 3.
@@ -177,4 +180,88 @@ fn restart_or_outage_at_any_step_of_a_crossing_strands_no_block() {
             assert_eq!(counts[3], 4, "step_count={step_count} {dead_area:?}");
         }
     }
+}
+
+#[test]
+fn deregistration_under_a_stop_releases_every_block() {
+    let mut world = start_line(&[0, 0, 1]);
+    assert_eq!(run_move(&mut world, 0, 0..=1, 0..=3, u64::MAX), 3);
+    world.send_command(0, &STOP_ALL);
+    world.run_steps(2);
+    run_move(&mut world, 0, 0..=1, [], 0);
+    assert_eq!(world.count_held_blocks(0), [0, 0]);
+}
+
+#[test]
+fn path_without_a_held_segment_is_refused_and_releases_nothing() {
+    for (boundaries, area, expected) in [
+        (2..=3, 0, RequestRefusal::FirstBlockNotHeld),
+        (3..=5, 1, RequestRefusal::NotRegistered),
+    ] {
+        let mut world = start_line(&[0, 0, 0, 1, 1]);
+        assert_eq!(run_move(&mut world, 0, 0..=1, 0..=2, u64::MAX), 2);
+        assert_eq!(run_move(&mut world, 0, 0..=1, boundaries, u64::MAX), 0);
+        let reply = world.trains[0].sessions[area].reply.as_ref().unwrap();
+        assert_eq!(reply.outcome, Outcome::Refused(expected));
+        assert_eq!(world.count_held_blocks(0), [2, 0]);
+        assert_eq!(run_move(&mut world, 0, 0..=1, 0..=5, u64::MAX), 5);
+    }
+}
+
+#[test]
+fn restarted_train_waits_for_a_slower_area_that_has_stopped_it() {
+    let mut world = start_line(&[0, 1, 1]);
+    assert_eq!(run_move(&mut world, 0, 0..=1, 0..=3, u64::MAX), 3);
+    world.send_command(0, &STOP_ALL);
+    world.run_steps(2);
+    assert_eq!(run_move(&mut world, 0, 1..=2, 1..=3, u64::MAX), 0);
+    world.restart_train(0);
+    world.areas[0].dead_until_ms = world.time_ms + 900;
+    world.send_move(0, &world.build_path(1..=3), u64::MAX);
+    for _ in 0..40 {
+        world.run_steps(1);
+        assert_eq!(world.list_permitted_segments(0), []);
+    }
+}
+
+#[test]
+fn stop_in_a_superseded_reply_applies_in_every_area() {
+    let mut world = start_line(&[0, 1, 1]);
+    assert_eq!(run_move(&mut world, 0, 0..=1, 0..=3, u64::MAX), 3);
+    let train = &mut world.trains[0];
+    let mut reply = train.sessions[0].reply.clone().unwrap();
+    reply.stop_order = Some(RestrictionId(0));
+    train.planner.handle_superseded_reply(AreaId(0), &reply);
+    assert_eq!(world.list_permitted_segments(0), []);
+    assert_eq!(run_move(&mut world, 0, 0..=2, 0..=3, u64::MAX), 3);
+}
+
+#[test]
+fn near_part_that_was_obtained_alone_is_given_back() {
+    // Without a restart, the client knows the part even if the application has dropped its first mark.
+    for (restarts, marks) in [(true, 0b1001), (false, 0b1000)] {
+        let mut world = start_line(&[0, 0, 1, 1]);
+        world.register(1, &world.build_path(3..=4));
+        assert_eq!(run_move(&mut world, 0, 0..=1, 0..=4, marks), 1);
+        let path = Vec::from_iter(world.build_path(0..=2).iter().map(|it| it.segment));
+        world.inject_request(0, 0, &Request::Enter { path, marks: 0b10 });
+        assert_eq!(world.count_held_blocks(0), [2, 0]);
+        if restarts {
+            world.restart_train(0);
+        }
+        assert_eq!(run_move(&mut world, 0, 0..=1, 0..=4, marks), 1);
+        assert_eq!(world.count_held_blocks(0), [1, 0], "restarts={restarts}");
+    }
+}
+
+#[test]
+fn occupied_block_after_a_gap_is_kept_after_a_restart() {
+    let mut world = start_line(&[0, 0, 1]);
+    assert_eq!(run_move(&mut world, 0, 0..=1, 0..=3, u64::MAX), 3);
+    assert_eq!(run_move(&mut world, 0, 0..=3, 0..=3, u64::MAX), 3);
+    let path = vec![world.build_path(0..=1)[0].segment];
+    world.inject_request(0, 0, &Request::Enter { path, marks: 0 });
+    world.restart_train(0);
+    run_move(&mut world, 0, 0..=3, 0..=3, u64::MAX);
+    assert_eq!(world.count_held_blocks(0), [1, 1]);
 }

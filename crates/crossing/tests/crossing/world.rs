@@ -184,6 +184,16 @@ impl World {
         train.send_requests(requests);
     }
 
+    /// Executes `request` without the planner's knowledge, as an earlier process or a repetition does.
+    pub fn inject_request(&mut self, train: u32, area: usize, request: &Request) {
+        let (area, train) = (&mut self.areas[area], TrainId(train));
+        let reply = area.authority.apply_request(train, self.time_ms, request);
+        (area
+            .monitor
+            .check_request(train, self.time_ms, request, &reply))
+        .unwrap();
+    }
+
     pub fn send_command(&mut self, area: usize, command: &Command) {
         let header = CommandHeader::new(DispatcherId(0), self.time_ms + 1);
         let reply = self.areas[area].authority.apply_command(&header, command);
@@ -195,7 +205,7 @@ impl World {
 
     pub fn list_permitted_segments(&self, train: usize) -> Vec<NetworkSegment> {
         let train = &self.trains[train];
-        let find_permission = |segment: NetworkSegment| {
+        let find_permission = |segment: NetworkSegment, _: &[NetworkSegment]| {
             let session = &train.sessions[segment.area.index()];
             let reply = (session.reply.as_ref()).filter(|_| self.time_ms < session.lapses_at_ms)?;
             let held =
@@ -207,9 +217,10 @@ impl World {
             (train.occupied.iter())
                 .any(|&it| self.get_block_index(it) == self.get_block_index(segment))
         };
-        let blocks = train
-            .planner
-            .get_permitted_blocks(is_occupying, find_permission);
+        let blocks =
+            train
+                .planner
+                .get_permitted_blocks(1000 * self.time_ms, is_occupying, find_permission);
         (blocks.iter().map(|it| (it.area, it.held.segment).into())).collect()
     }
 
