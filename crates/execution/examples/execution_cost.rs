@@ -2,7 +2,8 @@
 //!
 //! `cargo run --release -p vumara-execution --example execution_cost`
 //!
-//! Every device sends once per 2 s of batch time, in a random order, over gateway connections. One
+//! Every device sends once per 2 s of batch time, in a random order, over gateway connections with groups, seals and
+//! notifications. A train changes its path in every fourth request. One
 //! thread runs the device and execution stages alternately, and times each. There are no sockets.
 
 #[path = "../tests/replica/keys.rs"]
@@ -16,11 +17,11 @@ use std::time::{Duration, Instant};
 use vumara_authority::{Encoding, Request, SegmentId};
 use vumara_consensus::{ExecutionCommand, ExecutionEvent};
 use vumara_execution::{ConnectionId, DeviceEndpoint, Executor, Implementation, Received};
-use vumara_protocol::frame::write_input_frame;
+use vumara_protocol::frame::{Grouping, InputGroup, NonceFrame, Subscription, compute_input_tags};
 use vumara_protocol::input_codec::EncodedInputs;
 use vumara_protocol::{
     Batch, BatchId, Challenge, DeviceClass, DeviceId, DeviceRoster, Input, InputHeader, InputKind,
-    LayoutTag, ReplicaId, SnapshotImage, get_layout_tag,
+    LayoutTag, MacTag, ReplicaId, SnapshotImage, get_layout_tag,
 };
 
 const PERIOD_MS: u64 = 2_000;
@@ -35,7 +36,7 @@ struct Arguments {
     #[arg(long, default_value_t = 50, value_parser = clap::value_parser!(u32).range(1..=500))]
     load_factor: u32,
     /// The batch time between two batches.
-    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u64).range(1..=PERIOD_MS))]
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u64).range(1..=PERIOD_MS))]
     batch_interval_ms: u64,
     /// The implementation of the movement-authority logic.
     #[arg(long, default_value = "tables", value_parser = Implementation::find)]
@@ -66,8 +67,8 @@ struct Benchmark {
     last_batch: BatchId,
     /// The sequence number of every input in the current round. Round 0 opens the sessions.
     round: u32,
-    /// The height before the last round with reports, so that requests count those as fresh.
-    reference_height: u64,
+    /// The heights before the last two rounds with reports. Requests count both as fresh.
+    reference_heights: [u64; 2],
     layout_tag: LayoutTag,
 }
 
@@ -78,16 +79,17 @@ impl Benchmark {
             device,
             session: self.round.min(1),
             sequence: self.round,
-            reference_height: self.reference_height,
+            reference_height: self.reference_heights[1],
             ..InputHeader::default()
         };
         let mut payload = Vec::new();
         match self.roster.classify_device(device) {
             _ if self.round == 0 => payload = self.layout_tag.to_vec(),
             Some(DeviceClass::Train(train)) => {
-                header.kind = InputKind::Request;
+                (header.kind, header.reference_height) =
+                    (InputKind::Request, self.reference_heights[0]);
                 let blocks = train * BLOCKS_PER_TRAIN..;
-                let mut path: Vec<_> = (blocks.take(7 + self.round as usize % 2))
+                let mut path: Vec<_> = (blocks.take(7 + (self.round + train) as usize / 4 % 2))
                     .map(|block| SegmentId(2 * block))
                     .collect();
                 let request = if self.round == 2 {
@@ -107,13 +109,30 @@ impl Benchmark {
         Input::new(header, &payload)
     }
 
-    fn run_batch(&mut self, devices: &[DeviceId], durations: &mut Durations) {
-        let mut streams = vec![Vec::new(); CONNECTION_COUNT];
+    /// Returns the bytes that each connection carries for `devices`.
+    fn encode_streams(&self, devices: &[DeviceId]) -> Vec<Vec<u8>> {
+        let mut streams: Vec<(Vec<u8>, InputGroup, MacTag)> = Vec::new();
+        streams.resize_with(CONNECTION_COUNT, Default::default);
         for &device in devices {
+            let index = device.0 as usize * CONNECTION_COUNT / self.roster.device_count() as usize;
+            let ((stream, group, tag_sum), input) =
+                (&mut streams[index], self.create_input(device));
+            if !group.has_room_for(&input) {
+                group.write_frame(stream, std::mem::take(tag_sum));
+                group.clear();
+            }
             let key = get_master_secret(REPLICA).derive_key(device, 0);
-            let stream = &mut streams[device.0 as usize % CONNECTION_COUNT];
-            write_input_frame(stream, &self.create_input(device), &key, CHALLENGE);
+            *tag_sum = *tag_sum + compute_input_tags(&input, &[(key, CHALLENGE)])[0];
+            group.push_input(input);
         }
+        for (stream, group, tag_sum) in streams.iter_mut().filter(|it| !it.1.is_empty()) {
+            group.write_frame(stream, *tag_sum);
+        }
+        streams.into_iter().map(|(stream, ..)| stream).collect()
+    }
+
+    fn run_batch(&mut self, devices: &[DeviceId], durations: &mut Durations) {
+        let streams = self.encode_streams(devices);
         let time_ms = self.last_batch.time_ms + self.batch_interval_ms;
         let mut received = Received {
             is_shedding: false,
@@ -150,11 +169,12 @@ impl Benchmark {
     }
 
     fn execute_batch(&mut self, batch: Arc<Batch>, is_checkpoint: bool) {
+        let now = batch.id().time_ms * 1000;
         self.executor.handle_command(ExecutionCommand::Execute {
             batch,
             is_checkpoint,
         });
-        let event = self.executor.poll(0).events.pop();
+        let event = self.executor.poll(now).events.pop();
         let is_executed = matches!(event, Some(ExecutionEvent::Executed { .. }));
         assert!(is_executed, "event={event:?}");
     }
@@ -163,7 +183,7 @@ impl Benchmark {
     fn run_round(&mut self, label: &str, devices: &[DeviceId]) {
         let mut durations = Durations::default();
         if devices.iter().any(|it| it.0 < self.roster.sensor_count) {
-            self.reference_height = self.last_batch.height;
+            self.reference_heights = [self.reference_heights[1], self.last_batch.height];
         }
         let batch_count = (PERIOD_MS / self.batch_interval_ms) as usize;
         for chunk in devices.chunks(devices.len().div_ceil(batch_count)) {
@@ -188,7 +208,13 @@ impl Benchmark {
     /// Runs a checkpoint job while execution continues.
     fn run_checkpoint(&mut self, devices: &[DeviceId]) -> SnapshotImage {
         let (parent, inputs) = (self.last_batch, EncodedInputs::default());
-        let batch = Arc::new(Batch::new(parent, parent.view + 1, 0, vec![], inputs));
+        let batch = Arc::new(Batch::new(
+            parent,
+            parent.view + 1,
+            parent.time_ms,
+            vec![],
+            inputs,
+        ));
         self.last_batch = batch.id();
         let [mut pause, mut job_duration] = [Duration::ZERO; 2];
         time_call(&mut pause, || self.execute_batch(batch, true));
@@ -240,9 +266,24 @@ fn main() {
         executor,
         last_batch: BatchId::default(),
         round: 0,
-        reference_height: 0,
+        reference_heights: [0; 2],
         layout_tag,
     };
+
+    let mut frames = Vec::new();
+    let nonce = NonceFrame {
+        device: DeviceId(0),
+        generation: 0,
+        needs_key_proof: false,
+        nonce: [1; 8],
+    };
+    nonce.write_frame(&mut frames);
+    Grouping::with_interval(0).write_frame(&mut frames);
+    Subscription::NOTIFICATIONS.write_frame(&mut frames);
+    for &id in &benchmark.connections {
+        let result = (benchmark.endpoint).handle_bytes(id, 0, &frames, &mut Received::default());
+        result.expect("every frame is valid");
+    }
 
     let mut devices: Vec<_> = (0..roster.device_count()).map(DeviceId).collect();
     devices.shuffle(&mut rand::rngs::ChaCha8Rng::seed_from_u64(1));

@@ -1,14 +1,19 @@
 //! Signed answers to trains and dispatchers, and the certificate that 3 of them form.
 
 use crate::{
-    CertificateError, Cluster, DeviceId, Digest, HashDomain, MATCH_QUORUM, ReplicaId, Signature,
-    SignatureDomain, SignedMessage,
+    CertificateError, Cluster, DeviceId, Digest, HashDomain, HashList, MATCH_QUORUM, ReplicaId,
+    Signature, SignatureDomain, SignedMessage,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use std::borrow::Borrow;
 
 /// The longest Merkle path that a client accepts.
 pub const MAX_MERKLE_PATH_LENGTH: usize = 32;
+/// The length of an answer's encoding without its decision.
+const FIXED_ANSWER_BYTES: usize = 61;
+/// The messages that are hashed together, which then stay in the first-level cache.
+const HASHED_CHUNK_LENGTH: usize = 128;
 
 /// What the session layer did with an input.
 #[derive(
@@ -64,14 +69,37 @@ pub struct Answer {
 impl Answer {
     /// The Merkle leaf: the digest of the answer's encoding.
     pub fn compute_leaf(&self) -> Digest {
-        HashDomain::ANSWER.hash_bytes(&borsh::to_vec(self).expect("writing to a Vec cannot fail"))
+        let mut bytes = Vec::with_capacity(FIXED_ANSWER_BYTES + self.decision.len());
+        self.append_encoding(&mut bytes);
+        HashDomain::ANSWER.hash_bytes(&bytes)
+    }
+
+    /// Returns [`Self::compute_leaf`] of each of `answers`, several times faster.
+    pub fn compute_leaves(answers: &[impl Borrow<Self>]) -> Vec<Digest> {
+        let (mut list, mut leaves) = (HashList::default(), Vec::with_capacity(answers.len()));
+        for chunk in answers.chunks(HASHED_CHUNK_LENGTH) {
+            for answer in chunk {
+                list.push_message(|bytes| answer.borrow().append_encoding(bytes));
+            }
+            list.drain_digests(&HashDomain::ANSWER, &mut leaves);
+        }
+        leaves
+    }
+
+    #[inline]
+    fn append_encoding(&self, bytes: &mut Vec<u8>) {
+        borsh::to_writer(bytes, self).expect("writing to a Vec cannot fail");
     }
 }
 
-/// Hashes two nodes in ascending order, so that a path needs no directions.
+/// Two nodes are hashed in ascending order, so that a path needs no directions.
+#[inline]
+fn sort_nodes(first: &Digest, second: &Digest) -> [[u8; 32]; 2] {
+    [first.min(second).0, first.max(second).0]
+}
+
 pub(crate) fn combine_nodes(first: &Digest, second: &Digest) -> Digest {
-    let pair = [first.min(second).0, first.max(second).0];
-    HashDomain::MERKLE_NODE.hash_bytes(pair.as_flattened())
+    HashDomain::MERKLE_NODE.hash_bytes(sort_nodes(first, second).as_flattened())
 }
 
 /// A Merkle tree over answers. A node without a sibling moves up unchanged.
@@ -85,13 +113,19 @@ impl AnswerTree {
     /// Returns `None` if there are no `leaves`.
     pub fn new(leaves: Vec<Digest>) -> Option<Self> {
         leaves.first()?;
-        let mut levels = vec![leaves];
+        let (mut levels, mut list) = (vec![leaves], HashList::default());
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
-            let parents = level.chunks(2).map(|pair| match pair {
-                [first, second] => combine_nodes(first, second),
-                _ => pair[0],
-            });
-            levels.push(parents.collect());
+            let (pairs, remainder) = level.as_chunks();
+            let mut parents = Vec::with_capacity(pairs.len() + 1);
+            for chunk in pairs.chunks(HASHED_CHUNK_LENGTH) {
+                for [first, second] in chunk {
+                    let pair = sort_nodes(first, second);
+                    list.push_message(|bytes| bytes.extend_from_slice(pair.as_flattened()));
+                }
+                list.drain_digests(&HashDomain::MERKLE_NODE, &mut parents);
+            }
+            parents.extend(remainder);
+            levels.push(parents);
         }
         Some(Self { levels })
     }

@@ -70,6 +70,10 @@ impl HashDomain {
         Self(key)
     }
 
+    pub(crate) fn key(&self) -> &[u8; 32] {
+        &self.0
+    }
+
     /// Hashes `bytes` in this domain.
     #[inline]
     pub fn hash_bytes(&self, bytes: &[u8]) -> Digest {

@@ -1,7 +1,7 @@
 //! What devices send: the unit that replicas vote on.
 
 use crate::reader::Reader;
-use crate::{DecodeError, DeviceClass, DeviceId, DeviceRoster, Digest, HashDomain};
+use crate::{DecodeError, DeviceClass, DeviceId, DeviceRoster, Digest, HashDomain, HashList};
 use std::cmp::{Ordering, Reverse};
 use std::sync::Arc;
 
@@ -208,6 +208,21 @@ impl Input {
         hasher.update(&self.header.to_bytes());
         hasher.update(self.payload());
         hasher.finalize().into()
+    }
+
+    /// Appends [`Self::compute_digest`] of each of `inputs` to `digests`. `list` is an empty buffer.
+    pub fn compute_digests<'a>(
+        inputs: impl Iterator<Item = &'a Self>,
+        list: &mut HashList,
+        digests: &mut Vec<Digest>,
+    ) {
+        for input in inputs {
+            list.push_message(|bytes| {
+                bytes.extend_from_slice(&input.header.to_bytes());
+                bytes.extend_from_slice(input.payload());
+            });
+        }
+        list.drain_digests(&HashDomain::INPUT, digests);
     }
 
     /// See [`InputRef::compare_for_voting`].

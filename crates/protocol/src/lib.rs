@@ -10,6 +10,7 @@ mod cluster;
 mod columns;
 mod digest;
 pub mod frame;
+mod hash_list;
 mod ids;
 mod inheritance;
 mod input;
@@ -34,6 +35,7 @@ pub use checkpoint::{CHUNK_BYTES, Checkpoint, SnapshotImage};
 pub use checkpoint_vote::CheckpointVote;
 pub use cluster::{CertificateError, Cluster, ClusterId, Identity};
 pub use digest::{Digest, HashDomain};
+pub use hash_list::HashList;
 pub use ids::{
     AGREEMENT_QUORUM, DeviceId, MATCH_QUORUM, MAX_FAULTY_COUNT, REPLICA_COUNT, ReplicaId,
     ReplicaMask,

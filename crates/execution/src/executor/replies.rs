@@ -17,7 +17,7 @@ pub const RESIGN_INTERVAL_US: Micros = 2_000;
 const MAX_RESIGNED_ANSWERS: usize = 2_048;
 
 pub(super) fn build_tree(answers: &[Arc<Answer>]) -> Option<AnswerTree> {
-    AnswerTree::new(answers.iter().map(|answer| answer.compute_leaf()).collect())
+    AnswerTree::new(Answer::compute_leaves(answers))
 }
 
 pub(super) struct Replies {

@@ -15,8 +15,8 @@ use vumara_change::{ClusterCommand, CommandContext, Configurations};
 use vumara_protocol::frame::{Acknowledgement, MAX_DECISION_BYTES};
 use vumara_protocol::prefetch::{prefetch_item, prefetch_value};
 use vumara_protocol::{
-    Answer, BatchId, DeviceClass, DeviceId, DeviceRoster, Input, InputKind, LayoutTag, Outcome,
-    REPORT_CLEAR_AFTER_OCCUPIED, REPORT_STATE_MASK, REQUEST_TRAILER_FLAG,
+    Answer, BatchId, DeviceClass, DeviceId, DeviceRoster, Digest, HashList, Input, InputKind,
+    LayoutTag, Outcome, REPORT_CLEAR_AFTER_OCCUPIED, REPORT_STATE_MASK, REQUEST_TRAILER_FLAG,
 };
 
 /// Spreads the first position in the order of requests evenly over the trains.
@@ -126,7 +126,7 @@ pub(super) fn run_batch(
         let reply = state.execute_cluster_command(&context, &header, command)?;
         let mut run = BatchRun::new(state, &mut executed);
         run.encode_reply(&reply)?;
-        run.record_answer(input, verdict);
+        run.record_answer(input, input.compute_digest(), verdict);
     }
     executed.inputs = inputs;
     Ok(executed)
@@ -203,6 +203,7 @@ impl<'a> BatchRun<'a> {
         let wrapped_count = requests.partition_point(|&(train, ..)| train < offset);
         requests.rotate_left(wrapped_count);
         let (mut decoded, mut decoded_inputs) = (Vec::new(), Vec::new());
+        let (mut hash_list, mut digests) = (HashList::default(), Vec::new());
         for chunk in requests.chunks(REQUEST_PREFETCH_COUNT) {
             for &(train, input_index, input) in chunk {
                 self.prefetch_train(train);
@@ -211,13 +212,15 @@ impl<'a> BatchRun<'a> {
                     decoded_inputs.push((input_index, input));
                 }
             }
+            let inputs = decoded_inputs.iter().map(|&(_, input)| input);
+            Input::compute_digests(inputs, &mut hash_list, &mut digests);
             self.monitor.prefetch_requests(&decoded);
             (chunk.iter()).for_each(|&(train, ..)| self.prefetch_decision(train));
             self.authority.prefetch_requests(&decoded);
-            for ((train, request), (index, input)) in
-                decoded.drain(..).zip(decoded_inputs.drain(..))
+            for (((train, request), (index, input)), digest) in
+                (decoded.drain(..).zip(decoded_inputs.drain(..))).zip(digests.drain(..))
             {
-                self.execute_request(index, input, train, &request)?;
+                self.execute_request(index, input, digest, train, &request)?;
             }
         }
         self.authority.apply_reports(&later_reports);
@@ -321,7 +324,7 @@ impl<'a> BatchRun<'a> {
             self.monitor.check_opening(TrainId(train), &reply)?;
             self.encode_reply(&reply)?;
         }
-        self.record_answer(input, verdict);
+        self.record_answer(input, input.compute_digest(), verdict);
         Ok(())
     }
 
@@ -347,7 +350,7 @@ impl<'a> BatchRun<'a> {
         let reply = self.authority.apply_command(&header, &command);
         self.monitor.check_command(dispatcher, &command, &reply)?;
         self.encode_reply(&reply)?;
-        self.record_answer(input, verdict);
+        self.record_answer(input, input.compute_digest(), verdict);
         if let CommandReply::KeysRevoked { device } = reply {
             self.revoke_keys(device);
         }
@@ -358,6 +361,7 @@ impl<'a> BatchRun<'a> {
         &mut self,
         input_index: u32,
         input: &Input,
+        input_digest: Digest,
         train: TrainId,
         request: &Request,
     ) -> Result<(), ExecutionError> {
@@ -372,7 +376,7 @@ impl<'a> BatchRun<'a> {
             reply.unconfirmed_mask = 0;
         }
         self.encode_reply(&reply)?;
-        self.record_answer(input, verdict);
+        self.record_answer(input, input_digest, verdict);
         Ok(())
     }
 
@@ -390,12 +394,12 @@ impl<'a> BatchRun<'a> {
 
     /// Takes `self.decision`. The device's previous answer is overwritten where it is not shared:
     /// freeing it would hand the allocator a cold block, and each reuse would miss the cache.
-    fn record_answer(&mut self, input: &Input, verdict: Verdict) {
+    fn record_answer(&mut self, input: &Input, input_digest: Digest, verdict: Verdict) {
         let index = (input.header.device.0 - self.roster.initial_counts()[0]) as usize;
         let mut stored = is_state_change(verdict.outcome).then(|| &mut self.last_answers[index]);
         let mut answer = Answer {
             device: input.header.device,
-            input_digest: input.compute_digest(),
+            input_digest,
             outcome: verdict.outcome,
             session: verdict.session,
             height: self.executed.batch.height,

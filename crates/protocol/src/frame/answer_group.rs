@@ -6,6 +6,7 @@ use super::{
 };
 use crate::answer::combine_nodes;
 use crate::columns::{BLOCK_LENGTH, Columns, write_varint};
+use crate::prefetch::prefetch_value;
 use crate::reader::Reader;
 use crate::{Answer, AnswerTree, DecodeError, DeviceId, Digest, ReplicaId, Signature};
 use std::borrow::Borrow;
@@ -35,12 +36,16 @@ pub fn write_answer_group_frames(
     let path_bytes = size_of::<Digest>() * tree.iter_path(0).count();
     while let Some(&first_index) = leaf_indexes.first() {
         let mut byte_count = 0;
+        // Another thread wrote the answers, so each is a cache miss, and so is its decision.
+        (leaf_indexes.iter().take(BLOCK_LENGTH))
+            .for_each(|&it| prefetch_value(answers[it].borrow()));
         let fitting = leaf_indexes
             .iter()
             .take(BLOCK_LENGTH)
             .take_while(|&&index| {
-                byte_count +=
-                    MAX_ROW_BYTES + path_bytes + answers[index].borrow().decision.len() * 9 / 8;
+                let decision = &answers[index].borrow().decision;
+                prefetch_value(decision.as_slice());
+                byte_count += MAX_ROW_BYTES + path_bytes + decision.len() * 9 / 8;
                 byte_count <= MAX_ANSWERS_BYTES
             });
         let group;
@@ -94,17 +99,32 @@ fn write_answers<'a>(
 /// Writes, for each 8 bytes, a mask of those that differ from the byte 8 earlier, and then those.
 /// A train's reply has 8 bytes per block, of which about one differs.
 fn write_decision(output: &mut Vec<u8>, decision: &[u8]) {
-    let mut previous = [0; 8];
-    for chunk in decision.chunks(8) {
-        let mask_index = output.len();
-        output.push(0);
-        for (index, (&byte, previous)) in chunk.iter().zip(&mut previous).enumerate() {
-            if byte != std::mem::replace(previous, byte) {
-                output[mask_index] |= 1 << index;
-                output.push(byte);
-            }
+    let (start, mut previous) = (output.len(), [0; 8]);
+    output.resize(start + decision.len().div_ceil(8) * 9 + 7, 0);
+    let mut length = start;
+    let mut write_word = |word: [u8; 8], previous: [u8; 8]| {
+        // Without branches, because the differences are unpredictable.
+        let window: &mut [u8; 16] = output[length..].first_chunk_mut().expect("resized above");
+        let (mut mask, mut byte_count) = (0, 1);
+        for index in 0..8 {
+            let is_different = word[index] != previous[index];
+            window[byte_count % 16] = word[index];
+            byte_count += usize::from(is_different);
+            mask |= u8::from(is_different) << index;
         }
+        window[0] = mask;
+        length += byte_count;
+    };
+    let (words, remainder) = decision.as_chunks();
+    for &word in words {
+        write_word(word, std::mem::replace(&mut previous, word));
     }
+    if !remainder.is_empty() {
+        let mut word = previous;
+        word[..remainder.len()].copy_from_slice(remainder);
+        write_word(word, previous);
+    }
+    output.truncate(length);
 }
 
 fn read_decision(reader: &mut Reader<'_>, length: usize) -> Result<Vec<u8>, DecodeError> {
