@@ -1,10 +1,13 @@
 //! `vumara observer` and `vumara audit` on replica processes.
 
+#[path = "support/follower.rs"]
+mod follower;
 mod support;
 
 use std::fs;
 use std::net::TcpStream;
 
+use follower::Follower;
 use serde_json::Value;
 use support::{GRANTED_PATH, LocalCluster, TIMEOUT, assert_refused, run_vumara, wait_until};
 use vumara_authority::{Layout, Request};
@@ -293,6 +296,11 @@ fn ordering_continues_without_an_archive_and_the_gap_is_reported() {
             &["lacks heights"],
         );
     }
+    let last_height = gap["last_height"].as_u64().unwrap();
+    let follower = Follower::start(&cluster, &bounds[..1]);
+    let first_line = &follower.wait_for_progress(last_height)[0];
+    assert_eq!(first_line["kind"], "reset");
+    assert_eq!(first_line["height"], last_height);
 }
 
 #[test]

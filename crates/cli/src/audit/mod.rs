@@ -9,7 +9,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use vumara_authority::{BlockId, TrainId};
 use vumara_config::ClusterConfig;
-use vumara_observer::audit::{AuditLog, EventFilter, Interval, Step, describe_answer};
+use vumara_observer::audit::{
+    AuditLog, EventFilter, FeedChange, FeedStart, Interval, Step, describe_answer,
+};
 use vumara_observer::{add_stored_changes, parse_time};
 use vumara_protocol::AnswerCertificate;
 
@@ -72,6 +74,9 @@ pub enum Arguments {
         /// Include the reports of every sensor
         #[arg(long, conflicts_with_all = ["train", "block"])]
         reports: bool,
+        /// Keep running, and print each change of holdings, occupancy and restrictions. It begins with the whole state, or resumes at --from-height
+        #[arg(long, conflicts_with_all = ["train", "block", "reports", "from", "to", "to_height", "allow_gaps"])]
+        follow: bool,
     },
     /// Print every answer as JSON Lines, exactly as a certificate contains it
     Replay {
@@ -177,9 +182,25 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Arguments::Export {
             log,
             interval,
+            follow: true,
+            ..
+        } => {
+            let start = (interval.from_height).map_or(FeedStart::End, FeedStart::Height);
+            open_log(&log)?.follow_changes(start, |line| {
+                write_json(output, line)?;
+                if let FeedChange::Progress = line.change {
+                    output.flush()?;
+                }
+                Ok(())
+            })?;
+        }
+        Arguments::Export {
+            log,
+            interval,
             train,
             block,
             reports,
+            follow: false,
         } => {
             let mut log = open_log(&log)?;
             if train >= Some(log.roster().train_count) {

@@ -121,7 +121,7 @@ pub(super) struct EventDecoder<'a> {
     successions: Vec<Succession>,
     /// The block that the caller has selected. `filter` has the one with its name in `layout`.
     selected_block: Option<BlockId>,
-    roster: DeviceRoster,
+    pub(super) roster: DeviceRoster,
     filter: EventFilter,
     held_blocks: Vec<Vec<BlockId>>,
     on_sight_blocks: Vec<OnSightBlocks>,
@@ -195,34 +195,24 @@ impl<'a> EventDecoder<'a> {
     }
 
     fn decode_report(&self, batch: BatchId, input: &Input) -> Option<Event> {
-        use SensorState::{Clear, Disturbed, Occupied};
-        let Some(DeviceClass::Sensor(index)) = self.roster.classify_device(input.header.device)
-        else {
-            return None;
-        };
-        let (block, filter) = (BlockId(index), self.filter);
-        let is_selected = filter
-            .block
-            .map_or(filter.has_all_reports, |selected| selected == block);
-        (is_selected && filter.train.is_none() && input.header.kind == InputKind::Report).then(
-            || {
-                let state_index = usize::from(input.header.value & REPORT_STATE_MASK);
-                let detail = EventDetail::Report {
-                    block,
-                    block_name: self.layout.block_name(block).to_owned(),
-                    state: [Clear, Occupied, Disturbed, Clear][state_index],
-                    was_occupied: state_index
-                        == usize::from(vumara_protocol::REPORT_CLEAR_AFTER_OCCUPIED),
-                    reference_height: input.header.reference_height,
-                };
-                create_event(batch, detail)
-            },
-        )
+        let (block, state, was_occupied) = decode_report_state(self.roster, input)?;
+        let is_selected =
+            (self.filter.block).map_or(self.filter.has_all_reports, |selected| selected == block);
+        (is_selected && self.filter.train.is_none()).then(|| {
+            let detail = EventDetail::Report {
+                block,
+                block_name: self.layout.block_name(block).to_owned(),
+                state,
+                was_occupied,
+                reference_height: input.header.reference_height,
+            };
+            create_event(batch, detail)
+        })
     }
 
     /// Returns what an accepted `restriction` imposes: a stop order covers the successors of its
     /// retired blocks.
-    fn redirect_stop_order(&self, restriction: &Restriction) -> Restriction {
+    pub(super) fn redirect_stop_order(&self, restriction: &Restriction) -> Restriction {
         let is_retired = |block| self.layout.is_retired(block);
         match restriction {
             Restriction::StopBlocks { blocks } if blocks.iter().copied().any(is_retired) => {
@@ -415,6 +405,27 @@ impl<'a> EventDecoder<'a> {
             ..create_event(batch, detail)
         }))
     }
+}
+
+/// Returns the block and state of a report, and whether it also states an earlier `Occupied`.
+pub(super) fn decode_report_state(
+    roster: DeviceRoster,
+    input: &Input,
+) -> Option<(BlockId, SensorState, bool)> {
+    use SensorState::{Clear, Disturbed, Occupied};
+    let (Some(DeviceClass::Sensor(index)), InputKind::Report) = (
+        roster.classify_device(input.header.device),
+        input.header.kind,
+    ) else {
+        return None;
+    };
+    let value = input.header.value & REPORT_STATE_MASK;
+    let state = [Clear, Occupied, Disturbed, Clear][usize::from(value)];
+    Some((
+        BlockId(index),
+        state,
+        value == vumara_protocol::REPORT_CLEAR_AFTER_OCCUPIED,
+    ))
 }
 
 fn create_event(batch: BatchId, detail: EventDetail) -> Event {

@@ -1,6 +1,8 @@
 //! Offline verification of an audit log, and questions about it. Only public files are needed.
 
 mod events;
+mod feed;
+mod follow;
 mod holder;
 mod interval;
 mod successors;
@@ -14,11 +16,13 @@ use serde::Serialize;
 use vumara_authority::{BlockId, Configuration, Layout};
 use vumara_config::ClusterConfig;
 use vumara_execution::{ExecutedBatch, Implementation, StateMachine};
-use vumara_protocol::{Batch, BatchId, Checkpoint, DeviceRoster};
+use vumara_protocol::{Batch, BatchId, Checkpoint, DeviceRoster, SnapshotImage};
 
 pub use events::{
     Event, EventDetail, EventFilter, LoggedClusterCommand, describe_answer, get_restricted_blocks,
 };
+pub use feed::{FEED_VERSION, FeedChange, FeedLine};
+pub use follow::FeedStart;
 pub use holder::HolderReport;
 pub use interval::Interval;
 pub use tail::LogTail;
@@ -289,16 +293,8 @@ impl AuditLog {
         mut visit: impl FnMut(Step<'_>) -> Result<()>,
     ) -> Result<(ReplaySummary, StateMachine)> {
         let segments = &self.segments[first_index..];
-        let restore_state = |image| {
-            StateMachine::restore(
-                &self.config.initial().to_cluster(),
-                &self.configuration,
-                &self.implementation,
-                &image,
-            )
-        };
         let (mut reader, image) = SegmentReader::open(&segments[0].0, &self.config)?;
-        let mut state = restore_state(image)?;
+        let mut state = self.restore_state(&image)?;
         visit(Step::Restored(&state))?;
         let mut summary = ReplaySummary {
             first_batch: state.last_batch(),
@@ -361,7 +357,7 @@ impl AuditLog {
                 if !is_included(image.checkpoint.batch) {
                     break false;
                 }
-                state = restore_state(image)?;
+                state = self.restore_state(&image)?;
                 visit(Step::Restored(&state))?;
             }
         };
@@ -373,6 +369,16 @@ impl AuditLog {
                 (self.successors).find_unrecorded_epoch(summary.get_known_end_height());
         }
         Ok((summary, state))
+    }
+
+    fn restore_state(&self, image: &SnapshotImage) -> Result<StateMachine> {
+        let cluster = self.config.initial().to_cluster();
+        Ok(StateMachine::restore(
+            &cluster,
+            &self.configuration,
+            &self.implementation,
+            image,
+        )?)
     }
 
     fn compare_state(&self, state: &StateMachine, expected: &Checkpoint) -> Result<()> {
