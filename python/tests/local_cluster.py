@@ -51,20 +51,26 @@ def reserve_ports(port_count: int) -> tuple[range, socket.socket]:
     raise OSError(f"no {port_count} consecutive ports are free after any of {LOCK_PORTS}")
 
 
+def format_addresses(ports: range) -> str:
+    return ",".join(f"127.0.0.1:{port}" for port in ports[::PORTS_PER_REPLICA])
+
+
 class LocalCluster:
     """A cluster on `layout`, in which the replicas in `liars` send wrong replies."""
 
     def __init__(self, directory: Path, layout: dict, parameters: str = "", liars=()) -> None:
-        self.directory = directory / "cluster"
-        self.liars = liars
-        self.processes: list[subprocess.Popen] = []
         (directory / "layout.json").write_text(json.dumps(layout))
         (directory / "parameters.toml").write_text(f"# Overrides\n{parameters}")
-        ports, self._port_lock = reserve_ports(7 * PORTS_PER_REPLICA)
-        addresses = ",".join(f"127.0.0.1:{port}" for port in ports[::PORTS_PER_REPLICA])
+        ports, port_lock = reserve_ports(7 * PORTS_PER_REPLICA)
+        addresses = format_addresses(ports)
         command = [build_programs()["vumara"], "init", "--output=cluster", "--layout=layout.json"]
         command += ["--parameters=parameters.toml", "--train-count=2", f"--addresses={addresses}"]
         subprocess.run(command, cwd=directory, check=True, stdout=subprocess.DEVNULL)
+        self._load_directory(directory / "cluster", port_lock, liars)
+
+    def _load_directory(self, directory: Path, port_lock: socket.socket, liars) -> None:
+        self.directory, self._port_lock, self.liars = directory, port_lock, liars
+        self.processes: list[subprocess.Popen] = []
         self.config = load_cluster(self.directory)
         self.keys = {}
         for key_file in (self.directory / "devices").glob("*.keys"):
@@ -120,3 +126,30 @@ class LocalCluster:
 
     def connect_client(self) -> Client:
         return Client(self.config, self.keys)
+
+
+class LocalArea(LocalCluster):
+    """One cluster of a network that `vumara init` has created."""
+
+    def __init__(self, directory: Path, port_lock: socket.socket) -> None:
+        self._load_directory(directory, port_lock, ())
+
+
+def create_network(directory: Path, layout: dict, areas: dict, parameters: str) -> list[LocalArea]:
+    """Write `directory / "network"`. `areas` has each area's block names, by its name."""
+    (directory / "layout.json").write_text(json.dumps(layout))
+    (directory / "parameters.toml").write_text(parameters)
+    entries = (
+        f'[[areas]]\nname = "{name}"\nblocks = {json.dumps(areas[name])}\n' for name in areas
+    )
+    (directory / "assignment.toml").write_text("".join(entries))
+    reservations = [reserve_ports(7 * PORTS_PER_REPLICA) for _ in areas]
+    addresses = ",".join(format_addresses(ports) for ports, _ in reservations)
+    command = [build_programs()["vumara"], "init", "--output=network", "--layout=layout.json"]
+    command += ["--assignment=assignment.toml", "--parameters=parameters.toml", "--train-count=2"]
+    command.append(f"--addresses={addresses}")
+    subprocess.run(command, cwd=directory, check=True, stdout=subprocess.DEVNULL)
+    return [
+        LocalArea(directory / "network" / name, port_lock)
+        for name, (_, port_lock) in zip(areas, reservations, strict=True)
+    ]

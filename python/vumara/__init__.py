@@ -4,6 +4,7 @@ from . import commands, movement
 from .chain import load_cluster
 from .client import Client
 from .config import Cluster, DeviceKeys, load_device_keys, read_layout_digest
+from .crossing import NetworkBlock
 from .dispatcher import Dispatcher
 from .errors import (
     CommandPendingError,
@@ -13,6 +14,8 @@ from .errors import (
     LayoutMismatchError,
     VumaraError,
 )
+from .network import Network, load_network, load_network_keys
+from .network_train import NetworkTrain
 from .sensor import Sensor, SensorState
 from .train import Train
 from .voter import Certificate
@@ -28,6 +31,9 @@ __all__ = [
     "EncodingError",
     "KeysRevokedError",
     "LayoutMismatchError",
+    "Network",
+    "NetworkBlock",
+    "NetworkTrain",
     "Sensor",
     "SensorState",
     "Train",
@@ -35,6 +41,8 @@ __all__ = [
     "commands",
     "load_cluster",
     "load_device_keys",
+    "load_network",
+    "load_network_keys",
     "movement",
     "read_layout_digest",
 ]

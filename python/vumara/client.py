@@ -5,7 +5,7 @@ import os
 import selectors
 import sys
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from typing import Self, TypeVar
 
 from .chain import follow_link
@@ -14,7 +14,7 @@ from .config import Cluster, DeviceKeys, read_layout_digest
 from .connection import Connection
 from .device import Clock, Device, DeviceContext, PendingInput
 from .dispatcher import Dispatcher, may_lack_reports
-from .errors import ConfigError, KeysRevokedError, LayoutMismatchError
+from .errors import ConfigError
 from .flow import RoundTrips, compute_backoff_ms, compute_report_share, find_third_highest
 from .heights import CertifiedHeights
 from .keys import parse_key_response, unwrap_key
@@ -59,8 +59,13 @@ class Client:
     """One set of 7 connections, which only its methods serve. It is not thread-safe."""
 
     def __init__(
-        self, cluster: Cluster, keys: Mapping[int, DeviceKeys], clock: Clock = read_monotonic_ms
+        self,
+        cluster: Cluster,
+        keys: Mapping[int, DeviceKeys],
+        clock: Clock = read_monotonic_ms,
+        selector: selectors.BaseSelector | None = None,
     ) -> None:
+        """Clients that share a `selector`, which the caller closes, use `poll_clients`."""
         self.cluster = cluster = load_stored_links(cluster)
         self._link_writer = LinkWriter()
         self._keys = keys
@@ -71,7 +76,7 @@ class Client:
         self._next_renewal_ms = clock()
         self._renewal_timeout_count = 0
         self._round_trips = RoundTrips()
-        self._selector = selectors.DefaultSelector()
+        self._selector, self._owns_selector = selector or selectors.DefaultSelector(), not selector
         self._connections = [
             Connection(
                 cluster,
@@ -92,10 +97,24 @@ class Client:
 
     def close(self) -> None:
         """Close all connections, and wait until the links are stored. Trains keep their blocks."""
+        self.disconnect()
+        if self._owns_selector:
+            self._selector.close()
+        self._link_writer.close()
+
+    def disconnect(self) -> None:
+        """Close all connections until the next poll. Sessions stay open."""
         for connection in self._connections:
             connection.close()
-        self._selector.close()
-        self._link_writer.close()
+
+    def describe_connections(self) -> str:
+        """Return the number of connected replicas, and each one's last error."""
+        ready_count = sum(connection.is_ready for connection in self._connections)
+        return f"{ready_count} replicas connected" + "".join(
+            f"; replica {connection.replica}: {error}"
+            for connection in self._connections
+            if (error := connection.last_error or connection.describe_missing_key())
+        )
 
     def add_sensor(self, block: int) -> Sensor:
         """Start the sensor of `block`, and wait for its session within `SESSION_WAIT_BUDGET_S`.
@@ -133,19 +152,7 @@ class Client:
 
     def poll(self, timeout_s: float = 0.0) -> None:
         """Send what is due and process what has arrived, blocking for at most `timeout_s`."""
-        now_ms = self._clock()
-        self._link_writer.retry_writes(now_ms)
-        self._send_inputs(now_ms)
-        keys = [key for key, _ in self._selector.select(min(timeout_s, MAX_POLL_TIMEOUT_S))]
-        has_read = bool(keys)
-        # Answers that stay unread cause resends, whose answers would lengthen the backlog.
-        while keys:
-            keys = [key for key in keys if key.data.read_input(key.fileobj, self._clock())]
-        for connection in self._connections:
-            connection.check_timeout(now_ms)
-        if has_read:
-            # An answer can release the next input, which must not wait for the next control cycle.
-            self._send_inputs(self._clock())
+        poll_clients([self], self._selector, self._clock, timeout_s)
 
     def wait_until(
         self, condition: Callable[[], bool], timeout_s: float = DEFAULT_TIMEOUT_S
@@ -155,15 +162,8 @@ class Client:
         while not condition():
             remaining_s = deadline - time.monotonic()
             if remaining_s <= 0:
-                ready_count = sum(connection.is_ready for connection in self._connections)
-                errors = "".join(
-                    f"; replica {connection.replica}: {error}"
-                    for connection in self._connections
-                    if (error := connection.last_error or connection.describe_missing_key())
-                )
-                raise TimeoutError(
-                    f"timeout_s={timeout_s} expired with {ready_count} replicas connected{errors}"
-                )
+                status = self.describe_connections()
+                raise TimeoutError(f"timeout_s={timeout_s} expired with {status}")
             self.poll(remaining_s)
 
     def wait_for_answers(self, *devices: Device, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
@@ -194,16 +194,7 @@ class Client:
             raise
         self._renewal_timeout_count = 0
         for device in devices:
-            if device.is_revoked:
-                keys = device.keys
-                raise KeysRevokedError(
-                    f"generation={keys.generation} of device={keys.device} is not the current one"
-                )
-            if device.has_layout_mismatch:
-                raise LayoutMismatchError(
-                    f"the layout of device={device.keys.device} differs from the cluster's,"
-                    " or its block is retired: install the cluster's layout file"
-                )
+            device.check_session()
 
     def execute_command(
         self, dispatcher: Dispatcher, command: Command, timeout_s: float = DEFAULT_TIMEOUT_S
@@ -229,6 +220,7 @@ class Client:
                 self.poll(MAX_POLL_TIMEOUT_S)
 
     def _send_inputs(self, now_ms: int) -> None:
+        self._link_writer.retry_writes(now_ms)
         connections, round_trip_ms = self._connections, self._round_trips.round_trip_ms
         self._heights.round_trip_ms = round_trip_ms
         receipts = [receipt for each in connections if (receipt := each.receipt)]
@@ -293,7 +285,7 @@ class Client:
         index: int,
         layout_digest: bytes | None = None,
     ) -> _DeviceT:
-        name = f"{device_type.__name__.lower()} {index} (device={device_id})"
+        name = f"{device_type.__name__.removeprefix('Area').lower()} {index} (device={device_id})"
         if device_id not in self._keys:
             raise ConfigError(f"keys has no entry for {name}")
         if device_id in self._devices:
@@ -367,3 +359,23 @@ class Client:
         """Discard the expired votes of all replicas, and return whether those of `voter` count."""
         now_ms = self._clock()
         return voter in [each for each in self._connections if each.expire_votes(now_ms)]
+
+
+def poll_clients(
+    clients: Sequence[Client], selector: selectors.BaseSelector, clock: Clock, timeout_s: float
+) -> None:
+    """Run one round of I/O for `clients`, which share `selector` and `clock`."""
+    now_ms = clock()
+    for client in clients:
+        client._send_inputs(now_ms)
+    keys = [key for key, _ in selector.select(min(timeout_s, MAX_POLL_TIMEOUT_S))]
+    has_read = bool(keys)
+    # Answers that stay unread cause resends, whose answers would lengthen the backlog.
+    while keys:
+        keys = [key for key in keys if key.data.read_input(key.fileobj, clock())]
+    for client in clients:
+        for connection in client._connections:
+            connection.check_timeout(now_ms)
+        if has_read:
+            # An answer can release the next input, which must not wait for the next control cycle.
+            client._send_inputs(clock())

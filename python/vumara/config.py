@@ -125,10 +125,10 @@ class DeviceKeys:
 def load_initial_cluster(path: str | os.PathLike[str]) -> Cluster:
     """Read a `cluster.toml` file, or the one in the directory `path`, without any change."""
     file = Path(path, "cluster.toml") if Path(path).is_dir() else Path(path)
-    with _locate_errors(str(file)):
-        table = tomllib.loads(_read_text(file))
-        _check_format_version(table)
-        _check_fields(table, CLUSTER_FIELDS)
+    with locate_errors(str(file)):
+        table = tomllib.loads(read_text(file))
+        check_format_version(table)
+        check_fields(table, CLUSTER_FIELDS)
         roster, parameters = _parse_rules(table)
         replicas = tuple(_parse_replica(*entry) for entry in enumerate(table["replicas"]))
         # With a repeated key, one signer would count as several votes.
@@ -139,7 +139,7 @@ def load_initial_cluster(path: str | os.PathLike[str]) -> Cluster:
                 f" expected {REPLICA_COUNT}"
             )
         return Cluster(
-            cluster_id=_parse_hex("cluster_id", table["cluster_id"], 16),
+            cluster_id=parse_hex("cluster_id", table["cluster_id"], 16),
             epoch=_get_integer(table, "epoch"),
             sensor_count=roster["sensor_count"],
             train_count=roster["train_count"],
@@ -148,7 +148,7 @@ def load_initial_cluster(path: str | os.PathLike[str]) -> Cluster:
             report_max_age_ms=parameters["report_max_age_ms"],
             permission_lifetime_ms=parameters["permission_lifetime_ms"],
             replicas=replicas,
-            layout_digest=_parse_hex("layout_digest", table["layout_digest"], 32),
+            layout_digest=parse_hex("layout_digest", table["layout_digest"], 32),
             layout_file=file.absolute().with_name("layout.bin"),
             link_directory=Path(
                 os.environ.get("VUMARA_LINK_DIRECTORY") or file.with_name("links")
@@ -161,29 +161,39 @@ def load_initial_cluster(path: str | os.PathLike[str]) -> Cluster:
 def _parse_inherited_links(table: Any) -> tuple[bytes, ...] | None:
     if table is None:
         return None
-    _check_fields(table, ("first_epoch", "link_digests", "retired_keys", "ancestors"))
+    check_fields(table, ("first_epoch", "link_digests", "retired_keys", "ancestors"))
     for ancestor in table.get("ancestors", []):
-        _check_fields(ancestor, ("epoch", "height", "time_ms", "digest"))
+        check_fields(ancestor, ("epoch", "height", "time_ms", "digest"))
     for key in table.get("retired_keys", []):
-        _parse_hex("retired_keys", key, 32)
-    return tuple(_parse_hex("link_digests", digest, 32) for digest in table["link_digests"])
+        parse_hex("retired_keys", key, 32)
+    return tuple(parse_hex("link_digests", digest, 32) for digest in table["link_digests"])
 
 
 def read_layout_digest(path: str | os.PathLike[str]) -> bytes:
     """Return the digest of the binary layout file `path`, checked against its contents."""
-    with _locate_errors(f"layout={path}"):
+    return read_layout_file(path)[-32:]
+
+
+def read_layout_file(path: str | os.PathLike[str]) -> bytes:
+    """Return the binary layout file `path`, checked against the digest at its end."""
+    with locate_errors(f"layout={path}"):
         contents = Path(path).read_bytes()
         if not contents.startswith(LAYOUT_MAGIC):
             raise ValueError("expected the binary form, which `vumara layout import` writes")
         if blake3(contents[:-32]).digest() != contents[-32:]:
             raise ValueError("the contents do not match the digest at the end of the file")
-        return contents[-32:]
+        return contents
 
 
-def load_device_keys(path: str | os.PathLike[str], cluster: Cluster) -> dict[int, DeviceKeys]:
-    """Read the sections of `cluster` in a key file. The result is indexed by device identifier."""
-    with _locate_errors(str(path)):
-        text = _read_text(Path(path))
+def load_device_keys(
+    path: str | os.PathLike[str], cluster: Cluster, *, is_required: bool = True
+) -> dict[int, DeviceKeys]:
+    """Read the sections of `cluster` in a key file. The result is indexed by device identifier.
+
+    A file without such a section is refused if `is_required`.
+    """
+    with locate_errors(str(path)):
+        text = read_text(Path(path))
         # Only POSIX modes describe the access of other users.
         if os.name == "posix" and (mode := Path(path).stat().st_mode & 0o777) & 0o006:
             raise ValueError(f"mode={mode:04o} exposes a secret to all users; run chmod 600")
@@ -193,18 +203,18 @@ def load_device_keys(path: str | os.PathLike[str], cluster: Cluster) -> dict[int
     devices: dict[int, DeviceKeys] = {}
     section_ids: list[bytes] = []
     for number, line in lines:
-        with _locate_errors(f"{path}:{number}"):
+        with locate_errors(f"{path}:{number}"):
             entry = json.loads(line)
             if not section_ids or "cluster_id" in entry:
-                _check_format_version(entry)
-                _check_fields(entry, ("format_version", "cluster_id"))
-                section_ids.append(_parse_hex("cluster_id", entry["cluster_id"], 16))
+                check_format_version(entry)
+                check_fields(entry, ("format_version", "cluster_id"))
+                section_ids.append(parse_hex("cluster_id", entry["cluster_id"], 16))
                 continue
             if section_ids[-1] != cluster.cluster_id:
                 continue
-            _check_fields(entry, ("device", "generation", "keys", "wrapping_key", "wrapped_keys"))
+            check_fields(entry, ("device", "generation", "keys", "wrapping_key", "wrapped_keys"))
             device = _get_integer(entry, "device")
-            keys = tuple(_parse_hex("keys", key, 16) for key in entry["keys"])
+            keys = tuple(parse_hex("keys", key, 16) for key in entry["keys"])
             if len(keys) != REPLICA_COUNT:
                 raise ValueError(f"keys has {len(keys)} entries, expected {REPLICA_COUNT}")
             if device in devices:
@@ -214,10 +224,10 @@ def load_device_keys(path: str | os.PathLike[str], cluster: Cluster) -> dict[int
                 device,
                 _get_integer(entry, "generation", 0xFFFE),
                 keys,
-                None if wrapping_key is None else _parse_hex("wrapping_key", wrapping_key, 16),
-                tuple(_parse_hex("wrapped_keys", key, 16) for key in entry.get("wrapped_keys", [])),
+                None if wrapping_key is None else parse_hex("wrapping_key", wrapping_key, 16),
+                tuple(parse_hex("wrapped_keys", key, 16) for key in entry.get("wrapped_keys", [])),
             )
-    if cluster.cluster_id not in section_ids:
+    if is_required and cluster.cluster_id not in section_ids:
         raise ConfigError(
             f"{path}:{lines[0][0]}: cluster_id={section_ids[0].hex()} differs from"
             f" {cluster.cluster_id.hex()}"
@@ -226,7 +236,7 @@ def load_device_keys(path: str | os.PathLike[str], cluster: Cluster) -> dict[int
 
 
 @contextlib.contextmanager
-def _locate_errors(location: str) -> Iterator[None]:
+def locate_errors(location: str) -> Iterator[None]:
     try:
         yield
     except KeyError as error:
@@ -235,7 +245,7 @@ def _locate_errors(location: str) -> Iterator[None]:
         raise ConfigError(f"{location}: {error}") from None
 
 
-def _read_text(file: Path) -> str:
+def read_text(file: Path) -> str:
     """Read UTF-8, or UTF-16 with a byte order mark."""
     data = file.read_bytes()
     is_utf16 = data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
@@ -244,14 +254,14 @@ def _read_text(file: Path) -> str:
 
 def _parse_rules(table: Any) -> tuple[dict[str, int], dict[str, int]]:
     """Return the roster and the parameters, checked against `rules_digest`."""
-    _check_fields(table["roster"], ROSTER_FIELDS)
-    _check_fields(table["parameters"], DEFAULT_PARAMETERS)
+    check_fields(table["roster"], ROSTER_FIELDS)
+    check_fields(table["parameters"], DEFAULT_PARAMETERS)
     roster = {name: _get_integer(table["roster"], name) for name in ROSTER_FIELDS}
     parameters = DEFAULT_PARAMETERS | {
         name: _get_integer(table["parameters"], name) for name in table["parameters"]
     }
     check_parameters(parameters)
-    expected_digest = _parse_hex("rules_digest", table["rules_digest"], 32)
+    expected_digest = parse_hex("rules_digest", table["rules_digest"], 32)
     guests = [
         _get_integer({"guest_dispatchers": guest}, "guest_dispatchers")
         for guest in table.get("guest_dispatchers", [])
@@ -265,15 +275,15 @@ def _parse_rules(table: Any) -> tuple[dict[str, int], dict[str, int]]:
 
 
 def _parse_replica(index: int, entry: Any) -> Replica:
-    _check_fields(entry, ("index", "public_key", "implementation", "addresses"))
-    _check_fields(entry["addresses"], ("peer", "device", "follower", "http"))
+    check_fields(entry, ("index", "public_key", "implementation", "addresses"))
+    check_fields(entry["addresses"], ("peer", "device", "follower", "http"))
     if entry["index"] != index:
         raise ValueError(f"replicas[{index}].index={entry['index']!r} must be {index}")
-    public_key = _parse_hex("public_key", entry["public_key"], 32)
+    public_key = parse_hex("public_key", entry["public_key"], 32)
     return Replica(public_key, _parse_address(entry["addresses"]["device"]))
 
 
-def _check_fields(table: Any, known_names: Collection[str]) -> None:
+def check_fields(table: Any, known_names: Collection[str]) -> None:
     for name in table:
         if name not in known_names:
             # In a damaged key file, a name may be a secret.
@@ -289,7 +299,7 @@ def _check_index(name: str, index: int, count: int) -> int:
     return index
 
 
-def _check_format_version(table: Any) -> None:
+def check_format_version(table: Any) -> None:
     if table["format_version"] != FORMAT_VERSION:
         raise ValueError(f"format_version={table['format_version']!r} must be {FORMAT_VERSION}")
 
@@ -301,7 +311,7 @@ def _get_integer(table: Any, name: str, maximum: int = 0xFFFF_FFFF) -> int:
     return value
 
 
-def _parse_hex(name: str, text: Any, size: int) -> bytes:
+def parse_hex(name: str, text: Any, size: int) -> bytes:
     """The error omits `text`, which may be a secret."""
     with contextlib.suppress(TypeError, ValueError):
         if len(value := bytes.fromhex(text)) == size:

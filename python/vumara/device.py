@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from typing import ClassVar
 
 from .config import Cluster, DeviceKeys
-from .errors import ConfigError, EncodingError
+from .errors import ConfigError, EncodingError, KeysRevokedError, LayoutMismatchError
 from .flow import FULL_SHARE, Copies
 from .heights import CertifiedHeights
 from .notifications import NotifiedHeight, RepetitionLimit
@@ -102,6 +102,19 @@ class Device(ABC):
     def is_idle(self) -> bool:
         """Whether the session is open and the newest input has a certified answer."""
         return self.is_open and not self.is_waiting
+
+    def check_session(self) -> None:
+        """Raise if the cluster has refused the session."""
+        keys = self.keys
+        if self.is_revoked:
+            raise KeysRevokedError(
+                f"generation={keys.generation} of device={keys.device} is not the current one"
+            )
+        if self.has_layout_mismatch:
+            raise LayoutMismatchError(
+                f"the layout of device={keys.device} differs from the cluster's,"
+                " or its block is retired: install the cluster's layout file"
+            )
 
     def reopen_session(self) -> None:
         """Abandon the pending input and open a new session.

@@ -52,6 +52,7 @@ class Wait(Record):
     marks: U64
 
 
+BorderRequest: TypeAlias = Enter | Claim | Wait
 Request: TypeAlias = Register | Move | Enter | Claim | Wait
 
 

@@ -43,8 +43,10 @@ class _UsableBlock:
         """Segments 2k and 2k + 1 are the two directions of link k."""
         return self.state.segment // 2
 
-    def is_enterable(self, now_ms: int) -> bool:
-        """Return whether the train may enter the block from the one before it."""
+    def is_enterable(self, now_ms: int, links_ahead: Collection[int] = ()) -> bool:
+        """Return whether the train may enter the block, after the `links_ahead` of its front."""
+        if not self.barrier_links.isdisjoint(links_ahead):
+            return False
         is_valid = self.earlier_lease is None or self.earlier_lease.is_valid(now_ms)
         return self.is_admitted and is_valid and not self.state.is_stopped
 
@@ -55,11 +57,30 @@ class Permission:
     def __init__(self) -> None:
         self._blocks: tuple[_UsableBlock, ...] = ()
         self._lease = Lease()
-        self._is_stopped = False
+        self.is_stopped = False
+        """A reply has shown a stop order or a removal, and none has shown its end."""
+        self.is_removed = False
+
+    def is_valid(self, now_ms: int) -> bool:
+        """Return whether the last accepted request has not lapsed."""
+        return self._lease.is_valid(now_ms)
+
+    def find_block(self, segment: int) -> HeldBlock | None:
+        """Return the state of the block of `segment`, if the train may rely on holding it."""
+        states = (block.state for block in self._blocks if block.link == segment // 2)
+        return next((replace(state, segment=segment) for state in states), None)
+
+    def admits_link(self, link: int, links_ahead: set[int], now_ms: int) -> bool:
+        """Return whether the train may enter `link`, after the `links_ahead` of its front."""
+        if self.is_stopped or not self.is_valid(now_ms):
+            return False
+        return any(
+            block.link == link and block.is_enterable(now_ms, links_ahead) for block in self._blocks
+        )
 
     def get_path(self, occupied_segments: Collection[int], now_ms: int) -> tuple[HeldBlock, ...]:
         """Return the permitted blocks, rear first, of a train on `occupied_segments`."""
-        if self._is_stopped or not self._lease.is_valid(now_ms):
+        if self.is_stopped or not self._lease.is_valid(now_ms):
             return ()
         links, blocks = {segment // 2 for segment in occupied_segments}, self._blocks
         indexes = [index for index, block in enumerate(blocks) if block.link in links]
@@ -70,7 +91,7 @@ class Permission:
             return ()
         links_ahead: set[int] = set()
         for block in blocks[indexes[-1] + 1 :]:
-            if not block.is_enterable(now_ms) or block.barrier_links & links_ahead:
+            if not block.is_enterable(now_ms, links_ahead):
                 break
             path.append(block.state)
             links_ahead.add(block.link)
@@ -120,13 +141,15 @@ class Permission:
                 was_on_sight = link in previous and previous[link].is_on_sight
                 state = replace(state, is_on_sight=state.is_on_sight or was_on_sight)
                 blocks.append(_UsableBlock(state, is_admitted=False))
-        self._blocks, self._is_stopped = tuple(blocks), _is_stop(reply)
+        self._blocks = tuple(blocks)
+        self.is_stopped, self.is_removed = _is_stop(reply), reply.is_removed
         if isinstance(reply.outcome, Accepted):
             self._lease = lease
 
     def apply_restrictions(self, reply: TrainReply) -> None:
         """Adopt what restricts the train in the certified reply to a superseded request."""
-        self._is_stopped |= _is_stop(reply)
+        self.is_stopped |= _is_stop(reply)
+        self.is_removed |= reply.is_removed
         indexes = {state.segment // 2: index for index, state in enumerate(reply.authority)}
         blocks = []
         for block in takewhile(lambda block: block.link in indexes, self._blocks):
@@ -140,7 +163,7 @@ class Permission:
 
         Returns false if another process or a removal has released a usable block.
         """
-        self._is_stopped = _is_stop(reply)
+        self.is_stopped, self.is_removed = _is_stop(reply), reply.is_removed
         held = {state.segment // 2: state for state in reply.authority}
         if any(block.link not in held for block in self._blocks):
             return False
@@ -149,7 +172,7 @@ class Permission:
 
     def _freeze_blocks(self, now_ms: int) -> dict[int, _UsableBlock]:
         """Return the enterable blocks by link, each bound to its present lease and barriers."""
-        if self._is_stopped or not self._lease.is_valid(now_ms):
+        if self.is_stopped or not self._lease.is_valid(now_ms):
             return {}
         frozen: dict[int, _UsableBlock] = {}
         barrier_links: frozenset[int] = frozenset()

@@ -1,5 +1,6 @@
 """A train: its requests, and their repetitions."""
 
+from abc import abstractmethod
 from collections.abc import Collection, Iterable, Sequence
 
 from .borsh import decode_value, encode_value
@@ -14,8 +15,8 @@ ACCEPTS_UNCONFIRMED = 1
 """The `value` of a request whose reply may mark blocks as unconfirmed."""
 
 
-class Train(Device):
-    """Requests blocks, and tells on which of them the train may move."""
+class BaseTrain(Device):
+    """Sends requests to one cluster, and repeats them after notifications."""
 
     _INPUT_KIND = InputKind.REQUEST
 
@@ -23,9 +24,10 @@ class Train(Device):
         super().__init__(context, keys)
         self.reply: TrainReply | None = None
         """The newest certified reply. Only `get_permitted_path` is a permission to move."""
-        self._permission = Permission()
-        # The application's newest request, and its lease, which its repetitions share.
-        self._request: Request | None = None
+        self.permission = Permission()
+        self.request: Request | None = None
+        """The newest request that is no repetition."""
+        # Its lease, which its repetitions share.
         self._lease = Lease()
         # The height of the newest answer to that request, if it was accepted.
         self._answer_height: int | None = None
@@ -52,6 +54,67 @@ class Train(Device):
         super().follow_cluster(cluster)
         self._limit_lifetime(cluster.permission_lifetime_ms)
 
+    def _send_request(self, request: Request) -> None:
+        payload = encode_value(Request, request)
+        self._check_payload(payload)
+        self.request, self._answer_height = request, None
+        self.permission.retain_blocks(request.path)
+        self._submit_input(payload)
+
+    def _repeat_if_notified(self) -> None:
+        """Repeat an accepted request whose answer is outdated, while its lease lasts.
+
+        A refused one is not repeated: it might then release blocks on which the train relies.
+        """
+        request, height = self.request, self._answer_height
+        if height is None or self._notified.height < height or self.pending or not self.is_open:
+            return
+        now_ms = self._clock()
+        if not request or not request.path or not self._lease.is_valid(now_ms):
+            return
+        if self._repetition_limit.claim_repetition(now_ms):
+            if isinstance(request, Register):
+                request = self._convert_registration(request.path)
+            self.permission.retain_blocks(request.path)
+            self._submit_input(encode_value(Request, request))
+
+    @abstractmethod
+    def _convert_registration(self, path: tuple[int, ...]) -> Request:
+        """Return the request that keeps `path`, and asks for nothing."""
+
+    def _send_deferred(self) -> None:
+        if self._answer_height is not None and not self._lease.is_valid(self._clock()):
+            self._is_deferred = False
+        super()._send_deferred()
+
+    def _prepare_header(self, now_ms: int) -> tuple[int, int]:
+        return ACCEPTS_UNCONFIRMED, self._heights.find_oldest_height(now_ms)
+
+    def _limit_lifetime(self, lifetime_ms: int) -> None:
+        self.permission.limit_lifetime(lifetime_ms)
+        self._lease = self._lease.limit_lifetime(lifetime_ms)
+
+    def _handle_session_end(self) -> None:
+        self._limit_lifetime(0)
+
+    def _handle_superseded_answer(self, answered: PendingInput, answer: Answer) -> None:
+        self.permission.apply_restrictions(decode_value(TrainReply, answer.decision))
+
+    def _handle_answer(self, answered: PendingInput, answer: Answer) -> None:
+        reply: TrainReply = decode_value(TrainReply, answer.decision)
+        self.reply = reply
+        if answered.input.kind is InputKind.OPEN:
+            if not self.permission.apply_description(reply):
+                self._limit_lifetime(0)
+            return
+        if isinstance(reply.outcome, Accepted) or self._answer_height is not None:
+            self._answer_height = answer.height
+        self.permission.apply_reply(reply, self._lease, self._clock())
+
+
+class Train(BaseTrain):
+    """Requests blocks, and tells on which of them the train may move."""
+
     def send_registration(self, path: Sequence[int]) -> None:
         """Claim the segments on which the train stands, rear first."""
         self._send_request(Register(tuple(path)))
@@ -62,11 +125,7 @@ class Train(Device):
         An extension ends only at one of `marked_indexes`, where a waiting train must block no
         other. The default is the last index, so the train never waits part of the way.
         """
-        indexes = set(range(len(path))[-1:] if marked_indexes is None else marked_indexes)
-        if unknown_indexes := indexes.difference(range(len(path))):
-            raise EncodingError(
-                f"marked_indexes={sorted(unknown_indexes)} are not in a path of length {len(path)}"
-            )
+        indexes = collect_marks(len(path), marked_indexes)
         self._send_request(Move(tuple(path), sum(1 << index for index in indexes)))
 
     def get_permitted_path(self, occupied_segments: Collection[int]) -> tuple[HeldBlock, ...]:
@@ -76,58 +135,22 @@ class Train(Device):
         obey each block's `speed_limit_kmh` and `is_on_sight`, and call this again in every control
         cycle, because the permission lapses.
         """
-        return self._permission.get_path(occupied_segments, self._clock())
+        return self.permission.get_path(occupied_segments, self._clock())
 
-    def _send_request(self, request: Request) -> None:
-        payload = encode_value(Request, request)
-        self._check_payload(payload)
-        self._request, self._answer_height = request, None
-        self._permission.retain_blocks(request.path)
-        self._submit_input(payload)
-
-    def _repeat_if_notified(self) -> None:
-        """Repeat an accepted request whose answer is outdated, while its lease lasts.
-
-        A refused one is not repeated: it might then release blocks on which the train relies.
-        """
-        request, height = self._request, self._answer_height
-        if height is None or self._notified.height < height or self.pending or not self.is_open:
-            return
-        now_ms = self._clock()
-        if not request or not request.path or not self._lease.is_valid(now_ms):
-            return
-        if self._repetition_limit.claim_repetition(now_ms):
-            move = request if isinstance(request, Move) else Move(request.path, 0)
-            self._permission.retain_blocks(move.path)
-            self._submit_input(encode_value(Request, move))
-
-    def _send_deferred(self) -> None:
-        if self._answer_height is not None and not self._lease.is_valid(self._clock()):
-            self._is_deferred = False
-        super()._send_deferred()
+    def _convert_registration(self, path: tuple[int, ...]) -> Request:
+        return Move(path, 0)
 
     def _prepare_header(self, now_ms: int) -> tuple[int, int]:
         if self._answer_height is None:
             self._lease = Lease(now_ms, self.cluster.permission_lifetime_ms)
-        return ACCEPTS_UNCONFIRMED, self._heights.find_oldest_height(now_ms)
+        return super()._prepare_header(now_ms)
 
-    def _limit_lifetime(self, lifetime_ms: int) -> None:
-        self._permission.limit_lifetime(lifetime_ms)
-        self._lease = self._lease.limit_lifetime(lifetime_ms)
 
-    def _handle_session_end(self) -> None:
-        self._limit_lifetime(0)
-
-    def _handle_superseded_answer(self, answered: PendingInput, answer: Answer) -> None:
-        self._permission.apply_restrictions(decode_value(TrainReply, answer.decision))
-
-    def _handle_answer(self, answered: PendingInput, answer: Answer) -> None:
-        reply: TrainReply = decode_value(TrainReply, answer.decision)
-        self.reply = reply
-        if answered.input.kind is InputKind.OPEN:
-            if not self._permission.apply_description(reply):
-                self._limit_lifetime(0)
-            return
-        if isinstance(reply.outcome, Accepted) or self._answer_height is not None:
-            self._answer_height = answer.height
-        self._permission.apply_reply(reply, self._lease, self._clock())
+def collect_marks(path_length: int, marked_indexes: Iterable[int] | None) -> set[int]:
+    """Return `marked_indexes`, checked against the path, or by default the last index."""
+    indexes = set(range(path_length)[-1:] if marked_indexes is None else marked_indexes)
+    if unknown_indexes := indexes.difference(range(path_length)):
+        raise EncodingError(
+            f"marked_indexes={sorted(unknown_indexes)} are not in a path of length {path_length}"
+        )
+    return indexes

@@ -1,0 +1,306 @@
+"""The planner of a network train, with scripted replies and in virtual time."""
+
+import dataclasses
+
+import pytest
+from mock_replicas import ManualClock, certify_input, create_context, derive_keys
+
+from vumara.area_train import AreaTrain
+from vumara.borsh import decode_value, encode_value
+from vumara.crossing import Planner
+from vumara.movement import (
+    RECALL_HOLDER,
+    Accepted,
+    AwaitingClear,
+    Claim,
+    Described,
+    Detection,
+    Due,
+    Enter,
+    Held,
+    HeldBlock,
+    HeldBlockAfterGap,
+    Move,
+    NotRegistered,
+    Obstructed,
+    PathEnd,
+    Queued,
+    Ready,
+    Refused,
+    Request,
+    TrainReply,
+    Wait,
+)
+from vumara.wire import InputKind, SessionOutcome
+
+PATH = [(0, 0), (0, 2), (1, 0), (1, 2), (1, 4)]
+OBSTRUCTED, DUE, QUEUED = (kind(1, Held(1)) for kind in (Obstructed, Due, Queued))
+WITHOUT_PART = [Enter((0,), 0), Enter((), 0)]
+ATTEMPT = [Enter((0, 2), 2), Enter((0, 2), 2)]
+
+
+class Script:
+    """Two areas, of which area 0 has the lower `cluster_id`."""
+
+    def __init__(self, holdings=((0,), ())):
+        self.clock, self.height = ManualClock(), 0
+        self.trains = [AreaTrain(create_context(self.clock), derive_keys(4)) for _ in range(2)]
+        self.planner = Planner(dict(enumerate(self.trains)))
+        for area, segments in enumerate(holdings):
+            if segments is not None:
+                self.open_session(area, segments)
+
+    def open_session(self, area, segments):
+        certify_input(self.trains[area], outcome=SessionOutcome.SESSION_MISMATCH, session=0)
+        self.certify_reply(area, Described(), segments)
+
+    def certify_reply(self, area, outcome, segments, stop_order=None, sent=None):
+        blocks = tuple(HeldBlock(each, Detection.CLEAR, None, False, False) for each in segments)
+        self.height += 1
+        decision = encode_value(TrainReply, TrainReply(outcome, False, stop_order, blocks))
+        # The mock replicas sign for one `cluster_id`, so the areas differ only for the planner.
+        certify_input(self.trains[area], decision, sent=sent, height=self.height)
+
+    def accept_request(self, area, end=None, segments=None, **fields):
+        """By default, the area grants the whole path, or nothing to a claim."""
+        if segments is None:
+            segments = self.get_requests()[area].path if end is None else [(0,), ()][area]
+        self.certify_reply(area, Accepted(end or PathEnd()), segments, **fields)
+
+    def get_requests(self):
+        """Return each area's unanswered request."""
+        inputs = [train.pending and train.pending.input for train in self.trains]
+        return [
+            decode_value(Request, each.payload) if each and each.kind is InputKind.REQUEST else None
+            for each in inputs
+        ]
+
+    def notify_train(self, area):
+        for replica in range(3):
+            self.trains[area].handle_notification(replica, self.height, True)
+        self.trains[area].poll_transmission()
+
+    def list_permitted(self, occupied=PATH[:1]):
+        blocks = self.planner.get_permitted_path(occupied, self.clock())
+        return [(each.area, each.block.segment) for each in blocks]
+
+    def start_attempt(self):
+        self.planner.request_path(PATH, [3, 4])
+        assert self.get_requests() == [Wait((0, 2), 2), Wait((0, 2), 2)]
+        self.accept_request(0, Ready())
+        self.accept_request(1, Ready())
+        assert self.get_requests() == ATTEMPT
+
+    def obtain_path(self):
+        self.start_attempt()
+        for area in (0, 1, 1):
+            self.accept_request(area)
+
+
+@pytest.fixture(autouse=True)
+def order_areas_by_index(monkeypatch):
+    monkeypatch.setattr(Planner, "_get_cluster_id", lambda _, index: bytes([index]))
+
+
+@pytest.fixture
+def script():
+    return Script()
+
+
+def test_only_part_takes_the_marks_up_to_the_border_and_then_the_next_area_is_asked(script):
+    script.planner.request_path(PATH, [1, 3, 4])
+    assert script.get_requests() == [Enter((0, 2), 2), None]
+    script.accept_request(0)
+    assert script.get_requests() == [None, Enter((0, 2, 4), 6)]
+    script.accept_request(1, OBSTRUCTED, (0, 2))
+    assert (script.get_requests(), script.list_permitted()) == ([None, None], PATH[:4])
+
+
+def test_parts_are_permitted_only_together(script):
+    script.start_attempt()
+    script.accept_request(0)
+    assert script.list_permitted() == PATH[:1]
+    script.accept_request(1)
+    assert script.list_permitted() == PATH[:4]
+    assert script.get_requests() == [None, Enter((0, 2, 4), 4)]
+
+
+@pytest.mark.parametrize(
+    ("ends", "expected"),
+    [
+        ((OBSTRUCTED, Ready()), (Claim, Wait)),
+        ((DUE, Ready()), (Claim, Wait)),
+        ((Ready(), DUE), (Claim, Claim)),
+        ((DUE, DUE), (Claim, Wait)),
+        ((Due(1, AwaitingClear()), Ready()), (Claim, Claim)),
+        ((QUEUED, Ready()), (Claim, Wait)),
+        ((Ready(), QUEUED), (Claim, Claim)),
+        ((OBSTRUCTED, OBSTRUCTED), (Wait, Wait)),
+    ],
+)
+def test_part_is_claimed_only_if_the_other_one_allows_it(script, ends, expected):
+    script.planner.request_path(PATH, [3])
+    for area, end in enumerate(ends):
+        script.accept_request(area, end)
+    assert tuple(type(train.request) for train in script.trains) == expected
+
+
+def test_attempt_waits_for_the_claim_with_the_lowest_cluster_id(script):
+    script.planner.request_path(PATH, [3])
+    script.accept_request(0, Ready())
+    script.accept_request(1, DUE)
+    script.notify_train(1)
+    script.accept_request(1, Ready())
+    assert script.get_requests() == [Claim((0, 2), 2), None]
+    script.accept_request(0, Ready())
+    assert script.get_requests() == ATTEMPT
+
+
+@pytest.mark.parametrize("cause", ["obstacle", "silence", "other stretch", "stop", "lapse"])
+def test_failed_attempt_gives_its_blocks_back(script, cause):
+    script.start_attempt()
+    script.accept_request(0)
+    if cause == "obstacle":
+        script.accept_request(1, OBSTRUCTED)
+    elif cause == "silence":
+        script.clock.now_ms += 1_000
+        script.planner.request_path(PATH, [3, 4])
+    elif cause == "other stretch":
+        script.planner.request_path(PATH, [4])
+    else:
+        script.notify_train(0)
+        script.clock.now_ms += 20_000 * (cause == "lapse")
+        script.accept_request(0, stop_order=1 if cause == "stop" else None)
+    expected = Wait((0, 2), 2) if cause == "obstacle" else WITHOUT_PART[1]
+    assert script.get_requests() == [WITHOUT_PART[0], expected]
+    assert len(script.list_permitted()) <= 1
+    if cause == "obstacle":
+        script.accept_request(0)
+        assert script.get_requests()[0] == Wait((0, 2), 2)
+
+
+def test_derived_request_has_the_lifetime_of_the_applications_request(script):
+    script.planner.request_path(PATH, [1, 4])
+    script.clock.now_ms += 15_000
+    script.accept_request(0)
+    script.accept_request(1)
+    script.clock.now_ms += 4_999
+    assert script.list_permitted(PATH[2:3]) == PATH[2:]
+    script.clock.now_ms += 1
+    assert script.list_permitted(PATH[2:3]) == []
+
+
+def test_lapsed_area_ends_the_permission_at_a_mark_but_not_behind_the_front(script):
+    script.obtain_path()
+    script.clock.now_ms += 20_000
+    script.planner.request_path(PATH, [0, 3, 4])
+    script.accept_request(0)
+    assert script.list_permitted() == PATH[:1]
+    assert script.list_permitted(PATH[1:2]) == PATH[1:2]
+    script.clock.now_ms += 20_000
+    script.planner.request_path(PATH, [0, 3, 4])
+    script.accept_request(1)
+    assert script.list_permitted(PATH[1:3]) == PATH[1:]
+    assert script.list_permitted(PATH[1:2]) == []
+
+
+def test_stop_of_an_area_applies_only_to_a_train_that_holds_a_block_there(script):
+    script.planner.request_path(PATH, [1, 4])
+    script.accept_request(0)
+    script.accept_request(1, OBSTRUCTED, stop_order=1)
+    assert script.list_permitted() == PATH[:2]
+
+
+def test_stop_in_a_superseded_reply_applies_in_all_areas(script):
+    script.obtain_path()
+    script.notify_train(1)
+    sent = script.trains[1].pending.input
+    script.planner.request_path(PATH, [3, 4])
+    script.accept_request(1, stop_order=1, sent=sent)
+    assert script.list_permitted() == []
+
+
+def test_recall_ends_the_requests_for_more_track(script):
+    script.planner.request_path(PATH, [1, 4])
+    script.accept_request(0, Obstructed(1, Held(RECALL_HOLDER)), (0, 2))
+    assert (script.get_requests(), script.list_permitted()) == ([None, None], PATH[:2])
+
+
+def test_part_of_an_earlier_process_is_given_back_once_the_areas_before_it_have_answered():
+    script = Script([None, (0, 2)])
+    script.planner.request_path(PATH, [3])
+    assert script.get_requests() == [None, Enter((0, 2), 0)]
+    script = Script([(0,), (0, 2)])
+    script.planner.request_path(PATH, [3])
+    assert script.get_requests() == [Wait((0, 2), 2), WITHOUT_PART[1]]
+
+
+def test_block_in_which_the_train_may_be_braking_is_kept_after_a_gap(script):
+    script.obtain_path()
+    script.notify_train(0)
+    script.accept_request(0, OBSTRUCTED)
+    script.planner.request_path(PATH, [3, 4])
+    assert script.get_requests() == [Enter((0, 2), 2), Enter((0, 2, 4), 0)]
+
+
+def test_refusal_that_blocks_a_release_is_followed_by_the_release_alone():
+    script, path = Script([(0, 2, 4), ()]), [(0, 4), (0, 6), (0, 0)]
+    script.planner.request_path(path[:1], [])
+    script.planner.request_path(path, [2])
+    assert script.get_requests()[0] == Enter((4, 6, 0), 4)
+    script.certify_reply(0, Refused(HeldBlockAfterGap(2)), (0, 2, 4))
+    assert script.get_requests()[0] == Enter((4,), 0)
+    script.accept_request(0)
+    assert script.get_requests()[0] == Enter((4, 6, 0), 4)
+
+
+def test_request_survives_replace_keys_without_restoring_a_released_block(script):
+    script.obtain_path()
+    script.planner.request_path(PATH[1:], [3])
+    train = script.trains[0]
+    train.replace_keys(dataclasses.replace(train.keys))
+    script.open_session(0, (0, 2))
+    assert (script.get_requests()[0], train.held_links) == (Enter((2,), 0), {1})
+
+
+def test_empty_path_releases_the_block_that_a_stop_would_keep(script):
+    script.obtain_path()
+    script.notify_train(0)
+    script.accept_request(0, stop_order=1)
+    script.planner.request_path(PATH[2:], [2])
+    assert script.get_requests()[0] == Enter((2,), 0)
+    script.planner.request_path([], [])
+    assert script.get_requests() == [Enter((), 0)] * 2
+
+
+def test_path_without_a_held_segment_releases_nothing(script):
+    script.planner.request_path(PATH[2:], [2])
+    assert script.get_requests() == [None, Move((0, 2, 4), 0)]
+    script.certify_reply(1, Refused(NotRegistered()), ())
+    assert script.get_requests() == [None, None]
+
+
+def test_new_process_waits_1_s_for_a_stop_of_a_slower_area():
+    script = Script([(0,), None])
+    script.planner.request_path(PATH[:2], [1])
+    script.accept_request(0)
+    script.clock.now_ms += 999
+    assert script.list_permitted() == []
+    script.clock.now_ms += 1
+    assert script.list_permitted() == PATH[:2]
+
+
+def test_part_that_the_reply_to_a_claim_shows_as_held_is_given_back(script):
+    script.planner.request_path(PATH, [3])
+    script.accept_request(0)
+    assert script.get_requests()[0] == WITHOUT_PART[0]
+    assert script.list_permitted() == PATH[:1]
+
+
+def test_near_half_of_an_earlier_process_is_given_back_once_the_far_area_has_answered():
+    script = Script([(0, 2), None])
+    script.planner.request_path(PATH, [0, 3])
+    script.accept_request(0)
+    assert script.get_requests() == [None, None]
+    script.open_session(1, ())
+    assert script.get_requests() == [WITHOUT_PART[0], Wait((0, 2), 2)]

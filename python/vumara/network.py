@@ -1,0 +1,104 @@
+"""The areas of a network, and the paths through them, as in docs/areas.md."""
+
+import os
+import tomllib
+from collections.abc import Sequence
+from dataclasses import dataclass
+from itertools import pairwise
+from pathlib import Path
+from typing import TypeAlias
+
+from .chain import load_cluster
+from .config import (
+    Cluster,
+    DeviceKeys,
+    check_fields,
+    check_format_version,
+    load_device_keys,
+    locate_errors,
+    parse_hex,
+    read_text,
+)
+from .errors import EncodingError
+from .layout import Border, Topology, load_topology
+
+MAX_AREA_COUNT = 256
+
+NetworkSegment: TypeAlias = tuple[int, int]
+"""An area's index, and a segment of its layout."""
+
+
+@dataclass(frozen=True)
+class Area:
+    """One cluster of a network, and the layout from which trains take their paths."""
+
+    name: str
+    cluster: Cluster
+    topology: Topology
+
+
+@dataclass(frozen=True)
+class Network:
+    """The contents of `network.toml`. An area's identifier is its index."""
+
+    areas: tuple[Area, ...]
+
+    def check_path(self, path: Sequence[NetworkSegment]) -> None:
+        """Raise `EncodingError` unless each segment exists, and follows the one before it.
+
+        No area can check a join at a border, since it sees only its own segments.
+        """
+        for index, (area, segment) in enumerate(path):
+            is_area = 0 <= area < len(self.areas)
+            if not is_area or not 0 <= segment < len(self.areas[area].topology.entries):
+                raise EncodingError(f"path[{index}]={path[index]} is not in the network")
+        for index, (previous, following) in enumerate(pairwise(path), 1):
+            if not self._is_successor(previous, following):
+                raise EncodingError(f"path[{index}]={following} does not follow {previous}")
+
+    def _is_successor(self, previous: NetworkSegment, following: NetworkSegment) -> bool:
+        left, entered = self.areas[previous[0]], self.areas[following[0]]
+        exit_boundary = left.topology.entries[previous[1] ^ 1]
+        entry_boundary = entered.topology.entries[following[1]]
+        if left is entered:
+            blocks = left.topology.blocks
+            is_other_block = blocks[previous[1] // 2] != blocks[following[1] // 2]
+            return exit_boundary == entry_boundary and is_other_block
+        border = left.topology.borders.get(exit_boundary)
+        if border is None or border.cluster_id != entered.cluster.cluster_id:
+            return False
+        expected = Border(border.name, left.cluster.cluster_id)
+        return entered.topology.borders.get(entry_boundary) == expected
+
+
+def load_network(path: str | os.PathLike[str]) -> Network:
+    """Read a `network.toml` file, or the one in the directory `path`, and its areas' files."""
+    file = Path(path, "network.toml") if Path(path).is_dir() else Path(path)
+    areas = []
+    with locate_errors(str(file)):
+        table = tomllib.loads(read_text(file))
+        check_format_version(table)
+        check_fields(table, ("format_version", "areas"))
+        if not 1 <= len(table["areas"]) <= MAX_AREA_COUNT:
+            raise ValueError(f"areas has {len(table['areas'])} entries, not 1 to {MAX_AREA_COUNT}")
+        for entry in table["areas"]:
+            check_fields(entry, ("name", "cluster_id", "cluster_file", "guests"))
+            cluster = load_cluster(file.parent / entry["cluster_file"])
+            if parse_hex("cluster_id", entry["cluster_id"], 16) != cluster.cluster_id:
+                raise ValueError(
+                    f"cluster_id={entry['cluster_id']} of area {entry['name']!r} differs from"
+                    f" {cluster.cluster_id.hex()} in its cluster file"
+                )
+            assert cluster.layout_file is not None
+            areas.append(Area(entry["name"], cluster, load_topology(cluster.layout_file)))
+        names, ids = {area.name for area in areas}, {area.cluster.cluster_id for area in areas}
+        if min(len(names), len(ids)) < len(areas):
+            raise ValueError("two areas have the same name or cluster_id")
+    return Network(tuple(areas))
+
+
+def load_network_keys(
+    path: str | os.PathLike[str], network: Network
+) -> list[dict[int, DeviceKeys]]:
+    """Read a key file with sections by area. The result is indexed by area and device."""
+    return [load_device_keys(path, area.cluster, is_required=False) for area in network.areas]

@@ -1,0 +1,180 @@
+"""Connects one train to the areas of a network, on the caller's thread."""
+
+import contextlib
+import selectors
+import time
+from collections import Counter
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from typing import Self
+
+from .area_train import AreaTrain
+from .client import DEFAULT_TIMEOUT_S, Client, poll_clients, read_monotonic_ms
+from .config import DeviceKeys
+from .crossing import NetworkBlock, Planner
+from .device import Clock
+from .errors import ConfigError, EncodingError
+from .movement import MAX_PATH_LENGTH, TrainReply
+from .network import Area, Network, NetworkSegment
+from .train import collect_marks
+
+
+class _AreaClient(Client):
+    def add_area_train(self, train: int, area: Area) -> AreaTrain | None:
+        """Start the train with the index `train`, unless the client has no keys for it."""
+        device = self.cluster.compute_device(1, train)
+        return (
+            self._add_device(AreaTrain, device, train, area.topology.digest)
+            if device in self._keys
+            else None
+        )
+
+
+class NetworkTrain:
+    """A train whose paths cross borders. Only its methods serve its connections.
+
+    It opens a session in every area for which it has keys, and then stays connected only to those
+    that it needs. It is not thread-safe.
+    """
+
+    def __init__(
+        self,
+        network: Network,
+        keys: Sequence[Mapping[int, DeviceKeys]],
+        train: int,
+        clock: Clock = read_monotonic_ms,
+    ) -> None:
+        """`keys` is the result of `load_network_keys`, and `train` the train's index."""
+        if len(keys) != len(network.areas):
+            raise ConfigError(f"keys has {len(keys)} areas, expected {len(network.areas)}")
+        self.network, self._clock = network, clock
+        with contextlib.ExitStack() as stack:
+            self._selector = stack.enter_context(selectors.DefaultSelector())
+            self._clients = [
+                stack.enter_context(_AreaClient(area.cluster, area_keys, clock, self._selector))
+                for area, area_keys in zip(network.areas, keys, strict=True)
+            ]
+            trains = [
+                client.add_area_train(train, area)
+                for client, area in zip(self._clients, network.areas, strict=True)
+            ]
+            self._trains = {area: each for area, each in enumerate(trains) if each}
+            if not self._trains:
+                raise ConfigError(f"keys has no entry for train {train} in any area")
+            self._resources = stack.pop_all()
+        self._planner = Planner(self._trains)
+        self._connected_areas = set(self._trains)
+        self._has_requested = False
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Close all connections. The train keeps its blocks."""
+        self._resources.close()
+
+    @property
+    def replies(self) -> tuple[TrainReply | None, ...]:
+        """Each area's newest certified reply. Only `get_permitted_path` is a permission to move."""
+        trains = map(self._trains.get, range(len(self._clients)))
+        return tuple(train.reply if train else None for train in trains)
+
+    @property
+    def recalled_block(self) -> tuple[int, int] | None:
+        """The area and the held block that a dispatcher asks the train to give back, if any."""
+        blocks = ((area, train.recalled_block) for area, train in self._trains.items())
+        return next(((area, block) for area, block in blocks if block is not None), None)
+
+    @property
+    def connected_areas(self) -> frozenset[int]:
+        """The areas to which the last poll kept or attempted connections."""
+        return frozenset(self._connected_areas)
+
+    def send_registration(self, path: Sequence[NetworkSegment]) -> None:
+        """Claim the segments on which the train stands, rear first."""
+        if not path:
+            raise EncodingError("path of a registration must not be empty")
+        self._planner.register_path(self._check_path(path))
+        self._has_requested = True
+
+    def send_move(
+        self, path: Sequence[NetworkSegment], marked_indexes: Iterable[int] | None = None
+    ) -> None:
+        """Ask for `path`, rear first, and release every other block, as `Train.send_move` does."""
+        self._planner.request_path(self._check_path(path), collect_marks(len(path), marked_indexes))
+        self._has_requested = True
+
+    def get_permitted_path(
+        self, occupied_segments: Collection[NetworkSegment]
+    ) -> tuple[NetworkBlock, ...]:
+        """Return the blocks on which the train may move now, as `Train.get_permitted_path` does.
+
+        It lacks the blocks behind the front of which a dead area has given no state.
+        """
+        return self._planner.get_permitted_path(occupied_segments, self._clock())
+
+    def replace_keys(self, area: int, keys: DeviceKeys) -> None:
+        """Open a session in `area` with `keys`, as `Train.replace_keys` does."""
+        self._trains[area].replace_keys(keys)
+
+    def poll(self, timeout_s: float = 0.0) -> None:
+        """Send what is due and process what has arrived, blocking for at most `timeout_s`."""
+        needed_areas = {area for area, _ in self._planner.path}
+        if not self._has_requested:
+            needed_areas.update(self._trains)
+        needed_areas |= {
+            area for area, train in self._trains.items() if train.is_involved or train.is_waiting
+        }
+        for area in self._connected_areas - needed_areas:
+            self._clients[area].disconnect()
+        self._connected_areas = needed_areas
+        clients = [self._clients[area] for area in needed_areas]
+        poll_clients(clients, self._selector, self._clock, timeout_s)
+
+    def wait_until(
+        self, condition: Callable[[], bool], timeout_s: float = DEFAULT_TIMEOUT_S
+    ) -> None:
+        """Poll until `condition` holds, or raise `TimeoutError`. Pending requests stay pending."""
+        deadline = time.monotonic() + timeout_s
+        while not condition():
+            remaining_s = deadline - time.monotonic()
+            if remaining_s <= 0:
+                errors = "".join(
+                    f"; area {self.network.areas[area].name} has {client.describe_connections()}"
+                    for area, client in enumerate(self._clients)
+                    if area in self._trains and self._trains[area].is_waiting
+                )
+                raise TimeoutError(f"timeout_s={timeout_s} expired{errors}")
+            self.poll(remaining_s)
+
+    def wait_for_answers(self, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
+        """Poll until the areas of the newest path have answered, and those that get a release.
+
+        It does not wait for a release in an area that has been silent for 1 s.
+        """
+        named = [self._trains[area] for area in {area for area, _ in self._planner.path}]
+
+        def is_answered() -> bool:
+            is_releasing = any(
+                each.is_unanswered and not each.is_silent for each in self._trains.values()
+            )
+            is_refused = any(each.is_revoked or each.has_layout_mismatch for each in named)
+            return is_refused or not (is_releasing or any(each.is_waiting for each in named))
+
+        self.wait_until(is_answered, timeout_s)
+        for train in named:
+            train.check_session()
+
+    def _check_path(self, path: Sequence[NetworkSegment]) -> list[NetworkSegment]:
+        segments = [(area, segment) for area, segment in path]
+        self.network.check_path(segments)
+        for area, count in Counter(area for area, _ in segments).items():
+            if area not in self._trains:
+                raise ConfigError(f"keys has no entry for this train in area={area}")
+            if count > MAX_PATH_LENGTH:
+                raise EncodingError(
+                    f"path has {count} segments in area={area}, over {MAX_PATH_LENGTH}"
+                )
+        return segments
