@@ -63,6 +63,7 @@ Each entry records one design decision: the problem, the options tried, their nu
 
 - [overload](overload.md): what a cluster sheds above its capacity.
 - [slow-execution](slow-execution.md): a correct replica that executes slowly.
+- [notifications](notifications.md): how a replica finds the devices whose answers are outdated.
 - [slow-disks](slow-disks.md) †: disks with few operations per second.
 - [deadline-tail](deadline-tail.md): the simulator's seeds that missed the deadline.
 - [longest-wait](longest-wait.md) †: the faults that exceeded 1 s.
