@@ -40,3 +40,9 @@ withholding or of a 60 s claim, and a claim that ends because a third train's ti
 | Pacing | One bucket per device, of which a command may take 12 tokens, other urgent events 8, and a refresh 4 | With one limit, a flapping sensor would delay a stop order by up to 100 ms. |
 | The connection | The answered route stays in the device's cache line | A second table would cost a cache miss per report. |
 | A probe, or an input under revoked keys, on another connection | It moves the listener to a map, and does not replace it | Otherwise the holder of a revoked key could divert a train's stop order. |
+
+## Overload
+
+The first version dropped refreshes only while the device thread shed inputs, and treated every `Clear` that ended an `Unknown` as urgent. In a profile of a cluster at 10x that
+was starved of processors, the notifier took about 30% of the execution thread. A backlog makes blocks `Unknown`, each reply then refreshed about 10 sensors, and each of their reports
+could cause a request. Now both are skipped at the source while ordering has a backlog. The bucket moved from a hash map, which was 7% of that profile, to an array.

@@ -17,6 +17,8 @@ pub struct FlowStatus {
     pub delay: Micros,
     /// How many of 255 unchanged reports devices should send.
     pub report_share: u8,
+    /// Whether reports have waited to be listed for 150 ms, or some for the whole of the last second.
+    pub has_backlog: bool,
 }
 
 impl Default for FlowStatus {
@@ -25,6 +27,7 @@ impl Default for FlowStatus {
         Self {
             delay: 0,
             report_share: u8::MAX,
+            has_backlog: false,
         }
     }
 }
@@ -40,6 +43,7 @@ impl Lister {
                 true => compute_report_share(queue_age),
                 false => u8::MAX,
             },
+            has_backlog: queue_age > FULL_SHARE_AGE || self.is_overloaded(),
         }
     }
 }

@@ -16,7 +16,7 @@ use vumara_execution::{Arrival, BatchJob, CheckpointJob, Executor, SnapshotRound
 use vumara_protocol::Batch;
 use vumara_storage::SnapshotStore;
 
-use crate::device::DeviceMailbox;
+use crate::device::{DeviceMailbox, FlowBoard};
 use crate::inbox::Inbox;
 use crate::lifecycle::Shutdown;
 use crate::metrics::Metrics;
@@ -37,6 +37,7 @@ pub(crate) struct ExecutionThread {
     pub commands: Receiver<ExecutionCommand>,
     pub arrivals: Arc<Inbox<Vec<Arrival>>>,
     pub relay_commands: Arc<Inbox<Vec<RelayCommand>>>,
+    pub flow: Arc<FlowBoard>,
     pub events: EventSender,
     pub mailboxes: Vec<Arc<DeviceMailbox>>,
     pub snapshots: Arc<SnapshotQueue>,
@@ -98,6 +99,8 @@ impl ExecutionThread {
                     batch,
                     is_checkpoint,
                 }) => {
+                    let flow_status = guard.flow.read_status(guard.clock.read_micros());
+                    guard.executor.set_flow_status(flow_status);
                     let job = guard.executor.begin_batch(batch.clone(), is_checkpoint);
                     let (start, finished) = MutexGuard::unlocked(&mut guard, || {
                         before_execution(&batch);

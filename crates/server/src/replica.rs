@@ -337,6 +337,7 @@ fn start_threads(
         is_key_retired,
         commands,
         arrivals: shared.arrivals,
+        flow: Arc::clone(&shared.flow),
         relay_commands: Arc::clone(&relay_commands),
         events,
         mailboxes,

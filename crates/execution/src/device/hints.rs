@@ -19,7 +19,6 @@ impl DeviceEndpoint {
         notifications.retain(|outgoing| {
             let connection = self.connections.get(outgoing.connection);
             connection.is_some_and(|connection| connection.subscription.has_notifications)
-                && (outgoing.is_urgent || !self.is_shedding)
         });
         notifications.sort_unstable();
         let get_frame = |it: &OutgoingNotification| (it.connection, it.height, it.is_urgent);

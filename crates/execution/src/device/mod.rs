@@ -81,8 +81,6 @@ pub struct DeviceEndpoint {
     /// Holds the frames of some answers until they are sealed.
     frame_buffer: Vec<u8>,
     senders: SenderTable,
-    /// [`Received::is_shedding`] at the last read.
-    is_shedding: bool,
     flow_status: FlowStatus,
     statistics: EndpointStatistics,
 }
@@ -106,7 +104,6 @@ impl DeviceEndpoint {
             group_buffer: InputList::default(),
             frame_buffer: Vec::new(),
             senders: SenderTable::default(),
-            is_shedding: false,
             flow_status: FlowStatus::default(),
             statistics: EndpointStatistics::default(),
         }
@@ -166,7 +163,6 @@ impl DeviceEndpoint {
         let connection = (self.connections.get_mut(id)).ok_or(ConnectionError::Closed)?;
         let output_length = connection.get_output().len();
         connection.limiter.advance_clock(now);
-        self.is_shedding = received.is_shedding;
         let mut context = ReceiveContext {
             now,
             flow_status: self.flow_status,

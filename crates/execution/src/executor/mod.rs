@@ -27,7 +27,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use vumara_authority::Configuration;
 use vumara_change::Chain;
-use vumara_consensus::{ExecutionCommand, ExecutionEvent, Micros};
+use vumara_consensus::{ExecutionCommand, ExecutionEvent, FlowStatus, Micros};
 use vumara_protocol::{Answer, DeviceId, Identity, SnapshotImage};
 
 /// Work for the driver, which drains every field.
@@ -171,6 +171,11 @@ impl Executor {
             }
         }
         arrivals.clear();
+    }
+
+    /// Follows ordering's backlog, during which the least important notifications are dropped.
+    pub fn set_flow_status(&mut self, status: FlowStatus) {
+        self.notifier.set_backlog(status.has_backlog);
     }
 
     /// Performs `command`. Its results are in the next [`Self::poll`].

@@ -185,12 +185,9 @@ impl Routes {
             .chain(displaced.filter(|_| displaced != last))
     }
 
-    /// Iterates over `items`, with the record of each one's device prefetched.
-    pub(super) fn iter_prefetched<T>(
-        &self,
-        items: impl Iterator<Item = (DeviceId, T)> + Clone,
-    ) -> impl Iterator<Item = (DeviceId, T)> {
-        self.table.iter_prefetched(items, |(device, _)| device)
+    #[inline]
+    pub(super) fn prefetch_listener(&self, device: DeviceId) {
+        self.table.prefetch_record(device);
     }
 
     /// Calls `deliver` for each route that waits for the answer to `input`. If `input`

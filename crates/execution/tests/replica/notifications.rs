@@ -12,7 +12,8 @@ use vumara_authority::{
     AuthorityEnd, BlockId, Command, Encoding, Obstacle, Outcome, Request, Restriction,
     RestrictionId, SegmentId, SensorState, TrainId, TrainReply,
 };
-use vumara_execution::{NOTIFICATION_INTERVAL_US, Received, StateMachine};
+use vumara_consensus::FlowStatus;
+use vumara_execution::{NOTIFICATION_INTERVAL_US, StateMachine};
 use vumara_protocol::frame::{ReplicaFrame, Subscription};
 use vumara_protocol::input_codec::EncodedInputs;
 use vumara_protocol::{Batch, DeviceId, DeviceRoster, Input, InputKind};
@@ -187,7 +188,7 @@ fn unchanged_inputs_notify_nobody() {
 }
 
 #[test]
-fn a_new_reference_height_refreshes_every_requested_sensor_unless_inputs_are_shed() {
+fn a_new_reference_height_refreshes_every_requested_sensor_except_in_a_backlog() {
     let mut gateway = Gateway::start(&[0]);
     gateway.execute_inputs([request_blocks(0, &[0, 1]), create_new_report(3, Disturbed)]);
     gateway.execute_inputs([create_new_report(4, Clear)]);
@@ -197,17 +198,17 @@ fn a_new_reference_height_refreshes_every_requested_sensor_unless_inputs_are_she
     let notified = gateway.execute_inputs([request.clone()]);
     assert_eq!(notified, [(1, false), (2, false), (5, false)]);
 
-    let request = edit_header(&request, |header| header.sequence = 100);
-    let (link, replica) = (gateway.link, &mut gateway.replica);
-    let mut received = Received {
-        is_shedding: true,
-        ..Received::default()
-    };
-    let frame = link.encode_frame(&request);
-    let result = (replica.get_endpoint(link)).handle_bytes(link.id, 0, &frame, &mut received);
-    result.unwrap();
-    replica.execute_batch([request]);
-    assert_eq!(gateway.read_notifications(link), []);
+    for (has_backlog, expected) in [(true, vec![]), (false, vec![(TRAINS[0], true)])] {
+        gateway.replica.executor.set_flow_status(FlowStatus {
+            has_backlog,
+            ..FlowStatus::default()
+        });
+        if has_backlog {
+            assert_eq!(gateway.execute_inputs([request.clone()]), []);
+        }
+        let notified = gateway.execute_inputs([create_new_report(1, Clear)]);
+        assert_eq!(notified, expected);
+    }
 }
 
 #[test]

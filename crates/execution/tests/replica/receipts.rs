@@ -37,6 +37,7 @@ fn a_receipt_states_the_delay_and_share_of_ordering() {
         replica.get_endpoint(link).set_flow_status(FlowStatus {
             delay,
             report_share: 90,
+            has_backlog: true,
         });
         assert_eq!(request_receipt(&mut replica, link, true), (expected_ms, 90));
     }

@@ -122,6 +122,7 @@ impl Process {
         let command = thread.commands.pop_front_if(|_| !is_busy);
         let has_finished = command.is_some();
         if let Some(command) = command {
+            (thread.executor).set_flow_status(self.ordering.node.get_flow_status(now));
             match thread.job.take() {
                 Some(job) => thread.executor.finish_batch(job.run()),
                 None => thread.executor.handle_command(command),

@@ -110,7 +110,7 @@ impl Notifier {
             Restriction::StopAll => self.outdate_all_trains(),
             Restriction::StopBlocks { blocks } | Restriction::SpeedLimit { blocks, .. } => {
                 // The rules have replaced a retired block by its successors.
-                if !blocks.iter().all(|&block| context.contains_block(block)) {
+                if blocks.iter().any(|&block| context.layout.is_retired(block)) {
                     return self.outdate_all_trains();
                 }
                 self.outdate_holders(blocks);

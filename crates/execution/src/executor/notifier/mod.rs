@@ -48,10 +48,6 @@ impl<'a> Context<'a> {
         }
     }
 
-    fn contains_block(&self, block: BlockId) -> bool {
-        block.0 < self.layout.block_count() && !self.layout.is_retired(block)
-    }
-
     fn find_block(&self, segment: SegmentId) -> Option<BlockId> {
         (self.layout.contains_segment(segment)).then(|| self.layout.segment_block(segment))
     }
@@ -127,6 +123,7 @@ impl Notifier {
         (self.roster, self.height) = (cluster.roster, state.last_batch().height);
         self.configuration_number = cluster.configuration_number;
         self.watches.grow_to(state.configuration());
+        self.pacer.grow_to(cluster.roster.device_count());
     }
 
     /// Follows the order in which the rules saw the inputs of `executed`, the last batch of `state`.
@@ -207,8 +204,12 @@ impl Notifier {
         &mut self,
         context: &Context<'_>,
         input: &Input,
-        blocks: impl Iterator<Item = BlockId>,
+        blocks: impl Iterator<Item = BlockId> + Clone,
     ) {
+        if self.watches.has_backlog {
+            return;
+        }
+        (blocks.clone()).for_each(|block| context.table.prefetch_record(DeviceId(block.0)));
         for block in blocks {
             if let Some((SensorState::Clear, reference_height)) = context.find_last_report(block)
                 && reference_height < input.header.reference_height
@@ -216,6 +217,10 @@ impl Notifier {
                 self.notify_sensor(context, block, Priority::Refresh);
             }
         }
+    }
+
+    pub(super) fn set_backlog(&mut self, has_backlog: bool) {
+        self.watches.has_backlog = has_backlog;
     }
 
     pub(super) fn next_deadline(&self) -> Option<Micros> {
@@ -241,7 +246,11 @@ impl Notifier {
         };
         unpaced.sort_unstable_by_key(|&(device, priority)| (device, Reverse(priority)));
         unpaced.dedup_by_key(|(device, _)| *device);
-        for (device, priority) in routes.iter_prefetched(unpaced.iter().copied()) {
+        for (index, &(device, priority)) in unpaced.iter().enumerate() {
+            if let Some(&(later_device, _)) = unpaced.get(index + PREFETCH_DISTANCE) {
+                routes.prefetch_listener(later_device);
+                self.pacer.prefetch_bucket(later_device);
+            }
             let train = match roster.classify_device(device) {
                 Some(DeviceClass::Train(train)) => Some(TrainId(train)),
                 _ => None,
@@ -259,7 +268,7 @@ impl Notifier {
                 outbox.notifications.push(OutgoingNotification {
                     connection,
                     height: self.height,
-                    is_urgent: priority != Priority::Refresh,
+                    is_urgent: priority != Priority::Refresh || train.is_some(),
                     device,
                 });
             }

@@ -1,19 +1,17 @@
 //! A token bucket per notified device.
 
-use foldhash::HashMap;
 use std::collections::BTreeSet;
 use vumara_consensus::Micros;
 use vumara_protocol::DeviceId;
+use vumara_protocol::prefetch::prefetch_item;
 
 /// A device's bucket gains one token per interval.
 pub const NOTIFICATION_INTERVAL_US: Micros = 100_000;
-/// Full buckets are deleted this often.
-const SWEEP_INTERVAL_US: Micros = 1_000_000;
 
 /// A higher priority may take more tokens, so a flood of a lower one does not delay it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Priority {
-    /// A sensor's `Clear` is too old for a request or command.
+    /// A `Clear` was too old for a reply, or a new one has ended an `Unknown`. Dropped in a backlog.
     Refresh,
     /// Caused by a report or a request.
     Urgent,
@@ -34,21 +32,25 @@ impl Priority {
 
 #[derive(Default)]
 pub(super) struct Pacer {
-    /// When each bucket will be full. The map's iteration order reaches no result.
-    full_times: HashMap<DeviceId, Micros>,
+    /// When each device's bucket will be full.
+    full_times: Vec<Micros>,
     /// By due time, which is equal for a device's notifications of one priority, so they merge.
     deferred: BTreeSet<(Micros, DeviceId, Priority)>,
-    next_sweep_time: Micros,
 }
 
 impl Pacer {
+    pub(super) fn grow_to(&mut self, device_count: u32) {
+        self.full_times.resize(device_count as usize, 0);
+    }
+
+    #[inline]
+    pub(super) fn prefetch_bucket(&self, device: DeviceId) {
+        prefetch_item(&self.full_times, device.0 as usize);
+    }
+
     /// Takes a token and returns true, or defers the notification until there is one.
     pub(super) fn take_token(&mut self, now: Micros, device: DeviceId, priority: Priority) -> bool {
-        if now >= self.next_sweep_time {
-            self.next_sweep_time = now.saturating_add(SWEEP_INTERVAL_US);
-            self.full_times.retain(|_, full_time| *full_time > now);
-        }
-        let full_time = self.full_times.entry(device).or_default();
+        let full_time = &mut self.full_times[device.0 as usize];
         let tolerance_us = (priority.burst_count() - 1) * NOTIFICATION_INTERVAL_US;
         let due_time = full_time.saturating_sub(tolerance_us);
         if now < due_time {

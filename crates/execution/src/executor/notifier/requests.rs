@@ -62,7 +62,7 @@ impl Notifier {
         let Outcome::Accepted(end) = reply.outcome else {
             return false;
         };
-        let obstruction = (end.get_obstruction()).filter(|it| context.contains_block(it.0));
+        let obstruction = (end.get_obstruction()).filter(|it| context.layout.contains_block(it.0));
         let is_waiting = obstruction.is_some() || end == AuthorityEnd::Ready;
         let path = request
             .filter(|_| is_waiting)

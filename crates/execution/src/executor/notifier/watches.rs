@@ -7,9 +7,11 @@ use vumara_authority::{BlockId, Configuration, Detection, RestrictionId, SensorS
 use vumara_protocol::prefetch::prefetch_item;
 
 const NO_HOLDER: TrainId = TrainId(u32::MAX);
+/// Set in a block's triggers if it may have watchers.
+const WATCHED_FLAG: u8 = 1 << (2 * StateSet::BIT_COUNT);
 
 /// A set of sensor states.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct StateSet(u8);
 
 impl StateSet {
@@ -81,6 +83,8 @@ pub(super) struct Watches {
     /// The trains that have become pending, or whose priority has risen.
     pub(super) outdated_trains: Vec<(TrainId, Priority)>,
     pub(super) released_blocks: Vec<BlockId>,
+    /// Suppresses [`Priority::Refresh`], since a backlog itself makes many blocks `Unknown`.
+    pub(super) has_backlog: bool,
 }
 
 impl Watches {
@@ -103,14 +107,27 @@ impl Watches {
 
     #[inline]
     pub(super) fn handle_report(&mut self, block: BlockId, state: SensorState) {
-        let holder_bit = 1 << state as u8;
-        let bits = self.triggers[block.index()] & (holder_bit | holder_bit << StateSet::BIT_COUNT);
-        if bits & holder_bit != 0 {
-            self.outdate_train(self.holders[block.index()], Priority::Urgent);
+        let (triggers, state_bit) = (self.triggers[block.index()], 1 << state as u8);
+        if triggers & (state_bit | state_bit << StateSet::BIT_COUNT) == 0 {
+            return;
         }
-        if bits > holder_bit {
-            self.outdate_block_watchers(block);
+        let holder_states = StateSet(triggers & StateSet::ALL.0);
+        if let Some(priority) = self.rank_report(holder_states, state) {
+            self.outdate_train(self.holders[block.index()], priority);
         }
+        let watched_states = StateSet(triggers >> StateSet::BIT_COUNT & StateSet::ALL.0);
+        if let Some(priority) = self.rank_report(watched_states, state) {
+            self.outdate_block_watchers(block, priority);
+        }
+    }
+
+    /// Returns the priority with which a report of `state` outdates those who watch `states`.
+    fn rank_report(&self, states: StateSet, state: SensorState) -> Option<Priority> {
+        if state == SensorState::Clear && states == StateSet::exclude_detection(Detection::Unknown)
+        {
+            return (!self.has_backlog).then_some(Priority::Refresh);
+        }
+        (states.0 >> state as u8 & 1 != 0).then_some(Priority::Urgent)
     }
 
     /// A notified train is not notified again before its next request, except by a command.
@@ -144,9 +161,11 @@ impl Watches {
         self.outdate_watchers(subject..=subject, priority);
     }
 
-    fn outdate_block_watchers(&mut self, block: BlockId) {
-        self.triggers[block.index()] &= StateSet::ALL.0;
-        self.outdate_subject(Subject::Block(block), Priority::Urgent);
+    fn outdate_block_watchers(&mut self, block: BlockId, priority: Priority) {
+        if self.triggers[block.index()] & WATCHED_FLAG != 0 {
+            self.outdate_subject(Subject::Block(block), priority);
+            self.triggers[block.index()] &= StateSet::ALL.0;
+        }
     }
 
     pub(super) fn is_pending(&self, train: TrainId) -> bool {
@@ -174,7 +193,7 @@ impl Watches {
     }
 
     pub(super) fn watch_block(&mut self, train: TrainId, block: BlockId, states: StateSet) {
-        self.triggers[block.index()] |= states.0 << StateSet::BIT_COUNT;
+        self.triggers[block.index()] |= WATCHED_FLAG | states.0 << StateSet::BIT_COUNT;
         self.watch_subject(train, Subject::Block(block));
     }
 
@@ -183,14 +202,14 @@ impl Watches {
         let mut blocks = std::mem::take(&mut self.trains[train.0 as usize].held_blocks);
         for block in blocks.drain(..) {
             if self.holders[block.index()] == train && held.iter().all(|it| it.0 != block) {
+                self.outdate_block_watchers(block, Priority::Urgent);
                 (self.holders[block.index()], self.triggers[block.index()]) = (NO_HOLDER, 0);
-                self.outdate_block_watchers(block);
                 self.released_blocks.push(block);
             }
         }
         for &(block, detection) in held {
             if std::mem::replace(&mut self.holders[block.index()], train) != train {
-                self.outdate_block_watchers(block);
+                self.outdate_block_watchers(block, Priority::Urgent);
             }
             let triggers = &mut self.triggers[block.index()];
             *triggers = *triggers & !StateSet::ALL.0 | StateSet::exclude_detection(detection).0;
