@@ -22,7 +22,6 @@ use vumara_protocol::{
 
 use crate::renewal_delay::RenewalDelay;
 use crate::report_schedule::ReportSchedule;
-use crate::timing::AWAITED_REPORT_CHECK_INTERVAL_US;
 use crate::{
     Client, DeviceHandle, DispatcherHandle, Event, GroupId, LinkStore, Micros, ReplicaStatus,
     SensorHandle, SessionStatus, Ticket, TrainHandle, Transport, UsageError, read_monotonic_us,
@@ -552,7 +551,6 @@ pub struct SensorClient {
     /// The cluster has accepted the layout, so a `LayoutMismatch` means that a block is retired.
     is_layout_accepted: bool,
     renewal_delay: RenewalDelay,
-    next_resend_check_us: Micros,
 }
 
 impl SensorClient {
@@ -579,7 +577,6 @@ impl SensorClient {
             reported_mismatches: BTreeSet::new(),
             is_layout_accepted: false,
             renewal_delay: RenewalDelay::default(),
-            next_resend_check_us: 0,
         })
     }
 
@@ -665,14 +662,7 @@ impl SensorClient {
             }
             has_sent |= self.send_renewals(&mut renewed);
             let renewal_us = Some(self.renewal_delay.end_us).filter(|&time_us| now < time_us);
-            if now >= self.next_resend_check_us {
-                self.next_resend_check_us = now + AWAITED_REPORT_CHECK_INTERVAL_US;
-                for &sensor in self.unacknowledged.keys() {
-                    self.driver.client.resend_awaited_report(now, sensor);
-                }
-            }
-            let wakeup_us = deadline.min(self.next_resend_check_us);
-            refusal = refusal.or(self.run_once(wakeup_us.min(renewal_us.unwrap_or(deadline)))?);
+            refusal = refusal.or(self.run_once(deadline.min(renewal_us.unwrap_or(deadline)))?);
         }
         self.renewal_delay.record_success();
         if self.is_layout_accepted {

@@ -12,14 +12,9 @@ const ABSENT: u32 = u32::MAX;
 #[derive(Default)]
 pub(crate) struct DeviceTable {
     pages: Vec<Option<Box<[u32; PAGE_LENGTH]>>>,
-    device_count: usize,
 }
 
 impl DeviceTable {
-    pub(crate) fn device_count(&self) -> usize {
-        self.device_count
-    }
-
     #[inline]
     pub(crate) fn get_index(&self, device: DeviceId) -> Option<usize> {
         let page = self.pages.get(device.0 as usize / PAGE_LENGTH)?.as_ref()?;
@@ -35,6 +30,5 @@ impl DeviceTable {
         }
         let page = self.pages[page_index].get_or_insert_with(|| Box::new([ABSENT; PAGE_LENGTH]));
         page[device.0 as usize % PAGE_LENGTH] = index;
-        self.device_count += 1;
     }
 }

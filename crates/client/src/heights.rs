@@ -34,8 +34,8 @@ pub(crate) struct CertifiedHeights {
     /// When an answer last arrived while the window had none, or after an outage, in which no sensor
     /// may have been able to report.
     resumed_us: Micros,
-    /// How long the last answer took. Only an increase shows an outage, since the link may be slow.
-    latency_us: Micros,
+    /// That of the link, according to the last receipts. An answer that takes much longer shows an outage.
+    pub(crate) round_trip_us: Micros,
     /// `(first_sent_us, height)` of answered inputs within the window. Both ascend.
     answered: VecDeque<(Micros, u64)>,
 }
@@ -58,7 +58,7 @@ impl CertifiedHeights {
             notified: (0, 0),
             newest_sent_us: 0,
             resumed_us: 0,
-            latency_us: 0,
+            round_trip_us: 0,
             answered: VecDeque::new(),
         }
     }
@@ -85,12 +85,11 @@ impl CertifiedHeights {
             self.newest_height = 0;
         }
         let latency_us = now.saturating_sub(first_sent_us);
-        if latency_us > self.latency_us + self.observation_lifetime_us
+        if latency_us > self.round_trip_us + self.observation_lifetime_us
             || (self.answered.back()).is_none_or(|last| last.0 + self.window_us < now)
         {
             self.resumed_us = now;
         }
-        self.latency_us = latency_us;
         self.newest_sent_us = self.newest_sent_us.max(first_sent_us);
         if height > self.newest_height {
             (self.newest_height, self.newest_certified_us) = (height, now);
@@ -182,21 +181,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn outage_restarts_the_warm_up_and_a_constant_latency_does_not() {
+    fn outage_restarts_the_warm_up_and_a_slow_link_does_not() {
         for latency_us in [1_500_000, 2_900_000] {
             let mut heights = CertifiedHeights::new(&Parameters::default());
             let resumed_us = 500_000 + latency_us;
             heights.record_answer(10_000, 0, 10);
             heights.record_answer(resumed_us, 500_000, 11);
+            heights.round_trip_us = latency_us;
             heights.record_answer(resumed_us + latency_us, resumed_us, 12);
             assert!(!heights.spans_report_interval(resumed_us + heights.span_us - 1));
             assert!(heights.spans_report_interval(resumed_us + heights.span_us));
         }
     }
 
-    /// Known issue: `journal/bugs/bug-outage-ends-warm-up.md`.
     #[test]
-    #[should_panic(expected = "no sensor could report during the outage")]
     fn second_of_two_equal_outages_restarts_the_warm_up() {
         let mut heights = CertifiedHeights::new(&Parameters::default());
         heights.record_answer(10_000, 0, 10);

@@ -56,7 +56,7 @@ pub(crate) struct Sensor {
     /// Its ticket is 0 until the first call.
     newest: Observation,
     /// Whether `newest` has not been sent in the current session.
-    is_deferred: bool,
+    pub(crate) is_deferred: bool,
     /// Whether `newest` was observed again without a report.
     is_renewed: bool,
     /// Whether `newest` was sent with a stale height, which its acknowledgement can replace.
@@ -165,17 +165,6 @@ impl Sensor {
         {
             (outbox.events).push_back(Event::ObservationRequested { sensor });
         }
-    }
-
-    pub(crate) fn resend_awaited_report(
-        &mut self,
-        now: Micros,
-        interval_us: Micros,
-        outbox: &mut Outbox,
-    ) {
-        // Acknowledgements of other sensors show a queue that is still draining.
-        let active_us = self.newest.observed_us.max(outbox.resends.acknowledged_us);
-        (self.session).resend_awaited_report(now, active_us, interval_us, outbox);
     }
 
     /// Opens a session with `keys`, in which an unacknowledged observation is sent again.
@@ -385,7 +374,7 @@ impl Sensor {
             ticket,
             first_sent_us,
             ..
-        } = self.session.settle_input(index);
+        } = self.session.settle_input(now, index);
         if let DeviceHandle::Sensor(sensor) = self.session.handle {
             outbox.events.push_back(Event::Acknowledged {
                 sensor,
@@ -430,13 +419,6 @@ impl Sensor {
             self.is_deferred |= is_repeating;
         }
         outbox.heights.record_answer(now, first_sent_us, height);
-        outbox
-            .resends
-            .record_latency(now.saturating_sub(first_sent_us));
-        // The budget's copies are answered one by one, although no queue is draining.
-        if !self.session.has_used_resend_budget {
-            outbox.resends.acknowledged_us = now;
-        }
         self.session.apply_outcome(now, outcome, session, outbox);
         self.send_deferred(now, outbox);
         self.is_repeat_due &= !is_repeating;

@@ -5,20 +5,24 @@ use std::collections::{BTreeSet, VecDeque};
 use rand::Rng;
 use rand::rngs::ChaCha20Rng;
 use smallvec::SmallVec;
+use vumara_authority::Parameters;
+use vumara_protocol::frame::SessionHint;
 use vumara_protocol::{
-    DeviceKeys, Input, InputHeader, InputKind, LayoutTag, Outcome, ReplicaId, ReplicaMask,
+    DeviceKeys, Input, InputHeader, InputKind, LayoutTag, MATCH_QUORUM, Outcome, ReplicaId,
+    ReplicaMask,
 };
 
 use crate::heights::CertifiedHeights;
-use crate::links::{Links, SessionKeys, Transmission};
+use crate::links::{Links, SessionKeys};
 use crate::resends::{Priority, ResendQueues};
+use crate::timing::RESEND_TIMEOUT_US;
 use crate::voter::{NotificationTally, Tally};
 use crate::{DeviceHandle, Event, GroupId, Micros, Ticket, TrainHandle};
 
-/// The most inputs of one device whose answers are counted: the newest and the superseded ones.
-const MAX_OUTSTANDING_COUNT: usize = 3;
-/// After this many checks for a resend without any answer, 5 s, the device probes its session.
-const PROBE_CHECK_COUNT: u8 = 20;
+/// The answers to this many of a device's newest inputs are counted.
+const MIN_COUNTED_INPUTS: usize = 3;
+/// A device that has waited for this long without any answer probes its session.
+const PROBE_DELAY_US: Micros = 5_000_000;
 /// During an outage a client sends one probe per interval, however many devices it has.
 const PROBE_INTERVAL_US: Micros = 1_000_000;
 /// The extra probes that each lost session allows, since the other devices have probably lost theirs.
@@ -54,7 +58,7 @@ pub(crate) struct Outbox {
     pub(crate) delayed_repetitions: BTreeSet<(Micros, TrainHandle)>,
     pub(crate) heights: CertifiedHeights,
     pub(crate) layout_tag: LayoutTag,
-    pub(crate) permission_lifetime_us: Micros,
+    pub(crate) parameters: Parameters,
 }
 
 /// Limits the session probes of one client.
@@ -103,22 +107,24 @@ pub(crate) struct Session<T> {
     pub(crate) outstanding: SmallVec<[Outstanding<T>; 1]>,
     /// The unanswered probes, from the oldest. They change no state, so no event reports them.
     pub(crate) probes: Vec<Outstanding<T>>,
-    /// The next input waits for the newest probe, which is therefore resent like an outstanding input.
+    /// The next input waits for the newest probe.
     is_probe_awaited: bool,
-    unanswered_check_count: u8,
+    /// The first transmission since the last answer or probe.
+    waiting_since_us: Micros,
     pub(crate) status: SessionStatus,
     /// The newest input has been sent more than once.
     pub(crate) is_resent: bool,
-    /// The resend budget has admitted a copy of the newest input, whose timeout has not ended.
-    pub(crate) has_used_resend_budget: bool,
+    /// An unchanged report is sent whenever the shares that are added here reach 255.
+    report_credit: u8,
     /// By priority.
     is_in_resend_queue: [bool; 2],
+    /// The newest input is lost once the horizon has passed this time.
     last_sent_us: Micros,
-    /// The first one of the newest input, or the last of [`Self::resend_awaited_report`].
-    transmission: Transmission,
     number: u32,
     /// The current open names a number that the cluster certified, and not a guess.
     is_number_certified: bool,
+    /// Each replica's hint of the current number, while the open names a guess that no hint gave.
+    hints: Option<Vec<(ReplicaId, u32)>>,
     sequence: u32,
     pub(crate) handle: DeviceHandle,
     pub(crate) group: GroupId,
@@ -146,15 +152,16 @@ impl<T: Tally> Session<T> {
             outstanding: SmallVec::new(),
             probes: Vec::new(),
             is_probe_awaited: false,
-            unanswered_check_count: 0,
+            waiting_since_us: 0,
             status: SessionStatus::Closed,
             is_resent: false,
-            has_used_resend_budget: false,
+            // Neighbouring sensors skip different reports.
+            report_credit: (keys.device.0.wrapping_mul(0x9e37_79b9) >> 24) as u8,
             is_in_resend_queue: [false; 2],
             last_sent_us: 0,
-            transmission: Transmission::default(),
             number: guess_session_number(handle),
             is_number_certified: false,
+            hints: None,
             sequence: 0,
             handle,
             group,
@@ -172,6 +179,7 @@ impl<T: Tally> Session<T> {
         if self.status == SessionStatus::Closed || is_exhausted {
             self.sequence = 0;
             self.send_open(now, outbox);
+            self.hints = (self.number == 0).then(Vec::new);
         }
         self.status == SessionStatus::Open
     }
@@ -202,8 +210,33 @@ impl<T: Tally> Session<T> {
         self.send_open(now, outbox);
     }
 
+    /// Replaces the first guess by the number that 3 replicas state, which saves ordering the guess.
+    /// A correct replica may lag, so that number is a guess too.
+    #[cold]
+    pub(crate) fn count_hint(
+        &mut self,
+        now: Micros,
+        replica: ReplicaId,
+        hint: SessionHint,
+        outbox: &mut Outbox,
+    ) {
+        let is_relevant = self.status == SessionStatus::Opening
+            && hint.generation == self.keys.generation
+            && ![self.number, PROBE_SESSION].contains(&hint.session);
+        let Some(hints) = self.hints.as_mut().filter(|_| is_relevant) else {
+            return;
+        };
+        hints.retain(|vote| vote.0 != replica);
+        hints.push((replica, hint.session));
+        if hints.iter().filter(|vote| vote.1 == hint.session).count() >= MATCH_QUORUM {
+            self.number = hint.session;
+            self.outstanding.clear();
+            self.send_open(now, outbox);
+        }
+    }
+
     fn send_open(&mut self, now: Micros, outbox: &mut Outbox) {
-        self.status = SessionStatus::Opening;
+        (self.status, self.hints) = (SessionStatus::Opening, None);
         // A cluster that has lost a session may use its heights again.
         (self.probes, self.notifications) = (Vec::new(), None);
         let header = InputHeader {
@@ -243,15 +276,15 @@ impl<T: Tally> Session<T> {
     #[inline]
     fn transmit_input(&mut self, now: Micros, input: Input, ticket: Ticket, outbox: &mut Outbox) {
         let priority = Priority::of(&input.header);
-        self.transmission =
-            outbox
-                .links
-                .send_input(now, self.group, ReplicaMask::ALL, &input, &self.keys);
-        if self.outstanding.len() == MAX_OUTSTANDING_COUNT {
-            // With an interval far below the round trip, none of the newest reports is acknowledged.
-            let is_oldest_awaited = input.header.kind == InputKind::Report
-                && now < self.outstanding[0].first_sent_us + outbox.heights.observation_lifetime_us;
-            self.outstanding.remove(usize::from(is_oldest_awaited));
+        if self.outstanding.is_empty() {
+            self.waiting_since_us = now;
+        } else {
+            self.discard_superseded_inputs(now, &input.header, outbox);
+        }
+        self.is_resent = false;
+        self.schedule_resend(now, priority, outbox);
+        if self.spend_report_credit(now, priority, outbox) {
+            (outbox.links).send_input(now, self.group, ReplicaMask::ALL, &input, &self.keys);
         }
         self.outstanding.push(Outstanding {
             tally: T::from(&input),
@@ -265,65 +298,96 @@ impl<T: Tally> Session<T> {
             input,
         });
         self.is_probe_awaited = false;
-        self.schedule_resend(now, priority, outbox);
+    }
+
+    /// Makes room for the input with the header `newest`. A report is counted for 3 successors, times
+    /// the largest power of 2 that divides its distance from the oldest. So some outlive any round
+    /// trip, and the number of entries is logarithmic.
+    fn discard_superseded_inputs(&mut self, now: Micros, newest: &InputHeader, outbox: &Outbox) {
+        let max_age_us = 1_000 * outbox.parameters.report_max_age_ms;
+        let oldest_sequence = self.outstanding[0].input.header.sequence;
+        let mut successor_count = self.outstanding.len() + 1;
+        self.outstanding.retain(|entry| {
+            successor_count -= 1;
+            let sequence = entry.input.header.sequence;
+            successor_count < MIN_COUNTED_INPUTS
+                || ([newest.kind, entry.input.header.kind] == [InputKind::Report; 2]
+                    && u64::from(newest.sequence - sequence)
+                        < (MIN_COUNTED_INPUTS as u64)
+                            << (sequence - oldest_sequence).trailing_zeros()
+                    && now < entry.first_sent_us + max_age_us)
+        });
+    }
+
+    /// Returns whether the newest input may be transmitted. An unchanged report beyond the cluster's
+    /// share is left for its successor to supersede, and counts as lost only if none comes.
+    #[inline]
+    fn spend_report_credit(&mut self, now: Micros, priority: Priority, outbox: &Outbox) -> bool {
+        if priority == Priority::Urgent {
+            return true;
+        }
+        let share = outbox.links.get_report_share(now, self.group);
+        let credit = u16::from(self.report_credit) + u16::from(share);
+        self.report_credit = (credit % 255) as u8;
+        if credit < 255 {
+            self.last_sent_us = now + 1_000 * outbox.parameters.report_interval_ms;
+        }
+        credit >= 255
     }
 
     #[inline]
     fn schedule_resend(&mut self, now: Micros, priority: Priority, outbox: &mut Outbox) {
-        (self.is_resent, self.has_used_resend_budget) = (false, false);
         self.last_sent_us = now;
         if !std::mem::replace(&mut self.is_in_resend_queue[priority as usize], true) {
             outbox.resends.push_device(now, priority, self.handle);
         }
     }
 
+    /// Returns the newest unanswered input, or an idle device's probe, if it has `priority`.
+    #[inline]
     fn find_newest_input(&self, priority: Priority) -> Option<&Input> {
-        let awaited_probe = self.probes.last().filter(|_| self.is_probe_awaited);
-        let newest = (self.outstanding.last().or(awaited_probe)).map(|newest| &newest.input);
+        let newest = (self.outstanding.last().or(self.probes.last())).map(|newest| &newest.input);
         newest.filter(|input| Priority::of(&input.header) == priority)
     }
 
-    /// Resends the newest input, or an idle device's probe, to `replicas` if it has `priority` and
-    /// no certified answer.
+    /// Resends [`Self::find_newest_input`] to `replicas`.
     pub(crate) fn resend_input(
         &mut self,
         now: Micros,
         (replicas, priority): (ReplicaMask, Priority),
         outbox: &mut Outbox,
     ) {
-        let idle_probe = (self.probes.last().map(|probe| &probe.input))
-            .filter(|input| self.outstanding.is_empty() && Priority::of(&input.header) == priority);
-        if let Some(input) = self.find_newest_input(priority).or(idle_probe) {
+        if let Some(input) = self.find_newest_input(priority) {
             (outbox.links).send_input(now, self.group, replicas, input, &self.keys);
         }
     }
 
-    /// Resends an unchanged report outside the budget, if it would reach the replicas that it has
-    /// missed, or if `interval_us` has passed since both its transmission and `active_us`.
-    pub(crate) fn resend_awaited_report(
+    /// Returns the time that the horizon must pass for a resend, or `None` if the device's entry
+    /// in the resend queues of `priority` must be removed.
+    #[inline]
+    pub(crate) fn check_resend_entry(&mut self, priority: Priority) -> Option<Micros> {
+        let is_waiting = self.find_newest_input(priority).is_some();
+        self.is_in_resend_queue[priority as usize] = is_waiting;
+        is_waiting.then_some(self.last_sent_us)
+    }
+
+    /// Resends the newest input to all replicas together, since only such copies are sure to match.
+    pub(crate) fn resend_lost_input(
         &mut self,
         now: Micros,
-        active_us: Micros,
-        interval_us: Micros,
+        priority: Priority,
         outbox: &mut Outbox,
     ) {
-        let (links, last) = (&mut outbox.links, self.transmission);
-        let timeout_us = outbox.resends.get_timeout();
-        if now >= last.sent_us + timeout_us
-            && let Some(input) = self.find_newest_input(Priority::Routine)
-            && (now >= last.sent_us.max(active_us) + interval_us
-                || links.has_more_recipients(self.group, last))
-            && let Some(quorum_us) = links.get_quorum_time(self.group)
-        {
-            // Each connection got a copy when it became usable, whose answer may still queue.
-            let delay_us = (links.get_round_trip(self.group)).max(links.get_seal_lag(self.group));
-            if now >= last.sent_us.max(quorum_us) + timeout_us.max(2 * delay_us) {
-                self.transmission =
-                    links.send_input(now, self.group, ReplicaMask::ALL, input, &self.keys);
-                self.last_sent_us = now;
-            } else {
-                links.request_seals(now, self.group);
-            }
+        // Replicas ignore a fenced gateway, whose resends must not multiply its load.
+        let pause_us = if priority == Priority::Routine {
+            RESEND_TIMEOUT_US
+        } else {
+            0
+        };
+        (self.is_resent, self.last_sent_us) = (true, now + pause_us);
+        if self.spend_report_credit(now, priority, outbox) {
+            let replicas = outbox.links.find_drained_replicas(self.group);
+            self.resend_input(now, (replicas, priority), outbox);
         }
     }
 
@@ -335,46 +399,21 @@ impl<T: Tally> Session<T> {
         if let Some(tally) = &mut self.notifications {
             tally.discard_votes(replica);
         }
+        if let Some(hints) = &mut self.hints {
+            hints.retain(|vote| vote.0 != replica);
+        }
     }
 
-    /// Handles the device's entry in a resend queue, and returns whether a resend was due.
+    /// Probes the session if the device has had no answer for long.
     #[inline]
-    pub(crate) fn check_resend(
-        &mut self,
-        now: Micros,
-        priority: Priority,
-        outbox: &mut Outbox,
-    ) -> bool {
-        if self.find_newest_input(priority).is_none() {
-            self.is_in_resend_queue[priority as usize] = false;
-            return false;
-        }
-        outbox.resends.push_device(now, priority, self.handle);
-        self.unanswered_check_count = self.unanswered_check_count.saturating_add(1);
-        let timeout_us =
-            (outbox.resends.get_timeout()).max(2 * outbox.links.get_round_trip(self.group));
-        let mut is_due = now >= self.last_sent_us + timeout_us;
-        // On a congested link the last copy or its answer still queues, and each copy adds 7 answers.
-        if is_due && now < self.last_sent_us + 2 * outbox.links.get_seal_lag(self.group) {
-            outbox.links.request_seals(now, self.group);
-            is_due = false;
-        }
-        if is_due {
-            (self.is_resent, self.last_sent_us) = (true, now);
-            self.has_used_resend_budget = outbox.resends.admit_resend(now, priority);
-            if self.has_used_resend_budget {
-                self.resend_input(now, (ReplicaMask::ALL, priority), outbox);
-            }
-        }
-        // Inputs that supersede each other are never due.
-        if self.unanswered_check_count >= PROBE_CHECK_COUNT
+    pub(crate) fn probe_if_unanswered(&mut self, now: Micros, outbox: &mut Outbox) {
+        if now >= self.waiting_since_us + PROBE_DELAY_US
             && self.status == SessionStatus::Open
-            && !self.is_probe_awaited
+            && !self.outstanding.is_empty()
             && outbox.probe_budget.try_spend(now, self.is_taken_over)
         {
             self.send_probe(now, outbox);
         }
-        is_due
     }
 
     /// Replicas ignore the inputs of a session that is not the current one, which looks like an
@@ -404,15 +443,17 @@ impl<T: Tally> Session<T> {
             ticket: Ticket::OPEN,
             first_sent_us: now,
         });
-        self.unanswered_check_count = 0;
+        self.waiting_since_us = now;
+        if self.outstanding.is_empty() {
+            self.schedule_resend(now, Priority::Urgent, outbox);
+        }
     }
 
-    /// Sends a probe that is resent until it is answered or an input follows, unless there is one.
+    /// Sends a probe for the next input, unless there is one.
     pub(crate) fn await_probe(&mut self, now: Micros, outbox: &mut Outbox) {
         if !self.is_probe_awaited || self.probes.is_empty() {
             self.send_probe(now, outbox);
             self.is_probe_awaited = true;
-            self.schedule_resend(now, Priority::Urgent, outbox);
         }
     }
 
@@ -502,9 +543,9 @@ impl<T: Tally> Session<T> {
 
     /// Removes the certified input at `index` and all older ones, and returns the certified one.
     #[inline]
-    pub(crate) fn settle_input(&mut self, index: usize) -> Outstanding<T> {
+    pub(crate) fn settle_input(&mut self, now: Micros, index: usize) -> Outstanding<T> {
         let settled = self.outstanding.remove(index);
-        self.unanswered_check_count = 0;
+        self.waiting_since_us = now;
         if self.outstanding.spilled() {
             self.outstanding.drain(..index);
             self.outstanding.shrink_to_fit();

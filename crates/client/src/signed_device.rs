@@ -234,7 +234,7 @@ impl SignedDevice {
                 reference_height,
                 ticket: self.last_ticket,
             };
-            (self.permission).record_request(now, outbox.permission_lifetime_us);
+            (self.permission).record_request(now, 1_000 * outbox.parameters.permission_lifetime_ms);
             self.session.send_intent(now, intent, outbox);
         }
     }
@@ -324,7 +324,7 @@ impl SignedDevice {
             self.permission.revoke();
             return Ok(());
         }
-        let settled = self.session.settle_input(index);
+        let settled = self.session.settle_input(now, index);
         let is_superseded = !self.session.outstanding.is_empty();
         let answer = &certificate.answer;
         let batch = (answer.height, answer.batch_time_ms);
@@ -338,7 +338,6 @@ impl SignedDevice {
         outbox
             .heights
             .record_answer(now, settled.first_sent_us, answer.height);
-        (outbox.resends).record_latency(now.saturating_sub(settled.first_sent_us));
         if matches!(outcome, Outcome::KeysRevoked | Outcome::LayoutMismatch) {
             self.permission = Permission::default();
         } else if self.session.detect_takeover(outcome, session) {

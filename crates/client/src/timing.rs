@@ -8,18 +8,19 @@ use crate::Micros;
 /// The granularity of all timers.
 pub(crate) const SWEEP_INTERVAL_US: Micros = 20_000;
 
-/// A response is overdue after this time. A connection that is silent for so long after an input is
-/// pinged, one whose ping queues for so long gets no unchanged reports, and a connection attempt
-/// that takes so long is joined by another.
+/// A response is overdue this long after the round trip. A connection that is silent for so long
+/// after an input is asked for a receipt, one whose request queues for so long gets no unchanged
+/// reports, and a connection attempt that takes so long is joined by another.
 pub(crate) const OVERDUE_US: Micros = 150_000;
-/// A connection is suspected if its pong takes this much longer than its last round trip.
-pub(crate) const PONG_TIMEOUT_US: Micros = 200_000;
-/// Each device lengthens its group's pong timeout by this much, since the ping queues behind their
-/// inputs.
-pub(crate) const PONG_TIMEOUT_PER_DEVICE_US: Micros = 15;
-/// Bounds the estimate of a round trip, which a partition would inflate.
+/// A connection is suspected if it is silent after a receipt request for this long, plus two round trips.
+pub(crate) const RESPONSE_TIMEOUT_US: Micros = 200_000;
+/// Each device lengthens that timeout by this much, since the request queues behind their inputs.
+pub(crate) const RESPONSE_TIMEOUT_PER_DEVICE_US: Micros = 15;
+/// Bounds the round trip of one connection, which a pause of its replica would inflate.
 pub(crate) const MAX_ROUND_TRIP_US: Micros = 1_000_000;
-/// A suspected connection or a connection attempt is closed after this time.
+/// Bounds the round trip of a group, which includes the queue of a congested link.
+pub(crate) const MAX_CONGESTED_ROUND_TRIP_US: Micros = 8_000_000;
+/// A suspected connection or a connection attempt is closed after this time, plus two round trips.
 pub(crate) const CLOSE_TIMEOUT_US: Micros = 3_000_000;
 /// The time in which a long command and its answer must cross a slow link. 7 copies of the longest
 /// frame take 17.5 s at 64 kbit/s.
@@ -33,6 +34,9 @@ pub(crate) const NONCE_INTERVAL_US: Micros = 250_000;
 
 /// The interval between two attempts on a replica that is not known to be reachable.
 pub(crate) const PROBE_INTERVAL_US: Micros = 25_000;
+/// The interval between a group's repeated attempts, over all replicas. It keeps the handshakes of
+/// an outage near the bytes that a train sends anyway.
+pub(crate) const GROUP_DIAL_INTERVAL_US: Micros = 50_000;
 /// The mean interval between two attempts on a reachable replica.
 pub(crate) const DIAL_INTERVAL_US: Micros = 125;
 /// A connection that the replica ends or misuses within this time is replaced with backoff, which
@@ -52,13 +56,13 @@ pub(crate) const REPETITION_INTERVAL_US: Micros = 100_000;
 /// A connection's notifications count up to one per this time and device, after a burst of 1 s.
 pub(crate) const NOTIFICATION_INTERVAL_US: Micros = 20_000;
 
-/// The time between resends, unless two round trips take longer. A replica that restores its state
-/// drops its pool, and a device that reaches only 3 replicas then depends on the next resend.
+/// An input without an answer after this time makes its group ask for receipts. A replica that
+/// restores its state drops its pool, and a device that reaches only 3 then depends on the resend.
 pub(crate) const RESEND_TIMEOUT_US: Micros = 250_000;
-/// The same while answers are slow. It leaves half of the deadline for the resent input.
-pub(crate) const MAX_RESEND_TIMEOUT_US: Micros = 500_000;
-/// A client resends at most one unchanged report per this time and device, which adds a fifth to the
-/// load of an overloaded cluster.
-pub(crate) const RESEND_BUDGET_PERIOD_US: Micros = 10_000_000;
-/// The time between two checks of the reports that a blocking wait needs. Each visits all of them.
-pub(crate) const AWAITED_REPORT_CHECK_INTERVAL_US: Micros = RESEND_TIMEOUT_US / 4;
+/// An input counts as lost if it is this much older than the delay that a receipt states.
+pub(crate) const RESEND_MARGIN_US: Micros = 200_000;
+/// The time between the receipt requests for overdue inputs, plus two round trips. The delay in the
+/// last receipt lengthens it up to [`RESEND_TIMEOUT_US`].
+pub(crate) const RECEIPT_INTERVAL_US: Micros = 80_000;
+/// How long the share in a receipt applies.
+pub(crate) const REPORT_SHARE_LIFETIME_US: Micros = 1_000_000;

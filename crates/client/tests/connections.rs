@@ -7,7 +7,7 @@ use std::io::ErrorKind;
 use support::*;
 use vumara_authority::{Parameters, SensorState};
 use vumara_client::{Action, Client, ConnectionError, Endpoint, Event, GroupId};
-use vumara_protocol::frame::{PING_FRAME, PONG_FRAME};
+use vumara_protocol::frame::{DeviceFrame, PONG_FRAME, Receipt};
 use vumara_protocol::{Answer, ClusterId, ReplicaMask};
 
 fn break_connections(mock: &mut MockCluster, index: usize) {
@@ -40,7 +40,7 @@ fn answered_and_idle_connections_carry_nothing_else() {
     );
     mock.run_for(60_000 * MS);
     assert_eq!(mock.inputs.each_ref().map(Vec::len), [2; 7]);
-    assert_eq!(mock.ping_counts, [0, 0, 0, 0, 0, 0, 1]);
+    assert_eq!(mock.receipt_request_counts, [0, 0, 0, 0, 0, 0, 1]);
     assert_eq!(
         (mock.connect_counts, mock.client.next_deadline()),
         ([1; 7], None)
@@ -52,7 +52,7 @@ fn unanswered_input_is_resent_unchanged_every_250_ms() {
     let mut mock = MockCluster::new();
     let train = mock.add_train(0);
     mock.request_path(train, &[0]);
-    let copy_counts = [240, 20, 230, 20, 250].map(|duration_ms| {
+    let copy_counts = [240, 20, 210, 40, 250].map(|duration_ms| {
         mock.run_for(duration_ms * MS);
         mock.inputs[0].len() - 1
     });
@@ -64,7 +64,7 @@ fn unanswered_input_is_resent_unchanged_every_250_ms() {
     );
     assert_eq!(
         mock.connect_counts, [1; 7],
-        "a replica that answers pings keeps its connection"
+        "a replica that sends receipts keeps its connection"
     );
 }
 
@@ -134,6 +134,9 @@ fn handshake_slower_than_the_usual_timeout_succeeds() {
                 assert_eq!((connection.group, connection.replica.index()), (group, 3));
                 assert!(open_slot_indexes.insert(connection.slot_index()));
                 hellos.push_back((mock.now + 1200 * MS, connection));
+            } else if let Action::Flush(connection) = action {
+                mock.connections.insert((group, 3), connection);
+                mock.read_output(connection);
             } else if let Action::Close(connection) = action {
                 assert!(open_slot_indexes.remove(&connection.slot_index()));
             }
@@ -158,7 +161,8 @@ fn replica_that_does_not_read_has_a_bounded_queue_and_delays_no_other() {
     mock.client
         .report_state(mock.now, sensors[1], SensorState::Occupied);
     let newest = mock.get_last_input();
-    assert_eq!(mock.inputs[6].len(), 2 + 5001);
+    let reports = mock.inputs[6].iter().filter(|it| it.header.sequence > 0);
+    assert_eq!(reports.count(), 5001);
     assert!(mock.client.get_output(connection).len() < 17_000);
 
     mock.behaviours[0] = Behaviour::Responsive;
@@ -272,7 +276,7 @@ fn stall_of_the_client_times_out_no_connection() {
     let mut mock = MockCluster::new();
     let train = mock.add_train(0);
     mock.request_path(train, &[0]);
-    // The pings are queued, but the thread stalls before it writes them.
+    // The requests are queued, but the thread stalls before it writes them.
     for _ in 0..10 {
         mock.now += 20 * MS;
         mock.client.handle_timeout(mock.now);
@@ -280,11 +284,14 @@ fn stall_of_the_client_times_out_no_connection() {
     mock.now += 5000 * MS;
     mock.client.handle_timeout(mock.now);
     mock.run_for(100 * MS);
-    assert_eq!((mock.ping_counts, mock.connect_counts), ([1; 7], [1; 7]));
+    assert_eq!(
+        (mock.receipt_request_counts, mock.connect_counts),
+        ([2; 7], [1; 7])
+    );
 }
 
 #[test]
-fn large_group_waits_longer_for_a_pong() {
+fn large_group_waits_longer_for_a_receipt() {
     let roster = vumara_protocol::DeviceRoster {
         sensor_count: 40_000,
         ..ROSTER
@@ -335,7 +342,7 @@ fn one_slow_handshake_does_not_lengthen_the_response_timeout() {
     assert_eq!(client.get_replica_statuses()[3].connected_count, 0);
 }
 
-/// Drives one link to replica 3, over which a handshake takes 900 ms and a pong 450 ms, for 60 s.
+/// Drives one link to replica 3, over which a handshake takes 900 ms and a receipt 450 ms, for 60 s.
 /// Everything that is sent during `outage` is lost. Returns the times at which inputs were written,
 /// and the number of handshakes that the client completed.
 fn run_radio_link(outage: std::ops::Range<u64>) -> (Vec<u64>, usize) {
@@ -373,9 +380,20 @@ fn run_radio_link(outage: std::ops::Range<u64>) -> (Vec<u64>, usize) {
                         silenced.push(connection);
                         continue;
                     }
-                    input_times.extend((output.len() > PING_FRAME.len()).then_some(time_ms));
-                    if output.windows(3).any(|frame| frame == PING_FRAME) {
-                        in_flight.push((time_ms + 450, connection, PONG_FRAME.to_vec()));
+                    let mut frames = &output[..];
+                    while let Some(frame) = DeviceFrame::parse(&mut frames).unwrap() {
+                        if let DeviceFrame::ReceiptRequest(timestamp) = frame {
+                            let (delay_ms, report_share, mut bytes) = (0, u8::MAX, Vec::new());
+                            let receipt = Receipt {
+                                timestamp,
+                                delay_ms,
+                                report_share,
+                            };
+                            receipt.write_frame(&mut bytes);
+                            in_flight.push((time_ms + 450, connection, bytes));
+                        } else if let DeviceFrame::Input(_) = frame {
+                            input_times.push(time_ms);
+                        }
                     }
                 }
                 _ => {}

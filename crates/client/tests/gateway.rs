@@ -6,7 +6,7 @@ use support::*;
 use vumara_authority::SensorState;
 use vumara_client::{Endpoint, Event, GroupId, SensorHandle};
 use vumara_protocol::frame::{
-    ExecutedReport, PONG_FRAME, write_acknowledgement_group_frame, write_answer_group_frames,
+    ExecutedReport, write_acknowledgement_group_frame, write_answer_group_frames,
 };
 use vumara_protocol::{Answer, AnswerTree, Input, InputKind};
 
@@ -132,133 +132,145 @@ fn backlogged_replica_gets_no_unchanged_report_until_it_has_caught_up() {
     };
     assert_eq!(count_reports(&mut mock, SensorState::Clear), [0, 10]);
     assert_eq!(count_reports(&mut mock, SensorState::Disturbed), [10, 10]);
-    mock.send_bytes(0, &PONG_FRAME);
+    mock.send_receipts(0);
     assert_eq!(count_reports(&mut mock, SensorState::Clear), [10, 10]);
 }
 
-#[test]
-fn unanswered_reports_neither_multiply_the_load_nor_delay_a_request() {
-    for sensor_count in [100, 5000] {
-        let (mut mock, sensors) = start_gateway(sensor_count);
-        let train = mock.add_train(0);
-        report_all(&mut mock, &sensors, SensorState::Clear);
-        mock.request_path(train, &[0]);
-        mock.inputs = Default::default();
-        mock.run_for(2000 * MS);
-        let is_request = |input: &&Input| input.header.kind == InputKind::Request;
-        let (request_count, count) = (
-            mock.inputs[0].iter().filter(is_request).count(),
-            mock.inputs[0].len(),
-        );
-        assert!(request_count >= 7, "request_count={request_count}");
-        assert!(
-            count - request_count <= 17 + sensors.len() / 5,
-            "count={count}"
-        );
-    }
-}
-
-/// Waits for `sensors` for `duration_ms`, and returns the inputs that replica 6 gets meanwhile.
-fn wait_for_reports(
-    mock: &mut MockCluster,
-    sensors: &[SensorHandle],
-    duration_ms: u64,
-) -> Vec<Input> {
+/// Returns the inputs that replica 6 gets in `duration_ms`.
+fn collect_inputs(mock: &mut MockCluster, duration_ms: u64) -> Vec<Input> {
     mock.inputs = Default::default();
-    for _ in 0..duration_ms / 50 {
-        for &sensor in sensors {
-            mock.client.resend_awaited_report(mock.now, sensor);
-        }
-        mock.run_for(50 * MS);
-    }
+    mock.run_for(duration_ms * MS);
     mock.inputs[6].clone()
 }
 
-/// Returns how often `received` has the rarest of `reports`. The resend budget covers only some.
+/// Returns how often `received` has the rarest of `reports`.
 fn count_copies(reports: &[Input], received: &[Input]) -> usize {
     let count = |report| received.iter().filter(|&input| input == report).count();
     reports.iter().map(count).min().unwrap()
 }
 
 #[test]
-fn awaited_reports_that_a_short_stall_dropped_are_sent_once_when_it_ends() {
+fn backlogged_cluster_gets_no_report_twice_but_requests_are_resent() {
+    for sensor_count in [100, 5000] {
+        let (mut mock, sensors) = start_gateway(sensor_count);
+        let train = mock.add_train(0);
+        mock.delays_ms = [0, 0, 2_000, 2_000, 2_000, 2_000, 2_000];
+        report_all(&mut mock, &sensors, SensorState::Clear);
+        mock.request_path(train, &[0]);
+        let received = collect_inputs(&mut mock, 2_100);
+        assert!((received.iter()).all(|input| input.header.kind == InputKind::Request));
+        assert!(received.len() >= 4, "request_count={}", received.len());
+    }
+}
+
+#[test]
+fn lost_reports_are_resent_at_once_although_2_liars_state_a_backlog() {
+    for sensor_count in [20, 2_000] {
+        let (mut mock, sensors) = start_gateway(sensor_count);
+        mock.delays_ms[..2].fill(u16::MAX);
+        mock.behaviours[2..4].fill(Behaviour::Silent);
+        let reports = report_all(&mut mock, &sensors, SensorState::Clear);
+        assert_eq!(collect_inputs(&mut mock, 190), []);
+        assert_eq!(count_copies(&reports, &collect_inputs(&mut mock, 300)), 1);
+    }
+}
+
+#[test]
+fn awaited_reports_keep_the_deadline_after_a_loss_that_the_client_cannot_see() {
+    for loss_ms in (2_100..3_000).step_by(100) {
+        let (mut mock, sensors) = start_gateway(20);
+        let reports = report_all(&mut mock, &sensors, SensorState::Clear);
+        mock.run_for(loss_ms * MS);
+        assert!(count_copies(&reports, &collect_inputs(&mut mock, 600)) >= 1);
+    }
+}
+
+#[test]
+fn ignored_reports_are_resent_at_most_twice_a_second() {
+    let (mut mock, sensors) = start_gateway(300);
+    report_all(&mut mock, &sensors, SensorState::Clear);
+    let received = collect_inputs(&mut mock, 4_000);
+    assert!(received.len() <= 8 * 300, "count={}", received.len());
+}
+
+#[test]
+fn reports_that_a_short_stall_dropped_are_sent_to_all_replicas_when_it_ends() {
     let (mut mock, sensors) = start_gateway(600);
     mock.run_for(100 * MS);
     mock.behaviours[..6].fill(Behaviour::Backlogged);
     report_all(&mut mock, &sensors[..300], SensorState::Clear);
-    mock.run_for(320 * MS);
+    mock.run_for(200 * MS);
     let reports = report_all(&mut mock, &sensors[300..], SensorState::Clear);
     assert!(mock.inputs[0].is_empty());
     mock.behaviours.fill(Behaviour::Responsive);
-    (0..6).for_each(|index| mock.send_bytes(index, &PONG_FRAME));
-    for (duration_ms, expected_count) in [(500, 1), (1_500, 0)] {
-        wait_for_reports(&mut mock, &sensors[300..], duration_ms);
-        for received in &mock.inputs {
-            assert_eq!(count_copies(&reports, received), expected_count);
-        }
+    (0..6).for_each(|index| mock.send_receipts(index));
+    mock.run_for(500 * MS);
+    for received in &mock.inputs[..6] {
+        assert_eq!(count_copies(&reports, received), 1);
     }
 }
 
 #[test]
-fn awaited_reports_are_resent_to_all_replicas_as_paths_return_until_5_have_them() {
+fn reports_are_resent_to_all_replicas_once_3_paths_have_returned() {
     let (mut mock, sensors) = start_gateway(300);
     mock.behaviours[..5].fill(Behaviour::Silent);
     let reports = report_all(&mut mock, &sensors, SensorState::Clear);
-    for (silent_count, expected_count) in [(5, 0), (3, 1), (1, 1), (0, 0)] {
+    for (silent_count, expected_count) in [(5, 0), (4, 1)] {
         mock.behaviours[silent_count..].fill(Behaviour::Responsive);
-        let received = wait_for_reports(&mut mock, &sensors, 700);
-        assert_eq!(
-            count_copies(&reports, &received),
-            expected_count,
-            "silent_count={silent_count}"
+        let received = collect_inputs(&mut mock, 700);
+        assert_eq!(count_copies(&reports, &received), expected_count);
+    }
+}
+
+/// Returns a gateway whose replicas have stated `shares` in an overload.
+fn start_throttled_gateway(shares: [u8; 7]) -> (MockCluster, Vec<SensorHandle>) {
+    let (mut mock, sensors) = start_gateway(1_000);
+    (mock.report_shares, mock.delays_ms) = (shares, [500; 7]);
+    report_all(&mut mock, &sensors, SensorState::Clear);
+    mock.run_for(100 * MS);
+    (mock, sensors)
+}
+
+#[test]
+fn two_liars_throttle_nothing() {
+    let (mut mock, sensors) = start_throttled_gateway([0, 0, 255, 255, 255, 255, 255]);
+    assert_eq!(
+        report_all(&mut mock, &sensors, SensorState::Clear).len(),
+        1_000
+    );
+}
+
+#[test]
+fn all_replicas_get_the_same_even_share_of_the_unchanged_reports_and_every_change() {
+    let (mut mock, sensors) = start_throttled_gateway([255, 255, 85, 85, 85, 85, 85]);
+    let mut devices = Vec::new();
+    for _ in 0..3 {
+        let reports = report_all(&mut mock, &sensors, SensorState::Clear);
+        assert!(
+            (320..350).contains(&reports.len()),
+            "count={}",
+            reports.len()
         );
+        assert!(mock.inputs.iter().all(|inputs| *inputs == reports));
+        devices.extend(reports.iter().map(|report| report.header.device.0));
+        mock.run_for(100 * MS);
     }
+    devices.sort_unstable();
+    assert_eq!(devices, Vec::from_iter(0..1_000));
+    assert_eq!(
+        report_all(&mut mock, &sensors, SensorState::Occupied).len(),
+        1_000
+    );
 }
 
 #[test]
-fn wait_on_an_overloaded_cluster_sends_no_more_than_the_reports_that_it_replaces() {
-    let (mut mock, sensors) = start_gateway(300);
+fn skipped_report_is_left_to_its_successor_and_sent_if_none_comes() {
+    let (mut mock, sensors) = start_throttled_gateway([128; 7]);
     let reports = report_all(&mut mock, &sensors, SensorState::Clear);
-    let received = wait_for_reports(&mut mock, &sensors, 10_050);
-    assert!(count_copies(&reports, &received) >= 5);
-    // Five report intervals, and one period of the resend budget with its burst.
-    assert!(received.len() <= 6 * 300 + 17, "count={}", received.len());
-}
-
-#[test]
-fn wait_resends_nothing_while_acknowledgements_keep_arriving() {
-    let (mut mock, sensors) = start_gateway(300);
-    let reports = report_all(&mut mock, &sensors, SensorState::Clear);
-    for report in reports[..3].chunks(1) {
-        let received = wait_for_reports(&mut mock, &sensors, 1_500);
-        assert_eq!(count_copies(&reports[3..], &received), 0);
-        (0..3).for_each(|index| send_group(&mut mock, index, report, 1));
+    for reports in reports.chunks(200) {
+        (0..3).for_each(|index| send_group(&mut mock, index, reports, reports.len()));
     }
-}
-
-/// The cluster loses the first transmissions of 20 reports, and acknowledges every copy.
-fn assert_lost_reports_are_acknowledged(timeout_ms: u64) {
-    let (mut mock, sensors) = start_gateway(20);
-    let mut reports = report_all(&mut mock, &sensors, SensorState::Clear);
-    // This spends the burst of the resend budget.
-    wait_for_reports(&mut mock, &sensors, 2_100);
-    for _ in 0..timeout_ms / 50 {
-        for copy in wait_for_reports(&mut mock, &sensors, 50).chunks(1) {
-            (0..3).for_each(|index| send_group(&mut mock, index, copy, 1));
-            reports.retain(|report| *report != copy[0]);
-        }
-    }
-    assert_eq!(reports.len(), 0, "reports are still unacknowledged");
-}
-
-#[test]
-fn acknowledged_resends_of_the_budget_do_not_postpone_the_other_reports() {
-    assert_lost_reports_are_acknowledged(2_100);
-}
-
-/// Known issue: `journal/bugs/bug-budget-resends-prolong-gateway-wait.md`.
-#[test]
-#[should_panic(expected = "reports are still unacknowledged")]
-fn awaited_reports_keep_the_deadline_after_a_loss_that_the_client_cannot_see() {
-    assert_lost_reports_are_acknowledged(1_000);
+    (mock.report_shares, mock.delays_ms) = ([u8::MAX; 7], [0; 7]);
+    assert_eq!(collect_inputs(&mut mock, 2_100), []);
+    assert_eq!(collect_inputs(&mut mock, 400).len(), 1_000 - reports.len());
 }

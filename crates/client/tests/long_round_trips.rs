@@ -33,7 +33,8 @@ fn sensor_is_acknowledged_within_an_eighth_of_the_age_limit() {
 }
 
 #[test]
-#[should_panic(expected = "no report is acknowledged")]
 fn sensor_is_acknowledged_beyond_an_eighth_of_the_age_limit() {
-    assert_report_is_acknowledged(1_200 * MS);
+    for round_trip_ms in [1_200, 2_500, 6_000] {
+        assert_report_is_acknowledged(round_trip_ms * MS);
+    }
 }

@@ -7,7 +7,6 @@ use std::collections::VecDeque;
 use support::*;
 use vumara_authority::{BlockId, Command, Restriction, RestrictionId};
 use vumara_client::{DeviceHandle, GroupId};
-use vumara_protocol::frame::PONG_FRAME;
 use vumara_protocol::{Input, InputKind};
 
 /// Sends `command` to replicas that have `behaviour` from then on.
@@ -60,9 +59,9 @@ fn long_answer_that_outlasts_the_vote_lifetime_is_requested_once_and_certified()
     let query = Command::ShowRestriction {
         id: RestrictionId(1),
     };
-    let (mut mock, input) = start_command(&query, Behaviour::Responsive);
+    let (mut mock, input) = start_command(&query, Behaviour::Backlogged);
     let answer = create_answer(&input, vec![0; 16_000]);
-    let frames = [4, 5, 6].map(|index| {
+    let frames = [0, 1, 2, 3, 4, 5, 6].map(|index| {
         let frame = mock.encode_answer(index, &answer, &[]);
         (index, mock.seal_for_replica(index, &frame))
     });
@@ -72,6 +71,7 @@ fn long_answer_that_outlasts_the_vote_lifetime_is_requested_once_and_certified()
             mock.send_raw_bytes(*index, frame.chunks(400).nth(chunk_index).unwrap());
         }
     }
+    (0..7).for_each(|index| mock.send_receipts(index));
     assert_eq!(count_copies(&mock), 1);
     assert_eq!(mock.take_certificates().last().unwrap().answer, answer);
 }
@@ -83,7 +83,7 @@ fn pause_of_a_replica_does_not_delay_the_next_copy() {
     let connection = mock.connections[&(GroupId(0), 6)];
     mock.now += 2_500 * MS;
     mock.behaviours.fill(Behaviour::Responsive);
-    mock.send_bytes(6, &PONG_FRAME.repeat(mock.ping_counts[6]));
+    (0..7).for_each(|index| mock.send_receipts(index));
     mock.run_for(600 * MS);
     assert_eq!(mock.connections[&(GroupId(0), 6)], connection);
     assert_eq!(count_copies(&mock), 4);
@@ -92,28 +92,24 @@ fn pause_of_a_replica_does_not_delay_the_next_copy() {
 #[test]
 fn pause_during_a_repeated_copy_does_not_delay_the_next_one() {
     let (mut mock, _) = start_command(&create_area_stop(), Behaviour::Responsive);
-    mock.run_for(200 * MS);
+    mock.run_for(300 * MS);
     mock.behaviours.fill(Behaviour::Backlogged);
-    let ping_count = mock.ping_counts[6];
-    mock.run_for(100 * MS);
+    mock.run_for(300 * MS);
     assert_eq!(count_copies(&mock), 2);
     mock.now += 2_500 * MS;
     mock.behaviours.fill(Behaviour::Responsive);
-    mock.send_bytes(6, &PONG_FRAME.repeat(mock.ping_counts[6] - ping_count));
+    (0..7).for_each(|index| mock.send_receipts(index));
     mock.run_for(600 * MS);
-    assert_eq!(count_copies(&mock), 5);
+    assert_eq!(count_copies(&mock), 4);
 }
 
 #[test]
-fn slow_copy_delays_the_next_one_by_twice_its_time() {
+fn slow_copy_delays_the_next_one_by_its_time_in_the_queue() {
     let (mut mock, _) = start_command(&create_area_stop(), Behaviour::Backlogged);
-    // The pongs before and after the copy.
-    for delay_ms in [100, 40] {
-        mock.run_for(delay_ms * MS);
-        mock.send_bytes(6, &PONG_FRAME);
-    }
+    mock.run_for(140 * MS);
+    (0..7).for_each(|index| mock.send_receipts(index));
     mock.behaviours.fill(Behaviour::Responsive);
-    for (duration_ms, expected) in [(270, 1), (250, 2)] {
+    for (duration_ms, expected) in [(200, 1), (250, 2)] {
         mock.run_for(duration_ms * MS);
         assert_eq!(count_copies(&mock), expected);
     }
@@ -128,7 +124,9 @@ fn input_is_not_resent_while_the_queues_grow_and_is_resent_once_they_have_draine
     let mut queue = VecDeque::new();
     for step in 0..400 {
         mock.run_for(50 * MS);
-        queue.extend((0..7).map(|index| (index, mock.seal_for_replica(index, &PONG_FRAME))));
+        for ((_, index), connection) in mock.connections.clone() {
+            queue.push_back((index, mock.take_receipts(connection)));
+        }
         for (index, bytes) in queue.drain(..7 * (step % 2)) {
             mock.send_raw_bytes(index, &bytes);
         }
@@ -136,6 +134,10 @@ fn input_is_not_resent_while_the_queues_grow_and_is_resent_once_they_have_draine
     let copy_count = count_copies(&mock);
     assert!(copy_count <= 4, "copy_count={copy_count}");
     mock.behaviours.fill(Behaviour::Responsive);
+    for (index, bytes) in queue {
+        mock.send_raw_bytes(index, &bytes);
+    }
+    (0..7).for_each(|index| mock.send_receipts(index));
     mock.run_for(500 * MS);
     assert!(count_copies(&mock) > copy_count);
 }

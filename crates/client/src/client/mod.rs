@@ -67,6 +67,7 @@ mod chain;
 mod groups;
 mod keys;
 mod notifications;
+mod resending;
 mod traffic;
 
 /// Devices, their connections and their votes. A transport drives it through [`crate::Endpoint`], and the
@@ -80,7 +81,6 @@ pub struct Client {
     signed_links: Vec<SignedLink>,
     /// The device addresses that links have set.
     moved_addresses: [Option<SocketAddr>; REPLICA_COUNT],
-    parameters: Parameters,
     sensors: Vec<Sensor>,
     trains: Vec<SignedDevice>,
     dispatchers: Vec<SignedDevice>,
@@ -90,6 +90,7 @@ pub struct Client {
     checker: SignatureChecker,
     outbox: Outbox,
     next_resend_sweep_us: Micros,
+    /// When the client last sent a request, or a probe for a height.
     height_probed_us: Micros,
 }
 
@@ -111,7 +112,6 @@ impl Client {
             link: None,
             signed_links: Vec::new(),
             moved_addresses: [None; REPLICA_COUNT],
-            parameters: *parameters,
             sensors: Vec::new(),
             trains: Vec::new(),
             dispatchers: Vec::new(),
@@ -126,7 +126,7 @@ impl Client {
                 delayed_repetitions: Default::default(),
                 heights: CertifiedHeights::new(parameters),
                 layout_tag: get_layout_tag(layout_digest),
-                permission_lifetime_us: parameters.permission_lifetime_ms.saturating_mul(1000),
+                parameters: *parameters,
             },
             next_resend_sweep_us: 0,
             height_probed_us: 0,
@@ -141,7 +141,7 @@ impl Client {
 
     fn set_parameters(&mut self, parameters: &Parameters) {
         let lifetime_us = parameters.permission_lifetime_ms.saturating_mul(1000);
-        (self.parameters, self.outbox.permission_lifetime_us) = (*parameters, lifetime_us);
+        self.outbox.parameters = *parameters;
         for train in &mut self.trains {
             train.permission.limit_lifetime(lifetime_us);
         }
@@ -150,7 +150,7 @@ impl Client {
 
     /// Returns the parameters of the newest configuration that the client has verified.
     pub fn get_parameters(&self) -> &Parameters {
-        &self.parameters
+        &self.outbox.parameters
     }
 
     pub(crate) fn get_heights(&self) -> &CertifiedHeights {
@@ -332,18 +332,6 @@ impl Client {
         self.sensors[sensor.0 as usize].send_renewal(now, &mut self.outbox);
     }
 
-    /// Resends the unacknowledged, unchanged report of `sensor` if that is due. An application that
-    /// stops reporting to wait for it must call this several times a second, since the client
-    /// otherwise relies on the next report.
-    ///
-    /// It is due if it reached fewer than 5 replicas together and would now reach more, and after
-    /// each `report_interval_ms` without an observation or any sensor's acknowledgement. A copy
-    /// keeps the reference height.
-    pub fn resend_awaited_report(&mut self, now: Micros, sensor: SensorHandle) {
-        let interval_us = self.parameters.report_interval_ms * 1000;
-        self.sensors[sensor.0 as usize].resend_awaited_report(now, interval_us, &mut self.outbox);
-    }
-
     /// Loads the state of `sensor` into the cache. Calling this for a few dozen sensors before they
     /// report overlaps their cache misses.
     #[inline]
@@ -363,6 +351,7 @@ impl Client {
         request: &Request,
     ) -> Result<Ticket, UsageError> {
         let payload = encode_payload(request, InputKind::Request)?;
+        self.height_probed_us = now;
         let train = &mut self.trains[train.0 as usize];
         Ok(train.send_request(now, request, payload, &mut self.outbox))
     }

@@ -1,6 +1,7 @@
-//! Passes a replica's notifications to the trains and sensors that they name.
+//! Passes a replica's notifications and session hints to the devices that they name.
 
-use vumara_protocol::frame::NotificationFrame;
+use vumara_protocol::DeviceId;
+use vumara_protocol::frame::{NotificationFrame, SessionHint};
 
 use super::Client;
 use crate::{ConnectionError, ConnectionId, DeviceHandle, Micros};
@@ -10,7 +11,37 @@ impl Client {
     /// them, a device learns of a change only from its next input. `journal/notifications.md`
     /// measures the difference.
     pub fn set_notifications_enabled(&mut self, is_enabled: bool) {
-        self.outbox.links.omits_subscription = !is_enabled;
+        self.outbox.links.omits_notifications = !is_enabled;
+    }
+
+    /// Votes are discarded by group, so another group's connection must not cast any.
+    fn find_member(
+        &self,
+        connection: ConnectionId,
+        id: DeviceId,
+    ) -> Result<DeviceHandle, ConnectionError> {
+        (self.find_device(id))
+            .filter(|&device| with_session!(self, device, group) == connection.group)
+            .ok_or(ConnectionError::UnexpectedFrame)
+    }
+
+    pub(super) fn handle_session_hint(
+        &mut self,
+        now: Micros,
+        connection: ConnectionId,
+        hint: SessionHint,
+    ) -> Result<(), ConnectionError> {
+        let device = self.find_member(connection, hint.device)?;
+        let has_waiting_input = match device {
+            DeviceHandle::Sensor(sensor) => self.sensors[sensor.0 as usize].is_deferred,
+            DeviceHandle::Train(train) => self.trains[train.0 as usize].is_busy(),
+            DeviceHandle::Dispatcher(it) => self.dispatchers[it.0 as usize].is_busy(),
+        };
+        if has_waiting_input {
+            let (replica, outbox) = (connection.replica, &mut self.outbox);
+            with_session!(self, device, count_hint(now, replica, hint, outbox));
+        }
+        Ok(())
     }
 
     pub(super) fn handle_notification(
@@ -23,10 +54,7 @@ impl Client {
             return Ok(());
         }
         for id in frame.iter_devices() {
-            // Votes are discarded by group, so another group's connection must not cast any.
-            let device = (self.find_device(id))
-                .filter(|&device| with_session!(self, device, group) == connection.group)
-                .ok_or(ConnectionError::UnexpectedFrame)?;
+            let device = self.find_member(connection, id)?;
             let tally = with_session!(self, device, notifications.get_or_insert_default());
             let Some(height) = tally.add_vote(connection.replica, frame.height, frame.is_urgent)
             else {

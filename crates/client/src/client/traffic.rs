@@ -1,9 +1,9 @@
-//! The client's side of [`Endpoint`]: received frames, and resends.
+//! The client's side of [`Endpoint`]: received frames, and timers.
 
 use arrayvec::ArrayVec;
 use vumara_protocol::frame::{Acknowledgement, AnswerFrame, Hello, PROTOCOL_VERSION, ReplicaFrame};
-use vumara_protocol::prefetch::{PREFETCH_DISTANCE, prefetch_value};
-use vumara_protocol::{DeviceClass, DeviceId, ReplicaId, ReplicaMask, TAG_BATCH_LENGTH};
+use vumara_protocol::prefetch::prefetch_value;
+use vumara_protocol::{DeviceClass, DeviceId, ReplicaId, TAG_BATCH_LENGTH};
 
 use super::Client;
 use crate::resends::Priority;
@@ -17,20 +17,6 @@ use crate::{Action, ConnectionError, ConnectionId, DeviceHandle, Endpoint, Micro
 type AcknowledgementRun = ArrayVec<ReceivedAcknowledgement, TAG_BATCH_LENGTH>;
 
 impl Client {
-    pub(super) fn resend_on_connection(
-        &mut self,
-        now: Micros,
-        connection: ConnectionId,
-        priorities: &[Priority],
-    ) {
-        for &priority in priorities {
-            let selection = (ReplicaMask::of(connection.replica), priority);
-            for &device in &self.group_members[connection.group.0 as usize] {
-                with_session!(self, device, resend_input(now, selection, &mut self.outbox));
-            }
-        }
-    }
-
     #[inline]
     pub(super) fn find_sensor(&self, device: DeviceId) -> Option<usize> {
         let class = self.cluster.roster.classify_device(device);
@@ -146,17 +132,21 @@ impl Client {
                     links.verify_key_proof(connection, &self.cluster, &signature)?
                 }
                 _ => {
-                    if matches!(frame, ReplicaFrame::Pong) {
-                        links.record_pong(now, connection);
-                    }
+                    let has_votes = !matches!(frame, ReplicaFrame::Receipt(_) | ReplicaFrame::Pong);
                     let encoding = &start[..start.len() - bytes.len()];
                     let number = self.cluster.configuration_number;
-                    if let Some(held) = links.admit_frame(now, connection, encoding, number) {
+                    if let Some(held) =
+                        links.admit_frame(now, connection, encoding, has_votes, number)
+                    {
                         let mut held = &held[..];
                         while let Some(frame) = ReplicaFrame::parse(&mut held)? {
                             self.handle_votes(now, connection, frame, &mut run)?;
                         }
                         self.handle_votes(now, connection, frame, &mut run)?;
+                    }
+                    if let ReplicaFrame::Receipt(receipt) = frame {
+                        self.handle_acknowledgements(now, replica, &mut run);
+                        self.handle_receipt(now, connection, receipt);
                     }
                 }
             }
@@ -195,6 +185,7 @@ impl Client {
             }
             ReplicaFrame::Answer(frame) => self.handle_answer(now, connection, &frame),
             ReplicaFrame::AnswerGroup(frame) => self.handle_answer_group(now, connection, &frame),
+            ReplicaFrame::SessionHint(hint) => self.handle_session_hint(now, connection, hint),
             ReplicaFrame::Notification(frame) => {
                 // These may settle the reports that the notification would supersede.
                 self.handle_acknowledgements(now, connection.replica, run);
@@ -341,22 +332,7 @@ impl Endpoint for Client {
             return;
         }
         self.next_resend_sweep_us = now + SWEEP_INTERVAL_US;
-        self.outbox.resends.device_count = self.indexes.device_count();
-        for priority in Priority::ALL {
-            let mut budget = priority.get_budget(self.indexes.device_count());
-            while budget > 0
-                && let Some(device) = self.outbox.resends.pop_due(now, priority)
-            {
-                if let Some(DeviceHandle::Sensor(later)) =
-                    self.outbox.resends.peek_device(priority, PREFETCH_DISTANCE)
-                {
-                    prefetch_value(&self.sensors[later.0 as usize].session.outstanding);
-                }
-                let is_due =
-                    with_session!(self, device, check_resend(now, priority, &mut self.outbox));
-                budget -= usize::from(is_due);
-            }
-        }
+        self.sweep_resends(now);
     }
 
     fn next_deadline(&self) -> Option<Micros> {

@@ -4,24 +4,24 @@
 //! and the connection that it suspects. The first that delivers a byte is kept.
 
 mod dialer;
+mod flow;
 mod keys;
+mod receipts;
 mod seals;
 mod sending;
 mod stream;
-mod transfer;
 
 use std::collections::VecDeque;
 
-use vumara_protocol::{Challenge, Cluster, MATCH_QUORUM, REPLICA_COUNT, ReplicaId, ReplicaMask};
+use vumara_protocol::{Challenge, Cluster, REPLICA_COUNT, ReplicaId, ReplicaMask};
 
 use self::dialer::Dialer;
+use self::flow::Stalls;
 use self::keys::KeyRequests;
 pub(crate) use self::keys::SessionKeys;
 use self::seals::NonceSource;
-pub(crate) use self::sending::Transmission;
 use self::sending::{MIN_GATEWAY_DEVICE_COUNT, StagedInputs};
 use self::stream::{Liveness, Stream};
-use self::transfer::CommandTransfer;
 use crate::endpoint::SLOTS_PER_LINK;
 use crate::monitor::Monitor;
 use crate::timing::*;
@@ -32,6 +32,8 @@ const BASE_OUTPUT_LIMIT_BYTES: usize = 16 << 10;
 /// Attempt `n`, from 0, has the rank `trailing_zeros(n)`, up to this, and replaces the previous one of
 /// that rank. So attempts last 2, 4, 8 or 16 intervals, and some suit any handshake duration.
 const MAX_ATTEMPT_RANK: u32 = 4;
+/// The rank of one attempt that the replica has accepted, so that no other replaces it.
+const ACCEPTED_RANK: u32 = MAX_ATTEMPT_RANK + 1;
 /// The longest frame that a replica can send.
 const MAX_GROUP_FRAME_BYTES: usize = 2 + u16::MAX as usize;
 
@@ -56,11 +58,21 @@ struct Link {
     /// The link's entry in its dialer.
     due_us: Option<Micros>,
     backoff_us: Micros,
-    /// What the last ping took, or less if a response has been faster since.
+    /// What the last receipt took, or less if a response has been faster since.
     round_trip_us: Micros,
+    /// The same, or what a later handshake took, and when that was measured.
+    sample: Option<(Micros, Micros)>,
     /// The link is in `Links::watched`.
     is_watched: bool,
-    transfer: Option<Box<CommandTransfer>>,
+    /// A connection was suspected during a long frame. If the replica responds afterwards, the link
+    /// is taken to be slow, and a long frame explains a silence until this time.
+    slow_until_us: Micros,
+}
+
+impl Link {
+    fn get_usable_stream(&self) -> Option<&Stream> {
+        (self.stream.as_ref()).filter(|stream| stream.get_usable_challenge().is_some())
+    }
 }
 
 #[derive(Default)]
@@ -71,6 +83,12 @@ struct Group {
     device_count: usize,
     output_limit_bytes: usize,
     max_frame_bytes: usize,
+    /// The third shortest of the links'.
+    round_trip_us: Micros,
+    /// The third lowest share in the receipts, and when it stops applying.
+    report_share: (u8, Micros),
+    /// The earliest time for a repeated attempt that is scheduled next.
+    next_dial_us: Micros,
 }
 
 /// What [`Links::begin_read`] found.
@@ -93,14 +111,11 @@ pub(crate) struct Links {
     staged_groups: Vec<GroupId>,
     next_sweep_us: Micros,
     was_stalled: bool,
-    /// When the transport last delivered a pong or a timeout.
-    polled_us: Micros,
-    /// The sum of the gaps between those times that were longer than a poll would have left.
-    stalled_us: Micros,
+    stalls: Stalls,
     actions: VecDeque<Action>,
     /// For the groups that are added later. `None` is the default.
     pub(crate) answer_interval_ms: Option<u8>,
-    pub(crate) omits_subscription: bool,
+    pub(crate) omits_notifications: bool,
     pub(crate) monitor: Monitor,
     nonce_source: NonceSource,
     key_requests: KeyRequests,
@@ -194,13 +209,6 @@ impl Links {
         Some(create_id((group, replica), stream.as_ref()?.attempt))
     }
 
-    /// Returns the third shortest round trip of `group`, which a correct replica's bounds.
-    pub(crate) fn get_round_trip(&self, group: GroupId) -> Micros {
-        let links = &self.groups[group.0 as usize].links;
-        let mut round_trips = links.each_ref().map(|link| link.round_trip_us);
-        *round_trips.select_nth_unstable(MATCH_QUORUM - 1).1
-    }
-
     pub(crate) fn poll_action(&mut self) -> Option<Action> {
         while let Some(group) = self.staged_groups.pop() {
             self.write_staged_inputs(group);
@@ -233,10 +241,10 @@ impl Links {
             self.stop_dialing(id);
             let link = &mut self.groups[id.0.0 as usize].links[id.1.index()];
             link.stream = Some(Stream::new(attempt.number, attempt.started_us, now));
+            link.sample = Some((now - attempt.started_us, now));
             watch_link(&mut self.watched, &mut link.is_watched, id);
         }
         let stream = self.find_stream(connection)?;
-        let was_transferring = stream.is_transferring();
         let liveness = std::mem::replace(&mut stream.liveness, Liveness::Confirmed);
         let state = ReadState {
             partial_frame: std::mem::take(&mut stream.partial_frame),
@@ -246,17 +254,16 @@ impl Links {
         if state.is_resumed {
             stream.usable_since_us = now;
         }
-        let link = self.get_link(id);
-        if let Some(transfer) = &mut link.transfer {
-            transfer.record_response(now, was_transferring);
-        }
-        link.round_trip_us = match liveness {
-            Liveness::Confirmed => link.round_trip_us,
-            Liveness::Awaiting { since_us } => link.round_trip_us.min(now - since_us),
-            Liveness::Pinged { since_us } | Liveness::Suspected { since_us } => {
-                MAX_ROUND_TRIP_US.min(now - since_us)
+        if let Liveness::Awaiting { since_us } = liveness {
+            // The bytes may respond to an earlier input, so only a receipt shows a shorter path.
+            let sample_us = stream.flow.path_us.max(now - since_us);
+            let link = self.get_link(id);
+            link.round_trip_us = link.round_trip_us.min(sample_us);
+            if link.sample.is_some_and(|(last_us, _)| sample_us < last_us) {
+                link.sample = Some((sample_us, now));
+                self.groups[id.0.0 as usize].update_round_trip(now);
             }
-        };
+        }
         if state.is_resumed {
             self.stop_dialing(id);
             self.monitor.record_connection(now, id.1);
@@ -291,19 +298,38 @@ impl Links {
             let started_us = stream.started_us;
             self.dialers[connection.replica.index()].record_success(now, started_us);
             self.monitor.record_connection(now, connection.replica);
+            self.groups[connection.group.0 as usize].update_round_trip(now);
+            self.expedite_attempts(now, connection.group, now - started_us);
+        }
+    }
+
+    /// A handshake of `handshake_us` may show the end of an outage. So the other links of `group` do
+    /// not wait for their turns, unless an attempt could be about to succeed.
+    fn expedite_attempts(&mut self, now: Micros, group: GroupId, handshake_us: Micros) {
+        for replica in ReplicaId::all() {
+            let link = self.get_link((group, replica));
+            let started_us = link.attempts.iter().map(|attempt| attempt.started_us).max();
+            if let (Some(due_us), Some(started_us)) = (link.due_us, started_us) {
+                let earliest_us = started_us + OVERDUE_US + 2 * handshake_us;
+                self.schedule_attempt((group, replica), Some(due_us.min(earliest_us.max(now))));
+            }
         }
     }
 
     pub(crate) fn record_acceptance(&mut self, now: Micros, connection: ConnectionId) {
-        let attempts = &self
-            .get_link((connection.group, connection.replica))
-            .attempts;
-        if let Some(&attempt) = attempts
-            .iter()
-            .find(|attempt| attempt.number == connection.attempt)
-        {
-            self.dialers[connection.replica.index()].record_acceptance(now, attempt.started_us);
+        let link = self.get_link((connection.group, connection.replica));
+        let is_first = link.attempts.iter().all(|it| it.rank != ACCEPTED_RANK);
+        let Some(attempt) = (link.attempts.iter_mut()).find(|it| it.number == connection.attempt)
+        else {
+            return;
+        };
+        let started_us = attempt.started_us;
+        if is_first {
+            attempt.rank = ACCEPTED_RANK;
         }
+        link.sample = Some((now - started_us, now));
+        self.groups[connection.group.0 as usize].update_round_trip(now);
+        self.dialers[connection.replica.index()].record_acceptance(now, started_us);
     }
 
     /// Asks for the links from `first_number` on. A replica drops requests above its limits, so one
@@ -362,29 +388,11 @@ impl Links {
         }
     }
 
-    /// Returns the total stalled time. A busy client that polls is called at every sweep.
-    fn record_poll(&mut self, now: Micros) -> Micros {
-        let gap_us = now.saturating_sub(std::mem::replace(&mut self.polled_us, now));
-        if gap_us > OVERDUE_US {
-            self.stalled_us += gap_us;
-        }
-        self.stalled_us
-    }
-
-    pub(crate) fn record_pong(&mut self, now: Micros, connection: ConnectionId) {
-        let stalled_us = self.record_poll(now);
-        if let Some(stream) = self.find_stream(connection) {
-            stream.flow.set_stalled_time(stalled_us);
-            stream.flow.record_pong(now);
-            stream.count_pong();
-        }
-    }
-
     /// Returns whether a group frame with `answer_count` answers is worth decoding.
     pub(crate) fn admit_answers(&mut self, connection: ConnectionId, answer_count: usize) -> bool {
         let device_count = self.groups[connection.group.0 as usize].device_count;
         (self.find_stream(connection))
-            .is_some_and(|stream| stream.flow.admit_answers(answer_count, device_count))
+            .is_some_and(|stream| stream.admit_answers(answer_count, device_count))
     }
 
     /// Returns whether a notification of `notified_count` devices is within the connection's limit.
@@ -412,7 +420,8 @@ impl Links {
         if let Some(attempt) = self.take_attempt(connection) {
             self.actions.push_back(Action::Close(connection));
             if self.get_link(id).attempts.is_empty() {
-                self.schedule_attempt(id, Some(now.max(attempt.started_us + PROBE_INTERVAL_US)));
+                let interval_us = PROBE_INTERVAL_US + 2 * self.get_round_trip(id.0);
+                self.schedule_attempt(id, Some(now.max(attempt.started_us + interval_us)));
             }
             return self.monitor.record_failure(id.1, false, error);
         }
@@ -492,7 +501,14 @@ impl Links {
         });
         watch_link(&mut self.watched, &mut link.is_watched, id);
         (self.actions).push_back(Action::Connect(create_id(id, number)));
-        self.schedule_attempt(id, Some(now + OVERDUE_US));
+        let group = &mut self.groups[id.0.0 as usize];
+        group.update_round_trip(now);
+        let earliest_us = now + OVERDUE_US + group.round_trip_us;
+        // Turns that were scheduled and not used must not add up.
+        let latest_us = earliest_us + (REPLICA_COUNT as Micros - 1) * GROUP_DIAL_INTERVAL_US;
+        let due_us = group.next_dial_us.clamp(earliest_us, latest_us);
+        group.next_dial_us = due_us + GROUP_DIAL_INTERVAL_US;
+        self.schedule_attempt(id, Some(due_us));
     }
 
     pub(crate) fn next_deadline(&self) -> Option<Micros> {
@@ -502,14 +518,15 @@ impl Links {
     }
 
     pub(crate) fn handle_timeout(&mut self, now: Micros) {
-        self.record_poll(now);
+        self.stalls.record_poll(now);
         if now >= self.next_sweep_us {
-            // After a stall of this thread, responses may be unread and pings unwritten. So one
+            // After a stall of this thread, responses may be unread and requests unwritten. So one
             // sweep is skipped.
             let is_stalled = !self.was_stalled && now > self.next_sweep_us + SWEEP_INTERVAL_US;
             self.was_stalled = is_stalled;
             self.next_sweep_us = now + SWEEP_INTERVAL_US;
             if !is_stalled {
+                // A link that is being checked stays marked as watched, so none is added.
                 let mut watched = std::mem::take(&mut self.watched);
                 watched.retain(|&id| self.check_link(now, id));
                 self.watched = watched;
@@ -529,14 +546,14 @@ impl Links {
 
     /// Runs the link's timers, and returns whether it must stay watched.
     fn check_link(&mut self, now: Micros, id: LinkId) -> bool {
-        if self.close_attempts(id, |attempt| now >= attempt.started_us + CLOSE_TIMEOUT_US) {
+        let round_trip_us = self.get_round_trip(id.0);
+        let close_timeout_us = CLOSE_TIMEOUT_US + 2 * round_trip_us;
+        if self.close_attempts(id, |attempt| now >= attempt.started_us + close_timeout_us) {
             (self.monitor).record_failure(id.1, false, ConnectionError::Timeout);
         }
         let group = &mut self.groups[id.0.0 as usize];
+        let timeout_us = group.get_response_timeout(id.1);
         let link = &mut group.links[id.1.index()];
-        let pong_timeout_us = PONG_TIMEOUT_US
-            + link.round_trip_us
-            + group.device_count as Micros * PONG_TIMEOUT_PER_DEVICE_US;
         let Some(stream) = &mut link.stream else {
             link.is_watched = !link.attempts.is_empty();
             return link.is_watched;
@@ -546,41 +563,46 @@ impl Links {
             self.replace_connection(now, connection, ConnectionError::Moved);
             return true;
         }
-        stream.flow.set_stalled_time(self.stalled_us);
-        let mut needs_ping = stream.flow.poll_ping(now);
+        stream.flow.update_backlog(now, self.stalls);
+        let mut is_request_due = stream.flow.needs_receipt()
+            && stream.flow.may_request(now, SWEEP_INTERVAL_US, timeout_us);
         match stream.liveness {
             _ if stream.challenge.is_none() => {
-                if now >= stream.opened_us + pong_timeout_us {
+                if now >= stream.opened_us + timeout_us {
                     self.replace_connection(now, connection, ConnectionError::Timeout);
                 }
                 return true;
             }
-            Liveness::Confirmed => link.is_watched = stream.closes_at_us.is_some(),
-            Liveness::Awaiting { since_us } if now >= since_us + OVERDUE_US => {
-                (stream.liveness, needs_ping) = (Liveness::Pinged { since_us: now }, true);
+            Liveness::Confirmed => {
+                link.is_watched = stream.closes_at_us.is_some() || stream.flow.needs_receipt()
             }
-            Liveness::Pinged { since_us } if now >= since_us + pong_timeout_us => {
-                if let Some(transfer) = &mut link.transfer {
-                    if transfer.explains_silence(now, stream) {
+            Liveness::Awaiting { since_us } if now >= since_us + OVERDUE_US + round_trip_us => {
+                (stream.liveness, is_request_due) = (Liveness::Requested { since_us: now }, true);
+            }
+            Liveness::Requested { since_us } if now >= since_us + timeout_us => {
+                if stream.is_transferring() {
+                    if now < link.slow_until_us {
                         return true;
                     }
-                    transfer.was_interrupted |= stream.is_transferring();
+                    link.slow_until_us = now + TRANSFER_TIMEOUT_US;
                 }
                 stream.liveness = Liveness::Suspected { since_us };
                 self.schedule_attempt(id, Some(now));
                 (self.monitor).record_failure(id.1, true, ConnectionError::Timeout);
                 return true;
             }
-            Liveness::Suspected { since_us } if now >= since_us + CLOSE_TIMEOUT_US => {
-                self.close_stream(id);
+            Liveness::Suspected { since_us } => {
+                if now >= since_us + close_timeout_us {
+                    self.close_stream(id);
+                }
                 return true;
             }
             _ => {}
         }
-        if needs_ping {
-            request_flush(&mut self.actions, stream, id);
-            stream.write_ping();
+        let is_watched = link.is_watched;
+        if is_request_due {
+            self.write_receipt_request(now, id);
         }
-        link.is_watched
+        is_watched
     }
 }

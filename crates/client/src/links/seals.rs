@@ -3,20 +3,16 @@
 //! They count while the process that cast them is known to be running: for [`VOTE_LIFETIME_US`] after
 //! the client chose a nonce that the process has sealed. So the replicas of a certificate have all
 //! run within that time, however long the network has held their frames.
-//!
-//! A seal also measures the queues of both directions: its frame precedes the next nonce's arrival.
 
 use std::collections::VecDeque;
 
-use arrayvec::ArrayVec;
-use vumara_protocol::frame::{KeyName, Nonce, NonceFrame, PONG_FRAME, Seal, compute_key_digest};
+use vumara_protocol::frame::{KeyName, Nonce, NonceFrame, Seal, compute_key_digest};
 use vumara_protocol::{
-    Cluster, DeviceId, DeviceKeys, HashDomain, MATCH_QUORUM, MacKey, REPLICA_COUNT, ReplicaId,
-    ReplicaMask, Signature, SignatureDomain, SignedMessage,
+    Cluster, DeviceId, DeviceKeys, HashDomain, MacKey, ReplicaId, ReplicaMask, Signature,
+    SignatureDomain, SignedMessage,
 };
 
-use super::stream::Liveness;
-use super::{Links, request_flush, watch_link};
+use super::Links;
 use crate::timing::{NONCE_INTERVAL_US, VOTE_LIFETIME_US};
 use crate::{ConnectionError, ConnectionId, GroupId, Micros};
 
@@ -37,10 +33,6 @@ pub(super) struct SealState {
     is_key_proven: bool,
     /// Frames whose seals were valid but old. They count once a seal is recent.
     held_frames: Vec<u8>,
-    /// When the last valid seal arrived.
-    received_us: Micros,
-    /// How long the nonce after that seal's had been on its way by then. The round trip is longer.
-    lag_us: Micros,
 }
 
 /// What the nonces of all connections depend on.
@@ -52,28 +44,10 @@ pub(super) struct NonceSource {
 }
 
 impl SealState {
-    pub(super) fn has_held_frames(&self) -> bool {
-        !self.held_frames.is_empty()
-    }
-
     /// Names the key of the seals, unless the replica has proven that it still derives it.
     pub(super) fn get_unproven_name(&self) -> Option<KeyName> {
         let (device, generation, _) = self.key.filter(|_| !self.is_key_proven)?;
         Some((device, generation))
-    }
-
-    /// Records a valid seal with `nonce`, and returns when that was chosen unless it is forgotten.
-    fn record_nonce(&mut self, now: Micros, nonce: Nonce) -> Option<Micros> {
-        let index = self.nonces.iter().rposition(|entry| entry.0 == nonce);
-        let next = self.nonces.get(index.map_or(0, |index| index + 1));
-        let lag_us = next.map_or(0, |entry| now.saturating_sub(entry.1));
-        self.lag_us = match index {
-            Some(_) => lag_us,
-            // The queues are longer than the nonces are kept, so they count as growing.
-            None => lag_us.max(self.lag_us + now.saturating_sub(self.received_us)),
-        };
-        self.received_us = now;
-        index.map(|index| self.nonces[index].1)
     }
 
     /// Returns the frame with a new nonce, if one is due before an input of the device with `keys`.
@@ -92,7 +66,7 @@ impl SealState {
         self.renew_nonce(now, replica, source)
     }
 
-    fn renew_nonce(
+    pub(super) fn renew_nonce(
         &mut self,
         now: Micros,
         replica: ReplicaId,
@@ -123,12 +97,13 @@ impl Links {
     }
 
     /// Checks the seal of `frame`. Returns `None` unless the frame counts now, and otherwise the
-    /// held frames, which count before it.
+    /// held frames, which count before it. A frame without `has_votes` is never held.
     pub(crate) fn admit_frame(
         &mut self,
         now: Micros,
         connection: ConnectionId,
         frame: &[u8],
+        has_votes: bool,
         configuration_number: u32,
     ) -> Option<Vec<u8>> {
         let (group_id, replica) = (connection.group, connection.replica);
@@ -140,7 +115,8 @@ impl Links {
         if !seal.verify_frame(key, stream.challenge?, frame) {
             return None;
         }
-        let chosen_us = state.record_nonce(now, seal.nonce);
+        let chosen_us =
+            (state.nonces.iter().rfind(|entry| entry.0 == seal.nonce)).map(|entry| entry.1);
         if seal.configuration_number > configuration_number {
             self.request_links(now, connection, configuration_number + 1);
             return None;
@@ -155,54 +131,15 @@ impl Links {
         if state.expiry_us.is_some() {
             return Some(std::mem::take(&mut state.held_frames));
         }
-        // A resend could be as slow as the input was, but a ping is short.
+        // A resend could be as slow as the input was, but a receipt request is short.
         let is_first = state.held_frames.is_empty();
-        if frame != PONG_FRAME && state.held_frames.len() < group.output_limit_bytes {
+        if has_votes && state.held_frames.len() < group.output_limit_bytes {
             state.held_frames.extend_from_slice(frame);
         }
-        if state.held_frames.is_empty() || stream.has_overflowed {
-            return None;
-        }
-        let nonce = state.renew_nonce(now, replica, &self.nonce_source);
-        if is_first || nonce.is_some() {
-            request_flush(&mut self.actions, stream, (group_id, replica));
-            nonce.inspect(|nonce| nonce.write_frame(&mut stream.output));
-            stream.write_ping();
+        if !state.held_frames.is_empty() && (is_first || now >= state.next_nonce_us) {
+            self.write_receipt_request(now, (group_id, replica));
         }
         None
-    }
-
-    /// Returns the third shortest lag of the seals on `group`'s usable connections, which a correct
-    /// replica's bounds, or 0 if it has fewer. Unlike a ping, it measures a connection that is busy.
-    pub(crate) fn get_seal_lag(&self, group: GroupId) -> Micros {
-        let links = self.groups[group.0 as usize].links.iter();
-        let mut lags: ArrayVec<_, REPLICA_COUNT> = (links.filter_map(|link| link.stream.as_ref()))
-            .filter(|stream| stream.get_usable_challenge().is_some())
-            .map(|stream| stream.seals.lag_us)
-            .collect();
-        lags.sort_unstable();
-        lags.get(MATCH_QUORUM - 1).copied().unwrap_or(0)
-    }
-
-    /// Keeps [`Self::get_seal_lag`] current while `group` sends no input: renews the nonces, and
-    /// has the connections pinged that have become silent.
-    pub(crate) fn request_seals(&mut self, now: Micros, group: GroupId) {
-        let links = &mut self.groups[group.0 as usize].links;
-        for (link, replica) in links.iter_mut().zip(ReplicaId::all()) {
-            let Some(stream) = (link.stream.as_mut())
-                .filter(|stream| stream.get_usable_challenge().is_some() && !stream.has_overflowed)
-            else {
-                continue;
-            };
-            if matches!(stream.liveness, Liveness::Confirmed) {
-                stream.liveness = Liveness::Awaiting { since_us: now };
-                watch_link(&mut self.watched, &mut link.is_watched, (group, replica));
-            }
-            if let Some(nonce) = stream.seals.renew_nonce(now, replica, &self.nonce_source) {
-                request_flush(&mut self.actions, stream, (group, replica));
-                nonce.write_frame(&mut stream.output);
-            }
-        }
     }
 
     /// Lists the connections of `group` whose votes have expired in `lost_connections`.

@@ -1,19 +1,18 @@
-//! One connection on which bytes have arrived: its buffers, liveness and flow control.
+//! One connection on which bytes have arrived: its buffers and liveness.
 
 use vumara_protocol::Challenge;
-use vumara_protocol::frame::{MAX_GROUP_LENGTH, PING_FRAME};
+use vumara_protocol::frame::MAX_GROUP_LENGTH;
 
+use super::flow::Flow;
 use super::seals::SealState;
-use super::transfer::MAX_SHORT_BYTES;
 use crate::Micros;
 use crate::rate_limit::RateLimit;
-use crate::timing::{CLOSE_TIMEOUT_US, MAX_ROUND_TRIP_US, OVERDUE_US, SWEEP_INTERVAL_US};
 
 /// A correct replica also answers the earlier inputs of a device that did not arrive here.
 const ANSWERS_PER_INPUT: usize = 4;
 
-/// After this many late pongs in a row, the queue is drained to measure the round trip again.
-const LATE_PONG_LIMIT: u8 = 2;
+/// A payload or frame with more bytes than this is long.
+pub(super) const MAX_SHORT_BYTES: usize = 1 << 10;
 
 #[derive(Clone, Copy)]
 pub(super) enum Liveness {
@@ -21,9 +20,9 @@ pub(super) enum Liveness {
     Confirmed,
     /// Nothing has arrived since the input at `since_us`.
     Awaiting { since_us: Micros },
-    /// Nothing has arrived since the ping at `since_us`.
-    Pinged { since_us: Micros },
-    /// That ping has timed out. The connection gets no input, and is being replaced.
+    /// Nothing has arrived since the receipt request at `since_us`.
+    Requested { since_us: Micros },
+    /// That request has timed out. The connection gets no input, and is being replaced.
     Suspected { since_us: Micros },
 }
 
@@ -58,10 +57,11 @@ pub(super) struct Stream {
     pub(super) is_grouping: bool,
     pub(super) is_subscribed: bool,
     pub(super) notification_limit: RateLimit,
-    unanswered_ping_count: u8,
-    /// The pongs up to the one that follows the newest long command.
-    awaited_pong_count: u8,
-    pub(super) flow: FlowControl,
+    /// When the newest long input was written, until a receipt shows that it has arrived.
+    pub(super) long_input_us: Option<Micros>,
+    /// The grouped answers that may still be decoded. One byte of a group can state 128.
+    answer_credit: usize,
+    pub(super) flow: Flow,
     pub(super) seals: SealState,
 }
 
@@ -86,13 +86,10 @@ impl Stream {
             is_grouping: false,
             is_subscribed: false,
             notification_limit: RateLimit::default(),
-            unanswered_ping_count: 0,
-            awaited_pong_count: 0,
+            long_input_us: None,
+            answer_credit: 0,
             seals: SealState::default(),
-            flow: FlowControl {
-                min_round_trip_us: now - started_us,
-                ..FlowControl::default()
-            },
+            flow: Flow::new(now - started_us),
         }
     }
 
@@ -116,113 +113,10 @@ impl Stream {
         self.output.is_empty() && std::mem::take(&mut self.has_overflowed)
     }
 
-    /// Appends a ping, unless the queue is full.
-    pub(super) fn write_ping(&mut self) {
-        if !self.has_overflowed {
-            self.output.extend_from_slice(&PING_FRAME);
-            self.unanswered_ping_count = self.unanswered_ping_count.saturating_add(1);
-        }
-    }
-
-    /// Appends the ping whose pong shows that the long command before it has arrived.
-    pub(super) fn write_transfer_ping(&mut self) {
-        // A replica drops pongs above its limits, so those of the previous copy count as lost.
-        self.unanswered_ping_count -= self.awaited_pong_count;
-        self.write_ping();
-        self.awaited_pong_count = self.unanswered_ping_count;
-    }
-
-    pub(super) fn count_pong(&mut self) {
-        self.unanswered_ping_count = self.unanswered_ping_count.saturating_sub(1);
-        self.awaited_pong_count = self.awaited_pong_count.saturating_sub(1);
-    }
-
-    /// Returns whether a long frame is crossing in either direction.
-    pub(super) fn is_transferring(&self) -> bool {
-        let length = (self.partial_frame.first_chunk().copied()).map_or(0, u16::from_le_bytes);
-        self.awaited_pong_count > 0 || usize::from(length) > MAX_SHORT_BYTES
-    }
-}
-
-/// Bounds the queueing delay towards the replica, and the work that the replica can cause.
-///
-/// The kernels' buffers hold seconds of grouped inputs, and no priority applies within them. So a
-/// busy connection always has one ping among its inputs, whose age is the delay of that queue.
-///
-/// Late pongs can also mean that the path has become longer. Unchanged reports then pause for two
-/// more pings: the first drains the queue, and the second measures the path alone.
-#[derive(Default)]
-pub(super) struct FlowControl {
-    /// Unchanged reports are not sent while this holds.
-    pub(super) is_backlogged: bool,
-    /// When the oldest such ping without a pong was sent.
-    ping_sent_us: Option<Micros>,
-    next_ping_us: Micros,
-    /// The client's total time without a poll, now and at `ping_sent_us`.
-    stalled_us: Micros,
-    stalled_at_ping_us: Micros,
-    /// The last increase of `stalled_us`. A pong may have been unread for that time, which is no
-    /// queueing delay. The polls before it would have read the pong.
-    last_stall_us: Micros,
-    /// The inputs since the last such ping.
-    input_count: usize,
-    /// The minimum since the path was last found to be longer.
-    min_round_trip_us: Micros,
-    /// The late pongs in a row, and then the one that has drained the queue.
-    late_pong_count: u8,
-    /// The grouped answers that may still be decoded. One byte of a group can state 128.
-    answer_credit: usize,
-}
-
-impl FlowControl {
     #[inline]
     pub(super) fn record_input(&mut self) {
-        self.input_count += 1;
+        self.flow.record_input();
         self.answer_credit = self.answer_credit.saturating_add(ANSWERS_PER_INPUT);
-    }
-
-    pub(super) fn set_stalled_time(&mut self, stalled_us: Micros) {
-        if stalled_us > self.stalled_us {
-            self.last_stall_us = stalled_us - std::mem::replace(&mut self.stalled_us, stalled_us);
-        }
-    }
-
-    fn is_late(&self, waited_us: Micros) -> bool {
-        let unread_us = (self.stalled_us - self.stalled_at_ping_us).min(self.last_stall_us);
-        // A lost packet in each direction adds a round trip each, and is no backlog.
-        waited_us.saturating_sub(unread_us) > 3 * self.min_round_trip_us + OVERDUE_US
-    }
-
-    /// Returns whether a ping must be written now.
-    pub(super) fn poll_ping(&mut self, now: Micros) -> bool {
-        let waited_us = self.ping_sent_us.map_or(0, |sent_us| now - sent_us);
-        let is_draining = self.late_pong_count >= LATE_PONG_LIMIT;
-        self.is_backlogged = is_draining || self.is_late(waited_us);
-        let is_due =
-            (is_draining || self.input_count >= MAX_GROUP_LENGTH) && now >= self.next_ping_us;
-        if is_due {
-            // A replica with a full output buffer drops pongs, so the ping is repeated eventually.
-            (self.input_count, self.next_ping_us) = (0, now + CLOSE_TIMEOUT_US);
-            if self.ping_sent_us.is_none() {
-                (self.ping_sent_us, self.stalled_at_ping_us) = (Some(now), self.stalled_us);
-            }
-        }
-        is_due
-    }
-
-    pub(super) fn record_pong(&mut self, now: Micros) {
-        if let Some(sent_us) = self.ping_sent_us.take() {
-            let round_trip_us = now - sent_us;
-            self.min_round_trip_us = self.min_round_trip_us.min(round_trip_us);
-            let (is_late, count) = (self.is_late(round_trip_us), self.late_pong_count);
-            if is_late && count > LATE_PONG_LIMIT {
-                self.min_round_trip_us = round_trip_us.min(MAX_ROUND_TRIP_US);
-            }
-            let is_counted = count == LATE_PONG_LIMIT || (is_late && count < LATE_PONG_LIMIT);
-            self.late_pong_count = if is_counted { count + 1 } else { 0 };
-            self.is_backlogged = self.late_pong_count >= LATE_PONG_LIMIT;
-            self.next_ping_us = sent_us + SWEEP_INTERVAL_US;
-        }
     }
 
     /// Returns whether a group of `answer_count` answers for `device_count` devices may be decoded.
@@ -232,85 +126,10 @@ impl FlowControl {
         self.answer_credit = credit.unwrap_or(0);
         credit.is_some()
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use std::collections::VecDeque;
-
-    use super::*;
-
-    /// Offers 40 reports per sweep to a link that carries `capacity` per sweep, and whose round trip
-    /// has risen from 1 ms. Returns the share that is sent, and the longest queueing delay, after
-    /// the first 5 s.
-    fn run_link(round_trip_us: Micros, capacity: Micros) -> (f64, Micros) {
-        let mut flow = FlowControl {
-            min_round_trip_us: 1_000,
-            ..Default::default()
-        };
-        let (mut pong_times, mut drained_us) = (VecDeque::new(), 0);
-        let (mut sent_count, mut max_delay_us) = (0, 0);
-        for sweep in 0..1_250 {
-            let now = sweep * SWEEP_INTERVAL_US;
-            if sweep == 250 {
-                (sent_count, max_delay_us) = (0, 0);
-            }
-            while pong_times.pop_front_if(|time_us| *time_us <= now).is_some() {
-                flow.record_pong(now);
-            }
-            (0..40).for_each(|_| flow.record_input());
-            drained_us = drained_us.max(now);
-            if !flow.is_backlogged {
-                sent_count += 1;
-                drained_us += 40 * SWEEP_INTERVAL_US / capacity;
-            }
-            max_delay_us = max_delay_us.max(drained_us - now);
-            if flow.poll_ping(now) {
-                pong_times.push_back(drained_us + round_trip_us);
-            }
-        }
-        (f64::from(sent_count) / 1_000.0, max_delay_us)
-    }
-
-    #[test]
-    fn longer_round_trip_is_no_backlog() {
-        for round_trip_us in [200_000, 450_000, 900_000] {
-            assert_eq!(
-                run_link(round_trip_us, 400).0,
-                1.0,
-                "round_trip_us={round_trip_us}"
-            );
-        }
-    }
-
-    #[test]
-    fn pong_that_waits_for_a_poll_is_no_backlog() {
-        let mut flow = FlowControl::default();
-        for cycle in 0..10 {
-            (0..MAX_GROUP_LENGTH).for_each(|_| flow.record_input());
-            assert!(flow.poll_ping(cycle * 900_000));
-            flow.set_stalled_time((cycle + 1) * 900_000);
-            flow.record_pong((cycle + 1) * 900_000);
-            assert!(!flow.is_backlogged, "cycle={cycle}");
-        }
-    }
-
-    #[test]
-    fn pong_that_is_missing_at_two_polls_is_a_backlog() {
-        let mut flow = FlowControl::default();
-        (0..MAX_GROUP_LENGTH).for_each(|_| flow.record_input());
-        let results = [0, 200_000, 400_000].map(|now| {
-            flow.set_stalled_time(now);
-            flow.poll_ping(now);
-            flow.is_backlogged
-        });
-        assert_eq!(results, [false, false, true]);
-    }
-
-    #[test]
-    fn lasting_overload_is_not_taken_for_a_longer_round_trip() {
-        let (sent_share, max_delay_us) = run_link(1_000, 20);
-        assert!(sent_share > 0.4, "sent_share={sent_share}");
-        assert!(max_delay_us < 600_000, "max_delay_us={max_delay_us}");
+    /// Returns whether a long frame is crossing in either direction.
+    pub(super) fn is_transferring(&self) -> bool {
+        let length = (self.partial_frame.first_chunk().copied()).map_or(0, u16::from_le_bytes);
+        self.long_input_us.is_some() || usize::from(length) > MAX_SHORT_BYTES
     }
 }

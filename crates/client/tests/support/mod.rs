@@ -15,8 +15,8 @@ use vumara_client::{
     SensorHandle, TrainHandle,
 };
 use vumara_protocol::frame::{
-    Acknowledgement, DeviceFrame, Hello, KeyName, KeyResponseFrame, NonceFrame, PONG_FRAME,
-    PROTOCOL_VERSION, Sealer, SignedSecretId, write_answer_frame,
+    Acknowledgement, DeviceFrame, Hello, KeyName, KeyResponseFrame, NonceFrame, PROTOCOL_VERSION,
+    Receipt, Sealer, SignedSecretId, write_answer_frame,
 };
 use vumara_protocol::*;
 
@@ -34,15 +34,15 @@ pub const EPOCH: u32 = 3;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Behaviour {
-    /// Accepts connections, reads inputs and answers pings.
+    /// Accepts connections, reads inputs and sends receipts.
     Responsive,
     /// Refuses connections.
     Refusing,
     /// Loses everything.
     Silent,
-    /// Keeps answering pings that it never read, and takes no bytes.
+    /// Takes no bytes.
     NotReading,
-    /// Reads inputs, and answers no ping.
+    /// Reads inputs, and holds back its receipts.
     Backlogged,
 }
 
@@ -72,7 +72,12 @@ pub struct MockCluster {
     pub inputs: [Vec<Input>; REPLICA_COUNT],
     pub subscription_counts: [usize; REPLICA_COUNT],
     pub connect_counts: [usize; REPLICA_COUNT],
-    pub ping_counts: [usize; REPLICA_COUNT],
+    pub receipt_request_counts: [usize; REPLICA_COUNT],
+    /// What each replica's receipts state.
+    pub delays_ms: [u16; REPLICA_COUNT],
+    pub report_shares: [u8; REPLICA_COUNT],
+    /// The timestamps of the requests that have had no receipt.
+    receipt_requests: BTreeMap<ConnectionId, Vec<u64>>,
     pub link_request_counts: [usize; REPLICA_COUNT],
     /// The established connections.
     pub connections: BTreeMap<(GroupId, usize), ConnectionId>,
@@ -228,7 +233,10 @@ impl MockCluster {
             inputs: Default::default(),
             subscription_counts: [0; REPLICA_COUNT],
             connect_counts: [0; REPLICA_COUNT],
-            ping_counts: [0; REPLICA_COUNT],
+            receipt_request_counts: [0; REPLICA_COUNT],
+            delays_ms: [0; REPLICA_COUNT],
+            report_shares: [u8::MAX; REPLICA_COUNT],
+            receipt_requests: BTreeMap::new(),
             link_request_counts: [0; REPLICA_COUNT],
             connections: BTreeMap::new(),
             nonces: BTreeMap::new(),
@@ -347,16 +355,17 @@ impl MockCluster {
                     }
                     self.key_requests[index].push(names);
                 }
-                DeviceFrame::Ping => {
-                    self.ping_counts[index] += 1;
+                DeviceFrame::ReceiptRequest(timestamp) => {
+                    self.receipt_request_counts[index] += 1;
+                    (self.receipt_requests.entry(connection).or_default()).push(timestamp);
                     if self.behaviours[index] == Behaviour::Responsive {
-                        let pong = self.seal_frames(connection, &PONG_FRAME);
-                        self.client.handle_bytes(self.now, connection, &pong);
+                        let receipts = self.take_receipts(connection);
+                        self.client.handle_bytes(self.now, connection, &receipts);
                     }
                 }
-                DeviceFrame::Subscribe(_) => {
+                DeviceFrame::Subscribe(subscription) => {
                     assert!(self.nonces.contains_key(&connection));
-                    self.subscription_counts[index] += 1;
+                    self.subscription_counts[index] += usize::from(subscription.has_notifications);
                 }
                 DeviceFrame::LinkRequest { .. } => self.link_request_counts[index] += 1,
                 DeviceFrame::Nonce(frame) => {
@@ -369,6 +378,30 @@ impl MockCluster {
                 self.inputs[index].push(input.into());
             }
         }
+    }
+
+    /// Returns the sealed receipts that `connection` has held back.
+    pub fn take_receipts(&mut self, connection: ConnectionId) -> Vec<u8> {
+        let (index, mut frames) = (connection.replica.index(), Vec::new());
+        for timestamp in self
+            .receipt_requests
+            .remove(&connection)
+            .unwrap_or_default()
+        {
+            let receipt = Receipt {
+                timestamp,
+                delay_ms: self.delays_ms[index],
+                report_share: self.report_shares[index],
+            };
+            receipt.write_frame(&mut frames);
+        }
+        self.seal_frames(connection, &frames)
+    }
+
+    /// Delivers the receipts that replica `index` has held back from group 0.
+    pub fn send_receipts(&mut self, index: usize) {
+        let receipts = self.take_receipts(self.connections[&(GroupId(0), index)]);
+        self.send_raw_bytes(index, &receipts);
     }
 
     /// Returns the response that the holder of `secret` and `signing_key` gives as replica `index`.

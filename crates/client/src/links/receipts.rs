@@ -1,0 +1,140 @@
+//! Asks for receipts, and ranks those of a group's connections, so that 2 liars decide nothing.
+
+use arrayvec::ArrayVec;
+use vumara_protocol::frame::Receipt;
+use vumara_protocol::{MATCH_QUORUM, REPLICA_COUNT, ReplicaId, ReplicaMask};
+
+use super::stream::Liveness;
+use super::{Group, LinkId, Links, request_flush, watch_link};
+use crate::resends::Priority;
+use crate::timing::*;
+use crate::{ConnectionId, GroupId, Micros};
+
+/// Returns the third lowest of `values`, at most one per replica. A correct replica's is no higher
+/// than it, and another's no lower if at least 5 are given.
+fn find_third_lowest<T: Copy + Ord>(values: impl Iterator<Item = T>) -> Option<T> {
+    let mut values: ArrayVec<_, REPLICA_COUNT> = values.collect();
+    values.sort_unstable();
+    values.get(MATCH_QUORUM - 1).copied()
+}
+
+impl Group {
+    /// Ranks the links that work or have just been measured. So a congested link has a long round
+    /// trip, and a partition has none.
+    pub(super) fn update_round_trip(&mut self, now: Micros) {
+        let round_trip_us = find_third_lowest(self.links.iter().filter_map(|link| {
+            let (sample_us, sampled_us) = link.sample?;
+            (link.get_usable_stream().is_some() || now < sampled_us + CLOSE_TIMEOUT_US)
+                .then_some(sample_us)
+        }));
+        self.round_trip_us = round_trip_us.unwrap_or(0).min(MAX_CONGESTED_ROUND_TRIP_US);
+    }
+
+    /// Returns how long a request on the link to `replica` may have no byte in response.
+    pub(super) fn get_response_timeout(&self, replica: ReplicaId) -> Micros {
+        let own_us = self.links[replica.index()].round_trip_us;
+        RESPONSE_TIMEOUT_US
+            + own_us.min(MAX_ROUND_TRIP_US).max(2 * self.round_trip_us)
+            + self.device_count as Micros * RESPONSE_TIMEOUT_PER_DEVICE_US
+    }
+}
+
+impl Links {
+    /// Writes a receipt request to the link `id`, after a new nonce if one is due.
+    pub(super) fn write_receipt_request(&mut self, now: Micros, id: LinkId) {
+        let link = &mut self.groups[id.0.0 as usize].links[id.1.index()];
+        let Some(stream) = link.stream.as_mut().filter(|stream| !stream.has_overflowed) else {
+            return;
+        };
+        request_flush(&mut self.actions, stream, id);
+        if let Some(nonce) = stream.seals.renew_nonce(now, id.1, &self.nonce_source) {
+            nonce.write_frame(&mut stream.output);
+        }
+        vumara_protocol::frame::write_receipt_request_frame(&mut stream.output, now);
+        stream.flow.record_request(now, self.stalls);
+        if matches!(
+            stream.liveness,
+            Liveness::Confirmed | Liveness::Awaiting { .. }
+        ) {
+            stream.liveness = Liveness::Requested { since_us: now };
+        }
+        watch_link(&mut self.watched, &mut link.is_watched, id);
+    }
+
+    /// Asks each connection of `group_id` for a receipt, unless it has just been asked.
+    pub(crate) fn request_receipts(&mut self, now: Micros, group_id: GroupId) {
+        for replica in ReplicaId::all() {
+            let group = &self.groups[group_id.0 as usize];
+            let Some(stream) = group.links[replica.index()].get_usable_stream() else {
+                continue;
+            };
+            let interval_us = RESEND_TIMEOUT_US.min(RECEIPT_INTERVAL_US + stream.flow.delay_us)
+                + 2 * group.round_trip_us;
+            if (stream.flow).may_request(now, interval_us, group.get_response_timeout(replica)) {
+                self.write_receipt_request(now, (group_id, replica));
+            }
+        }
+    }
+
+    /// Needs no seal: whoever can forge a receipt can also drop the connection's frames.
+    pub(crate) fn record_receipt(
+        &mut self,
+        now: Micros,
+        connection: ConnectionId,
+        receipt: Receipt,
+    ) {
+        self.stalls.record_poll(now);
+        let id = (connection.group, connection.replica);
+        let group = &mut self.groups[id.0.0 as usize];
+        let link = &mut group.links[id.1.index()];
+        let Some(stream) = (link.stream.as_mut()).filter(|it| it.attempt == connection.attempt)
+        else {
+            return;
+        };
+        (stream.long_input_us).take_if(|sent_us| *sent_us <= receipt.timestamp);
+        let Some(round_trip_us) = stream.flow.record_receipt(now, receipt, self.stalls) else {
+            return;
+        };
+        (link.round_trip_us, link.sample) = (round_trip_us, Some((round_trip_us, now)));
+        watch_link(&mut self.watched, &mut link.is_watched, id);
+        group.update_round_trip(now);
+        let shares = (group.links.iter())
+            .filter_map(|link| link.get_usable_stream()?.flow.report_share)
+            .filter(|(_, received_us)| now < received_us + REPORT_SHARE_LIFETIME_US);
+        let share = find_third_lowest(shares.map(|(share, _)| share));
+        group.report_share = (share.unwrap_or(u8::MAX), now + REPORT_SHARE_LIFETIME_US);
+    }
+
+    /// Returns the third shortest round trip of `group`, or 0 while it reaches fewer than 3 replicas.
+    pub(crate) fn get_round_trip(&self, group: GroupId) -> Micros {
+        self.groups[group.0 as usize].round_trip_us
+    }
+
+    /// Returns how many of 255 unchanged reports of `group` the cluster takes.
+    #[inline]
+    pub(crate) fn get_report_share(&self, now: Micros, group: GroupId) -> u8 {
+        let (share, end_us) = self.groups[group.0 as usize].report_share;
+        if now < end_us { share } else { u8::MAX }
+    }
+
+    /// Returns the time before which 3 replicas have finished with every input of `group` that has
+    /// `priority`. One that is older and unanswered is lost.
+    pub(crate) fn get_horizon(&self, group: GroupId, priority: Priority) -> Micros {
+        let links = self.groups[group.0 as usize].links.iter();
+        let horizons = links.filter_map(|link| {
+            let stream = link.get_usable_stream()?;
+            // A connection gets its own copies when it becomes usable.
+            Some(stream.flow.horizons[priority as usize]).filter(|&it| it > stream.usable_since_us)
+        });
+        find_third_lowest(horizons.map(std::cmp::Reverse)).map_or(0, |horizon| horizon.0)
+    }
+
+    /// Returns the replicas whose connections of `group` have no queue, and so take a resend.
+    pub(crate) fn find_drained_replicas(&self, group: GroupId) -> ReplicaMask {
+        let links = &self.groups[group.0 as usize].links;
+        let is_drained = |replica: &ReplicaId| {
+            (links[replica.index()].get_usable_stream()).is_some_and(|it| !it.flow.is_backlogged)
+        };
+        ReplicaId::all().filter(is_drained).collect()
+    }
+}
