@@ -78,7 +78,7 @@ pub enum Event {
         ticket: Ticket,
         /// The answer, with verified signatures.
         certificate: Box<AnswerCertificate>,
-        /// A newer request has been sent, so the train must not act on this answer.
+        /// A newer request has been sent, so this answer can only have shrunk the permission.
         is_superseded: bool,
     },
     /// A train is waiting for a newer report of `sensor`, whose last observation is too old to be

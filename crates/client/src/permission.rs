@@ -32,8 +32,6 @@ impl Validity {
 struct UnconfirmedBlock {
     segment: SegmentId,
     validity: Validity,
-    /// The train could enter it on sight, whatever its detection.
-    is_admitted: bool,
     /// The last block before it that the train could not enter. The earlier reply permitted this
     /// block only to a train that has reached that one.
     barrier: Option<SegmentId>,
@@ -45,10 +43,14 @@ pub(crate) struct Permission {
     /// The certified reply to the newest request that has one.
     pub(crate) reply: Option<TrainReply>,
     /// The part of that reply's authority that every later request has retained, rear first. Here
-    /// `is_on_sight` says how a train moves in the block. Only the reply's flag admits it.
+    /// `is_on_sight` says how a train moves in the block, and admits it to none.
     relied_blocks: Vec<HeldBlock>,
     /// Those of `relied_blocks` that keep their earlier detection, flag and validity.
     unconfirmed_blocks: Vec<UnconfirmedBlock>,
+    /// Those that the train may enter on sight, whatever their detection.
+    admitted_segments: Vec<SegmentId>,
+    /// A reply to a superseded request has stopped the train since `reply`.
+    has_later_stop: bool,
     /// That of the last accepted request.
     validity: Validity,
     /// When the application's newest request was first sent. Its repetitions count as sent then.
@@ -71,6 +73,18 @@ fn derive_on_sight(held: HeldBlock, previous: Option<&HeldBlock>) -> HeldBlock {
         is_on_sight: held.is_on_sight || (has_ceiling && previous.is_none_or(|it| it.is_on_sight)),
         ..held
     }
+}
+
+fn find_lower_limit(first_kmh: Option<u16>, second_kmh: Option<u16>) -> Option<u16> {
+    first_kmh.into_iter().chain(second_kmh).min()
+}
+
+fn has_stop(reply: &TrainReply) -> bool {
+    reply.is_removed || reply.stop_order.is_some()
+}
+
+fn iter_admitted_segments(reply: &TrainReply) -> impl Iterator<Item = SegmentId> {
+    (reply.authority.iter().filter(|held| held.is_on_sight)).map(|held| held.segment)
 }
 
 fn find_index(blocks: &[HeldBlock], segment: SegmentId) -> Option<usize> {
@@ -128,15 +142,14 @@ impl Permission {
         (self.unconfirmed_blocks.iter()).find(|block| is_same_link(block.segment, segment))
     }
 
-    /// Returns whether the train may enter `held` on sight, whatever its detection.
-    fn is_admitted(&self, held: &HeldBlock) -> bool {
-        let authority = self.reply.as_ref().map_or(&[][..], |it| &it.authority);
-        find_block(authority, held.segment).is_some_and(|held| held.is_on_sight)
-            || (self.find_unconfirmed(held.segment)).is_some_and(|block| block.is_admitted)
+    /// Returns whether the detection of `held` lets the train enter it.
+    fn is_enterable(&self, held: &HeldBlock) -> bool {
+        held.detection == Detection::Clear
+            || (self.admitted_segments.iter()).any(|&segment| is_same_link(segment, held.segment))
     }
 
     fn is_stopped(&self) -> bool {
-        (self.reply.as_ref()).is_none_or(|reply| reply.is_removed || reply.stop_order.is_some())
+        self.has_later_stop || self.reply.as_ref().is_none_or(has_stop)
     }
 
     /// Returns the blocks that are permitted so far, and that `reply` leaves unconfirmed.
@@ -157,8 +170,7 @@ impl Permission {
                     find_index(&self.relied_blocks, (*segment)?)
                 });
             }
-            let is_admitted = self.is_admitted(held);
-            if held.detection != Detection::Clear && !is_admitted {
+            if !self.is_enterable(held) {
                 barrier = Some(held.segment);
             } else if let Some(index) = find_index(&reply.authority, held.segment)
                 && reply.is_unconfirmed(index)
@@ -167,7 +179,6 @@ impl Permission {
                 blocks.push(UnconfirmedBlock {
                     segment: held.segment,
                     validity,
-                    is_admitted,
                     barrier,
                 });
             }
@@ -179,6 +190,15 @@ impl Permission {
     /// block stays as it was permitted, and the reply does not renew it.
     pub(crate) fn adopt_reply(&mut self, reply: TrainReply) {
         self.unconfirmed_blocks = self.list_unconfirmed_blocks(&reply);
+        let unconfirmed = &self.unconfirmed_blocks;
+        (self.admitted_segments).retain(|&segment| {
+            unconfirmed
+                .iter()
+                .any(|it| is_same_link(it.segment, segment))
+        });
+        self.admitted_segments
+            .extend(iter_admitted_segments(&reply));
+        self.has_later_stop = false;
         if matches!(reply.outcome, Outcome::Accepted(_)) {
             self.validity = Validity {
                 sent_us: self.request_sent_us,
@@ -191,7 +211,7 @@ impl Permission {
                 HeldBlock {
                     detection: previous.detection,
                     is_on_sight: previous.is_on_sight,
-                    speed_limit_kmh: ceiling_kmh.into_iter().chain(held.speed_limit_kmh).min(),
+                    speed_limit_kmh: find_lower_limit(ceiling_kmh, held.speed_limit_kmh),
                     ..*held
                 }
             }
@@ -199,6 +219,36 @@ impl Permission {
         };
         self.relied_blocks = reply.authority.iter().map(update_block).collect();
         self.reply = Some(reply);
+    }
+
+    /// Applies the restrictions in the certified `reply` to a request that a newer one has superseded.
+    /// It is later than the adopted reply, but adds, renews and lifts nothing.
+    pub(crate) fn restrict_to_reply(&mut self, reply: &TrainReply) {
+        self.has_later_stop |= has_stop(reply);
+        let restrict_block = |relied: &HeldBlock| {
+            let index = find_index(&reply.authority, relied.segment)?;
+            let held = reply.authority[index];
+            let is_unchanged = held.detection == Detection::Clear || reply.is_unconfirmed(index);
+            if !is_unchanged && !held.is_on_sight {
+                (self.admitted_segments).retain(|&it| !is_same_link(it, held.segment));
+            }
+            Some(HeldBlock {
+                segment: relied.segment,
+                detection: if is_unchanged {
+                    relied.detection
+                } else {
+                    held.detection
+                },
+                speed_limit_kmh: find_lower_limit(relied.speed_limit_kmh, held.speed_limit_kmh),
+                is_stopped: relied.is_stopped || held.is_stopped,
+                is_on_sight: relied.is_on_sight || derive_on_sight(held, Some(relied)).is_on_sight,
+            })
+        };
+        self.relied_blocks = self
+            .relied_blocks
+            .iter()
+            .map_while(restrict_block)
+            .collect();
     }
 
     /// Adopts the certified `reply` to an open, which adds no block.
@@ -227,9 +277,7 @@ impl Permission {
             // Another process or a removal has released a block.
             None => self.revoke(),
         }
-        for block in &mut self.unconfirmed_blocks {
-            block.is_admitted = false;
-        }
+        self.admitted_segments = iter_admitted_segments(&reply).collect();
         self.reply = Some(reply);
     }
 
@@ -261,7 +309,7 @@ impl Permission {
         };
         let is_passable = |held: &&HeldBlock| {
             !held.is_stopped
-                && (held.detection == Detection::Clear || self.is_admitted(held))
+                && self.is_enterable(held)
                 && (self.find_unconfirmed(held.segment)).is_none_or(is_still_permitted)
         };
         &blocks[..entered_count + ahead.iter().take_while(is_passable).count()]

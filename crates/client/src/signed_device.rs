@@ -343,19 +343,21 @@ impl SignedDevice {
         } else if self.session.detect_takeover(outcome, session) {
             self.permission.revoke();
         }
-        if !is_superseded
-            && self.is_train()
+        if self.is_train()
             && let Ok(reply) = TrainReply::decode(&answer.decision)
         {
             // The train relies again on the blocks that a refused request omitted, so a repetition
             // must not release them.
             if outcome == Outcome::Executed
+                && !is_superseded
                 && settled.ticket != self.repeated_ticket
                 && !matches!(reply.outcome, vumara_authority::Outcome::Accepted(_))
             {
                 self.repeatable_payload = None;
             }
             match outcome {
+                Outcome::Executed if is_superseded => self.permission.restrict_to_reply(&reply),
+                _ if is_superseded => {}
                 Outcome::Executed => self.permission.adopt_reply(reply),
                 _ => self.permission.adopt_description(reply),
             }

@@ -1,9 +1,9 @@
-//! Replies that leave permitted blocks unconfirmed, as after a radio outage.
+//! Replies that leave permitted blocks unconfirmed, as after a radio outage, and superseded ones.
 
 mod support;
 
 use support::*;
-use vumara_authority::{Detection, HeldBlock, Outcome, RestrictionId, TrainReply};
+use vumara_authority::{Detection, Encoding, HeldBlock, Outcome, RestrictionId, TrainReply};
 use vumara_client::{DeviceHandle, Micros, TrainHandle};
 use vumara_protocol::REQUEST_TRAILER_FLAG;
 
@@ -50,6 +50,14 @@ impl Train {
         let header = self.mock.get_last_input().header;
         assert_eq!(header.value, REQUEST_TRAILER_FLAG);
         self.mock.answer_last_input(reply);
+    }
+
+    fn receive_superseded_reply(&mut self, reply: &TrainReply) {
+        self.mock.now += 1_000 * MS;
+        self.mock.request_path(self.handle, &PATH);
+        let answer = create_answer(&self.mock.get_last_input(), reply.encode());
+        self.mock.request_path(self.handle, &PATH);
+        self.mock.send_answer(&[0, 1, 2], &answer);
     }
 
     /// Returns the permitted blocks `delay_us` from now, for a train on the first `entered_count`.
@@ -145,5 +153,48 @@ fn new_session_keeps_the_earlier_expiry_and_a_takeover_ends_it() {
         train.receive_reply(&create_reply("o???"));
         assert_eq!(train.list_permitted(0, 1).len(), expected_count);
         assert_eq!(train.list_permitted(LIFETIME_US - 10_000 * MS, 1).len(), 1);
+    }
+}
+
+#[test]
+fn superseded_reply_only_shrinks_the_permission() {
+    let stop = TrainReply {
+        stop_order: Some(RestrictionId(1)),
+        ..create_reply("occc")
+    };
+    for (letters, superseded, expected_count) in [
+        ("occc", stop, 0),
+        ("occc", create_reply("ococ"), 2),
+        ("occc", create_reply("ocuc"), 2),
+        ("occc", create_reply("ocsc"), 2),
+        ("occc", create_reply("o???"), 4),
+        ("ocpc", create_reply("ocpc"), 4),
+        ("ocpc", create_reply("ococ"), 2),
+        ("ococ", create_reply("occc"), 2),
+        ("ococ", create_reply("ocpc"), 2),
+        ("ocsc", create_reply("occc"), 2),
+        ("oc", create_reply("occc"), 2),
+    ] {
+        let mut train = Train::start(&[letters]);
+        train.receive_superseded_reply(&superseded);
+        let count = train.list_permitted(0, 1).len();
+        assert_eq!(count, expected_count, "letters={letters} {superseded:?}");
+        assert_eq!(train.list_permitted(LIFETIME_US - 1_000 * MS, 1), []);
+        train.mock.answer_last_input(&create_reply("occc"));
+        assert_eq!(train.list_permitted(0, 1).len(), 4);
+    }
+}
+
+#[test]
+fn superseded_reply_lowers_a_speed_limit_and_raises_none() {
+    let mut train = Train::start(&["occc"]);
+    for (limit_kmh, expected_kmh) in [(Some(80), 80), (Some(120), 80), (None, 80), (Some(60), 60)] {
+        let mut reply = create_reply("occc");
+        reply.authority[1].speed_limit_kmh = limit_kmh;
+        train.receive_superseded_reply(&reply);
+        assert_eq!(
+            train.list_permitted(0, 1)[1].speed_limit_kmh,
+            Some(expected_kmh)
+        );
     }
 }
