@@ -206,6 +206,19 @@ mod tests {
         );
     }
 
+    /// Known issue: `journal/flow-control.md`.
+    #[test]
+    #[should_panic(expected = "no sensor could report during the outage")]
+    fn outage_while_the_client_is_idle_restarts_the_warm_up() {
+        let mut heights = CertifiedHeights::new(&Parameters::default());
+        heights.record_answer(10_000, 0, 10);
+        heights.record_answer(4_110_000, 4_100_000, 11);
+        assert!(
+            !heights.spans_report_interval(4_110_000),
+            "no sensor could report during the outage"
+        );
+    }
+
     #[test]
     fn warm_up_counts_from_a_late_first_answer() {
         let mut heights = CertifiedHeights::new(&Parameters::default());
