@@ -342,10 +342,14 @@ fn one_slow_handshake_does_not_lengthen_the_response_timeout() {
     assert_eq!(client.get_replica_statuses()[3].connected_count, 0);
 }
 
-/// Drives one link to replica 3, over which a handshake takes 900 ms and a receipt 450 ms, for 60 s.
-/// Everything that is sent during `outage` is lost. Returns the times at which inputs were written,
-/// and the number of handshakes that the client completed.
-fn run_radio_link(outage: std::ops::Range<u64>) -> (Vec<u64>, usize) {
+/// Drives the links to `replicas`, over which a handshake takes two round trips, for 60 s. Everything
+/// that is sent during `outage` is lost. Returns the times at which inputs were written, the number of
+/// handshakes that the client completed, and the times of its attempts.
+fn run_radio_link(
+    replicas: ReplicaMask,
+    round_trip_ms: u64,
+    outage: std::ops::Range<u64>,
+) -> (Vec<u64>, usize, Vec<u64>) {
     let mock = MockCluster::new();
     let mut client = Client::new(
         mock.cluster.clone(),
@@ -353,7 +357,7 @@ fn run_radio_link(outage: std::ops::Range<u64>) -> (Vec<u64>, usize) {
         &LAYOUT_DIGEST,
         [1; 32],
     );
-    let group = client.add_group(ReplicaMask::from_iter([get_replica(3)]));
+    let (group, mut attempt_times) = (client.add_group(replicas), Vec::new());
     let sensor = client.add_sensor(group, derive_keys(0, 0)).unwrap();
     client.report_state(0, sensor, SensorState::Clear);
     let (mut in_flight, mut silenced) = (Vec::new(), Vec::new());
@@ -367,10 +371,11 @@ fn run_radio_link(outage: std::ops::Range<u64>) -> (Vec<u64>, usize) {
         }
         client.handle_timeout(time_ms * MS);
         while let Some(action) = client.poll_action() {
+            attempt_times.extend(matches!(action, Action::Connect(_)).then_some(time_ms));
             match action {
                 Action::Connect(connection) if !outage.contains(&time_ms) => {
                     let hello = encode_hello(mock.cluster.id, connection);
-                    in_flight.push((time_ms + 900, connection, hello));
+                    in_flight.push((time_ms + 2 * round_trip_ms, connection, hello));
                 }
                 Action::Flush(connection) => {
                     let output = client.get_output(connection).to_vec();
@@ -390,7 +395,7 @@ fn run_radio_link(outage: std::ops::Range<u64>) -> (Vec<u64>, usize) {
                                 report_share,
                             };
                             receipt.write_frame(&mut bytes);
-                            in_flight.push((time_ms + 450, connection, bytes));
+                            in_flight.push((time_ms + round_trip_ms, connection, bytes));
                         } else if let DeviceFrame::Input(_) = frame {
                             input_times.push(time_ms);
                         }
@@ -400,14 +405,15 @@ fn run_radio_link(outage: std::ops::Range<u64>) -> (Vec<u64>, usize) {
             }
         }
     }
-    (input_times, used.len())
+    (input_times, used.len(), attempt_times)
 }
 
 #[test]
 fn radio_link_keeps_its_connection_and_returns_soon_after_an_outage() {
-    assert_eq!(run_radio_link(0..0).1, 1);
+    let replicas = ReplicaMask::of(get_replica(3));
+    assert_eq!(run_radio_link(replicas, 450, 0..0).1, 1);
     for end_ms in (45_000..47_500).step_by(130) {
-        let (input_times, connection_count) = run_radio_link(5000..end_ms);
+        let (input_times, connection_count, _) = run_radio_link(replicas, 450, 5000..end_ms);
         let first_ms = input_times
             .iter()
             .find(|&&time_ms| time_ms >= end_ms)
@@ -418,4 +424,35 @@ fn radio_link_keeps_its_connection_and_returns_soon_after_an_outage() {
         );
         assert_eq!(connection_count, 2);
     }
+}
+
+#[test]
+fn congested_link_gets_no_attempt_once_its_round_trip_is_known() {
+    let (input_times, connection_count, attempt_times) =
+        run_radio_link(ReplicaMask::ALL, 1_400, 0..0);
+    assert_eq!(connection_count, 7);
+    assert!(
+        attempt_times.iter().all(|&time_ms| time_ms < 6_000),
+        "{attempt_times:?}"
+    );
+    assert!(
+        input_times.len() <= 7 * 60 / 2,
+        "input_count={}",
+        input_times.len()
+    );
+}
+
+#[test]
+fn outage_of_all_links_causes_20_attempts_a_second() {
+    let (_, _, attempt_times) = run_radio_link(ReplicaMask::ALL, 10, 0..60_000);
+    assert!(
+        attempt_times.len() <= 7 + 20 * 60,
+        "attempt_count={}",
+        attempt_times.len()
+    );
+    assert!(
+        attempt_times
+            .windows(2)
+            .all(|pair| pair[1] - pair[0] <= 150)
+    );
 }
